@@ -63,7 +63,7 @@ class BruteForce {
       const double sigma = honest_.buses[bus].sigma_pu;
       // Any less, and the residuals would add up to forty sigmas.
       if (!is_target(bus) || variances[bus] - sigma * sigma < std::pow(shift_pu / 40, 2)) continue;
-      columns.emplace_back(bus, layout_.bus_count).second[bus] = 1;
+      columns.emplace_back(bus, layout_.rows->node_count()).second[bus] = 1;
       solver_.multiply_by_covariance(columns.back().second);
     }
     solver_.solve(problem_);
@@ -72,7 +72,8 @@ class BruteForce {
         std::vector<Complex> lie;
         for (ChannelIndex channel = first; channel < last; ++channel) {
           const double spread = variant < 4 ? 0 : std::normal_distribution(0.0, 0.1)(random_);
-          lie.push_back(layout_.rows->evaluate(channel, column, problem_.branch_open) * (1 + spread));
+          lie.push_back(layout_.rows->evaluate_at_nodes(channel, column, problem_.branch_open) *
+                        (1 + spread));
         }
         try_lie(first, lie, bus, std::polar(shift_pu, variant * std::numbers::pi / 2));
       }
@@ -80,10 +81,10 @@ class BruteForce {
   }
 
   void try_lie(ChannelIndex first, const std::vector<Complex>& lie, BusIndex target, Complex wanted_shift) {
-    std::vector<Complex> shifts(layout_.bus_count);
+    std::vector<Complex> shifts(layout_.rows->node_count());
     for (ChannelIndex i = 0; i < std::ssize(lie); ++i) {
       for (const solver::Term& term : layout_.rows->terms(first + i)) {
-        shifts[term.bus] += std::conj(term.coefficient) * lie[i] / problem_.variances[first + i];
+        shifts[term.node] += std::conj(term.coefficient) * lie[i] / problem_.variances[first + i];
       }
     }
     solver_.multiply_by_covariance(shifts);

@@ -72,6 +72,10 @@ class Sketch {
     draft.network.branches.push_back({.from = from, .to = to, .impedance_pu = {0.005, 0.05}});
     return static_cast<grid::BranchIndex>(draft.network.branches.size()) - 1;
   }
+  void make_fixed_transformer(grid::BranchIndex branch) {
+    draft.network.branches[branch].transformer = true;
+    draft.network.branches[branch].tap_range = {1, 1};
+  }
   // What follows is this station's.
   void station(grid::Signing signing = grid::Signing::none) {
     draft.stations.push_back({.id = static_cast<StationId>(draft.stations.size() + 1), .signing = signing});

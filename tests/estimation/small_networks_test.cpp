@@ -88,7 +88,7 @@ class Triangle : public ::testing::Test {
 
   // No short circuit can hide along that, so the signed station anchors bus 1 by itself.
   void make_the_first_branch_a_transformer() {
-    sketch_.draft.network.branches[0].transformer = true;
+    sketch_.make_fixed_transformer(0);
     model_ = grid::seal(sketch_.draft);
   }
 

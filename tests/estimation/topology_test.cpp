@@ -270,7 +270,7 @@ TEST_F(Tee, ASpursFlowThatStandsClearOfTheNoiseIsMissedAtOnce) {
 
 TEST_F(Tee, ACurrentThatFailsATestMayBeRightAndTheTapBeyondItHaveMoved) {
   sketch_.current(3, 2);
-  sketch_.draft.network.branches[1].transformer = true;
+  sketch_.make_fixed_transformer(1);
   sketch_.draft.network.buses.push_back({.number = 5});
   sketch_.voltages_pu.push_back(at_degrees(-1));
   sketch_.station();

@@ -5,7 +5,7 @@
 
 namespace meridian::estimation {
 
-solver::RowsPtr series_rows_of(grid::Model model) {
+solver::RowsPtr series_rows_of(grid::Model model, std::span<const solver::InnerNode> inner_nodes) {
   for (grid::Bus& bus : model.network.buses) bus.shunt_pu = 0;
   for (grid::Branch& branch : model.network.branches) {
     branch = {.from = branch.from,
@@ -13,7 +13,7 @@ solver::RowsPtr series_rows_of(grid::Model model) {
               .impedance_pu = branch.impedance_pu,
               .in_service = branch.in_service};
   }
-  return std::make_shared<solver::Rows>(model);
+  return std::make_shared<solver::Rows>(model, std::vector(inner_nodes.begin(), inner_nodes.end()));
 }
 
 // An analysis keeps its model alive, so the address can't be another model's while it lasts. The lock is not

@@ -12,17 +12,17 @@ namespace meridian::estimation {
 
 // The same rows without shunts, charging and taps. Through those, currents alone determine a voltage in
 // principle, but hardly ever to a useful sigma.
-solver::RowsPtr series_rows_of(grid::Model model);
+solver::RowsPtr series_rows_of(grid::Model model, std::span<const solver::InnerNode> inner_nodes = {});
 
 // What follows from a model alone. It is immutable, so all of a process's estimators for one model share it.
 struct Analysis {
   Analysis(const grid::ModelPtr& model, double model_error, Revision revision = Revision::current)
-      : layout(model, revision),
+      : layout(model, revision, model_error == 0),
         feeds(fault_feeds(layout)),
         spurs(spur_widths(layout)),
         signed_part(layout, spurs),
         taps(layout, model_error),
-        series_rows(series_rows_of(*model)),
+        series_rows(series_rows_of(*model, layout.rows->inner_nodes())),
         injections(layout) {}
 
   Layout layout;

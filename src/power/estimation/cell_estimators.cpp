@@ -86,6 +86,12 @@ JoinedState CellEstimators::join(std::vector<State> states) const {
     for (const Finding& finding : state.findings)
       made_by[{finding.subject, finding.index, finding.verdict, finding.reason}].push_back(cell);
   }
+  std::vector<std::size_t> taken(states.size());
+  for (const grid::TapChanger& changer : whole_->tap_changers) {
+    const std::size_t cell = whole_->cells.cell_of_branch(changer.branch) - 1;
+    if (!states[cell].inner_voltages_pu.empty())
+      joined.state.inner_voltages_pu.push_back(states[cell].inner_voltages_pu[taken[cell]++]);
+  }
   for (const auto& [key, cells] : made_by) {
     const Finding finding = std::apply([](auto... fields) { return Finding{fields...}; }, key);
     const bool agreed = std::ssize(cells) >= std::ranges::count_if(models_, [&](const grid::ModelPtr& model) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "estimation/inner_nodes.hpp"
 #include "estimation/limits.hpp"
 #include "grid/placement.hpp"
 #include "grid/power_flow.hpp"
@@ -13,8 +14,9 @@ namespace {
 
 using Nested = std::vector<std::vector<std::int32_t>>;
 
-EndModel end_model_of(Complex own, Complex mutual, Complex far_own, Complex far_mutual) {
-  return {own, mutual, 1.0 / mutual, -own / mutual, own - mutual * far_mutual / far_own};
+EndModel end_model_of(Complex own, Complex mutual, Complex far_own, Complex far_mutual, NodeIndex node,
+                      NodeIndex far_node) {
+  return {own, mutual, 1.0 / mutual, -own / mutual, own - mutual * far_mutual / far_own, node, far_node};
 }
 
 // The case's stored voltages, if those are a solution: a flat start isn't.
@@ -51,8 +53,9 @@ void describe_branches(Layout& layout) {
   layout.end_models.reserve(2 * network.branches.size());
   for (const grid::Branch& branch : network.branches) {
     const grid::BranchAdmittance y = grid::admittance_of(branch);
-    const EndModel from = end_model_of(y.ff, y.ft, y.tt, y.tf);
-    const EndModel to = end_model_of(y.tt, y.tf, y.ff, y.ft);
+    const NodeIndex from_node = layout.rows->from_node(static_cast<BranchIndex>(layout.branches.size()));
+    const EndModel from = end_model_of(y.ff, y.ft, y.tt, y.tf, from_node, branch.to);
+    const EndModel to = end_model_of(y.tt, y.tf, y.ff, y.ft, branch.to, from_node);
     layout.end_models.insert(layout.end_models.end(), {from, to});
     layout.branches.push_back(
         {.from = branch.from,
@@ -72,14 +75,35 @@ void describe_branches(Layout& layout) {
   layout.neighbours_of = Lists(neighbours);
 }
 
+solver::RowsPtr rows_of(const grid::Model& model, bool controls_move) {
+  return std::make_shared<solver::Rows>(
+      model, controls_move ? inner_nodes_of(model) : std::vector<solver::InnerNode>{});
+}
+
+void describe_controls(Layout& layout) {
+  const grid::Network& network = layout.model->network;
+  for (std::size_t index = 0; index < layout.model->tap_changers.size(); ++index) {
+    const grid::TapChanger& changer = layout.model->tap_changers[index];
+    BranchModel& branch = layout.branches[changer.branch];
+    branch.shifts_phase = !changer.shift_rad.is_fixed();
+    branch.tap_reach = static_cast<float>(reach_of(changer, network.branches[changer.branch]));
+    branch.tap_sigma = static_cast<float>(std::sqrt(layout.rows->inner_nodes()[index].variance));
+  }
+  std::ranges::transform(network.buses, layout.shunt_reaches_pu.begin(), [](const grid::Bus& bus) {
+    return static_cast<float>(grid::susceptance_range_pu(bus).reach_from(bus.shunt_pu.imag()));
+  });
+}
+
 Sight sight_of(const Layout& layout, const Meter& meter) {
-  if (!meter.is_current()) return {1, 0, 0.5, 0.5, meter.voltage};
-  if (meter.voltage < 0) return {0, 0, std::numeric_limits<float>::infinity(), 1, 0};
+  if (!meter.is_current()) return {1, 0, 0.5, 0.5, 0, meter.voltage};
+  if (meter.voltage < 0) return {0, 0, std::numeric_limits<float>::infinity(), 1, 0, 0};
   const std::complex<float> per_current(layout.end_model(meter).per_current);
   const std::complex<float> per_voltage(layout.end_model(meter).per_voltage);
   // A gain of 0 would turn an absent row's infinite variance into NaN.
   const auto gain = [](std::complex<float> factor) { return std::max(std::norm(factor), 1e-20F); };
-  return {per_current, per_voltage, gain(per_current), gain(per_voltage), meter.voltage};
+  const auto tap_variance = static_cast<float>(square(layout.branches[meter.branch].tap_sigma)) *
+                            (meter.end == grid::End::from ? gain(per_voltage) : 1);
+  return {per_current, per_voltage, gain(per_current), gain(per_voltage), tap_variance, meter.voltage};
 }
 
 // (a + b)² is at most 2a² + 2b², for the charging current a and five sigmas b of error.
@@ -182,21 +206,24 @@ Lists::Lists(const Nested& lists) {
   }
 }
 
-Layout::Layout(const grid::ModelPtr& sealed, Revision method)
-    : Layout(sealed, stored_solution_pu(sealed->network), method) {}
+Layout::Layout(const grid::ModelPtr& sealed, Revision method, bool is_exact)
+    : Layout(sealed, stored_solution_pu(sealed->network), method, is_exact) {}
 
-Layout::Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, Revision method)
+Layout::Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, Revision method, bool is_exact)
     : model(std::move(part)),
       revision(method),
-      rows(std::make_shared<solver::Rows>(*model)),
+      controls_move(method >= Revision::v0_4 && !is_exact),
+      rows(rows_of(*model, controls_move)),
       topology(model->network),
       bus_count(rows->bus_count()),
       channel_count(rows->channel_count()),
       usual_voltages_pu(std::move(usual_voltages)),
       island(grid::find_islands(model->network)),
+      shunt_reaches_pu(bus_count),
       has_source(bus_count),
       may_have_source(bus_count) {
   describe_branches(*this);
+  if (controls_move) describe_controls(*this);
   describe_channels(*this);
   for (const grid::Generator& generator : model->network.generators) {
     if (generator.in_service) has_source[generator.bus] = 1;

@@ -18,6 +18,7 @@ using grid::BusIndex;
 using grid::ChannelIndex;
 using grid::StationIndex;
 using solver::Flags;
+using solver::NodeIndex;
 using solver::RowIndex;
 using solver::Stream;
 
@@ -55,11 +56,18 @@ struct Meter {
   }
 };
 
-// One end of a closed branch: I = own·V + mutual·V_far, and so V_far = per_current·I + per_voltage·V.
+// One end of a closed branch: I = own·V + mutual·V_far, and so V_far = per_current·I + per_voltage·V. At a
+// tap changer, the `from` end's voltage in these is that of its inner node.
 struct EndModel {
   Complex own, mutual;
   Complex per_current, per_voltage;
   Complex when_far_open;  // I = when_far_open·V if no current passes the far end.
+  NodeIndex node = 0;
+  NodeIndex far_node = 0;
+
+  [[nodiscard]] Complex current_at(std::span<const Complex> voltages_by_node) const {
+    return own * voltages_by_node[node] + mutual * voltages_by_node[far_node];
+  }
 };
 
 // How a channel gives a voltage for its seen_bus: per_reading·z + per_voltage·z[voltage]. The gains multiply
@@ -68,6 +76,7 @@ struct Sight {
   std::complex<float> per_reading, per_voltage;
   float reading_gain = 0;
   float voltage_gain = 0;
+  float tap_variance = 0;  // What a tap changer on the way adds.
   ChannelIndex voltage = 0;
 };
 
@@ -94,18 +103,28 @@ struct BranchModel {
   BusIndex from = 0;
   BusIndex to = 0;
   bool transformer = false;
+  bool shifts_phase = false;      // Its tap changer turns the voltage.
   double usual_flow_squared = 0;  // Stands in where nothing measures the flow.
   double series_squared = 0;      // |series admittance|².
   double charging_squared = 0;    // The most |I|² that it draws with one end open.
+  // These are 0 but for a tap changer. The most that its inner node is from its `from` bus, as a share of
+  // that voltage, and its weak row's sigma. The current at that end is off from the rows' by the same share.
+  float tap_reach = 0;
+  float tap_sigma = 0;
+
+  [[nodiscard]] bool is_tap_changer() const { return tap_reach > 0; }
+  [[nodiscard]] bool has_fixed_tap() const { return transformer && !is_tap_changer(); }
 };
 
 // Look-ups on a model, shared by all the checks. Immutable.
 struct Layout {
-  explicit Layout(const grid::ModelPtr& sealed, Revision method = Revision::current);
-  Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, Revision method);
+  // In a model that `is_exact`, no tap or shunt moves.
+  explicit Layout(const grid::ModelPtr& sealed, Revision method = Revision::current, bool is_exact = false);
+  Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, Revision method, bool is_exact);
 
   grid::ModelPtr model;
   Revision revision;
+  bool controls_move;  // Tap changers and switched shunts may be anywhere in their ranges.
   solver::RowsPtr rows;
   grid::Topology topology;
   BusIndex bus_count;
@@ -118,15 +137,16 @@ struct Layout {
   Stream<Sight> sights;                                          // By channel.
   Stream<float> idle_limits;      // By channel: no |z|² above this is an open line's. Negative for a voltage.
   Stream<IdleModel> idle_models;  // By channel.
-  Stream<Complex> usual_powers_pu;   // By channel: V·conj(I) of a current in the case, if that is solved.
-  Stream<BranchModel> branches;      // By branch.
-  Stream<EndModel> end_models;       // Two for each branch.
-  Lists currents_on;                 // By branch: channels at either end.
-  Lists viewers_of;                  // By bus: channels whose seen_bus it is, voltages first.
-  Lists channels_touching;           // By bus: channels whose equation has it.
-  Lists neighbours_of;               // By bus.
-  std::vector<std::int32_t> island;  // By bus, with the branches as the model has them.
-  Flags has_source;                  // By bus: a generator in service.
+  Stream<Complex> usual_powers_pu;      // By channel: V·conj(I) of a current in the case, if that is solved.
+  Stream<BranchModel> branches;         // By branch.
+  Stream<EndModel> end_models;          // Two for each branch.
+  Lists currents_on;                    // By branch: channels at either end.
+  Lists viewers_of;                     // By bus: channels whose seen_bus it is, voltages first.
+  Lists channels_touching;              // By bus: channels whose equation has it.
+  Lists neighbours_of;                  // By bus.
+  std::vector<std::int32_t> island;     // By bus, with the branches as the model has them.
+  std::vector<float> shunt_reaches_pu;  // By bus: how far its susceptance may be from the model's.
+  Flags has_source;                     // By bus: a generator in service.
   Flags may_have_source;  // By bus: that, one that may have been started since, or a load that gives power.
   // By station: of the relative error that all its channels may share, as from its clock.
   std::vector<double> common_variances;

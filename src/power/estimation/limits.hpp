@@ -16,7 +16,10 @@ constexpr double alarm_sigmas = 5;
 constexpr double alarm_score = square(alarm_sigmas);  // A score is |error|² over its variance.
 
 constexpr double charging_error = 0.03;  // Of a line's charging current, as a sigma.
-constexpr double tap_move_max = 0.075;   // A larger change of ratio is not put down to a tap.
+// A larger change of a fixed ratio, or one that is further beyond its range, is not put down to a tap.
+constexpr double tap_move_max = 0.075;
+constexpr double tap_turn_share = 0.3;    // Under load, a moved tap also turns a voltage a little.
+constexpr double shunt_reach_sigmas = 3;  // A switched shunt is often at the very end of its range.
 
 // From one end, a short circuit through more resistance than this is taken for a load.
 constexpr double fault_resistance_max_pu = 0.3;

@@ -13,6 +13,7 @@
 #include "estimation/screening/mute_stations.hpp"
 #include "estimation/screening/polarity.hpp"
 #include "estimation/status/bus_states.hpp"
+#include "estimation/status/inner_voltages.hpp"
 #include "estimation/status/quarrels.hpp"
 #include "estimation/topology/branch_memory.hpp"
 #include "estimation/topology/fault_draws.hpp"
@@ -181,7 +182,16 @@ struct StateEstimator::Parts {
       full_solve.solve(intake.values_pu(), selection);
       make_state();
     }
-    team.run(2, [&](int task) { task == 0 ? add_loose_bounds(state->buses) : name_suspect_branches(); });
+    team.run(2, [&](int task) {
+      if (task == 0) add_loose_bounds(state->buses);
+      if (task == 1) name_suspect_branches();
+      if (task == 1) add_inner_voltages(*state);
+    });
+  }
+
+  void add_inner_voltages(State& made) const {
+    made.inner_voltages_pu = inner_voltages_of(
+        layout, {full_solve.problem(), full_solve.solution(), full_solve.solver()}, made.buses);
   }
 
   // These branches stay closed in the solve.
@@ -329,7 +339,7 @@ struct StateEstimator::Parts {
     if (!std::exchange(is_new, false)) return;
     usual_paths = assessed_paths;
     team.run(4, [&](int task) {
-      if (task == 3) usual_steps.remember(time, concluded->buses, full_solve.disturbed(), selection);
+      if (task == 3) usual_steps.remember(time, *concluded, full_solve.disturbed(), selection);
       if (task == 0) past_trips = trips;
       if (task == 0) inferred_flows.remember(time);
       if (task == 0) fault_draws.remember(time);
@@ -506,6 +516,7 @@ State StateEstimator::recompute(const Readings& readings, const std::vector<Find
   p.full_solve.solve(p.intake.values_pu(), p.selection);
   State state{.buses = p.assess(false), .findings = findings};
   p.add_loose_bounds(state.buses);
+  p.add_inner_voltages(state);
   return state;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -23,6 +24,7 @@ struct Range {
 
   static Range around(double centre, double reach) { return {centre - reach, centre + reach}; }
   [[nodiscard]] bool is_fixed() const { return least == most; }
+  [[nodiscard]] double reach_from(double setting) const { return std::max(most - setting, setting - least); }
   bool operator==(const Range&) const = default;
 
   MERIDIAN_FIELDS(least, most)

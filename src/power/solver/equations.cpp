@@ -39,6 +39,17 @@ struct Split {
 
 }  // namespace
 
+void blank_unobservable(const Rows& rows, Solution& solution) {
+  const auto blank = [&](NodeIndex node) {
+    solution.voltages_pu[node] = {no_value, no_value};
+    solution.variances[node] = absent;
+  };
+  for_each_flag(solution.observable, 0, blank);
+  for (NodeIndex node = rows.bus_count(); node < rows.node_count(); ++node) {
+    if (solution.observable[rows.bus_at(node)] == 0) blank(node);
+  }
+}
+
 // Calls visit(RowGroups) through a task. Nearly all groups are small, and worth code of their own.
 template <bool Unrolled, class Visit>
 void NormalEquations::for_each_four(int task, const Inputs& inputs, const Visit& visit) const {
@@ -124,15 +135,15 @@ void NormalEquations::report_buses(int task, Solution& solution) {
     const Node* const nodes = factor_.pattern().node_at.data();
     const Head* const heads = factor_.heads();
     const Head* const results = factor_.results();
-    const BusIndex bus_count = rows_->bus_count();
+    const NodeIndex node_count = rows_->node_count();
     Complex* const voltages = solution.voltages_pu.data();
     double* const variances = solution.variances.data();
     double rounding = 0;
     for (Slot slot = own.first_slot, end = own.columns_end; slot < end; ++slot) {
       prefetch_to_write(voltages, nodes[slot + buses_ahead]);
       prefetch_to_write(variances, nodes[slot + buses_ahead]);
-      const BusIndex bus = nodes[slot];
-      if (bus >= bus_count) continue;
+      const NodeIndex node = nodes[slot];
+      if (node >= node_count) continue;
       const auto [variance, voltage] = results[slot];
       const double scale = heads[slot].diagonal[1];
       const double amplification = variance[0] * scale;
@@ -140,9 +151,9 @@ void NormalEquations::report_buses(int task, Solution& solution) {
       rounding += amplification * scale * size_squared;
       // A constraint can make a variance 0, give or take rounding.
       if (!(amplification > -1e-3 && amplification < amplification_max && size_squared < absent)) [[unlikely]]
-        share.troubled.push_back(BusIndex{bus});
-      store(voltages + bus, voltage);
-      variances[bus] = at_least(variance, Pair{})[0];
+        share.troubled.push_back(rows_->bus_at(node));
+      store(voltages + node, voltage);
+      variances[node] = at_least(variance, Pair{})[0];
     }
     share.rounding = rounding * epsilon * epsilon;
   });
@@ -250,7 +261,7 @@ std::vector<BusIndex> NormalEquations::solve(const Inputs& inputs, Solution& sol
   });
   double rounding = 0;
   for (const Share& share : shares_) rounding += share.rounding;
-  const bool constrained = std::ssize(factor_.pattern().slot_of) > rows_->bus_count();
+  const bool constrained = std::ssize(factor_.pattern().slot_of) > rows_->node_count();
   refined_ = constrained || rounding > rounding_max_sigmas * rounding_max_sigmas;
   if (refined_) {
     refine(inputs, solution, with_rows);
@@ -258,10 +269,7 @@ std::vector<BusIndex> NormalEquations::solve(const Inputs& inputs, Solution& sol
     team_.run(static_cast<int>(shares_.size()), [&](int task) { report_rows(task, inputs, solution); });
   }
 
-  for_each_flag(solution.observable, 0, [&](BusIndex bus) {
-    solution.voltages_pu[bus] = {no_value, no_value};
-    solution.variances[bus] = absent;
-  });
+  blank_unobservable(*rows_, solution);
   std::vector<BusIndex> troubled;
   for (const Share& share : shares_)
     troubled.insert(troubled.end(), share.troubled.begin(), share.troubled.end());
@@ -274,20 +282,20 @@ Complex NormalEquations::inverse_across(BranchIndex branch) const {
   return to_complex(factor_.inverse()[entry] * Pair{1, imaginary_sign});
 }
 
-void NormalEquations::multiply_by_inverse(std::span<Complex> by_bus) const {
+void NormalEquations::multiply_by_inverse(std::span<Complex> by_node) const {
   const Pattern& pattern = factor_.pattern();
   std::vector<Head> vector(pattern.node_at.size());
   factor_.sweep_up(team_, [&](int task) {
     factor_.start_vector(task, vector.data());
     for (Slot slot = pattern.tasks[task].first_slot; slot < pattern.tasks[task].columns_end; ++slot) {
-      if (pattern.node_at[slot] < rows_->bus_count())
-        vector[slot].value += to_pair(by_bus[pattern.node_at[slot]]);
+      if (pattern.node_at[slot] < rows_->node_count())
+        vector[slot].value += to_pair(by_node[pattern.node_at[slot]]);
     }
     factor_.finish_vector(task, vector.data());
   });
   factor_.sweep_down(team_, [&](int task) { factor_.substitute_back(task, vector.data()); });
-  for (BusIndex bus = 0; bus < rows_->bus_count(); ++bus)
-    by_bus[bus] = to_complex(vector[pattern.slot_of[bus]].value);
+  for (NodeIndex node = 0; node < rows_->node_count(); ++node)
+    by_node[node] = to_complex(vector[pattern.slot_of[node]].value);
 }
 
 }  // namespace meridian::solver

@@ -27,7 +27,7 @@ class NormalEquations {
   NormalEquations(RowsPtr rows, const SolverOptions& options, Team& team,
                   VectorWidth width = widest_vectors());
 
-  // Assembles, factors and substitutes, and no more. The result goes by bus.
+  // Assembles, factors and substitutes, and no more. The result goes by node.
   void solve_roughly(const Inputs& inputs, std::span<Complex> voltages_pu);
 
   // With the selected inverse, and a step of refinement if rounding calls for it. Fills in voltages,
@@ -35,7 +35,7 @@ class NormalEquations {
   // can't be trusted.
   std::vector<BusIndex> solve(const Inputs& inputs, Solution& solution, Want want = Want::everything);
 
-  void multiply_by_inverse(std::span<Complex> by_bus) const;
+  void multiply_by_inverse(std::span<Complex> by_node) const;
   [[nodiscard]] Complex inverse_across(BranchIndex branch) const;
   [[nodiscard]] const Factor& factor() const { return factor_; }
 
@@ -117,5 +117,8 @@ class NormalEquations {
 };
 
 constexpr double constraint_weight = 100;
+
+// Leaves no voltage or variance at the unobservable buses, or at the inner nodes that stand for them.
+void blank_unobservable(const Rows& rows, Solution& solution);
 
 }  // namespace meridian::solver

@@ -8,32 +8,32 @@
 namespace meridian::solver {
 namespace {
 
-std::vector<Node> buses_of(const Rows& rows, RowIndex row) {
-  std::vector<Node> buses;
+std::vector<Node> nodes_of(const Rows& rows, RowIndex row) {
+  std::vector<Node> nodes;
   for (const Term& term : rows.terms(row)) {
-    if (std::ranges::find(buses, term.bus) == buses.end()) buses.push_back(term.bus);
+    if (std::ranges::find(nodes, term.node) == nodes.end()) nodes.push_back(term.node);
   }
-  return buses;
+  return nodes;
 }
 
 bool in_subset(const SolverOptions& options, RowIndex row) {
-  return options.subset.empty() || options.subset[row] != 0;
+  return row >= std::ssize(options.subset) || options.subset[row] != 0;
 }
 
-// Nodes are the buses, then the multipliers in the order of their rows.
+// Nodes are the rows' own, then the multipliers in the order of their rows.
 Pattern analyse(const Rows& rows, const SolverOptions& options) {
-  Graph graph(rows.bus_count());
-  for (RowIndex row = 0; row < rows.size(); ++row) {
-    if (in_subset(options, row)) graph.join_all(buses_of(rows, row));
+  Graph graph(rows.node_count());
+  for (RowIndex row = 0; row < rows.size_with_weak_rows(); ++row) {
+    if (in_subset(options, row)) graph.join_all(nodes_of(rows, row));
   }
-  for (const std::vector<BusIndex>& group : options.covariance_groups) graph.join_all(group);
+  for (const std::vector<NodeIndex>& group : options.covariance_groups) graph.join_all(group);
   const std::vector<Node> bus_order = order_by_least_fill(graph);
   if (!options.exact_zero_injections) return {graph, bus_order};
 
   std::vector<Node> multiplier_of(rows.bus_count(), -1);
   for (RowIndex row = rows.channel_count(); row < rows.size(); ++row) {
     if (!in_subset(options, row)) continue;
-    std::vector<Node> nodes = buses_of(rows, row);
+    std::vector<Node> nodes = nodes_of(rows, row);
     nodes.push_back(multiplier_of[rows.bus_of(row)] = graph.add_node());
     graph.join_all(nodes);
   }
@@ -70,7 +70,7 @@ NormalEquations::NormalEquations(RowsPtr rows, const SolverOptions& options, Tea
       shares_(factor_.pattern().tasks.size()),
       stars_on_branch_(rows_->branch_count()),
       branch_open_(rows_->out_of_service()),
-      task_of_(rows_->size(), -1) {
+      task_of_(rows_->size_with_weak_rows(), -1) {
   std::vector<Group> groups = group_rows(options);
   list_dependencies(groups);
   std::ranges::stable_sort(groups, {}, [](const Group& g) { return std::pair{g.kind(), -g.buses()}; });
@@ -91,12 +91,12 @@ NormalEquations::NormalEquations(RowsPtr rows, const SolverOptions& options, Tea
 
 std::vector<NormalEquations::Group> NormalEquations::group_rows(const SolverOptions& options) const {
   std::vector<Group> groups;
-  std::vector<std::vector<int>> single_currents(rows_->bus_count());  // By their lower bus.
-  Node next_multiplier = rows_->bus_count();
-  for (RowIndex row = 0; row < rows_->size(); ++row) {
+  std::vector<std::vector<int>> single_currents(rows_->node_count());  // By their lower node.
+  Node next_multiplier = rows_->node_count();
+  for (RowIndex row = 0; row < rows_->size_with_weak_rows(); ++row) {
     if (!in_subset(options, row)) continue;
-    Group group{factor_.pattern().place(buses_of(*rows_, row)), row};
-    group.is_star = row >= rows_->channel_count();
+    Group group{factor_.pattern().place(nodes_of(*rows_, row)), row};
+    group.is_star = row >= rows_->channel_count() && row < rows_->size();
     if (group.is_star && options.exact_zero_injections) group.multiplier = next_multiplier++;
     if (!group.is_star && group.buses() == 2) {
       std::vector<int>& singles = single_currents[group.at.nodes.front()];
@@ -212,10 +212,10 @@ void NormalEquations::place_star(const Group& group, const Star& star) {
 void NormalEquations::set_coefficients(const Star& star) {
   const bool is_channel = star.row < rows_->channel_count();
   for (int i = 0; i < star.size * lanes; i += lanes) {
-    const BusIndex bus = factor_.pattern().node_at[index_of<Head>(places_[star.first_place + i])];
+    const Node node = factor_.pattern().node_at[index_of<Head>(places_[star.first_place + i])];
     Complex sum;
     for (const Term& term : rows_->terms(star.row)) {
-      if (term.bus == bus && (is_channel || term.applies(branch_open_))) sum += term.coefficient;
+      if (term.node == node && (is_channel || term.applies(branch_open_))) sum += term.coefficient;
     }
     coefficients_[star.first_coefficient + i] = to_pair(sum);
   }

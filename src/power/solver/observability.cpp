@@ -27,6 +27,8 @@ struct Observability::Parts {
   };
 
   RowsPtr rows;
+  // With its weak row, an inner node is known exactly when its bus is, so the two are one unknown.
+  NodeIndex Term::* unknown_of = &Term::bus;
   std::vector<Voltage> voltages;
   std::vector<Current> currents;
   std::vector<RowIndex> injections;
@@ -88,7 +90,7 @@ void Observability::Parts::list_rows(FlagsView subset) {
       voltages.push_back({row, terms[0].bus});
       counts[row] = 1;
     } else {
-      currents.push_back({row, terms[0].bus, terms[1].bus});
+      currents.push_back({row, terms[0].*unknown_of, terms[1].*unknown_of});
       channels.push_back(row);
     }
   }
@@ -97,7 +99,8 @@ void Observability::Parts::list_rows(FlagsView subset) {
   for (const std::vector<RowIndex>* list : {&injections, &channels}) {
     for (const RowIndex row : *list) {
       spans[row].first = static_cast<std::int32_t>(buses.size());
-      buses.resize(buses.size() + rows->terms(row).size() / 2 + 1);
+      const std::size_t terms = rows->terms(row).size();
+      buses.resize(buses.size() + (unknown_of == &Term::bus ? terms / 2 + 1 : terms));
       coefficients.resize(buses.size());
       merge_terms(row);
       for (const Term& term : rows->terms(row)) {
@@ -120,10 +123,10 @@ void Observability::Parts::merge_terms(RowIndex row) {
   for (std::size_t t = 0; t < terms.size(); ++t) {
     if (!terms[t].applies(branch_open)) continue;
     int at = span.first;
-    while (at < span.first + span.count && buses[at] != terms[t].bus) ++at;
+    while (at < span.first + span.count && buses[at] != terms[t].*unknown_of) ++at;
     if (at == span.first + span.count) {
       ++span.count;
-      buses[at] = terms[t].bus;
+      buses[at] = terms[t].*unknown_of;
       coefficients[at] = 0;
     }
     coefficients[at] = modular::add(coefficients[at], rows->exact_coefficients(row)[t]);
@@ -140,17 +143,18 @@ void Observability::Parts::find_dormant_rows() {
   answer();
   find_useful_rows();
 
-  grid::DisjointSets connected(rows->bus_count());
+  grid::DisjointSets connected(observable.size());
   std::vector<BusIndex> unobservable_bus(rows->size(), -1);
   for (const RowIndex row : rows_on_branch) {
     for (const Term& term : rows->terms(row)) {
-      if (observable[term.bus] != 0) continue;
-      if (unobservable_bus[row] >= 0) connected.join(unobservable_bus[row], term.bus);
-      unobservable_bus[row] = term.bus;
+      const BusIndex bus = term.*unknown_of;
+      if (observable[bus] != 0) continue;
+      if (unobservable_bus[row] >= 0) connected.join(unobservable_bus[row], bus);
+      unobservable_bus[row] = bus;
     }
   }
   const std::vector<std::int32_t> labels = connected.labels();
-  regions.resize(rows->bus_count());
+  regions.resize(observable.size());
   for (RowIndex row = 0; row < rows->size(); ++row) {
     if (unobservable_bus[row] < 0) continue;
     region_of[row] = labels[unobservable_bus[row]];
@@ -276,17 +280,19 @@ void Observability::Parts::find_useful_rows() {
     free[unknown[entry.column]] = null_space.free(entry.column) ? 1 : 0;
 }
 
-Observability::Observability(RowsPtr rows, FlagsView subset) : parts_(std::make_unique<Parts>()) {
+Observability::Observability(RowsPtr rows, FlagsView subset, WeakRows weak_rows)
+    : parts_(std::make_unique<Parts>()) {
   MERIDIAN_CHECK(subset.empty() || std::ssize(subset) == rows->size());
   Parts& parts = *parts_;
   parts.spans.resize(rows->size());
   parts.counts.resize(rows->size());
   parts.dormant.resize(rows->size());
   parts.branch_open = rows->out_of_service();
-  parts.observable.resize(rows->bus_count());
-  parts.free.resize(rows->bus_count());
+  if (weak_rows == WeakRows::left_out) parts.unknown_of = &Term::node;
+  parts.observable.resize(weak_rows == WeakRows::left_out ? rows->node_count() : rows->bus_count());
+  parts.free.resize(parts.observable.size());
   parts.region_of.assign(rows->size(), -1);
-  parts.column_of.assign(rows->bus_count(), -1);
+  parts.column_of.assign(parts.observable.size(), -1);
   parts.rows = std::move(rows);
   parts.list_rows(subset);
   parts.find_dormant_rows();

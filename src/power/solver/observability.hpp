@@ -9,8 +9,11 @@ namespace meridian::solver {
 // Decides which buses a set of rows determines, exactly: no threshold and no rounding. One caller at a time.
 class Observability {
  public:
+  // Without the weak rows, a voltage isn't known across a tap changer, and what is by bus here is by node.
+  enum class WeakRows : std::uint8_t { count, left_out };
+
   // Rows outside `subset` count as absent. Empty stands for all.
-  explicit Observability(RowsPtr rows, FlagsView subset = {});
+  explicit Observability(RowsPtr rows, FlagsView subset = {}, WeakRows weak_rows = WeakRows::count);
   ~Observability();
 
   // `present` goes by row, `branch_open` by branch, and the result by bus. It lasts until the next call.

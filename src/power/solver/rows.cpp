@@ -17,7 +17,7 @@ struct EndCurrent {
 
 // Follows grid::admittance_of. Rounded admittances would not do: the two ends of a transformer without
 // charging say the same thing, but only before rounding.
-std::array<EndCurrent, 2> end_currents(const grid::Branch& branch, BranchIndex index) {
+std::array<EndCurrent, 2> end_currents(const grid::Branch& branch, BranchIndex index, NodeIndex from_node) {
   using namespace modular;
   const Complex ratio = std::polar(branch.tap, branch.shift_rad);
   const Residue series = invert(image_of(branch.impedance_pu));
@@ -30,22 +30,36 @@ std::array<EndCurrent, 2> end_currents(const grid::Branch& branch, BranchIndex i
   const Residue tt = add(own, image_of(branch.to_shunt_pu));
 
   const grid::BranchAdmittance y = grid::admittance_of(branch);
-  return {EndCurrent{{Term{y.ff, branch.from, index}, Term{y.ft, branch.to, index}}, {ff, ft}},
-          EndCurrent{{Term{y.tt, branch.to, index}, Term{y.tf, branch.from, index}}, {tt, tf}}};
+  return {EndCurrent{{Term{y.ff, branch.from, index, from_node}, Term{y.ft, branch.to, index}}, {ff, ft}},
+          EndCurrent{{Term{y.tt, branch.to, index}, Term{y.tf, branch.from, index, from_node}}, {tt, tf}}};
+}
+
+Complex sum_of(std::span<const Term> terms, NodeIndex Term::* index, std::span<const Complex> voltages_pu,
+               FlagsView branch_open) {
+  Complex sum;
+  for (const Term& term : terms) {
+    if (term.applies(branch_open)) sum += term.coefficient * voltages_pu[term.*index];
+  }
+  return sum;
 }
 
 }  // namespace
 
-Rows::Rows(const grid::Model& model)
+Rows::Rows(const grid::Model& model, std::vector<InnerNode> inner_nodes)
     : channel_count_(static_cast<RowIndex>(model.channels.size())),
+      inner_nodes_(std::move(inner_nodes)),
       first_term_{0},
       zero_injection_rows_(model.network.buses.size(), -1) {
   const grid::Network& network = model.network;
+  for (const grid::Branch& branch : network.branches) from_nodes_.push_back(branch.from);
+  for (NodeIndex node = bus_count(); const InnerNode& inner : inner_nodes_)
+    from_nodes_[inner.branch] = node++;
   std::vector<std::array<EndCurrent, 2>> currents;
   currents.reserve(network.branches.size());
   std::vector<std::vector<const EndCurrent*>> leaving(network.buses.size());
   for (const grid::Branch& branch : network.branches) {
-    currents.push_back(end_currents(branch, static_cast<BranchIndex>(currents.size())));
+    const auto index = static_cast<BranchIndex>(currents.size());
+    currents.push_back(end_currents(branch, index, from_nodes_[index]));
     for (const EndCurrent& end : currents.back()) leaving[end.terms[0].bus].push_back(&end);
     ends_.emplace_back(branch.from, branch.to);
     out_of_service_.push_back(branch.in_service ? 0 : 1);
@@ -71,19 +85,27 @@ Rows::Rows(const grid::Model& model)
   }
   for (BusIndex bus = 0; bus < bus_count(); ++bus) {
     if (!network.buses[bus].zero_injection) continue;
-    zero_injection_rows_[bus] = size();
+    zero_injection_rows_[bus] = size_with_weak_rows();
     add_own(bus, network.buses[bus].shunt_pu);
     for (const EndCurrent* current : leaving[bus]) add_current(*current);
+    end_row();
+  }
+  size_ = size_with_weak_rows();
+  for (const InnerNode& inner : inner_nodes_) {
+    add_own(ends_[inner.branch].first, -1);
+    add_own(ends_[inner.branch].first, 1);
+    terms_.back().node = from_nodes_[inner.branch];
     end_row();
   }
 }
 
 Complex Rows::evaluate(RowIndex row, std::span<const Complex> voltages_pu, FlagsView branch_open) const {
-  Complex sum;
-  for (const Term& term : terms(row)) {
-    if (term.applies(branch_open)) sum += term.coefficient * voltages_pu[term.bus];
-  }
-  return sum;
+  return sum_of(terms(row), &Term::bus, voltages_pu, branch_open);
+}
+
+Complex Rows::evaluate_at_nodes(RowIndex row, std::span<const Complex> voltages_pu,
+                                FlagsView branch_open) const {
+  return sum_of(terms(row), &Term::node, voltages_pu, branch_open);
 }
 
 }  // namespace meridian::solver

@@ -75,10 +75,10 @@ struct Solver::Parts {
       options.subset[row] = 0;
     }
     if (std::ssize(dormant) > subset_size / 20) usual_equations.emplace(rows, options, team);
-    solution.voltages_pu.resize(rows->bus_count());
-    solution.variances.resize(rows->bus_count());
-    solution.residuals_pu.resize(rows->size());
-    solution.redundancies.resize(rows->size());
+    solution.voltages_pu.resize(rows->node_count());
+    solution.variances.resize(rows->node_count());
+    solution.residuals_pu.resize(rows->size_with_weak_rows());
+    solution.redundancies.resize(rows->size_with_weak_rows());
   }
 
   void add_to_stretches(RowIndex row) {
@@ -100,9 +100,11 @@ struct Solver::Parts {
     });
   }
 
+  // A weak row gives its inner node from its bus and no more, so neither changes what is observable.
   void observe(const Problem& problem) {
     solution.observable = observability.analyse(present, problem.branch_open);
     solution.used = observability.useful_rows();
+    solution.used.resize(rows->size_with_weak_rows(), 1);
     const bool usual =
         usual_equations && std::ranges::none_of(dormant, [&](RowIndex row) { return solution.used[row]; });
     if (usual && equations == &all_equations) {
@@ -121,8 +123,8 @@ struct Solver::Parts {
   }
 
   void find_changed(const Problem& problem, const Problem& last) {
-    changed.resize(present.size());
-    team.run_ranges(rows->size(), 2048, [&](RowIndex begin, RowIndex end) {
+    changed.resize(rows->size_with_weak_rows());
+    team.run_ranges(rows->size_with_weak_rows(), 2048, [&](RowIndex begin, RowIndex end) {
       for (RowIndex row = begin; row < end; ++row) {
         changed[row] = static_cast<int>(bits_of(problem.values_pu[row]) != bits_of(last.values_pu[row])) |
                        static_cast<int>(problem.variances[row] != last.variances[row]);
@@ -149,7 +151,7 @@ Solver::Solver(RowsPtr rows, const SolverOptions& options, Team& team)
 Solver::~Solver() = default;
 
 const Solution& Solver::Parts::solve(const Problem& problem, Want want, const Problem* last) {
-  MERIDIAN_CHECK(std::ssize(problem.values_pu) == rows->size() &&
+  MERIDIAN_CHECK(std::ssize(problem.values_pu) == rows->size_with_weak_rows() &&
                  problem.variances.size() == problem.values_pu.size());
   const Team::Standby standby(team);
   solution.in_doubt.clear();
@@ -157,9 +159,7 @@ const Solution& Solver::Parts::solve(const Problem& problem, Want want, const Pr
   if (want == Want::voltages_only) {
     observe(problem);
     equations->solve_roughly({problem, solution.used, observability.free_buses()}, solution.voltages_pu);
-    for (BusIndex bus = 0; bus < rows->bus_count(); ++bus) {
-      if (solution.observable[bus] == 0) solution.voltages_pu[bus] = {no_value, no_value};
-    }
+    blank_unobservable(*rows, solution);
     return solution;
   }
   std::vector<BusIndex> troubled = attempt(problem, want, last);
@@ -191,7 +191,7 @@ void Solver::expect(FlagsView present, FlagsView branch_open) {
   std::ignore = parts_->observability.useful_rows();
 }
 
-Complex Solver::covariance(BusIndex a, BusIndex b) const {
+Complex Solver::covariance(NodeIndex a, NodeIndex b) const {
   return parts_->equations->factor().inverse_entry(a, b);
 }
 
@@ -199,14 +199,14 @@ Complex Solver::covariance_across(BranchIndex branch) const {
   return parts_->equations->inverse_across(branch);
 }
 
-void Solver::covariance_block(std::span<const BusIndex> buses, std::span<Complex> block) const {
-  MERIDIAN_CHECK(block.size() == buses.size() * buses.size());
-  parts_->equations->factor().inverse_block(buses, block);
+void Solver::covariance_block(std::span<const NodeIndex> nodes, std::span<Complex> block) const {
+  MERIDIAN_CHECK(block.size() == nodes.size() * nodes.size());
+  parts_->equations->factor().inverse_block(nodes, block);
 }
 
-void Solver::multiply_by_covariance(std::span<Complex> by_bus) const {
-  MERIDIAN_CHECK(std::ssize(by_bus) == parts_->rows->bus_count());
-  parts_->equations->multiply_by_inverse(by_bus);
+void Solver::multiply_by_covariance(std::span<Complex> by_node) const {
+  MERIDIAN_CHECK(std::ssize(by_node) == parts_->rows->node_count());
+  parts_->equations->multiply_by_inverse(by_node);
 }
 
 }  // namespace meridian::solver

@@ -19,9 +19,13 @@ struct Problem {
   Stream<double> variances;   // By row. Positive, or `absent`; see SolverOptions for 0.
   Flags branch_open;          // By branch.
 
-  // Every row absent, and the branches as the model has them.
+  // Every row absent but the weak ones, which must stay, and the branches as the model has them.
   explicit Problem(const Rows& rows)
-      : values_pu(rows.size()), variances(rows.size(), absent), branch_open(rows.out_of_service()) {}
+      : values_pu(rows.size_with_weak_rows()),
+        variances(rows.size(), absent),
+        branch_open(rows.out_of_service()) {
+    for (const InnerNode& inner : rows.inner_nodes()) variances.push_back(inner.variance);
+  }
 };
 
 struct SolverOptions {
@@ -31,9 +35,9 @@ struct SolverOptions {
   // Keeps zero injections as constraints, which is slower but right for any variance, 0 included. Otherwise
   // they are weighted rows, and a variance below zero_injection_variance_min is raised to it.
   bool exact_zero_injections = false;
-  // Sets of buses among which covariance() must be quick, beyond those that share a row. They cost time in
+  // Sets of nodes among which covariance() must be quick, beyond those that share a row. They cost time in
   // every solve; covariance_block() serves rare questions without them.
-  std::vector<std::vector<BusIndex>> covariance_groups;
+  std::vector<std::vector<NodeIndex>> covariance_groups;
 };
 
 constexpr double zero_injection_variance_min = 1e-6;
@@ -42,8 +46,9 @@ constexpr double zero_injection_variance_min = 1e-6;
 constexpr double redundancy_min = 1e-3;
 
 struct Solution {
-  // By bus.
-  Flags observable;             // Exactly, however large its variance.
+  Flags observable;  // By bus. Exactly, however large its variance.
+
+  // By node.
   Stream<Complex> voltages_pu;  // NaN if unobservable or in doubt.
   Stream<double> variances;     // Infinite if unobservable or in doubt.
 
@@ -85,19 +90,19 @@ class Solver {
   // branches. If it has others, only time is lost. It changes nothing that the members below say.
   void expect(FlagsView present, FlagsView branch_open);
 
-  // E[error_a · conj(error_b)]: a look-up for buses that share a used row or a covariance group.
+  // E[error_a · conj(error_b)]: a look-up for nodes that share a used row or a covariance group.
   // Unobservable buses have finite entries, which cancel wherever only used rows are combined.
-  [[nodiscard]] Complex covariance(BusIndex a, BusIndex b) const;
+  [[nodiscard]] Complex covariance(NodeIndex a, NodeIndex b) const;
 
-  // The same for a branch's `from` and `to`, without a search.
+  // The same for a branch's Rows::from_node and `to` bus, without a search.
   [[nodiscard]] Complex covariance_across(BranchIndex branch) const;
 
-  // The same for any buses, row by row into buses.size()² entries. Costs tens of microseconds a bus.
-  void covariance_block(std::span<const BusIndex> buses, std::span<Complex> block) const;
+  // The same for any nodes, row by row into nodes.size()² entries. Costs tens of microseconds a node.
+  void covariance_block(std::span<const NodeIndex> nodes, std::span<Complex> block) const;
 
-  // Replaces a vector, by bus, with the covariance matrix times it. For a vector Hᴴ·W·d over used rows, that
+  // Replaces a vector, by node, with the covariance matrix times it. For a vector Hᴴ·W·d over used rows, that
   // is how far the estimate moves when the values move by d.
-  void multiply_by_covariance(std::span<Complex> by_bus) const;
+  void multiply_by_covariance(std::span<Complex> by_node) const;
 
  private:
   struct Parts;

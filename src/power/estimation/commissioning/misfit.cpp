@@ -74,20 +74,20 @@ double Misfit::score_of(RowIndex row) const { return residual_score(problem_, *s
 Misfit::Response Misfit::respond_to(std::span<const ChannelIndex> channels,
                                     std::span<const Complex> changes) const {
   Response response;
-  std::vector<Complex> pull(layout_.bus_count);
+  std::vector<Complex> pull(layout_.rows->node_count());
   for (std::size_t i = 0; i < channels.size(); ++i) {
     if (solution_->used[channels[i]] == 0) continue;
     const Complex weighted = changes[i] / problem_.variances[channels[i]];
     response.slope += std::conj(weighted) * solution_->residuals_pu[channels[i]];
     response.weight += (std::conj(weighted) * changes[i]).real();
     for (const solver::Term& term : layout_.rows->terms(channels[i]))
-      pull[term.bus] += std::conj(term.coefficient) * weighted;
+      pull[term.node] += std::conj(term.coefficient) * weighted;
   }
   std::vector<Complex> shift = pull;
   solver_.multiply_by_covariance(shift);
   response.curvature = response.weight;
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    if (pull[bus] != 0.0) response.curvature -= (std::conj(pull[bus]) * shift[bus]).real();
+  for (NodeIndex node = 0; node < std::ssize(pull); ++node) {
+    if (pull[node] != 0.0) response.curvature -= (std::conj(pull[node]) * shift[node]).real();
   }
   return response;
 }
@@ -143,13 +143,12 @@ BranchIndex Misfit::branch_that_fits(ChannelIndex channel, Complex reading) {
     if (std::ranges::any_of(layout_.currents_on[end.branch], is_own) || problem_.branch_open[end.branch] != 0)
       continue;
     const EndModel& model = layout_.end_model(end.branch, end.end);
-    const Complex current =
-        model.own * solution_->voltages_pu[meter.bus] + model.mutual * solution_->voltages_pu[end.far_bus];
+    const Complex current = model.current_at(solution_->voltages_pu);
     if (!std::isfinite(std::norm(current))) continue;
     std::array<Complex, 4> block;
-    solver_.covariance_block(std::array{meter.bus, end.far_bus}, block);
+    solver_.covariance_block(std::array{model.node, model.far_node}, block);
     const double variance = meter.variance_of(reading) + square(model_error_) * std::norm(reading) +
-                            variance_of_current(model, meter.bus, end.far_bus, *solution_, block[1]);
+                            variance_of_current(model, *solution_, block[1]);
     if (std::norm(current - reading) < alarm_score / 2 * variance &&
         variance < square(factor_sigma_max) * std::norm(reading))
       fitting.push_back(end.branch);

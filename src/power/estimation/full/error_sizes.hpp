@@ -14,11 +14,11 @@ inline double residual_score(const solver::Problem& problem, const solver::Solut
   return std::norm(solution.residuals_pu[row]) / (redundancy * problem.variances[row]);
 }
 
-// Of the current that a solution gives one end of a branch. `covariance` is of the near bus with the far one.
-inline double variance_of_current(const EndModel& end, BusIndex near, BusIndex far,
-                                  const solver::Solution& solution, Complex covariance) {
-  return std::max(0.0, std::norm(end.own) * solution.variances[near] +
-                           std::norm(end.mutual) * solution.variances[far] +
+// Of the current that a solution gives one end of a branch. `covariance` is of the near node with the far
+// one.
+inline double variance_of_current(const EndModel& end, const solver::Solution& solution, Complex covariance) {
+  return std::max(0.0, std::norm(end.own) * solution.variances[end.node] +
+                           std::norm(end.mutual) * solution.variances[end.far_node] +
                            2 * (end.own * std::conj(end.mutual) * covariance).real());
 }
 

@@ -23,11 +23,14 @@ FullSolve::FullSolve(const Layout& layout, const Taps& taps, double model_error,
       last_problem_(*layout.rows),
       solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
       neighbour_test_(layout, team),
-      residual_test_(layout, team, &taps) {}
+      residual_test_(layout, team, &taps),
+      impossible_moves_(layout) {}
 
 void FullSolve::weigh(std::span<const Complex> values_pu, const Selection& selection) {
   weights_.measure_flows(selection, values_pu);
   weights_.fill(selection, values_pu, problem_);
+  impossible_moves_.release_all(problem_);
+  taps_are_held_ = false;
 }
 
 // The rows that weigh() will keep.
@@ -65,14 +68,16 @@ FullSolve::Retrial FullSolve::retry(ChannelIndex channel, Complex value_pu) cons
     if (!term.applies(problem_.branch_open) || solution_->variances[term.bus] == solver::absent)
       return Retrial::untold;
   }
-  const double own =
-      meter.variance_of(value_pu) + (meter.is_current() ? square(model_error_) * std::norm(value_pu) : 0);
+  double own = meter.variance_of(value_pu);
+  if (meter.is_current())
+    own += (square(model_error_) + square(layout_.branches[meter.branch].tap_sigma)) * std::norm(value_pu);
   double others = 0;
   for (const solver::Term& a : terms) {
     for (const solver::Term& b : terms)
-      others += (a.coefficient * solver_.covariance(a.bus, b.bus) * std::conj(b.coefficient)).real();
+      others += (a.coefficient * solver_.covariance(a.node, b.node) * std::conj(b.coefficient)).real();
   }
-  const Complex expected = layout_.rows->evaluate(channel, solution_->voltages_pu, problem_.branch_open);
+  const Complex expected =
+      layout_.rows->evaluate_at_nodes(channel, solution_->voltages_pu, problem_.branch_open);
   if (std::norm(value_pu - expected) > failing_score * (own + others)) return Retrial::failed;
   return others <= telling_variance_ratio * own ? Retrial::passed : Retrial::untold;
 }
@@ -149,23 +154,23 @@ bool FullSolve::misses_as_by_a_tap(ChannelIndex voltage) const {
   return std::abs(miss.imag()) < turn_share * std::abs(miss.real()) && std::abs(miss.real()) < tap_move_max;
 }
 
-// Where a transformer explains a suspect as well as its sensor does, neither is trusted. The signed solve
-// allows for a moved tap and this one doesn't, so for a signed row that passed there it is the likelier
+// Where a fixed tap explains a suspect as well as its sensor does, neither is trusted. The signed solve
+// allows for its having moved and this one doesn't, so for a signed row that passed there it is the likelier
 // cause.
 bool FullSolve::blame_taps(const ResidualTest::Suspect& suspect, Selection& selection) const {
   if (!layout_.is_channel(suspect.row) || suspect.whole_station) return false;
   const Meter& meter = layout_.meters[suspect.row];
   if (!meter.is_signed && (meter.is_current() || !misses_as_by_a_tap(suspect.row))) return false;
-  const auto is_transformer = [&](const grid::BranchEnd& end) {
-    return layout_.branches[end.branch].transformer;
+  const auto has_fixed_tap = [&](const grid::BranchEnd& end) {
+    return layout_.branches[end.branch].has_fixed_tap();
   };
   if (meter.is_current()) {
-    if (!layout_.branches[meter.branch].transformer) return false;
+    if (!layout_.branches[meter.branch].has_fixed_tap()) return false;
     selection.set_branch(meter.branch, BranchState::in_doubt);
     return true;
   }
   const auto ends = layout_.topology.ends_at(meter.bus);
-  if (ends.empty() || !std::ranges::all_of(ends, is_transformer)) return false;
+  if (ends.empty() || !std::ranges::all_of(ends, has_fixed_tap)) return false;
   for (const grid::BranchEnd& end : ends) {
     if (selection.closed(end.branch)) selection.set_branch(end.branch, BranchState::in_doubt);
   }
@@ -310,6 +315,12 @@ void FullSolve::pull_back(BusIndex bus, const Selection& before, Selection& sele
 }
 
 void FullSolve::find_suspects(int round) {
+  if (const std::vector<BranchIndex> held = impossible_moves_.find(*solution_); !held.empty()) {
+    last_problem_ = problem_;
+    impossible_moves_.hold(held, *solution_, problem_);
+    taps_are_held_ = true;
+    solution_ = &solver_.solve_again(problem_, last_problem_);
+  }
   suspects_ = &residual_test_.find(problem_, *solution_, solver_, round,
                                    [&](RowIndex row) { return neighbour_test_.is_likely_fault(row); });
 }
@@ -352,7 +363,12 @@ void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quaran
 
 void FullSolve::finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection) {
   convicted_ = {};
+  blame_in_rounds(values_pu, anchor, selection);
+  if (taps_are_held_) solve(values_pu, selection);
+}
 
+void FullSolve::blame_in_rounds(std::span<const Complex> values_pu, SignedSolve& anchor,
+                                Selection& selection) {
   for (solves_ = 1;; ++solves_) {
     const auto& suspects = *suspects_;
     flag_odd_partners(selection);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "estimation/full/impossible_moves.hpp"
 #include "estimation/signed/signed_solve.hpp"
 #include "estimation/signed/signed_state.hpp"
 
@@ -26,7 +27,7 @@ class FullSolve {
   // By the last begin().
   [[nodiscard]] bool took_nothing_out() const { return nothing_taken_out_; }
   // After begin: finish will have to solve again.
-  [[nodiscard]] bool has_suspects() const { return !suspects_->empty(); }
+  [[nodiscard]] bool has_suspects() const { return !suspects_->empty() || taps_are_held_; }
   // After finish: what counts towards a quarantine, or towards its end.
   [[nodiscard]] Culprits convictions(std::span<const Complex> values_pu, const Selection& selection) const;
   // After begin, by bus: near a real event.
@@ -43,6 +44,7 @@ class FullSolve {
   void weigh(std::span<const Complex> values_pu, const Selection& selection);
   void expect(const Selection& selection);
   void find_suspects(int round);
+  void blame_in_rounds(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
   bool blame_plot(const ResidualTest::Suspect& suspect, Selection& selection) const;
   void blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu,
              const SignedSolve& anchor, Selection& selection);
@@ -72,6 +74,8 @@ class FullSolve {
   const solver::Solution* solution_ = nullptr;
   NeighbourTest neighbour_test_;
   ResidualTest residual_test_;
+  ImpossibleMoves impossible_moves_;
+  bool taps_are_held_ = false;  // In problem_, whose solution is then only for the tests.
   const std::vector<ResidualTest::Suspect>* suspects_ = nullptr;  // Of the last solve.
   Culprits convicted_;
   int solves_ = 0;

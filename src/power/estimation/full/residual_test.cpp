@@ -94,6 +94,26 @@ void ResidualTest::score_idle_branch(BranchIndex branch, const solver::Problem& 
   if (score > alarm_score) found.push_back({currents.front(), score});
 }
 
+// A weak row is never taken out. If it fails as it would with the tap beyond its range, the branch is the
+// suspect. A miss that no tap could make is left to the rows that show it.
+void ResidualTest::score_tap_changer(BranchIndex branch, const solver::Problem& problem,
+                                     const solver::Solution& solution) {
+  const RowIndex weak_row = layout_.rows->weak_row(branch);
+  const double score = residual_score(problem, solution, weak_row);
+  if (score <= candidate_score) return;
+  const BranchModel& model = layout_.branches[branch];
+  const Complex move = solution.residuals_pu[weak_row] / solution.voltages_pu[model.from];
+  if (!model.shifts_phase && !(std::abs(move.imag()) < tap_turn_share * std::abs(move.real()) &&
+                               std::abs(move.real()) < model.tap_reach + tap_move_max))
+    return;
+  std::vector<RowIndex> rows(layout_.currents_on[branch].begin(), layout_.currents_on[branch].end());
+  rows.insert(rows.end(),
+              {layout_.rows->zero_injection_row(model.from), layout_.rows->zero_injection_row(model.to)});
+  const auto used =
+      std::ranges::find_if(rows, [&](RowIndex row) { return row >= 0 && solution.used[row] != 0; });
+  if (used != rows.end()) candidates_.push_back({*used, score, false, branch});
+}
+
 // The solve averages a station's channels, though they may share one error. This works out what that adds to
 // a residual's variance. It takes a pass over the whole grid, and so is only for a few rows that only just
 // fail.
@@ -106,9 +126,9 @@ void ResidualTest::allow_for_shared_errors(const solver::Problem& problem, const
     return;
   for (Suspect& suspect : candidates_) {
     if (suspect.whole_station || suspect.score <= alarm_score) continue;
-    std::vector<Complex> reach(layout_.bus_count);
+    std::vector<Complex> reach(layout_.rows->node_count());
     for (const solver::Term& term : layout_.rows->terms(suspect.row)) {
-      if (term.applies(problem.branch_open)) reach[term.bus] += std::conj(term.coefficient);
+      if (term.applies(problem.branch_open)) reach[term.node] += std::conj(term.coefficient);
     }
     solver.multiply_by_covariance(reach);
     const double added = variance_from_shared_errors(
@@ -152,6 +172,8 @@ const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Probl
     if (score > candidate_score) candidates_.push_back({row, score});
   }
   allow_for_shared_errors(problem, solution, solver);
+  for (const solver::InnerNode& inner : layout_.rows->inner_nodes())
+    score_tap_changer(inner.branch, problem, solution);
   if (!candidates_.empty()) {
     std::vector<Suspect> idle;
     team_.run(taps_ != nullptr ? 2 : 1, [&](int task) {

@@ -21,7 +21,7 @@ class ResidualTest {
     bool in_shadow = false;      // A worse suspect may account for it.
   };
 
-  // With `taps`, a transformer can be a suspect too.
+  // With `taps`, a fixed tap can be a suspect too.
   ResidualTest(const Layout& layout, Team& team, const Taps* taps = nullptr);
 
   // Each round is less patient than the last, so that a few are enough. `is_likely` says which rows other
@@ -42,6 +42,8 @@ class ResidualTest {
                      std::vector<Suspect>& found) const;
   void score_idle_branch(BranchIndex branch, const solver::Problem& problem, const solver::Solution& solution,
                          std::vector<Suspect>& found) const;
+  void score_tap_changer(BranchIndex branch, const solver::Problem& problem,
+                         const solver::Solution& solution);
   void allow_for_shared_errors(const solver::Problem& problem, const solver::Solution& solution,
                                const solver::Solver& solver);
   void cast_shadow(RowIndex row, double level, int full_hops, int hops_max);

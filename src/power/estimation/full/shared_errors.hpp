@@ -14,7 +14,7 @@ inline bool has_shared_errors(const Layout& layout) {
 
 // What the errors that stations' channels share add to the variance of a weighted sum of residuals.
 // `weight_of` gives a channel's weight in that sum, and `reach` is the covariance times the sum's pull on the
-// buses.
+// nodes.
 template <class WeightOf>
 double variance_from_shared_errors(const Layout& layout, const solver::Problem& problem,
                                    const solver::Solution& solution, std::span<const Complex> reach,
@@ -25,8 +25,8 @@ double variance_from_shared_errors(const Layout& layout, const solver::Problem& 
     double apart = 0;
     for (auto [channel, last] = layout.channels_of(station); channel < last; ++channel) {
       if (solution.used[channel] == 0) continue;
-      const Complex pull =
-          std::conj(layout.rows->evaluate(channel, reach, problem.branch_open)) / problem.variances[channel];
+      const Complex pull = std::conj(layout.rows->evaluate_at_nodes(channel, reach, problem.branch_open)) /
+                           problem.variances[channel];
       const Complex part = (weight_of(channel) - pull) * problem.values_pu[channel];
       together += part;
       apart += std::norm(part);

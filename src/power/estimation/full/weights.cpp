@@ -10,12 +10,15 @@ Weights::Weights(const Layout& layout, ModelErrors errors, Team* team)
     : layout_(layout),
       errors_(errors),
       team_(team),
-      flows_(layout.branches.size() + 1),
-      open_(flows_.size()),
+      flows_(layout.branches.size() + 1 + layout.rows->inner_nodes().size()),
+      open_(layout.branches.size() + 1),
       nets_(layout.rows->size() - layout.channel_count + 1) {
   sensors_.reserve(layout.meters.size());
-  for (const Meter& meter : layout.meters)
-    sensors_.push_back({meter.variance_fixed, meter.variance_relative, meter.branch + 1});
+  for (const Meter& meter : layout.meters) {
+    const double tap_sigma =
+        meter.is_current() && meter.end == grid::End::from ? layout.branches[meter.branch].tap_sigma : 0;
+    sensors_.push_back({meter.variance_fixed, meter.variance_relative + square(tap_sigma), meter.branch + 1});
+  }
   const auto balance_at = [&](BusIndex bus) {
     const RowIndex row = layout.rows->zero_injection_row(bus);
     return (row >= 0 ? row : layout.rows->size()) - layout.channel_count;
@@ -23,10 +26,13 @@ Weights::Weights(const Layout& layout, ModelErrors errors, Team* team)
   lines_.reserve(layout.branches.size());
   for (const BranchModel& branch : layout.branches) {
     // Charging can cancel the flow at one end, but not the errors of the two.
-    lines_.push_back({static_cast<float>(branch.usual_flow_squared),
-                      static_cast<float>(branch.charging_squared / 4),
-                      static_cast<float>(branch.transformer ? square(errors.tap) * branch.series_squared : 0),
-                      {balance_at(branch.from), balance_at(branch.to)}});
+    lines_.push_back(
+        {static_cast<float>(branch.usual_flow_squared),
+         static_cast<float>(branch.charging_squared / 4),
+         static_cast<float>(branch.has_fixed_tap() ? square(errors.tap) * branch.series_squared : 0),
+         {balance_at(branch.from), balance_at(branch.to)},
+         branch.is_tap_changer() ? static_cast<std::int32_t>(open_.size()) : 0});
+    if (branch.is_tap_changer()) open_.push_back(1);  // It counts as no closed branch.
   }
   currents_.reserve(layout.meters.size());
   first_current_.resize(lines_.size() + 1);
@@ -39,9 +45,12 @@ Weights::Weights(const Layout& layout, ModelErrors errors, Team* team)
                          static_cast<std::int32_t>(leg_slots_.size())});
   };
   for (RowIndex row = layout.channel_count; row < layout.rows->size(); ++row) {
-    add_balance(square(errors.shunt) * std::norm(layout.rows->terms(row).front().coefficient));
+    add_balance(std::max(square(errors.shunt) * std::norm(layout.rows->terms(row).front().coefficient),
+                         square(layout.shunt_reaches_pu[layout.rows->bus_of(row)] / shunt_reach_sigmas)));
     for (const grid::BranchEnd& end : layout.topology.ends_at(layout.rows->bus_of(row))) {
       leg_slots_.push_back(end.branch + 1);
+      if (end.end == grid::End::from && lines_[end.branch].tap_slot != 0)
+        leg_slots_.push_back(lines_[end.branch].tap_slot);
       const auto currents = layout.currents_on[end.branch];
       if (currents.empty()) continue;
       Leg& leg = legs_.emplace_back(Leg{row - layout.channel_count, end.branch});
@@ -59,13 +68,12 @@ void Weights::in_ranges(int size, int grain, const Task& task) const {
   team_ != nullptr ? team_->run_ranges(size, grain, task) : task(0, size);
 }
 
-double Weights::variance_for(BranchIndex branch, double flow_squared, double share) const {
-  return square(share) * std::max<double>(flow_squared, lines_[branch].flow_min) +
-         lines_[branch].tap_variance;
-}
-
 void Weights::set_flow(BranchIndex branch, double flow_squared, double share) {
-  flows_[branch + 1].variance = variance_for(branch, flow_squared, share);
+  const Line& line = lines_[branch];
+  flows_[branch + 1].variance =
+      square(share) * std::max<double>(flow_squared, line.flow_min) + line.tap_variance;
+  if (line.tap_slot != 0)
+    flows_[line.tap_slot].variance = square(layout_.branches[branch].tap_sigma) * flow_squared;
 }
 
 void Weights::cut(BranchIndex branch, double flow_squared) {
@@ -109,16 +117,18 @@ void Weights::measure_branches(const Selection& selection, std::span<const Compl
       const double guess = std::max<double>(
           {line.usual_flow, std::norm(nets_[line.balances[0]]), std::norm(nets_[line.balances[1]])});
       const std::array<double, 2> choices{guess, flow.measured};
-      flow.variance = variance_for(branch, choices[flow.measured >= 0 ? 1 : 0], errors_.flow);
-    } else if (!selection.as_modelled(branch)) {
-      flow.variance = layout_.branches[branch].charging_squared;  // It may still be live from one end.
+      set_flow(branch, choices[flow.measured >= 0 ? 1 : 0], errors_.flow);
+      continue;
     }
+    if (lines_[branch].tap_slot != 0) flows_[lines_[branch].tap_slot].variance = 0;
+    // It may still be live from one end.
+    if (!selection.as_modelled(branch)) flow.variance = layout_.branches[branch].charging_squared;
   }
 }
 
 void Weights::fill(const Selection& selection, std::span<const Complex> values_pu,
                    solver::Problem& problem) const {
-  std::copy(open_.begin() + 1, open_.end(), problem.branch_open.begin());
+  std::copy_n(open_.begin() + 1, lines_.size(), problem.branch_open.begin());
   // Each piece has the channels and the zero injections of one stretch of the grid.
   const ChannelIndex channels = layout_.channel_count;
   const std::int64_t balances = layout_.rows->size() - channels;

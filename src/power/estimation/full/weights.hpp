@@ -8,7 +8,7 @@ namespace meridian::estimation {
 // How far the model may be from the real network, as sigmas.
 struct ModelErrors {
   double flow = 0;   // Share of each branch's flow.
-  double tap = 0;    // Of each transformer's ratio.
+  double tap = 0;    // Of each fixed ratio.
   double shunt = 0;  // Share of each bus's shunt.
 };
 
@@ -37,7 +37,8 @@ class Weights {
   void fill(const Selection& selection, std::span<const Complex> values_pu, solver::Problem& problem) const;
 
  private:
-  // A branch's slot is its index plus one. Slot 0 is for voltage channels, and has no error.
+  // A branch's slot is its index plus one. Slot 0 is for voltage channels, and has no error. After those,
+  // each tap changer has one for what its move adds at its `from` end.
   struct Flow {
     double measured = -1;
     double variance = 0;  // Of the current that the model gives it.
@@ -49,6 +50,7 @@ class Weights {
   struct Line {
     float usual_flow, flow_min, tap_variance;
     std::array<std::int32_t, 2> balances;  // At its ends; one past the last where there is no zero injection.
+    std::int32_t tap_slot;                 // 0 unless it is a tap changer.
   };
   // A metered branch at a zero injection. The current into it is sign · values[channel], for either channel.
   struct Leg {
@@ -64,7 +66,6 @@ class Weights {
 
   template <class Task>
   void in_ranges(int size, int grain, const Task& task) const;
-  [[nodiscard]] double variance_for(BranchIndex branch, double flow_squared, double share) const;
   void sum_currents(const Selection& selection, std::span<const Complex> values_pu, int begin, int end);
   void measure_branches(const Selection& selection, std::span<const Complex> values_pu, BranchIndex begin,
                         BranchIndex end);

@@ -34,21 +34,24 @@ Balance balance_at(const Layout& layout, const Solved& solved, const Selection& 
   const auto is_used = [&](ChannelIndex channel) { return solution.used[channel] != 0; };
 
   // A shunt may have been switched out, or as much again in.
-  Balance balance{{injection_of(shunt * voltage), {std::abs(shunt.real()), std::abs(shunt.imag())}}};
+  Balance balance{
+      {injection_of(shunt * voltage),
+       {std::abs(shunt.real()), std::max<double>(std::abs(shunt.imag()), layout.shunt_reaches_pu[bus])}}};
   for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
     const bool is_unknown = has_unknown_flow(solution, selection, end.branch, end.far_bus);
     balance.is_whole = balance.is_whole && !is_unknown;
     if (is_unknown || solved.problem.branch_open[end.branch] != 0) continue;
     const EndModel& here = layout.end_model(end.branch, end.end);
-    const Complex flow = injection_of(here.own * voltage + here.mutual * solution.voltages_pu[end.far_bus]);
+    const Complex flow = injection_of(here.current_at(solution.voltages_pu));
     const Complex across = solved.solver.covariance_across(end.branch);
     const bool is_metered = std::ranges::any_of(layout.currents_on[end.branch], is_used);
     // Sigmas are summed, which holds however the branches' errors are correlated.
     const double sigma =
-        std::sqrt(variance_of_current(here, bus, end.far_bus, solution,
-                                      end.end == grid::End::from ? across : std::conj(across))) +
-        (is_metered ? 0 : model_error * size_of(flow));
-    const bool hides_a_tap = !is_metered && layout.branches[end.branch].transformer;
+        std::sqrt(
+            variance_of_current(here, solution, end.end == grid::End::from ? across : std::conj(across))) +
+        ((is_metered ? 0 : model_error) + layout.branches[end.branch].tap_reach / alarm_sigmas) *
+            size_of(flow);
+    const bool hides_a_tap = !is_metered && layout.branches[end.branch].has_fixed_tap();
     const Balance::Part part{flow, alarm_sigmas * Complex{sigma, sigma},
                              hides_a_tap ? tap_move_max * size_of(here.mutual) : 0, end.far_bus};
     balance.sum.add(part);

@@ -156,6 +156,8 @@ void BendFit::add_injection(const Evidence& evidence, BusIndex bus, Loading load
   Complex own = layout_.model->network.buses[bus].shunt_pu;
   Complex current = own * voltage;
   double flows_squared = 0;
+  double controls_variance = square(layout_.shunt_reaches_pu[bus] / shunt_reach_sigmas);
+  const auto is_used = [&](ChannelIndex channel) { return evidence.solution.used[channel] != 0; };
   terms_.clear();
   for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
     if (evidence.selection.branch(end.branch) == BranchState::in_doubt) return;
@@ -163,6 +165,14 @@ void BendFit::add_injection(const Evidence& evidence, BusIndex bus, Loading load
     const EndModel& here = layout_.end_model(end.branch, end.end);
     own += here.own;
     current += here.own * voltage + here.mutual * voltages_pu_[end.far_bus];
+    // A tap stays where the solution has it. With no meter, that may be anywhere in its range.
+    if (const RowIndex weak_row = layout_.rows->weak_row(end.branch); weak_row >= 0) {
+      const Complex per_move = end.end == grid::End::from ? here.own : here.mutual;
+      current -= per_move * evidence.solution.residuals_pu[weak_row];
+      if (std::ranges::none_of(layout_.currents_on[end.branch], is_used))
+        controls_variance += std::norm(per_move) * (1 - evidence.solution.redundancies[weak_row]) *
+                             evidence.problem.variances[weak_row];
+    }
     flows_squared += layout_.branches[end.branch].usual_flow_squared;
     if (unknown_of_[end.far_bus] >= 0) terms_.push_back({unknown_of_[end.far_bus], here.mutual});
   }
@@ -173,10 +183,10 @@ void BendFit::add_injection(const Evidence& evidence, BusIndex bus, Loading load
   const Complex surprise =
       direction * std::conj(current) - limits.range.nearest_to(loading.level * limits.usual_pu);
   // A generator's reactive power is whatever holds its voltage, so a surprise there says little.
-  const double weight =
-      1 /
-      (square(loading.scatter * model_.radii_pu[bus]) + (limits.has_generator ? square(surprise.imag()) : 0) +
-       square(model_error_share * model_error_) * flows_squared + square(current_sigma_min_pu));
+  const double weight = 1 / (square(loading.scatter * model_.radii_pu[bus]) +
+                             (limits.has_generator ? square(surprise.imag()) : 0) +
+                             square(model_error_share * model_error_) * flows_squared + controls_variance +
+                             square(current_sigma_min_pu));
   for (const Term& one : terms_) {
     const Complex weighted = weight * std::conj(one.factor);
     sides_[one.unknown] += weighted * direction * std::conj(surprise);

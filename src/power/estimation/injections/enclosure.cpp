@@ -21,7 +21,8 @@ double turn_max(double share) { return share < 1 ? share * (1 + 0.42 * square(sh
 }  // namespace
 
 Enclosure::Enclosure(const Layout& layout, const InjectionModel& model, Team& team)
-    : model_(model),
+    : layout_(layout),
+      model_(model),
       rows_(*layout.rows),
       team_(team),
       shares_(std::min(team.threads(), shares_max)),
@@ -31,7 +32,7 @@ Enclosure::Enclosure(const Layout& layout, const InjectionModel& model, Team& te
       radii_pu_(layout.bus_count) {
   for (Share& share : shares_) {
     share.guesses_pu = share.centres_pu = centres_pu_;
-    share.radii_pu = radii_pu_;
+    share.radii_pu = share.by_controls_pu = radii_pu_;
   }
 }
 
@@ -150,6 +151,39 @@ void Enclosure::factor(int index) {
     share.network.finish_row(bus, own);
   }
   share.network.take_moduli();
+  if (layout_.controls_move) allow_for_controls(share);
+}
+
+// To the model's network, a switched shunt is one more current into its bus. A moved tap is two, nearly equal
+// and opposite, at the transformer's ends. It also scales the flow at its own end, which is taken to be at
+// most twice the case's, as a load is.
+void Enclosure::allow_for_controls(Share& share) const {
+  std::vector<SparseFactor::Couple> couples;
+  for (const BusIndex bus : share.rim) share.by_controls_pu[bus] = 0;
+  for (const Free& free : share.free)
+    share.by_controls_pu[free.bus] = credible_voltage_max_pu * layout_.shunt_reaches_pu[free.bus];
+  const auto is_own = [&](BusIndex bus) { return share_of_[model_.ranks[bus]] == &share - shares_.data(); };
+  for (const solver::InnerNode& inner : rows_.inner_nodes()) {
+    const auto [from, to] = rows_.ends_of(inner.branch);
+    if (branch_open_[inner.branch] != 0 || (!is_own(from) && !is_own(to))) continue;
+    const BranchModel& branch = layout_.branches[inner.branch];
+    const double move_pu = credible_voltage_max_pu * branch.tap_reach;
+    const Complex at_from = move_pu * layout_.end_model(inner.branch, grid::End::from).own;
+    const Complex at_to = move_pu * layout_.end_model(inner.branch, grid::End::to).mutual;
+    if (is_own(from))
+      share.by_controls_pu[from] +=
+          branch.tap_reach * (2 * std::sqrt(branch.usual_flow_squared) + small_flow_pu);
+    if (!is_own(to)) {
+      share.by_controls_pu[from] += size_of(at_from);
+    } else if (!is_own(from)) {
+      share.by_controls_pu[to] += size_of(at_to);
+    } else if (model_.ranks[from] < model_.ranks[to]) {
+      couples.push_back({from, to, at_from, at_to});
+    } else {
+      couples.push_back({to, from, at_to, at_from});
+    }
+  }
+  share.network.spread(share.by_controls_pu, couples);
 }
 
 // A bus's current turns with its own voltage, which isn't known yet. The voltages at no load serve as a
@@ -181,6 +215,7 @@ void Enclosure::find_radii(Share& share) const {
       radius = model_.radii_pu[free.bus] + turn * model_.centre_sizes_pu[free.bus];
     }
     share.network.spread(share.radii_pu);
+    for (const Free& free : share.free) share.radii_pu[free.bus] += share.by_controls_pu[free.bus];
   }
 }
 

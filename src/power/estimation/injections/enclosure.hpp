@@ -8,8 +8,8 @@
 namespace meridian::estimation {
 
 // A circle for each bus's voltage. It holds the truth if the anchored buses are within their circles and five
-// sigmas of the signed solve, every other bus injects something within its limits, and the network is as
-// given.
+// sigmas of the signed solve, every other bus injects something within its limits, every tap and shunt is
+// within its range, and the network is otherwise as given.
 class Enclosure {
  public:
   Enclosure(const Layout& layout, const InjectionModel& model, Team& team);
@@ -41,7 +41,8 @@ class Enclosure {
     // By bus. Each has its own, as neighbours in memory are often in different shares.
     std::vector<Complex> guesses_pu, centres_pu;
     std::vector<double> radii_pu;
-    std::vector<BusIndex> rim;  // The pinned buses that it touches.
+    std::vector<double> by_controls_pu;  // The part of the radius that is for taps and shunts.
+    std::vector<BusIndex> rim;           // The pinned buses that it touches.
   };
 
   std::vector<BusIndex> pin();
@@ -50,9 +51,11 @@ class Enclosure {
   void share_out();
   void mend_shares(std::span<const BusIndex> changed);
   void factor(int index);
+  void allow_for_controls(Share& share) const;
   void find_centres(Share& share) const;
   void find_radii(Share& share) const;
 
+  const Layout& layout_;
   const InjectionModel& model_;
   const solver::Rows& rows_;
   Team& team_;

@@ -36,8 +36,13 @@ void add_row(const Layout& layout, BusIndex bus, InjectionModel& model) {
   Complex own = layout.model->network.buses[bus].shunt_pu;
   for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
     if (layout.rows->out_of_service()[end.branch] != 0) continue;
-    own += layout.end_model(end.branch, end.end).own;
-    model.terms.push_back({layout.end_model(end.branch, end.end).mutual, end.far_bus});
+    const EndModel& here = layout.end_model(end.branch, end.end);
+    if (here.node == bus) {
+      own += here.own;
+    } else {
+      model.terms.push_back({.coefficient = here.own, .node = here.node});
+    }
+    model.terms.push_back({.coefficient = here.mutual, .node = here.far_node});
   }
   model.terms.push_back({own, bus});
   model.rows.push_back(
@@ -80,7 +85,8 @@ void order_nodes(const Layout& layout, InjectionModel& model) {
     for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
       const EndModel& here = layout.end_model(end.branch, end.end);
       model.legs.push_back({end.far_bus, end.branch, here.own, here.mutual,
-                            layout.end_model(end.branch, grid::opposite(end.end)).mutual});
+                            layout.end_model(end.branch, grid::opposite(end.end)).mutual, here.node,
+                            here.far_node});
     }
     model.ranks[bus] = static_cast<std::int32_t>(model.nodes.size());
     model.nodes.push_back(

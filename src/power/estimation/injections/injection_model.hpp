@@ -45,7 +45,8 @@ struct InjectionModel {
     BusIndex far_bus;
     BranchIndex branch;
     Complex own, mutual;
-    Complex far_mutual;  // What this bus's voltage adds to the far one's current.
+    Complex far_mutual;        // What this bus's voltage adds to the far one's current.
+    NodeIndex node, far_node;  // As in EndModel.
   };
   Stream<Node> nodes;
   Stream<Leg> legs;
@@ -63,11 +64,11 @@ struct InjectionModel {
   Stream<solver::Term> terms;
   std::vector<BusIndex> signed_firm_buses;  // Those that a signed channel touches.
 
-  // NaN if a voltage that it needs is.
+  // From voltages by node. NaN if one that it needs is.
   [[nodiscard]] Complex injection_at(std::size_t row, std::span<const Complex> voltages_pu) const {
     Complex current;
     for (std::int32_t term = rows[row].first_term; term < rows[row].last_term; ++term)
-      current += terms[term].coefficient * voltages_pu[terms[term].bus];
+      current += terms[term].coefficient * voltages_pu[terms[term].node];
     return direction_of(voltages_pu[rows[row].bus]) * std::conj(current);
   }
 };

@@ -85,6 +85,35 @@ std::vector<double> SparseFactor::inverse_diagonal() const {
   return diagonal;
 }
 
+// Each couple is substituted exactly through its first few ancestors in the elimination tree. By then most of
+// it has cancelled, and what is left goes on as sizes.
+void SparseFactor::spread(std::span<double> sizes, std::span<const Couple> couples) const {
+  constexpr int exact_steps = 3;  // All the rest would narrow the median loose bound by under 2%.
+  std::vector<std::pair<Index, double>> substituted;
+  std::vector<Complex> values(sizes.size());
+  std::vector<Index> reached;
+  for (const Couple& couple : couples) {
+    values[couple.earlier] = couple.at_earlier;
+    values[couple.later] = couple.at_later;
+    Index at = couple.earlier;
+    for (int step = 0; step < exact_steps && at >= 0; ++step, at = nodes_[at].parent) {
+      const Complex value = std::exchange(values[at], {});
+      substituted.emplace_back(at, std::sqrt(std::norm(value)));
+      // A column has all the later rows of its children, so these are all that the couple has reached.
+      reached.clear();
+      for (std::int32_t link = nodes_[at].first_link; link >= 0; link = links_[link].next) {
+        const Step<Complex>& lower = exact_.forward[links_[link].forward];
+        values[lower.target] -= lower.factor * value;
+        reached.push_back(lower.target);
+      }
+    }
+    for (const Index row : reached) sizes[row] += std::sqrt(std::norm(std::exchange(values[row], {})));
+  }
+  worst_.go_forward(sizes);
+  for (const auto& [row, size] : substituted) sizes[row] += size;
+  worst_.go_back(sizes);
+}
+
 void SparseFactor::take_moduli() {
   const auto take = [](const std::vector<Step<Complex>>& exact, std::vector<Step<double>>& worst) {
     worst.resize(exact.size());

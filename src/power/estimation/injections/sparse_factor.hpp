@@ -37,6 +37,14 @@ class SparseFactor {
   // much the same angle.
   void spread(std::span<double> sizes) const { worst_.apply(sizes); }
 
+  // Two neighbours' values that change by these, times one unknown factor of size 1 or less.
+  struct Couple {
+    Index earlier, later;
+    Complex at_earlier, at_later;
+  };
+  // The same, with couples on top. Those do cancel, as the currents at the two ends of a branch do.
+  void spread(std::span<double> sizes, std::span<const Couple> couples) const;
+
  private:
   // values[target] -= factor · values[source]
   template <class Number>
@@ -51,7 +59,13 @@ class SparseFactor {
     std::vector<Step<Number>> backward;  // To be taken from the last to the first.
 
     void apply(std::span<Number> values) const {
+      go_forward(values);
+      go_back(values);
+    }
+    void go_forward(std::span<Number> values) const {
       for (const Step<Number>& step : forward) values[step.target] -= step.factor * values[step.source];
+    }
+    void go_back(std::span<Number> values) const {
       for (const auto& [row, inverse] : inverse_pivots) values[row] *= inverse;
       for (auto step = backward.rbegin(); step != backward.rend(); ++step)
         values[step->target] -= step->factor * values[step->source];

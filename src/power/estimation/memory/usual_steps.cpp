@@ -64,7 +64,7 @@ UsualSteps::UsualSteps(const Layout& layout) : layout_(layout) {
     const std::complex<float> idle(layout.end_model(branch, grid::End::from).per_voltage);
     const auto variance_for = [&](double flow_variance) {
       return static_cast<float>(flow_variance / model.series_squared +
-                                (model.transformer ? square(tap_sigma) : 0));
+                                (model.has_fixed_tap() ? square(tap_sigma) : 0));
     };
     const float unseen =
         variance_for(square(solved ? case_share : 1) * model.usual_flow_squared + square(case_floor_pu));
@@ -133,7 +133,7 @@ bool UsualSteps::lately_carried_flow(BranchIndex branch) const {
          std::norm(steps_[branch].ratio - memory.idle_ratio) > 4 * memory.flow_floor_variance;
 }
 
-void UsualSteps::remember(Instant time, std::span<const BusState> buses, const Flags& disturbed,
+void UsualSteps::remember(Instant time, const State& state, const Flags& disturbed,
                           const Selection& selection) {
   if (time <= last_) return;
   const auto gap_s = static_cast<float>(last_ == Instant::min() ? 1e-3 : to_seconds(time - last_));
@@ -143,12 +143,17 @@ void UsualSteps::remember(Instant time, std::span<const BusState> buses, const F
     return (bus.status == BusStatus::contested || bus.sigma_pu <= anchored_sigma_max_pu) &&
            std::norm(bus.voltage_pu) > square(live_voltage_min_pu);
   };
+  const std::vector<BusState>& buses = state.buses;
   for (BranchIndex branch = 0; branch < std::ssize(steps_); ++branch) {
+    const NodeIndex node = layout_.rows->from_node(branch);
+    const std::complex<float> from(node < layout_.bus_count
+                                       ? buses[node].voltage_pu
+                                       : state.inner_voltages_pu[node - layout_.bus_count]);
     Memory& memory = memories_[branch];
     Step& step = steps_[branch];
     memory.unseen_s += gap_s;
-    if (is_sound(buses[memory.from]) && is_sound(buses[memory.to]) && selection.closed(branch)) {
-      const std::complex<float> from(buses[memory.from].voltage_pu);
+    if (is_sound(buses[memory.from]) && is_sound(buses[memory.to]) && selection.closed(branch) &&
+        !std::isnan(from.real())) {
       const std::complex<float> miss =
           std::complex<float>(buses[memory.to].voltage_pu) * std::conj(from) / std::norm(from) - step.ratio;
       memory.watched_s =

@@ -12,7 +12,7 @@ namespace meridian::estimation {
 class UsualSteps {
  public:
   struct Step {
-    std::complex<float> ratio;  // V_to / V_from.
+    std::complex<float> ratio;  // V_to / V_from, or over the inner voltage at a tap changer.
     float variance = 0;         // Of an honest timestamp's ratio about that.
   };
 
@@ -29,8 +29,7 @@ class UsualSteps {
   [[nodiscard]] bool lately_carried_flow(BranchIndex branch) const;
   // A timestamp that is not later than all before it is passed over. `disturbed` goes by bus: a real event
   // has changed the steps there, and they are learnt anew.
-  void remember(Instant time, std::span<const BusState> buses, const Flags& disturbed,
-                const Selection& selection);
+  void remember(Instant time, const State& state, const Flags& disturbed, const Selection& selection);
 
   [[nodiscard]] LearntSteps learnt() const;
   // Goes on from another solver's, as if this one had paused since then. It does so, and returns true, only

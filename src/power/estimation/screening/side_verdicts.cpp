@@ -9,8 +9,6 @@
 namespace meridian::estimation {
 namespace {
 
-constexpr double tap_turn_share = 0.3;  // Under load, a moved tap also turns the view a little.
-
 constexpr int pocket_hops = 8;  // A pocket of a forgery is at most so far from the next.
 constexpr int rim_hops = 4;
 constexpr float pocket_fit = -1;  // Enough for a side that is off in the same direction as a forgery.
@@ -37,10 +35,6 @@ void SideVerdicts::describe() {
     side.stations += std::exchange(side.last_station, station) != station ? 1 : 0;
   }
 
-  const auto crosses_transformer = [&](ChannelIndex channel) {
-    const BranchIndex branch = layout_.meters[channel].branch;
-    return branch >= 0 && layout_.branches[branch].transformer;
-  };
   for_each_conflict([&](ChannelIndex own, ChannelIndex other) {
     Side& side = side_of(own);
     side.contradicted = true;
@@ -52,9 +46,16 @@ void SideVerdicts::describe() {
     const double radial =
         square(std::sqrt(std::norm(view.voltage_pu)) - std::sqrt(std::norm(rival.voltage_pu)));
     side.only_rotated &= radial < alarm_score / 2 * variance;
-    side.only_taps &= (crosses_transformer(own) || crosses_transformer(other)) &&
-                      gap - radial < alarm_score / 2 * variance + square(tap_turn_share) * radial &&
-                      radial < square(tap_move_max);
+    const double turn_variance =
+        variance - layout_.sights[own].tap_variance - layout_.sights[other].tap_variance;
+    const bool is_radial = gap - radial < alarm_score / 2 * turn_variance + square(tap_turn_share) * radial;
+    const auto tap_explains = [&](ChannelIndex channel) {
+      if (!layout_.meters[channel].is_current()) return false;
+      const BranchModel& branch = layout_.branches[layout_.meters[channel].branch];
+      return branch.transformer && (is_radial || branch.shifts_phase) &&
+             radial < square(branch.tap_reach + tap_move_max);
+    };
+    side.only_taps &= tap_explains(own) || tap_explains(other);
   });
 }
 

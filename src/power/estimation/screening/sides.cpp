@@ -50,6 +50,22 @@ float fit_of(float miss_squared, float variance) {
   return std::max(fit_min, rough_log(spread / variance) - miss_squared * lie_variance / (variance * spread));
 }
 
+// Across a tap changer, which changes the size of a voltage, and turns it only if it is a phase shifter. The
+// miss has two real parts, and each has half the say.
+float fit_across_tap(const BranchModel& branch, std::complex<float> miss, std::complex<float> voltage,
+                     float variance) {
+  const std::complex<float> parts = miss * std::conj(voltage) / std::sqrt(std::norm(voltage) + 1e-30F);
+  const float blurred = variance + branch.tap_sigma * branch.tap_sigma;
+  return (fit_of(2 * parts.real() * parts.real(), blurred) +
+          fit_of(2 * parts.imag() * parts.imag(), branch.shifts_phase ? blurred : variance)) /
+         2;
+}
+
+bool is_across_a_ratio(const Layout& layout, ChannelIndex channel) {
+  return layout.sights[channel].tap_variance > 0 &&
+         !layout.branches[layout.meters[channel].branch].shifts_phase;
+}
+
 }  // namespace
 
 Sides::Sides(const Layout& layout, Team& team)
@@ -65,8 +81,10 @@ Sides::Sides(const Layout& layout, Team& team)
       bus_of_claim_(layout.bus_count) {
   for (const ChannelIndex channel : layout.signed_channels) signed_channels_[channel] = 1;
   std::iota(bus_of_claim_.begin(), bus_of_claim_.end(), 0);
-  for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel)
+  for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
     claim_of_[channel] = layout.meters[channel].seen_bus;
+    if (is_across_a_ratio(layout, channel)) across_ratios_.push_back(channel);
+  }
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) claims_at_[bus] = {bus, bus + 1};
   // In a batch, buses with equally many views come together, so that the loops over those are predicted.
   std::iota(weighing_order_.begin(), weighing_order_.end(), 0);
@@ -76,8 +94,15 @@ Sides::Sides(const Layout& layout, Team& team)
   for (BranchIndex branch = 0; branch < layout.rows->branch_count(); ++branch) {
     if (branch > 0 && branch % branches_per_batch == 0)
       first_current_.push_back(static_cast<std::int32_t>(currents_.size()));
-    for (const ChannelIndex current : layout.currents_on[branch])
+    for (const ChannelIndex current : layout.currents_on[branch]) {
       currents_.push_back({current, layout.sights[current].voltage, branch});
+      if (!layout.branches[branch].is_tap_changer()) continue;
+      // That view is too blurred to vouch for anything, but the station may read the far bus itself.
+      for (const ChannelIndex far : layout.viewers_of[layout.meters[current].seen_bus]) {
+        if (!layout.meters[far].is_current() && layout.meters[far].station == layout.meters[current].station)
+          currents_.push_back({far, layout.sights[current].voltage, branch});
+      }
+    }
   }
   first_current_.push_back(static_cast<std::int32_t>(currents_.size()));
 }
@@ -131,6 +156,34 @@ void Sides::weigh_bus(BusIndex bus) {
   if (agree && weight > 0) claims_[bus] = mean;
 }
 
+// The part of their difference that no move of that tap could make.
+float Sides::turn_score(ChannelIndex across_tap, const View& other) const {
+  const Sight& sight = layout_.sights[across_tap];
+  const View& view = views_[across_tap];
+  const std::complex<float> along = layout_.meters[across_tap].end == grid::End::from
+                                        ? sight.per_voltage * views_[sight.voltage].voltage_pu
+                                        : view.voltage_pu;
+  const float aside = ((view.voltage_pu - other.voltage_pu) * std::conj(along)).imag();
+  return aside * aside /
+         ((std::norm(along) + 1e-30F) * (view.variance - sight.tap_variance + other.variance));
+}
+
+void Sides::split_turned_buses() {
+  for (const ChannelIndex channel : across_ratios_) {
+    const BusIndex bus = claim_of_[channel];
+    if (!(turn_score(channel, claims_[bus]) > alarm_score)) continue;
+    claims_[bus] = {};
+    signed_claims_[bus] = 0;
+    is_split_[bus] = 1;
+  }
+}
+
+bool Sides::contradict(ChannelIndex first, ChannelIndex second) const {
+  return score_between(views_[first], views_[second]) > alarm_score ||
+         (is_across_a_ratio(layout_, first) && turn_score(first, views_[second]) > alarm_score) ||
+         (is_across_a_ratio(layout_, second) && turn_score(second, views_[first]) > alarm_score);
+}
+
 void Sides::split_claims() {
   for (const BusIndex bus : split_) {
     claims_at_[bus].first = static_cast<Claim>(claims_.size());
@@ -175,7 +228,7 @@ const std::vector<ViewPair>& Sides::compare(const solver::Problem& problem) {
   solver::for_each_flag(is_split_, 1, [&](BusIndex bus) { split_.push_back(bus); });
   const auto find_conflicts = [&](int at, std::vector<ViewPair>& found) {
     for_each_pair_at(split_[at], [&](ChannelIndex first, ChannelIndex second) {
-      if (score_between(views_[first], views_[second]) > alarm_score) found.push_back({first, second});
+      if (contradict(first, second)) found.push_back({first, second});
     });
   };
   team_.run(split_.empty() ? 1 : 2, [&](int task) {
@@ -317,8 +370,11 @@ inline void Sides::add_link(Claim first, Claim second, float fit, Batch& batch) 
     if (!selection.closed(branch)) continue;
     const UsualSteps::Step step = usual_->across(branch);
     const auto add = [&](Claim from, Claim to, int is_measured) {
-      const float fit = fit_of(std::norm(claims_[to].voltage_pu - step.ratio * claims_[from].voltage_pu),
-                               step.variance + claims_[from].variance + claims_[to].variance);
+      const std::complex<float> miss = claims_[to].voltage_pu - step.ratio * claims_[from].voltage_pu;
+      const float variance = step.variance + claims_[from].variance + claims_[to].variance;
+      const float fit = layout_.rows->weak_row(branch) < 0 ? fit_of(std::norm(miss), variance)
+                                                           : fit_across_tap(layout_.branches[branch], miss,
+                                                                            claims_[to].voltage_pu, variance);
       add_link(from, to, fit + static_cast<float>(is_measured) * measured_bonus, batch);
       return fit < jump_fit;
     };
@@ -455,7 +511,8 @@ void Sides::carry_expectations(const Selection& selection) {
   });
   const auto carry = [&](BranchIndex branch, BusIndex near, BusIndex far, bool forward) {
     const UsualSteps::Step& step = usual_->across(branch);
-    const float variance = expected_[near].variance + step.variance;
+    const float tap_sigma = layout_.branches[branch].tap_sigma;
+    const float variance = expected_[near].variance + step.variance + tap_sigma * tap_sigma;
     if (variance >= expected_[far].variance || !selection.closed(branch)) return false;
     const std::complex<float> ratio = forward ? step.ratio : std::conj(step.ratio) / std::norm(step.ratio);
     expected_[far] = {expected_[near].voltage_pu * ratio, variance};
@@ -578,9 +635,10 @@ float Sides::fit_of_step(ChannelIndex current) const {
   const UsualSteps::Step& step = usual_->across(meter.branch);
   const View& from = views_[meter.end == grid::End::from ? meter.voltage : current];
   const View& to = views_[meter.end == grid::End::from ? current : meter.voltage];
-  // The voltage's own noise is in both, and cancels.
-  const float noise =
-      views_[current].variance - layout_.sights[current].voltage_gain * views_[meter.voltage].variance;
+  // The voltage's own noise is in both, and cancels. A tap's move is in neither.
+  const float noise = views_[current].variance -
+                      layout_.sights[current].voltage_gain * views_[meter.voltage].variance -
+                      layout_.sights[current].tap_variance;
   return fit_of(std::norm(to.voltage_pu - step.ratio * from.voltage_pu),
                 step.variance + std::max(noise, 0.0F));
 }

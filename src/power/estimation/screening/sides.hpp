@@ -107,6 +107,9 @@ class Sides {
 
   void prefetch(ChannelIndex channel) const;
   void weigh_bus(BusIndex bus);
+  [[nodiscard]] float turn_score(ChannelIndex across_tap, const View& other) const;
+  void split_turned_buses();
+  [[nodiscard]] bool contradict(ChannelIndex first, ChannelIndex second) const;
   void split_claims();
   template <class Visit>
   void for_each_pair_at(BusIndex bus, const Visit& visit) const;
@@ -130,6 +133,7 @@ class Sides {
   Stream<View> views_;             // By channel.
   Flags signed_channels_, sharp_;  // By channel.
   Stream<BusIndex> weighing_order_;
+  std::vector<ChannelIndex> across_ratios_;     // The currents whose views a tap can scale, but not turn.
   Stream<Current> currents_;                    // In order of their branches.
   std::vector<std::int32_t> first_current_{0};  // By batch of branches, and one more.
   Flags signed_claims_, doubted_claims_;

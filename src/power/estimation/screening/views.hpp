@@ -21,7 +21,7 @@ inline View view_from(const Layout& layout, const solver::Problem& problem, Chan
   return {sight.per_reading * Narrow(problem.values_pu[channel]) +
               sight.per_voltage * Narrow(problem.values_pu[sight.voltage]),
           sight.reading_gain * static_cast<float>(problem.variances[channel]) +
-              sight.voltage_gain * static_cast<float>(problem.variances[sight.voltage])};
+              sight.voltage_gain * static_cast<float>(problem.variances[sight.voltage]) + sight.tap_variance};
 }
 
 // For views of different stations, whose errors are independent. It is 0 if either doesn't exist.

@@ -163,16 +163,19 @@ void Proof::note_arrival(Way way, const Current& arrival) {
 
 // Open or closed, it takes no more to its far end than enters it, times its ratio, and its charging.
 void Proof::pass_unproven(BusIndex bus, Way way, const Current& current) {
-  const double most_pu = size_of(current.into.value_pu) + current.into.radius_pu();
+  const double most_pu = current.into.most_pu();
   Known passing = current.into.times(-1);
   double drop_pu = 0;
   for (const grid::BranchEnd& end : way) {
     TwoPort alone;
     alone.add(layout_, end);
     const Transfer transfer(alone);
+    const double tap_reach = layout_.branches[end.branch].tap_reach;
     passing.event_pu += std::sqrt(layout_.branches[end.branch].charging_squared) +
-                        size_of(1.0 + transfer.current_per_current) * most_pu;
-    drop_pu = std::max(drop_pu, size_of(transfer.voltage_per_current) * most_pu);
+                        size_of(1.0 + transfer.current_per_current) * most_pu +
+                        tap_reach * size_of(transfer.current_per_current) * most_pu;
+    drop_pu = std::max(
+        drop_pu, size_of(transfer.voltage_per_current) * most_pu + tap_reach * voltages_[bus]->most_pu());
   }
   const double lowest_pu = size_of(voltages_[bus]->value_pu) - voltages_[bus]->radius_pu() - drop_pu;
   note_arrival(way, {passing, std::clamp(lowest_pu, 0.0, current.lowest_voltage_pu)});
@@ -186,11 +189,13 @@ std::optional<Proof::Crossing> Proof::cross(BusIndex bus, Way way, const Current
   TwoPort closed;
   double charging_pu = 0;
   double tap_sigma = 0;
+  double tap_reach = 0;
   for (const grid::BranchEnd& end : way) {
     const BranchModel& model = layout_.branches[end.branch];
     if (selection_->closed(end.branch)) closed.add(layout_, end);
     charging_pu += std::sqrt(model.charging_squared);
     if (model.transformer) tap_sigma = tap_error * model_error_;
+    tap_reach = std::max<double>(tap_reach, model.tap_reach);
   }
 
   // With its far end open a way draws its charging, or that of some of its branches.
@@ -213,6 +218,15 @@ std::optional<Proof::Crossing> Proof::cross(BusIndex bus, Way way, const Current
         std::sqrt(square(model_error_ * (size_pu + charging_pu / 2)) * std::norm(by.voltage_per_current) +
                   square(tap_sigma) * std::norm(voltage.value_pu));
     arrival.model_sigma_pu += tap_sigma * size_of(arrival.value_pu) + charging_error * charging_pu;
+    if (tap_reach > 0) {
+      // A tap changer scales the voltage one way and the current the other. Units in parallel that are out of
+      // step also drive a current round each other, and scale that.
+      voltage.event_pu += tap_reach * (size_of(by.voltage_per_voltage) * near.most_pu() +
+                                       size_of(by.voltage_per_current) * into.most_pu());
+      const double circulating_pu =
+          way.size() > 1 ? tap_reach * size_of(branches.mutual) * near.most_pu() : 0;
+      arrival.event_pu += tap_reach * (arrival.most_pu() + 2 * charging_pu + circulating_pu);
+    }
     return std::pair{voltage, arrival};
   };
   auto [voltage, arrival] = carry(closed);
@@ -276,7 +290,9 @@ void Proof::cross_by_balance(BusIndex bus) {
   const auto ends = layout_.topology.ends_at(bus);
   const Known& voltage = *voltages_[bus];
   Known shunt = voltage.times(layout_.rows->terms(row).front().coefficient);
-  shunt.model_sigma_pu += shunt_error * model_error_ * size_of(shunt.value_pu);
+  const bool is_switched = layout_.shunt_reaches_pu[bus] > 0;
+  shunt.model_sigma_pu += (is_switched ? 1 : shunt_error) * model_error_ * size_of(shunt.value_pu);
+  shunt.event_pu += layout_.shunt_reaches_pu[bus] * voltage.most_pu();
 
   // All the unmetered branches to one neighbour make one way.
   const auto leads = [&](const grid::BranchEnd& end) {

@@ -12,7 +12,7 @@
 namespace meridian::estimation {
 
 // Sigmas, as multiples of the model error, so that a model declared exact has none. At the default of 2%,
-// five of them cover a tap that moved by 2.5%, and a shunt that was switched out.
+// five of them cover a fixed tap that was moved by 2.5%, and a fixed shunt that was taken out.
 constexpr double tap_error = 0.25;
 constexpr double shunt_error = 12.5;
 
@@ -23,7 +23,8 @@ constexpr double shunt_error = 12.5;
 // signed readings show to enter it, and that no open branch could draw. That current is read there, or it is
 // what a zero injection has left over once the currents of all its other branches, in service or not, are
 // known in the same way. No current is ever worked out from two voltages, since that takes its branch to be
-// sound. What may have gone into a short circuit on the way, and not to the far end, widens the circle.
+// sound. What may have gone into a short circuit on the way, and not to the far end, widens the circle. So
+// does the whole range of each tap changer and switched shunt on the way.
 //
 // A meter's window may straddle a switching or a short circuit. Its current is then a mean of two, and shows
 // no branch sound. So a circle is steady only if each current that it crossed with was much the same at a
@@ -51,6 +52,7 @@ class Proof {
     double rise_pu = 0;  // and risen.
 
     [[nodiscard]] double radius_pu() const;
+    [[nodiscard]] double most_pu() const { return size_of(value_pu) + radius_pu(); }
     [[nodiscard]] Known times(Complex factor) const;
     [[nodiscard]] Known plus(const Known& other) const;
     [[nodiscard]] double widening_to_hold(const Known& other) const;

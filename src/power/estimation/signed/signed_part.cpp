@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "grid/cell_model.hpp"
 #include "solver/observability.hpp"
 
 namespace meridian::estimation {
@@ -68,6 +69,7 @@ Layout SignedPart::extract(const Layout& whole) {
     branch.from = find(buses, branch.from);
     branch.to = find(buses, branch.to);
   }
+  part->tap_changers = grid::tap_changers_on(branches, model.tap_changers);
 
   std::vector<StationIndex> stations;
   for (StationIndex index = 0; index < std::ssize(model.stations); ++index) {
@@ -91,7 +93,7 @@ Layout SignedPart::extract(const Layout& whole) {
     breakers.push_back(index);
     part->breakers.push_back(std::move(breaker));
   }
-  return {std::move(part), std::move(usual_voltages_pu), whole.revision};
+  return {std::move(part), std::move(usual_voltages_pu), whole.revision, !whole.controls_move};
 }
 
 }  // namespace meridian::estimation

@@ -128,7 +128,7 @@ void SignedSolve::cut_measured_branches(BranchIndex begin, BranchIndex end) {
     const auto currents = layout_.currents_on[branch];
     if (may_be_open(flow_on(layout_, selection_, inputs_.values_pu, branch))) {
       weights_.cut(branch, flow_squared + layout_.meters[currents.front()].variance_fixed);
-    } else if (layout_.branches[branch].transformer && currents.size() > 1) {
+    } else if (layout_.branches[branch].has_fixed_tap() && currents.size() > 1) {
       // A moved tap is one error in both ends' rows, so they mustn't average it down.
       weights_.scale_error(branch, std::numbers::sqrt2);
     }
@@ -144,13 +144,9 @@ std::optional<double> SignedSolve::infer_flow(BranchIndex branch, const solver::
     return std::nullopt;
   }
   const EndModel& from = layout_.end_model(branch, grid::End::from);
-  const EndModel& to = layout_.end_model(branch, grid::End::to);
-  const Complex v_from = first.voltages_pu[model.from];
-  const Complex v_to = first.voltages_pu[model.to];
-  const double into_from = std::norm(from.own * v_from + from.mutual * v_to);
-  const double into_to = std::norm(to.own * v_to + to.mutual * v_from);
-  const double noise =
-      variance_of_current(from, model.from, model.to, first, flow_solver_.covariance_across(branch));
+  const double into_from = std::norm(from.current_at(first.voltages_pu));
+  const double into_to = std::norm(layout_.end_model(branch, grid::End::to).current_at(first.voltages_pu));
+  const double noise = variance_of_current(from, first, flow_solver_.covariance_across(branch));
   const double flow_squared = std::max(into_from, into_to) + noise;
   // The flow into an empty stub is only what the model's shunts would draw if it were live.
   const bool assumed = empty_stubs_[model.from] != 0 || empty_stubs_[model.to] != 0;

@@ -57,6 +57,8 @@ BusStates::BusStates(const Analysis& analysis, double model_error, bool asks_for
       witnesses_(layout_, asks_for_ties ? spurs_ : spurs_.first(0), model_error),
       taps_(analysis.taps),
       observability_(analysis.series_rows),
+      sharp_(analysis.series_rows, {}, solver::Observability::WeakRows::left_out),
+      sharp_unflagged_(analysis.series_rows, {}, solver::Observability::WeakRows::left_out),
       stray_max_pu_(model_error > 0 ? anchored_sigma_max_pu / 2 : solver::absent),
       empty_stubs_(empty_stubs(layout_)),
       wanted_(layout_.bus_count) {
@@ -86,7 +88,7 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
   });
   mark_around(layout_, unfinished, withheld_hops, withheld_);
 
-  observable_unflagged_ = &evidence.full.observable;
+  rests_on_flagged_.assign(layout_.bus_count, 0);
   if (!any_flagged) return;
   Flags present(layout_.rows->size());
   for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
@@ -94,7 +96,18 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
         selection.standing(row) == Standing::used && evidence.problem.variances[row] != solver::absent ? 1
                                                                                                        : 0;
   }
-  observable_unflagged_ = &observability_.analyse(present, evidence.problem.branch_open);
+  const Flags& open = evidence.problem.branch_open;
+  const Flags& observable = observability_.analyse(present, open);
+  std::ranges::transform(observable, rests_on_flagged_.begin(), std::logical_not{});
+  if (layout_.rows->inner_nodes().empty()) return;
+
+  // So does a bus of which, without them, only a tap changer's range would be known.
+  const Flags& sharp_unflagged = sharp_unflagged_.analyse(present, open);
+  for (RowIndex row = 0; row < layout_.rows->size(); ++row)
+    present[row] = evidence.problem.variances[row] != solver::absent ? 1 : 0;
+  const Flags& sharp = sharp_.analyse(present, open);
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
+    rests_on_flagged_[bus] |= sharp[bus] > sharp_unflagged[bus] ? 1 : 0;
 }
 
 void BusStates::mark_unsteady(const Evidence& evidence, const Selection& selection) {
@@ -413,7 +426,7 @@ BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) const {
   const bool is_borne_out = anchors(evidence.undisputed, bus) &&
                             std::norm(state.voltage_pu - evidence.undisputed.voltages_pu[bus]) <=
                                 alarm_score * evidence.undisputed.variances[bus];
-  if ((is_absurd && !is_borne_out) || (*observable_unflagged_)[bus] == 0) {
+  if ((is_absurd && !is_borne_out) || rests_on_flagged_[bus] != 0) {
     state.status = BusStatus::contested;
     if (has_signed_value) state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
   }

@@ -63,6 +63,7 @@ class BusStates {
   Witnesses witnesses_;
   const Taps& taps_;
   solver::Observability observability_;
+  solver::Observability sharp_, sharp_unflagged_;  // Without the weak rows.
   double stray_max_pu_;
   bool has_dead_buses_as_modelled_ = true;
 
@@ -82,7 +83,7 @@ class BusStates {
   Flags adrift_;
   Flags beside_liars_;
   Flags near_crowds_;
-  const Flags* observable_unflagged_ = nullptr;
+  Flags rests_on_flagged_;
 };
 
 }  // namespace meridian::estimation

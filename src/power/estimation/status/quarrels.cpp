@@ -20,7 +20,8 @@ bool is_seen_by_two_stations(const Layout& layout, const Selection& selection, B
   return std::ranges::any_of(layout.viewers_of[bus], [&](ChannelIndex viewer) {
     const Meter& meter = layout.meters[viewer];
     if (!selection.in_use(viewer) || meter.voltage < 0 || !selection.in_use(meter.voltage) ||
-        (meter.is_current() && !selection.closed(meter.branch)))
+        (meter.is_current() &&
+         (!selection.closed(meter.branch) || layout.branches[meter.branch].is_tap_changer())))
       return false;
     if (first < 0) first = meter.station;
     return meter.station != first;
@@ -32,8 +33,8 @@ double miss_of(const Layout& layout, std::span<const Complex> voltages_pu, const
                Complex reading_pu) {
   if (!meter.is_current()) return size_of(reading_pu - voltages_pu[meter.bus]);
   const EndModel& end = layout.end_model(meter);
-  return size_of(end.per_current * reading_pu + end.per_voltage * voltages_pu[meter.bus] -
-                 voltages_pu[meter.seen_bus]);
+  return size_of(end.per_current * reading_pu + end.per_voltage * voltages_pu[end.node] -
+                 voltages_pu[end.far_node]);
 }
 
 // How far off the bus is if what it seems to draw beyond its limits goes into a short circuit on a line
@@ -48,7 +49,7 @@ double shift_by_excess(const Layout& layout, const InjectionModel& injections, c
   for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
     if (!selection.closed(end.branch)) continue;
     const EndModel& here = layout.end_model(end.branch, end.end);
-    current += here.own * voltages_pu[bus] + here.mutual * voltages_pu[end.far_bus];
+    current += here.current_at(voltages_pu);
     if (!layout.branches[end.branch].transformer)
       impedance_squared = std::max(impedance_squared, std::norm(here.per_current));
   }

@@ -34,6 +34,8 @@ void WitnessSearch::add_balance(BusIndex bus) {
     if (measured == currents.end()) {
       equation.buses.terms.front().factor += near.own;
       equation.buses.add(end.far_bus, near.mutual);
+      if (const RowIndex weak_row = layout_.rows->weak_row(end.branch); weak_row >= 0)
+        equation.rows.add(weak_row, end.end == grid::End::from ? -near.own : -near.mutual);
     } else if (layout_.meters[*measured].end == end.end) {
       equation.rows.add(*measured, -1);
     } else {
@@ -78,6 +80,8 @@ void WitnessSearch::add_view(ChannelIndex viewer, Complex factor, Sum<terms_max>
   if (!meter.is_current()) return sum.add(viewer, factor);
   sum.add(viewer, factor * layout_.end_model(meter).per_current);
   sum.add(meter.voltage, factor * layout_.end_model(meter).per_voltage);
+  if (const RowIndex weak_row = layout_.rows->weak_row(meter.branch); weak_row >= 0)
+    sum.add(weak_row, meter.end == grid::End::from ? factor * layout_.end_model(meter).per_voltage : -factor);
 }
 
 // Finds the mix of the gathered equations in which every unknown but the target cancels, by projecting the

@@ -171,7 +171,7 @@ class Witnesses::Hearing {
 Witnesses::Witnesses(const Layout& layout, std::span<const std::int32_t> spurs, double model_error)
     : layout_(layout),
       spurs_(spurs),
-      speakers_(layout.rows->size()),
+      speakers_(layout.rows->size_with_weak_rows(), the_model),
       views_(layout.channel_count),
       outcomes_(layout.bus_count),
       hopeless_(layout.bus_count),

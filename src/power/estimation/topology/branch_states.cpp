@@ -113,8 +113,7 @@ std::set<BranchIndex> unmetered_suspects(const Layout& layout, const Selection& 
     double flows_squared = 0;
     for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
       if (end.branch == suspect || !selection.closed(end.branch)) continue;
-      const EndModel& model = layout.end_model(end.branch, end.end);
-      const Complex current = model.own * voltages_pu[bus] + model.mutual * voltages_pu[end.far_bus];
+      const Complex current = layout.end_model(end.branch, end.end).current_at(voltages_pu);
       net += current;
       flows_squared += std::norm(current);
     }
@@ -151,9 +150,10 @@ EndsComparison compare_ends(const Layout& layout, const Selection& selection,
   constexpr double bias = 0.003;
   constexpr double tap_range = 0.02;
   const BranchModel& branch = layout.branches[near.branch];
-  const double variance = near.variance_of(values_pu[current]) + far.variance_of(far_current) +
-                          square(branch.transformer ? tap_range : bias) * std::norm(far_current) +
-                          square(charging_error) * branch.charging_squared;
+  const double variance =
+      near.variance_of(values_pu[current]) + far.variance_of(far_current) +
+      (square(branch.transformer ? tap_range : bias) + square(branch.tap_sigma)) * std::norm(far_current) +
+      square(charging_error) * branch.charging_squared;
   return {std::norm(values_pu[current] - implied) / variance, std::norm(implied) / variance};
 }
 

@@ -52,7 +52,7 @@ FaultDraws::Injection FaultDraws::injection_at(BusIndex bus, const Solved& solve
     if (has_unknown_flow(solved.solution, selection, leg.branch, leg.far_bus)) {
       gaps = (31 * gaps + leg.branch) % 1'000'000'007 + 1;
     } else if (selection.closed(leg.branch)) {
-      current += leg.own * voltages_pu[bus] + leg.mutual * voltages_pu[leg.far_bus];
+      current += leg.own * voltages_pu[leg.node] + leg.mutual * voltages_pu[leg.far_node];
     }
   }
   return {direction_of(voltages_pu[bus]) * std::conj(current), gaps};

@@ -46,15 +46,14 @@ InferredFlows::InferredFlows(const Layout& layout, const InjectionModel& injecti
   }
 }
 
-Complex InferredFlows::current_into(BusIndex bus, const grid::BranchEnd& end, const Solved& solved) const {
+Complex InferredFlows::current_into(const grid::BranchEnd& end, const Solved& solved) const {
   if (solved.problem.branch_open[end.branch] != 0) return 0;
-  const EndModel& here = layout_.end_model(end.branch, end.end);
-  return here.own * solved.solution.voltages_pu[bus] + here.mutual * solved.solution.voltages_pu[end.far_bus];
+  return layout_.end_model(end.branch, end.end).current_at(solved.solution.voltages_pu);
 }
 
-double InferredFlows::variance_into(BusIndex bus, const grid::BranchEnd& end, const Solved& solved) const {
+double InferredFlows::variance_into(const grid::BranchEnd& end, const Solved& solved) const {
   const Complex across = solved.solver.covariance_across(end.branch);
-  return variance_of_current(layout_.end_model(end.branch, end.end), bus, end.far_bus, solved.solution,
+  return variance_of_current(layout_.end_model(end.branch, end.end), solved.solution,
                              end.end == grid::End::from ? across : std::conj(across));
 }
 
@@ -64,7 +63,8 @@ std::optional<InferredFlows::Sum> InferredFlows::left_by_meters(const Leg& leg, 
   constexpr double tap_error = 0.02;
   const Complex voltage = solved.solution.voltages_pu[leg.bus];
   Complex sum = layout_.rows->terms(leg.row).front().coefficient * voltage;
-  double variance = std::norm(sum) / alarm_score;  // The shunt may have been switched out.
+  // The shunt may have been switched.
+  double variance = std::max(std::norm(sum), square(layout_.shunt_reaches_pu[leg.bus])) / alarm_score;
   for (const grid::BranchEnd& end : layout_.topology.ends_at(leg.bus)) {
     if (end.branch == leg.end.branch || solved.problem.branch_open[end.branch] != 0) continue;
     const auto currents = layout_.currents_on[end.branch];
@@ -81,8 +81,9 @@ std::optional<InferredFlows::Sum> InferredFlows::left_by_meters(const Leg& leg, 
     const EndModel& here = layout_.end_model(end.branch, end.end);
     const BranchModel& branch = layout_.branches[end.branch];
     sum += here.when_far_open * voltage + here.mutual / layout_.end_model(meter).own * current;
-    variance += square(charging_error) * branch.charging_squared +
-                (branch.transformer ? square(tap_error) * std::norm(current) : 0);
+    variance +=
+        square(charging_error) * branch.charging_squared +
+        (branch.transformer ? (square(tap_error) + square(branch.tap_sigma)) * std::norm(current) : 0);
   }
   return Sum{std::sqrt(std::norm(sum)), std::sqrt(variance)};
 }
@@ -91,10 +92,10 @@ std::optional<InferredFlows::Sum> InferredFlows::left_by_meters(const Leg& leg, 
 // together, as when an island parts.
 bool InferredFlows::has_vanished(const Leg& leg, const Solved& solved, const Selection& selection) const {
   constexpr double telling_sigmas = 4;
-  if (!(std::norm(current_into(leg.bus, leg.end, solved)) < leg.vanished_squared)) return false;
+  if (!(std::norm(current_into(leg.end, solved)) < leg.vanished_squared)) return false;
   const auto is_open = [&](const grid::BranchEnd& other) { return has_opened(selection, other.branch); };
   return std::ranges::any_of(layout_.topology.ends_at(leg.bus), is_open) ||
-         square(telling_sigmas) * variance_into(leg.bus, leg.end, solved) < leg.usual_squared;
+         square(telling_sigmas) * variance_into(leg.end, solved) < leg.usual_squared;
 }
 
 // Noise takes a steady flow from the first of these to the second once in 10^8 timestamps.
@@ -156,7 +157,7 @@ bool InferredFlows::has_fallen(std::size_t index, Instant time, const Solved& so
                                const Remembered& remembered, const Selection& selection) {
   const Leg& leg = legs_[index];
   const Complex power_pu =
-      direction_of(solved.solution.voltages_pu[leg.bus]) * std::conj(current_into(leg.bus, leg.end, solved));
+      direction_of(solved.solution.voltages_pu[leg.bus]) * std::conj(current_into(leg.end, solved));
   if (std::isnan(power_pu.real())) return leg.memory.lost;
   Memory& memory = seen_.emplace_back(index, leg.memory).second;
   if (const std::optional<Sum> sum = left_by_meters(leg, solved)) {
@@ -175,12 +176,12 @@ bool InferredFlows::has_fallen(std::size_t index, Instant time, const Solved& so
   }
   // A meter that drops out beside it takes back nothing that the sum showed.
   if ((memory.lost_by_sum || memory.told_since) &&
-      std::norm(power_pu) < square(back_sigmas) * variance_into(leg.bus, leg.end, solved))
+      std::norm(power_pu) < square(back_sigmas) * variance_into(leg.end, solved))
     return true;
   memory.lost_by_sum = false;
   memory.told_since.reset();
   if (std::norm(power_pu) < leg.vanished_squared &&
-      memory.was_clear_of_noise(leg.usual_squared, variance_into(leg.bus, leg.end, solved))) {
+      memory.was_clear_of_noise(leg.usual_squared, variance_into(leg.end, solved))) {
     memory.lost = memory.carried = true;
     memory.mean_pu = memory.last_pu = power_pu;
   }
@@ -191,20 +192,20 @@ bool InferredFlows::has_fallen(std::size_t index, Instant time, const Solved& so
 // When an unmetered branch opens, the model has it carry a great flow. The zero injection sends that on into
 // the one bus that nothing else shows, and moves that bus to make it fit.
 void InferredFlows::doubt_if_overfed(const Leg& leg, const Solved& solved, Selection& selection) const {
-  const double flow_squared = std::norm(current_into(leg.bus, leg.end, solved));
+  const double flow_squared = std::norm(current_into(leg.end, solved));
   if (!(flow_squared > square(absurd_flow_pu) + 4 * leg.usual_squared)) return;
   if (!injections_.buses[leg.bus].is_firm) return;  // The case's own solution doesn't balance here.
   const BusIndex far = leg.end.far_bus;
   const Complex voltage = solved.solution.voltages_pu[far];
   Complex current = layout_.model->network.buses[far].shunt_pu * voltage;
-  for (const grid::BranchEnd& end : layout_.topology.ends_at(far)) current += current_into(far, end, solved);
+  for (const grid::BranchEnd& end : layout_.topology.ends_at(far)) current += current_into(end, solved);
   const Complex injection = direction_of(voltage) * std::conj(current);
   const double excess_squared = std::norm(injection - injections_.buses[far].range.nearest_to(injection));
   if (!(std::min(excess_squared, flow_squared) >
-        square(absurd_flow_pu) + alarm_score * variance_into(leg.bus, leg.end, solved)))
+        square(absurd_flow_pu) + alarm_score * variance_into(leg.end, solved)))
     return;
   for (const grid::BranchEnd& end : layout_.topology.ends_at(leg.bus)) {
-    const double fed_squared = std::norm(current_into(leg.bus, end, solved));
+    const double fed_squared = std::norm(current_into(end, solved));
     if (end.far_bus != far && layout_.currents_on[end.branch].empty() && 4 * fed_squared > flow_squared &&
         fed_squared > 4 * layout_.branches[end.branch].usual_flow_squared)
       selection.set_branch(end.branch, BranchState::in_doubt);
@@ -226,9 +227,9 @@ bool InferredFlows::hangs_loose(BusIndex bus, const Solved& solved, const Select
   if (std::ranges::any_of(ends, is_open)) return true;
   const auto is_switched = [&](const grid::BranchEnd& end) { return !selection.as_modelled(end.branch); };
   return std::ranges::any_of(ends, is_switched) && std::ranges::all_of(ends, [&](const grid::BranchEnd& end) {
-           return !selection.closed(end.branch) || std::norm(current_into(bus, end, solved)) <
-                                                       square(idle_sigmas) * variance_into(bus, end, solved) +
-                                                           layout_.branches[end.branch].charging_squared;
+           return !selection.closed(end.branch) ||
+                  std::norm(current_into(end, solved)) < square(idle_sigmas) * variance_into(end, solved) +
+                                                             layout_.branches[end.branch].charging_squared;
          });
 }
 

@@ -55,8 +55,8 @@ class InferredFlows {
     Memory memory;
   };
 
-  [[nodiscard]] Complex current_into(BusIndex bus, const grid::BranchEnd& end, const Solved& solved) const;
-  [[nodiscard]] double variance_into(BusIndex bus, const grid::BranchEnd& end, const Solved& solved) const;
+  [[nodiscard]] Complex current_into(const grid::BranchEnd& end, const Solved& solved) const;
+  [[nodiscard]] double variance_into(const grid::BranchEnd& end, const Solved& solved) const;
   [[nodiscard]] std::optional<Sum> left_by_meters(const Leg& leg, const Solved& solved) const;
   [[nodiscard]] bool has_vanished(const Leg& leg, const Solved& solved, const Selection& selection) const;
   [[nodiscard]] Instant running_since(Instant time) const;

@@ -13,11 +13,16 @@ constexpr double voltage_gap_pu = 0.02;       // Over five sigmas of the differe
 
 }  // namespace
 
-// Either end may feed the charging.
+// Either end may feed the charging. What a tap changer could account for is left out.
 double idle_gap_squared(const Layout& layout, BranchIndex branch, Complex from_pu, Complex to_pu) {
   const auto fed_from = [&](grid::End end, Complex near_pu, Complex far_pu) {
     const EndModel& model = layout.end_model(branch, end);
-    return std::norm((model.per_voltage + model.per_current * model.when_far_open) * near_pu - far_pu);
+    const Complex idle_pu = (model.per_voltage + model.per_current * model.when_far_open) * near_pu;
+    const double gap_pu = size_of(idle_pu - far_pu);
+    const double along_pu =
+        layout.branches[branch].shifts_phase ? gap_pu : std::abs(size_of(idle_pu) - size_of(far_pu));
+    const double beyond_pu = std::max(0.0, along_pu - layout.branches[branch].tap_reach * size_of(idle_pu));
+    return square(gap_pu) - square(along_pu) + square(beyond_pu);
   };
   return std::min(fed_from(grid::End::from, from_pu, to_pu), fed_from(grid::End::to, to_pu, from_pu));
 }

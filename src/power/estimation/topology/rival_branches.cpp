@@ -50,8 +50,8 @@ class Retrial {
     double variance = 0;
   };
 
-  [[nodiscard]] Complex voltage_at(BusIndex bus) const {
-    return bus == bus_ ? voltage_pu_ : solution_.voltages_pu[bus];
+  [[nodiscard]] Complex voltage_at(NodeIndex node) const {
+    return node == bus_ ? voltage_pu_ : solution_.voltages_pu[node];
   }
   [[nodiscard]] bool has_branch(RowIndex row, BranchIndex branch) const {
     const auto terms = layout_.rows->terms(row);
@@ -63,9 +63,9 @@ class Retrial {
     Miss miss{-problem_.values_pu[row], problem_.variances[row]};
     for (const solver::Term& term : layout_.rows->terms(row)) {
       if (!term.applies(problem_.branch_open) || (term.branch == without && without >= 0)) continue;
-      miss.size_pu += term.coefficient * voltage_at(term.bus);
+      miss.size_pu += term.coefficient * voltage_at(term.node);
       miss.variance +=
-          std::norm(term.coefficient) * (term.bus == bus_ ? variance_ : solution_.variances[term.bus]);
+          std::norm(term.coefficient) * (term.node == bus_ ? variance_ : solution_.variances[term.node]);
     }
     return miss;
   }
@@ -82,7 +82,7 @@ class Retrial {
     constexpr double move_min = 0.01;
     constexpr double turn_share = 0.3;
     const BranchModel& branch = layout_.branches[end.branch];
-    if (!branch.transformer) return false;
+    if (!branch.has_fixed_tap()) return false;
     const EndModel& here = layout_.end_model(end.branch, end.end);
     const Complex per_move = (end.end == grid::End::from ? here.own : here.mutual) * voltage_at(branch.from);
     const Complex move = miss_of(row, -1).size_pu / per_move;
@@ -132,7 +132,7 @@ void doubt_rival_branches(const Layout& layout, std::span<const Complex> values_
     Complex voltage = values_pu[channel];
     double variance = meter.variance_of(voltage);
     if (meter.is_current()) {
-      if (!selection.closed(meter.branch)) return;
+      if (!selection.closed(meter.branch) || layout.branches[meter.branch].is_tap_changer()) return;
       const EndModel& end = layout.end_model(meter);
       variance = std::norm(end.per_current) * (variance + square(model_error) * std::norm(voltage)) +
                  std::norm(end.per_voltage) * solution.variances[meter.bus];

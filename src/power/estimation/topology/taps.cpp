@@ -18,7 +18,7 @@ constexpr double tap_move_min = 0.005;
 // No solve uses a row that says nothing of any observable bus, so a tap in it moves nothing.
 void drop_useless_rows(const Layout& layout, solver::Problem& problem) {
   Flags present(layout.rows->size());
-  std::ranges::transform(problem.variances, present.begin(),
+  std::ranges::transform(std::span(problem.variances).first(present.size()), present.begin(),
                          [](double variance) { return variance != solver::absent; });
   solver::Observability observability(layout.rows);
   observability.analyse(present, problem.branch_open);
@@ -38,9 +38,9 @@ Taps::Taps(const Layout& layout, double model_error) : layout_(layout), exposure
   std::vector<std::vector<solver::Term>> pulls;
   solver::SolverOptions options;
   for (const Transformer& transformer : transformers_) {
-    std::vector<BusIndex>& group = options.covariance_groups.emplace_back();
+    std::vector<NodeIndex>& group = options.covariance_groups.emplace_back();
     for (const solver::Term& term : pulls.emplace_back(pull_of(transformer, usual)))
-      group.push_back(term.bus);
+      group.push_back(term.node);
   }
   Team alone(1);
   solver::Solver solver(layout.rows, options, alone);
@@ -50,7 +50,7 @@ Taps::Taps(const Layout& layout, double model_error) : layout_(layout), exposure
     double followed = 0;
     for (const solver::Term& a : pulls[index]) {
       for (const solver::Term& b : pulls[index])
-        followed += (std::conj(a.coefficient) * solver.covariance(a.bus, b.bus) * b.coefficient).real();
+        followed += (std::conj(a.coefficient) * solver.covariance(a.node, b.node) * b.coefficient).real();
     }
     transformers_[index].information = transformers_[index].weight - followed;
   }
@@ -64,7 +64,7 @@ Taps::Taps(const Layout& layout, double model_error) : layout_(layout), exposure
 void Taps::list_transformers(const solver::Problem& usual) {
   for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
     const BranchModel& model = layout_.branches[branch];
-    if (!model.transformer || usual.branch_open[branch] != 0) continue;
+    if (!model.has_fixed_tap() || usual.branch_open[branch] != 0) continue;
     Transformer transformer{branch};
     const auto add = [&](RowIndex row, grid::End end) {
       if (row < 0 || usual.variances[row] == solver::absent ||
@@ -82,14 +82,14 @@ void Taps::list_transformers(const solver::Problem& usual) {
   }
 }
 
-// Hᴴ·W·d by bus, where d is how the rows miss. The covariance matrix times it is how the estimate moves.
+// Hᴴ·W·d by node, where d is how the rows miss. The covariance matrix times it is how the estimate moves.
 std::vector<solver::Term> Taps::pull_of(const Transformer& transformer, const solver::Problem& usual) const {
   std::vector<solver::Term> pull;
   for (const auto& [row, per_move] : transformer.misses) {
     for (const solver::Term& term : layout_.rows->terms(row)) {
       if (!term.applies(usual.branch_open)) continue;
-      auto at = std::ranges::find(pull, term.bus, &solver::Term::bus);
-      if (at == pull.end()) at = pull.insert(at, {.bus = term.bus});
+      auto at = std::ranges::find(pull, term.node, &solver::Term::node);
+      if (at == pull.end()) at = pull.insert(at, {.node = term.node});
       at->coefficient += std::conj(term.coefficient) * per_move / usual.variances[row];
     }
   }
@@ -104,10 +104,10 @@ void Taps::find_exposures(const std::vector<std::vector<solver::Term>>& pulls, c
   std::mt19937 random(1);  // Every replica must get the same.
   std::vector<double> shares_squared(layout_.bus_count);
   for (int probe = 0; probe < probes; ++probe) {
-    std::vector<Complex> shifts(layout_.bus_count);
+    std::vector<Complex> shifts(layout_.rows->node_count());
     for (const std::vector<solver::Term>& pull : pulls) {
       const Complex phase = phases.at(random() % phases.size());
-      for (const solver::Term& term : pull) shifts[term.bus] += phase * term.coefficient;
+      for (const solver::Term& term : pull) shifts[term.node] += phase * term.coefficient;
     }
     solver.multiply_by_covariance(shifts);
     for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
@@ -137,11 +137,11 @@ Taps::Information Taps::information_of(const Transformer& transformer, const sol
     used.weight += std::norm(miss.per_move) / problem.variances[miss.row];
   }
   const std::vector<solver::Term> pull = pull_of(used, problem);
-  std::vector<Complex> shifts(layout_.bus_count);
-  for (const solver::Term& term : pull) shifts[term.bus] = term.coefficient;
+  std::vector<Complex> shifts(layout_.rows->node_count());
+  for (const solver::Term& term : pull) shifts[term.node] = term.coefficient;
   solver.multiply_by_covariance(shifts);
   double followed = 0;
-  for (const solver::Term& term : pull) followed += (std::conj(term.coefficient) * shifts[term.bus]).real();
+  for (const solver::Term& term : pull) followed += (std::conj(term.coefficient) * shifts[term.node]).real();
   constexpr double share_min = 1e-9;  // Less is rounding.
   if (!(used.weight - followed > share_min * used.weight)) return {.own = solver::absent};
   const auto weight_of = [&](ChannelIndex channel) {

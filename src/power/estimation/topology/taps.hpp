@@ -7,11 +7,11 @@
 
 namespace meridian::estimation {
 
-// What a tap that moved unreported does to the full solve.
+// What a fixed tap that was moved unreported does to the full solve.
 //
-// That solve takes every tap as modelled, which is nearly always so, and lets a test name one that has moved.
-// But one step is often within the noise of the only sensor behind it, and then the bus is off by that step.
-// So the allowance for taps goes into the published sigma, and not into the weights.
+// That solve takes such a tap as modelled, which is nearly always so, and lets a test name one that has
+// moved. But one step is often within the noise of the only sensor behind it, and then the bus is off by that
+// step. So the allowance for taps goes into the published sigma, and not into the weights.
 class Taps {
  public:
   // Solves once with every row present, which is too slow for the estimate's path.

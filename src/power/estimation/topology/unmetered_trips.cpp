@@ -45,8 +45,7 @@ Complex UnmeteredTrips::power_from(BusIndex bus, const solver::Solution& solutio
   for (const grid::BranchEnd& end : layout_->topology.ends_at(bus)) {
     if (selection.branch(end.branch) == BranchState::open) continue;
     if (!selection.closed(end.branch)) return no_value;
-    const EndModel& at = layout_->end_model(end.branch, end.end);
-    current += at.own * solution.voltages_pu[bus] + at.mutual * solution.voltages_pu[end.far_bus];
+    current += layout_->end_model(end.branch, end.end).current_at(solution.voltages_pu);
   }
   return solution.voltages_pu[bus] * std::conj(current);
 }
@@ -65,8 +64,7 @@ std::optional<UnmeteredTrips::Powers> UnmeteredTrips::powers_at(BranchIndex bran
     if (std::isnan(total.real())) return std::nullopt;
     const Complex voltage = solution.voltages_pu[ends.at(side)];
     const EndModel& at = layout_->end_model(branch, static_cast<grid::End>(side));
-    powers.into_branch.at(side) =
-        voltage * std::conj(at.own * voltage + at.mutual * solution.voltages_pu[ends.at(1 - side)]);
+    powers.into_branch.at(side) = voltage * std::conj(at.current_at(solution.voltages_pu));
     powers.into_others.at(side) = total - powers.into_branch.at(side);
   }
   return powers;

@@ -1,0 +1,76 @@
+#include "estimation/full/impossible_moves.hpp"
+
+#include <algorithm>
+
+#include "estimation/injections/injection_model.hpp"
+
+namespace meridian::estimation {
+
+ImpossibleMoves::ImpossibleMoves(const Layout& layout) : layout_(layout) {
+  std::vector<std::vector<BranchIndex>> lists(layout.bus_count);
+  for (const solver::InnerNode& inner : layout.rows->inner_nodes()) {
+    const BranchModel& branch = layout.branches[inner.branch];
+    if (!branch.shifts_phase)
+      lists[layout.model->network.buses[branch.from].substation].push_back(inner.branch);
+  }
+  std::erase_if(lists, std::ranges::empty);
+  substations_ = Lists(lists);
+  substation_count_ = static_cast<std::int32_t>(lists.size());
+}
+
+Complex ImpossibleMoves::move_of(BranchIndex branch, const solver::Solution& solution) const {
+  return -solution.residuals_pu[layout_.rows->weak_row(branch)] *
+         std::conj(direction_of(solution.voltages_pu[layout_.rows->ends_of(branch).first]));
+}
+
+// With a redundancy r, noise gives a move r·(1 - r) of its weak row's variance, if it is all that keeps r
+// from
+// 1. But tap changers in series or in parallel may share one redundancy, and then the noise is only what
+// keeps their sum from a whole number. This need not be exact, since a false alarm costs a solve and blames
+// nobody.
+std::vector<BranchIndex> ImpossibleMoves::find(const solver::Solution& solution) const {
+  constexpr double turned_score = 14;  // Once in ten million tests.
+  constexpr double noise_share_min = 0.004;
+  std::vector<BranchIndex> found;
+  for (std::int32_t substation = 0; substation < substation_count_; ++substation) {
+    const auto branches = substations_[substation];
+    double sum = 0;
+    for (const BranchIndex branch : branches) sum += solution.redundancies[layout_.rows->weak_row(branch)];
+    const double noise_share = std::max(std::abs(sum - std::round(sum)), noise_share_min);
+    const auto is_impossible = [&](BranchIndex branch) {
+      const BranchModel& model = layout_.branches[branch];
+      const double redundancy = solution.redundancies[layout_.rows->weak_row(branch)];
+      const double variance = redundancy * std::min(1 - redundancy, noise_share) * square(model.tap_sigma);
+      const Complex move_pu = move_of(branch, solution);
+      return redundancy >= solver::redundancy_min &&
+             (square(move_pu.imag()) > turned_score * variance ||
+              std::abs(move_pu.real()) > model.tap_reach + tap_move_max);
+    };
+    if (std::ranges::any_of(branches, is_impossible))
+      found.insert(found.end(), branches.begin(), branches.end());
+  }
+  return found;
+}
+
+void ImpossibleMoves::hold(std::span<const BranchIndex> branches, const solver::Solution& solution,
+                           solver::Problem& problem) const {
+  constexpr double held_sigma_pu = 0.001;
+  for (const BranchIndex branch : branches) {
+    const BranchModel& model = layout_.branches[branch];
+    const double move_pu = move_of(branch, solution).real();
+    if (std::isnan(move_pu)) continue;
+    const RowIndex row = layout_.rows->weak_row(branch);
+    problem.values_pu[row] = std::clamp<double>(move_pu, -model.tap_reach, model.tap_reach) *
+                             direction_of(solution.voltages_pu[model.from]);
+    problem.variances[row] = square(held_sigma_pu);
+  }
+}
+
+void ImpossibleMoves::release_all(solver::Problem& problem) const {
+  for (RowIndex row = layout_.rows->size(); const solver::InnerNode& inner : layout_.rows->inner_nodes()) {
+    problem.values_pu[row] = 0;
+    problem.variances[row++] = inner.variance;
+  }
+}
+
+}  // namespace meridian::estimation

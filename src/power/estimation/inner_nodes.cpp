@@ -1,0 +1,42 @@
+#include "estimation/inner_nodes.hpp"
+
+#include <map>
+
+#include "estimation/limits.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+// Units in parallel have the same. Three-winding ones each have a star, so those of a substation count as
+// one.
+std::pair<std::int32_t, std::int32_t> bank_of(const grid::Network& network, const grid::TapChanger& changer) {
+  const auto name_of = [&](grid::BusIndex bus) {
+    return network.buses[bus].is_star() ? -1 - network.buses[bus].substation : bus;
+  };
+  const grid::Branch& branch = network.branches[changer.branch];
+  return std::minmax({name_of(branch.from), name_of(branch.to)});
+}
+
+}  // namespace
+
+double reach_of(const grid::TapChanger& changer, const grid::Branch& branch) {
+  const double ratio = std::max(branch.tap / changer.tap.least, changer.tap.most / branch.tap);
+  const double turn_rad = std::min(changer.shift_rad.reach_from(branch.shift_rad), std::numbers::pi);
+  return std::abs(std::polar(ratio, turn_rad) - 1.0);
+}
+
+std::vector<solver::InnerNode> inner_nodes_of(const grid::Model& model) {
+  constexpr double high_voltage_pu = 1.1;
+  // Units in parallel move together, so their weak rows must together say no more than one would.
+  std::map<std::pair<std::int32_t, std::int32_t>, int> units;
+  for (const grid::TapChanger& changer : model.tap_changers) ++units[bank_of(model.network, changer)];
+  std::vector<solver::InnerNode> nodes;
+  for (const grid::TapChanger& changer : model.tap_changers) {
+    const double sigma_pu =
+        high_voltage_pu * reach_of(changer, model.network.branches[changer.branch]) / alarm_sigmas;
+    nodes.push_back({changer.branch, units[bank_of(model.network, changer)] * square(sigma_pu)});
+  }
+  return nodes;
+}
+
+}  // namespace meridian::estimation

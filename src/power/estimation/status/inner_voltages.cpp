@@ -1,0 +1,84 @@
+#include "estimation/status/inner_voltages.hpp"
+
+#include <optional>
+
+#include "estimation/full/error_sizes.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+// Both of these give the current that enters at the inner node. `gain` times that enters at the `from` bus.
+
+std::optional<Complex> metered_inner_current(const Layout& layout, const Solved& solved, BranchIndex branch,
+                                             Complex gain) {
+  const EndModel& from = layout.end_model(branch, grid::End::from);
+  const EndModel& to = layout.end_model(branch, grid::End::to);
+  const Complex to_pu = solved.solution.voltages_pu[to.node];
+  Complex sum;
+  double weight = 0;
+  for (const ChannelIndex channel : layout.currents_on[branch]) {
+    if (solved.solution.used[channel] == 0) continue;
+    const Complex read = solved.problem.values_pu[channel];
+    const Complex current =
+        layout.meters[channel].end == grid::End::from
+            ? read * std::conj(gain) / std::norm(gain)
+            : from.own * (to.per_current * read + to.per_voltage * to_pu) + from.mutual * to_pu;
+    sum += current / solved.problem.variances[channel];
+    weight += 1 / solved.problem.variances[channel];
+  }
+  return weight > 0 ? std::optional(sum / weight) : std::nullopt;
+}
+
+// Nothing if it rests on the weak row, and so on the model's tap.
+std::optional<Complex> inferred_inner_current(const Layout& layout, const Solved& solved, BranchIndex branch,
+                                              Complex gain) {
+  constexpr double sigma_share_max = 0.1;
+  const EndModel& from = layout.end_model(branch, grid::End::from);
+  const Complex current = from.current_at(solved.solution.voltages_pu);
+  if (variance_of_current(from, solved.solution, solved.solver.covariance_across(branch)) >
+      square(sigma_share_max) * (std::norm(current) + square(small_flow_pu)))
+    return std::nullopt;
+  const RowIndex balance = layout.rows->zero_injection_row(layout.branches[branch].from);
+  if (balance < 0 || solved.solution.used[balance] == 0) return current;
+  // The share of the solve's current that the zero injection at the tap's end has decided.
+  Complex share;
+  for (const solver::Term& term : layout.rows->terms(balance)) {
+    if (!term.applies(solved.problem.branch_open)) continue;
+    share += std::conj(term.coefficient) * (from.own * solved.solver.covariance(from.node, term.node) +
+                                            from.mutual * solved.solver.covariance(from.far_node, term.node));
+  }
+  return current /
+         (1.0 + std::clamp(share.real() / solved.problem.variances[balance], 0.0, 1.0) * (gain - 1.0));
+}
+
+Complex inner_voltage_of(const Layout& layout, const Solved& solved, std::span<const BusState> buses,
+                         BranchIndex branch) {
+  constexpr Complex unknown{no_value, no_value};
+  const std::span<const Complex> voltages_pu = solved.solution.voltages_pu;
+  const auto [from_bus, to_bus] = layout.rows->ends_of(branch);
+  // An end may have no value, or the signed solve's.
+  if (solved.problem.branch_open[branch] != 0 || buses[from_bus].voltage_pu != voltages_pu[from_bus] ||
+      buses[to_bus].voltage_pu != voltages_pu[to_bus] ||
+      std::norm(voltages_pu[from_bus]) < square(live_voltage_min_pu))
+    return unknown;
+  const EndModel& from = layout.end_model(branch, grid::End::from);
+  const Complex gain =
+      std::conj(voltages_pu[from.node]) * voltages_pu[from_bus] / std::norm(voltages_pu[from_bus]);
+  std::optional<Complex> current = metered_inner_current(layout, solved, branch, gain);
+  if (!current) current = inferred_inner_current(layout, solved, branch, gain);
+  return current ? (*current - from.mutual * voltages_pu[to_bus]) * std::conj(from.own) / std::norm(from.own)
+                 : unknown;
+}
+
+}  // namespace
+
+std::vector<Complex> inner_voltages_of(const Layout& layout, const Solved& solved,
+                                       std::span<const BusState> buses) {
+  std::vector<Complex> voltages_pu;
+  voltages_pu.reserve(layout.rows->inner_nodes().size());
+  for (const solver::InnerNode& inner : layout.rows->inner_nodes())
+    voltages_pu.push_back(inner_voltage_of(layout, solved, buses, inner.branch));
+  return voltages_pu;
+}
+
+}  // namespace meridian::estimation
