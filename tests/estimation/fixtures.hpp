@@ -25,6 +25,15 @@ inline grid::ModelPtr without_limits(grid::Model model) {
   return grid::seal(std::move(model));
 }
 
+inline grid::ModelPtr with_fixed_controls(grid::Model model) {
+  for (grid::Branch& branch : model.network.branches) {
+    branch.tap_range = {branch.tap, branch.tap};
+    branch.shift_range_rad = {branch.shift_rad, branch.shift_rad};
+  }
+  for (grid::Bus& bus : model.network.buses) bus.shunt_range_pu = {bus.shunt_pu.imag(), bus.shunt_pu.imag()};
+  return grid::seal(std::move(model));
+}
+
 inline simulation::World world_of(const grid::ModelPtr& model, std::string_view scenario,
                                   std::uint64_t seed = 1) {
   return {model, simulation::parse_scenario(scenario, "test"), {.seed = seed, .start = trial_start}};

@@ -126,9 +126,9 @@ TEST(Scenario, ASmoothBendLeavesNoTrustedBusWrongAndTheStationsAtItsRimInUse) {
   }
 }
 
-TEST(Scenario, TapsThatMoveByTwoStepsLeaveNoBusWrong) {
+TEST(Scenario, FixedTapsThatMoveByTwoStepsLeaveNoBusWrong) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-    Replica replica(testing::world_of(trial_grid(),
+    Replica replica(testing::world_of(testing::with_fixed_controls(*trial_grid()),
                                       "[[event]]\nwhat='tap-move'\nat_s=2\nbranches=10\npercent=1.25", seed));
     const Score score = replica.run_until(2.3);
     EXPECT_EQ(score.wrong, decltype(score.wrong){}) << seed;

@@ -37,9 +37,9 @@ class Replay : public ::testing::Test {
     estimation::State state = estimation::StateEstimator(model, options).estimate(readings);
     state.buses[0].voltage_pu += error_pu;
     Team alone(1);
-    const Bytes record =
-        wire::EstimateEncoder(model).encode({.format = format, .slot = slot, .version = version}, state,
-                                            alone, [] { return wire::Frequencies{}; });
+    const Bytes record = wire::EstimateEncoder(model).encode(
+        {.format = format, .slot = slot, .version = version, .revision = options.revision}, state, alone,
+        [] { return wire::Frequencies{}; });
     SimulatedHost& host = *rig.estimators[0];
     if (!host.running()) rig.start_estimators();
     rig.offered.push_back({{}, rig.world.now()});
@@ -60,7 +60,7 @@ class Replay : public ::testing::Test {
   }
 
   Rig rig;
-  std::uint8_t format = wire::compact_format;
+  std::uint8_t format = wire::extended_format;
   estimation::EstimatorOptions options;
   double noted_model_error = rig.site->settings.model_error;
   Slot first = rig.first_slot;
@@ -140,6 +140,7 @@ TEST_F(ReplayOfALine, ConfirmsAnEstimateThatIsNotedWithALaterModelError) {
 
 TEST_F(Replay, HoldsAnOlderReleasesEstimateToItsSigmas) {
   format = wire::plain_format;
+  options.revision = estimation::Revision::v0_3;
   const std::array errors_pu{0.0F, 1e-5F, 0.05F};
   for (std::size_t i = 0; i < errors_pu.size(); ++i) {
     archive_frames(first + static_cast<Slot>(i));
@@ -155,14 +156,19 @@ TEST_F(Replay, HoldsAnOlderReleasesEstimateToItsSigmas) {
   EXPECT_EQ(results[2].outcome, Verdict::differs);
 }
 
-TEST_F(Replay, KnowsTheLastReleasesEstimateByItsBounds) {
-  for (const Slot slot : {first, first + 1, first + 2}) archive_frames(slot);
+TEST_F(Replay, ConfirmsEachReleasesEstimateByItsOwnRules) {
+  for (const Slot slot : {first, first + 1, first + 2, first + 3}) archive_frames(slot);
   publish(first, 1);
+  format = wire::compact_format;
+  options.revision = estimation::Revision::v0_3;
+  publish(first + 3, 1);
   options.revision = estimation::Revision::v0_2;
   publish(first + 1, 1);
   publish(first + 2, 1, {}, 1e-3F);
   const auto results = confirm();
-  ASSERT_EQ(results.size(), 3U);
+  ASSERT_EQ(results.size(), 4U);
+  EXPECT_EQ(results[3].outcome, Verdict::confirmed);
+  EXPECT_TRUE(results[3].older_release);
   EXPECT_EQ(results[0].outcome, Verdict::confirmed);
   EXPECT_FALSE(results[0].older_release);
   EXPECT_EQ(results[1].outcome, Verdict::confirmed);

@@ -186,6 +186,30 @@ bool same_claim(double published, double again, double rounding_pu, double round
          published <= (again + rounding_pu) * (1 + rounding_share) + tolerance;
 }
 
+// Of the tap changers that have a setting in both.
+int count_taps_differing(const wire::EstimateRecord& record, const grid::Model& whole,
+                         const estimation::State& again) {
+  if (record.taps.settings.empty() || again.inner_voltages_pu.empty()) return 0;
+  const wire::CellTaps taps(whole, record.cell);
+  std::vector<estimation::Finding> for_older_readers;
+  const std::vector<Complex> moves =
+      wire::TapMoves(whole, record.cell, *taps.transformers).find(again, for_older_readers);
+  int count = 0;
+  for (const wire::TapLayout& section : taps.sections) {
+    for (std::size_t at = 0; at < section.rows.size(); ++at) {
+      const wire::TapSetting& setting = record.taps.settings[section.rows[at]];
+      if (std::isnan(setting.ratio)) continue;
+      const Complex published =
+          std::polar(setting.ratio / section.ratios[at], setting.shift_rad - section.shifts_rad[at]);
+      count += std::abs(published - moves[section.rows[at]]) >
+                       std::ldexp(1, -section.step_bits[at]) + voltage_tolerance_pu
+                   ? 1
+                   : 0;
+    }
+  }
+  return count;
+}
+
 // Fills in how the two differ. True if that is within the tolerance for an older release.
 bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmation& result) {
   result.buses_differing = 0;
@@ -194,10 +218,10 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
   const wire::EstimateRecord record = wire::decode_estimate(archived.bytes, whole);
   const auto recompute = [&](bool all_steady) {
     return published_state(*job.model,
-                           solver.of(job.model).recompute(job.input->readings, job.findings, all_steady))
-        .buses;
+                           solver.of(job.model).recompute(job.input->readings, job.findings, all_steady));
   };
-  const std::vector<estimation::BusState> again = recompute(true);
+  const estimation::State state = recompute(true);
+  const std::vector<estimation::BusState>& again = state.buses;
   // A bus claims less where its author had not seen a current steady, which the estimate doesn't record.
   std::vector<estimation::BusState> unsteady;
   const std::vector<double> rounding_errors_pu = wire::rounding_errors_pu(record, whole);
@@ -218,49 +242,59 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
              same_claim(before.bound_pu, other.bound_pu, rounding_pu, share);
     };
     if (!is_same(after)) {
-      if (unsteady.empty()) unsteady = recompute(false);
+      if (unsteady.empty()) unsteady = recompute(false).buses;
       result.buses_differing += is_same(unsteady[row]) ? 0 : 1;
     }
     valued_in_one += std::isnan(before.sigma_pu) != std::isnan(after.sigma_pu) ? 1 : 0;
     is_near = is_near && !(difference > older_release_sigmas * before.sigma_pu + voltage_tolerance_pu);
   }
+  if (result.buses_differing == 0) result.buses_differing = count_taps_differing(record, whole, state);
   return is_near && valued_in_one <= std::max(1.0, older_release_share * static_cast<double>(again.size()));
 }
 
-struct Releases {
-  explicit Releases(double model_error)
-      : current({model_error}), older({.model_error = model_error, .revision = estimation::Revision::v0_2}) {}
+class Revisions {
+ public:
+  explicit Revisions(double model_error) : model_error_(model_error) {}
 
-  Solver current, older;
+  Solver& operator[](estimation::Revision revision) {
+    return solvers_
+        .try_emplace(revision,
+                     estimation::EstimatorOptions{.model_error = model_error_, .revision = revision})
+        .first->second;
+  }
+
+ private:
+  double model_error_;
+  std::map<estimation::Revision, Solver> solvers_;
 };
 
-Confirmation judge(const Archived& archived, const Job& job, Releases& solvers) {
+Confirmation judge(const Archived& archived, const Job& job, Revisions& solvers) {
   const wire::EstimateRecord& head = archived.head;
   Confirmation result{.slot = head.slot,
                       .version = head.version,
                       .outcome = Outcome::model_unknown,
                       .cell = head.cell,
-                      .older_release = head.format == wire::plain_format};
+                      .older_release = head.revision < estimation::Revision::current};
   if (!job.model) return result;
   if (!job.not_saved.empty()) {
     result.outcome = Outcome::frames_not_saved;
     result.stations = job.not_saved;
     return result;
   }
-  bool is_near = compare(archived, job, solvers.current, result);
-  // Release 0.2 wrote the same format, so only its narrower bounds give it away.
-  if (result.buses_differing > 0) {
+  bool is_near = compare(archived, job, solvers[head.revision], result);
+  const bool is_plain = head.format == wire::plain_format;
+  // Formats 1 and 2 name no revision, so only its narrower bounds give an estimate of release 0.2 away.
+  if (result.buses_differing > 0 && head.format != wire::extended_format) {
     Confirmation as_older = result;
-    as_older.older_release = true;
-    const bool is_near_older = compare(archived, job, solvers.older, as_older);
-    if (as_older.buses_differing == 0 || (result.older_release && is_near_older)) {
+    const bool is_near_older = compare(archived, job, solvers[estimation::Revision::v0_2], as_older);
+    if (as_older.buses_differing == 0 || (is_plain && is_near_older)) {
       result = as_older;
       is_near = is_near_older;
     }
   }
   if (result.buses_differing == 0) {
     result.outcome = Outcome::confirmed;
-  } else if (result.older_release && is_near) {
+  } else if (is_plain && is_near) {
     result.outcome = Outcome::within_tolerance;
   } else if (!job.rival_not_saved.empty()) {
     result.outcome = Outcome::frames_not_saved;
@@ -299,7 +333,7 @@ class Trials {
   }
 
  private:
-  Releases& solvers_for(double model_error) {
+  Revisions& solvers_for(double model_error) {
     if (!solvers_.contains(model_error) && solvers_.size() == model_errors_max) solvers_.clear();
     return solvers_.try_emplace(model_error, model_error).first->second;
   }
@@ -329,7 +363,7 @@ class Trials {
   Gatherer& gatherer_;
   double usual_;
   std::set<double> noted_;
-  std::map<double, Releases> solvers_;
+  std::map<double, Revisions> solvers_;
 };
 
 }  // namespace

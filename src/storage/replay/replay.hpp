@@ -14,18 +14,17 @@ struct Confirmation {
     ambiguous,  // It differs, but the archive has conflicting frames and can't tell which the estimate had.
     differs,
     model_unknown,
-    within_tolerance,  // Only for one of an older release, whose estimator weighed and claimed otherwise.
+    within_tolerance,  // Only for one of format 1, whose estimator weighed and claimed otherwise.
   };
 
   Slot slot = 0;
   std::uint32_t version = 0;
   Outcome outcome{};
   std::vector<StationId> stations;  // Whose frames were never saved, or conflict.
-  int buses_differing = 0;
+  int buses_differing = 0;          // Or tap changers, if all the buses agree.
   double largest_difference_pu = 0;
   CellId cell = 1;
-  // The record has release 0.2's bounds, or is of format 1, as it also is until a site's upgrade from 0.1
-  // ends.
+  // The record is of an earlier estimation::Revision, as it also is until a site's upgrade is finished.
   bool older_release = false;
 };
 

@@ -23,7 +23,7 @@ estimation::StatePtr with_unconfirmed_model(estimation::State state) {
 // Used only on the lane's worker, but for the head start of the signed solve.
 struct SolverLane::Engine {
   Engine(const grid::ModelPtr& model, estimation::EstimatorOptions options)
-      : estimator(model, options), frequencies(*model), encoder(model) {}
+      : revision(options.revision), estimator(model, options), frequencies(*model), encoder(model) {}
 
   // The value of `state`. One that was made ahead serves again, if nothing in it has changed.
   agreement::Value pack(agreement::Key key, wire::EstimateRecord label, estimation::StatePtr state,
@@ -31,6 +31,7 @@ struct SolverLane::Engine {
     const auto measured = std::as_bytes(std::span(input.frequencies));
     if (state == packed_state && key == packed_key && std::ranges::equal(measured, packed_frequencies))
       return packed;
+    label.revision = revision;
     label.slot = key.slot;
     label.version = key.version;
     packed.record = std::make_shared<const Bytes>(encoder.encode(
@@ -46,6 +47,7 @@ struct SolverLane::Engine {
     if (const StepStore::Steps steps = store.newest()) estimator.adopt_steps(*steps, time);
   }
 
+  const estimation::Revision revision;
   estimation::StateEstimator estimator;
   AreaFrequencies frequencies;
   wire::EstimateEncoder encoder;
@@ -61,8 +63,20 @@ SolverLane::SolverLane(node::Worker& worker, const Setup& setup, int threads, On
       builder_(setup.builder),
       recollection_(setup.recollection),
       setup_(setup),
-      options_{.model_error = setup.model_error, .threads = threads},
+      threads_(threads),
       on_solved_(std::move(on_solved)) {}
+
+estimation::EstimatorOptions SolverLane::options() const {
+  return {
+      setup_.model_error, threads_,
+      setup_.format == wire::extended_format ? estimation::Revision::current : estimation::Revision::v0_3};
+}
+
+bool SolverLane::is_outdated(const Digest& model) const {
+  const auto entry = engines_.find(model);
+  return entry != engines_.end() && entry->second && entry->second->revision != options().revision &&
+         !renewing_.contains(model);
+}
 
 void SolverLane::drop_models_except(const std::vector<grid::ModelPtr>& models) {
   for (auto entry = engines_.begin(); entry != engines_.end();) {
@@ -79,13 +93,20 @@ void SolverLane::drop_models_except(const std::vector<grid::ModelPtr>& models) {
 void SolverLane::keep_models(const std::vector<grid::ModelPtr>& models) {
   drop_models_except(models);
   for (const grid::ModelPtr& model : models) {
-    if (!engines_.try_emplace(model->hash).second) continue;
+    if (is_outdated(model->hash)) {
+      renewing_.insert(model->hash);
+    } else if (!engines_.try_emplace(model->hash).second) {
+      continue;
+    }
     auto built = std::make_shared<EnginePtr>();
-    builder_.submit([built, model, options = options_] { *built = std::make_shared<Engine>(model, options); },
-                    [this, built, model](Instant) {
-                      const auto entry = engines_.find(model->hash);
-                      if (entry != engines_.end() && !entry->second) entry->second = std::move(*built);
-                    });
+    builder_.submit(
+        [built, model, options = options()] { *built = std::make_shared<Engine>(model, options); },
+        [this, built, model](Instant) {
+          const auto entry = engines_.find(model->hash);
+          const bool renews = renewing_.erase(model->hash) > 0;
+          if (entry != engines_.end() && (!entry->second || renews)) std::swap(entry->second, *built);
+          if (*built) builder_.submit([built] { built->reset(); }, {});
+        });
   }
 }
 
@@ -134,13 +155,14 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
     agreement::Value value;
     estimation::StatePtr state;
   };
+  if (is_outdated(input->model->hash)) drop_models_except({});
   EnginePtr engine = engines_[input->model->hash];
   auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), {}, {}});
   worker_.submit_with_epilogue(
       [this, job, key, remembered = recall_for(*job->input),
        is_confirmed = setup_.is_confirmed(key.slot, *job->input->model)] {
         const SlotInput& slot = *job->input;
-        if (!job->engine) job->engine = std::make_shared<Engine>(slot.model, options_);
+        if (!job->engine) job->engine = std::make_shared<Engine>(slot.model, options());
         job->engine->catch_up(setup_.steps, slot.readings.time);
         job->state = job->engine->estimator.conclude(slot.readings, &remembered);
         job->value = job->engine->pack(key, label(),

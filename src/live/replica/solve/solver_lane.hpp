@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "agreement/messages.hpp"
 #include "estimation/state_estimator.hpp"
@@ -56,6 +57,8 @@ class SolverLane {
   [[nodiscard]] wire::EstimateRecord label() const {
     return {.format = setup_.format, .estimator = setup_.author};
   }
+  [[nodiscard]] estimation::EstimatorOptions options() const;
+  [[nodiscard]] bool is_outdated(const Digest& model) const;
   void start_ahead(node::Worker& worker, const grid::Model& model, bool& running,
                    std::function<void(Engine&)> step);
 
@@ -63,9 +66,10 @@ class SolverLane {
   node::Worker& builder_;
   Recollection& recollection_;
   const Setup& setup_;
-  estimation::EstimatorOptions options_;
+  int threads_;
   OnSolved on_solved_;
   std::map<Digest, EnginePtr> engines_;  // Null while being built.
+  std::set<Digest> renewing_;  // Those of an older revision, which serve until their successors are built.
   bool busy_ = false;
   bool ahead_ = false;
   std::shared_ptr<const SlotInput> ahead_input_;  // Of that head start.
