@@ -219,15 +219,15 @@ void Repair::on_roll(Instant now, const std::vector<NodeId>& asked, const std::v
     pass.present[asked[i]] = std::move(reply);
   }
   // Stores that are short of processor time answer late. A catch-up that needs them has nothing to lose by
-  // waiting.
-  bool is_held_up = false;
+  // waiting. Nor has a store whose own answer is late, and asking again would only lengthen the queues.
+  bool is_held_up = !pass.present.contains(host_.self());
   for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
     is_held_up |= archive::is_member(site_->shards[shard], host_.self()) && !standing_[shard].caught_up &&
-                  (!covers(shard, {}) || !pass.present.contains(host_.self()));
+                  !covers(shard, {});
   }
   if (is_held_up && now - pass.called_at >= roll_patience + longer_roll_)
     longer_roll_ = std::min(2 * longer_roll_ + roll_patience, patience);
-  if (is_caught_up()) longer_roll_ = {};
+  if (is_caught_up() && !is_held_up) longer_roll_ /= 2;
   if (!pass.present.contains(host_.self())) return abandon_pass();
 
   had_damage_ = shelf_.damage_standing() > 0;
