@@ -52,40 +52,8 @@ def test_a_third_store_restarts_while_two_are_gone(lab):
     unit(lab, "store", "AThirdStoreRestartsWhileTwoAreGone")
 
 
-def test_a_backup_whose_segments_vanished_hides_no_loss(lab):
-    unit(lab, "store", "OfSegmentsThatVanishedAfterABackupHadReadOriginAreKnown")
-
-
-def test_a_store_that_was_switched_off_spoils_no_lone_backup(lab):
-    unit(lab, "store", "DoNotReachBeforeALoneBackupForAStoreThatWasOnlySwitchedOff")
-
-
-def test_a_damaged_block_of_which_nothing_was_saved_is_no_loss(lab):
-    unit(lab, "store", "AreNotMadeOfADamagedBlockOfWhichNothingWasSaved")
-
-
 def test_a_power_cut_just_after_a_disk_has_caught_up_is_no_loss(lab):
     unit(lab, "store", "AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk")
-
-
-def test_lost_disks_are_told_while_the_estimators_are_away(lab):
-    unit(lab, "store", "OfAllFiveDisksAreKnownWhileTheEstimatorsAreAway")
-
-
-def test_recent_backups_hide_no_loss_after_a_power_cut(lab):
-    unit(lab, "store", "SinceRecentBackupsAreKnownAfterAPowerCutEverywhere")
-
-
-def test_a_restart_before_a_verdict_hides_no_damage(lab):
-    unit(lab, "store", "OfALastCopyAreKnownThoughItsStoreRestartsBeforeItsVerdict")
-
-
-def test_a_second_loss_in_one_window_is_told(lab):
-    unit(lab, "store", "OfBackfillBetweenTwoLossesInOneWindowAreKnown")
-
-
-def test_a_kept_span_does_not_read_as_deleted_for_its_files_times(lab):
-    unit(lab, "store", "AnEarlierReleasesMarkIsClearedThoughFilesHaveLostTheirTimes")
 
 
 def test_a_pushed_change_at_the_rise_of_bit_10_is_marked_though_no_phasor_shows_it(lab):

@@ -2,7 +2,6 @@
 
 #include "archive/record_file.hpp"
 #include "store/rig.hpp"
-#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -11,7 +10,7 @@ using archive::Window;
 
 class Expired : public ::testing::Test {
  protected:
-  Expired() { rig.flow(20s, 10); }
+  explicit Expired(Slot every = 10) { rig.flow(20s, every); }
 
   // As a store does that hasn't heard of a hold in time.
   void delete_at(SimulatedHost* store) {
@@ -97,7 +96,13 @@ TEST_F(Expired, AnEarlierReleasesMarkIsClearedWhereThreeNeverDeleted) {
   EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
 }
 
-TEST_F(Expired, DISABLED_AnEarlierReleasesMarkIsClearedThoughFilesHaveLostTheirTimes) {
+class ExpiredWithEveryFrame : public Expired {
+ protected:
+  ExpiredWithEveryFrame() : Expired(1) {}
+};
+
+// Nothing shows that three stores never deleted it. But no more than all that was due can have been saved.
+TEST_F(ExpiredWithEveryFrame, AnEarlierReleasesMarkIsPassedOverThoughFilesHaveLostTheirTimes) {
   delete_at(member(0));
   for (SimulatedHost* store : rig.stores) {
     store->kill();
@@ -105,8 +110,8 @@ TEST_F(Expired, DISABLED_AnEarlierReleasesMarkIsClearedThoughFilesHaveLostTheirT
   }
   upgrade_with_lists_of_an_earlier_release();
   ASSERT_EQ(rig.read_all().frames, rig.saved());
-  PROMISE();
-  EXPECT_FALSE(says_deleted());
+  const archive::SlotRange range{archive::first_slot_of(span.from), archive::first_slot_of(span.until)};
+  EXPECT_TRUE(rig.reader().read_frames(range, {}, [](auto) {}).complete());
 }
 
 // Repair gives three stores the same part of each block, which looks like a whole shard.

@@ -149,13 +149,12 @@ void damage_a_last_copy_behind_a_cut(bool restarts) {
   rig.world.run_for(60s);
   const Rig::Contents contents = rig.read_all();
   ASSERT_LT(contents.frames.size(), rig.saved().size());
-  PROMISE();
   EXPECT_FALSE(contents.completeness.complete());
 }
 
 TEST(Losses, OfALastCopyAreKnownThoughItsVerdictIsLate) { damage_a_last_copy_behind_a_cut(false); }
 
-TEST(Losses, DISABLED_OfALastCopyAreKnownThoughItsStoreRestartsBeforeItsVerdict) {
+TEST(Losses, OfALastCopyAreKnownThoughItsStoreRestartsBeforeItsVerdict) {
   damage_a_last_copy_behind_a_cut(true);
 }
 
@@ -195,7 +194,6 @@ void damage_a_block_with_an_unsaved_frame(bool has_a_saved_one) {
   flip_bit_in_block(rig.stores[2], Rig::segments_of(rig.stores[2]).back());
   for (SimulatedHost* store : rig.stores) store->start();
   rig.world.run_for(60s);
-  PROMISE();
   EXPECT_TRUE(rig.wait_for("three_copies"));
   rig.expect_exactly_the_saved();
 }
@@ -204,9 +202,7 @@ TEST(Losses, AreNotMadeOfADamagedBlockWithAFrameThatWasNeverSaved) {
   damage_a_block_with_an_unsaved_frame(true);
 }
 
-TEST(Losses, DISABLED_AreNotMadeOfADamagedBlockOfWhichNothingWasSaved) {
-  damage_a_block_with_an_unsaved_frame(false);
-}
+TEST(Losses, AreNotMadeOfADamagedBlockOfWhichNothingWasSaved) { damage_a_block_with_an_unsaved_frame(false); }
 
 TEST(Losses, OfALastCopyWithNoIndexAreNotHiddenByAStandInsPart) {
   Rig rig;
@@ -541,13 +537,12 @@ void lose_three_disks_twice(Duration between) {
   ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
   rig.world.run_for(20s);
   ASSERT_FALSE(rig.read_all().frames.contains({late.station, late.slot, late.frame}));
-  PROMISE();
   EXPECT_FALSE(rig.reader().read_frames({late.slot, late.slot + 1}, {}, [](auto) {}).complete());
 }
 
 TEST(Losses, OfBackfillBetweenTwoLossesAreKnown) { lose_three_disks_twice(10s); }
 
-TEST(Losses, DISABLED_OfBackfillBetweenTwoLossesInOneWindowAreKnown) { lose_three_disks_twice(500ms); }
+TEST(Losses, OfBackfillBetweenTwoLossesInOneWindowAreKnown) { lose_three_disks_twice(500ms); }
 
 TEST(Losses, AreNotHiddenByABackupOfADiskThatGaveWayToItsFormerOne) {
   Rig rig;
@@ -600,7 +595,7 @@ TEST(Losses, DoNotReachBeforeTheBackupsForAStoreThatWasOnlySwitchedOff) {
   }
 }
 
-TEST(Losses, DISABLED_DoNotReachBeforeALoneBackupForAStoreThatWasOnlySwitchedOff) {
+TEST(Losses, DoNotReachBeforeALoneBackupForAStoreThatWasOnlySwitchedOff) {
   Rig rig;
   rig.shelve_past(3);
   rig.flow(20s, 60);
@@ -616,7 +611,6 @@ TEST(Losses, DISABLED_DoNotReachBeforeALoneBackupForAStoreThatWasOnlySwitchedOff
   ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
   rig.world.run_for(10s);
   ASSERT_EQ(rig.read_all().frames, rig.saved());
-  PROMISE();
   EXPECT_TRUE(read_the_past(rig).complete());
 }
 
@@ -740,7 +734,6 @@ void rewrite_segments_during_a_backup(bool reads_origin_first) {
   ASSERT_TRUE(std::ranges::any_of(rig.saved(), [&](const Rig::Identity& frame) {
     return std::get<Slot>(frame) == slot && !present.contains(frame);
   }));
-  PROMISE();
   EXPECT_FALSE(rig.reader().read_frames({slot, slot + 1}, {}, [](auto) {}).complete());
 }
 
@@ -748,7 +741,7 @@ TEST(Losses, OfSegmentsThatWereRewrittenDuringASlowBackupAreKnown) {
   rewrite_segments_during_a_backup(false);
 }
 
-TEST(Losses, DISABLED_OfSegmentsThatVanishedAfterABackupHadReadOriginAreKnown) {
+TEST(Losses, OfSegmentsThatVanishedAfterABackupHadReadOriginAreKnown) {
   rewrite_segments_during_a_backup(true);
 }
 
@@ -854,7 +847,7 @@ TEST(Losses, OfAllFiveDisksAreKnownToAnEstimatorThatStartsLater) {
   for (const SimulatedHost* store : rig.stores) EXPECT_EQ(Rig::status(store)["three_copies"], false);
 }
 
-TEST(Losses, DISABLED_OfAllFiveDisksAreKnownWhileTheEstimatorsAreAway) {
+TEST(Losses, OfAllFiveDisksAreKnownWhileTheEstimatorsAreAway) {
   Rig rig;
   rig.estimators[0]->start();
   rig.flow(5s, 30);
@@ -864,12 +857,11 @@ TEST(Losses, DISABLED_OfAllFiveDisksAreKnownWhileTheEstimatorsAreAway) {
   rig.world.run_for(20s);
   const Rig::Contents contents = rig.read_all();
   ASSERT_LT(contents.frames.size(), rig.saved().size());
-  PROMISE();
   EXPECT_FALSE(contents.completeness.complete());
 }
 
 // The estimators keep their disks, but last wrote down the stores' counts before the backups.
-TEST(Losses, DISABLED_SinceRecentBackupsAreKnownAfterAPowerCutEverywhere) {
+TEST(Losses, SinceRecentBackupsAreKnownAfterAPowerCutEverywhere) {
   Rig rig;
   for (SimulatedHost* estimator : rig.estimators) estimator->start();
   rig.flow(40s, 30);
@@ -885,7 +877,6 @@ TEST(Losses, DISABLED_SinceRecentBackupsAreKnownAfterAPowerCutEverywhere) {
   rig.world.run_for(20s);
   const Rig::Contents contents = rig.read_all();
   ASSERT_LT(contents.frames.size(), rig.saved().size());
-  PROMISE();
   EXPECT_FALSE(contents.completeness.complete());
 }
 

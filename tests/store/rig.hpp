@@ -9,7 +9,9 @@
 #include "archive/block_codec.hpp"
 #include "archive/gaps.hpp"
 #include "archive/reader/reader.hpp"
+#include "archive/receipts/trails.hpp"
 #include "archive/sample_frames.hpp"
+#include "archive/sighting.hpp"
 #include "archive/writer/replicator.hpp"
 #include "base/log.hpp"
 #include "store/shelf.hpp"
@@ -43,6 +45,7 @@ class Client final : public node::Node {
     replicator.on_link_down(now, peer);
   }
   void on_message(Instant now, node::Peer from, ByteView message) override {
+    if (ignores_sightings && kind_of(message) == archive::Sighting::kind) return;
     if (!replicator.on_message(now, from, message)) inbox[from].emplace_back(message.begin(), message.end());
   }
   void on_wake(Instant now) override { replicator.on_wake(now); }
@@ -50,6 +53,7 @@ class Client final : public node::Node {
   [[nodiscard]] nlohmann::json status(Instant /*now*/) const override { return {{"ready", true}}; }
 
   archive::Replicator replicator;
+  bool ignores_sightings = false;
   std::set<node::Peer> linked;
   std::map<node::Peer, std::deque<Bytes>> inbox;
 };
@@ -89,6 +93,11 @@ class Rig {
     for (const NodeId id : site->nodes_with(Role::estimator))
       estimators.push_back(&add_client({Role::estimator, id}));
     for (SimulatedHost* host : stores) host->start();
+    for (SimulatedHost* host : std::span(estimators).last(3)) {
+      host->tells_time = false;
+      host->start();
+      client(*host).ignores_sightings = true;
+    }
     for (SimulatedHost* host : {concentrators[0], concentrators[1]}) host->start();
     EXPECT_TRUE(wait_for("caught_up"));
     first_slot = slot_now();
@@ -225,16 +234,25 @@ class Rig {
       }
     }
     for (SimulatedHost* store : stores) {
-      auto image = store->disk().image();
       for (auto& [window, blocks] : additions[store->self()]) {
         world::SimulatedDisk disk(world, world.random());
         store::Shelf(disk, site->shard_map()).add(window, std::move(blocks));
-        image.merge(disk.image());
+        for (const auto& [name, content] : disk.image()) {
+          if (!store->disk().open(name)) store->disk().create(name)->write_at(0, content);
+        }
       }
-      store->disk().restore(image);
-      store->start();
+      store->disk().sync_all();
+      world.run_for(store->disk().take_time_spent());
     }
-    EXPECT_TRUE(wait_for("caught_up") && wait_for("three_copies"));
+    for (SimulatedHost* store : stores) store->start();
+    EXPECT_TRUE(wait_for("caught_up"));
+    // As a store would that had been sent them.
+    const archive::LateWrite write{{1, world.now()}, {newest - count * step, newest + 1}};
+    for (const SimulatedHost* store : stores)
+      estimators.back()->send(store->peer(), archive::Trails{{{.late = {write}}}});
+    world.run_for(10ms);
+    EXPECT_TRUE((!site->allows(site::Release::v0_4) || wait_for("receipts_done")) &&
+                wait_for("three_copies"));
   }
 
   // Its calls run the world while they wait.
@@ -314,7 +332,7 @@ class Rig {
   world::World world;
   std::vector<SimulatedHost*> stores;
   std::vector<SimulatedHost*> concentrators;
-  std::vector<SimulatedHost*> estimators;  // Not started.
+  std::vector<SimulatedHost*> estimators;  // The last three are started, and keep only the trails.
   Slot first_slot = 0;
 
  private:

@@ -217,6 +217,19 @@ struct Labels {
   auto columns() { return std::array{&place, &shape, &via, &delay_ms}; }
 };
 
+Envelope open_envelope(ByteView bytes) {
+  if (const unsigned format = kind_of(bytes); format != current_format) {
+    throw Malformed("a block is in format {}, which this release doesn't know", format);
+  }
+  const auto envelope = decode<Envelope>(bytes);
+  const BlockKey key = envelope.key;
+  if (key.window < 0 || key.window >= window_end || key.stream >= stream_end ||
+      envelope.item_count > items_max) {
+    throw Malformed("a block's header is damaged");
+  }
+  return envelope;
+}
+
 }  // namespace
 
 Bytes encode_block(const Block& block) {
@@ -274,16 +287,28 @@ std::optional<std::size_t> measure_block(ByteView bytes, Window window) {
   }
 }
 
+SlotCounts count_items(ByteView bytes) {
+  const Envelope envelope = open_envelope(bytes);
+  const Bytes symbol_bytes = decompress(envelope.compressed_symbols, envelope.symbol_count);
+  ColumnReader columns(symbol_bytes, envelope.noise);
+  columns.symbols().read<std::vector<Shape>>();
+  for (auto left = columns.symbols().read<std::uint32_t>(); left > 0; --left) {
+    columns.symbols().read<wire::ConfigTag>();
+    columns.symbols().read<ByteView>();
+  }
+  std::vector<std::int32_t> places(envelope.item_count);
+  columns.read(places);
+  SlotCounts counts{};
+  for (const std::int32_t place : places) {
+    if (place < 0 || place >= window_slots) throw Malformed("a block's labels are damaged");
+    ++counts[place];
+  }
+  return counts;
+}
+
 Block decode_block(ByteView bytes) {
-  if (const unsigned format = kind_of(bytes); format != current_format) {
-    throw Malformed("a block is in format {}, which this release doesn't know", format);
-  }
-  const auto envelope = decode<Envelope>(bytes);
+  const Envelope envelope = open_envelope(bytes);
   const BlockKey key = envelope.key;
-  if (key.window < 0 || key.window >= window_end || key.stream >= stream_end ||
-      envelope.item_count > items_max) {
-    throw Malformed("a block's header is damaged");
-  }
   const Bytes symbol_bytes = decompress(envelope.compressed_symbols, envelope.symbol_count);
   ColumnReader columns(symbol_bytes, envelope.noise);
   Reader& symbols = columns.symbols();

@@ -3,7 +3,7 @@
 // A block as it lies in a segment and travels between stores and readers. docs/store-formats.md has the
 // layout.
 
-#include "archive/block.hpp"
+#include "archive/receipts/counts.hpp"
 
 namespace meridian::archive {
 
@@ -12,6 +12,7 @@ Bytes encode_block(const Block& block);
 
 // Throws Malformed. It doesn't notice every change of a bit: a segment's checksums do.
 Block decode_block(ByteView bytes);
+SlotCounts count_items(ByteView bytes);  // As for the decoded block, at a fraction of the cost.
 
 // The size of the block that these bytes begin with. Nothing unless it is a whole one, of that window.
 std::optional<std::size_t> measure_block(ByteView bytes, Window window);

@@ -29,6 +29,7 @@ class MachineCount {
     const site::NodeSpec* spec = site_->find_node(store);
     return spec != nullptr && std::ranges::count(machines_, spec->machine) == 0;
   }
+  [[nodiscard]] std::size_t count() const { return machines_.size(); }
   [[nodiscard]] bool enough() const { return machines_.size() >= copies; }
 
  private:

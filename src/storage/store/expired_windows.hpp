@@ -2,10 +2,12 @@
 
 #include <mutex>
 
+#include "archive/window_set.hpp"
 #include "base/disk.hpp"
-#include "store/window_set.hpp"
 
 namespace meridian::store {
+
+using archive::WindowSet;
 
 // The windows that this store can't vouch for because of retention: it has deleted them, or it lacks them and
 // other stores have. Reads of them say that they are incomplete. A window is struck off only once the store

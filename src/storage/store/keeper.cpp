@@ -254,6 +254,10 @@ void Keeper::judge_damage(Window window, std::uint64_t damage_count, Evidence ev
   });
 }
 
+void Keeper::write_off(Window window, std::uint64_t damage_count) {
+  mend(window, [this, window, damage_count] { shelf_.write_off(window, damage_count); });
+}
+
 void Keeper::regain(Window window, std::uint64_t since_drop_count) {
   mend(window, [this, window, since_drop_count] { shelf_.regain(window, since_drop_count); });
 }

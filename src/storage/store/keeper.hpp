@@ -30,6 +30,7 @@ class Keeper {
   void add(Window window, std::vector<Addition> additions,
            std::function<void(Instant, std::optional<bool> changed)> done);
   void judge_damage(Window window, std::uint64_t damage_count, Evidence evidence);  // As the Shelf's.
+  void write_off(Window window, std::uint64_t damage_count);                        // As the Shelf's.
   void regain(Window window, std::uint64_t since_drop_count);                       // As Shelf::regain.
   // As Shelf::drop; nothing also if it failed.
   void drop(Window window, std::vector<archive::BlockInfo> surplus, DropPermit permit,

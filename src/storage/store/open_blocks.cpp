@@ -59,6 +59,7 @@ void OpenBlocks::keep(Instant now, Block sealed) {
 
 void OpenBlocks::mark_dirty(Instant now, Window window, OpenWindow& open, LogNumber log) {
   if (open.dirty) return;
+  newly_written_.add({window, window + 1});
   open.dirty.first_log = log;
   open.dirty.since = now;
   const Duration until_over = end_of(window) + live_after_end - now;
@@ -143,6 +144,14 @@ Window OpenBlocks::oldest_unsealed() const {
     if (open.dirty || open.sealing) return window;
   }
   return archive::window_end;
+}
+
+WindowSet OpenBlocks::unsealed() const {
+  WindowSet windows;
+  for (const auto& [window, open] : windows_) {
+    if (open.dirty || open.sealing) windows.add({window, window + 1});
+  }
+  return windows;
 }
 
 Duration OpenBlocks::unsealed_for(Instant now) const {

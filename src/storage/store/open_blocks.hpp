@@ -42,6 +42,9 @@ class OpenBlocks {
   BlockPtr share(BlockKey key);
   [[nodiscard]] bool has_unsealed(Window window) const;
   [[nodiscard]] Window oldest_unsealed() const;
+  [[nodiscard]] WindowSet unsealed() const;
+  // The windows that have had their first item since they were last sealed, or began to be.
+  WindowSet take_newly_written() { return std::exchange(newly_written_, {}); }
   [[nodiscard]] Duration unsealed_for(Instant now) const;  // Of the item that has waited longest.
 
   // Sealing. A window is sealed by one job at a time.
@@ -101,6 +104,7 @@ class OpenBlocks {
   Hurry hurries_ = 0;
   std::size_t live_bytes_max_;
   std::map<Window, OpenWindow> windows_;
+  WindowSet newly_written_;
   std::vector<BlockPtr> retired_;  // Sealed, and freed a share at a time.
 };
 

@@ -483,9 +483,10 @@ bool Origins::awaits_others() const {
              std::ssize(site_->nodes_with(Role::store));
 }
 
-WindowSet Origins::wiped() const {
+WindowSet Origins::wiped(const WindowSet& left_out) const {
   WindowSet windows;
   for (const Wipe& wipe : own_.wipes) {
+    if (left_out.overlaps({wipe.until - 2, wipe.until})) continue;
     if (const archive::Window from = wipe.lost_from(site_->shards.size()); from < wipe.until)
       windows.add({from, wipe.until});
   }

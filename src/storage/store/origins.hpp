@@ -5,11 +5,13 @@
 
 #include "archive/sighting.hpp"
 #include "archive/upkeep_messages.hpp"
+#include "archive/window_set.hpp"
 #include "node/node.hpp"
 #include "store/gains.hpp"
-#include "store/window_set.hpp"
 
 namespace meridian::store {
+
+using archive::WindowSet;
 
 // A former disk of a store has come back, and three stores have all that it holds. That is all that the store
 // had when it was lost, before these windows.
@@ -115,7 +117,8 @@ class Origins {
   // Until then, another start would still take an old or empty disk for that, even one that nobody has named
   // yet.
   [[nodiscard]] bool has_saved_catch_up() const { return has_saved_catch_up_; }
-  [[nodiscard]] WindowSet wiped() const;
+  // But for the wipes that end in or just after those windows.
+  [[nodiscard]] WindowSet wiped(const WindowSet& left_out = {}) const;
   // The stores that are known to have started on an empty or old disk, and haven't caught up.
   [[nodiscard]] std::set<NodeId> still_behind() const;
 

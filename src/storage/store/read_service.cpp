@@ -13,6 +13,14 @@ using archive::WindowListing;
 
 constexpr std::size_t windows_per_reply_max = 512;
 constexpr std::size_t blocks_per_listing_max = 16 << 10;
+constexpr std::size_t awaiting_judgement_max = 256;
+
+void require_sense(const archive::ListBlocks& request) {
+  if (request.range.from < 0 || request.range.until <= request.range.from ||
+      std::ranges::adjacent_find(request.stations, std::greater_equal{}) != request.stations.end()) {
+    throw Malformed("a request to list blocks makes no sense");
+  }
+}
 
 bool is_wanted(const archive::ListBlocks& request, Window window, Stream stream) {
   if (!archive::holds_estimates(stream)) return request.frames;
@@ -73,14 +81,17 @@ Fingerprint fingerprint_of_shards(const site::Site& site) {
 }
 
 ReadService::ReadService(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open,
-                         Keeper& keeper, const Origins& origins, const Standing& standing)
+                         Keeper& keeper, const Origins& origins, Coverage& coverage, const Standing& standing)
     : site_(site),
       shelf_(shelf),
       open_(open),
       keeper_(keeper),
       origins_(origins),
+      coverage_(coverage),
       standing_(standing),
-      worker_(host.make_worker("read", 2, node::Priority::normal)) {}
+      receipts_(host.disk(), shelf, open, coverage),
+      worker_(host.make_worker("read", 2, node::Priority::normal)),
+      counter_(host.make_worker("count", 1, node::Priority::normal)) {}
 
 void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply) {
   if (!keeper_.is_open()) {
@@ -99,6 +110,18 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
     }
     case archive::FetchBlocks::kind:
       return fetch(decode<archive::FetchBlocks>(request), asker, std::move(reply));
+    case archive::AskReceipts::kind: {
+      auto asked = decode<archive::AskReceipts>(request);
+      require_sense(asked);
+      if (asked.sealed_only || !coverage_.expects_to_judge_soon() ||
+          awaiting_judgement_.size() == awaiting_judgement_max)
+        return receipts(asked, std::move(reply));
+      awaiting_judgement_.emplace_back(std::move(asked), std::move(reply));
+      return;
+    }
+    case archive::AskCounts::kind:
+      return run(counter_, archive::request_id_of(request),
+                 receipts_.counts(decode<archive::AskCounts>(request)), std::move(reply));
     case archive::AskOutline::kind:
       return outline(decode<archive::AskOutline>(request), std::move(reply));
     case archive::CheckBlocks::kind:
@@ -131,10 +154,7 @@ void ReadService::refuse(std::uint64_t id, std::string_view reason, Reply reply)
 // slips between the two.
 void ReadService::list(const archive::ListBlocks& request, bool with_gaps, Reply reply) {
   const auto& [from, until] = request.range;
-  if (from < 0 || until <= from ||
-      std::ranges::adjacent_find(request.stations, std::greater_equal{}) != request.stations.end()) {
-    throw Malformed("a request to list blocks makes no sense");
-  }
+  require_sense(request);
   if (!request.sealed_only && origins_.awaits_others())
     return refuse(request.id, "it is starting", std::move(reply));
   archive::Listing listing{request.id};
@@ -153,6 +173,56 @@ void ReadService::list(const archive::ListBlocks& request, bool with_gaps, Reply
         return add_gaps ? encode(add_gaps(std::move(listed))) : encode(listed);
       },
       std::move(reply));
+}
+
+WindowSet ReadService::lost_windows() const {
+  WindowSet lost = origins_.wiped();
+  for (const Window window : shelf_.losses().windows(0, archive::window_end)) lost.add({window, window + 1});
+  return lost;
+}
+
+void ReadService::on_tick() {
+  if (awaiting_judgement_.empty() || coverage_.expects_to_judge_soon()) return;
+  for (auto& [request, reply] : std::exchange(awaiting_judgement_, {})) receipts(request, std::move(reply));
+}
+
+void ReadService::receipts(const archive::AskReceipts& request, Reply reply) {
+  const archive::WindowSpan span{archive::window_of(request.range.from),
+                                 archive::window_of(request.range.until - 1) + 1};
+  // Receipts may overrule a loss of disks only if they were kept in the knowledge of it.
+  WindowSet doubted;
+  for (const ShardStatement& shard : coverage_.statements().own().shards)
+    doubted.add(WindowSet(shard.doubted));
+  const auto is_asked_for = [request](BlockKey key) {
+    return (request.stations.empty() ||
+            std::ranges::binary_search(request.stations, key.stream, std::less<Stream>{})) &&
+           is_wanted(request, key.window, key.stream);
+  };
+  run(
+      worker_, request.id,
+      [lost = lost_windows().shared_with(WindowSet(span)).spans(),
+       unnoticed = origins_.wiped(doubted).spans(),
+       job = receipts_.receipts(request.id, span, is_asked_for)] {
+        archive::Receipts answer = job();
+        answer.lost = lost;
+        for (archive::ShardCoverage& shard : answer.shards)
+          shard.owed.insert(shard.owed.end(), unnoticed.begin(), unnoticed.end());
+        return answer;
+      },
+      std::move(reply));
+}
+
+void ReadService::run(node::Worker& worker, std::uint64_t id, ReceiptService::Job job, Reply reply) {
+  run_job(
+      worker,
+      [job = std::move(job)] {
+        const archive::Receipts answer = job();
+        return std::pair(encode(answer), WindowSet(answer.unreadable));
+      },
+      [this, id, reply = std::move(reply)](Instant now, const auto& result) {
+        if (result.value) coverage_.forget_receipts(result.value->second);
+        reply(now, result.value ? result.value->first : encode(archive::Unable{id, result.error}));
+      });
 }
 
 void ReadService::fetch(const archive::FetchBlocks& request, Asker asker, Reply reply) {

@@ -3,6 +3,7 @@
 #include "store/estimate_gaps.hpp"
 #include "store/keeper.hpp"
 #include "store/origins.hpp"
+#include "store/receipts/receipt_service.hpp"
 
 namespace meridian::store {
 
@@ -22,12 +23,17 @@ class ReadService {
   };
 
   ReadService(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, Keeper& keeper,
-              const Origins& origins, const Standing& standing);
+              const Origins& origins, Coverage& coverage, const Standing& standing);
 
   // Throws Malformed. `reply` is called once, and never from inside this call.
   void serve(Instant now, Asker& asker, ByteView request, Reply reply);
+  void on_tick();
+  // Where a loss is on record, which listings give as damage.
+  [[nodiscard]] WindowSet lost_windows() const;
 
  private:
+  void receipts(const archive::AskReceipts& request, Reply reply);
+  void run(node::Worker& worker, std::uint64_t id, ReceiptService::Job job, Reply reply);
   void list(const archive::ListBlocks& request, bool with_gaps, Reply reply);
   void fetch(const archive::FetchBlocks& request, Asker asker, Reply reply);
   void outline(const archive::AskOutline& request, Reply reply);
@@ -41,8 +47,12 @@ class ReadService {
   OpenBlocks& open_;
   Keeper& keeper_;
   const Origins& origins_;
+  Coverage& coverage_;
   const Standing& standing_;
+  ReceiptService receipts_;
   node::Worker& worker_;
+  node::Worker& counter_;
+  std::vector<std::pair<archive::AskReceipts, Reply>> awaiting_judgement_;
 };
 
 }  // namespace meridian::store

@@ -89,6 +89,7 @@ class Shelf {
   // id. If there is none, and the evidence covers all that was saved, the damage is written off.
   void judge_damage(Window window, std::uint64_t damage_count, const Evidence& evidence,
                     std::uint64_t loss_id);
+  void write_off(Window window, std::uint64_t damage_count);  // Even if it has become a Loss.
   // Segments in which damage has been found: lately, or `again` at any time. `salvage` makes good what can be
   // read after all: blocks that met a passing error, and all those of a bad index if they are sound.
   std::vector<SegmentId> take_segments_to_salvage(bool again);
@@ -118,6 +119,7 @@ class Shelf {
   Window take_oldest_moved() { return oldest_moved_.exchange(archive::window_end); }
   Losses& losses() { return losses_; }
   [[nodiscard]] std::size_t lost_windows() const;  // That retention hasn't deleted.
+  [[nodiscard]] WindowSet damaged_windows() const;
   ExpiredWindows& expired() { return expired_; }
   [[nodiscard]] const ExpiredWindows& expired() const { return expired_; }
   // Its list of damage or of deleted windows was itself damaged, so it may lack more than it knows.
@@ -144,6 +146,7 @@ class Shelf {
   void forget_index(Window window);
   void note_damage(Window window, std::uint32_t generation, const std::optional<IndexEntry>& block);
   void load_damage();
+  void publish_damage(Window window, bool stands);
   [[nodiscard]] bool is_lost(const Shelved& shelved, const Damage& known, const Evidence& evidence) const;
   std::vector<Bytes> sound_blocks_in(File& file, SegmentId id);  // It takes the mutex itself.
   void note_made_good(Window window, Shelved& shelved);
@@ -175,6 +178,8 @@ class Shelf {
   std::uint64_t damage_changes_ = 0;
   std::mutex saving_damage_;  // Taken before the other mutex.
   std::uint64_t damage_changes_saved_ = 0;
+  mutable std::mutex publishing_damage_;  // Never held while the disk is used.
+  WindowSet published_damage_;
   std::set<SegmentId> to_salvage_;
   Window salvaged_again_until_ = -1;
   std::deque<Window> dropped_;  // Where the latest drops were.

@@ -46,6 +46,7 @@ void Shelf::note_damage(Window window, std::uint32_t generation, const std::opti
   ++damage_changes_;
   shelved.damage.push_back({generation, block, ++damage_count_});
   ++damage_standing_;
+  publish_damage(window, true);
   forget_index(window);
   catalogue_.note_change(window);
 }
@@ -70,6 +71,7 @@ void Shelf::note_made_good(Window window, Shelved& shelved) {
 void Shelf::settle(Window window, Damage& known) {
   if (!std::exchange(known.standing, false)) return;
   --damage_standing_;
+  publish_damage(window, catalogue_.find_or_add(window).is_damaged());
   ++damage_changes_;
   const auto is_of_that_loss = [&](const Damage& other) {
     return other.standing && other.loss == known.loss;
@@ -77,6 +79,16 @@ void Shelf::settle(Window window, Damage& known) {
   if (known.loss != 0 && std::ranges::none_of(catalogue_.find_or_add(window).damage, is_of_that_loss))
     losses_.add({known.loss, window, true});
   catalogue_.note_change(window);
+}
+
+void Shelf::publish_damage(Window window, bool stands) {
+  const std::scoped_lock lock(publishing_damage_);
+  stands ? published_damage_.add({window, window + 1}) : published_damage_.remove({window, window + 1});
+}
+
+WindowSet Shelf::damaged_windows() const {
+  const std::scoped_lock lock(publishing_damage_);
+  return published_damage_;
 }
 
 void Shelf::load_damage() {
@@ -186,6 +198,14 @@ void Shelf::judge_damage(Window window, std::uint64_t damage_count, const Eviden
     has_loss |= known.standing && known.loss != 0;
   }
   if (has_loss || !evidence.covers_all_saved) return;
+  lock.unlock();
+  write_off(window, damage_count);
+}
+
+void Shelf::write_off(Window window, std::uint64_t damage_count) {
+  std::unique_lock lock(mutex_);
+  Shelved* shelved = catalogue_.find(window);
+  if (shelved == nullptr) return;
   for (Damage& known : shelved->damage) {
     if (known.number <= damage_count) settle(window, known);
   }

@@ -68,6 +68,7 @@ Shelf::Files Shelf::install(SegmentId id, std::uint64_t bytes, std::uint32_t rep
   if (shelved.segment_bytes.empty()) {
     damage_standing_ -= std::ranges::count_if(shelved.damage, &Damage::standing);
     damage_changes_ += damaged_windows_.erase(id.window);
+    publish_damage(id.window, false);
     catalogue_.erase(id.window);
   } else {
     std::erase_if(shelved.damage,

@@ -6,6 +6,7 @@
 #include "archive/last_estimates.hpp"
 #include "store/intake.hpp"
 #include "store/loss_teller.hpp"
+#include "store/receipts/auditor.hpp"
 #include "store/repair.hpp"
 #include "store/writers.hpp"
 
@@ -30,7 +31,9 @@ class Store final : public node::Node {
         writers_(host, shelf_, keeper_),
         origins_(host, site_),
         loss_teller_(host, site_, shelf_.losses()),
-        reads_(host, site_, shelf_, open_, keeper_, origins_, standing_),
+        coverage_(host, site_, [this] { return reads_.lost_windows(); }),
+        reads_(host, site_, shelf_, open_, keeper_, origins_, coverage_, standing_),
+        auditor_(host, site_, shelf_, keeper_, reads_, coverage_),
         surplus_(host, site_, keeper_, reads_),
         repair_(host, site_, shelf_, open_, keeper_, reads_, surplus_, standing_),
         ledgers_(host) {
@@ -45,6 +48,7 @@ class Store final : public node::Node {
   }
 
   void on_start(Instant now) override { on_wake(now); }
+  void on_stop() override { coverage_.on_stop(); }
 
   void on_link_up(Instant now, node::Peer peer) override {
     forget(peer);
@@ -52,6 +56,7 @@ class Store final : public node::Node {
     if (peer.role == Role::store) loss_teller_.on_link_up(peer);
     if (peer.role == Role::store) origins_.on_link_up(static_cast<NodeId>(peer.id));
     if (peer.role == Role::estimator) origins_.on_estimator_link_up();
+    coverage_.on_link_up(peer);
     if (Writers::includes(peer)) writers_.on_round(peer, 0);
   }
 
@@ -79,6 +84,7 @@ class Store final : public node::Node {
       case archive::ListBlocks::kind:
       case archive::ListEstimates::kind:
       case archive::FetchBlocks::kind:
+      case archive::AskReceipts::kind:
         if (may_read) return serve(now, from, message);
         break;
       case agreement::StoreClaim::kind:
@@ -120,6 +126,15 @@ class Store final : public node::Node {
             from_store && slot >= 0 && slot < archive::first_slot_of(archive::window_end))
           return keeper_.clock().on_frame_elsewhere(slot);
         break;
+      case Statement::kind:
+        if (from_store)
+          return coverage_.on_statement(static_cast<NodeId>(from.id), decode<Statement>(message));
+        break;
+      case archive::Trails::kind:
+        if (from_store || from.role == Role::estimator)
+          return coverage_.on_trails(from, decode<archive::Trails>(message));
+        break;
+      case archive::AskCounts::kind:
       case archive::AskOutline::kind:
         if (from_store) return serve(now, from, message);
         break;
@@ -128,6 +143,7 @@ class Store final : public node::Node {
       case archive::Blocks::kind:
       case archive::SurveyReply::kind:
       case archive::Outline::kind:
+      case archive::Receipts::kind:
         if (!from_store) break;
         for (Exchange* exchange : exchanges()) exchange->on_reply(now, static_cast<NodeId>(from.id), message);
         return;
@@ -139,10 +155,14 @@ class Store final : public node::Node {
   }
 
   void on_wake(Instant now) override {
+    coverage_.on_writes(now, open_.take_newly_written());
     intake_.on_wake(now);
     if (next_tick_.passed(now)) {
       origins_.on_tick(now, keeper_.is_open() && repair_.is_caught_up(), keeper_.take_growth());
-      if (!origins_.is_loaded()) return host_.wake_by(now + Keeper::tick);
+      if (keeper_.is_open()) coverage_.on_open(shelf_.has_lost_records());
+      coverage_.on_damage(shelf_.damaged_windows());
+      coverage_.on_tick(now, standing_, keeper_.retention().unkept());
+      if (!origins_.is_loaded() || !coverage_.is_loaded()) return host_.wake_by(now + Keeper::tick);
       if (repair_.is_caught_up() && repair_.is_done()) origins_.on_copied();
       next_tick_ = {now, Keeper::tick};
       tell_of_slow_frames(now);
@@ -152,6 +172,8 @@ class Store final : public node::Node {
       repair_.note_lost_disks(origins_.still_behind());
       repair_.on_tick(now);
       surplus_.on_tick(now);
+      reads_.on_tick();
+      if (keeper_.is_open()) auditor_.on_tick(now);
       for (const auto& [metric, value] : gauges_) *metric = value();
     }
     host_.wake_by(next_tick_.time());
@@ -167,7 +189,7 @@ class Store final : public node::Node {
 
   void on_leave_to_delete(Duration until) override { keeper_.retention().on_leave(until); }
 
-  [[nodiscard]] nlohmann::json status(Instant /*now*/) const override {
+  [[nodiscard]] nlohmann::json status(Instant now) const override {
     const auto problem = keeper_.why_not_accepting();
     nlohmann::json status{{"ready", !problem},
                           {"accepting", !problem},
@@ -175,6 +197,7 @@ class Store final : public node::Node {
                           {"three_copies", has_three_copies()},
                           {"repair_done", repair_.is_done()},
                           {"repair_lacks_room", repair_.lacks_room()},
+                          {"receipts_done", auditor_.is_done(now)},
                           {"damaged_blocks", shelf_.damage_standing()},
                           {"lost_windows", shelf_.lost_windows()},
                           {"rate", site_->settings.rate.per_second},
@@ -190,7 +213,8 @@ class Store final : public node::Node {
       status["lost_with_disks_until"] =
           format_time(site_->settings.rate.time_of(archive::first_slot_of(*until)));
     if (problem) status["problem"] = *problem;
-    for (const std::string& failure : {origins_.start_failure(), keeper_.start_failure()}) {
+    for (const std::string& failure :
+         {origins_.start_failure(), coverage_.start_failure(), keeper_.start_failure()}) {
       if (!failure.empty()) status["problem"] = failure;
     }
     if (const Window oldest = shelf_.oldest(); oldest != archive::window_end) {
@@ -231,11 +255,13 @@ class Store final : public node::Node {
     return last->until;
   }
   // An operator goes on to the next disk at this word, which must not then make a third.
-  [[nodiscard]] bool has_caught_up() const { return repair_.is_caught_up() && origins_.has_saved_catch_up(); }
+  [[nodiscard]] bool has_caught_up() const {
+    return repair_.is_caught_up() && origins_.has_saved_catch_up() && coverage_.is_ready();
+  }
   [[nodiscard]] bool has_three_copies() const { return repair_.has_three_copies() && !wiped_until(); }
 
-  std::array<Exchange*, 3> exchanges() {
-    return {&repair_.exchange(), &repair_.lookout(), &surplus_.exchange()};
+  std::array<Exchange*, 4> exchanges() {
+    return {&repair_.exchange(), &repair_.lookout(), &surplus_.exchange(), &auditor_.exchange()};
   }
 
   template <class Value>
@@ -248,6 +274,7 @@ class Store final : public node::Node {
     intake_.on_link_down(peer);
     writers_.on_link_down(peer);
     reads_by_peer_.erase(peer);
+    coverage_.on_link_down(peer);
     if (peer.role == Role::estimator) keeper_.accounts().linked.erase(static_cast<NodeId>(peer.id));
     if (peer.role != Role::store) return;
     loss_teller_.on_link_down(peer);
@@ -282,7 +309,9 @@ class Store final : public node::Node {
   Writers writers_;
   Origins origins_;
   LossTeller loss_teller_;
+  Coverage coverage_;
   ReadService reads_;
+  Auditor auditor_;
   Surplus surplus_;
   Repair repair_;
   agreement::SpareLedgers ledgers_;

@@ -53,6 +53,7 @@ class SimulatedHost final : public node::Host {
   void post(std::function<void(Instant now)> action);
 
   int zone = 0;
+  bool tells_time = true;       // If it is an estimator.
   Duration lag{};               // Added to all that it sends and receives.
   Duration job_time = 1ms;      // A worker's job takes up to this long, apart from the disk.
   std::size_t cores = 64;       // Its workers' jobs wait for one, so work that is done twice costs time.

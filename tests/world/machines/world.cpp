@@ -249,7 +249,7 @@ void World::tend_links(SimulatedHost& host) {
     const bool held = back != other.links_.end() && back->second == link;
     if (held && other.responsive() && !is_cut(other, host)) {
       end.heard_at = now();
-      if (peer.role == Role::estimator && !is_cut(host, other)) {
+      if (peer.role == Role::estimator && other.tells_time && !is_cut(host, other)) {
         const Duration out = delay(host, other);
         const Duration in = delay(other, host);
         node::ClusterClock& ours = host.cluster_clock_;

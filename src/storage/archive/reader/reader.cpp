@@ -9,6 +9,7 @@
 #include "archive/messages.hpp"
 #include "archive/quorum.hpp"
 #include "archive/reader/parallel.hpp"
+#include "archive/reader/receipt_check.hpp"
 #include "archive/reader/unknown_spans.hpp"
 #include "node/link_messages.hpp"
 #include "node/session.hpp"
@@ -104,6 +105,8 @@ class ArchiveReader::State {
     patience_ = short_patience;
     batches_ = batches;
     visited_.reset();
+    asks_for_receipts_ = (request.frames || request.estimates) && site_->allows(site::Release::v0_4);
+    ReceiptCheck check(site_, request, shards_, cells_);
 
     for (int attempt = 1; request.range.from < request.range.until; ++attempt) {
       checkpoint();
@@ -111,12 +114,20 @@ class ArchiveReader::State {
       if (asks_for_gaps_) unknown->on_listing(gaps_);
       Window next = window_end;
       for (const auto& [store, listing] : listings) next = std::min(next, listing.next);
+      for (const auto& [store, receipts] : receipts_) next = std::min(next, receipts.next);
+      const WindowSpan span{window_of(request.range.from),
+                            std::min(next, window_of(request.range.until - 1) + 1)};
+      if (asks_for_receipts_ && is_covered(listings, {})) check.expect(span, receipts_);
+      if (std::ranges::any_of(listings, [](const auto& listing) { return listing.second.expired; }))
+        check.on_deletion_in(span);
       const bool last_attempt = attempt == attempts_max;
-      const Window reached = read_listed(listings, next, last_attempt, completeness, visit);
+      const Window reached = read_listed(listings, next, last_attempt, completeness, check, visit);
+      check.on_all_blocks_before(reached);
       if (reached > window_of(request.range.from)) attempt = 0;
       request.range.from = std::max(request.range.from, first_slot_of(reached));
       if (last_attempt && attempt > 0) break;
     }
+    completeness.doubts.merge(check.doubts());
     return completeness;
   }
 
@@ -174,6 +185,20 @@ class ArchiveReader::State {
     return std::move(reply->listing);
   }
 
+  // Leaves in `stores` those that answered.
+  void ask_for_receipts(const ListBlocks& request, std::set<NodeId>& stores) {
+    receipts_.clear();
+    if (!asks_for_receipts_) return;
+    for (const NodeId store : stores) send(store, AskReceipts{request});
+    for (const NodeId store : stores) {
+      auto answer = receive<Receipts>(store);
+      if (answer && answer->shards.size() == site_->shards.size() &&
+          answer->next > window_of(request.range.from))
+        receipts_[store] = *std::move(answer);
+    }
+    std::erase_if(stores, [&](NodeId store) { return !receipts_.contains(store); });
+  }
+
   Listings list(const ListBlocks& request) {
     std::set<NodeId> stores;
     for (const std::size_t shard : shards_) {
@@ -188,6 +213,7 @@ class ArchiveReader::State {
       const auto started = std::chrono::steady_clock::now();
       listings.clear();
       gaps_.clear();
+      ask_for_receipts(request, stores);
       for (const NodeId store : stores)
         asks_for_gaps_ ? send(store, ListEstimates{0, request.range}) : send(store, request);
       for (const NodeId store : stores) {
@@ -240,13 +266,12 @@ class ArchiveReader::State {
   // Visits the windows before `next`. Returns `next`, or the window from which they must be listed again
   // because a store or a block has failed.
   Window read_listed(const Listings& listings, Window next, bool last_attempt, Completeness& completeness,
-                     const OnFetched& visit) {
+                     ReceiptCheck& check, const OnFetched& visit) {
     const bool covered = is_covered(listings, {});
     if (!covered) explain_shortfall(listings, completeness);
     if (!listed_together_) completeness.doubts.insert("the stores took too long to answer");
     std::map<Window, std::map<NodeId, const WindowListing*>> windows;
     for (const auto& [store, listing] : listings) {
-      if (listing.expired) completeness.doubts.insert(Completeness::deleted);
       for (const WindowListing& window : listing.windows) {
         if (window.window < next) windows[window.window][store] = &window;
       }
@@ -255,9 +280,7 @@ class ArchiveReader::State {
     for (const auto& [window, held] : windows) {
       std::set<NodeId> damaged;
       add_versions(held, versions, damaged);
-      if (covered && !damaged.empty() && !is_covered(listings, damaged)) {
-        completeness.doubts.insert("stores have found damage in this span, and not yet repaired it");
-      }
+      if (covered && !damaged.empty() && !is_covered(listings, damaged)) check.on_damage_in(window);
     }
     const std::vector<std::span<Version>> batches = cut_into_batches(versions);
     // Given threads, the next batch is fetched while this one is visited.
@@ -274,7 +297,7 @@ class ArchiveReader::State {
       checkpoint();
       fetched = start_fetching(batch + 1);
       visited_ = batches[batch].back().key;
-      if (std::vector<FetchedBlock> blocks = take_blocks(batches[batch]); !blocks.empty())
+      if (std::vector<FetchedBlock> blocks = take_blocks(batches[batch], check); !blocks.empty())
         visit(std::move(blocks));
     }
     return next;
@@ -376,13 +399,16 @@ class ArchiveReader::State {
     return whole;
   }
 
-  static std::vector<FetchedBlock> take_blocks(std::span<Version> versions) {
+  static std::vector<FetchedBlock> take_blocks(std::span<Version> versions, ReceiptCheck& check) {
     std::vector<FetchedBlock> blocks;
+    std::map<BlockKey, std::vector<std::uint64_t>> prints;
     for (Version& version : versions) {
       if (version.encoded.empty()) continue;
       if (blocks.empty() || blocks.back().key != version.key) blocks.push_back({version.key});
       blocks.back().versions.push_back(std::move(version.encoded));
+      prints[version.key].push_back(CountedBlock::print_of(version.info.fingerprint));
     }
+    for (const FetchedBlock& block : blocks) check.on_block(block, prints[block.key]);
     return blocks;
   }
 
@@ -394,6 +420,8 @@ class ArchiveReader::State {
   // Of the read in progress.
   std::set<std::size_t> shards_;
   std::set<CellId> cells_;
+  bool asks_for_receipts_ = false;
+  std::map<NodeId, Receipts> receipts_;  // From just before the last listing.
   bool asks_for_gaps_ = false;
   std::vector<CellGaps> gaps_;  // From the last listing.
   Duration patience_ = short_patience;

@@ -16,7 +16,15 @@ inline SlotRange slots_between(SlotRate rate, Instant from, Instant until) {
 
 struct Completeness {
   static constexpr const char* deleted = "some of this span is past the retention time, and has been deleted";
-  // The span follows.
+  static constexpr const char* damaged = "stores have found damage in this span, and not yet repaired it";
+  static constexpr const char* past_repair =
+      "saved data of this span may be lost for good, to damage or to lost disks";
+  static constexpr const char* unjudged =
+      "too few stores and estimators are up to show that the stores' disks are neither new nor old";
+  // Particulars follow these.
+  static constexpr const char* missing = "saved data is missing from the stores";
+  static constexpr const char* unknown_frames =
+      "three disks may have been new or old, so it is unknown whether more frames were saved";
   static constexpr const char* unknown = "it is unknown whether all published estimates were saved";
 
   std::set<std::string> doubts;  // In words: why something that was saved may be missing from the result.

@@ -1,8 +1,8 @@
 #include "archive/reader/station_report.hpp"
 
 #include <algorithm>
-#include <numeric>
 
+#include "archive/reader/schedule.hpp"
 #include "site/history.hpp"
 #include "site/model_history.hpp"
 
@@ -17,28 +17,6 @@ std::uint16_t coarsen(std::uint16_t delay_ms) {
   const int dropped_bits = delay_ms < 256 ? 0 : static_cast<int>(std::bit_width(delay_ms)) - 6;
   return static_cast<std::uint16_t>(delay_ms >> dropped_bits << dropped_bits);
 }
-
-// When a station's frames are due, by C37.118's DATA_RATE.
-class Schedule {
- public:
-  Schedule(int data_rate, SlotRate rate)
-      : frames_(std::max(data_rate, 1)), slots_(Slot{rate.per_second} * std::max(-data_rate, 1)) {}
-
-  [[nodiscard]] std::int64_t frames_in(SlotRange range) const {
-    return before(range.until) - before(range.from);
-  }
-  // The first from this one on.
-  [[nodiscard]] Slot slot_due_from(Slot slot) const {
-    const Slot period = slots_ / std::gcd(slots_, frames_);
-    return (slot + period - 1) / period * period;
-  }
-
- private:
-  [[nodiscard]] std::int64_t before(Slot slot) const { return (slot * frames_ + slots_ - 1) / slots_; }
-
-  std::int64_t frames_;  // In every `slots_`.
-  Slot slots_;
-};
 
 struct Progress {
   StationRecord record;

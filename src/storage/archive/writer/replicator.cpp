@@ -9,6 +9,7 @@
 #include "archive/gaps.hpp"
 #include "archive/model_error_note.hpp"
 #include "archive/quorum.hpp"
+#include "archive/receipts/trail_keeper.hpp"
 #include "archive/shards.hpp"
 #include "archive/writer/second_copies.hpp"
 #include "archive/writer/store_witness.hpp"
@@ -65,7 +66,9 @@ class Replicator::State {
         queues_(site_->shards.size()),
         views_(site_->shards.size()) {
     const site::NodeSpec* self = site_->find_node(host.self());
-    if (self != nullptr && self->role == Role::estimator) witness.emplace(host, site_);
+    if (self == nullptr || self->role != Role::estimator) return;
+    witness.emplace(host, site_);
+    trails.emplace(host);
   }
 
   bool add_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
@@ -138,6 +141,7 @@ class Replicator::State {
   void on_link_down(NodeId store) {
     links_.erase(store);
     if (witness) witness->on_link_down(store);
+    if (trails) trails->on_link_down(store);
     forget_attempts(store);
     count_accepting();
   }
@@ -233,6 +237,7 @@ class Replicator::State {
   std::optional<double> backfill_per_second;
   std::size_t backfill_waiting = 0;
   std::optional<StoreWitness> witness;
+  std::optional<TrailKeeper> trails;
 
  private:
   using Parcels = std::map<std::uint64_t, PendingParcel>;
@@ -559,6 +564,8 @@ bool Replicator::on_message(Instant now, node::Peer from, ByteView message) {
     state_->on_state(now, static_cast<NodeId>(from.id), decode<StoreState>(message));
   } else if (kind_of(message) == Sighting::kind && state_->witness) {
     state_->witness->on_sighting(static_cast<NodeId>(from.id), decode<Sighting>(message));
+  } else if (kind_of(message) == Trails::kind && state_->trails) {
+    state_->trails->on_trails(static_cast<NodeId>(from.id), decode<Trails>(message));
   } else {
     return false;
   }

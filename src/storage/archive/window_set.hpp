@@ -4,13 +4,12 @@
 
 #include "archive/upkeep_messages.hpp"
 
-namespace meridian::store {
+namespace meridian::archive {
 
 // A set of windows, kept as spans that don't touch.
 class WindowSet {
  public:
-  using Window = archive::Window;
-  using Span = archive::WindowSpan;
+  using Span = WindowSpan;
 
   WindowSet() = default;
   explicit WindowSet(std::span<const Span> spans) {
@@ -18,6 +17,16 @@ class WindowSet {
   }
   explicit WindowSet(Span span) { add(span); }
   static WindowSet of(Window window) { return WindowSet(Span{window, window + 1}); }
+
+  static WindowSet in_at_least(std::size_t count, std::span<const WindowSet> sets) {
+    std::vector<WindowSet> in_so_many(count + 1);
+    in_so_many.front().add({0, window_end});
+    for (const WindowSet& set : sets) {
+      for (std::size_t many = count; many > 0; --many)
+        in_so_many[many].add(in_so_many[many - 1].shared_with(set));
+    }
+    return in_so_many.back();
+  }
 
   // Returns whether any was new.
   bool add(Span span) {
@@ -89,4 +98,4 @@ class WindowSet {
   std::map<Window, Window> until_;  // By a span's first window.
 };
 
-}  // namespace meridian::store
+}  // namespace meridian::archive

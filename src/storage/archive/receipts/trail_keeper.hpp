@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "archive/receipts/trails.hpp"
+#include "node/node.hpp"
+
+namespace meridian::archive {
+
+// An estimator's memory of the stores' trails. If all the stores stop, nobody else knows how far they had
+// come.
+class TrailKeeper {
+ public:
+  explicit TrailKeeper(node::Host& host);
+
+  void on_link_down(NodeId store) { is_answered_.erase(store); }
+  void on_trails(NodeId store, const Trails& trails);
+
+ private:
+  void answer();
+  void save_if_due();
+
+  node::Host& host_;
+  node::Worker& worker_;
+  Trails trails_;
+  std::map<NodeId, bool> is_answered_;  // For each store that has spoken on its present link.
+  bool is_loaded_ = false;              // Never, if a later release wrote the file.
+  bool is_saving_ = false;
+  bool has_new_run_ = false;
+  Duration next_saving_{};  // By steady time.
+};
+
+}  // namespace meridian::archive

@@ -1,0 +1,297 @@
+#include "store/receipts/coverage.hpp"
+
+#include "archive/quorum.hpp"
+#include "base/log.hpp"
+#include "store/jobs.hpp"
+
+namespace meridian::store {
+namespace {
+
+constexpr Duration between_marks = 2s;
+constexpr Duration between_loadings = 1s;
+constexpr Duration receipt_due_after = 5s;  // From a window's end.
+constexpr Duration frames_ahead_max = 1s;   // Of their time, from a station whose clock is right.
+// Machines that lose power together don't all stop, or start, at one instant.
+constexpr Duration unheard_max = 10s;
+constexpr Duration estimators_gather_within = 5s;
+constexpr Duration judged_within = 5s;  // Of a start, if all the nodes start together.
+
+}  // namespace
+
+Coverage::Coverage(node::Host& host, const site::SitePtr& site, std::function<WindowSet()> recorded_losses)
+    : host_(host),
+      site_(site),
+      recorded_losses_(std::move(recorded_losses)),
+      worker_(host.make_worker("coverage", 1, node::Priority::normal)),
+      statements_(site, host.self()),
+      started_at_(host.steady_time()),
+      beat_at_(started_at_),
+      in_use_from_(started_at_),
+      last_listened_to_(started_at_),
+      last_new_estimator_(started_at_) {
+  statements_.own().shards.resize(site->shards.size());
+}
+
+void Coverage::load() {
+  next_saving_ = host_.steady_time() + between_loadings;
+  run_job(
+      worker_, [&disk = host_.disk(), shards = site_->shards.size()] { return load_coverage(disk, shards); },
+      [this](Instant now, Result<CoverageFile>& result) {
+        is_busy_ = false;
+        start_failure_ = result.error;
+        if (!result.value) return log::warn("can't read the store's folder: {}", result.error);
+        const Statement heard_meanwhile =
+            std::exchange(statements_.own(), std::move(result.value->statement));
+        statements_.own().run = host_.random();
+        receipts_ = WindowSet(result.value->receipts);
+        beat_ = now;
+        is_loaded_ = true;
+        next_saving_ = {};
+        hear(heard_meanwhile);
+        host_.wake_by(now);
+      });
+}
+
+void Coverage::on_open(bool has_lost_records) {
+  if (!std::exchange(is_open_, true) && has_lost_records) statements_.own().is_intact = false;
+}
+
+void Coverage::on_damage(const WindowSet& windows) {
+  if (std::exchange(statements_.own().damaged, windows.spans()) != windows.spans()) tell_stores();
+}
+
+void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> standing,
+                       const WindowSet& unkept) {
+  const Duration steady = host_.steady_time();
+  if (!is_loaded_ && steady >= next_saving_ && !std::exchange(is_busy_, true)) load();
+  Statement& own = statements_.own();
+  own.began_before = archive::window_of(site_->slot_at(now - (steady - started_at_) + frames_ahead_max)) + 1;
+  if (!is_in_use()) in_use_from_ = steady;
+  if (!is_in_use() || are_three(estimators_listening_)) last_listened_to_ = steady;
+
+  bool has_caught_up = true;
+  for (std::size_t shard = 0; shard < standing.size(); ++shard) {
+    if (standing[shard].caught_up) {
+      if (is_in_use() && !own.shards[shard].is_sure) try_to_be_sure(shard, unkept);
+      continue;
+    }
+    const bool is_member = archive::is_member(site_->shards[shard], host_.self());
+    if (std::exchange(own.shards[shard].is_sure, false) || !is_member) own.shards[shard].was_sure = false;
+    has_caught_up &= !is_member;
+  }
+  const auto is_judged = [this](std::size_t shard) { return statements_.doubts_of(shard).has_value(); };
+  const std::vector<std::size_t> unsure = unsure_shards();
+  has_saved_as_sure_ &= unsure.empty();
+  is_ready_ = has_caught_up &&
+              (is_ready_ || !is_in_use() || has_saved_as_sure_ ||
+               (!unsure.empty() && !expects_to_judge_soon() && std::ranges::none_of(unsure, is_judged)));
+  if (is_in_use() && steady >= next_saving_ && !std::exchange(is_busy_, true)) save();
+}
+
+void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
+  std::optional<WindowSet> doubts = statements_.doubts_of(shard);
+  // No judgement rests on the receipts of windows since, and a slow store might never have them all.
+  WindowSet unneeded = unkept;
+  archive::Window last_start = 0;
+  for (const auto& [store, statement] : statements_.all())
+    last_start = std::max(last_start, statement.began_before);
+  unneeded.add({last_start, archive::window_end});
+  const auto has_more = [&](const auto& other) {
+    return !statements_.to_take_from(other.first, shard).without(unneeded).empty();
+  };
+  if (!doubts || std::ranges::any_of(statements_.all(), has_more)) return;
+  ShardStatement& own = statements_.own().shards[shard];
+  if (doubts->spans() != own.doubted) {
+    // Another estimator may know of more late writes.
+    if (estimators_heard_.size() < site_->nodes_with(Role::estimator).size() &&
+        statements_.sure_members_of(shard).empty() &&
+        host_.steady_time() < last_new_estimator_ + estimators_gather_within)
+      return;
+    log::warn("three disks of shard {} may be empty or old: what has no receipt is unknown", shard + 1);
+  }
+  // What is left after a loss from before the first receipts mustn't pass for all that was saved.
+  if (!own.was_sure && own.owed == ShardStatement{}.owed) doubts->add(recorded_losses_());
+  own.doubted = doubts->spans();
+  own.is_sure = own.was_sure = true;
+  if (unsure_shards().empty()) statements_.own().is_intact = true;
+  next_saving_ = {};
+}
+
+std::vector<std::size_t> Coverage::unsure_shards() const {
+  std::vector<std::size_t> shards;
+  for (std::size_t shard = 0; shard < site_->shards.size(); ++shard) {
+    if (!statements_.own().shards[shard].is_sure && archive::is_member(site_->shards[shard], host_.self()))
+      shards.push_back(shard);
+  }
+  return shards;
+}
+
+bool Coverage::expects_to_judge_soon() const {
+  return host_.steady_time() < in_use_from_ + judged_within &&
+         std::ranges::any_of(
+             unsure_shards(), [this](std::size_t shard) { return !statements_.doubts_of(shard); });
+}
+
+bool Coverage::are_three(const std::set<NodeId>& estimators) const {
+  archive::MachineCount machines(*site_);
+  return std::ranges::any_of(estimators,
+                             [&](NodeId estimator) { return machines.add(estimator) && machines.enough(); });
+}
+
+archive::Mark Coverage::next_mark() {
+  const archive::Trail& trail = statements_.own().trails.of(host_.self());
+  if (!trail.runs.empty()) beat_ = std::max(beat_, trail.runs.back().beat);
+  if (!trail.late.empty()) beat_ = std::max(beat_, trail.late.back().mark.beat);
+  const Duration steady = host_.steady_time();
+  beat_ += steady - std::exchange(beat_at_, steady) + 1us;
+  return {statements_.own().run, beat_};
+}
+
+archive::Trails Coverage::next_step() {
+  const archive::Mark mark = next_mark();
+  return {{{host_.self(), unsure_shards().empty() ? mark.beat : Instant{}, {mark}}}};
+}
+
+CoverageFile Coverage::file_with(const archive::Trails& step, Vouching vouching) const {
+  CoverageFile file{statements_.own(), receipts_.spans(), vouching};
+  file.statement.trails.add(step);
+  return file;
+}
+
+void Coverage::save() {
+  next_saving_ = host_.steady_time() + between_marks;
+  const bool is_heard = host_.steady_time() < last_listened_to_ + unheard_max;
+  const archive::Trails step = next_step();
+  run_job(
+      worker_,
+      [&disk = host_.disk(), file = file_with(step, is_heard ? Vouching::estimators : Vouching::nothing)] {
+        save_coverage(disk, file);
+        return true;
+      },
+      [this, step, is_sure = unsure_shards().empty()](Instant, const Result<bool>& saved) {
+        is_busy_ = false;
+        has_saved_as_sure_ = is_sure;
+        if (saved.value) statements_.own().trails.add(step);
+        for (const node::Peer peer : linked_) tell(peer);
+      });
+}
+
+void Coverage::on_stop() {
+  try {
+    if (is_in_use()) save_coverage(host_.disk(), file_with(next_step(), Vouching::stop));
+  } catch (const DiskError& error) {
+    log::warn("{}", error.what());
+  }
+}
+
+void Coverage::on_link_up(node::Peer peer) {
+  if (peer.role != Role::store && peer.role != Role::estimator) return;
+  linked_.insert(peer);
+  tell(peer);
+}
+
+void Coverage::on_link_down(node::Peer peer) {
+  linked_.erase(peer);
+  if (peer.role == Role::store && peer.id != host_.self()) statements_.forget(static_cast<NodeId>(peer.id));
+  if (peer.role == Role::estimator) estimators_listening_.erase(static_cast<NodeId>(peer.id));
+}
+
+void Coverage::tell(node::Peer peer) {
+  if (!is_in_use()) return;
+  const Statement& own = statements_.own();
+  archive::Trail trail = own.trails.of(host_.self());
+  trail.store = host_.self();
+  peer.role == Role::store ? host_.send(peer, own) : host_.send(peer, archive::Trails{{trail}});
+}
+
+void Coverage::tell_stores() {
+  for (const node::Peer peer : linked_) {
+    if (peer.role == Role::store) tell(peer);
+  }
+}
+
+void Coverage::on_statement(NodeId store, Statement statement) {
+  if (statement.shards.size() != site_->shards.size() || store == host_.self()) return;
+  hear(statement);
+  statements_.set(store, std::move(statement));
+}
+
+void Coverage::on_trails(node::Peer from, const archive::Trails& trails) {
+  hear(trails);
+  if (from.role != Role::estimator) return;
+  estimators_listening_.insert(static_cast<NodeId>(from.id));
+  if (estimators_heard_.insert(static_cast<NodeId>(from.id)).second)
+    last_new_estimator_ = host_.steady_time();
+  if (are_three(estimators_heard_) && !std::exchange(statements_.own().has_heard_estimators, true))
+    tell_stores();
+}
+
+void Coverage::hear(const Statement& statement) {
+  hear(statement.trails);
+  for (std::size_t shard = 0; shard < statement.shards.size(); ++shard) {
+    std::vector<archive::WindowSpan>& doubted = statements_.own().shards[shard].doubted;
+    WindowSet both(doubted);
+    both.add(WindowSet(statement.shards[shard].doubted));
+    doubted = both.spans();
+  }
+}
+
+void Coverage::hear(const archive::Trails& trails) {
+  Statement& own = statements_.own();
+  if (!unsure_shards().empty() && own.trails.of(host_.self()).is_behind(trails.of(host_.self()), own.run))
+    own.is_intact = false;
+  owe(trails.news_for(own.trails));
+  own.trails.add(trails);
+}
+
+void Coverage::owe(const WindowSet& windows) {
+  if (windows.empty()) return;
+  reopen(statements_.own(), windows);
+  reopened_.add(windows);
+}
+
+archive::Window Coverage::due_before(Instant now) const {
+  return archive::window_of(site_->slot_at(now - receipt_due_after));
+}
+
+void Coverage::on_writes(Instant now, const WindowSet& windows) {
+  if (windows.empty()) return;
+  // After a clock has stepped back, a live window can have been settled already.
+  WindowSet live(archive::WindowSpan{due_before(now), archive::window_end});
+  for (const ShardStatement& shard : statements_.own().shards) live = live.shared_with(WindowSet(shard.owed));
+  archive::Trails news{{{host_.self()}}};
+  for (const archive::WindowSpan span : windows.without(live).spans())
+    news.all.front().late.push_back({next_mark(), span});
+  if (news.all.front().late.empty()) return;
+  hear(news);
+  for (const node::Peer peer : linked_) {
+    if (is_in_use()) host_.send(peer, news);
+  }
+}
+
+std::vector<archive::ShardCoverage> Coverage::of_shards(archive::WindowSpan span) const {
+  const WindowSet asked(span);
+  std::vector<archive::ShardCoverage> shards(site_->shards.size());
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    if (!archive::is_member(site_->shards[shard], host_.self())) continue;
+    if (const std::optional<WindowSet> doubts = statements_.doubts_of(shard))
+      shards[shard] = {true, asked.shared_with(*doubts).spans(),
+                       asked.shared_with(WindowSet(statements_.own().shards[shard].owed)).spans()};
+  }
+  return shards;
+}
+
+void Coverage::end_audit(const WindowSet& written, const std::vector<WindowSet>& settled_by_shard) {
+  receipts_.add(written);
+  for (std::size_t shard = 0; shard < settled_by_shard.size(); ++shard) {
+    std::vector<archive::WindowSpan>& owed = statements_.own().shards[shard].owed;
+    owed = WindowSet(owed).without(settled_by_shard[shard].without(reopened_)).spans();
+  }
+}
+
+void Coverage::forget_receipts(const WindowSet& windows) {
+  receipts_ = receipts_.without(windows);
+  owe(windows);
+}
+
+}  // namespace meridian::store

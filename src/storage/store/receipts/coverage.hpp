@@ -1,0 +1,89 @@
+#pragma once
+
+#include <set>
+
+#include "archive/receipts/messages.hpp"
+#include "node/node.hpp"
+#include "store/receipts/coverage_file.hpp"
+
+namespace meridian::store {
+
+// Keeps a store's Statement: up to date, on its disk, and told to the other stores. It tells the estimators
+// the store's trail. Until the site allows release 0.4 it writes and sends nothing.
+class Coverage {
+ public:
+  Coverage(node::Host& host, const site::SitePtr& site, std::function<WindowSet()> recorded_losses);
+
+  [[nodiscard]] bool is_loaded() const { return is_loaded_; }  // The store takes no writes before.
+  [[nodiscard]] const std::string& start_failure() const { return start_failure_; }
+
+  // `standing` is by shard. Receipts of `unkept` windows aren't needed.
+  void on_tick(Instant now, std::span<const archive::ShardStanding> standing, const WindowSet& unkept);
+  void on_stop();
+  void on_link_up(node::Peer peer);
+  void on_link_down(node::Peer peer);
+  void on_statement(NodeId store, Statement statement);
+  void on_trails(node::Peer from, const archive::Trails& trails);
+  // These windows have begun to get new items. Call it before those are acknowledged.
+  void on_writes(Instant now, const WindowSet& windows);
+  void on_damage(const WindowSet& windows);  // All that have any now.
+  // Once the store has accepted its folder. It writes nothing before.
+  void on_open(bool has_lost_records);
+
+  [[nodiscard]] const Statements& statements() const { return statements_; }
+  [[nodiscard]] const WindowSet& receipts() const { return receipts_; }  // The windows that have one here.
+  [[nodiscard]] archive::Window due_before(Instant now) const;           // Later windows get no receipt yet.
+  [[nodiscard]] std::vector<archive::ShardCoverage> of_shards(archive::WindowSpan span) const;
+  // It can't judge some shard yet, but has only just begun to ask.
+  [[nodiscard]] bool expects_to_judge_soon() const;
+  // The store has caught up, and its disk says that it is sure, unless that waits for nodes that are away.
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
+
+  // An audit settles only those windows that haven't been written to since it began.
+  void begin_audit() { reopened_ = {}; }
+  void end_audit(const WindowSet& written, const std::vector<WindowSet>& settled_by_shard);
+  void forget_receipts(const WindowSet& windows);
+
+ private:
+  void load();
+  void save();
+  [[nodiscard]] CoverageFile file_with(const archive::Trails& step, Vouching vouching) const;
+  [[nodiscard]] archive::Trails next_step();
+  [[nodiscard]] archive::Mark next_mark();
+  [[nodiscard]] bool is_in_use() const { return is_open_ && site_->allows(site::Release::v0_4); }
+  [[nodiscard]] std::vector<std::size_t> unsure_shards() const;
+  [[nodiscard]] bool are_three(const std::set<NodeId>& estimators) const;
+  void hear(const archive::Trails& trails);
+  void hear(const Statement& statement);
+  void owe(const WindowSet& windows);
+  void try_to_be_sure(std::size_t shard, const WindowSet& unkept);
+  void tell(node::Peer peer);
+  void tell_stores();
+
+  node::Host& host_;
+  const site::SitePtr& site_;
+  std::function<WindowSet()> recorded_losses_;
+  node::Worker& worker_;
+  Statements statements_;
+  WindowSet receipts_;
+  WindowSet reopened_;
+  std::set<node::Peer> linked_;  // Stores and estimators.
+  std::set<NodeId> estimators_heard_;
+  std::set<NodeId> estimators_listening_;  // Those of them that still have that link.
+  Instant beat_;
+  // By steady time.
+  Duration started_at_;
+  Duration beat_at_;
+  Duration in_use_from_;
+  Duration last_listened_to_;
+  Duration last_new_estimator_;
+  Duration next_saving_{};
+  std::string start_failure_;
+  bool is_loaded_ = false;
+  bool is_open_ = false;
+  bool is_busy_ = false;
+  bool has_saved_as_sure_ = false;  // Or has tried to.
+  bool is_ready_ = false;
+};
+
+}  // namespace meridian::store

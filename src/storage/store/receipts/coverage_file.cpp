@@ -1,0 +1,60 @@
+#include "store/receipts/coverage_file.hpp"
+
+#include "archive/record_file.hpp"
+#include "store/receipts/receipt_files.hpp"
+
+namespace meridian::store {
+namespace {
+
+const char* const coverage_file = "coverage";
+const char* const coverage_draft = "coverage.draft";
+constexpr std::uint8_t coverage_format = 1;
+constexpr std::size_t owed_spans_max = 200;
+
+// A copy of a running store can have this file from its end, and receipts from its start. Then it lacks the
+// newest, and those that backfill has raised may be out of date.
+void allow_for_a_slow_copy(Disk& disk, CoverageFile& file) {
+  const WindowSet missing = WindowSet(file.receipts).without(list_receipts(disk));
+  if (missing.empty()) return;
+  file.statement.is_intact = false;
+  file.receipts = WindowSet(file.receipts).without(missing).spans();
+  reopen(file.statement, missing);
+  reopen(file.statement, file.statement.trails.news_for({}));
+}
+
+}  // namespace
+
+CoverageFile load_coverage(Disk& disk, std::size_t shards) {
+  auto [file, is_damaged] = archive::read_record_file<CoverageFile>(disk, coverage_file, coverage_format);
+  if (!file || file->statement.shards.size() != shards)
+    return {{.is_intact = !is_damaged, .shards = std::vector<ShardStatement>(shards)}};
+  const bool is_a_copy = disk.open(coverage_file)->identity() != file->identity;
+  file->statement.is_intact &=
+      file->vouching == Vouching::stop || (file->vouching == Vouching::estimators && !is_a_copy);
+  if (is_a_copy) allow_for_a_slow_copy(disk, *file);
+  file->statement.has_heard_estimators = false;
+  for (ShardStatement& shard : file->statement.shards) shard.is_sure = false;
+  return *std::move(file);
+}
+
+void save_coverage(Disk& disk, CoverageFile file) {
+  const auto draft = disk.create(coverage_draft);
+  file.identity = draft->identity();
+  draft->write_at(0, archive::record_file_of(coverage_format, encode(file)));
+  draft->sync();
+  disk.rename(coverage_draft, coverage_file);
+  disk.sync_names();
+}
+
+void reopen(Statement& statement, const WindowSet& windows) {
+  for (ShardStatement& shard : statement.shards) {
+    WindowSet owed(shard.owed);
+    owed.add(windows);
+    const std::vector<archive::WindowSpan> spans = owed.spans();
+    if (spans.size() > owed_spans_max)
+      owed.add({spans.front().from, spans[spans.size() - owed_spans_max].until});
+    shard.owed = owed.spans();
+  }
+}
+
+}  // namespace meridian::store

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "base/disk.hpp"
+#include "store/receipts/statement.hpp"
+
+namespace meridian::store {
+
+// What would show it if the store had run on after writing its file.
+enum class Vouching : std::uint8_t {
+  nothing,
+  estimators,  // Three heard its marks, so they would know of later ones.
+  stop,        // It wrote the file as it stopped.
+};
+
+struct CoverageFile {
+  Statement statement;
+  std::vector<archive::WindowSpan> receipts;  // The windows that have one.
+  Vouching vouching{};
+  std::uint64_t identity = 0;  // Of the file itself.
+  MERIDIAN_FIELDS(statement, receipts, vouching, identity)
+};
+
+// Both block, and throw Error. What is loaded claims no more than the folder bears out, as it may be a
+// backup.
+CoverageFile load_coverage(Disk& disk, std::size_t shards);
+void save_coverage(Disk& disk, CoverageFile file);
+
+// The store owes these windows' receipts again, in every shard.
+void reopen(Statement& statement, const WindowSet& windows);
+
+}  // namespace meridian::store

@@ -1,0 +1,81 @@
+#include "store/receipts/statement.hpp"
+
+#include "archive/quorum.hpp"
+
+namespace meridian::store {
+
+WindowSet Statements::owed_by(const Statement& statement, std::size_t shard) const {
+  WindowSet owed(statement.shards[shard].owed);
+  owed.add(own().trails.news_for(statement.trails));
+  return owed;
+}
+
+WindowSet Statements::to_take_from(NodeId store, std::size_t shard) const {
+  if (!archive::is_member(site_->shards[shard], self_) || !archive::is_member(site_->shards[shard], store))
+    return {};
+  return WindowSet(own().shards[shard].owed).without(owed_by(all_.at(store), shard));
+}
+
+std::vector<NodeId> Statements::sure_members_of(std::size_t shard) const {
+  std::vector<NodeId> members = site_->shards[shard].stores;
+  std::erase_if(members,
+                [&](NodeId store) { return !all_.contains(store) || !all_.at(store).shards[shard].is_sure; });
+  return members;
+}
+
+Statements::DiskState Statements::disk_of(NodeId store, std::size_t shard) const {
+  if (!all_.contains(store)) return DiskState::unknown;
+  const Statement& statement = all_.at(store);
+  if (statement.shards[shard].is_sure) return DiskState::intact;
+  if (!statement.is_intact || statement.trails.of(store).is_behind(own().trails.of(store), statement.run))
+    return DiskState::lost;
+  // A newcomer stands for the disk of the store before it, once that has left the site.
+  const std::optional<site::Handover>& handover = site_->shards[shard].handover;
+  const bool is_in_use = std::ranges::any_of(
+      all_, [&](const auto& other) { return other.second.shards[shard].owed != ShardStatement{}.owed; });
+  if (is_in_use && !statement.shards[shard].was_sure && archive::is_member(site_->shards[shard], store) &&
+      !(handover && handover->to == store))
+    return DiskState::lost;
+  return statement.has_heard_estimators ? DiskState::intact : DiskState::unknown;
+}
+
+std::optional<WindowSet> Statements::doubts_of(std::size_t shard) const {
+  const std::vector<NodeId> sure = sure_members_of(shard);
+  const auto witness_of = [&](NodeId store) {
+    return std::ranges::count(sure, store) > 0 ? archive::Witness::sure : archive::Witness::unsure;
+  };
+  archive::MachineCount lost(*site_);
+  archive::MachineCount perhaps_lost(*site_);
+  bool are_all_known = true;
+  WindowSet owed_by_all(own().shards[shard].owed);
+  archive::Window until = 0;
+  std::vector<WindowSet> damaged;
+  for (const NodeId store : archive::witnesses_of(site_->shards[shard], witness_of)) {
+    const DiskState disk = disk_of(store, shard);
+    if (disk != DiskState::intact) perhaps_lost.add(store);
+    if (disk == DiskState::unknown) {
+      are_all_known = false;
+      continue;
+    }
+    owed_by_all = owed_by_all.shared_with(owed_by(all_.at(store), shard));
+    if (disk == DiskState::intact) {
+      damaged.emplace_back(all_.at(store).damaged);
+      continue;
+    }
+    lost.add(store);
+    until = std::max(until, all_.at(store).began_before);
+  }
+  owed_by_all.remove({until, archive::window_end});
+  WindowSet doubts(own().shards[shard].doubted);
+  // A sure store may not know that three others have gone. But a reader asks three, and so one of those.
+  if ((own().shards[shard].is_sure ? lost : perhaps_lost).enough()) {
+    // With every disk old, only the estimators know which old windows have been written to since.
+    if (!are_all_known || (sure.empty() && !own().has_heard_estimators)) return std::nullopt;
+    doubts.add(owed_by_all);
+  }
+  if (!lost.enough())
+    doubts.add(WindowSet::in_at_least(archive::copies - lost.count(), damaged).shared_with(owed_by_all));
+  return doubts;
+}
+
+}  // namespace meridian::store

@@ -1,0 +1,69 @@
+#pragma once
+
+// What the stores tell each other of their disks and receipts, and what follows from that.
+//
+// A saved item is listed by a receipt, or else lies in a window for which every store still owes one. It has
+// three copies, so it can be gone only if three of its shard's disks were lost at once. Whenever that can't
+// be ruled out, the windows that all owe become doubted, for good. In its own window, damage counts as a lost
+// disk.
+
+#include <map>
+
+#include "archive/receipts/trails.hpp"
+
+namespace meridian::store {
+
+using archive::WindowSet;
+
+struct ShardStatement {
+  // In this run the store has caught up, has taken over the others' receipts, and knows every doubt.
+  bool is_sure = false;
+  bool was_sure = false;  // At some time, on this disk and since it joined the shard.
+  std::vector<archive::WindowSpan> owed{{0, archive::window_end}};
+  std::vector<archive::WindowSpan> doubted{};
+  MERIDIAN_FIELDS(is_sure, was_sure, owed, doubted)
+};
+
+// Between stores: first on every link, and then with each mark or other news. Only from release 0.4.
+struct Statement {
+  static constexpr std::uint8_t kind = 0x54;
+  std::uint64_t run = 0;
+  archive::Window began_before = 0;   // This run did. Live frames from this window on came after it had.
+  bool has_heard_estimators = false;  // Three of them, in this run.
+  // As far as it has heard, its disk has all that the store wrote since it was last sure of all its shards.
+  bool is_intact = true;
+  archive::Trails trails;  // The windows of all their late writes have been owed since.
+  std::vector<archive::WindowSpan> damaged;
+  std::vector<ShardStatement> shards;
+  MERIDIAN_FIELDS(run, began_before, has_heard_estimators, is_intact, trails, damaged, shards)
+};
+
+// One store's view: its own statement, and those of the stores that it has a link to.
+class Statements {
+ public:
+  Statements(const site::SitePtr& site, NodeId self) : site_(site), self_(self), all_{{self, {}}} {}
+
+  Statement& own() { return all_.at(self_); }
+  [[nodiscard]] const Statement& own() const { return all_.at(self_); }
+  [[nodiscard]] const std::map<NodeId, Statement>& all() const { return all_; }
+  void set(NodeId store, Statement statement) { all_[store] = std::move(statement); }
+  void forget(NodeId store) { all_.erase(store); }
+
+  // With those that a present loss of disks adds. Nothing while too few have been heard to tell.
+  [[nodiscard]] std::optional<WindowSet> doubts_of(std::size_t shard) const;
+  // The windows that this store owes, and whose receipts it can take from that one.
+  [[nodiscard]] WindowSet to_take_from(NodeId store, std::size_t shard) const;
+  [[nodiscard]] std::vector<NodeId> sure_members_of(std::size_t shard) const;
+
+ private:
+  enum class DiskState : std::uint8_t { unknown, intact, lost };
+
+  [[nodiscard]] WindowSet owed_by(const Statement& statement, std::size_t shard) const;
+  [[nodiscard]] DiskState disk_of(NodeId store, std::size_t shard) const;
+
+  const site::SitePtr& site_;
+  NodeId self_;
+  std::map<NodeId, Statement> all_;
+};
+
+}  // namespace meridian::store
