@@ -38,8 +38,17 @@ class SimulatedDisk::Inode final : public File {
 
   void note_synced() { change({Change::sync, disk_.call_time(), 0, {}}); }
 
+  // Makes durable whatever came before a sync that has finished by then.
+  void settle(Instant by) {
+    std::size_t synced = 0;
+    for (std::size_t i = 0; i < changes_.size(); ++i) {
+      if (changes_[i].type == Change::sync && changes_[i].time <= by) synced = i + 1;
+    }
+    for (; synced > 0; --synced, changes_.pop_front()) apply(changes_.front(), durable_);
+  }
+
   void cut_power() {
-    settle();
+    settle(disk_.scheduler_.now());
     for (Change& change : changes_) {
       if (change.time > disk_.scheduler_.now() || disk_.random_.chance(0.5)) continue;
       if (disk_.random_.chance(0.5)) change.bytes.resize(disk_.random_.below(change.bytes.size() + 1));
@@ -50,7 +59,7 @@ class SimulatedDisk::Inode final : public File {
   }
 
   void flip_bit(std::size_t bit) {
-    settle();
+    settle(disk_.scheduler_.now());
     for (Bytes* content : {&cached_, &durable_}) {
       if (bit / 8 < content->size()) (*content)[bit / 8] ^= 1 << bit % 8;
     }
@@ -74,19 +83,10 @@ class SimulatedDisk::Inode final : public File {
   }
 
   void change(Change change) {
-    settle();
+    settle(disk_.scheduler_.now());
     apply(change, cached_);
     if (change.type != Change::sync) written_ = change.time;
     changes_.push_back(std::move(change));
-  }
-
-  // Makes durable whatever came before a sync that has finished.
-  void settle() {
-    std::size_t synced = 0;
-    for (std::size_t i = 0; i < changes_.size(); ++i) {
-      if (changes_[i].type == Change::sync && changes_[i].time <= disk_.scheduler_.now()) synced = i + 1;
-    }
-    for (; synced > 0; --synced, changes_.pop_front()) apply(changes_.front(), durable_);
   }
 
   SimulatedDisk& disk_;
@@ -134,6 +134,7 @@ void SimulatedDisk::rename(const std::string& from, const std::string& to) {
   if (!entry) throw DiskError("{}: no such file", from);
   names_[to] = std::move(entry.mapped());
   note_names(false);
+  name_changes_.back().renamed = names_[to];
 }
 
 void SimulatedDisk::remove(const std::string& name) {
@@ -163,15 +164,21 @@ void SimulatedDisk::settle_names() {
   for (std::size_t i = 0; i < name_changes_.size(); ++i) {
     if (name_changes_[i].sync && name_changes_[i].time <= scheduler_.now()) synced = i + 1;
   }
-  for (; synced > 0; --synced, name_changes_.pop_front())
-    durable_names_ = std::move(name_changes_.front().names);
+  for (; synced > 0; --synced, name_changes_.pop_front()) make_durable(name_changes_.front());
+}
+
+// A job makes all its calls at once, so another thread's sync can take in a rename before its time has come.
+// On a real disk, the sync that went before the rename would have ended by then.
+void SimulatedDisk::make_durable(NameChange& change) {
+  if (change.renamed) change.renamed->settle(change.time);
+  durable_names_ = std::move(change.names);
 }
 
 void SimulatedDisk::cut_power() {
   settle_names();
   for (NameChange& change : name_changes_) {
     if (change.time > scheduler_.now() || random_.chance(0.4)) break;
-    durable_names_ = std::move(change.names);
+    make_durable(change);
   }
   name_changes_.clear();
   names_ = durable_names_;

@@ -52,6 +52,7 @@ class SimulatedDisk final : public Disk {
     Instant time;
     Names names;
     bool sync = false;
+    std::shared_ptr<Inode> renamed{};
   };
 
   [[nodiscard]] Instant call_time() const { return scheduler_.now() + spent_; }
@@ -59,6 +60,7 @@ class SimulatedDisk final : public Disk {
   void require_usable(const std::string& name) const;
   void note_names(bool sync);
   void settle_names();
+  void make_durable(NameChange& change);
 
   const Scheduler& scheduler_;
   Random& random_;
