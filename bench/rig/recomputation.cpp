@@ -135,9 +135,9 @@ class CellCheck {
       if (state.status == BusStatus::unobservable || world_.model().cells.cell_of_bus(row) != cell_of(model_))
         continue;
       ++grade.recomputed;
-      const double gap_pu = gap_at(bus, state);
+      const auto [gap_pu, is_too_wide] = gap_at(bus, state);
       grade.worst_gap_pu = std::max(grade.worst_gap_pu, gap_pu);
-      if (agrees(gap_pu, state)) continue;
+      if (!is_too_wide) continue;
       if (grade.recomputed_differing++ < told_max) {
         log::warn("{}: bus {} ({}, sigma {:.4f}) is {:.4f} pu from what its findings give", time(),
                   model_.network.buses[bus].number, to_string(state.status), state.sigma_pu, gap_pu);
@@ -178,11 +178,6 @@ class CellCheck {
  private:
   static constexpr int told_max = 3;  // For one estimate.
 
-  // The record rounds its values, and this solver guesses some weights.
-  static bool agrees(double gap_pu, const estimation::BusState& state) {
-    return gap_pu <= 1e-4 + state.sigma_pu / 2;
-  }
-
   [[nodiscard]] std::string time() const { return format_time(world_.rate().time_of(moment_.slot)); }
 
   [[nodiscard]] std::int32_t in_whole(std::vector<std::int32_t> grid::CellPart::* rows,
@@ -206,16 +201,44 @@ class CellCheck {
     return values_pu;
   }
 
-  double gap_at(grid::BusIndex bus, const estimation::BusState& state) {
-    constexpr double observable_sigma_pu = 0.04;  // 0.05, less some for the weights that are guessed.
+  struct Gap {
+    double size_pu = 0;
+    bool is_too_wide = false;
+  };
+
+  // The record rounds its values. A doubtful bus's sigma is widened, so there this solve's own counts.
+  Gap gap_at(grid::BusIndex bus, const estimation::BusState& state) {
+    constexpr double rounding_pu = 1e-4;
+    constexpr double plain_sigma_max_pu = 0.004;
+    constexpr double observable_sigma_pu = 0.049;
     const double gap_pu = std::abs(state.voltage_pu - full_.voltage_pu(bus));
-    if (agrees(gap_pu, state) || std::isnan(state.bound_pu)) return gap_pu;
-    const bool has_signed_value = grounds_.unfinished[bus] ||
-                                  (state.status == BusStatus::contested && grounds_.disputed[bus]) ||
-                                  full_.voltage_sigma_pu(bus) > observable_sigma_pu;
-    if (!has_signed_value) return gap_pu;
-    if (!signed_only_) signed_only_.emplace(model_, grounds_.signed_only, values_pu_);
-    return std::abs(state.voltage_pu - signed_only_->voltage_pu(bus));
+    if (gap_pu <= rounding_pu + std::min(state.sigma_pu, plain_sigma_max_pu) / 2) return {gap_pu};
+    const double sigma_pu = full_.voltage_sigma_pu(bus);
+    if (gap_pu <= rounding_pu + std::min(sigma_pu, observable_sigma_pu) / 2) return {gap_pu};
+    const bool has_signed_value = grounds_.unfinished[bus] || sigma_pu > observable_sigma_pu ||
+                                  (state.status == BusStatus::contested && grounds_.disputed[bus]);
+    if (std::isnan(state.bound_pu) || !has_signed_value) return {gap_pu, true};
+
+    // The signed solve weighs the same rows more warily, so the two agree only within their errors.
+    if (!signed_only_) signed_only_.emplace(model_, signed_basis(), values_pu_);
+    const double signed_gap_pu = std::abs(state.voltage_pu - signed_only_->voltage_pu(bus));
+    return {signed_gap_pu, signed_gap_pu > 3 * std::min(state.sigma_pu, 0.01)};
+  }
+
+  // A branch that the full solve left out is in the signed one, unless a signed current shows it open.
+  [[nodiscard]] Basis signed_basis() const {
+    Basis basis = grounds_.signed_only;
+    for (std::size_t index = 0; index < values_pu_.size(); ++index) {
+      const grid::Channel& channel = model_.channels[index];
+      if (channel.branch < 0 || grounds_.full.closed[channel.branch] ||
+          !model_.stations[channel.station].is_signed())
+        continue;
+      const double idle_pu =
+          1.15 * std::abs(model_.network.branches[channel.branch].charging_pu) + 5 * channel.sigma_pu;
+      if (basis.channels[index] && std::abs(values_pu_[index]) < idle_pu)
+        basis.closed[channel.branch] = false;
+    }
+    return basis;
   }
 
   const grid::Model& model_;
