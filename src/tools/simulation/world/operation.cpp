@@ -90,11 +90,18 @@ void Controls::add_transformers(const grid::Model& model, Dice dice) {
 
 void Controls::add_shunts(const grid::Network& network, Dice dice) {
   constexpr double banks_min = 4;
+  constexpr double voltage_step_pu = 0.01;  // If the bus's neighbours held theirs.
+  std::vector<double> strengths_pu(network.buses.size());
+  for (const grid::Branch& branch : network.branches) {
+    for (const grid::BusIndex bus : {branch.from, branch.to})
+      strengths_pu[bus] += 1 / std::abs(branch.impedance_pu);
+  }
   for (grid::BusIndex bus = 0; bus < std::ssize(network.buses); ++bus) {
     const grid::Range range = grid::susceptance_range_pu(network.buses[bus]);
     if (range.is_fixed()) continue;
     const double bank_pu =
-        std::min((range.most - range.least) / banks_min, shunt_bank_max_mvar / network.base_mva);
+        std::min({(range.most - range.least) / banks_min, shunt_bank_max_mvar / network.base_mva,
+                  voltage_step_pu * strengths_pu[bus]});
     controls_.push_back({Kind::shunt, bus, range, bank_pu, 1, dice(bus)});
   }
 }
@@ -135,11 +142,13 @@ void Controls::step(grid::Network& network, double time_s) const {
 
 grid::Network at_another_hour(const grid::Network& network, const Controls& controls, Dice dice) {
   constexpr double voltage_change_max_pu = 0.15;
+  constexpr double voltage_min_pu = 0.9;  // No operator lets a bus sink further.
   grid::PowerFlow power_flow;
   const grid::PowerFlowResult usual = power_flow.solve(network);
   if (!usual.converged) return network;
-  const auto is_near = [](Complex one_pu, Complex other_pu) {
-    return std::abs(std::abs(one_pu) - std::abs(other_pu)) <= voltage_change_max_pu;
+  const auto is_near = [](Complex now_pu, Complex usual_pu) {
+    return std::abs(std::abs(now_pu) - std::abs(usual_pu)) <= voltage_change_max_pu &&
+           std::abs(now_pu) >= std::fmin(voltage_min_pu, 0.95 * std::abs(usual_pu));
   };
   for (const double share : {1.0, 0.7, 0.5, 0.25, 0.1}) {
     grid::Network other = network;
