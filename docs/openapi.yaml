@@ -106,7 +106,7 @@ paths:
                   base_mva: {type: number}
                   nominal_hz: {type: number}
                   buses: {type: object, required: [number, name, kv, area, cell, zero_injection, x, "y"]}
-                  branches: {type: object, required: [from, to, circuit, transformer, in_service, rating_mva]}
+                  branches: {type: object, required: [from, to, circuit, transformer, ratio, shift, in_service, rating_mva]}
                   stations: {type: object, required: [id, name, signed, concentrators]}
                   channels:
                     type: object
@@ -144,12 +144,16 @@ paths:
         - $ref: "#/components/parameters/angles"
         - $ref: "#/components/parameters/format"
         - $ref: "#/components/parameters/allow_incomplete"
+        - name: scatter
+          in: query
+          description: With every, takes a timestamp from anywhere in each step, so that no oscillation is aliased.
+          schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/records"}
         default: {$ref: "#/components/responses/error"}
   /readings:
     get:
-      summary: Archived frames, as `meridian export` gives them
+      summary: Archived frames, as `meridian export` gives them. Only csv and signals take channels and units.
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -360,6 +364,23 @@ components:
           items:
             type: object
             required: [area, status, hz, hz_per_s]
+        islands:
+          type: array
+          description: The parts of areas that have split. One with no buses is the rest of its area.
+          items:
+            type: object
+            required: [area, status, hz, hz_per_s]
+            properties:
+              buses: {type: array, items: {type: integer}}
+        taps:
+          type: array
+          description: The tap changers between the chosen buses. One whose flow no reading shows has no setting.
+          items:
+            type: object
+            required: [bus, to_bus, circuit]
+            properties:
+              ratio: {type: number}
+              shift: {type: number, description: In degrees.}
         measurements:
           type: array
           items:
@@ -399,6 +420,8 @@ components:
               open: {type: boolean}
               mw: {type: number}
               mvar: {type: number}
+              ratio: {type: number, description: "A tap changer's, as estimated."}
+              shift: {type: number, description: In degrees.}
         angles:
           type: array
           items:
@@ -412,7 +435,7 @@ components:
       required: [id, kind, open, start, last_seen, areas, stations, others, recovered, reasons]
       properties:
         id: {type: string, description: It changes when the incident grows.}
-        kind: {type: string, enum: [likely attack, sensor, clock, link, model, concentrator]}
+        kind: {type: string, enum: [likely attack, sensor or forgery, clock, link, model, concentrator]}
         open: {type: boolean}
         start: {$ref: "#/components/schemas/time"}
         last_seen: {$ref: "#/components/schemas/time"}

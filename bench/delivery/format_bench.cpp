@@ -33,17 +33,30 @@ double median_us(const auto& work) {
 }
 
 // The worst on ordinary branches, and on stiff ones.
-std::array<double, 2> flow_errors_mva(const grid::Network& network, const estimation::State& state,
-                                      const wire::BusColumns& kept) {
+std::array<double, 2> flow_errors_mva(const grid::Model& model, const estimation::State& state,
+                                      const wire::EstimateRecord& kept) {
+  std::vector<grid::Branch> solved = model.network.branches;
+  for (std::size_t at = 0; at < state.inner_voltages_pu.size(); ++at) {
+    grid::Branch& branch = solved[model.tap_changers[at].branch];
+    branch =
+        grid::with_inner_voltage(branch, state.buses[branch.from].voltage_pu, state.inner_voltages_pu[at]);
+  }
+  const auto taps = kept.taps.by_branch(solved.size());
   std::array<double, 2> worst{};
-  for (const grid::Branch& branch : network.branches) {
-    const auto flow = [&, admittance = grid::admittance_of(branch)](Complex from, Complex to) {
-      return network.base_mva * from * std::conj(admittance.ff * from + admittance.ft * to);
+  for (std::size_t index = 0; index < solved.size(); ++index) {
+    const grid::Branch& branch = model.network.branches[index];
+    if (std::isnan(solved[index].tap)) continue;
+    const auto flow = [&](const grid::BranchAdmittance& y, const estimation::BusState& from,
+                          const estimation::BusState& to) {
+      return model.network.base_mva * from.voltage_pu *
+             std::conj(y.ff * from.voltage_pu + y.ft * to.voltage_pu);
     };
+    const Complex kept_mva =
+        flow(taps[index] != nullptr ? admittance_at(branch, *taps[index]) : admittance_of(branch),
+             kept.buses.at(branch.from), kept.buses.at(branch.to));
     double& entry = worst[std::abs(branch.impedance_pu) < stiff_pu ? 1 : 0];
-    entry = std::fmax(entry,
-                      std::abs(flow(kept.at(branch.from).voltage_pu, kept.at(branch.to).voltage_pu) -
-                               flow(state.buses[branch.from].voltage_pu, state.buses[branch.to].voltage_pu)));
+    entry = std::fmax(entry, std::abs(kept_mva - flow(admittance_of(solved[index]), state.buses[branch.from],
+                                                      state.buses[branch.to])));
   }
   return worst;
 }
@@ -66,12 +79,16 @@ void run(const grid::ModelPtr& model, const simulation::Scenario& scenario,
       "MVA; stiff\n");
 
   const wire::EstimateEncoder encoder(model);
-  for (const std::uint8_t format : {wire::plain_format, wire::compact_format}) {
+  std::vector<estimation::State> without_taps = states;
+  for (estimation::State& state : without_taps) state.inner_voltages_pu.clear();
+  std::vector<double> sizes;
+  for (const std::uint8_t format : {wire::plain_format, wire::compact_format, wire::extended_format}) {
+    const auto& carried = format == wire::extended_format ? states : without_taps;
     std::vector<Bytes> records(timestamps);
     const auto encode_us = [&](int threads) {
       Team team(threads);
       return median_us([&](int index) {
-        records[index] = encoder.encode({.format = format}, states[index], team, [] {
+        records[index] = encoder.encode({.format = format}, carried[index], team, [] {
           return wire::Frequencies{std::vector<wire::AreaFrequency>(16)};
         });
         sha256(records[index]);
@@ -79,14 +96,15 @@ void run(const grid::ModelPtr& model, const simulation::Scenario& scenario,
     };
     const double alone_us = encode_us(1);
     const double team_us = encode_us(3);
-    const auto errors =
-        flow_errors_mva(model->network, states.back(), wire::decode_estimate(records.back(), *model).buses);
+    const auto errors = flow_errors_mva(*model, states.back(), wire::decode_estimate(records.back(), *model));
     fmt::print(
         "{:6}{:19.2f}{:23.0f}{:14.0f}{:8.0f}{:15.0f}{:17.2f}{:7.2f}\n", format,
-        static_cast<double>(std::ranges::max(records, {}, &Bytes::size).size()) / model->network.buses.size(),
+        sizes.emplace_back(std::ranges::max(records, {}, &Bytes::size).size()) / model->network.buses.size(),
         alone_us, team_us, median_us([&](int index) { wire::decode_estimate(records[index], *model); }),
         median_us([&](int index) { wire::decode_without_buses(records[index]); }), errors[0], errors[1]);
   }
+  fmt::print("{} tap changers, at {:.2f} bytes each\n", model->tap_changers.size(),
+             (sizes[2] - sizes[1]) / model->tap_changers.size());
 }
 
 }  // namespace
