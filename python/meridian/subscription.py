@@ -292,8 +292,7 @@ class Subscription:
             case Kind.PIECE:
                 part = source.reader.read(read, self._site.frames_per_second, source.reasons or [])
                 if part.estimate.version == 1:
-                    cells = source.reader.plans[part.estimate.model].cells
-                    self._merger.await_cells_from(part.estimate.slot, list(cells))
+                    self._merger.await_cells_from(part.estimate.slot, list(part.cells_wanted))
                 self._on_estimate(source, part)
             case Kind.PROGRESS:
                 slot, estimates = read.take("<qH")
