@@ -115,10 +115,17 @@ TEST(Limits, LeaveAModelWithoutThemInTheFirstFormat) {
   EXPECT_EQ(encode_model(*model), first);
 }
 
+TEST(Limits, ConfirmAZeroInjectionOrEndIt) {
+  const ModelPtr confirmed = model_with_limits("20,0,0,-0,0.0");
+  EXPECT_TRUE(confirmed->network.buses[1].zero_injection_confirmed && confirmed->limits.empty());
+  const ModelPtr loaded = model_with_limits("20,-40,0,-10,10");
+  EXPECT_FALSE(loaded->network.buses[1].zero_injection);
+  EXPECT_EQ(injection_ranges(*loaded)[1].least_pu, Complex(-0.4, -0.1));
+}
+
 TEST(Limits, NameTheRowAtFault) {
   EXPECT_REFUSED(model_with_limits("30,5,4"), "limits.csv:2: bus 30 has a minimum above its maximum");
   EXPECT_REFUSED(model_with_limits("30,1\n30,2"), "limits.csv:3: bus 30 is already on line 2");
-  EXPECT_REFUSED(model_with_limits("20,1"), "limits.csv:2: bus 20 has no load or generator");
   EXPECT_REFUSED(model_with_limits("30,lots"), "limits.csv:2: p_min is \"lots\"");
 }
 

@@ -29,8 +29,9 @@ struct TableTexts {
 };
 Model parse_model(Network network, const TableTexts& texts);
 
-// limits.csv alone, for a model whose stations come from elsewhere.
-std::vector<InjectionLimit> read_limits(const Network& network, const std::filesystem::path& file);
+// limits.csv alone, for a model whose stations come from elsewhere. At a bus that is empty in the case, a row
+// of zeros confirms the zero injection, and any other row ends it.
+void read_limits(const std::filesystem::path& file, Model& model);
 
 // ranges.csv alone. Its rows replace the ranges that the network has.
 void read_ranges(Network& network, const std::filesystem::path& file);

@@ -221,7 +221,7 @@ void read_breakers(CsvReader table, Model& model, const Topology& topology) {
   std::ranges::stable_sort(model.breakers, {}, &Breaker::station);
 }
 
-std::vector<InjectionLimit> limits_in(CsvReader table, const Network& network) {
+std::vector<InjectionLimit> limits_in(CsvReader table, Network& network) {
   const Topology topology(network);
   const Column bus = table.column("bus"), p_min = table.column("p_min"), p_max = table.column("p_max"),
                q_min = table.column("q_min"), q_max = table.column("q_max");
@@ -239,9 +239,15 @@ std::vector<InjectionLimit> limits_in(CsvReader table, const Network& network) {
     if (const auto [first, fresh] = lines.emplace(none.bus, table.line()); !fresh) {
       table.fail("bus {} is already on line {}", table.text(bus), first->second);
     }
-    limits.push_back({none.bus, limit_in(p_min, none.p_min_mw), limit_in(p_max, none.p_max_mw),
-                      limit_in(q_min, none.q_min_mvar), limit_in(q_max, none.q_max_mvar)});
-    if (const auto fault = fault_in(limits.back(), network)) table.fail("{}", *fault);
+    const InjectionLimit limit{none.bus, limit_in(p_min, none.p_min_mw), limit_in(p_max, none.p_max_mw),
+                               limit_in(q_min, none.q_min_mvar), limit_in(q_max, none.q_max_mvar)};
+    Bus& limited = network.buses[limit.bus];
+    limited.zero_injection &=
+        limit.p_min_mw == 0 && limit.p_max_mw == 0 && limit.q_min_mvar == 0 && limit.q_max_mvar == 0;
+    limited.zero_injection_confirmed = limited.zero_injection;
+    if (limited.zero_injection) continue;
+    if (const auto fault = fault_in(limit, network)) table.fail("{}", *fault);
+    limits.push_back(limit);
   }
   std::ranges::sort(limits, {}, &InjectionLimit::bus);
   return limits;
@@ -336,8 +342,8 @@ Model assemble_model(Network network, const Sources& sources, Open open) {
 
 }  // namespace
 
-std::vector<InjectionLimit> read_limits(const Network& network, const std::filesystem::path& file) {
-  return limits_in(CsvReader(file, {"bus"}), network);
+void read_limits(const std::filesystem::path& file, Model& model) {
+  model.limits = limits_in(CsvReader(file, {"bus"}), model.network);
 }
 
 void read_ranges(Network& network, const std::filesystem::path& file) {

@@ -43,7 +43,7 @@ grid::Model existing_model(const Options& options) {
   if (!options.tables.stations.empty()) return grid::read_model(std::move(network), options.tables);
   if (!options.tables.ranges.empty()) grid::read_ranges(network, options.tables.ranges);
   grid::Model bare{.network = std::move(network)};
-  if (!options.tables.limits.empty()) bare.limits = grid::read_limits(bare.network, options.tables.limits);
+  if (!options.tables.limits.empty()) grid::read_limits(options.tables.limits, bare);
   return bare;
 }
 

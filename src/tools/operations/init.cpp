@@ -67,8 +67,8 @@ grid::Model make_model(const InitOptions& options, std::vector<std::string>& not
                                                       .signed_share = options.signed_share,
                                                       .seed = options.settings.seed})
           : grid::read_model(std::move(network), {options.stations, options.channels, options.breakers});
-  if (!options.limits.empty()) model.limits = grid::read_limits(model.network, options.limits);
   require_no_sums(model);
+  if (!options.limits.empty()) grid::read_limits(options.limits, model);
   cells::cut_into_cells(model.network, cell_count(options, model));
   const bool has_agents = !options.machines.empty() && !options.stations.empty();
   require_base_voltages(model,
