@@ -65,7 +65,7 @@ void run(const grid::ModelPtr& model, const simulation::Scenario& scenario,
          const simulation::GridChoice& truth, std::uint64_t seed) {
   const simulation::World world(
       model, scenario, {.seed = seed, .start = testing::trial_start, .grid = truth.options_for(*model)});
-  estimation::StateEstimator estimator(model, {.threads = 1});
+  estimation::StateEstimator estimator(model, {.is_steady = true});
   std::vector<estimation::State> states(timestamps);
   for (int index = 0; index < timestamps; ++index)
     states[index] =

@@ -67,7 +67,7 @@ void count_names(const grid::Model& model, const simulation::Snapshot& truth, es
 
 void add_timestamp(const grid::ModelPtr& model, const simulation::World& world, Slot slot, Tally& tally) {
   const simulation::Snapshot truth = take_snapshot(world, slot);
-  estimation::StateEstimator estimator(model, {});
+  estimation::StateEstimator estimator(model, testing::steady);
   const estimation::State state = estimator.estimate(truth.readings);
   const estimation::State believed = estimator.recompute(truth.readings, {});
   tally.grade.add(Grader(*model, 20ms, nullptr).grade(world, slot, Answer(state, *model)));

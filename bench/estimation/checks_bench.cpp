@@ -194,7 +194,7 @@ void run_all(const Options& options) {
     for (const std::string& scenario : options.scenarios) {
       const simulation::World world(model, scenario_for(options, scenario),
                                     {.seed = seed, .start = testing::trial_start, .grid = truth});
-      estimation::StateEstimator estimator(model, {.threads = options.threads});
+      estimation::StateEstimator estimator(model, {.threads = options.threads, .is_steady = true});
       Result result =
           run(model, world, estimator, options, -20, std::max(5L, std::lround(options.seconds * 60)));
       const std::string name = std::filesystem::path(scenario).stem();

@@ -38,7 +38,7 @@ class Sweep {
       : model_(model),
         options_(options),
         layout_(model),
-        estimator_(model, {}),
+        estimator_(model, testing::steady),
         solver_(layout_.rows, {}, team_),
         quiet_(model, {},
                {.seed = options.seed,

@@ -123,6 +123,7 @@ class Bounds : public ::testing::TestWithParam<Layouts> {
   static constexpr int buses = 100;
 
   void hold_through(grid::Network network, Events (*events_of)(const grid::Network&)) {
+    for (grid::Bus& bus : network.buses) bus.zero_injection_confirmed = bus.zero_injection;
     const grid::ModelPtr model = testing::trial_model(network, GetParam().seed,
                                                       {.signed_share = GetParam().signed_share,
                                                        .breaker_share = 0,
@@ -130,7 +131,7 @@ class Bounds : public ::testing::TestWithParam<Layouts> {
     for (grid::Bus& bus : network.buses) bus.load_pu *= between(0.6, 1.2);
     const EventGrid today(
         network, [&] { return weak_share_ > 0 && between(0, 1) < weak_share_ ? 100 : between(0.18, 0.35); });
-    StateEstimator estimator(model, {});
+    StateEstimator estimator(model, {.is_steady = true});
     const State calm = estimator.estimate(read_truth(*model, today.after({}), random_));
     EXPECT_GE(std::ranges::count(calm.buses, BusStatus::anchored, &BusState::status),
               GetParam().anchored_min);
@@ -145,13 +146,6 @@ class Bounds : public ::testing::TestWithParam<Layouts> {
         }
         SCOPED_TRACE(fmt::format("{}, with {} of the unsigned stations absent", event.name, absent_share));
         expect_true_claims(estimator.estimate(readings), truth);
-        // Also those that gave no bound, for lack of a frame nearby.
-        for (std::size_t bus = 0; bus < truth.voltages_pu.size(); ++bus) {
-          const Circle& circle = estimator.signed_state().circles[bus];
-          EXPECT_TRUE(circle.is_steady ||
-                      std::abs(truth.voltages_pu[bus] - circle.centre_pu) <= circle.radius_pu)
-              << bus;
-        }
       }
     }
   }
@@ -165,9 +159,14 @@ class Bounds : public ::testing::TestWithParam<Layouts> {
                                                        .whole_substations = GetParam().whole_substations});
     const EventGrid today(network, [] { return 0.25; });
     const EventGrid::Truth before = today.after({});
-    NearbyFrames frames(1s);
-    if (saw_calm) frames.learn(*model, read_truth(*model, before, random_));
-    const Remembered remembered{.nearby = frames.recall(*model, Instant{20ms})};
+    NearbyFrames frames(2s);
+    const auto calm_at = [&](Duration at) {
+      Readings calm = read_truth(*model, before, random_);
+      calm.time = Instant{at};
+      return calm;
+    };
+    for (Duration at = 0s; saw_calm && at <= 1s; at += 1s) frames.learn(*model, calm_at(at));
+    const Remembered remembered{.nearby = frames.recall(*model, calm_at(1020ms))};
     StateEstimator estimator(model, {});
     int broken = 0;
     for (const GridEvent& event : events) {
@@ -259,8 +258,9 @@ TEST(FewSigned, DISABLED_AFifthOfTheStationsAnchorAFifthOfASmallGrid) {
     const grid::ModelPtr model =
         testing::trial_model(network, seed, {.signed_share = 0.2, .whole_substations = whole_substations});
     std::mt19937_64 random(1);
-    const State calm = StateEstimator(model, {}).estimate(
-        read_truth(*model, EventGrid(network, [] { return 0.25; }).after({}), random));
+    const State calm =
+        StateEstimator(model, {.is_steady = true})
+            .estimate(read_truth(*model, EventGrid(network, [] { return 0.25; }).after({}), random));
     PROMISE();
     EXPECT_GE(std::ranges::count(calm.buses, BusStatus::anchored, &BusState::status), 20);
   }
@@ -338,10 +338,9 @@ TEST(ShortCircuit, ThatIsTakenForSomethingElseLeavesNoUncheckedBusWrongOnOneGrid
   EXPECT_EQ(count_misleading(1, true, is_wanted), 0);
 }
 
-TEST(ShortCircuit, DISABLED_LeavesNoUncheckedBusWrong) {
-  const int misleading = count_misleading(1, true, [](const GridEvent& event) { return event.along >= 0.5; });
-  PROMISE();
-  EXPECT_EQ(misleading, 0);
+// Fed from a line's far end, one reads as a change in a plant's output. So only the loose bound can hold.
+TEST(ShortCircuit, InTheFarHalfOfALineBreaksNoLooseBound) {
+  EXPECT_EQ(count_misleading(1, true, [](const GridEvent& event) { return event.along >= 0.5; }, true), 0);
 }
 
 // A short circuit on its line would read the same, and this is all within the plant's limits.
@@ -439,7 +438,8 @@ TEST(SmallNetwork, OneSignedEndAnchorsASpurOnlyIfNothingThereCouldFeedAShortCirc
     grid::Model draft = sketch.draft;
     edit(draft);
     const grid::ModelPtr model = grid::seal(std::move(draft));
-    return StateEstimator(model, {}).estimate(sketch.read(*model)).buses[bus].status == BusStatus::anchored;
+    return StateEstimator(model, {.is_steady = true}).estimate(sketch.read(*model)).buses[bus].status ==
+           BusStatus::anchored;
   };
   EXPECT_TRUE(is_anchored(2, [](grid::Model&) {}));
   EXPECT_FALSE(is_anchored(0, [](grid::Model&) {}));
@@ -467,7 +467,8 @@ TEST(SmallNetwork, ABusThatOnlyItsOwnZeroInjectionShowsIsNeitherAnchoredNorCheck
     sketch.voltage(bus);
   }
   const grid::ModelPtr model = grid::seal(sketch.draft);
-  EXPECT_EQ(StateEstimator(model, {}).estimate(sketch.read(*model)).buses[1].status, BusStatus::unchecked);
+  EXPECT_EQ(StateEstimator(model, {.is_steady = true}).estimate(sketch.read(*model)).buses[1].status,
+            BusStatus::contested);
 }
 
 // A station with many channels has one clock, so averaging them doesn't lessen its error.

@@ -1,5 +1,4 @@
 #include "estimation/fixtures.hpp"
-#include "support/known.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -29,7 +28,7 @@ TEST(CutOff, APlantThatIsIdleInTheCaseIsMissedWhenItsFlowStops) {
   EXPECT_EQ(state.buses[1].status, BusStatus::unobservable);
 
   // So it is by a solver that didn't see that, such as a correction's.
-  const Remembered remembered{.branches = {line}};
+  const Remembered remembered{.branches = {line}, .opened = {line}};
   StateEstimator other(model, {});
   EXPECT_EQ(other.conclude(sketch.read(*model, 2s, line), &remembered)->buses[1].status,
             BusStatus::unobservable);
@@ -59,24 +58,15 @@ BusStatus status_behind_an_idle_line(const Remembered& remembered, bool has_plan
 
 TEST(CutOff, ALoadThatIsIdleInTheCaseStaysOutForASolverThatDidNotSeeItTrip) {
   const std::vector line{idle_line};
-  EXPECT_EQ(status_behind_an_idle_line({.branches = line}), BusStatus::unobservable);
-  EXPECT_EQ(status_behind_an_idle_line({.branches = line, .doubted = line, .doubted_alone = line}),
-            BusStatus::unobservable);
+  EXPECT_EQ(status_behind_an_idle_line({.branches = line, .opened = line}), BusStatus::unobservable);
 }
 
-TEST(CutOff, ADoubtBesideAnotherBranchsTripIsNotTakenOver) {
-  const std::vector line{idle_line};
-  EXPECT_NE(status_behind_an_idle_line({.branches = line, .doubted = line}), BusStatus::unobservable);
-  EXPECT_NE(status_behind_an_idle_line(
-                {.branches = {idle_line - 1, idle_line}, .doubted = line, .doubted_alone = line}),
-            BusStatus::unobservable);
-}
-
-TEST(CutOff, DISABLED_ADoubtOfAStandingPlantsLineBesideATripIsNotTakenOver) {
-  const std::vector line{idle_line};
-  const BusStatus status = status_behind_an_idle_line({.branches = line, .doubted = line}, true);
-  PROMISE();
-  EXPECT_NE(status, BusStatus::unobservable);
+// Another's doubt may have come from a trip beside the line, and must end with that.
+TEST(CutOff, ABusBehindAnIdleLineIsContestedWhetherOrNotItWasDoubted) {
+  for (const bool has_plant : {false, true}) {
+    EXPECT_EQ(status_behind_an_idle_line({}, has_plant), BusStatus::contested);
+    EXPECT_EQ(status_behind_an_idle_line({.branches = {idle_line}}, has_plant), BusStatus::contested);
+  }
 }
 
 TEST(CutOff, AStationWithOnlyBreakerBitsIsNamedWhenItsFrameIsMissingOrUnfit) {
@@ -142,7 +132,7 @@ TEST(CutOff, AnIdleSpursLooseBoundReachesToNothing) {
     sketch.current(0, line);
     const grid::ModelPtr model = grid::seal(sketch.draft);
     const BusState spur = StateEstimator(model, {}).estimate(sketch.read(*model)).buses[1];
-    EXPECT_EQ(spur.status, BusStatus::unchecked);
+    EXPECT_EQ(spur.status, is_idle ? BusStatus::contested : BusStatus::unchecked);
     EXPECT_EQ(spur.loose_bound_pu >= std::abs(spur.voltage_pu), is_idle);
   }
 }

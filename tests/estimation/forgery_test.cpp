@@ -100,8 +100,8 @@ class Forgeries : public ::testing::Test {
   }
 
   grid::ModelPtr model_;
-  StateEstimator estimator_{model_, {}};
-  StateEstimator other_{model_, {.threads = 3}};
+  StateEstimator estimator_{model_, testing::steady};
+  StateEstimator other_{model_, {.threads = 3, .is_steady = true}};
 };
 
 TEST_F(Forgeries, NoBusLeavesItsBoundAndNoValueIsNonsense) { expect_true_bounds(75); }
@@ -144,6 +144,8 @@ TEST_F(Forgeries, ThreadsChangeNothing) {
 }
 
 TEST_F(Forgeries, HeadStartsChangeNothingWhateverTheyWereGiven) {
+  StateEstimator without(model_, {});
+  StateEstimator with(model_, {.threads = 3});
   int trial = 0;
   for_many(72, [&](const Readings& honest, const simulation::Snapshot& snapshot) {
     const Readings& last = trial < 24 ? honest : snapshot.readings;
@@ -156,10 +158,10 @@ TEST_F(Forgeries, HeadStartsChangeNothingWhateverTheyWereGiven) {
     const std::array<const Readings*, 6> guesses{&last,  &one_path, &fewer,
                                                  &later, &honest,   &snapshot.readings};
 
-    const std::jthread beside([&, guess = guesses.at(trial / 6 % 6)] { other_.solve_signed_ahead(*guess); });
-    other_.solve_ahead(*guesses.at(trial++ % 6));
-    const State ahead = other_.estimate(last);
-    const State plain = estimator_.estimate(last);
+    const std::jthread beside([&, guess = guesses.at(trial / 6 % 6)] { with.solve_signed_ahead(*guess); });
+    with.solve_ahead(*guesses.at(trial++ % 6));
+    const State ahead = with.estimate(last);
+    const State plain = without.estimate(last);
     EXPECT_EQ(plain.findings, ahead.findings);
     testing::expect_same_buses(plain, ahead);
   });

@@ -19,7 +19,7 @@ struct Outcome {
   explicit Outcome(std::string_view scenario, std::uint64_t seed, double at_s = 0.5,
                    const grid::ModelPtr& model = trial_grid())
       : truth(take_snapshot(testing::world_of(model, scenario, seed), trial_start + std::lround(at_s * 60))),
-        estimator(model, {}),
+        estimator(model, testing::steady),
         state(estimator.estimate(truth.readings)) {
     score.add(*model, truth, state);
   }

@@ -24,7 +24,7 @@ testing::Score score_with_fixed_errors(const DrawSize& draw_size) {
       snapshot.readings.values_pu[channel] = moment.value_of(moment.flow->channels[channel]) *
                                              (1.0 + std::polar(size, to_radians(360 * uniform())));
     }
-    score.add(*model, snapshot, StateEstimator(model, {}).estimate(snapshot.readings));
+    score.add(*model, snapshot, StateEstimator(model, testing::steady).estimate(snapshot.readings));
   }
   return score;
 }
@@ -49,7 +49,7 @@ TEST(Instruments, ErrorsThatAStationsChannelsShareRaiseNoFindings) {
       for (int at = station.first_channel; at < station.first_channel + station.channel_count; ++at)
         snapshot.readings.values_pu[at] = moment.value_of(moment.flow->channels[at]) * gain;
     }
-    score.add(*model, snapshot, StateEstimator(model, {}).estimate(snapshot.readings));
+    score.add(*model, snapshot, StateEstimator(model, testing::steady).estimate(snapshot.readings));
   }
   EXPECT_EQ(score.honest_excluded + score.honest_flagged, 0);
   EXPECT_EQ(score.count(BusStatus::unobservable) + score.outside_bound + score.far_checked, 0);
@@ -71,7 +71,7 @@ TEST(Instruments, DISABLED_NoDrawWithinTheStandardRaisesAFinding) {
       for (int at = station.first_channel; at < station.first_channel + station.channel_count; ++at)
         snapshot.readings.values_pu[at] = moment.value_of(moment.flow->channels[at]) * gain;
     }
-    ASSERT_EQ(StateEstimator(model, {}).estimate(snapshot.readings).findings.size(), 0U) << draw;
+    ASSERT_EQ(StateEstimator(model, testing::steady).estimate(snapshot.readings).findings.size(), 0U) << draw;
   }
 }
 
@@ -91,7 +91,7 @@ TEST(Instruments, ErrorsThatStationsShareAreNoMovedTap) {
         snapshot.readings.values_pu[at] = moment.value_of(moment.flow->channels[at]) * gain;
     }
     if (draw != 1482 && draw != 1492) continue;  // These two come nearest to one.
-    ASSERT_EQ(StateEstimator(model, {}).estimate(snapshot.readings).findings.size(), 0U) << draw;
+    ASSERT_EQ(StateEstimator(model, testing::steady).estimate(snapshot.readings).findings.size(), 0U) << draw;
   }
 }
 
@@ -107,19 +107,20 @@ TEST(Instruments, TwoLargeStationsWithOppositeErrorsKeepTheCurrentBetweenThem) {
   Readings readings = sketch.read(*model);
   for (std::size_t channel = 0; channel < model->channels.size(); ++channel)
     readings.values_pu[channel] *= model->channels[channel].station == 0 ? 1.009 : 0.991;
-  EXPECT_EQ(StateEstimator(model, {}).estimate(readings).findings, std::vector<Finding>{});
+  EXPECT_EQ(StateEstimator(model, testing::steady).estimate(readings).findings, std::vector<Finding>{});
 }
 
 TEST(Instruments, AGoodFleetKeepsItsCheckedBusesThoughItsTableStatesNoSigma) {
   const auto checked_share = [](const grid::ModelPtr& model) {
     const simulation::World world(model, {}, {.start = testing::trial_start});
-    StateEstimator estimator(model, {});
+    StateEstimator estimator(model, testing::steady);
     testing::Score score;
     for (Slot slot = testing::trial_start; slot < testing::trial_start + 10; ++slot) {
       const simulation::Snapshot snapshot = take_snapshot(world, slot);
       const State state = estimator.estimate(snapshot.readings);
       EXPECT_EQ(state.findings, std::vector<Finding>{});
-      testing::expect_same_buses(state, StateEstimator(model, {}).recompute(snapshot.readings, {}));
+      testing::expect_same_buses(state,
+                                 StateEstimator(model, testing::steady).recompute(snapshot.readings, {}));
       score.add(*model, snapshot, state);
     }
     return score.count(BusStatus::checked) / (10 * 1500.0);

@@ -47,7 +47,7 @@ TEST(NoGuess, EveryValueFollowsFromWhatIsNotExcludedOrMissingAndCanBeRecomputed)
       SCOPED_TRACE(attack + "\nseed " + std::to_string(seed));
       const simulation::World world =
           testing::world_of(model, "[[event]]\nwhat='silence'\nstations='15%'\n[[event]]\n" + attack, seed);
-      StateEstimator estimator(model, {});
+      StateEstimator estimator(model, testing::steady);
       for (Slot slot = testing::trial_start + 180; slot < testing::trial_start + 185; ++slot) {
         const Readings readings = take_snapshot(world, slot).readings;
         const State state = estimator.estimate(readings);
@@ -64,7 +64,7 @@ TEST(NoGuess, ACutBranchGivesNoValueOnceTheZeroInjectionThatShowedItIdleIsExclud
   const Layout layout(model);
   const simulation::World world(model, {}, {.start = testing::trial_start});
   const Readings readings = take_snapshot(world, testing::trial_start).readings;
-  StateEstimator estimator(model, {});
+  StateEstimator estimator(model, testing::steady);
   std::mt19937 random(1);
   for (int draw = 0; draw < 20; ++draw) {
     std::vector<Finding> findings;

@@ -2,7 +2,6 @@
 // stations.
 
 #include "estimation/fixtures.hpp"
-#include "support/known.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -87,7 +86,7 @@ TEST_F(Feeder, AFaultIsFoundAgainWhenItsLineIsClosedOntoIt) {
 // The frame is a mean over a window, of which only the first tenth lay before the line tripped.
 TEST_F(Feeder, ABoundHoldsInAFrameThatStraddlesATrip) {
   sketch_.draft.stations[0].signing = grid::Signing::ed25519;
-  ASSERT_EQ(draw(0.3, 30).status, BusStatus::anchored);
+  ASSERT_EQ(draw(0.3, 70).status, BusStatus::anchored);
   const BusState bus = draw(0.03);
   EXPECT_GE(bus.status, BusStatus::contested);
   EXPECT_FALSE(std::abs(bus.voltage_pu) - 0.1 > bus.bound_pu);
@@ -119,18 +118,16 @@ TEST_F(Feeder, ABoundHoldsInTheRippleOfALongFilter) {
   EXPECT_EQ(draw(2, 200).status, BusStatus::anchored);
 }
 
-TEST_F(Feeder, DISABLED_ABoundHoldsIfTheFirstTwoFramesLieOnOneCrestOfThatRipple) {
+TEST_F(Feeder, ABoundHoldsIfTheFirstTwoFramesLieOnOneCrestOfThatRipple) {
   sketch_.draft.stations[0].signing = grid::Signing::ed25519;
   const BusState bus = draw(0.012, 2);
-  PROMISE();
   EXPECT_FALSE(std::abs(bus.voltage_pu) > bus.bound_pu);
 }
 
 // The load was twice the case's, and a third of the window lay before the trip.
-TEST_F(Feeder, DISABLED_ABoundHoldsInALoneFrameThatReadsLikeTheCase) {
+TEST_F(Feeder, ABoundHoldsInALoneFrameThatReadsLikeTheCase) {
   sketch_.draft.stations[0].signing = grid::Signing::ed25519;
   const BusState bus = draw(0.066);
-  PROMISE();
   EXPECT_FALSE(std::abs(bus.voltage_pu) - 0.33 > bus.bound_pu);
 }
 

@@ -77,7 +77,7 @@ void follow(const std::string& file) {
                                 simulation::read_scenario(MERIDIAN_SOURCE_DIR "/scenarios/" + file + ".toml"),
                                 {.start = trial_start});
   const simulation::Plot& plot = *world.plots().front();
-  StateEstimator estimator(trial_grid(), {});
+  StateEstimator estimator(trial_grid(), testing::steady);
   for (Slot slot = plot.from - 15; slot < plot.from + 30; ++slot) {
     if (slot % 5 >= 2) continue;
     const simulation::Snapshot snapshot = take_snapshot(world, slot);

@@ -164,7 +164,7 @@ TEST(Scenario, NoReversedSignedChannelLeavesABusOutsideItsBound) {
   const auto model = testing::trial_model(grid::generate_network(1000, 11), 11);
   const simulation::Snapshot sound =
       take_snapshot(simulation::World(model, {}, {.start = trial_start}), trial_start);
-  StateEstimator estimator(model, {});
+  StateEstimator estimator(model, testing::steady);
   Score score;
   std::ptrdiff_t named_by_case = 0;
   for (std::size_t channel = 0; channel < model->channels.size(); ++channel) {

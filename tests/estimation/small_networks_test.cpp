@@ -22,7 +22,7 @@ TEST(SmallNetwork, AVoltageDoesNotLinkBuses) {
   sketch.voltage(1);
   sketch.current(2, 2);
   const auto model = grid::seal(sketch.draft);
-  const State state = StateEstimator(model, {}).estimate(sketch.read(*model));
+  const State state = StateEstimator(model, testing::steady).estimate(sketch.read(*model));
   EXPECT_NEAR(std::abs(state.buses[1].voltage_pu - sketch.voltages_pu[1]), 0, 1e-9);
   for (const int bus : {2, 3}) {
     EXPECT_EQ(state.buses[bus].status, BusStatus::unobservable);
@@ -33,7 +33,7 @@ TEST(SmallNetwork, AVoltageDoesNotLinkBuses) {
 
 TEST(SmallNetwork, WithNoReadingsEverythingIsMissingAndUnobservable) {
   const auto& model = testing::trial_grid();
-  const State state = StateEstimator(model, {}).estimate(Readings(*model));
+  const State state = StateEstimator(model, testing::steady).estimate(Readings(*model));
   EXPECT_EQ(std::ranges::count(state.buses, BusStatus::unobservable, &BusState::status),
             std::ssize(state.buses));
   EXPECT_EQ(state.findings.size(), model->stations.size());
@@ -47,8 +47,8 @@ TEST(SmallNetwork, AShuntAtTheEndOfAnUnmeteredLineIsNotAnchored) {
   sketch.station(signing);
   sketch.voltage(0);
   const auto model = grid::seal(sketch.draft);
-  const State state = StateEstimator(model, {}).estimate(sketch.read(*model));
-  EXPECT_EQ(state.buses[1].status, BusStatus::unchecked);
+  const State state = StateEstimator(model, testing::steady).estimate(sketch.read(*model));
+  EXPECT_EQ(state.buses[1].status, BusStatus::contested);
 }
 
 // If the short line opens, the bus between goes from one end's voltage to the other's, and no reading shows
@@ -63,7 +63,7 @@ TEST(SmallNetwork, ABusBetweenAShortAndALongUnmeteredLineKeepsItsBoundIfTheShort
   sketch.voltage(0);
   sketch.voltage(2);
   const auto model = grid::seal(sketch.draft);
-  const BusState bus = StateEstimator(model, {}).estimate(sketch.read(*model)).buses[1];
+  const BusState bus = StateEstimator(model, testing::steady).estimate(sketch.read(*model)).buses[1];
   ASSERT_GT(std::abs(bus.voltage_pu - sketch.voltages_pu[1]), 0.05);
   EXPECT_FALSE(std::abs(bus.voltage_pu - sketch.voltages_pu[1]) > bus.bound_pu);
 }
@@ -98,7 +98,7 @@ class Triangle : public ::testing::Test {
 
 TEST_F(Triangle, AnOpenBranchCarriesNoAnchorAndIsNamed) {
   make_the_first_branch_a_transformer();
-  StateEstimator estimator(model_, {});
+  StateEstimator estimator(model_, testing::steady);
   EXPECT_EQ(estimator.estimate(sketch_.read(*model_)).buses[1].status, BusStatus::anchored);
   const State state = estimator.estimate(sketch_.read(*model_, 1s, 0));
   EXPECT_EQ(state.buses[1].status, BusStatus::unchecked);
@@ -110,7 +110,7 @@ TEST_F(Triangle, AnUnsignedBitDoesNotOpenABranchThatSignedDataShowsClosed) {
   make_the_first_branch_a_transformer();
   Readings readings = sketch_.read(*model_);
   readings.breakers[0] = BreakerReading::open;
-  const State state = StateEstimator(model_, {}).estimate(readings);
+  const State state = StateEstimator(model_, testing::steady).estimate(readings);
   EXPECT_EQ(state.buses[1].status, BusStatus::anchored);
   EXPECT_EQ(state.findings,
             (std::vector<Finding>{{Subject::breaker, 0, Verdict::excluded, Reason::current_flows}}));
@@ -119,7 +119,7 @@ TEST_F(Triangle, AnUnsignedBitDoesNotOpenABranchThatSignedDataShowsClosed) {
 TEST_F(Triangle, ALoneSignedStationThatAllContradictKeepsItsValueButIsContested) {
   Readings readings = sketch_.read(*model_);
   for (int channel = 0; channel < 3; ++channel) readings.values_pu[channel] *= std::polar(1.0, to_radians(3));
-  const State state = StateEstimator(model_, {}).estimate(readings);
+  const State state = StateEstimator(model_, testing::steady).estimate(readings);
   EXPECT_TRUE(has_finding(state, Subject::station, 0, Verdict::flagged));
   EXPECT_EQ(state.buses[0].status, BusStatus::contested);
   EXPECT_NEAR(std::abs(state.buses[0].voltage_pu - readings.values_pu[0]), 0, 1e-9);
@@ -129,7 +129,7 @@ TEST_F(Triangle, ALoneSignedStationThatAllContradictKeepsItsValueButIsContested)
 TEST_F(Triangle, ARefusedForgeryDoesNotCountAgainstTheGenuineFrame) {
   Readings readings = sketch_.read(*model_);
   readings.remarks.push_back({Subject::station, 0, Verdict::flagged, Reason::bad_signature});
-  const State state = StateEstimator(model_, {}).estimate(readings);
+  const State state = StateEstimator(model_, testing::steady).estimate(readings);
   EXPECT_EQ(state.findings, readings.remarks);
   EXPECT_EQ(state.buses[0].status, BusStatus::anchored);
 }
@@ -139,7 +139,7 @@ TEST_F(Triangle, NeighboursSettleCopiesThatDiffer) {
   readings.stations[1].via = 7;
   readings.rivals.push_back({1, 8, {readings.values_pu[3], readings.values_pu[4]}});
   for (const int channel : {3, 4}) readings.values_pu[channel] *= std::polar(1.0, to_radians(3));
-  const State state = StateEstimator(model_, {}).estimate(readings);
+  const State state = StateEstimator(model_, testing::steady).estimate(readings);
   EXPECT_TRUE(has_finding(state, Subject::station, 1, Verdict::flagged));
   EXPECT_TRUE(has_finding(state, Subject::concentrator, 7, Verdict::flagged));
   EXPECT_FALSE(has_finding(state, Subject::concentrator, 8, Verdict::flagged));
@@ -157,8 +157,8 @@ TEST_F(Triangle, TheCopyThatIsSettledForBringsItsOwnBits) {
       value *= std::polar(1.0, to_radians(3));
     readings.breakers[0] = honest_came_first ? BreakerReading::open : BreakerReading::closed;
     rival.breakers = {{0, honest_came_first ? BreakerReading::closed : BreakerReading::open}};
-    EXPECT_TRUE(
-        has_finding(StateEstimator(model_, {}).estimate(readings), Subject::breaker, 0, Verdict::excluded));
+    EXPECT_TRUE(has_finding(StateEstimator(model_, testing::steady).estimate(readings), Subject::breaker, 0,
+                            Verdict::excluded));
   }
 }
 
@@ -175,7 +175,7 @@ TEST_F(Triangle, AFrozenReadingStaysFlaggedForASolverThatHasNotWatchedIt) {
     memory.learn(*model_, readings.time, state->findings);
     return has_finding(*state, Subject::channel, 3, Verdict::flagged);
   };
-  for (Duration at = 100ms; at <= 2s; at += 100ms) EXPECT_EQ(solve(live, at, true), at >= 600ms);
+  for (Duration at = 100ms; at <= 2s; at += 100ms) EXPECT_EQ(solve(live, at, true), at >= 400ms);
   StateEstimator corrections(model_, {});
   EXPECT_TRUE(solve(corrections, 1500ms, true));
   StateEstimator next_model(model_, {});
@@ -193,8 +193,8 @@ TEST_F(Triangle, AFrozenReadingStaysFlaggedForASolverThatHasNotWatchedIt) {
 TEST_F(Triangle, NeitherCopyIsUsedIfNothingTellsThemApart) {
   Readings readings = sketch_.read(*model_);
   readings.rivals.push_back({1, 8, {readings.values_pu[3] * 1.0001, readings.values_pu[4]}});
-  EXPECT_TRUE(
-      has_finding(StateEstimator(model_, {}).estimate(readings), Subject::station, 1, Verdict::excluded));
+  EXPECT_TRUE(has_finding(StateEstimator(model_, testing::steady).estimate(readings), Subject::station, 1,
+                          Verdict::excluded));
 }
 
 TEST(SmallNetwork, SignedStationsOutvoteOneOfTheirOwn) {
@@ -209,7 +209,7 @@ TEST(SmallNetwork, SignedStationsOutvoteOneOfTheirOwn) {
   const auto model = grid::seal(sketch.draft);
   Readings readings = sketch.read(*model);
   for (const int channel : {3, 4, 5}) readings.values_pu[channel] *= std::polar(1.0, to_radians(3));
-  const State state = StateEstimator(model, {}).estimate(readings);
+  const State state = StateEstimator(model, testing::steady).estimate(readings);
   EXPECT_EQ(state.findings,
             (std::vector<Finding>{{Subject::station, 1, Verdict::excluded, Reason::outvoted_by_signed}}));
   EXPECT_EQ(state.buses[1].status, BusStatus::anchored);
@@ -228,7 +228,7 @@ TEST(SmallNetwork, WithNoSignedStationTheLargerSideStaysFlagged) {
   Readings readings = sketch.read(*model);
   for (int channel = 6; channel < 10; ++channel)
     readings.values_pu[channel] *= std::polar(1.0, to_radians(5));
-  const State state = StateEstimator(model, {}).estimate(readings);
+  const State state = StateEstimator(model, testing::steady).estimate(readings);
   for (int station = 0; station < 5; ++station) {
     EXPECT_TRUE(
         has_finding(state, Subject::station, station, station < 3 ? Verdict::flagged : Verdict::excluded))
@@ -244,7 +244,7 @@ TEST(SmallNetwork, ABusBehindAnOpenBreakerIsDeadUntilItsStationFallsSilent) {
   sketch.voltage(0);
   sketch.breaker(0, 0);
   const auto model = grid::seal(sketch.draft);
-  StateEstimator estimator(model, {});
+  StateEstimator estimator(model, testing::steady);
   Readings readings = sketch.read(*model);
   readings.breakers[0] = BreakerReading::open;
   EXPECT_TRUE(estimator.estimate(readings).buses[1].dead);
@@ -270,7 +270,7 @@ class Spur : public ::testing::Test {
   // Some seconds later, when the jump itself is no longer flagged.
   State after_losing_the_flow(int steps) {
     const auto model = grid::seal(sketch_.draft);
-    StateEstimator estimator(model, {});
+    StateEstimator estimator(model, testing::steady);
     State state;
     for (int step = 0; step < 200; ++step) {
       Readings readings = sketch_.read(*model, step * 20ms);
@@ -310,7 +310,7 @@ TEST(SmallNetwork, ABusIsNotCheckedIfOneConcentratorCarriesAllItsWitnesses) {
     sketch.current(bus, 0);
   }
   const auto model = grid::seal(sketch.draft);
-  StateEstimator estimator(model, {});
+  StateEstimator estimator(model, testing::steady);
   Readings readings = sketch.read(*model);
   readings.stations[0].via = readings.stations[1].via = 3;
   EXPECT_EQ(estimator.estimate(readings).buses[0].status, BusStatus::unchecked);

@@ -23,7 +23,7 @@ template <class Check>
 void follow(const std::string& scenario, std::uint64_t seed, double from_s, double until_s,
             const Check& check) {
   const simulation::World world = testing::world_of(trial_grid(), scenario, seed);
-  StateEstimator estimator(trial_grid(), {});
+  StateEstimator estimator(trial_grid(), testing::steady);
   for (Slot slot = trial_start + std::lround(from_s * 60); slot < trial_start + std::lround(until_s * 60);
        ++slot) {
     if (slot % 5 >= 2) continue;
@@ -55,7 +55,7 @@ Score score_cold(std::uint64_t seed, const std::string& beneath = "") {
   const simulation::Snapshot snapshot =
       take_snapshot(testing::world_of(model, shipped("storm") + beneath, seed), trial_start + 360);
   Score score;
-  score.add(*model, snapshot, StateEstimator(model, {}).estimate(snapshot.readings));
+  score.add(*model, snapshot, StateEstimator(model, testing::steady).estimate(snapshot.readings));
   return score;
 }
 
@@ -80,7 +80,7 @@ TEST(Storm, ANewSolverAllowsForTheLevelOfLoad) {
 Score score_warm(int buses, std::uint64_t seed, Slot from, Slot until, const std::string& beneath = "") {
   const grid::ModelPtr model = testing::trial_model(grid::generate_network(buses, seed), seed);
   const simulation::World world = testing::world_of(model, shipped("storm") + beneath, seed);
-  StateEstimator estimator(model, {});
+  StateEstimator estimator(model, testing::steady);
   Score score;
   for (Slot slot = 165; slot < until; slot += 5) {
     const simulation::Snapshot snapshot = take_snapshot(world, trial_start + slot);
@@ -123,7 +123,7 @@ TEST(Storm, ABusThatOnlyAccusedStationsSeeHasAWideSigma) {
 }
 
 LearntSteps steps_learnt_by(const simulation::World& world, Slot until) {
-  StateEstimator estimator(trial_grid(), {});
+  StateEstimator estimator(trial_grid(), testing::steady);
   for (Slot slot = until - 5; slot < until; ++slot) estimator.estimate(take_snapshot(world, slot).readings);
   return estimator.learnt_steps();
 }
@@ -135,7 +135,7 @@ TEST(Storm, ASolverThatStartsInItDoesBetterWithStepsFromBefore) {
         testing::world_of(trial_grid(), shipped("storm") + "[[event]]\nwhat='loads'", seed);
     const simulation::Snapshot snapshot = take_snapshot(world, trial_start + 360);
     for (const int adopts : {0, 1}) {
-      StateEstimator estimator(trial_grid(), {});
+      StateEstimator estimator(trial_grid(), testing::steady);
       if (adopts == 1)
         estimator.adopt_steps(steps_learnt_by(world, trial_start + 150), snapshot.readings.time);
       Score score;
@@ -166,7 +166,7 @@ TEST(Storm, StepsAreNotTakenOverOnceStaleOrNearABranchThatTheModelHasChanged) {
 
 TEST(Storm, SuspectsAreCarriedForwardSoThatOneSolveIsEnough) {
   const simulation::World world = testing::world_of(trial_grid(), shipped("gaps-and-bent"));
-  StateEstimator estimator(trial_grid(), {});
+  StateEstimator estimator(trial_grid(), testing::steady);
   int solves = 0;
   for (Slot slot = 100; slot < 200; ++slot) {
     estimator.estimate(take_snapshot(world, trial_start + slot).readings);
@@ -250,7 +250,7 @@ TEST(Storm, TwoCurrentsSwappedAtASignedStationBlameFewOthersAndBreakNoBound) {
   const Layout layout(trial_grid());
   const simulation::Snapshot sound =
       take_snapshot(simulation::World(trial_grid(), {}, {.start = trial_start}), trial_start);
-  StateEstimator estimator(trial_grid(), {});
+  StateEstimator estimator(trial_grid(), testing::steady);
   estimator.estimate(sound.readings);  // The rest are corrections of it, and so add nothing to history.
   int tried = 0;
   for (const ChannelIndex first : layout.signed_channels) {
@@ -291,7 +291,7 @@ TEST(Storm, ALeafsVoltageIsNotOverruledByOneWrongCurrent) {
   const auto model = grid::seal(sketch.draft);
   Readings readings = sketch.read(*model);
   readings.values_pu[7] *= 40;
-  const State state = StateEstimator(model, {}).estimate(readings);
+  const State state = StateEstimator(model, testing::steady).estimate(readings);
   const BusState& leaf = state.buses[4];
   EXPECT_TRUE(leaf.status >= BusStatus::contested ||
               std::abs(leaf.voltage_pu - sketch.voltages_pu[4]) < 0.01);

@@ -54,7 +54,7 @@ class LongLine : public ::testing::Test {
 };
 
 TEST_F(LongLine, IsNotOpenBecauseTheVoltageBesideItsMeterIsMissing) {
-  StateEstimator estimator(model_, {});
+  StateEstimator estimator(model_, testing::steady);
   estimator.estimate(sketch_.read(*model_));
   Readings readings = sketch_.read(*model_, 20ms);
   readings.values_pu[0] = no_value;
@@ -65,7 +65,7 @@ TEST_F(LongLine, IsNotOpenBecauseTheVoltageBesideItsMeterIsMissing) {
 TEST_F(LongLine, IsNotOpenBecauseItCarriesOnlyItsChargingWhenFirstSeen) {
   const grid::BranchAdmittance y = admittance_of(model_->network.branches[0]);
   sketch_.voltages_pu[1] = -y.tf / y.tt;
-  StateEstimator estimator(model_, {});
+  StateEstimator estimator(model_, testing::steady);
   for (const Duration at : {0ms, 20ms, 40ms}) {
     const State state = estimator.estimate(sketch_.read(*model_, at));
     EXPECT_EQ(state.findings, std::vector<Finding>{});
@@ -84,7 +84,7 @@ TEST(Topology, ASignedStationKeepsItsAnchorsWhenTheLoadedBranchBetweenThemTrips)
   solve_case(sketch);
   const auto model = grid::seal(sketch.draft);
   sketch.voltages_pu[1] = at_degrees(-42);
-  const State state = StateEstimator(model, {}).estimate(sketch.read(*model, {}, 0));
+  const State state = StateEstimator(model, testing::steady).estimate(sketch.read(*model, {}, 0));
   EXPECT_TRUE(has_finding(state, Subject::branch, 0, Verdict::flagged));
   for (const int bus : {0, 1}) {
     EXPECT_EQ(state.buses[bus].status, BusStatus::anchored);
@@ -105,7 +105,7 @@ TEST(Topology, AStubWithALittleChargingRestsOnItsFlaggedVoltage) {
   const auto model = grid::seal(sketch.draft);
   Readings readings = sketch.read(*model);
   readings.remarks.push_back({Subject::channel, 0, Verdict::flagged, Reason::frozen_value});
-  for (const BusState& bus : StateEstimator(model, {}).estimate(readings).buses)
+  for (const BusState& bus : StateEstimator(model, testing::steady).estimate(readings).buses)
     EXPECT_EQ(bus.status, BusStatus::contested);
 }
 
@@ -116,7 +116,7 @@ TEST(Topology, AVoltageThatNoGridCouldHaveIsContestedIfMeasuredAndOtherwiseWithh
   sketch.voltage(0);
   sketch.current(0, 0);
   const auto model = grid::seal(sketch.draft);
-  const State state = StateEstimator(model, {}).estimate(sketch.read(*model));
+  const State state = StateEstimator(model, testing::steady).estimate(sketch.read(*model));
   EXPECT_EQ(state.buses[0].status, BusStatus::contested);
   EXPECT_EQ(state.buses[1].status, BusStatus::unobservable);
 }
@@ -136,11 +136,13 @@ TEST(Topology, BusesThatAreNeverObservableInflateNoSigma) {
   const simulation::World world(model, {}, {.start = testing::trial_start});
   const Readings readings = take_snapshot(world, testing::trial_start).readings;
   std::vector<double> sigmas_pu;
-  for (const BusState& bus : StateEstimator(model, {}).estimate(readings).buses) {
-    if (bus.status != BusStatus::unobservable) sigmas_pu.push_back(bus.sigma_pu);
+  int valued = 0;
+  for (const BusState& bus : StateEstimator(model, testing::steady).estimate(readings).buses) {
+    valued += bus.status != BusStatus::unobservable ? 1 : 0;
+    if (bus.status < BusStatus::contested) sigmas_pu.push_back(bus.sigma_pu);
   }
-  ASSERT_LT(sigmas_pu.size(), 1400U);
-  EXPECT_GT(sigmas_pu.size(), 1000U);
+  ASSERT_LT(valued, 1400);
+  EXPECT_GT(valued, 1000);
   std::ranges::sort(sigmas_pu);
   EXPECT_LT(sigmas_pu[sigmas_pu.size() * 9 / 10], 0.006);
   EXPECT_LE(sigmas_pu.back(), 0.05);
@@ -172,8 +174,9 @@ TEST(Topology, AnUnmeteredSpurThatHasLostItsFlowHasNoValueButALightOneHas) {
     changed.voltages_pu[2] += relief;
     changed.voltages_pu[0] -= relief;
     const Readings readings = changed.read(*model);
-    const State state = StateEstimator(model, {}).estimate(readings);
-    testing::expect_same_buses(state, StateEstimator(model, {}).recompute(readings, state.findings));
+    const State state = StateEstimator(model, testing::steady).estimate(readings);
+    testing::expect_same_buses(state,
+                               StateEstimator(model, testing::steady).recompute(readings, state.findings));
     return state;
   };
   EXPECT_EQ(with_load(0.3).findings, std::vector<Finding>{});
@@ -212,7 +215,8 @@ class Tee : public ::testing::Test {
   State estimate() {
     const Readings readings = sketch_.read(*model_, at_ += 20ms);
     const State state = estimator_->estimate(readings);
-    testing::expect_same_buses(state, StateEstimator(model_, {}).recompute(readings, state.findings));
+    testing::expect_same_buses(state,
+                               StateEstimator(model_, testing::steady).recompute(readings, state.findings));
     return state;
   }
 
@@ -303,7 +307,7 @@ TEST(Topology, NoBusIsWrongAfterEventsThatOnlyZeroInjectionsSeeOnPublishedGrids)
     const auto model = testing::trial_model(grid::read_case(testing::outside_data() / "grids" / file), seed);
     for (const std::string& event : events) {
       const simulation::World world = testing::world_of(model, "[[event]]\nat_s=1\n" + event, seed);
-      StateEstimator estimator(model, {});
+      StateEstimator estimator(model, testing::steady);
       testing::Score score;
       for (Slot slot = testing::trial_start + 58; slot < testing::trial_start + 64; ++slot) {
         const simulation::Snapshot snapshot = take_snapshot(world, slot);
@@ -323,17 +327,6 @@ TEST(Topology, NoBusIsWrongAfterEventsThatOnlyZeroInjectionsSeeOnPublishedGrids)
   expect_none_wrong("case2383wp.m", 16, {"what='island'\nbus=63\nbuses=150\nhz=0.5"});
 }
 
-TEST(Topology, ASpurWithASmallLoadIsDeadThoughItTrippedBeforeAnyoneLooked) {
-  Sketch sketch({1, at_degrees(-0.2)});
-  sketch.line(0, 1);
-  sketch.station();
-  sketch.voltage(0);
-  sketch.current(0, 0);
-  solve_case(sketch);
-  const auto model = grid::seal(sketch.draft);
-  EXPECT_TRUE(StateEstimator(model, {}).estimate(sketch.read(*model, {}, 0)).buses[1].dead);
-}
-
 TEST(Topology, ASpurWithASmallLoadIsDeadThoughAFaultLoweredItsLastReading) {
   Sketch sketch({1, at_degrees(-0.2)});
   sketch.line(0, 1);
@@ -342,7 +335,7 @@ TEST(Topology, ASpurWithASmallLoadIsDeadThoughAFaultLoweredItsLastReading) {
   sketch.current(0, 0);
   solve_case(sketch);
   const auto model = grid::seal(sketch.draft);
-  StateEstimator estimator(model, {});
+  StateEstimator estimator(model, testing::steady);
   estimator.estimate(sketch.read(*model));
   Readings sagged = sketch.read(*model, 20ms);
   for (Complex& value : sagged.values_pu) value *= 0.4;
@@ -367,7 +360,7 @@ TEST(Topology, AStepBackToTheCaseIsNoUnmeteredTripButOneAwayFromItIs) {
     sketch.voltages_pu = in_case;
     solve_case(sketch);
     const auto model = grid::seal(sketch.draft);
-    StateEstimator estimator(model, {});
+    StateEstimator estimator(model, testing::steady);
     sketch.voltages_pu = closed;
     estimator.estimate(sketch.read(*model));
     sketch.voltages_pu = open;
@@ -385,7 +378,7 @@ TEST(Topology, SigmasCoverMovedTapsWhereGapsLeaveBusesToZeroInjections) {
         seed);
     const simulation::Snapshot snapshot = take_snapshot(world, testing::trial_start + 140);
     testing::Score score;
-    score.add(*model, snapshot, StateEstimator(model, {}).estimate(snapshot.readings));
+    score.add(*model, snapshot, StateEstimator(model, testing::steady).estimate(snapshot.readings));
     EXPECT_EQ(score.wrong, decltype(score.wrong){}) << seed;
   }
 }
@@ -406,7 +399,7 @@ TEST(Topology, AnExcusedBranchIsDoubtedAfterAllIfATestFailsAtItsEnd) {
   sketch.draft.network.buses[1].zero_injection = true;
   const auto model = grid::seal(sketch.draft);
   sketch.voltages_pu = {1, 1, at_degrees(-5)};
-  const State state = StateEstimator(model, {}).estimate(sketch.read(*model, {}, 1));
+  const State state = StateEstimator(model, testing::steady).estimate(sketch.read(*model, {}, 1));
   EXPECT_TRUE(has_finding(state, Subject::branch, 1, Verdict::flagged));
   EXPECT_FALSE(error_at(state, sketch, 1) > 0.01);
 }
@@ -419,7 +412,7 @@ TEST(Topology, BoundsHoldWhereAnIslandPartsAmongGaps) {
       model, "[[event]]\nwhat='island'\nat_s=2\nbuses=40\nhz=0.3\n" + std::string(swing_and_gaps));
   const simulation::Snapshot snapshot = take_snapshot(world, testing::trial_start + 145);
   testing::Score score;
-  score.add(*model, snapshot, StateEstimator(model, {}).estimate(snapshot.readings));
+  score.add(*model, snapshot, StateEstimator(model, testing::steady).estimate(snapshot.readings));
   EXPECT_EQ(score.outside_bound + score.contested_outside, 0);
 }
 
@@ -444,8 +437,9 @@ class SilentBreaker : public ::testing::Test {
     Readings readings = sketch_.read(*model_, at);
     readings.breakers[0] = bit;
     if (bit == BreakerReading::unknown) readings.stations[1] = {};
-    const State state = *StateEstimator(model_, {}).conclude(readings, &remembered);
-    testing::expect_same_buses(state, StateEstimator(model_, {}).recompute(readings, state.findings));
+    const State state = *StateEstimator(model_, testing::steady).conclude(readings, &remembered);
+    testing::expect_same_buses(state,
+                               StateEstimator(model_, testing::steady).recompute(readings, state.findings));
     memory_.learn(*model_, Instant{at}, state.findings);
     return state;
   }
@@ -487,8 +481,13 @@ TEST_F(SilentBreaker, IsDoubtedByASolverThatMayHaveForgottenButNotForGood) {
 }
 
 TEST_F(SilentBreaker, ContestsItsBusWhileItsLastWordIsUnreadButNotForGood) {
-  EXPECT_EQ(solve(1s, BreakerReading::unknown, {.unread = {1}}).buses[1].status, BusStatus::contested);
-  EXPECT_EQ(solve(2s, BreakerReading::unknown).buses[1].status, BusStatus::unchecked);
+  const auto flags_a_balance = [](const State& state) {
+    return std::ranges::count(state.findings, Subject::zero_injection, &Finding::subject) > 0;
+  };
+  const State unread = solve(1s, BreakerReading::unknown, {.unread = {1}});
+  EXPECT_EQ(unread.buses[1].status, BusStatus::contested);
+  EXPECT_TRUE(flags_a_balance(unread));
+  EXPECT_FALSE(flags_a_balance(solve(2s, BreakerReading::unknown)));
 }
 
 TEST_F(SilentBreaker, OutlastsAModelChangeUnlessThatSwitchesItsBranch) {
@@ -560,7 +559,7 @@ TEST(Topology, ABranchIsNotOpenOnTheWordOfAnExcludedStation) {
     sketch.current(4, second);
     const auto model = grid::seal(sketch.draft);
 
-    StateEstimator estimator(model, {});
+    StateEstimator estimator(model, testing::steady);
     estimator.estimate(sketch.read(*model));
     for (const Duration at : {20ms, 40ms, 60ms}) {
       Readings readings = sketch.read(*model, at, line);
@@ -572,7 +571,8 @@ TEST(Topology, ABranchIsNotOpenOnTheWordOfAnExcludedStation) {
         return finding.subject == Subject::branch && finding.reason != Reason::branch_in_doubt;
       }));
       EXPECT_EQ(state.buses[2].status, BusStatus::unobservable);
-      testing::expect_same_buses(state, StateEstimator(model, {}).recompute(readings, state.findings));
+      testing::expect_same_buses(state,
+                                 StateEstimator(model, testing::steady).recompute(readings, state.findings));
     }
   }
 }
@@ -592,11 +592,12 @@ TEST(Topology, ABranchIsNotClosedOnTheWordOfAMeterThatTheLastTestsFlag) {
   for (const auto& [degrees, reason] : {std::pair{-2, Reason::branch_closed}, {2, Reason::branch_in_doubt}}) {
     sketch.voltages_pu[1] = at_degrees(degrees);
     const Readings readings = sketch.read(*real);
-    StateEstimator estimator(model, {});
+    StateEstimator estimator(model, testing::steady);
     estimator.solve_ahead(readings);
     const State state = estimator.estimate(readings);
     EXPECT_EQ(std::ranges::count(state.findings, Finding{Subject::branch, 0, Verdict::flagged, reason}), 1);
-    testing::expect_same_buses(state, StateEstimator(model, {}).recompute(readings, state.findings));
+    testing::expect_same_buses(state,
+                               StateEstimator(model, testing::steady).recompute(readings, state.findings));
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "estimation/state.hpp"
+#include "estimation/state_estimator.hpp"
 #include "grid/generator.hpp"
 #include "grid/placement.hpp"
 #include "simulation/world/snapshot.hpp"
@@ -11,6 +11,8 @@
 namespace meridian::testing {
 
 constexpr Slot trial_start = 1'800'000'000LL * 60;
+// So that all the bounds are there to be tested from the first timestamp on.
+constexpr estimation::EstimatorOptions steady{.is_steady = true};
 
 inline grid::ModelPtr trial_model(grid::Network network, std::uint64_t seed,
                                   grid::PlacementOptions placement = {}) {

@@ -3,7 +3,6 @@
 #include <functional>
 
 #include "estimation/fixtures.hpp"
-#include "support/known.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -15,6 +14,7 @@ class Wiring : public ::testing::Test {
  protected:
   struct Tally {
     int cases = 0, right = 0, undecided = 0, unseen = 0, wrong = 0;
+    int passed = 0;  // Unseen, and not listed as unjudged either.
   };
   using Spoil =
       std::function<bool(std::vector<Complex>& values_pu, ChannelIndex channel)>;  // False to pass it over.
@@ -25,12 +25,13 @@ class Wiring : public ::testing::Test {
       Readings spoiled = sound_;
       if (std::abs(sound_.values_pu[channel]) < 0.1 || !spoil(spoiled.values_pu, channel)) continue;
       ++tally.cases;
-      const auto faults = check_wiring(model_, {&spoiled, 1}, 0.02);
+      const auto [faults, unjudged] = check_wiring(model_, {&spoiled, 1}, 0.02);
       const auto is_undecided = [](const WiringFault& fault) {
         return fault.cause == WiringCause::undecided;
       };
       if (faults.empty()) {
         ++tally.unseen;
+        tally.passed += std::ranges::binary_search(unjudged, channel) ? 0 : 1;
       } else if (std::ranges::all_of(faults, is_undecided)) {
         ++tally.undecided;
       } else {
@@ -77,7 +78,7 @@ class Wiring : public ::testing::Test {
   Readings sound_ = truth_.readings;
 };
 
-TEST_F(Wiring, SoundChannelsPass) { EXPECT_TRUE(check_wiring(model_, {&sound_, 1}, 0.02).empty()); }
+TEST_F(Wiring, SoundChannelsPass) { EXPECT_TRUE(check_wiring(model_, {&sound_, 1}, 0.02).faults.empty()); }
 TEST_F(Wiring, ReversedPolarity) { expect_mostly_mended(WiringCause::reversed_polarity, times(-1)); }
 TEST_F(Wiring, WrongRatio) { expect_mostly_mended(WiringCause::wrong_ratio, times(5)); }
 TEST_F(Wiring, RotatedPhases) {
@@ -98,10 +99,21 @@ TEST_F(Wiring, NoWrongRatioIsMissedOrMisnamed) {
   EXPECT_EQ(tally.unseen + tally.wrong, 0);
 }
 
-TEST_F(Wiring, DISABLED_NoRotationOfPhasesIsMissed) {
+TEST_F(Wiring, EachRotationOfPhasesIsNamedOrListedAsUnjudged) {
   const Tally tally = try_everywhere(WiringCause::rotated_phases, times(std::polar(1.0, to_radians(120))), 2);
-  PROMISE();
-  EXPECT_EQ(tally.unseen + tally.wrong, 0);
+  EXPECT_EQ(tally.passed + tally.wrong, 0);
+  EXPECT_LE(tally.unseen, tally.cases / 50);
+}
+
+TEST_F(Wiring, NoLoadedCurrentThatIsReadAtBothEndsIsListedAsUnjudged) {
+  const auto unjudged = check_wiring(model_, {&sound_, 1}, 0.02).unjudged;
+  EXPECT_LT(unjudged.size(), model_->channels.size() / 5);
+  for (const ChannelIndex channel : unjudged) {
+    const grid::BranchIndex branch = model_->channels[channel].branch;
+    EXPECT_TRUE(std::abs(sound_.values_pu[channel]) < 0.1 + model_->network.branches.at(branch).charging_pu ||
+                std::ranges::count(model_->channels, branch, &grid::Channel::branch) == 1)
+        << model_->channels[channel].name;
+  }
 }
 
 TEST_F(Wiring, AWholeStationOffByThirtyDegrees) {
@@ -144,7 +156,7 @@ TEST_F(Wiring, AChannelIsJudgedOnTheTimestampsThatHaveIt) {
     keep_telling_timestamps(kept, readings);
   }
   EXPECT_EQ(kept.size(), 8);
-  const auto faults = check_wiring(model_, kept, 0.02);
+  const auto faults = check_wiring(model_, kept, 0.02).faults;
   ASSERT_EQ(faults.size(), 1);
   EXPECT_EQ(std::pair(faults[0].cause, faults[0].channels),
             std::pair(WiringCause::reversed_polarity, std::vector{0}));
@@ -164,7 +176,7 @@ TEST(WiringOnASketch, ACurrentOnTheWrongBranchIsMoved) {
   }
   const Readings readings = sketch.read(*grid::seal(sketch.draft));
   sketch.draft.channels[1].branch = 0;
-  const auto faults = check_wiring(grid::seal(sketch.draft), {&readings, 1}, 0.02);
+  const auto faults = check_wiring(grid::seal(sketch.draft), {&readings, 1}, 0.02).faults;
   ASSERT_EQ(faults.size(), 1);
   EXPECT_EQ(describe(faults[0], *grid::seal(sketch.draft)),
             "station 1, C1: on the wrong branch; it fits to_bus 3, circuit 1");

@@ -86,7 +86,7 @@ TEST(Plan, SignsNoPlainDevice) {
 TEST(Plan, CountsTheBusesThatTheEstimatorAnchors) {
   const Plan plan = make_plan(grid::place_stations(grid::generate_network(600, 2)), {.sign_afresh = true});
   const simulation::World world(plan.model, {}, {.start = testing::trial_start});
-  const estimation::State state = estimation::StateEstimator(plan.model, {})
+  const estimation::State state = estimation::StateEstimator(plan.model, testing::steady)
                                       .estimate(take_snapshot(world, testing::trial_start).readings);
   const auto live =
       std::ranges::count(state.buses, estimation::BusStatus::anchored, &estimation::BusState::status);

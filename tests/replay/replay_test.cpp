@@ -1,6 +1,7 @@
 #include "replay/replay.hpp"
 
 #include "estimation/state_estimator.hpp"
+#include "grid/base_values.hpp"
 #include "store/rig.hpp"
 #include "wire/estimate_record.hpp"
 
@@ -121,8 +122,13 @@ class ReplayOfALine : public Replay {
   static site::Site site_with_a_line() {
     grid::Model model = *sample_site(Rig::station_count).model_at(0);
     model.network.buses[0].load_pu = {1, 0};
-    model.network.buses.push_back({.number = 2, .base_kv = 345, .zero_injection = true});
-    model.network.branches.push_back({.from = 0, .to = 1, .impedance_pu = {0, 0.1}, .charging_pu = 1});
+    model.network.buses.push_back({.number = 2, .base_kv = 345, .load_pu = 1});
+    model.network.branches.push_back({.from = 0, .to = 1, .impedance_pu = {0, 0.1}});
+    grid::Channel& channel = model.channels[1];
+    const double volts = grid::base_value_of(model.network, channel);
+    channel.kind = grid::ChannelKind::current;
+    channel.branch = 0;
+    channel.correction = grid::base_value_of(model.network, channel) / volts;
     return site::make_in_memory(std::move(model), {}, {.stores = 5});
   }
 };

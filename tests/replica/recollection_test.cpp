@@ -364,7 +364,7 @@ TEST_F(MovingBranch, IsRememberedThoughItOpenedAndMovedWhileThreeStoresWereDown)
   // The stores answer the new cell before the old one has given them what it kept.
   for (SimulatedHost* replica : first_cell()) replica->freeze();
   for (SimulatedHost* store : std::span(stores).first(3)) store->start();
-  run_for(5s);
+  run_for(40s);
   for (SimulatedHost* replica : first_cell()) replica->thaw();
   run_for(15s);
   expect_named_from_now_on();
@@ -522,9 +522,10 @@ TEST(Recollection, AnySolverIsToldTheSignedReadingsBesideItsTimestamp) {
   };
   EXPECT_EQ(beside(*first, 100), estimation::Nearby::unknown_pu);
   EXPECT_EQ(beside(*first, 100), estimation::Nearby::unknown_pu);
-  EXPECT_EQ(beside(*first, 105, false), 100.0);
-  EXPECT_EQ(beside(*second, 110), 100.0);
-  EXPECT_EQ(beside(*first, 105), 100.0);  // Corrections.
+  EXPECT_EQ(beside(*first, 150), estimation::Nearby::unknown_pu);  // It hasn't been watched for a second.
+  beside(*first, 165, false);
+  EXPECT_EQ(beside(*second, 170), 150.0);
+  EXPECT_EQ(beside(*first, 165), 150.0);  // Corrections.
   EXPECT_EQ(beside(*first, 95), 100.0);
   EXPECT_EQ(beside(*second, 2000), estimation::Nearby::unknown_pu);
 }

@@ -27,6 +27,7 @@ struct StationReading {
   // when paths are left out of account.
   NodeId via = 0;
   NodeId also_via = 0;
+  bool sends_integers = false;  // Then a phasor may well stay the same for a few frames.
 };
 
 // An unsigned station's frame that differs from the one in Readings.
@@ -41,25 +42,30 @@ struct RivalCopy {
 struct Nearby {
   static constexpr Complex unknown_pu{INFINITY, 0};  // Not NaN, which would differ from itself.
 
-  Complex value_pu = unknown_pu;  // At the nearest.
+  Complex value_pu = unknown_pu;  // At the nearest. Unknown until it has been watched for a second.
   float least_pu = INFINITY;      // Its sizes within a second, which is as long as any meter's filter rings.
   float most_pu = 0;
 
   bool operator==(const Nearby&) const = default;
 };
 
+struct FrozenChannel {
+  grid::ChannelIndex channel = 0;
+  bool is_excluded = false;  // It is signed, and signed data alone showed it frozen.
+
+  auto operator<=>(const FrozenChannel&) const = default;
+};
+
 // What earlier estimates took otherwise than the model has it, and nothing has put right since.
 struct Remembered {
-  std::vector<grid::BreakerIndex> breakers;  // Both in increasing order.
+  std::vector<grid::BreakerIndex> breakers;  // All these lists are in increasing order.
   std::vector<grid::BranchIndex> branches;
-  bool may_lack_some = false;  // Then any silent breaker may be among them.
+  std::vector<grid::BranchIndex> opened;  // Those of them that were shown open, and not only doubted.
+  bool may_lack_some = false;             // Then any silent breaker may be among them.
   // Silent now, and perhaps last heard at a timestamp whose estimate isn't known here yet.
   std::vector<grid::StationIndex> unread;
-  std::vector<grid::ChannelIndex> frozen;  // In increasing order.
-  std::vector<grid::BranchIndex> doubted;  // For any reason, and with no meter too. In increasing order.
-  std::vector<grid::BranchIndex> doubted_alone;  // Those of them that didn't begin with a trip beside them.
-  // For each signed channel, in order. Empty if this timestamp stands alone, as in a file of one: the case is
-  // then all that it can be held against.
+  std::vector<FrozenChannel> frozen;
+  // For each signed channel, in order. Empty if the grid is declared steady.
   std::vector<Nearby> nearby;
 
   bool operator==(const Remembered&) const = default;

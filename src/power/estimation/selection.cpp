@@ -37,7 +37,7 @@ bool Selection::was_delivered(RowIndex row) const {
   if (standings_[row] != Standing::excluded) return standings_[row] != Standing::missing;
   const Reason reason = reasons_[row];
   return reason > Reason::copies_differ && reason != Reason::implausible_value &&
-         reason != Reason::marked_in_file;
+         reason != Reason::marked_in_file && reason != Reason::frozen_value;
 }
 
 bool Selection::is_accused(RowIndex row) const {

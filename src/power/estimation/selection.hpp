@@ -37,7 +37,7 @@ class Selection {
   [[nodiscard]] Reason reason(RowIndex row) const { return reasons_[row]; }
   [[nodiscard]] bool in_use(RowIndex row) const { return standings_[row] <= Standing::flagged; }
   void mark_in_use(Flags& rows) const;
-  // It has a plausible value, whatever the tests made of it.
+  // It has a plausible value of this timestamp, whatever the tests made of it.
   [[nodiscard]] bool was_delivered(RowIndex row) const;
   // It is taken for a lie: other stations contradict it, or history does.
   [[nodiscard]] bool is_accused(RowIndex row) const;

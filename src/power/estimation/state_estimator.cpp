@@ -7,8 +7,9 @@
 #include "estimation/analysis.hpp"
 #include "estimation/injections/injection_test.hpp"
 #include "estimation/injections/loose_bounds.hpp"
+#include "estimation/memory/frozen_readings.hpp"
 #include "estimation/memory/history.hpp"
-#include "estimation/memory/nearby_frames.hpp"
+#include "estimation/memory/memory.hpp"
 #include "estimation/screening/intake.hpp"
 #include "estimation/screening/mute_stations.hpp"
 #include "estimation/screening/polarity.hpp"
@@ -37,6 +38,7 @@ struct StateEstimator::Parts {
       : analysis(analysis_of(model, options.model_error, options.revision)),
         layout(analysis->layout),
         model_error(options.model_error),
+        is_steady(options.is_steady),
         team(options.threads),
         untouched(layout),
         delivered(layout),
@@ -53,6 +55,7 @@ struct StateEstimator::Parts {
         injection_test(layout, analysis->injections, options.model_error, team),
         loose_bounds(layout, analysis->injections, team),
         history(layout),
+        frozen_readings(layout),
         usual_steps(layout),
         past_trips(layout),
         trips(past_trips),
@@ -71,7 +74,8 @@ struct StateEstimator::Parts {
     full_solve.begin(
         intake.values_pu(), quarantined, usual_steps,
         [&] { return signed_is_solved.load() ? &signed_solve : nullptr; }, selection);
-    history.flag(selection);
+    flag_frozen(frozen, selection);
+    history.flag_fringes(selection);
     begun = selection;
   }
 
@@ -81,8 +85,7 @@ struct StateEstimator::Parts {
   }
 
   void find_reversals() {
-    reversals = find_unchecked_reversals(layout, layout.signed_channels, full_solve.problem(),
-                                         full_solve.solution(), team);
+    reversals = find_unchecked_reversals(layout, full_solve.problem(), full_solve.solution(), team);
   }
 
   // What follows the first full solve and needs no signed one, in case that first solve stands.
@@ -97,18 +100,27 @@ struct StateEstimator::Parts {
     went_ahead = true;
   }
 
+  [[nodiscard]] Solved last_solve() const {
+    return {full_solve.problem(), full_solve.solution(), full_solve.solver()};
+  }
+
+  bool decide_branches() {
+    return branches.decide(intake.bits(), silent_breakers, intake.values_pu(), lost_flows, last_solve(),
+                           selection);
+  }
+
   // After the tests. True if the solve no longer fits the selection.
   bool doubt_branches() {
     const int changes = selection.changes();
-    const Solved solve{full_solve.problem(), full_solve.solution(), full_solve.solver()};
+    const Solved solve = last_solve();
     const std::vector<BranchIndex> faulted =
         fault_draws.find(time, solve, selection, injection_test.limits_fit());
-    lost_flows.doubt_after_solve(full_solve.solution(), selection);
-    inferred_flows.doubt(time, solve, remembered, selection);
+    decide_branches();
+    lost_flows.doubt_beside_misfits(solve, selection);
+    inferred_flows.doubt(time, solve, selection);
     doubt_rival_branches(layout, intake.values_pu(), model_error, full_solve.problem(), full_solve.solution(),
                          selection);
     fault_draws.doubt(faulted, selection);
-    branches.doubt_unwitnessed(intake.bits(), intake.values_pu(), selection);
     return selection.changes() != changes;
   }
 
@@ -120,13 +132,16 @@ struct StateEstimator::Parts {
       full_solve.solve(intake.values_pu(), selection);
       went_ahead = false;
     }
-    if (doubt_branches()) {
+    for (bool is_stale = doubt_branches(); is_stale;) {
       full_solve.solve(intake.values_pu(), selection);
       went_ahead = false;
+      const int changes = selection.changes();
+      decide_branches();
+      is_stale = selection.changes() != changes;
     }
     if (!went_ahead || full_solve.solves() > 1) find_reversals();
-    flag_harmful_reversals(layout, reversals, full_solve.problem(), signed_solve.state(), selection);
-    lost_flows.settle(intake.values_pu(), full_solve.solution(), selection);
+    flag_harmful_reversals(layout, reversals, full_solve.problem(), full_solve.solution(),
+                           signed_solve.state(), selection);
     solved = selection;
     first_solve_stood = solved == begun;
     went_ahead = went_ahead && first_solve_stood;
@@ -144,12 +159,12 @@ struct StateEstimator::Parts {
     loose_bounds.enclose(signed_solve, full_solve.problem().branch_open);
     loose_bounds.fill(states);
     if (layout.revision >= Revision::v0_3 && model_error > 0) {
-      widen_beside_quarrels(layout, analysis->injections,
-                            {full_solve.problem(), full_solve.solution(), full_solve.solver()}, selection,
-                            intake.values_pu(), model_error, states);
+      widen_beside_quarrels(layout, analysis->injections, last_solve(), selection, intake.values_pu(),
+                            model_error, states);
     }
     if (layout.revision >= Revision::v0_3)
       bus_states.widen_untied(full_solve.problem(), full_solve.solution(), selection, states, team);
+    if (layout.revision >= Revision::v0_4) widen_bounds_on_frozen(layout, selection, states);
     bus_states.widen_doubtful_sigmas(states);
   }
 
@@ -177,7 +192,7 @@ struct StateEstimator::Parts {
 
   // After make_state, and not beside it. The last tests may have flagged a switched branch's only witness.
   void complete_state() {
-    while (branches.doubt_unwitnessed(intake.bits(), intake.values_pu(), selection)) {
+    while (decide_branches()) {
       is_solved_again = true;
       full_solve.solve(intake.values_pu(), selection);
       make_state();
@@ -198,7 +213,6 @@ struct StateEstimator::Parts {
   void name_suspect_branches() {
     std::set<BranchIndex> suspects = unmetered_suspects(layout, selection, full_solve.solution().voltages_pu);
     for (const BranchIndex branch : trips.suspects_at(time)) suspects.insert(branch);
-    lost_flows.add_suspects(full_solve.problem(), full_solve.solution(), suspects);
     for (const BranchIndex branch : suspects) {
       if (selection.closed(branch))
         state->findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::model_mismatch});
@@ -272,11 +286,8 @@ struct StateEstimator::Parts {
     team.run(2, [&](int task) {
       if (task == 1) return solve_signed();
       const Team::Urgency urgency(!signed_is_urgent);
-      team.run(3, [&](int part) {
-        if (part == 0) lost_flows.find(time, intake.values_pu(), delivered, remembered);
-        if (part == 1) history.find_frozen(time, intake.values_pu(), delivered, remembered.frozen);
-        if (part == 2) quarantined = history.quarantined(time);
-      });
+      lost_flows.find(time, intake.values_pu(), delivered, remembered.opened);
+      quarantined = history.quarantined(time);
       if (together && !stop.stop_requested()) {
         begin_full_solve();
         if (!signed_is_solved && first_solve_stood && !full_solve.has_suspects() && !stop.stop_requested())
@@ -292,7 +303,7 @@ struct StateEstimator::Parts {
   void check(const Readings& readings, const Remembered* shared, bool is_final,
              const std::stop_token& stop = {}) {
     remember();
-    const Remembered before = std::exchange(remembered, recall(shared, readings.time));
+    const Remembered before = std::exchange(remembered, recall(shared, readings));
     const bool is_solved =
         state && !is_solved_again && remembered == before && intake.take_paths_only(readings);
     std::optional<Team::Standby> standby;
@@ -302,6 +313,8 @@ struct StateEstimator::Parts {
       delivered = untouched;
       intake.take(readings, delivered);
       exclude_mute_stations(layout, intake.values_pu(), delivered);
+      frozen = frozen_readings.find(readings, intake.values_pu(), delivered, remembered.frozen);
+      exclude_frozen(frozen, delivered);
       usual_steps.scale_case_to(intake.values_pu(), delivered);
     }
     if (!is_final) intake.expect_second_copies(usual_paths);
@@ -322,14 +335,14 @@ struct StateEstimator::Parts {
     if (!is_final || shared != nullptr) return;
     const std::scoped_lock lock(memory_mutex);
     own_memory.learn(*layout.model, time, state->findings);
-    own_frames.learn(*layout.model, readings);
+    if (!is_steady) own_memory.learn(*layout.model, readings);
   }
 
-  Remembered recall(const Remembered* shared, Instant at) {
+  Remembered recall(const Remembered* shared, const Readings& readings) {
     if (shared != nullptr) return *shared;
     const std::scoped_lock lock(memory_mutex);
-    Remembered own = own_memory.recall(*layout.model, at);
-    if (own_frames.has_any_near(at)) own.nearby = own_frames.recall(*layout.model, at);
+    Remembered own = own_memory.recall(*layout.model, readings);
+    if (is_steady) own.nearby.clear();
     return own;
   }
 
@@ -343,9 +356,8 @@ struct StateEstimator::Parts {
       if (task == 0) past_trips = trips;
       if (task == 0) inferred_flows.remember(time);
       if (task == 0) fault_draws.remember(time);
-      if (task == 1)
-        history.remember(time, intake.values_pu(), delivered, solved,
-                         full_solve.convictions(intake.values_pu(), solved));
+      if (task == 1) frozen_readings.remember(time, intake.values_pu(), delivered, frozen);
+      if (task == 1) history.remember(time, solved, full_solve.convictions(intake.values_pu(), solved));
       if (task == 2) lost_flows.remember(time, intake.values_pu(), delivered);
     });
   }
@@ -353,15 +365,15 @@ struct StateEstimator::Parts {
   std::shared_ptr<const Analysis> analysis;
   const Layout& layout;
   double model_error;
+  bool is_steady;
   Team team;
   const Selection untouched;
-  Selection delivered;  // Before any test on values, but that for mute stations.
+  Selection delivered;  // Before any test on values, but those for mute stations and frozen readings.
   Selection selection;
   Intake intake;
   std::vector<grid::BreakerIndex> silent_breakers;
   std::mutex memory_mutex;
-  BranchMemory own_memory;
-  NearbyFrames own_frames{1s};
+  Memory own_memory{3s};
   // Guards early_intake, and signed_solve while that isn't taken. A taken one passes from thread to thread,
   // which a lock can't.
   std::mutex signed_mutex;
@@ -379,6 +391,7 @@ struct StateEstimator::Parts {
   InjectionTest injection_test;
   LooseBounds loose_bounds;
   History history;
+  FrozenReadings frozen_readings;
   UsualSteps usual_steps;
   UnmeteredTrips past_trips;
   UnmeteredTrips trips;  // The same, or with `time` added.
@@ -391,6 +404,7 @@ struct StateEstimator::Parts {
   // Of the timestamp last checked.
   Instant time;
   Remembered remembered;
+  std::vector<FrozenChannel> frozen;
   SignedSolve::Inputs signed_inputs;
   std::atomic<bool> signed_is_solved{false};  // Other tasks then only read its state.
   const SignedSolve::Verdicts* signed_verdicts = nullptr;
@@ -418,7 +432,8 @@ void StateEstimator::solve_signed_ahead(const Readings& readings, const Remember
   Selection delivered = p.untouched;
   p.early_intake.take(readings, delivered);
   const BranchReader::Bits bits = p.early_intake.bits();
-  Remembered remembered = p.recall(shared, readings.time);
+  Remembered remembered = p.recall(shared, readings);
+  exclude_frozen(remembered.frozen, delivered);
   const auto silent_breakers = silent_among(remembered.breakers, bits);
   const SignedSolve::Inputs inputs = p.signed_solve.pick(p.early_intake.values_pu(), bits, silent_breakers,
                                                          delivered, std::move(remembered.nearby));
@@ -458,12 +473,12 @@ void StateEstimator::adopt_steps(const LearntSteps& steps, Instant now) {
 
 std::vector<BranchMemory::Name> StateEstimator::switched_branches() const {
   const std::scoped_lock lock(parts_->memory_mutex);
-  return parts_->own_memory.standing();
+  return parts_->own_memory.branches().standing();
 }
 
 void StateEstimator::adopt_switched_branches(std::span<const BranchMemory::Name> names) {
   const std::scoped_lock lock(parts_->memory_mutex);
-  parts_->own_memory.restore(names);
+  parts_->own_memory.branches().restore(names);
 }
 
 State StateEstimator::estimate(const Readings& readings) {
@@ -487,6 +502,8 @@ State StateEstimator::recompute(const Readings& readings, const std::vector<Find
     if (finding.subject == Subject::breaker && finding.reason == Reason::branch_in_doubt)
       silent_breakers.push_back(finding.index);
     if (is_about_delivery(finding)) p.intake.withdraw(finding, p.selection);
+    if (finding.reason == Reason::frozen_value && finding.verdict == Verdict::excluded)
+      p.selection.apply(finding);
   }
 
   std::vector<Nearby> nearby(p.layout.signed_channels.size());

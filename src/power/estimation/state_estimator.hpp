@@ -17,6 +17,9 @@ struct EstimatorOptions {
   double model_error = 0.02;  // Share of each branch flow; 0 is textbook WLS.
   int threads = 1;
   Revision revision = Revision::current;
+  // The caller's word that no frame's window straddles a switching or a short circuit. Otherwise a circle
+  // crosses only with a current that has been watched for a second.
+  bool is_steady = false;
 };
 
 using StatePtr = std::shared_ptr<const State>;

@@ -12,10 +12,22 @@ constexpr double load_reactive_share = 0.5;  // Of its real power.
 // A case gives no reactive limits that the model keeps. This is a power factor of 0.86 at full output.
 constexpr double generator_reactive_share = 0.6;
 
-InjectionRange range_of_load(Complex load_pu) {
-  const Complex reach{std::abs(load_pu.real()),
-                      std::max(std::abs(load_pu.imag()), load_reactive_share * std::abs(load_pu.real()))};
-  return {-load_pu - reach, -load_pu + reach};
+double usual_load_growth_pu(const Network& network) {
+  constexpr double growth_max_mw = 10;
+  double sum_pu = 0;
+  int loads = 0;
+  for (const Bus& bus : network.buses) {
+    sum_pu += std::abs(bus.load_pu.real());
+    loads += bus.load_pu.real() != 0 ? 1 : 0;
+  }
+  return std::min(growth_max_mw / network.base_mva, sum_pu / std::max(loads, 1));
+}
+
+InjectionRange range_of_load(Complex load_pu, double growth_pu) {
+  const double size_pu = std::abs(load_pu.real());
+  const double rise_pu = std::max(size_pu, growth_pu);
+  const double reactive_pu = std::max(std::abs(load_pu.imag()), load_reactive_share * rise_pu);
+  return {-load_pu - Complex{rise_pu, reactive_pu}, -load_pu + Complex{size_pu, reactive_pu}};
 }
 
 // One that is out of service may be started. One that draws power is a pump, or stands for an export.
@@ -36,11 +48,13 @@ std::pair<double, double> overridden(double least, double most, double given_lea
 
 }  // namespace
 
-std::vector<InjectionRange> injection_ranges(const Model& model) {
+std::vector<InjectionRange> injection_ranges(const Model& model, std::optional<double> growth_pu) {
   const Network& network = model.network;
+  if (!growth_pu) growth_pu = usual_load_growth_pu(network);
   std::vector<InjectionRange> ranges;
   ranges.reserve(network.buses.size());
-  for (const Bus& bus : network.buses) ranges.push_back(range_of_load(bus.load_pu));
+  for (const Bus& bus : network.buses)
+    ranges.push_back(range_of_load(bus.load_pu, bus.load_pu == 0.0 ? 0 : *growth_pu));
   for (const Generator& generator : network.generators) {
     const InjectionRange own = range_of_generator(generator);
     ranges[generator.bus].least_pu += own.least_pu;

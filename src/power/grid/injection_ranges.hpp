@@ -20,7 +20,9 @@ struct InjectionRange {
 };
 
 // By bus: the operator's limits, and where there are none, from the bus's own loads and generators.
-std::vector<InjectionRange> injection_ranges(const Model& model);
+// A load that is small in the case need not be so today. So each may grow by its own size or by `growth_pu`,
+// whichever is more. By default that is 10 MW, or the case's mean load if that is less.
+std::vector<InjectionRange> injection_ranges(const Model& model, std::optional<double> growth_pu = {});
 
 // Why a model can't have this limit, or nothing.
 std::optional<std::string> fault_in(const InjectionLimit& limit, const Network& network);

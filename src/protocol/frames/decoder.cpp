@@ -14,6 +14,8 @@ using estimation::Reason;
 
 constexpr Complex no_phasor{no_value, no_value};
 
+constexpr double unbalance_sigma = 0.01;  // Of one phase from the positive sequence, as a share of it.
+
 // 26 us is already 1% of vector error at 60 Hz, so a clock must vouch for 10 us.
 constexpr int time_error_max = 3;
 constexpr int clock_quality_max = 5;
@@ -85,6 +87,8 @@ Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotR
     };
     if (const int phasor = phasors.find(channel.name); phasor >= 0) {
       sources_.push_back(source_for(phasor, 1));
+      if (channel.sigma_rel < unbalance_sigma && names_no_positive_sequence(pmu, phasors, channel.name))
+        lone_phases_.push_back(i);
     } else if (const auto phases = phasors.find_phases(channel.name)) {
       sources_.push_back(source_for(phases->front(), 1.0 / 3));
       for (const int lag : {1, 2}) {

@@ -46,6 +46,9 @@ class Decoder {
   [[nodiscard]] const std::vector<grid::ChannelIndex>& absent_channels() const { return absent_channels_; }
   // Likewise its breaker bits, and those that the configuration calls invalid.
   [[nodiscard]] const std::vector<grid::BreakerIndex>& absent_breakers() const { return absent_breakers_; }
+  // The model's channels that name no positive sequence, and whose sigmas leave no room for unbalance.
+  [[nodiscard]] const std::vector<grid::ChannelIndex>& lone_phases() const { return lone_phases_; }
+  [[nodiscard]] bool sends_integers() const { return !layout_.format.float_phasors; }
 
  private:
   // Where one channel or breaker is in the frame.
@@ -68,6 +71,7 @@ class Decoder {
   ConfigurationPtr configuration_;
   std::vector<grid::ChannelIndex> absent_channels_;
   std::vector<grid::BreakerIndex> absent_breakers_;
+  std::vector<grid::ChannelIndex> lone_phases_;
 };
 
 // What a status word and a time quality byte say against using their frame.

@@ -1,3 +1,7 @@
+#include <fmt/format.h>
+
+#include <map>
+
 #include "base/disk.hpp"
 #include "cli/readings_options.hpp"
 #include "estimation/commissioning/wiring_check.hpp"
@@ -30,17 +34,24 @@ int run(const Options& options) {
   }
   const grid::ModelPtr model = options.load_model();
   const auto timestamps = choose_timestamps(model, options);
-  const auto faults = estimation::check_wiring(model, timestamps, options.model_error);
+  const auto [faults, unjudged] = estimation::check_wiring(model, timestamps, options.model_error);
 
   grid::Model mended = *model;
   for (const estimation::WiringFault& fault : faults) {
     fmt::print("{}\n", describe(fault, *model));
     apply_remedy(fault, mended);
   }
+  std::map<StationId, std::vector<std::string_view>> unjudged_names;
+  for (const grid::ChannelIndex index : unjudged)
+    unjudged_names[model->stations[model->channels[index].station].id].push_back(model->channels[index].name);
+  for (const auto& [station, names] : unjudged_names)
+    fmt::print("not judged at station {}: {}\n", station, fmt::join(names, ", "));
   fmt::print(
-      "Faults found: {}, of which {} with a remedy. Judged on {} of the file's timestamps; a channel that no "
-      "other checks can't be judged.\n",
-      faults.size(), std::ranges::count_if(faults, &estimation::WiringFault::has_remedy), timestamps.size());
+      "Faults found: {}, of which {} with a remedy. Judged on {} of the file's timestamps. Channels not "
+      "judged, "
+      "as they read too little or no others check them: {} of {}.\n",
+      faults.size(), std::ranges::count_if(faults, &estimation::WiringFault::has_remedy), timestamps.size(),
+      unjudged.size(), model->channels.size());
   if (!options.out.empty()) {
     write_file(options.out, grid::format_tables(mended).channels);
     fmt::print("{} is the table of channels with those remedies.\n", options.out.string());

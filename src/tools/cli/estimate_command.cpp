@@ -11,6 +11,7 @@ namespace {
 struct Options : ReadingsOptions {
   std::filesystem::path out;
   int cells = 1;
+  bool is_steady = false;
   int threads = static_cast<int>(std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U));
 };
 
@@ -24,7 +25,8 @@ grid::ModelPtr cut_model(const Options& options) {
 int run(const Options& options) {
   const estimation::FileSummary summary = estimation::estimate_file(
       cut_model(options), options.readings, options.units(),
-      {.model_error = options.model_error, .threads = options.threads}, options.out);
+      {.model_error = options.model_error, .threads = options.threads, .is_steady = options.is_steady},
+      options.out);
   fmt::print("Estimated {} timestamp{}{} into {}.\nBuses, on average:", summary.timestamps,
              summary.timestamps == 1 ? "" : "s",
              summary.units == estimation::Units::si ? " of readings in volts and amperes" : "",
@@ -49,6 +51,8 @@ const Command estimate(
       app.add_option("--cells", options->cells,
                      "Cut the grid as `init` would, and estimate each cell by itself (1)")
           ->check(CLI::Range(1, grid::cells_max));
+      app.add_flag("--steady", options->is_steady,
+                   "No reading was taken during a switching or a short circuit");
       app.add_option("--threads", options->threads, "For the solver; the result is the same")
           ->check(CLI::Range(1, 64));
       return [options] { return run(*options); };

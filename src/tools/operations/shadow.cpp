@@ -42,7 +42,7 @@ class Trial {
   Trial(const site::SitePtr& site, grid::ModelPtr tried)
       : model(std::move(tried)),
         checker_(site, archive::Proofs::all),
-        estimator_(model, {.model_error = site->settings.model_error}) {}
+        estimator_(model, {.model_error = site->settings.model_error, .is_steady = true}) {}
 
   // Nothing if no station has a frame for the slot.
   std::optional<estimation::State> estimate(std::span<const archive::Block> blocks, Slot slot, Instant time) {

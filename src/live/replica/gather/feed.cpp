@@ -1,11 +1,6 @@
 #include "replica/gather/feed.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-
-#include "base/log.hpp"
-#include "frames/signal_names.hpp"
 
 namespace meridian::estimator {
 namespace {
@@ -113,25 +108,6 @@ Feed::Table& Feed::table_for(const grid::Model& model) {
   return *tables_.insert(tables_.begin(), {model.wiring, std::vector<std::uint16_t>(model.by_id.size())});
 }
 
-void Feed::warn_of_lone_phases(const c37118::Pmu& pmu, const grid::Model& model,
-                               const grid::Station& station) {
-  if (warned_of_.contains(station.id)) return;
-  const auto phasors = frames::SignalNames::of_phasors(pmu);
-  std::vector<std::string_view> names;
-  for (const grid::Channel& channel :
-       std::span(model.channels).subspan(station.first_channel, station.channel_count)) {
-    if (frames::names_no_positive_sequence(pmu, phasors, channel.name)) names.emplace_back(channel.name);
-  }
-  if (names.empty()) return;
-  warned_of_.insert(station.id);
-  log::warn(
-      "station {}: the rows for {} in channels.csv seem not to name a positive sequence, so any unbalance "
-      "will "
-      "be an error in the estimate; name three phases, as in 'VA + VB + VC', or give a sigma_rel that covers "
-      "it",
-      station.id, fmt::join(names, ", "));
-}
-
 const Route* Feed::make_route(Table& table, Configuration& configuration, const grid::Model& model) {
   const frames::StationConfiguration& parsed = *configuration.parsed;
   const grid::StationIndex station = model.find_station(parsed.station);
@@ -143,7 +119,6 @@ const Route* Feed::make_route(Table& table, Configuration& configuration, const 
     if (decoders.size() == tables_max) decoders.erase(decoders.begin());
     decoder = decoders.emplace(decoders.end(), model.wiring,
                                std::make_shared<const frames::Decoder>(configuration.parsed, model, rate_));
-    warn_of_lone_phases(parsed.pmu(), model, model.stations[station]);
     work_.spend(decoder_cost + static_cast<double>(parsed.frame.size()) / decoder_bytes_per_record);
   }
   Route* route = table.find(parsed.station);

@@ -91,7 +91,6 @@ class Feed {
   };
 
   Table& table_for(const grid::Model& model);
-  void warn_of_lone_phases(const c37118::Pmu& pmu, const grid::Model& model, const grid::Station& station);
   const Route* make_route(Table& table, Configuration& configuration, const grid::Model& model);
 
   std::string name_;
@@ -105,7 +104,6 @@ class Feed {
   mutable std::optional<Digest> listed_for_;  // The wiring.
   std::vector<wire::FeedStation> troubled_;
   std::unordered_map<StationId, std::vector<Configuration>> configurations_;  // Newest first.
-  std::set<StationId> warned_of_;  // Once each, as a concentrator can make up any number of configurations.
   std::size_t unlisted_bytes_ = 0;
   Allowance work_{2s};         // It outlasts the link.
   std::vector<Table> tables_;  // Newest first.

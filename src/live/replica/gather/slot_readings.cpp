@@ -136,13 +136,17 @@ void SlotReadings::decode_as_main(grid::StationIndex station, const frames::Deco
   const frames::Decoded decoded = decoder.decode(
       record, std::span(input.readings.values_pu).subspan(spec.first_channel, spec.channel_count),
       input.readings.breakers);
-  input.readings.stations[station] = {decoded.unusable, via, 0};
+  input.readings.stations[station] = {decoded.unusable, via, 0, decoder.sends_integers()};
   if (decoded.unusable) return;
   input.frequencies[station] = {static_cast<float>(decoded.frequency_hz),
                                 static_cast<float>(decoded.rocof_hz_s)};
   for (const grid::ChannelIndex channel : decoder.absent_channels()) {
     input.readings.remarks.push_back(
         {estimation::Subject::channel, channel, estimation::Verdict::missing, Reason::channel_not_in_frame});
+  }
+  for (const grid::ChannelIndex channel : decoder.lone_phases()) {
+    input.readings.remarks.push_back(
+        {estimation::Subject::channel, channel, estimation::Verdict::flagged, Reason::one_phase});
   }
   for (const grid::BreakerIndex breaker : decoder.absent_breakers()) {
     if (!names_absent_bits_) break;

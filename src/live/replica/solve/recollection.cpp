@@ -50,7 +50,7 @@ Recollection::Recollection(node::Host& host, SlotRate rate)
     if (!bytes) return;
     if (kind_of(*bytes) != Stored::current_format) throw Malformed("unknown format");
     saved_ = decode<Stored>(*bytes).names;
-    memory_.restore(*saved_);
+    memory_.branches().restore(*saved_);
     is_blank_ = false;
   } catch (const Error& error) {
     log::warn("can't read the file '{}', so its switched branches must come from the stores: {}", file_name,
@@ -86,8 +86,6 @@ void Recollection::note_as_lost() {
 void Recollection::on_solved(const grid::Model& model, Instant time,
                              std::span<const estimation::Finding> findings) {
   memory_.learn(model, time, findings);
-  frozen_.learn(model, time, findings);
-  doubts_.learn(model, time, findings);
   const auto [entry, is_new] = silent_.try_emplace(rate_.nearest(time));
   if (!is_new) return;
   for (const estimation::Finding& finding : findings) {
@@ -104,6 +102,10 @@ void Recollection::on_solved(const grid::Model& model, Instant time,
 void Recollection::on_decided(const grid::Model& model, Instant time,
                               std::span<const estimation::Finding> findings) {
   on_solved(model, time, findings);
+  if (missed_from_ && rate_.nearest(time) >= *missed_from_) {
+    memory_.branches().doubt_unheard(model, time, findings);
+    missed_from_.reset();
+  }
   first_decided_ = std::min(first_decided_.value_or(time), time);
   if (time > latest_decided_) timestamps_decided_ = std::min(timestamps_decided_ + 1, timestamps_to_learn);
   latest_decided_ = std::max(latest_decided_, time);
@@ -111,7 +113,7 @@ void Recollection::on_decided(const grid::Model& model, Instant time,
 }
 
 void Recollection::save(Instant time) {
-  auto stored = std::make_shared<Stored>(Stored{.names = memory_.standing()});
+  auto stored = std::make_shared<Stored>(Stored{.names = memory_.branches().standing()});
   if (stored->names == saved_) return;
   disk_busy_ = true;
   saved_at_ = time;
@@ -145,14 +147,11 @@ std::vector<grid::StationIndex> Recollection::find_unread(const grid::Model& mod
 }
 
 estimation::Remembered Recollection::recall(const grid::Model& model, const estimation::Readings& readings) {
-  estimation::Remembered remembered = memory_.recall(model, readings.time);
-  remembered.may_lack_some =
-      rate_.nearest(readings.time) >= incomplete_from_ || timestamps_decided_ < timestamps_to_learn;
+  memory_.learn(model, readings);
+  estimation::Remembered remembered = memory_.recall(model, readings);
+  remembered.may_lack_some = missed_from_ || rate_.nearest(readings.time) >= incomplete_from_ ||
+                             timestamps_decided_ < timestamps_to_learn;
   remembered.unread = find_unread(model, readings);
-  remembered.frozen = frozen_.recall(model, readings.time);
-  doubts_.recall(model, readings.time, remembered);
-  frames_.learn(model, readings);
-  remembered.nearby = frames_.recall(model, readings.time);
   return remembered;
 }
 

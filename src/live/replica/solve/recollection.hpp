@@ -1,14 +1,11 @@
 #pragma once
 
-#include "estimation/memory/doubt_memory.hpp"
-#include "estimation/memory/frozen_memory.hpp"
-#include "estimation/memory/nearby_frames.hpp"
-#include "estimation/topology/branch_memory.hpp"
+#include "estimation/memory/memory.hpp"
 #include "node/node.hpp"
 
 namespace meridian::estimator {
 
-// The one memory of switched branches that all of a replica's solvers go by, whatever their model. Replicas
+// The one memory that all of a replica's solvers go by, whatever their model. Replicas
 // share it through the estimates that they decide, and each keeps it on disk against a restart of them all.
 class Recollection {
  public:
@@ -17,7 +14,7 @@ class Recollection {
   [[nodiscard]] std::optional<Instant> first_decided() const { return first_decided_; }
   // What archived estimates remembered.
   void on_stored(std::span<const estimation::BranchMemory::Name> names, Instant now) {
-    memory_.restore(names, now);
+    memory_.branches().restore(names, now);
   }
   // It has been given the cell's own last estimates.
   void on_restored() {
@@ -26,6 +23,9 @@ class Recollection {
   }
   // The first slot for which something may still have to come from the stores.
   void set_incomplete_from(Slot slot) { incomplete_from_ = slot; }
+  // Something that it needs from this slot on isn't to be had, so any branch at a silent station may have
+  // switched.
+  void on_missed(Slot slot) { missed_from_ = slot; }
 
   // Ours, which the next timestamp may need before it is decided.
   void on_solved(const grid::Model& model, Instant time, std::span<const estimation::Finding> findings);
@@ -50,13 +50,11 @@ class Recollection {
   SlotRate rate_;
   Disk& disk_;
   node::Worker& worker_;
-  estimation::BranchMemory memory_;
-  estimation::DoubtMemory doubts_;
-  estimation::FrozenMemory frozen_;       // Not kept on disk, as half a second of readings shows it again.
-  estimation::NearbyFrames frames_{15s};  // No correction is older.
+  estimation::Memory memory_{15s};  // No correction is older.
   bool disk_busy_ = false;
   bool is_blank_ = true;  // It found no file, and hasn't been restored yet.
   Slot incomplete_from_ = 0;
+  std::optional<Slot> missed_from_;  // Until an estimate has told which stations are silent.
   std::optional<Names> saved_;
   std::map<Slot, std::vector<StationId>>
       silent_;  // In each of the last estimates known, in increasing order.

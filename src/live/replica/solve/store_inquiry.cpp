@@ -20,9 +20,6 @@ constexpr Duration between_rounds = 200ms;
 constexpr Duration saving_time = 1s;
 // A cell's estimates this near to a gain are its last before it.
 constexpr Duration near_gain = 100ms;
-// Stores that answer get what estimators kept for them in an outage. After this long with no more, none is
-// left.
-constexpr Duration backlog_patience = 30s;
 // A disk that is further behind than this may be from a backup.
 constexpr Duration restart_time_max = 60s;
 constexpr Slot never = std::numeric_limits<Slot>::max();
@@ -151,8 +148,7 @@ void StoreInquiry::conclude(Round& answered) {
   const auto round = std::make_shared<Round>(std::move(answered));
   const auto names = std::make_shared<std::vector<estimation::BranchMemory::Name>>();
   round_.reset();
-  // The same answers again would bring back what this cell has seen end since.
-  if (round->records.empty() || round->newest == newest_) return finish(*round);
+  if (round->records.empty()) return finish(*round);
   is_busy_ = true;
   worker_.submit(
       [site = site_, round, names] {
@@ -169,18 +165,6 @@ void StoreInquiry::conclude(Round& answered) {
       });
 }
 
-// The wait is counted in rounds, so that another outage uses none of it up.
-bool StoreInquiry::awaits_later_estimates(const Round& round) {
-  const SlotRate rate = site_->settings.rate;
-  const auto reaches = [from = round.gain.value_or(0) - at_least_a_slot(rate, near_gain)](const auto& cell) {
-    return cell.second >= from;
-  };
-  if (std::ranges::all_of(round.newest, reaches)) return false;
-  const bool has_news = std::exchange(newest_, round.newest) != round.newest;
-  waited_ = has_news ? 0 : waited_ + at_least_a_slot(rate, between_rounds);
-  return waited_ < rate.slots_in(backlog_patience);
-}
-
 void StoreInquiry::finish(const Round& round) {
   const SlotRate rate = site_->settings.rate;
   if (!round.gain) {
@@ -193,8 +177,12 @@ void StoreInquiry::finish(const Round& round) {
     settled_ = settled;
     return survey(settled);
   }
-  if (round.begun < *round.gain + rate.slots_in(saving_time) || awaits_later_estimates(round)) return;
-  newest_.clear();
+  if (round.begun < *round.gain + rate.slots_in(saving_time)) return;
+  // That cell was down, or still holds its last estimates for the stores. Nothing here tells which.
+  const auto falls_short = [from = *round.gain - at_least_a_slot(rate, near_gain)](const auto& cell) {
+    return cell.second < from;
+  };
+  if (std::ranges::any_of(round.newest, falls_short)) recollection_.on_missed(*round.gain);
   settled_ = round.gain;
   gains_.erase(*round.gain);
   tell_recollection();
@@ -227,7 +215,6 @@ void StoreInquiry::survey(Slot after) {
       [this, changes, gains](Instant) {
         is_busy_ = false;
         gains_ = std::move(*gains);
-        newest_.clear();
         surveyed_changes_ = changes;
         tell_recollection();
       });

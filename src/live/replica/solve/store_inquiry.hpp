@@ -43,7 +43,6 @@ class StoreInquiry {
   void begin(std::optional<Slot> gain, const std::vector<CellId>& cells);
   void ask(Round& round);
   void conclude(Round& answered);
-  bool awaits_later_estimates(const Round& round);
   void finish(const Round& round);
   void survey(Slot after);
   void tell_recollection();
@@ -59,11 +58,9 @@ class StoreInquiry {
   std::uint64_t next_id_ = 0;
   std::optional<Round> round_;
   Slot next_round_at_ = 0;
-  std::map<CellId, Slot> newest_;  // As in the last round that fell short of its gain.
-  Slot waited_ = 0;                // Between the rounds since one of them had news.
-  bool is_busy_ = false;           // The worker has a job.
-  std::optional<Slot> settled_;    // No gain up to here needs a round. Nothing until the start's has ended.
-  std::map<Slot, CellId> gains_;   // Those after it, as gains_of_cell gives them.
+  bool is_busy_ = false;          // The worker has a job.
+  std::optional<Slot> settled_;   // No gain up to here needs a round. Nothing until the start's has ended.
+  std::map<Slot, CellId> gains_;  // Those after it, as gains_of_cell gives them.
   std::optional<std::size_t> surveyed_changes_;  // How many the site had when `gains_` was made.
   std::vector<Digest> surveyed_activations_;
 };

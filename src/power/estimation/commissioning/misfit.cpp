@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <numeric>
 #include <set>
 
 #include "estimation/full/error_sizes.hpp"
@@ -39,9 +38,7 @@ void Misfit::solve() {
 
 std::vector<ChannelIndex> Misfit::find_mirrored() {
   solve();
-  std::vector<ChannelIndex> channels(layout_.channel_count);
-  std::iota(channels.begin(), channels.end(), 0);
-  return find_unchecked_reversals(layout_, channels, problem_, *solution_, team_);
+  return find_unchecked_reversals(layout_, problem_, *solution_, team_);
 }
 
 std::vector<ChannelIndex> Misfit::find_unlike_the_case() {
@@ -67,6 +64,20 @@ std::vector<ChannelIndex> Misfit::find_unlike_the_case() {
       found.push_back(channel);
   }
   return found;
+}
+
+Flags Misfit::find_checked() {
+  constexpr double sure_score = 2 * alarm_score;  // Noise leaves that an alarm.
+  const double turn_squared = std::norm(std::polar(1.0, to_radians(30)) - 1.0);
+  solve();
+  Flags checked(layout_.channel_count);
+  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+    const double shown_squared =
+        turn_squared * std::norm(values_pu[channel]) * solution_->redundancies[channel];
+    checked[channel] =
+        solution_->used[channel] != 0 && shown_squared > sure_score * problem_.variances[channel] ? 1 : 0;
+  }
+  return checked;
 }
 
 double Misfit::score_of(RowIndex row) const { return residual_score(problem_, *solution_, row); }

@@ -28,6 +28,10 @@ class Misfit {
   // flows vary.
   std::vector<ChannelIndex> find_unlike_the_case();
 
+  // By channel: it is in use, and the others would show it turned by 30°, which is the least of the usual
+  // mistakes.
+  Flags find_checked();
+
   template <class Condition>
   [[nodiscard]] std::vector<ChannelIndex> channels_where(StationIndex station,
                                                          const Condition& condition) const {

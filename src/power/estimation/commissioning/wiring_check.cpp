@@ -119,14 +119,14 @@ void keep_telling_timestamps(std::vector<Readings>& kept, Readings next) {
   }
 }
 
-std::vector<WiringFault> check_wiring(const grid::ModelPtr& model, std::span<const Readings> timestamps,
-                                      double model_error) {
+WiringReport check_wiring(const grid::ModelPtr& model, std::span<const Readings> timestamps,
+                          double model_error) {
   const Layout layout(model);
   Misfit misfit(layout, model_error);
   std::map<std::tuple<std::vector<ChannelIndex>, WiringCause, BranchIndex>, std::vector<WiringFault>>
       sightings;
   std::map<StationIndex, int> troubled;  // In how many timestamps.
-  std::vector<int> hearings(layout.channel_count);
+  std::vector<int> hearings(layout.channel_count), checks(layout.channel_count);
   for (const Readings& readings : timestamps) {
     std::ranges::transform(hearings, heard_in(readings), hearings.begin(), std::plus());
     const State state = StateEstimator(model, {.model_error = model_error}).estimate(readings);
@@ -136,6 +136,7 @@ std::vector<WiringFault> check_wiring(const grid::ModelPtr& model, std::span<con
       sightings[{fault.channels, fault.cause, fault.branch}].push_back(std::move(fault));
     }
     for (const StationIndex station : stations) ++troubled[station];
+    std::ranges::transform(checks, misfit.find_checked(), checks.begin(), std::plus());
   }
 
   const auto is_majority = [&](std::ptrdiff_t count, const std::vector<ChannelIndex>& channels) {
@@ -154,7 +155,15 @@ std::vector<WiringFault> check_wiring(const grid::ModelPtr& model, std::span<con
     if (is_majority(count, channels)) faults.push_back({WiringCause::undecided, channels});
   }
   std::ranges::stable_sort(faults, {}, [](const WiringFault& fault) { return fault.channels.front(); });
-  return faults;
+
+  std::set<ChannelIndex> unjudged;
+  for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
+    if (!is_majority(checks[channel], {channel})) unjudged.insert(channel);
+  }
+  for (const WiringFault& fault : faults) {
+    for (const ChannelIndex channel : fault.channels) unjudged.erase(channel);
+  }
+  return {std::move(faults), {unjudged.begin(), unjudged.end()}};
 }
 
 }  // namespace meridian::estimation

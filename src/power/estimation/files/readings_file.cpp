@@ -102,7 +102,10 @@ grid::ChannelIndex ReadingsFile::find_channel() {
 Complex ReadingsFile::correction_to_apply(grid::ChannelIndex channel) {
   const Complex wanted = model_->channels[channel].correction;
   if (!table_.has(corrected_) || !table_.yes_no(corrected_)) return wanted;
-  if (corrections_ == Corrections::of_the_row || !table_.has(ratio_)) return 1;
+  if (corrections_ == Corrections::of_the_row) return 1;
+  if (!table_.has(ratio_)) {
+    table_.fail("this row has had a correction, and no correction_ratio says which; export the span again");
+  }
   const grid::PolarDegrees applied{table_.number(ratio_), table_.number_or(turn_, 0)};
   if (applied.magnitude == 0) table_.fail_cell(ratio_, "a factor other than 0");
   return wanted / applied.value();

@@ -36,6 +36,7 @@ void FrozenMemory::learn(const grid::Model& model, Instant time, std::span<const
       entry.since = std::min(entry.since, time);
       entry.last_seen = std::max(entry.last_seen, time);
       if (time >= entry.until) entry.until = Instant::max();
+      entry.is_excluded |= finding.verdict == Verdict::excluded;
     }
   }
   for (auto& [name, entry] : entries_) {
@@ -45,11 +46,12 @@ void FrozenMemory::learn(const grid::Model& model, Instant time, std::span<const
   }
 }
 
-std::vector<grid::ChannelIndex> FrozenMemory::recall(const grid::Model& model, Instant time) const {
-  std::vector<grid::ChannelIndex> channels;
+std::vector<FrozenChannel> FrozenMemory::recall(const grid::Model& model, Instant time) const {
+  std::vector<FrozenChannel> channels;
   for (const auto& [name, entry] : entries_) {
     if (time < entry.since || time >= entry.until) continue;
-    if (const grid::ChannelIndex channel = find(model, name); channel >= 0) channels.push_back(channel);
+    if (const grid::ChannelIndex channel = find(model, name); channel >= 0)
+      channels.push_back({channel, entry.is_excluded});
   }
   std::ranges::sort(channels);
   return channels;

@@ -14,13 +14,14 @@ class FrozenMemory {
  public:
   void learn(const grid::Model& model, Instant time, std::span<const Finding> findings);
   // In increasing order.
-  [[nodiscard]] std::vector<grid::ChannelIndex> recall(const grid::Model& model, Instant time) const;
+  [[nodiscard]] std::vector<FrozenChannel> recall(const grid::Model& model, Instant time) const;
 
  private:
   using Name = std::pair<StationId, std::string>;  // It outlasts a model.
   struct Entry {
     Instant since, last_seen;
     Instant until = Instant::max();  // When an estimate first used it with nothing against it.
+    bool is_excluded = false;
   };
 
   static grid::ChannelIndex find(const grid::Model& model, const Name& name);

@@ -14,27 +14,18 @@ class History {
   explicit History(const Layout& layout);
 
   // These leave the memory as it is.
-  // `recalled` are the channels that other estimates have named as frozen.
-  void find_frozen(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
-                   std::span<const ChannelIndex> recalled);
-  void flag(Selection& selection) const;  // What is frozen, and the fringes of bends in quarantine.
+  void flag_fringes(Selection& selection) const;  // Of the bends in quarantine.
   [[nodiscard]] Culprits quarantined(Instant time) const;
 
   // False for a correction, which may be judged by what is remembered but must not add to it.
   [[nodiscard]] bool is_new(Instant time) const { return time > latest_; }
-  void remember(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
-                const Selection& judged, const Culprits& convicted);
+  void remember(Instant time, const Selection& judged, const Culprits& convicted);
 
  private:
   void keep_fringe(const Selection& judged, std::span<const RowIndex> held);
 
   const Layout& layout_;
   Instant latest_ = Instant::min();
-
-  Stream<Complex> last_values_pu_;  // By channel.
-  Stream<Instant> last_change_;
-  Flags was_frozen_;  // When it was last read.
-  std::vector<ChannelIndex> frozen_;
 
   std::vector<Reason> grounds_;  // By row: why it was last excluded, other than for its quarantine.
   std::vector<ChannelIndex> fringe_;

@@ -1,9 +1,13 @@
 #include "estimation/memory/nearby_frames.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 namespace meridian::estimation {
+namespace {
+
+bool is_reading(std::complex<float> value) { return std::isfinite(value.real() + value.imag()); }
+
+}  // namespace
 
 const std::vector<NearbyFrames::Place>& NearbyFrames::places_in(const grid::Model& model) {
   constexpr std::size_t models_max = 8;
@@ -20,6 +24,23 @@ const std::vector<NearbyFrames::Place>& NearbyFrames::places_in(const grid::Mode
   return places;
 }
 
+// Only these columns are filled in.
+NearbyFrames::Frame NearbyFrames::nearest_to(Instant time, Duration gap_min,
+                                             std::vector<std::size_t> columns) const {
+  Frame nearest(columns_.size(), {NAN, NAN});
+  const auto search = [&](auto first, auto last) {
+    for (; first != last && !columns.empty(); ++first) {
+      std::erase_if(columns, [&, &frame = first->second](std::size_t column) {
+        return column < frame.size() && is_reading(nearest[column] = frame[column]);
+      });
+    }
+  };
+  search(std::reverse_iterator(frames_.upper_bound(time - gap_min)),
+         std::reverse_iterator(frames_.lower_bound(time - reach_)));
+  search(frames_.lower_bound(time + gap_min), frames_.upper_bound(time + reach_));
+  return nearest;
+}
+
 void NearbyFrames::learn(const grid::Model& model, const Readings& readings) {
   frames_.erase(frames_.begin(), frames_.lower_bound(readings.time - reach_));
   frames_.erase(frames_.upper_bound(readings.time + reach_), frames_.end());
@@ -31,46 +52,38 @@ void NearbyFrames::learn(const grid::Model& model, const Readings& readings) {
   }
 }
 
-bool NearbyFrames::has_any_near(Instant time) const {
-  return std::any_of(frames_.lower_bound(time - reach_), frames_.upper_bound(time + reach_),
-                     [&](const auto& frame) { return frame.first != time; });
-}
-
-std::vector<Nearby> NearbyFrames::recall(const grid::Model& model, Instant time) {
+std::vector<Nearby> NearbyFrames::recall(const grid::Model& model, const Readings& readings) {
   constexpr Duration ringing_max = 1s;
+  const Instant time = readings.time;
   const std::vector<Place>& places = places_in(model);
-  std::vector<Nearby> nearby(places.size());
-  std::vector<std::size_t> wanted(places.size());
-  std::iota(wanted.begin(), wanted.end(), 0);
-  const auto search = [&](auto first, auto last) {
-    for (; first != last && !wanted.empty(); ++first) {
-      std::erase_if(wanted, [&, &frame = first->second](std::size_t at) {
-        const std::size_t column = places[at].column;
-        if (column >= frame.size() || !std::isfinite(frame[column].real() + frame[column].imag()))
-          return false;
-        nearby[at].value_pu = frame[column];
-        return true;
-      });
-    }
-  };
-  search(std::reverse_iterator(frames_.lower_bound(time)),
-         std::reverse_iterator(frames_.lower_bound(time - reach_)));
-  search(frames_.upper_bound(time), frames_.upper_bound(time + reach_));
+  std::vector<std::size_t> present;
+  for (const Place& place : places) {
+    if (!readings.stations[place.station].unusable) present.push_back(place.column);
+  }
 
   // As squares. A NaN changes neither.
   std::vector<float> least(columns_.size(), INFINITY), most(columns_.size());
-  for (auto at = frames_.lower_bound(time - ringing_max);
-       at != frames_.end() && at->first <= time + ringing_max; ++at) {
-    const Frame& frame = at->second;
-    for (std::size_t column = 0; column < frame.size() && at->first != time; ++column) {
+  const auto take_sizes = [&](const Frame& frame) {
+    for (std::size_t column = 0; column < frame.size(); ++column) {
       const float squared = std::norm(frame[column]);
       least[column] = std::min(least[column], squared);
       most[column] = std::max(most[column], squared);
     }
+  };
+  for (auto at = frames_.lower_bound(time - ringing_max);
+       at != frames_.end() && at->first <= time + ringing_max; ++at) {
+    if (at->first != time) take_sizes(at->second);
   }
-  for (std::size_t at = 0; at < places.size(); ++at) {
-    nearby[at].least_pu = std::sqrt(least[places[at].column]);
-    nearby[at].most_pu = std::sqrt(most[places[at].column]);
+  const Frame outside = nearest_to(time, ringing_max, present);
+  take_sizes(outside);
+
+  const Frame nearest = nearest_to(time, Duration{1}, std::move(present));
+  std::vector<Nearby> nearby;
+  nearby.reserve(places.size());
+  for (const auto& [station, channel, column] : places) {
+    nearby.push_back(is_reading(outside[column])
+                         ? Nearby{nearest[column], std::sqrt(least[column]), std::sqrt(most[column])}
+                         : Nearby{});
   }
   return nearby;
 }

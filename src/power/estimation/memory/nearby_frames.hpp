@@ -13,10 +13,9 @@ class NearbyFrames {
   explicit NearbyFrames(Duration reach) : reach_(reach) {}
 
   void learn(const grid::Model& model, const Readings& readings);
-  // Remembered::nearby for this timestamp. Each value is from the last before it that has a value, or else
-  // the first after.
-  [[nodiscard]] std::vector<Nearby> recall(const grid::Model& model, Instant time);
-  [[nodiscard]] bool has_any_near(Instant time) const;
+  // Remembered::nearby for this timestamp. Each value is from the last before it that has a value, or
+  // else the first after.
+  [[nodiscard]] std::vector<Nearby> recall(const grid::Model& model, const Readings& readings);
 
  private:
   using Name = std::pair<StationId, std::string>;  // It outlasts a model.
@@ -28,6 +27,7 @@ class NearbyFrames {
   using Frame = std::vector<std::complex<float>>;  // By column. NaN for no value.
 
   const std::vector<Place>& places_in(const grid::Model& model);
+  [[nodiscard]] Frame nearest_to(Instant time, Duration gap_min, std::vector<std::size_t> columns) const;
 
   Duration reach_;
   std::map<Name, std::size_t> columns_;

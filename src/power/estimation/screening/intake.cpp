@@ -18,13 +18,6 @@ constexpr double current_max_pu = 1e4;
 
 }  // namespace
 
-bool concerns_refused_copy(const Finding& finding) {
-  return finding.verdict == Verdict::flagged &&
-         (finding.reason == Reason::bad_signature || finding.reason == Reason::missing_signature ||
-          finding.reason == Reason::unknown_configuration || finding.reason == Reason::undecodable_frame ||
-          finding.reason == Reason::copies_differ);
-}
-
 struct Intake::Dispute {
   struct Copy {
     std::span<const Complex> values_pu;
@@ -125,6 +118,7 @@ void Intake::note_delivery(const Readings& readings, Selection& selection) {
         selection);
   }
   for (const Finding& remark : readings.remarks) {
+    if (remark.reason == Reason::one_phase && layout_.revision < Revision::v0_4) continue;
     const bool on_values = remark.subject == Subject::station || remark.subject == Subject::channel;
     if (on_values && !concerns_refused_copy(remark)) {
       apply_or_note(remark, selection);

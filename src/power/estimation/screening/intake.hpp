@@ -63,8 +63,4 @@ class Intake {
   } taken_;
 };
 
-// Whether a finding is about a frame that was refused beside the one in use. Anyone can cause such a
-// finding, so it must not count against the genuine frame.
-bool concerns_refused_copy(const Finding& finding);
-
 }  // namespace meridian::estimation

@@ -10,7 +10,8 @@ namespace {
 
 constexpr double checked_score = 4 * alarm_score;  // A reversal of this size never passes the residual test.
 constexpr double harmless_shift_sigmas = 3;        // The bound has room for this beside the noise.
-constexpr double mirror_cosine = 0.9;              // Within 25°.
+constexpr double harmless_shift_pu = 0.005;
+constexpr double mirror_cosine = 0.9;  // Within 25°.
 constexpr double size_ratio_max = 3;
 
 // As powers, so that the grid's turning cancels.
@@ -48,13 +49,10 @@ double reversal_shift_pu(const Layout& layout, ChannelIndex current, Complex val
   return 2 * std::abs(layout.end_model(layout.meters[current]).per_current * value_pu);
 }
 
-std::vector<ChannelIndex> find_unchecked_reversals(const Layout& layout,
-                                                   std::span<const ChannelIndex> channels,
-                                                   const solver::Problem& problem,
+std::vector<ChannelIndex> find_unchecked_reversals(const Layout& layout, const solver::Problem& problem,
                                                    const solver::Solution& solution, Team& team) {
   if (layout.usual_voltages_pu.empty()) return {};
-  const auto examine = [&](int index, std::vector<ChannelIndex>& found) {
-    const ChannelIndex channel = channels[index];
+  const auto examine = [&](ChannelIndex channel, std::vector<ChannelIndex>& found) {
     if (!mirrors_case(layout, problem, channel)) return;
     const double squared = std::norm(problem.values_pu[channel]);
     if (4 * squared * solution.redundancies[channel] > checked_score * problem.variances[channel]) return;
@@ -63,16 +61,20 @@ std::vector<ChannelIndex> find_unchecked_reversals(const Layout& layout,
     if (squared > alarm_score * meter.variance_fixed) found.push_back(channel);
   };
   std::vector<ChannelIndex> reversed;
-  gather(team, static_cast<int>(channels.size()), 1024, reversed, examine);
+  gather(team, layout.channel_count, 2048, reversed, examine);
   return reversed;
 }
 
 void flag_harmful_reversals(const Layout& layout, std::span<const ChannelIndex> reversed,
-                            const solver::Problem& problem, const SignedState& signed_state,
-                            Selection& selection) {
+                            const solver::Problem& problem, const solver::Solution& solution,
+                            const SignedState& signed_state, Selection& selection) {
   for (const ChannelIndex channel : reversed) {
-    if (reversal_shift_pu(layout, channel, problem.values_pu[channel]) >
-        harmless_shift_sigmas * std::sqrt(signed_state.variances[layout.meters[channel].seen_bus]))
+    const Meter& meter = layout.meters[channel];
+    const double room_pu =
+        meter.is_signed ? harmless_shift_sigmas * std::sqrt(signed_state.variances[meter.seen_bus])
+                        : std::max(harmless_shift_pu,
+                                   harmless_shift_sigmas * std::sqrt(solution.variances[meter.seen_bus]));
+    if (reversal_shift_pu(layout, channel, problem.values_pu[channel]) > room_pu)
       selection.demote(channel, Standing::flagged, Reason::looks_reversed);
   }
 }

@@ -9,17 +9,14 @@ namespace meridian::estimation {
 // How far the bus at the other end moves if a current is reversed.
 double reversal_shift_pu(const Layout& layout, ChannelIndex current, Complex value_pu);
 
-// A signed current that no other row can check anchors its far bus, even if it is wired backwards. Only the
-// case says which way it should flow, so one that flows just the other way is suspect. This finds those among
-// `channels`.
-std::vector<ChannelIndex> find_unchecked_reversals(const Layout& layout,
-                                                   std::span<const ChannelIndex> channels,
-                                                   const solver::Problem& problem,
+// A current that no other row can check gives its far bus a value, even if it is wired backwards. Only the
+// case says which way it should flow, so one that flows just the other way is suspect. This finds those.
+std::vector<ChannelIndex> find_unchecked_reversals(const Layout& layout, const solver::Problem& problem,
                                                    const solver::Solution& solution, Team& team);
-// Flags those of them that would move a bus by more than its bound has room for.
+// Flags those of them that would move a bus by more than its bound, or else its sigma, has room for.
 void flag_harmful_reversals(const Layout& layout, std::span<const ChannelIndex> reversed,
-                            const solver::Problem& problem, const SignedState& signed_state,
-                            Selection& selection);
+                            const solver::Problem& problem, const solver::Solution& solution,
+                            const SignedState& signed_state, Selection& selection);
 
 // Power that really differs from the case's has to come from somewhere. True if another current that this
 // station reads at this bus differs by half as much.

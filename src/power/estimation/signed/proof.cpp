@@ -89,8 +89,8 @@ void Proof::take_readings(std::span<const Complex> values_pu, std::span<const Ne
     if (!selection_->in_use(channel)) continue;
     const Meter& meter = layout_.meters[channel];
     Known reading{values_pu[channel], std::sqrt(meter.variance_of(values_pu[channel]))};
-    if (!stands_alone_) reading.nearby_pu = nearby[channel].value_pu;
-    if (!stands_alone_ && meter.is_current()) {
+    if (!is_declared_steady_) reading.nearby_pu = nearby[channel].value_pu;
+    if (!is_declared_steady_ && meter.is_current()) {
       reading.fall_pu = std::max(0.0, nearby[channel].most_pu - size_of(reading.value_pu));
       reading.rise_pu = std::max(0.0, size_of(reading.value_pu) - nearby[channel].least_pu);
     }
@@ -112,7 +112,7 @@ bool Proof::is_steady(Way way, const Known& voltage, const Known& current, bool 
   constexpr double faulted_share_min = 0.2;
   constexpr double noise_sigmas = 4.5;  // For the difference of two readings.
   constexpr double aside_share = 0.3;
-  if (stands_alone_) return 2 * size_of(current.value_pu) >= size_of(case_current(way) * voltage.value_pu);
+  if (is_declared_steady_) return true;
   // Taken against the voltage, which turns and sags.
   const Complex usual_pu =
       current.nearby_pu * voltage.value_pu * std::conj(voltage.nearby_pu) / std::norm(voltage.nearby_pu);
@@ -136,22 +136,6 @@ bool Proof::is_steady(Way way, const Known& voltage, const Known& current, bool 
 bool Proof::may_be_ripple(const Known& current, double flow_pu, double doubt_pu) {
   constexpr double ripple_share = 0.08;  // The reference filters of C37.118.1 overshoot by less.
   return flow_pu <= doubt_pu + ripple_share * current.fall_pu || flow_pu <= doubt_pu / 2 + current.rise_pu;
-}
-
-// A case that isn't solved tells only of a spur's first load.
-Complex Proof::case_current(Way way) const {
-  const std::vector<Complex>& case_pu = layout_.usual_voltages_pu;
-  const BusIndex far_bus = way.front().far_bus;
-  if (case_pu.empty())
-    return part_.spurs[index_of(way.front())] > 0 ? layout_.model->network.buses[far_bus].load_pu : 0;
-  Complex usual_pu;
-  for (const grid::BranchEnd& end : way) {
-    const auto [from, to] = layout_.rows->ends_of(end.branch);
-    const EndModel& near = layout_.end_model(end.branch, end.end);
-    if (layout_.rows->out_of_service()[end.branch] == 0)
-      usual_pu += near.own * case_pu[from + to - far_bus] + near.mutual * case_pu[far_bus];
-  }
-  return usual_pu;
 }
 
 void Proof::note_arrival(Way way, const Current& arrival) {
@@ -287,6 +271,9 @@ void Proof::cross_metered_branches(BusIndex bus) {
 void Proof::cross_by_balance(BusIndex bus) {
   const RowIndex row = layout_.rows->zero_injection_row(bus);
   if (row < 0 || !selection_->in_use(row)) return;
+  // A bus that is only empty in the case may have a load that the case lacks.
+  const grid::Bus& place = layout_.model->network.buses[bus];
+  if (layout_.revision >= Revision::v0_4 && !place.zero_injection_confirmed && !place.is_star()) return;
   const auto ends = layout_.topology.ends_at(bus);
   const Known& voltage = *voltages_[bus];
   Known shunt = voltage.times(layout_.rows->terms(row).front().coefficient);
@@ -332,7 +319,7 @@ void Proof::cross_by_balance(BusIndex bus) {
 void Proof::run(const Selection& selection, std::span<const Complex> values_pu,
                 std::span<const Nearby> nearby) {
   selection_ = &selection;
-  stands_alone_ = nearby.empty();
+  is_declared_steady_ = nearby.empty();
   voltages_.assign(layout_.bus_count, std::nullopt);
   views_.assign(layout_.bus_count, std::nullopt);
   is_read_.assign(layout_.bus_count, 0);

@@ -21,14 +21,14 @@ constexpr double shunt_error = 12.5;
 //
 // The invariant: a circle starts at a signed voltage reading, and crosses a branch only with a current that
 // signed readings show to enter it, and that no open branch could draw. That current is read there, or it is
-// what a zero injection has left over once the currents of all its other branches, in service or not, are
-// known in the same way. No current is ever worked out from two voltages, since that takes its branch to be
-// sound. What may have gone into a short circuit on the way, and not to the far end, widens the circle. So
-// does the whole range of each tap changer and switched shunt on the way.
+// what a confirmed zero injection has left over once the currents of all its other branches, in service or
+// not, are known in the same way. No current is ever worked out from two voltages, since that takes its
+// branch to be sound. What may have gone into a short circuit on the way, and not to the far end, widens the
+// circle. So does the whole range of each tap changer and switched shunt on the way.
 //
 // A meter's window may straddle a switching or a short circuit. Its current is then a mean of two, and shows
 // no branch sound. So a circle is steady only if each current that it crossed with was much the same at a
-// timestamp nearby.
+// timestamp nearby, and has been watched for a second.
 //
 // Nothing is averaged and sigmas add up, so errors that a station's channels share do no harm.
 class Proof {
@@ -79,7 +79,6 @@ class Proof {
   [[nodiscard]] bool is_steady(Way way, const Known& voltage, const Known& current,
                                bool rules_out_faults) const;
   [[nodiscard]] static bool may_be_ripple(const Known& current, double flow_pu, double doubt_pu);
-  [[nodiscard]] Complex case_current(Way way) const;
   void offer(BusIndex bus, const Known& voltage);
   void wake(BusIndex bus);
   void cross_metered_branches(BusIndex bus);
@@ -92,7 +91,7 @@ class Proof {
   const Layout& layout_;
   double model_error_;
   const Selection* selection_ = nullptr;
-  bool stands_alone_ = false;  // There is no timestamp nearby.
+  bool is_declared_steady_ = false;
 
   std::vector<std::optional<Known>> voltages_;  // By bus.
   // By bus: the best crossing to it with a current that was read, and that branch.

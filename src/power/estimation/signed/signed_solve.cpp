@@ -93,8 +93,9 @@ SignedSolve::Inputs SignedSolve::pick(std::span<const Complex> values_pu, Branch
   for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
     const RowIndex row = part_.rows[channel];
     inputs.values_pu[channel] = values_pu[row];
-    if (!delivered.in_use(row))
-      inputs.undelivered.emplace_back(channel, delivered.standing(row), delivered.reason(row));
+    // No bound may rest on a reading that came in flagged.
+    if (const Standing standing = delivered.standing(row); standing != Standing::used)
+      inputs.undelivered.emplace_back(channel, std::max(standing, Standing::excluded), delivered.reason(row));
   }
   std::ranges::transform(part_.breakers, inputs.bits.begin(),
                          [&](grid::BreakerIndex breaker) { return bits[breaker]; });

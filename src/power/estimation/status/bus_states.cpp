@@ -9,6 +9,7 @@
 #include "estimation/limits.hpp"
 #include "estimation/screening/polarity.hpp"
 #include "estimation/screening/side_verdicts.hpp"
+#include "estimation/status/connections.hpp"
 #include "estimation/status/ties.hpp"
 #include "grid/disjoint_sets.hpp"
 
@@ -60,6 +61,7 @@ BusStates::BusStates(const Analysis& analysis, double model_error, bool asks_for
       sharp_(analysis.series_rows, {}, solver::Observability::WeakRows::left_out),
       sharp_unflagged_(analysis.series_rows, {}, solver::Observability::WeakRows::left_out),
       stray_max_pu_(model_error > 0 ? anchored_sigma_max_pu / 2 : solver::absent),
+      contests_untied_(model_error > 0 && layout_.revision >= Revision::v0_4),
       empty_stubs_(empty_stubs(layout_)),
       wanted_(layout_.bus_count) {
   const Layout& layout = layout_;
@@ -438,9 +440,13 @@ void BusStates::widen_untied(const solver::Problem& problem, const solver::Solut
   team.run_ranges(layout_.bus_count, 1024, [&](BusIndex begin, BusIndex end) {
     for (BusIndex bus = begin; bus < end; ++bus) {
       BusState& state = states[bus];
-      if (state.status == BusStatus::checked || std::isnan(state.loose_bound_pu) ||
-          (unsteady_[bus] == 0 && tie_of(layout_, spurs_, selection, problem, full, bus) != Tie::none))
-        continue;
+      if (std::isnan(state.loose_bound_pu)) continue;
+      const bool is_untied = contests_untied_
+                                 ? !is_shown_connected(layout_, selection, problem, full, bus)
+                                 : state.status != BusStatus::checked &&
+                                       tie_of(layout_, spurs_, selection, problem, full, bus) == Tie::none;
+      if (!is_untied && unsteady_[bus] == 0) continue;
+      if (is_untied && contests_untied_) state.status = BusStatus::contested;
       const double furthest_pu = size_of(state.voltage_pu) +
                                  (layout_.may_have_source[bus] != 0 ? voltage_max_pu : dead_voltage_max_pu);
       state.loose_bound_pu = std::max(state.loose_bound_pu, furthest_pu);

@@ -31,8 +31,8 @@ class BusStates {
 
   // With `test`, stations whose buses contradict their witnesses are flagged in `selection`.
   std::vector<BusState> assess(const Evidence& evidence, bool test, Selection& selection, Team& team);
-  // After that, once the states have their loose bounds. An unchecked or contested bus that no reading ties
-  // to the grid may have been cut off unseen, so its loose bound must reach to nothing or, if it may have a
+  // After that, once the states have their loose bounds. A bus that no reading ties to the grid may have
+  // been cut off unseen. So it is contested, and its loose bound reaches to nothing or, if it may have a
   // generator, to any voltage.
   void widen_untied(const solver::Problem& problem, const solver::Solution& full, const Selection& selection,
                     std::span<BusState> states, Team& team) const;
@@ -65,6 +65,7 @@ class BusStates {
   solver::Observability observability_;
   solver::Observability sharp_, sharp_unflagged_;  // Without the weak rows.
   double stray_max_pu_;
+  bool contests_untied_;  // Not in a network that is declared exact.
   bool has_dead_buses_as_modelled_ = true;
 
   Flags signed_islands_;

@@ -16,7 +16,7 @@ using Name = BranchMemory::Name;
 constexpr Duration branch_disorder_max = 15s;
 // For this long after a memory has ended, solvers that haven't heard so may still repeat it.
 constexpr Duration echo_max = 1s;
-// In the name of a breaker that the model no longer has.
+// In the name of a breaker whose word is lost, as when the model no longer has it.
 constexpr StationId former_station = grid::station_id_max + 1;
 
 Name name_of_branch(const grid::Network& network, BranchIndex index) {
@@ -77,6 +77,7 @@ class BranchMemory::Report {
       if (finding.subject == Subject::branch && within(model.network.branches) &&
           finding.reason != Reason::model_mismatch) {
         branches.insert(finding.index);
+        if (finding.reason == Reason::branch_open) opened.insert(finding.index);
         if (finding.verdict == Verdict::excluded) unwatched.insert(finding.index);
       }
     }
@@ -99,7 +100,7 @@ class BranchMemory::Report {
 
   // Those that it takes otherwise than the model has them.
   std::set<grid::BreakerIndex> breakers;
-  std::set<BranchIndex> branches;
+  std::set<BranchIndex> branches, opened;
   std::set<BranchIndex> unwatched;  // Remembered, and what showed them is no longer in the model.
 
  private:
@@ -216,17 +217,18 @@ void BranchMemory::list_meters(const grid::Model& model) {
 }
 
 // What wasn't heard is only another solver's memory.
-void BranchMemory::note(const grid::Model& model, const Name& name, BranchIndex branch, Instant time,
-                        bool heard) {
+BranchMemory::Entry& BranchMemory::note(const grid::Model& model, const Name& name, BranchIndex branch,
+                                        Instant time, bool heard) {
   Entry& entry = entries_.try_emplace(name, Entry{time, time, Instant::max()}).first->second;
   place_at(model, name, branch, entry);
   entry.since = std::min(entry.since, time);
   entry.was_heard |= heard;
-  if (!heard && time - echo_max < entry.until) return;
+  if (!heard && time - echo_max < entry.until) return entry;
   entry.last_seen = std::max(entry.last_seen, time);
-  if (time < entry.until) return;
+  if (time < entry.until) return entry;
   entry.until = Instant::max();
-  entry.has_left = false;
+  entry.has_left = entry.was_open = false;
+  return entry;
 }
 
 // An estimate doesn't say which end it was, but one that has a breaker would have been named by that.
@@ -240,6 +242,12 @@ void BranchMemory::note_unwatched(const grid::Model& model, BranchIndex branch, 
   note(model, name, branch, time, false);
 }
 
+bool BranchMemory::is_metered_in(const Report& report, BranchIndex branch) const {
+  grid::ChannelIndex meter = first_meter_[branch];
+  while (meter >= 0 && !report.heard_channel(meter)) meter = next_meter_[meter];
+  return meter >= 0;
+}
+
 void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const Finding> findings) {
   const auto may_tell = [](const Finding& finding) {
     return finding.subject == Subject::breaker || finding.subject == Subject::branch;
@@ -247,11 +255,6 @@ void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const
   if (entries_.empty() && std::ranges::none_of(findings, may_tell)) return;
   list_meters(model);
   const Report report(model, findings);
-  const auto heard_meter = [&](BranchIndex branch) {
-    grid::ChannelIndex meter = first_meter_[branch];
-    while (meter >= 0 && !report.heard_channel(meter)) meter = next_meter_[meter];
-    return meter >= 0;
-  };
 
   std::erase_if(entries_, [&](const auto& entry) { return entry.second.until < time - branch_disorder_max; });
   std::vector<std::pair<Name, Entry>> renamed;
@@ -264,7 +267,7 @@ void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const
       if (place.branch < 0) return time - branch_disorder_max > entry.last_seen;
       if (model.network.branches[place.branch].in_service != name.in_service) return true;
       if (place.breaker >= 0) return report.heard_as_modelled(place.breaker);
-      if (heard_meter(place.branch) && !report.branches.contains(place.branch)) return true;
+      if (is_metered_in(report, place.branch) && !report.branches.contains(place.branch)) return true;
       const auto is_heard_at = [&](grid::End end) {
         return report.heard_as_modelled(any_breaker_at(model, place.branch, end));
       };
@@ -290,9 +293,26 @@ void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const
   }
   for (const BranchIndex branch : report.branches) {
     if (first_meter_[branch] >= 0)
-      note(model, name_of_branch(model.network, branch), branch, time, heard_meter(branch));
+      note(model, name_of_branch(model.network, branch), branch, time, is_metered_in(report, branch))
+          .was_open |= report.opened.contains(branch);
   }
   for (const BranchIndex branch : report.unwatched) note_unwatched(model, branch, time);
+}
+
+void BranchMemory::doubt_unheard(const grid::Model& model, Instant time, std::span<const Finding> findings) {
+  list_meters(model);
+  const Report report(model, findings);
+  for (const grid::Breaker& breaker : model.breakers) {
+    if (report.heard_station(breaker.station)) continue;
+    Name name = name_of_branch(model.network, breaker.branch);
+    name.station = former_station;
+    name.end = breaker.end;
+    note(model, name, breaker.branch, time, false);
+  }
+  for (BranchIndex branch = 0; branch < std::ssize(first_meter_); ++branch) {
+    if (first_meter_[branch] >= 0 && !is_metered_in(report, branch))
+      note(model, name_of_branch(model.network, branch), branch, time, false);
+  }
 }
 
 Remembered BranchMemory::recall(const grid::Model& model, Instant time) {
@@ -305,8 +325,9 @@ Remembered BranchMemory::recall(const grid::Model& model, Instant time) {
     if (place.branch < 0 || model.network.branches[place.branch].in_service != name.in_service) continue;
     place.breaker >= 0 ? remembered.breakers.push_back(place.breaker)
                        : remembered.branches.push_back(place.branch);
+    if (entry.was_open) remembered.opened.push_back(place.branch);
   }
-  for (auto* indices : {&remembered.breakers, &remembered.branches}) {
+  for (auto* indices : {&remembered.breakers, &remembered.branches, &remembered.opened}) {
     std::ranges::sort(*indices);
     indices->erase(std::ranges::unique(*indices).begin(), indices->end());
   }

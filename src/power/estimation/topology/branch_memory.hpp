@@ -41,6 +41,9 @@ class BranchMemory {
   };
 
   void learn(const grid::Model& model, Instant time, std::span<const Finding> findings);
+  // After estimates were missed: doubts each branch whose breaker or meters this one didn't hear, until
+  // another does.
+  void doubt_unheard(const grid::Model& model, Instant time, std::span<const Finding> findings);
   [[nodiscard]] Remembered recall(const grid::Model& model, Instant time);
 
   // Those that nothing has ended yet.
@@ -56,6 +59,7 @@ class BranchMemory {
     grid::BranchIndex branch = 0;  // Where it was last found.
     std::optional<Marks> marks{};  // Its own there.
     bool was_heard = false;        // In an estimate that it learnt, and not only remembered by another.
+    bool was_open = false;         // And not only in doubt.
     bool has_left = false;         // It ended only as the model lacked its branch, which may come back.
   };
   // A name in one model.
@@ -72,7 +76,8 @@ class BranchMemory {
   bool find_branch(const grid::Model& model, const Name& name, Entry& entry) const;
   Place find(const grid::Model& model, const Name& name, Entry& entry) const;
   void note_unwatched(const grid::Model& model, grid::BranchIndex branch, Instant time);
-  void note(const grid::Model& model, const Name& name, grid::BranchIndex branch, Instant time, bool heard);
+  Entry& note(const grid::Model& model, const Name& name, grid::BranchIndex branch, Instant time, bool heard);
+  [[nodiscard]] bool is_metered_in(const Report& report, grid::BranchIndex branch) const;
   void list_meters(const grid::Model& model);
 
   std::map<Name, Entry> entries_;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "estimation/full/error_sizes.hpp"
 #include "estimation/limits.hpp"
+#include "estimation/topology/lost_flows.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -17,6 +19,24 @@ bool is_discredited(const Layout& layout, const Selection& selection, StationInd
     accused = accused || selection.is_accused(channel) || selection.reason(channel) == Reason::residual;
   }
   return accused;
+}
+
+// Closed, it would carry a current that its meter couldn't miss.
+bool has_ends_apart(const Layout& layout, const Solved& solved, BranchIndex branch) {
+  const solver::Solution& solution = solved.solution;
+  const auto [from, to] = layout.rows->ends_of(branch);
+  if (layout.currents_on[branch].empty() ||
+      solution.variances[from] + solution.variances[to] == solver::absent)
+    return false;
+  const EndModel& end = layout.end_model(branch, grid::End::from);
+  const double impedance_squared = std::norm(end.per_current);
+  const double gap_variance =
+      layout.branches[branch].is_tap_changer()
+          ? solution.variances[from] + solution.variances[to]
+          : impedance_squared * variance_of_current(end, solution, solved.solver.covariance_across(branch));
+  const double meter_variance = layout.meters[layout.currents_on[branch].front()].variance_fixed;
+  return idle_gap_squared(layout, branch, solution.voltages_pu[from], solution.voltages_pu[to]) >
+         alarm_score * (gap_variance + impedance_squared * meter_variance);
 }
 
 }  // namespace
@@ -235,22 +255,37 @@ void BranchReader::doubt_unheard(Bits bits, const Remembered& remembered, std::s
   }
 }
 
-bool BranchReader::doubt_unwitnessed(Bits bits, std::span<const Complex> values_pu,
-                                     Selection& selection) const {
+bool BranchReader::decide(Bits bits, std::span<const grid::BreakerIndex> silent,
+                          std::span<const Complex> values_pu, const LostFlows& lost_flows,
+                          const Solved& solved, Selection& selection) const {
   const auto shows_open = [&](grid::BreakerIndex breaker) {
     return bits[breaker] == BreakerReading::open &&
            !is_discredited(layout_, selection, layout_.model->breakers[breaker].station);
   };
-  std::vector<BranchIndex> unwitnessed;
+  const auto is_silent = [&](grid::BreakerIndex breaker) {
+    return std::ranges::binary_search(silent, breaker);
+  };
+  // Decided before any is carried out, so that their order doesn't matter.
+  std::vector<std::pair<BranchIndex, BranchState>> verdicts;
   selection.for_each_switched([&](BranchIndex branch) {
-    if (selection.branch(branch) == BranchState::in_doubt) return;
-    const bool open = !selection.closed(branch);
-    if (open && std::ranges::any_of(breakers_on_[branch], shows_open)) return;
-    if (!is_witnessed(layout_, selection, values_pu, branch, open ? Flow::like_open : Flow::flowing))
-      unwitnessed.push_back(branch);
+    const auto [from, to] = layout_.rows->ends_of(branch);
+    BranchEvidence evidence{
+        .suspected = selection.branch(branch),
+        .flows = is_witnessed(layout_, selection, values_pu, branch, Flow::flowing),
+        .reads_open = is_witnessed(layout_, selection, values_pu, branch, Flow::like_open),
+        .has_open_bit = std::ranges::any_of(breakers_on_[branch], shows_open),
+        .had_open_bit = std::ranges::any_of(breakers_on_[branch], is_silent),
+        .ends_differ = has_ends_apart(layout_, solved, branch),
+        .fall = lost_flows.fall_of(branch)};
+    evidence.is_near_another_opening = evidence.fall == Fall::between_live_buses &&
+                                       (has_another_opened_near(layout_, selection, from, branch) ||
+                                        has_another_opened_near(layout_, selection, to, branch));
+    if (const BranchState verdict = verdict_on(evidence); verdict != evidence.suspected)
+      verdicts.emplace_back(branch, verdict);
   });
-  for (const BranchIndex branch : unwitnessed) selection.set_branch(branch, BranchState::in_doubt);
-  return !unwitnessed.empty();
+  for (const auto& [branch, verdict] : verdicts)
+    verdict == BranchState::open ? selection.settle_as_open(branch) : selection.set_branch(branch, verdict);
+  return !verdicts.empty();
 }
 
 void BranchReader::append_findings(Bits bits, const Remembered& remembered, const Selection& selection,

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "estimation/injections/balance.hpp"
 #include "estimation/limits.hpp"
 #include "estimation/readings.hpp"
 #include "estimation/selection.hpp"
@@ -91,6 +92,8 @@ EndsComparison compare_ends(const Layout& layout, const Selection& selection,
 std::vector<grid::BreakerIndex> silent_among(std::span<const grid::BreakerIndex> breakers,
                                              std::span<const BreakerReading> bits);
 
+class LostFlows;
+
 // Reads branch states from breaker bits and currents. A bit is unknown while its station's frame is unusable.
 //
 // A remembered state would be a guess, and a forgotten one would bring the model's back. So what is
@@ -111,9 +114,10 @@ class BranchReader {
   void doubt_unheard(Bits bits, const Remembered& remembered, std::span<const Complex> values_pu,
                      Selection& selection) const;
 
-  // After the tests. Branches are switched before those, on readings that may since have failed. This puts in
-  // doubt each one that no current or bit in good standing still shows switched. True if there are any.
-  bool doubt_unwitnessed(Bits bits, std::span<const Complex> values_pu, Selection& selection) const;
+  // After the tests. Gives each branch that isn't as modelled the state of verdict_on(). True if that changes
+  // any. `silent` is as for read().
+  bool decide(Bits bits, std::span<const grid::BreakerIndex> silent, std::span<const Complex> values_pu,
+              const LostFlows& lost_flows, const Solved& solved, Selection& selection) const;
 
   // Names the bits that differ from the model, or may, and turns the finding of a remembered branch that has
   // no meter from flagged to excluded. BranchMemory goes by these.

@@ -15,8 +15,6 @@ constexpr double telling_flow_pu = 0.01;
 constexpr double vanished_share = 0.1;  // Of the case's flow.
 constexpr double absurd_flow_pu = 1;    // Beyond a bus's limits.
 constexpr double back_sigmas = 3.5;
-// Every replica that works has a turn in this time, at any rate.
-constexpr Duration inferred_turn_max = 6s;
 
 }  // namespace
 
@@ -108,15 +106,6 @@ void InferredFlows::Memory::follow(const Sum& sum, double share) {
   if (!lost) lately_pu += share * (sum.size_pu - lately_pu);
 }
 
-// A solver that watched all along ends a doubt that had another cause. If none does, it becomes this one's
-// own.
-bool InferredFlows::Memory::takes_others_word(Instant time, const Sum& sum) {
-  if (lost || sum.size_pu >= back_sigmas * sum.sigma_pu) return false;
-  told_since = told_since.value_or(time);
-  lost = time - *told_since > inferred_turn_max;
-  return true;
-}
-
 // Most of an inferred flow's sigma is fixed error, and the noise that is left averages out. So the mean is
 // taken over just as many timestamps as it takes to tell a light load from none.
 void InferredFlows::Memory::average(Complex power_pu, double usual_squared) {
@@ -148,38 +137,22 @@ bool InferredFlows::Memory::was_clear_of_noise(double usual_squared, double vari
   return std::norm(mean_pu) > std::max(least_squared, usual_squared / 4);
 }
 
-// With no pause in which others may have seen a flow come and go.
-Instant InferredFlows::running_since(Instant time) const {
-  return time - inferred_turn_max > last_ ? time : running_since_;
-}
-
-bool InferredFlows::has_fallen(std::size_t index, Instant time, const Solved& solved,
-                               const Remembered& remembered, const Selection& selection) {
+bool InferredFlows::has_fallen(std::size_t index, Instant time, const Solved& solved) {
   const Leg& leg = legs_[index];
   const Complex power_pu =
       direction_of(solved.solution.voltages_pu[leg.bus]) * std::conj(current_into(leg.end, solved));
   if (std::isnan(power_pu.real())) return leg.memory.lost;
   Memory& memory = seen_.emplace_back(index, leg.memory).second;
   if (const std::optional<Sum> sum = left_by_meters(leg, solved)) {
-    // Beside a trip it is doubted for that, which must end with it.
-    if (memory.watched_at < running_since(time) &&
-        std::ranges::binary_search(remembered.doubted_alone, leg.end.branch) &&
-        !has_another_opened_near(layout_, selection, leg.bus, leg.end.branch, 2) &&
-        memory.takes_others_word(time, *sum))
-      return true;
-    memory.told_since.reset();
-    if (!remembered.may_lack_some) memory.watched_at = time;
     memory.follow(*sum, last_ == Instant::min()
                             ? 1
                             : std::clamp(to_seconds(time - last_) / inferred_memory_s, 0.0, 1.0));
     return memory.lost;
   }
   // A meter that drops out beside it takes back nothing that the sum showed.
-  if ((memory.lost_by_sum || memory.told_since) &&
-      std::norm(power_pu) < square(back_sigmas) * variance_into(leg.end, solved))
+  if (memory.lost_by_sum && std::norm(power_pu) < square(back_sigmas) * variance_into(leg.end, solved))
     return true;
   memory.lost_by_sum = false;
-  memory.told_since.reset();
   if (std::norm(power_pu) < leg.vanished_squared &&
       memory.was_clear_of_noise(leg.usual_squared, variance_into(leg.end, solved))) {
     memory.lost = memory.carried = true;
@@ -261,8 +234,7 @@ void InferredFlows::doubt_at_partings(const Solved& solved, Selection& selection
   }
 }
 
-void InferredFlows::doubt(Instant time, const Solved& solved, const Remembered& remembered,
-                          Selection& selection) {
+void InferredFlows::doubt(Instant time, const Solved& solved, Selection& selection) {
   seen_.clear();
   for (std::size_t index = 0; index < legs_.size(); ++index) {
     const Leg& leg = legs_[index];
@@ -270,7 +242,7 @@ void InferredFlows::doubt(Instant time, const Solved& solved, const Remembered& 
         !selection.closed(leg.end.branch))
       continue;
     if (leg.vanished_squared > 0 &&
-        (has_fallen(index, time, solved, remembered, selection) || has_vanished(leg, solved, selection))) {
+        (has_fallen(index, time, solved) || has_vanished(leg, solved, selection))) {
       selection.set_branch(leg.end.branch, BranchState::in_doubt);
     } else {
       doubt_if_overfed(leg, solved, selection);
@@ -280,7 +252,6 @@ void InferredFlows::doubt(Instant time, const Solved& solved, const Remembered& 
 }
 
 void InferredFlows::remember(Instant time) {
-  running_since_ = running_since(time);
   last_ = time;
   for (const auto& [index, memory] : seen_) legs_[index].memory = memory;
 }

@@ -5,7 +5,6 @@
 #include "base/time.hpp"
 #include "estimation/injections/balance.hpp"
 #include "estimation/injections/injection_model.hpp"
-#include "estimation/readings.hpp"
 #include "estimation/selection.hpp"
 #include "solver/solver.hpp"
 
@@ -20,7 +19,7 @@ class InferredFlows {
   InferredFlows(const Layout& layout, const InjectionModel& injections);
 
   // Puts those branches in doubt. Solve again if that changes the selection.
-  void doubt(Instant time, const Solved& solved, const Remembered& remembered, Selection& selection);
+  void doubt(Instant time, const Solved& solved, Selection& selection);
   // Keeps what the last `doubt` saw. Only for a timestamp later than all before it.
   void remember(Instant time);
 
@@ -30,15 +29,12 @@ class InferredFlows {
   };
   struct Memory {
     void follow(const Sum& sum, double share);
-    bool takes_others_word(Instant time, const Sum& sum);
     void average(Complex power_pu, double usual_squared);
     [[nodiscard]] bool was_clear_of_noise(double usual_squared, double variance) const;
 
     bool lost = false;
     bool lost_by_sum = false;
-    double lately_pu = 0;                 // The mean of what the meters beside it left for it.
-    Instant watched_at = Instant::min();  // When this solver last judged that by itself.
-    std::optional<Instant> told_since;    // It has only others' word that the flow has gone.
+    double lately_pu = 0;  // The mean of what the meters beside it left for it.
     // Of the power that the solves gave it, where there was no such sum.
     Complex mean_pu, last_pu;
     double scatter_squared = 0;
@@ -59,9 +55,7 @@ class InferredFlows {
   [[nodiscard]] double variance_into(const grid::BranchEnd& end, const Solved& solved) const;
   [[nodiscard]] std::optional<Sum> left_by_meters(const Leg& leg, const Solved& solved) const;
   [[nodiscard]] bool has_vanished(const Leg& leg, const Solved& solved, const Selection& selection) const;
-  [[nodiscard]] Instant running_since(Instant time) const;
-  bool has_fallen(std::size_t index, Instant time, const Solved& solved, const Remembered& remembered,
-                  const Selection& selection);
+  bool has_fallen(std::size_t index, Instant time, const Solved& solved);
   [[nodiscard]] bool hangs_loose(BusIndex bus, const Solved& solved, const Selection& selection) const;
   void doubt_at_partings(const Solved& solved, Selection& selection) const;
   void doubt_if_overfed(const Leg& leg, const Solved& solved, Selection& selection) const;
@@ -71,7 +65,6 @@ class InferredFlows {
   std::vector<Leg> legs_;
   std::vector<std::pair<std::size_t, Memory>> seen_;  // By the last `doubt`, with their places in legs_.
   Instant last_ = Instant::min();
-  Instant running_since_ = Instant::min();
 };
 
 }  // namespace meridian::estimation

@@ -35,7 +35,6 @@ struct Inquest::Pocket {
   bool shows_dead = false;
   bool has_source = false;
   bool has_load = false;
-  bool may_inject = false;    // Today, whatever the case has.
   bool lost_another = false;  // One of its branches is known to have opened.
 };
 
@@ -48,7 +47,6 @@ Inquest::Pocket Inquest::pocket_at(BusIndex entrance, BusIndex across, Lost lost
       return {.entrance = entrance, .cut_off = false, .live = true, .lost_another = pocket.lost_another};
     pocket.has_source |= layout_.may_have_source[bus] != 0;
     pocket.has_load |= layout_.model->network.buses[bus].load_pu != 0.0;
-    pocket.may_inject |= pocket.has_source || layout_.rows->zero_injection_row(bus) < 0;
     if (const auto voltage = voltage_at(bus))
       (std::norm(*voltage) > square(live_voltage_min_pu) ? pocket.live : pocket.shows_dead) = true;
     for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
@@ -115,16 +113,6 @@ bool Inquest::ends_are_seen(BranchIndex branch) const {
 bool Inquest::lost_another_near(BranchIndex branch) const {
   const auto [from, to] = layout_.rows->ends_of(branch);
   return pocket_at(from, to, Lost::avoided).lost_another || pocket_at(to, from, Lost::avoided).lost_another;
-}
-
-bool Inquest::leads_to_source(BranchIndex branch) const {
-  const auto [from, to] = layout_.rows->ends_of(branch);
-  return pocket_at(from, to, Lost::crossed).has_source || pocket_at(to, from, Lost::crossed).has_source;
-}
-
-bool Inquest::leads_to_injection(BranchIndex branch) const {
-  const auto [from, to] = layout_.rows->ends_of(branch);
-  return pocket_at(from, to, Lost::crossed).may_inject || pocket_at(to, from, Lost::crossed).may_inject;
 }
 
 bool Inquest::ends_are_live(BranchIndex branch) const {

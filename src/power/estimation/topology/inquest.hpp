@@ -22,9 +22,6 @@ class Inquest {
   [[nodiscard]] bool ends_differ(BranchIndex branch) const;
   [[nodiscard]] bool ends_are_seen(BranchIndex branch) const;
   [[nodiscard]] bool lost_another_near(BranchIndex branch) const;
-  // It is the only way to a small pocket that may have a generator, or else either that or a load.
-  [[nodiscard]] bool leads_to_source(BranchIndex branch) const;
-  [[nodiscard]] bool leads_to_injection(BranchIndex branch) const;
   // Both sides have a voltage somewhere, or are too large to have none.
   [[nodiscard]] bool ends_are_live(BranchIndex branch) const;
   // In doubt if one in series with it may be the one that opened, or a value carried across it would be a

@@ -18,6 +18,8 @@ constexpr float unrest_memory_s = 0.5;
 constexpr float fall_max_s = 0.1F;
 constexpr double fall_seen_min_pu = 0.03;  // Noise doesn't take such a flow anywhere near nothing.
 constexpr float falling_share_squared = 0.8;
+// Every replica that works has a turn in this time, at any rate.
+constexpr float turn_max_s = 6;
 constexpr float surge_max_s = 1;  // A flow that lasts no longer may be a short circuit's.
 
 // A flow that swings through zero is small just before, and still falling. A short circuit may lower one too,
@@ -41,11 +43,9 @@ LostFlows::LostFlows(const Layout& layout, std::span<const std::int32_t> spurs, 
     const bool flows = clearly_flows(layout, channel, current, layout.usual_voltages_pu[meter.bus]);
     const bool in_service = layout.rows->out_of_service()[meter.branch] == 0;
     const bool slight = std::norm(current) <= square(small_flow_pu);
-    const bool flows_at_light_load =
-        !slight || clearly_flows(layout, channel, light_load * current, layout.usual_voltages_pu[meter.bus]);
     flows_[channel] = {.usual_squared = static_cast<float>(std::norm(current)),
                        .last_squared = static_cast<float>(std::norm(current)),
-                       .carried = in_service && flows && flows_at_light_load,
+                       .carried = in_service && flows && !slight,
                        .usually_idle = in_service && !flows,
                        .slight = slight};
   }
@@ -99,25 +99,8 @@ bool LostFlows::is_at_dead_bus(ChannelIndex channel, std::span<const Complex> va
                               });
 }
 
-bool LostFlows::is_usually_idle(BranchIndex branch) const {
-  return std::ranges::any_of(layout_.currents_on[branch],
-                             [&](ChannelIndex channel) { return flows_[channel].usually_idle; });
-}
-
-bool LostFlows::is_doubted_beside_a_trip(BranchIndex branch, const Remembered& remembered) const {
-  const auto has_tripped = [&](const grid::BranchEnd& end) {
-    return std::ranges::binary_search(remembered.branches, end.branch) && !is_usually_idle(end.branch);
-  };
-  const auto [from, to] = layout_.rows->ends_of(branch);
-  return std::ranges::binary_search(remembered.doubted, branch) &&
-         (!std::ranges::binary_search(remembered.doubted_alone, branch) ||
-          std::ranges::any_of(layout_.topology.ends_at(from), has_tripped) ||
-          std::ranges::any_of(layout_.topology.ends_at(to), has_tripped));
-}
-
 void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
-                     const Remembered& remembered) {
-  const std::span<const BranchIndex> recalled = remembered.branches;
+                     std::span<const BranchIndex> opened) {
   const auto reads_open = [&](BranchIndex branch) {
     return flow_on(layout_, delivered, values_pu, branch) == Flow::like_open;
   };
@@ -140,11 +123,15 @@ void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Sel
       });
   std::set<BranchIndex> lost;
   std::set<BranchIndex> surely_lost;
+  std::set<BranchIndex> fallen(opened.begin(), opened.end());
+  const double gap_s = last_ == Instant::min() ? 0 : std::abs(to_seconds(time - last_));
   incidental_.clear();
   for (const ChannelIndex channel : idle) {
     const BranchIndex branch = layout_.meters[channel].branch;
     if (!reads_open(branch)) continue;
     lost.insert(branch);
+    if (flows_[channel].lost ? flows_[channel].fell : flows_[channel].unread_s + gap_s <= turn_max_s)
+      fallen.insert(branch);
     if (!flows_[channel].lost && is_incidental(channel, values_pu, delivered)) {
       incidental_.push_back(channel);
     } else if (!flows_[channel].slight) {
@@ -153,19 +140,14 @@ void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Sel
   }
   presumed_.clear();
   for (const BranchIndex branch : lost) {
-    if (!was_watched(branch) && !std::ranges::binary_search(recalled, branch)) presumed_.push_back(branch);
+    if (!was_watched(branch) && !std::ranges::binary_search(opened, branch)) presumed_.push_back(branch);
   }
   hearsay_.clear();
-  const Inquest inquest(layout_, values_pu, delivered, recalled);
-  for (const BranchIndex branch : recalled) {
-    // Doubt of an idle branch may have come from a trip beside it, and must then end with that. But a plant
-    // or load that is idle in the case may have run today.
-    if (is_usually_idle(branch) && !inquest.leads_to_source(branch) &&
-        (!inquest.leads_to_injection(branch) || is_doubted_beside_a_trip(branch, remembered)))
-      continue;
+  for (const BranchIndex branch : opened) {
     if (!was_watched(branch) && reads_open(branch) && lost.insert(branch).second) hearsay_.push_back(branch);
   }
   lost_.assign(lost.begin(), lost.end());
+  fallen_.assign(fallen.begin(), fallen.end());
   slight_.clear();
   std::ranges::set_difference(lost, surely_lost, std::back_inserter(slight_));
 }
@@ -191,7 +173,10 @@ void LostFlows::follow(std::span<const Complex> values_pu, const Selection& deli
       flow.slight = flow.usual_squared <= square(small_flow_pu);
       flow.watched = false;
     }
+    flow.unread_s += gap_s;
     if (!is_read) continue;
+    if (!flow.lost) flow.fell = flow.unread_s <= turn_max_s;
+    flow.unread_s = 0;
     const auto squared = static_cast<float>(std::norm(values_pu[channel]));
     bool flows = true;
     flow.lost = false;
@@ -235,12 +220,8 @@ BranchState LostFlows::outcome_for(BranchIndex branch, const Inquest& inquest,
   const bool may_have_eased = std::ranges::binary_search(presumed_, branch) &&
                               std::ranges::any_of(layout_.currents_on[branch], carries_something);
   const bool is_hearsay = std::ranges::binary_search(hearsay_, branch);
-  if (!(may_have_eased || std::ranges::binary_search(slight_, branch)) || !inquest.ends_are_live(branch)) {
-    const BranchState outcome = inquest.outcome_for(branch);
-    // The others may only have doubted it, and nothing here says that it ever carried a flow.
-    return outcome == BranchState::open && is_hearsay && is_usually_idle(branch) ? BranchState::in_doubt
-                                                                                 : outcome;
-  }
+  if (!(may_have_eased || std::ranges::binary_search(slight_, branch)) || !inquest.ends_are_live(branch))
+    return inquest.outcome_for(branch);
   if (may_have_eased || inquest.ends_are_seen(branch)) return BranchState::closed;
   // Branches open together, as when an island parts.
   return is_hearsay || inquest.lost_another_near(branch) ? BranchState::in_doubt : BranchState::closed;
@@ -252,7 +233,7 @@ void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) 
     if (selection.closed(meter.branch) && !is_read(layout_, selection, meter.seen_bus))
       selection.set_branch(meter.branch, BranchState::in_doubt);
   }
-  presumed_open_.clear();
+  cutting_off_.clear();
   const Inquest inquest(layout_, values_pu, selection, lost_);
   for (const BranchIndex branch : lost_) {
     if (selection.closed(branch) && inquest.ends_differ(branch))
@@ -265,8 +246,11 @@ void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) 
     if (const BranchState outcome = outcome_for(branch, inquest, values_pu); outcome != BranchState::closed)
       outcomes.emplace_back(branch, outcome);
   }
-  for (const auto& [branch, outcome] : outcomes) {
-    if (outcome == BranchState::open && inquest.ends_are_live(branch)) presumed_open_.push_back(branch);
+  for (auto& [branch, outcome] : outcomes) {
+    if (outcome != BranchState::open || inquest.ends_are_live(branch)) continue;
+    // No solve will show its far end, so its verdict needn't wait for one.
+    cutting_off_.push_back(branch);
+    outcome = verdict_on({.suspected = outcome, .reads_open = true, .fall = fall_of(branch)});
   }
   for (const auto& [branch, outcome] : outcomes) {
     selection.set_branch(branch, outcome);
@@ -276,39 +260,18 @@ void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) 
   }
 }
 
-// Something has tripped for certain, and only few voltages are asked, so three sigmas are enough.
-void LostFlows::add_suspects(const solver::Problem& problem, const solver::Solution& solution,
-                             std::set<BranchIndex>& suspects) const {
+Fall LostFlows::fall_of(BranchIndex branch) const {
+  if (!std::ranges::binary_search(fallen_, branch)) return Fall::unseen;
+  return std::ranges::binary_search(cutting_off_, branch) ? Fall::into_the_dark : Fall::between_live_buses;
+}
+
+// Something has tripped for certain, and only few rows are asked, so three sigmas are enough.
+void LostFlows::doubt_beside_misfits(const Solved& solved, Selection& selection) const {
   constexpr double telling_score = 9;
-  const auto misfits = [&](ChannelIndex viewer) {
-    return !layout_.meters[viewer].is_current() && residual_score(problem, solution, viewer) > telling_score;
-  };
-  for (const BranchIndex branch : lost_) {
-    if (std::ranges::any_of(layout_.viewers_of[layout_.branches[branch].from], misfits) ||
-        std::ranges::any_of(layout_.viewers_of[layout_.branches[branch].to], misfits))
-      suspects.insert(branch);
-  }
-}
-
-bool LostFlows::ends_differ(BranchIndex branch, const solver::Solution& solution) const {
-  const auto [from, to] = layout_.rows->ends_of(branch);
-  return idle_gap_squared(layout_, branch, solution.voltages_pu[from], solution.voltages_pu[to]) >
-         alarm_score * (solution.variances[from] + solution.variances[to]);
-}
-
-void LostFlows::doubt_after_solve(const solver::Solution& solution, Selection& selection) const {
-  for (const BranchIndex branch : presumed_open_) {
-    // Branches open together, as when an island parts.
-    const auto is_near_another = [&](BusIndex bus) {
-      return has_another_opened_near(layout_, selection, bus, branch);
-    };
-    if (!ends_differ(branch, solution) && !is_near_another(layout_.branches[branch].from) &&
-        !is_near_another(layout_.branches[branch].to))
-      selection.set_branch(branch, BranchState::in_doubt);
-  }
   const auto has_failed = [&](RowIndex row) {
-    return row >= 0 && !selection.in_use(row) && selection.was_delivered(row) &&
-           selection.reason(row) != Reason::branch_in_doubt;
+    if (row < 0) return false;
+    if (selection.in_use(row)) return residual_score(solved.problem, solved.solution, row) > telling_score;
+    return selection.was_delivered(row) && selection.reason(row) != Reason::branch_in_doubt;
   };
   const auto fails_at = [&](BusIndex bus) {
     return has_failed(layout_.rows->zero_injection_row(bus)) ||
@@ -320,16 +283,6 @@ void LostFlows::doubt_after_solve(const solver::Solution& solution, Selection& s
     const auto [from, to] = layout_.rows->ends_of(branch);
     if (selection.closed(branch) && (fails_at(from) || fails_at(to)))
       selection.set_branch(branch, BranchState::in_doubt);
-  }
-}
-
-void LostFlows::settle(std::span<const Complex> values_pu, const solver::Solution& solution,
-                       Selection& selection) const {
-  for (const BranchIndex branch : lost_) {
-    if (selection.branch(branch) != BranchState::in_doubt ||
-        !is_witnessed(layout_, selection, values_pu, branch, Flow::like_open))
-      continue;
-    if (ends_differ(branch, solution)) selection.settle_as_open(branch);
   }
 }
 

@@ -3,8 +3,9 @@
 #include <set>
 
 #include "base/time.hpp"
-#include "estimation/readings.hpp"
+#include "estimation/injections/balance.hpp"
 #include "estimation/selection.hpp"
+#include "estimation/topology/branch_verdict.hpp"
 #include "estimation/topology/inquest.hpp"
 #include "solver/solver.hpp"
 
@@ -14,30 +15,24 @@ namespace meridian::estimation {
 //
 // A branch that reads like an open one could be closed and idle, and where nothing else sees its far bus,
 // both fit the readings. But a flow doesn't fall to just nothing by chance. So this remembers which branches
-// carried one, beginning with those that do in the case.
+// carried one. Until it has read them, it goes by those that are well loaded in the case.
 class LostFlows {
  public:
   // `spurs` are spur_widths().
   LostFlows(const Layout& layout, std::span<const std::int32_t> spurs, Team& team);
 
-  // Before `remember`, with the readings as delivered.
+  // Before `remember`, with the readings as delivered. `opened` is Remembered's.
   void find(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
-            const Remembered& remembered);
+            std::span<const BranchIndex> opened);
   // Only for a timestamp later than all before it. It may run beside `blame`.
   void remember(Instant time, std::span<const Complex> values_pu, const Selection& delivered);
   // Opens, doubts or flags what `find` found, as far as the buses that it cuts off let one tell.
   void blame(std::span<const Complex> values_pu, Selection& selection);
+  // After `blame`: what is known of how this branch came to read like an open one.
+  [[nodiscard]] Fall fall_of(BranchIndex branch) const;
   // After the solve: puts in doubt the branches that were excused although a voltage or zero injection at one
-  // end then failed, and those that were opened between live buses whose voltages turn out not to differ: a
-  // flow that an event has brought to nothing reads the same. Solve again if that changes the selection.
-  void doubt_after_solve(const solver::Solution& solution, Selection& selection) const;
-  // After the solve: a branch in doubt was open if its ends turn out to differ, and its meter still stands.
-  void settle(std::span<const Complex> values_pu, const solver::Solution& solution,
-              Selection& selection) const;
-  // After the solve: those that were taken as closed and idle, although a voltage at one end doesn't quite
-  // fit.
-  void add_suspects(const solver::Problem& problem, const solver::Solution& solution,
-                    std::set<BranchIndex>& suspects) const;
+  // end doesn't fit. Solve again if that changes the selection.
+  void doubt_beside_misfits(const Solved& solved, Selection& selection) const;
 
  private:
   struct Memory {
@@ -47,20 +42,19 @@ class LostFlows {
     float unrest_pu = 0;      // and by how much that has lately missed.
     float unsteady_s = 0;     // Since it last kept its size.
     float busy_s = INFINITY;  // Since it was last seen idle.
+    float unread_s = INFINITY;
     bool carried = false;
     bool lost = false;
+    bool fell = false;          // It was read just before it was lost.
     bool usually_idle = false;  // Then it is no surprise if a small flow comes and goes.
     bool slight = false;        // It was small, and may have gone in an event nearby or while nobody looked.
-    bool watched = false;       // It was read just before. If it has lost its flow, that was seen to fall.
+    bool watched = false;       // It has been read with no gap that would hide how it fell.
   };
 
   void follow(std::span<const Complex> values_pu, const Selection& delivered, float gap_s, ChannelIndex begin,
               ChannelIndex end);
   [[nodiscard]] BranchState outcome_for(BranchIndex branch, const Inquest& inquest,
                                         std::span<const Complex> values_pu) const;
-  [[nodiscard]] bool is_usually_idle(BranchIndex branch) const;
-  [[nodiscard]] bool is_doubted_beside_a_trip(BranchIndex branch, const Remembered& remembered) const;
-  [[nodiscard]] bool ends_differ(BranchIndex branch, const solver::Solution& solution) const;
   [[nodiscard]] bool is_at_dead_bus(ChannelIndex channel, std::span<const Complex> values_pu,
                                     const Selection& delivered) const;
   [[nodiscard]] bool is_stepping(ChannelIndex channel, std::span<const Complex> values_pu,
@@ -73,14 +67,15 @@ class LostFlows {
   Team& team_;
   Stream<Memory> flows_;  // By channel.
   Instant last_ = Instant::min();
-  // These four are in increasing order.
+  // These five are in increasing order.
   std::vector<BranchIndex> lost_;
   std::vector<BranchIndex> presumed_;  // Those of lost_ that weren't seen to fall, but used to carry a flow,
-  std::vector<BranchIndex> hearsay_;   // or that are only recalled,
-  std::vector<BranchIndex> slight_;    // or that are either recalled or slight.
+  std::vector<BranchIndex> hearsay_;   // or that only other estimates have shown open,
+  std::vector<BranchIndex> slight_;    // or that are either those or slight,
+  std::vector<BranchIndex> fallen_;    // or whose flow this solver or another saw go.
   std::vector<ChannelIndex> incidental_;
   std::vector<ChannelIndex> stepping_;
-  std::vector<BranchIndex> presumed_open_;  // By the last `blame`, between live buses, for their zero alone.
+  std::vector<BranchIndex> cutting_off_;  // Opened by the last `blame`, with no sign of life beyond.
 };
 
 }  // namespace meridian::estimation

@@ -57,9 +57,17 @@ constexpr auto reason_names = std::to_array<std::string_view>({
     "impossible injection",
     "tap moved",
     "model unconfirmed",
+    "one phase",
 });
 
 }  // namespace
+
+bool concerns_refused_copy(const Finding& finding) {
+  return finding.verdict == Verdict::flagged &&
+         (finding.reason == Reason::bad_signature || finding.reason == Reason::missing_signature ||
+          finding.reason == Reason::unknown_configuration || finding.reason == Reason::undecodable_frame ||
+          finding.reason == Reason::copies_differ);
+}
 
 std::string_view to_string(BusStatus status) { return name_of(status, status_names); }
 std::string_view to_string(Verdict verdict) { return name_of(verdict, verdict_names); }

@@ -67,6 +67,7 @@ enum class Reason : std::uint8_t {
   impossible_injection,  // It implies that buses inject more or less than their limits allow.
   tap_moved,             // Only for readers of format 2, which get no tap settings: see wire/tap_code.hpp.
   model_unconfirmed,     // The estimate may lack a change of the model that was due.
+  one_phase,             // Its row names no positive sequence, so any unbalance is an error in it.
 };
 
 struct Finding {
@@ -81,6 +82,10 @@ struct Finding {
 // It is about the whole estimate. Released clients fail at a subject that they don't know, so it takes the
 // place of a concentrator that can't exist, and has no name.
 constexpr Finding unconfirmed_model{Subject::concentrator, 0, Verdict::flagged, Reason::model_unconfirmed};
+
+// Whether a finding is about a frame that was refused beside the one in use. Anyone can cause such a
+// finding, so it must not count against the genuine frame.
+bool concerns_refused_copy(const Finding& finding);
 
 // One timestamp's checked state.
 struct State {

@@ -1,0 +1,112 @@
+#include "estimation/status/connections.hpp"
+
+#include "estimation/status/ties.hpp"
+#include "estimation/topology/branch_states.hpp"
+#include "grid/controls.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+constexpr int balances_max = 6;  // In a row.
+
+// How far a current that the solution gives may be from the true one.
+struct Leeway {
+  double variance = 0;  // Of the readings that show it.
+  double slack_pu = 0;  // Their residuals, and the shunts that may have been switched.
+
+  void add(const Leeway& other) {
+    variance += other.variance;
+    slack_pu += other.slack_pu;
+  }
+};
+
+class KnownCurrents {
+ public:
+  KnownCurrents(const Layout& layout, const solver::Problem& problem, const solver::Solution& solution)
+      : layout_(layout), problem_(problem), solution_(solution) {}
+
+  // The unmetered branches between two buses make one way, as only their sum can be known.
+  [[nodiscard]] bool begins_a_way(BusIndex bus, const grid::BranchEnd& end) const {
+    const auto ends = layout_.topology.ends_at(bus);
+    const auto first = std::ranges::find_if(
+        ends, [&](const grid::BranchEnd& other) { return is_on_way(other, end.far_bus); });
+    return first != ends.end() && first->branch == end.branch;
+  }
+
+  [[nodiscard]] bool way_feeds(BusIndex from, BusIndex to) const {
+    const std::optional<Leeway> leeway = left_over(from, to, balances_max);
+    if (!leeway) return false;
+    const Complex from_pu = solution_.voltages_pu[from];
+    Complex current_pu;
+    Complex charging_pu;
+    for (const grid::BranchEnd& end : layout_.topology.ends_at(from)) {
+      if (!is_on_way(end, to)) continue;
+      const EndModel& model = layout_.end_model(end.branch, end.end);
+      current_pu += model.current_at(solution_.voltages_pu);
+      charging_pu += model.when_far_open * from_pu;
+    }
+    return std::min(size_of(current_pu), size_of(current_pu - charging_pu)) >
+           leeway->slack_pu +
+               alarm_sigmas * std::sqrt(leeway->variance + std::norm(charging_error * charging_pu));
+  }
+
+ private:
+  // -1 if none is in use.
+  [[nodiscard]] ChannelIndex meter_on(BranchIndex branch) const {
+    for (const ChannelIndex channel : layout_.currents_on[branch]) {
+      if (solution_.used[channel] != 0) return channel;
+    }
+    return -1;
+  }
+
+  [[nodiscard]] bool is_on_way(const grid::BranchEnd& end, BusIndex far_bus) const {
+    return end.far_bus == far_bus && problem_.branch_open[end.branch] == 0 && meter_on(end.branch) < 0;
+  }
+
+  // Of the current that the zero injection at `bus` leaves for the way to `to`, if all its others are known.
+  [[nodiscard]] std::optional<Leeway> left_over(BusIndex bus, BusIndex to, int balances) const {
+    const RowIndex row = layout_.rows->zero_injection_row(bus);
+    if (balances == 0 || row < 0 || solution_.used[row] == 0) return std::nullopt;
+    const grid::Bus& place = layout_.model->network.buses[bus];
+    const grid::Range shunt_pu = grid::susceptance_range_pu(place);
+    const double switched_pu =
+        std::max(shunt_pu.most - place.shunt_pu.imag(), place.shunt_pu.imag() - shunt_pu.least);
+    Leeway sum{0, size_of(solution_.residuals_pu[row]) + switched_pu * size_of(solution_.voltages_pu[bus])};
+    for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
+      if (is_on_way(end, to)) continue;
+      sum.variance += square(charging_error) * layout_.branches[end.branch].charging_squared;
+      if (const ChannelIndex meter = meter_on(end.branch); meter >= 0) {
+        sum.add({layout_.meters[meter].variance_of(problem_.values_pu[meter]),
+                 size_of(solution_.residuals_pu[meter])});
+      } else if (begins_a_way(bus, end)) {
+        const std::optional<Leeway> arriving = left_over(end.far_bus, bus, balances - 1);
+        if (!arriving) return std::nullopt;
+        sum.add(*arriving);
+      }
+    }
+    return sum;
+  }
+
+  const Layout& layout_;
+  const solver::Problem& problem_;
+  const solver::Solution& solution_;
+};
+
+}  // namespace
+
+bool is_shown_connected(const Layout& layout, const Selection& selection, const solver::Problem& problem,
+                        const solver::Solution& solution, BusIndex bus) {
+  if (is_read(layout, selection, bus)) return true;
+  const auto is_seen_to_flow = [&](const grid::BranchEnd& end) {
+    return selection.closed(end.branch) &&
+           flow_on(layout, selection, problem.values_pu, end.branch) == Flow::flowing;
+  };
+  const KnownCurrents currents(layout, problem, solution);
+  const auto is_fed_by = [&](const grid::BranchEnd& end) {
+    return currents.begins_a_way(bus, end) && currents.way_feeds(end.far_bus, bus);
+  };
+  const auto ends = layout.topology.ends_at(bus);
+  return std::ranges::any_of(ends, is_seen_to_flow) || std::ranges::any_of(ends, is_fed_by);
+}
+
+}  // namespace meridian::estimation
