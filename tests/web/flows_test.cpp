@@ -64,6 +64,7 @@ TEST_F(Flows, NoAngleIsGivenAcrossASplitGrid) {
       findings.push_back({estimation::Subject::branch, estimation::Verdict::flagged, reason, 0,
                           estimation::name_of(*model, {estimation::Subject::branch, index}).channel});
     }
+    estimate.findings = findings;
     return angle_between(state.buses[branch.from], state.buses[branch.to],
                          calculator->islands(flows(), findings).tie(branch.from, branch.to));
   };
@@ -127,7 +128,7 @@ TEST_F(Flows, AreNoBetterThanTheCurrentsThatShowTheirBranchClosed) {
     return BusStatus{flows().status[0]};
   };
   const grid::Signing none = grid::Signing::none;
-  EXPECT_EQ(status_with({}), unchecked);
+  EXPECT_EQ(status_with({}), contested);
   EXPECT_EQ(status_with({none}), unchecked);
   EXPECT_EQ(status_with({none, none}), checked);
   EXPECT_EQ(status_with({grid::Signing::mac, none}), anchored);
@@ -136,6 +137,11 @@ TEST_F(Flows, AreNoBetterThanTheCurrentsThatShowTheirBranchClosed) {
   EXPECT_EQ(status_with({grid::Signing::mac, none}), unchecked);
   estimate.findings = {{estimation::Subject::channel, estimation::Verdict::excluded, {}, id, "I"}};
   EXPECT_EQ(status_with({grid::Signing::mac, none, none}), checked);
+  EXPECT_EQ(status_with({none}), contested);
+  // Anyone can have a false copy refused.
+  estimate.findings = {{estimation::Subject::station, estimation::Verdict::flagged,
+                        estimation::Reason::bad_signature, id, ""}};
+  EXPECT_EQ(status_with({grid::Signing::mac}), anchored);
 }
 
 TEST_F(Flows, NoAngleIsGivenAcrossACellWithNoEstimate) {

@@ -16,38 +16,25 @@ export function loadingOf({ grid, estimate }: Picture, branch: number) {
 
 const islandsByPicture = new WeakMap<
   Picture,
-  Record<"byClosed" | "byUndoubted" | "byVouched" | "bySeen" | "bySeenBefore", Int32Array>
+  Record<"byClosed" | "byShown" | "byVouched", Int32Array>
 >();
 
 /** As the estimate has the branches, which the model may not know yet. */
 function islandsOf(picture: Picture) {
   const { grid, estimate } = picture;
   if (!islandsByPicture.has(picture)) {
-    const doubted = new Set(
-      estimate.findings
-        .filter(
-          ({ subject, reason }) =>
-            subject === "branch" && reason !== "branch open" && reason !== "branch closed",
-        )
-        .map(({ name }) => name),
-    );
     const closed = (branch: number) => !isOut(estimate.flows.status[branch]);
-    const undoubted = (branch: number) =>
+    const shown = (branch: number) =>
       closed(branch) &&
-      !doubted.has(grid.branchNames[branch]) &&
+      statusOf(estimate.flows.status[branch]) < Status.contested &&
       !lostCellAt(picture, grid.branches.from[branch]);
-    const seen = (branch: number) => statusOf(estimate.flows.status[branch]) !== Status.unobservable;
     islandsByPicture.set(picture, {
       byClosed: grid.islands(closed),
-      byUndoubted: grid.islands(undoubted),
+      byShown: grid.islands(shown),
       byVouched: grid.islands(
         (branch) =>
-          undoubted(branch) &&
+          shown(branch) &&
           (grid.branches.in_service[branch] || estimate.flows.status[branch] === Status.anchored),
-      ),
-      bySeen: grid.islands((branch) => seen(branch) && undoubted(branch)),
-      bySeenBefore: grid.islands(
-        (branch) => seen(branch) && (closed(branch) || grid.branches.in_service[branch]),
       ),
     });
   }
@@ -60,12 +47,11 @@ export function angleBetween(picture: Picture, busNumber: number, referenceNumbe
     picture.grid.rowOf({ kind: "bus", key }),
   );
   if (bus === undefined || reference === undefined) return { degrees: NaN, status: Status.unobservable };
-  const { byClosed, byUndoubted, byVouched, bySeen, bySeenBefore } = islandsOf(picture);
+  const { byClosed, byShown, byVouched } = islandsOf(picture);
   const joined = (islands: Int32Array) => islands[bus] === islands[reference];
   if (!joined(byClosed)) return { degrees: NaN, status: Status.unobservable, apart: true };
   const { va, status } = picture.estimate.buses;
-  const doubted = (joined(bySeenBefore) && !joined(bySeen)) || !joined(byUndoubted);
-  const tie = doubted ? Status.contested : joined(byVouched) ? Status.anchored : Status.unchecked;
+  const tie = !joined(byShown) ? Status.contested : joined(byVouched) ? Status.anchored : Status.unchecked;
   return {
     degrees: wrapDegrees(va[bus] - va[reference]),
     status: Math.max(statusOf(status[bus]), statusOf(status[reference]), tie),

@@ -13,7 +13,7 @@ export const statusMeanings: Record<Status, string> = {
   [Status.checked]:
     "No one station or concentrator could move it by 0.02 pu unnoticed. Several together could.",
   [Status.unchecked]: "Too little backs it: one lying station or concentrator could move it unnoticed.",
-  [Status.contested]: "It rests on measurements that are in doubt. Don't act on it.",
+  [Status.contested]: "It rests on measurements that are in doubt, or no reading shows that it is connected. Don't act on it.",
   [Status.unobservable]: "The accepted measurements don't determine it, so it has no value.",
 };
 
@@ -37,6 +37,7 @@ const reasonMeanings: Record<string, string> = {
   "impossible injection": "it implies loads or generation beyond the buses' limits",
   "model unconfirmed": "this estimate may lack a recent switching or change of the model",
   "looks reversed": "it flows against the model's case, and nothing else checks it",
+  "one phase": "its row in channels.csv names one phase, and not the positive sequence",
   "frozen value": "its value has stopped changing",
   "clock error": "all its angles are turned, as by a wrong clock",
   quarantined: "it was wrong lately, and is held out for now",

@@ -19,7 +19,9 @@ std::vector<BusStatus> shown_by_currents(const grid::Model& model,
   std::vector<bool> named(model.channels.size());
   for (const wire::NamedFinding& finding : findings) {
     const grid::StationIndex index = model.find_station(finding.station);
-    if (finding.subject > estimation::Subject::channel || index < 0) continue;
+    if (finding.subject > estimation::Subject::channel || index < 0 ||
+        estimation::concerns_refused_copy({.verdict = finding.verdict, .reason = finding.reason}))
+      continue;
     const grid::Station& station = model.stations[index];
     for (auto channel = station.first_channel; channel < station.first_channel + station.channel_count;
          ++channel) {
@@ -27,15 +29,16 @@ std::vector<BusStatus> shown_by_currents(const grid::Model& model,
         named[channel] = true;
     }
   }
-  std::vector<BusStatus> shown(model.network.branches.size(), BusStatus::unchecked);
+  std::vector<BusStatus> shown(model.network.branches.size(), BusStatus::contested);
   std::vector<grid::StationIndex> readers(shown.size(), -1);
   for (std::size_t index = 0; index < named.size(); ++index) {
     const grid::Channel& channel = model.channels[index];
     if (channel.branch < 0 || named[index]) continue;
     const grid::StationIndex other = std::exchange(readers[channel.branch], channel.station);
     if (model.stations[channel.station].is_signed()) shown[channel.branch] = BusStatus::anchored;
-    if (other >= 0 && other != channel.station)
-      shown[channel.branch] = std::min(shown[channel.branch], BusStatus::checked);
+    const bool is_second = other >= 0 && other != channel.station;
+    shown[channel.branch] =
+        std::min(shown[channel.branch], is_second ? BusStatus::checked : BusStatus::unchecked);
   }
   return shown;
 }
@@ -62,15 +65,23 @@ FlowCalculator::FlowCalculator(grid::ModelPtr model) : model_(std::move(model)) 
 std::set<CellId> with_cells_between(const grid::Model& model, std::span<const grid::BusIndex> buses,
                                     const std::set<CellId>& needed) {
   const auto& branches = model.network.branches;
-  const auto count_islands = [&](const std::set<CellId>& cells) {
+  std::vector<bool> is_metered(branches.size());
+  for (const grid::Channel& channel : model.channels) {
+    if (channel.branch >= 0) is_metered[channel.branch] = true;
+  }
+  const auto count_by = [&](const std::set<CellId>& cells, bool metered_only) {
     grid::DisjointSets sets(model.network.buses.size());
     for (grid::BranchIndex index = 0; index < std::ssize(branches); ++index) {
-      if (branches[index].in_service && cells.contains(model.cells.cell_of_branch(index)))
+      if (branches[index].in_service && (is_metered[index] || !metered_only) &&
+          cells.contains(model.cells.cell_of_branch(index)))
         sets.join(branches[index].from, branches[index].to);
     }
     std::set<std::int32_t> islands;
     for (const grid::BusIndex bus : buses) islands.insert(bus < 0 ? bus : sets.find(bus));
     return islands.size();
+  };
+  const auto count_islands = [&](const auto& cells) {
+    return count_by(cells, false) + count_by(cells, true);
   };
   std::set<CellId> cells;
   for (CellId cell = 1; cell <= model.cells.count(); ++cell) cells.insert(cell);
@@ -137,7 +148,7 @@ FlowCalculator::BranchStates FlowCalculator::branch_states(
   }
   std::vector<BusStatus> shown = shown_by_currents(*model_, findings);
   for (std::size_t branch = 0; branch < count; ++branch) {
-    if (closed[branch] != network.branches[branch].in_service) shown[branch] = BusStatus::unchecked;
+    if (!closed[branch] || !network.branches[branch].in_service) shown[branch] = BusStatus::unchecked;
   }
   for (const wire::NamedFinding& finding : findings) {
     const bool says_closed = finding.reason == estimation::Reason::branch_closed;
@@ -165,24 +176,19 @@ Islands FlowCalculator::islands(const FlowColumns& flows, const std::vector<wire
     return sets.labels();
   };
   const auto closed = [&](std::size_t i) -> bool { return states.closed[i]; };
-  const auto undoubted = [&](std::size_t i) { return closed(i) && !states.doubted[i]; };
-  const auto seen = [&](std::size_t i) {
-    return static_cast<BusStatus>(flows.status[i] & ~FlowColumns::open_bit) != BusStatus::unobservable;
+  const auto shown = [&](std::size_t i) {
+    return closed(i) && BusStatus{flows.status[i]} < BusStatus::contested;
   };
   const auto vouched = [&](std::size_t i) {
-    return undoubted(i) &&
-           (network.branches[i].in_service || BusStatus{flows.status[i]} == BusStatus::anchored);
+    return shown(i) && (network.branches[i].in_service || BusStatus{flows.status[i]} == BusStatus::anchored);
   };
-  return {label(closed), label(undoubted), label(vouched),
-          label([&](std::size_t i) { return seen(i) && undoubted(i); }),
-          label([&](std::size_t i) { return seen(i) && (closed(i) || network.branches[i].in_service); })};
+  return {label(closed), label(shown), label(vouched)};
 }
 
 BusStatus Islands::tie(grid::BusIndex one, grid::BusIndex other) const {
   const auto joined = [&](const std::vector<std::int32_t>& labels) { return labels[one] == labels[other]; };
   if (one < 0 || other < 0 || !joined(by_closed)) return BusStatus::unobservable;
-  const bool cut = joined(by_seen_before) && !joined(by_seen);
-  if (cut || !joined(by_undoubted)) return BusStatus::contested;
+  if (!joined(by_shown)) return BusStatus::contested;
   return joined(by_vouched) ? BusStatus::anchored : BusStatus::unchecked;
 }
 

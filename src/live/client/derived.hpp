@@ -29,20 +29,20 @@ wire::BusColumns in_model_order(const Estimate& estimate, const grid::Model& mod
 
 // Each bus's island, as an estimate has the branches.
 struct Islands {
-  std::vector<std::int32_t> by_closed, by_undoubted;
-  // By undoubted branches that the model has closed too, or whose flow is anchored.
-  std::vector<std::int32_t> by_vouched;
-  // Through buses that have a value: by undoubted branches, and by those that the model has closed too.
-  std::vector<std::int32_t> by_seen, by_seen_before;
+  std::vector<std::int32_t> by_closed;
+  std::vector<std::int32_t> by_shown;  // By those whose flow is trusted, which takes a current in use.
+  std::vector<std::int32_t>
+      by_vouched;  // By those of them that the model has closed too, or that are anchored.
 
   // The best status that an angle between the two buses can have: unobservable if no closed branches join
-  // them. Contested if only doubted ones do, or if openings have cut every way that can be seen: a split's
-  // last branches may open unseen among dark buses. Unchecked if only branches that nothing vouches for do.
+  // them. Contested unless readings show a whole way between them, since the grid may have split unseen.
+  // Unchecked if that way needs a branch that nothing vouches for.
   // A negative index stands for a bus that the model lacks.
   [[nodiscard]] estimation::BusStatus tie(grid::BusIndex one, grid::BusIndex other) const;
 };
 
-// `needed`, and enough other cells for their branches to join these buses as the whole model's do.
+// `needed`, and enough other cells for their branches to join these buses as the whole model's do, and as its
+// metered ones do.
 std::set<CellId> with_cells_between(const grid::Model& model, std::span<const grid::BusIndex> buses,
                                     const std::set<CellId>& needed);
 
@@ -53,6 +53,7 @@ class FlowCalculator {
   // The estimate must be unfiltered, and of this model. A branch that it doubts is at best contested. One
   // that it has switched against the model is at best unchecked, unless a signed channel or bit is named with
   // it. Any other is anchored only if a signed station reads its current, and checked if two stations do.
+  // With no current in use it is contested, as it may have tripped.
   [[nodiscard]] FlowColumns flows(const wire::Delivery& estimate) const;
   // The same, of any of the model's cells. A tie line's flow is from one cell's voltages at both its ends:
   // two cells' voltages differ by little, but the flow between them could be off by hundreds of MVA.
