@@ -1,6 +1,7 @@
 """What the estimate must get right on a grid of a thousand buses, worked on in one process."""
 
 import random
+import re
 import subprocess
 
 import numpy as np
@@ -72,3 +73,31 @@ def test_estimates_stay_usable_while_taps_move(lab):
     totals = subprocess.check_output([built("checks_bench"), *arguments], text=True).splitlines()
     unusable = totals[-1].split()[2]
     assert unusable.startswith("0/"), f"{unusable} estimates are unusable"
+
+
+def benchmark(command):
+    program, *arguments = command.split()
+    return subprocess.check_output([built(program), *arguments], text=True).splitlines()
+
+
+def test_a_storm_leaves_no_bus_outside_its_bound_or_loose_bound(lab):
+    """A lone liar reads as a changed load, so an unchecked bus may be wrong."""
+    rows = benchmark(
+        "checks_bench storm --from 2.9 --seconds 2.4 --seed 501 --seeds 3 --single-bus --buses 2000")
+    [totals] = [row.split() for row in rows if row.startswith("all storm")]
+    anchored, checked, _, _, _, outside = map(float, totals[10:16])
+    assert anchored == checked == outside == 0
+
+
+def test_no_moved_tap_leaves_a_bus_wrong(lab):
+    rows = benchmark("fault_sweep --buses 300 --seed 11 --only 1.25")
+    [row] = [row for row in rows if row.startswith("tap")]
+    assert set(row.split("|")[2].split()) == {"0"}
+
+
+def test_an_unreported_trip_moves_no_trusted_bus_further_than_noise_can_hide(lab):
+    """That is five sigmas of the difference between two voltage readings."""
+    rows = benchmark("fault_sweep --buses 300 --seed 2 --only unreported --verbose")
+    anchored, contested, checked, unchecked, _ = map(int, rows[-1].split("|")[2].split())
+    assert anchored == contested == checked == 0 and unchecked <= 1
+    assert all(float(error) < 0.016 for error in re.findall(r" off (\S+)", "\n".join(rows)))

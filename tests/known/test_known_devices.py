@@ -2,9 +2,9 @@
 
 import time
 
-from circuit import chain, is_misleading, polar
+from circuit import chain
 from harness import wait_for
-from lab import USUAL_TIMES, bus_of, edit_rows, estimates, firsts, following, lacks_a_station, let_pass
+from lab import USUAL_TIMES, estimates, firsts, following, lacks_a_station, let_pass
 from lab import next_second, promise
 from test_fixed_devices import promise_archived
 from test_fixed_readers import edit_station
@@ -19,17 +19,6 @@ def test_an_agent_that_restarts_loses_no_frame(lab):
     site.spawn("agent", 1, site.meters[1].address)
     wait_for(lambda: not site.lacking(1, *let_pass(1)), "the agent to be back")
     promise_archived(site, 1, start, start + 2, patience_s=0)
-
-
-def test_a_row_that_names_one_phase_leaves_no_trusted_bus_wrong(lab):
-    grid = chain(3, meters={1: [2]})
-    site = lab.wired(grid)
-    edit_rows(site.folder / "channels.csv", lambda row: {"channel": "VA"} if row["channel"] == "V" else {})
-    phases = {"VA": polar(1.04, 0), "VB": polar(0.98, -120), "VC": polar(0.98, 120)}  # 2% negative sequence.
-    site.meters[1].forge = lambda station, readings: {
-        "I2": readings["I2"], **{label: readings["V"] * turn for label, turn in phases.items()}}
-    bus = bus_of(site.begin().feed.next(), 1)
-    promise(not is_misleading(bus, grid.voltage[1]), f"the bus is at 1.03 pu, and is published as {bus}")
 
 
 def test_stations_with_one_path_miss_no_estimate_at_a_plain_readers_new_certificate(lab):

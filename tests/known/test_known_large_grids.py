@@ -1,22 +1,10 @@
 """Open bugs of the estimate that take a grid of a thousand buses, worked on in one process."""
 
 import re
-import subprocess
 
 import pytest
-from lab import built, promise
-
-
-def benchmark(command):
-    program, *arguments = command.split()
-    return subprocess.check_output([built(program), *arguments], text=True).splitlines()
-
-
-def test_a_storm_leaves_no_trusted_bus_wrong(lab):
-    totals = benchmark(
-        "checks_bench storm --from 2.9 --seconds 2.4 --seed 501 --seeds 3 --single-bus --buses 2000")
-    wrong = sum(map(float, totals[-1].split()[10:13]))
-    promise(not wrong, f"{wrong} trusted buses a timestamp are wrong")
+from lab import promise
+from test_fixed_large_grids import benchmark
 
 
 @pytest.mark.parametrize("event", ["island", "tap-moves --seed 17"], ids=lambda event: event.split()[0])
@@ -32,14 +20,6 @@ def test_a_slow_bend_leaves_at_most_2_percent_of_its_buses_trusted(lab):
     promise(trusted <= 2, f"{trusted}% of the moved buses stay trusted")
 
 
-def test_no_moved_tap_goes_unnamed(lab):
-    [row] = [
-        line for line in benchmark("fault_sweep --buses 300 --seed 11 --only 1.25") if line.startswith("tap")
-    ]
-    missed = int(row.split("|")[1].split()[-1])
-    promise(not missed, f"{missed} moves of 1.25% leave a trace, and are not named")
-
-
 @pytest.mark.parametrize("attack", [
     "storm --buses 200 --seed 21 --seeds 2 --from 2.9 --seconds 2.4",
     "gaps-and-bent --buses 3000 --seed 17 --from 4 --seconds 0.15",
@@ -48,12 +28,6 @@ def test_no_moved_tap_goes_unnamed(lab):
 def test_estimates_stay_usable_under_attack(lab, attack):
     unusable = re.search(r"\d+/\d+", benchmark(f"checks_bench {attack}")[-1])[0]
     promise(unusable.startswith("0/"), f"{unusable} estimates are unusable")
-
-
-def test_an_unreported_trip_leaves_no_trusted_bus_wrong(lab):
-    row = benchmark("fault_sweep --buses 300 --seed 2 --only unreported")[-1]
-    anchored, _, checked, unchecked, _ = map(int, row.split("|")[2].split())
-    promise(not (wrong := anchored + checked + unchecked), f"{wrong} trips leave a trusted bus wrong")
 
 
 def test_a_cells_sigmas_are_near_the_global_estimates(lab):

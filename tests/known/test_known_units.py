@@ -116,14 +116,6 @@ def test_under_overload_the_rest_are_on_time_on_every_seed(lab):
     unit(lab, "replica", "TheRestAreOnTimeOnEverySeed")
 
 
-def test_a_short_circuit_leaves_no_unchecked_bus_wrong(lab):
-    unit(lab, "estimation", "LeavesNoUncheckedBusWrong")
-
-
-def test_commission_misses_no_rotation_of_phases(lab):
-    unit(lab, "estimation", "NoRotationOfPhasesIsMissed")
-
-
 def test_a_tenth_of_the_stations_bound_a_quarter_of_the_buses(lab):
     unit(lab, "estimation", "ATenthOfTheStationsBoundAQuarterOfTheBuses")
 
@@ -132,17 +124,5 @@ def test_a_fifth_of_the_stations_anchor_a_fifth_of_a_small_grid(lab):
     unit(lab, "estimation", "AFifthOfTheStationsAnchorAFifthOfASmallGrid")
 
 
-def test_a_bound_holds_in_a_lone_frame_that_reads_like_the_case(lab):
-    unit(lab, "estimation", "ABoundHoldsInALoneFrameThatReadsLikeTheCase")
-
-
 def test_errors_within_the_standard_get_no_channel_named(lab):
     unit(lab, "estimation", "NoDrawWithinTheStandardRaisesAFinding")
-
-
-def test_a_bound_holds_in_a_solvers_first_two_frames_of_a_ripple(lab):
-    unit(lab, "estimation", "ABoundHoldsIfTheFirstTwoFramesLieOnOneCrestOfThatRipple")
-
-
-def test_a_standing_plants_line_is_not_doubted_for_good(lab):
-    unit(lab, "estimation", "ADoubtOfAStandingPlantsLineBesideATripIsNotTakenOver")

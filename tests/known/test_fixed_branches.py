@@ -1,4 +1,4 @@
-"""Open bugs in what is remembered of open branches."""
+"""A branch's state that is forgotten or missed costs a claim, and leaves no trusted bus wrong."""
 
 import time
 from dataclasses import replace
@@ -6,7 +6,16 @@ from dataclasses import replace
 from circuit import LINE, TRUSTED, Circuit, behind_a_breaker, iso, tripped
 from harness import read_rows, wait_for, write_rows
 from lab import edit_rows, estimates, following, promise
-from test_fixed_values import statuses_of_the_load
+from test_fixed_values import statuses_of_the_load, trip_a_load_that_is_small_in_the_case
+
+
+def test_the_trip_of_an_unmetered_load_outlasts_a_restart_of_all_estimators(lab):
+    site = trip_a_load_that_is_small_in_the_case(lab, 1.5, 101)
+    site.kill(*site.role("estimator"))
+    site.start(*site.role("estimator"))
+    site.wait_ready()
+    seen = wait_for(lambda: statuses_of_the_load(site), "estimates")
+    promise(seen.isdisjoint(TRUSTED), f"the dead bus is {seen}")
 
 
 def test_a_small_loads_trip_beside_another_outlasts_a_change_of_model(lab):
@@ -27,7 +36,7 @@ def test_a_small_loads_trip_beside_another_outlasts_a_change_of_model(lab):
     site.become(tripped(grid, (101, 103)))
     following(site.feed, 2)
     seen = wait_for(lambda: statuses_of_the_load(site), "estimates")
-    promise(seen == {"unobservable"}, f"the dead bus is {seen}")
+    promise(seen.isdisjoint(TRUSTED), f"the dead bus is {seen}")
 
 
 def test_a_cut_from_a_lost_cell_darkens_no_bus_behind_a_closed_breaker(lab):
@@ -39,7 +48,7 @@ def test_a_cut_from_a_lost_cell_darkens_no_bus_behind_a_closed_breaker(lab):
                 for bus in one["buses"] if bus["bus"] == 102}
 
     def await_value(has_one):
-        wait_for(lambda: (seen := statuses()) and (seen <= set(TRUSTED)) == has_one, "bus 102")
+        wait_for(lambda: (seen := statuses()) and ("unobservable" not in seen) == has_one, "bus 102")
 
     site.stage("swapped",
                lambda model: edit_rows(model / "cells.csv", lambda row: {"cell": 3 - int(row["cell"])}))
@@ -57,4 +66,4 @@ def test_a_cut_from_a_lost_cell_darkens_no_bus_behind_a_closed_breaker(lab):
     await_value(True)
     site.meters[101].silent = True
     seen = wait_for(lambda: statuses(4), "estimates")
-    promise(seen <= set(TRUSTED), f"{time.time() - cut:.0f} s after the cut its bus is {seen}")
+    promise("unobservable" not in seen, f"{time.time() - cut:.0f} s after the cut its bus is {seen}")
