@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from harness import end, wait_for
 
 FIXTURES = sorted((Path(__file__).parent / "released").glob("*.tar.xz"))
+PASSING_DOUBT = re.compile("too few|yet to save")
 PORT = re.compile(r"(?m)^(\w*port) = \d+")
 
 
@@ -49,8 +50,16 @@ def expect_the_old_reads(cluster, old):
     stores = cluster.names("store")
     wait_for(lambda: all(cluster.report(name)["caught_up"] for name in stores), "the catch-up")
     plan = json.loads((old / "reads.json").read_text())
-    printed = {name: cluster.run(command, *plan["span"], *options).stdout.splitlines()
-               for name, (command, *options) in plan["reads"].items()}
+    wait_for(lambda: not PASSING_DOUBT.search(cluster.run("history", *plan["span"], check=False).stderr),
+             "the estimators to account for their estimates")
+    reads = {name: cluster.run(command, *plan["span"], *options, check=command != "history")
+             for name, (command, *options) in plan["reads"].items()}
+    # A fixture ends with a kill of all estimators. From release 0.3 on, they mark their last seconds.
+    if (history := reads["history.jsonl"]).returncode != 0:
+        assert cluster.status()["upgraded"] or "format = 3" in (cluster.folder / "meridian.toml").read_text()
+        [doubt] = history.stderr.partition("may be incomplete:")[2].strip().splitlines()
+        assert doubt.startswith("it is unknown whether all published estimates were saved")
+    printed = {name: read.stdout.splitlines() for name, read in reads.items()}
     assert printed["readings.csv"] == (old / "readings.csv").read_text().splitlines()
     assert frames_in(printed["frames.csv"]) == frames_in((old / "frames.csv").read_text().splitlines())
     records = list(map(json.loads, (old / "history.jsonl").read_text().splitlines()))
