@@ -52,7 +52,8 @@ Answer::Answer(const wire::Delivery& delivery, const grid::Model& model)
   for (std::size_t row = 0; row < delivery.taps.settings.size(); ++row)
     taps[(*delivery.taps.transformers)[row].branch] = delivery.taps.settings[row];
   for (const wire::NamedFinding& finding : delivery.findings) {
-    if (finding.subject == Subject::concentrator && !finding.name.empty()) {
+    if (finding.subject == Subject::concentrator &&
+        finding.reason == estimation::Reason::concentrator_disagrees) {
       accused.insert(finding.name);
     } else if (finding.subject != Subject::station && finding.subject != Subject::channel) {
       ++other_findings;

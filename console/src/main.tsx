@@ -60,7 +60,9 @@ function Console({ feed, live, signIn }: { feed: Live; live: LiveState; signIn: 
           <LiveView {...{ picture, session, attention, incidents }} />
         )}
         {view === "history" && session && <HistoryView {...{ moment, session, attention, feed }} />}
-        {view === "health" && <HealthView picture={live.stale ? undefined : picture} />}
+        {view === "health" && (
+          <HealthView picture={live.stale ? undefined : picture} incidents={incidents.answer} />
+        )}
         {stale && <StaleNotice live={live} />}
       </main>
     </Navigation.Provider>

@@ -146,6 +146,22 @@ TEST_F(Triangle, NeighboursSettleCopiesThatDiffer) {
   EXPECT_NEAR(std::abs(state.buses[1].voltage_pu - sketch_.voltages_pu[1]), 0, 1e-9);
 }
 
+// The neighbours' second copies are late, so all that is known of them comes through the liar.
+TEST_F(Triangle, NoConcentratorIsAccusedOnItsOpponentsWord) {
+  sketch_.draft.stations[0].signing = grid::Signing::none;
+  model_ = grid::seal(sketch_.draft);
+  Readings readings = sketch_.read(*model_);
+  readings.rivals.push_back({1, 8, {readings.values_pu[3], readings.values_pu[4]}});
+  for (StationReading& station : readings.stations) station.via = 7;
+  for (Complex& value : readings.values_pu) value *= std::polar(1.0, to_radians(3));
+  const State state = StateEstimator(model_, {}).estimate(readings);
+  for (const Finding& finding : {Finding{Subject::station, 1, Verdict::excluded, Reason::copies_differ},
+                                 {Subject::concentrator, 7, Verdict::flagged, Reason::copies_differ},
+                                 {Subject::concentrator, 8, Verdict::flagged, Reason::copies_differ}})
+    EXPECT_EQ(std::ranges::count(state.findings, finding), 1);
+  EXPECT_EQ(std::ranges::count(state.findings, Reason::concentrator_disagrees, &Finding::reason), 0);
+}
+
 TEST_F(Triangle, TheCopyThatIsSettledForBringsItsOwnBits) {
   const grid::StationIndex station = model_->breakers[0].station;
   const auto first = std::next(model_->stations.begin(), station)->first_channel;

@@ -14,10 +14,7 @@ export function loadingOf({ grid, estimate }: Picture, branch: number) {
   );
 }
 
-const islandsByPicture = new WeakMap<
-  Picture,
-  Record<"byClosed" | "byShown" | "byVouched", Int32Array>
->();
+const islandsByPicture = new WeakMap<Picture, Record<"byClosed" | "byShown" | "byVouched", Int32Array>>();
 
 /** As the estimate has the branches, which the model may not know yet. */
 function islandsOf(picture: Picture) {

@@ -13,7 +13,8 @@ export const statusMeanings: Record<Status, string> = {
   [Status.checked]:
     "No one station or concentrator could move it by 0.02 pu unnoticed. Several together could.",
   [Status.unchecked]: "Too little backs it: one lying station or concentrator could move it unnoticed.",
-  [Status.contested]: "It rests on measurements that are in doubt, or no reading shows that it is connected. Don't act on it.",
+  [Status.contested]:
+    "It rests on measurements that are in doubt, or no reading shows that it is connected. Don't act on it.",
   [Status.unobservable]: "The accepted measurements don't determine it, so it has no value.",
 };
 

@@ -1,5 +1,5 @@
 import { memo } from "react";
-import type { NodeStatus } from "../data/answers";
+import type { Incident, NodeStatus } from "../data/answers";
 import { gateways } from "../data/gateways";
 import type { Picture } from "../data/grid";
 import { useAnswer } from "../data/useAnswer";
@@ -15,7 +15,8 @@ const roles = {
   concentrator: "Concentrators",
 };
 
-export const HealthView = memo(function HealthView({ picture }: { picture?: Picture }) {
+export const HealthView = memo(function HealthView(props: { picture?: Picture; incidents?: Incident[] }) {
+  const { picture, incidents = [] } = props;
   const { answer, failure } = useAnswer(
     "",
     (signal) => gateways.get<{ nodes: NodeStatus[] }>("status", {}, signal),
@@ -32,9 +33,11 @@ export const HealthView = memo(function HealthView({ picture }: { picture?: Pict
       : { title, nodes: withRole(role) },
   );
   const cellLost = !!picture?.estimate.cells.some(({ version }) => version === 0);
-  const accused = picture?.estimate.findings.flatMap((one) =>
-    one.subject === "concentrator" ? one.name : [],
-  );
+  // An incident outlasts the timestamps at which too few copies came to show anything.
+  const chargeOf = (name: string) =>
+    incidents.some(({ open, others }) => open && others.includes(name))
+      ? "concentrator disagrees"
+      : picture?.estimate.findings.find((one) => one.subject === "concentrator" && one.name === name)?.reason;
   return (
     <>
       <div className="health">
@@ -52,12 +55,7 @@ export const HealthView = memo(function HealthView({ picture }: { picture?: Pict
               </h2>
               <div className="nodes">
                 {nodes.map((node) => (
-                  <NodeTile
-                    key={node.name}
-                    node={node}
-                    accused={!!accused?.includes(node.name)}
-                    cellLost={cellLost}
-                  />
+                  <NodeTile key={node.name} node={node} charge={chargeOf(node.name)} cellLost={cellLost} />
                 ))}
               </div>
             </section>
@@ -101,12 +99,13 @@ function describe({ role, detail }: NodeStatus) {
 
 function stateOf(
   { role, banned, up, draining, ready, detail }: NodeStatus,
-  accused: boolean,
+  charge: string | undefined,
   cellLost: boolean,
 ): [look: string, words: string] {
   if (banned) return ["alarm", "✕ banned"];
   if (!up) return ["alarm", "✕ down"];
-  if (accused) return ["alarm", "✕ its copies differ"];
+  if (charge === "copies differ") return ["warning", "▲ it or another is wrong"];
+  if (charge) return ["alarm", "✕ its copies differ"];
   if (draining) return ["warning", "▲ draining"];
   if (detail.accepting === false) return ["warning", "▲ takes no writes"];
   if (detail.caught_up === false) return ["warning", "▲ catching up"];
@@ -114,8 +113,8 @@ function stateOf(
   return ready ? ["ready", "✓ ready"] : ["warning", `▲ ${detail.state ?? "not ready"}`];
 }
 
-function NodeTile({ node, accused, cellLost }: { node: NodeStatus; accused: boolean; cellLost: boolean }) {
-  const [look, words] = stateOf(node, accused, cellLost);
+function NodeTile({ node, charge, cellLost }: { node: NodeStatus; charge?: string; cellLost: boolean }) {
+  const [look, words] = stateOf(node, charge, cellLost);
   return (
     <div className={`node ${look}`} data-node={node.name} title={`On ${node.machine}`}>
       <b>{node.name}</b>

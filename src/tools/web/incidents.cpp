@@ -99,6 +99,8 @@ std::optional<Incidents::Kind> Incidents::kind_of(const wire::NamedFinding& find
 
 std::optional<Incidents::Trouble> Incidents::trouble_of(const wire::NamedFinding& finding) {
   if (finding.reason == Reason::model_unconfirmed) return Trouble{Kind::model, 0, "the whole model"};
+  if (finding.subject == Subject::concentrator && finding.reason == Reason::copies_differ)
+    return Trouble{Kind::concentrator, 0, "perhaps " + finding.name};
   const auto kind = kind_of(finding);
   if (!kind) return std::nullopt;
   return Trouble{*kind, finding.station, finding.station == 0 ? finding.name : ""};

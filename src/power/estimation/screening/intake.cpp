@@ -30,6 +30,9 @@ struct Intake::Dispute {
   std::vector<Copy> copies;
 
   [[nodiscard]] bool settled() const { return std::ranges::count(copies, true, &Copy::believed) == 1; }
+  [[nodiscard]] bool has_party(NodeId concentrator) const {
+    return concentrator != 0 && std::ranges::count(copies, concentrator, &Copy::via) > 0;
+  }
 };
 
 Intake::Intake(const Layout& layout, Team& team, std::optional<double> model_error)
@@ -153,7 +156,8 @@ void Intake::withdraw(const Finding& finding, Selection& selection) {
 }
 
 // A copy is believed if undisputed stations' views support it and none contradicts it, while each of the
-// others is contradicted.
+// others is contradicted. A station that has come only through a party to the dispute is no witness: that
+// concentrator may have bent both alike.
 void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Readings& readings,
                             const Selection& selection) {
   solver::Problem& problem = *problem_;
@@ -166,6 +170,10 @@ void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Readings& read
   for (Dispute& dispute : disputes) {
     if (dispute.settled()) continue;
     const auto [first, last] = layout_.channels_of(dispute.station);
+    const auto is_witness = [&](StationIndex station) {
+      return station != dispute.station &&
+             (!dispute.has_party(sole_paths_[station]) || layout_.revision < Revision::v0_4);
+    };
     std::size_t contradicted = 0;
     for (Dispute::Copy& copy : dispute.copies) {
       int agreeing = 0;
@@ -183,7 +191,7 @@ void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Readings& read
         const View own = view_from(layout_, problem, channel);
         for (const ChannelIndex viewer : layout_.viewers_of[layout_.meters[channel].seen_bus]) {
           const View other = view_from(layout_, problem, viewer);
-          if (!own.exists() || !other.exists() || layout_.meters[viewer].station == dispute.station) continue;
+          if (!own.exists() || !other.exists() || !is_witness(layout_.meters[viewer].station)) continue;
           ++(score_between(own, other) > alarm_score ? conflicting : agreeing);
         }
       }
@@ -194,6 +202,27 @@ void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Readings& read
     if (contradicted + 1 == dispute.copies.size()) continue;
     for (Dispute::Copy& copy : dispute.copies) copy.believed = false;
   }
+}
+
+// A concentrator is accused only if it is at odds with several others, or the neighbours refute its copy.
+// Where nothing tells which of two is wrong, both are named for that, and neither is accused.
+void Intake::name_concentrators(const std::vector<Dispute>& disputes, const std::set<NodeId>& suspects) {
+  std::set<NodeId> accused = suspects;
+  for (const Dispute& dispute : disputes) {
+    for (const Dispute::Copy& copy : dispute.copies) {
+      if (dispute.settled() && !copy.believed && copy.via != 0) accused.insert(copy.via);
+    }
+  }
+  std::map<NodeId, Reason> named;
+  for (const NodeId concentrator : accused) named[concentrator] = Reason::concentrator_disagrees;
+  for (const Dispute& dispute : disputes) {
+    if (std::ranges::any_of(accused, std::bind_front(&Dispute::has_party, &dispute))) continue;
+    for (const Dispute::Copy& copy : dispute.copies) {
+      if (copy.via != 0) named[copy.via] = Reason::copies_differ;
+    }
+  }
+  for (const auto& [concentrator, reason] : named)
+    notes_.push_back({Subject::concentrator, concentrator, Verdict::flagged, reason});
 }
 
 void Intake::settle(const Readings& readings, Selection& selection) {
@@ -231,11 +260,8 @@ void Intake::settle(const Readings& readings, Selection& selection) {
   }
   if (!std::ranges::all_of(disputes, &Dispute::settled)) ask_neighbours(disputes, readings, selection);
 
-  std::set<NodeId> alarms = suspects;
   for (const Dispute& dispute : disputes) {
     const bool settled = dispute.settled();
-    const bool explained =
-        std::ranges::any_of(dispute.copies, [&](const auto& c) { return suspects.contains(c.via); });
     // The flag is on the copy that was refused. The other counts for as much as a station with one path.
     if (settled) {
       notes_.push_back({Subject::station, dispute.station, Verdict::flagged, Reason::copies_differ});
@@ -249,14 +275,10 @@ void Intake::settle(const Readings& readings, Selection& selection) {
       if (settled && copy.believed) {
         std::ranges::copy(copy.values_pu, values_pu_.begin() + layout_.channels_of(dispute.station).first);
         sole_paths_[dispute.station] = copy.via;
-      } else if (!explained && copy.via != 0) {
-        alarms.insert(copy.via);
       }
     }
   }
-  for (const NodeId concentrator : alarms) {
-    notes_.push_back({Subject::concentrator, concentrator, Verdict::flagged, Reason::concentrator_disagrees});
-  }
+  name_concentrators(disputes, suspects);
   for (StationIndex station = 0; station < std::ssize(sole_paths_); ++station) {
     if (!suspects.contains(sole_paths_[station])) continue;
     selection.demote_station(station, Standing::flagged, Reason::concentrator_disagrees);

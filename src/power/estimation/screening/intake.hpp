@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "estimation/full/weights.hpp"
 #include "estimation/readings.hpp"
 
@@ -38,6 +40,7 @@ class Intake {
   void note_paths(const Readings& readings);
   void screen(const Readings& readings, Selection& selection) const;
   void settle(const Readings& readings, Selection& selection);
+  void name_concentrators(const std::vector<Dispute>& disputes, const std::set<NodeId>& suspects);
   void ask_neighbours(std::vector<Dispute>& disputes, const Readings& readings, const Selection& selection);
 
   const Layout& layout_;
