@@ -6,6 +6,7 @@
 #include "archive/reader/trend.hpp"
 #include "c37118/samples.hpp"
 #include "c37118/splitter.hpp"
+#include "frames/sighting.hpp"
 #include "store/rig.hpp"
 #include "support/known.hpp"
 
@@ -163,11 +164,11 @@ TEST_F(Queries, ComtradeCountsAgreeWithItsSamples) {
   const Rows header = split(files["station-3.cfg"]);
   const Rows samples = split(files["station-3.dat"]);
   EXPECT_EQ(header[0], (std::vector<std::string>{"Station 3", "3", "2013"}));
-  EXPECT_EQ(header[1], (std::vector<std::string>{"26", "6A", "20D"}));
+  EXPECT_EQ(header[1], (std::vector<std::string>{"27", "6A", "21D"}));
   EXPECT_EQ(header[2].size(), 13U);
-  EXPECT_EQ(header[2 + 26 + 2], (std::vector<std::string>{"0", "26"}));
+  EXPECT_EQ(header[2 + 27 + 2], (std::vector<std::string>{"0", "26"}));
   ASSERT_EQ(samples.size(), 26U);
-  EXPECT_EQ(samples.back().size(), 2 + 26U);
+  EXPECT_EQ(samples.back().size(), 2 + 27U);
   EXPECT_EQ(samples.back()[0], "26");
   EXPECT_NEAR(std::stod(samples.back()[1]), 29e6 / 60, 1);
   EXPECT_NEAR(std::stod(samples.back()[4]), std::abs(SampleStation::value_pu(first + 29, 1)), 1e-6);
@@ -483,6 +484,40 @@ TEST_F(Queries, AGuessIsMarkedUnlessAnotherReaderKnewAndARetractionAlways) {
   ASSERT_EQ(rows.size(), 5U);
   for (std::size_t index = 0; index < cases.size(); ++index)
     EXPECT_EQ(rows[index + 1].back() == "unknown configuration", index == 0 || index == 3) << index;
+}
+
+TEST_F(Queries, OnlyAStationsOwnSightingsJudgeItsFrames) {
+  const frames::Prover prover(site::station_secret(*rig.site, signed_station));
+  c37118::Configuration stream =
+      c37118::decode_configuration(*rig.station(signed_station).frame(first).configuration);
+  const auto offer = [&](Slot slot, std::optional<std::uint16_t> sighted_count, bool is_forged = false) {
+    const auto configuration = frames::parse_configuration(
+        signed_station, encode_configuration(stream, frames::stamp_for_sighted_stream(60)));
+    const Bytes frame =
+        sighted_count
+            ? frames::encode_sighting(*configuration, {rig.site->settings.rate.time_of(slot), *sighted_count})
+            : rig.station(signed_station).frame(slot).frame;
+    rig.offer(0, {signed_station, slot, configuration->tag, SharedBytes(configuration, &configuration->frame),
+                  frame, is_forged ? Bytes{} : prover.prove(*configuration, frame)});
+  };
+  // Each sighting is several windows from the frames.
+  const auto at = [&](int step) { return first + (step - 8) * 1200; };
+  for (const int step : {1, 3, 5}) offer(at(step), {});
+  offer(at(0), 0);
+  offer(at(2), 0);
+  offer(at(3) + 1, 0, true);
+  offer(at(4), 2);
+  stream.pmus[0].phasors[1].name = "OTHER";
+  offer(at(1) + 1, 0, true);
+  offer(at(6), 3);
+  ASSERT_TRUE(rig.wait_all_saved());
+  for (const auto& [step, remark] :
+       {std::pair(1, ""), {3, "configuration unconfirmed"}, {5, "unknown configuration"}}) {
+    const Rows rows = split(run(archive::export_readings, {{at(step), at(step) + 5}, {}, {"V1"}}));
+    ASSERT_EQ(rows.size(), 2U);
+    EXPECT_EQ(rows[1].back(), remark);
+    EXPECT_EQ(result.tally.undecodable + result.tally.bad_signatures, 0U);
+  }
 }
 
 TEST_F(Queries, EverySignalOfAFrameCanBeExported) {

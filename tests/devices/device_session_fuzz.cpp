@@ -39,7 +39,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
        [&](const c37118::Header& header, ByteView frame, const devices::Arrival& arrival) {
          split.value().split(header, frame, arrival, decode);
        },
-       ignore});
+       ignore,
+       [&](const devices::StreamSighting& sighting) {
+         split.value().split(sighting, [](const frames::ConfigurationPtr&, ByteView frame) {
+           MERIDIAN_CHECK(frames::decode_sighting(frame).has_value());
+         });
+       }});
   Duration now{};
   for (ByteView rest(data, size); rest.size() >= 2; session.on_tick(now += 300ms)) {
     const std::uint8_t how = rest[0];

@@ -7,7 +7,6 @@
 #include "c37118/splitter.hpp"
 #include "devices/address.hpp"
 #include "devices/station_split.hpp"
-#include "support/known.hpp"
 
 namespace meridian::devices {
 namespace {
@@ -23,8 +22,7 @@ struct SessionTest : ::testing::Test {
         .on_configuration = [this](const c37118::Configuration& configuration) { known = configuration; },
         .on_data =
             [this](const c37118::Header&, ByteView frame, const Arrival& arrival) {
-              if (arrival.fit == Fit::guess) return void(++guesses);
-              if (arrival.fit == Fit::retraction) return retractions.push_back(*arrival.retracted);
+              if (arrival.fit == Fit::guess || arrival.fit == Fit::unsure) return void(++guesses);
               read_at.push_back(arrival.at);
               only_for_archive += arrival.may_be_misread ? 1 : 0;
               volts.push_back(std::lround(std::abs(decode_data(known, frame).pmus[0].phasors[0]) / 100));
@@ -33,8 +31,8 @@ struct SessionTest : ::testing::Test {
     handlers.is_ours_alone = ours_alone;
     if (takes_commands)
       handlers.send = [this](ByteView frame) { commands.push_back(c37118::decode_command(frame).value()); };
-    session.emplace(7, FrameType::cfg2, handlers);
-    if (memory) session->recall(decode<Session::Memory>(encode(*memory)), unbroken);
+    session.emplace(7, preferred, handlers);
+    if (memory) session->recall(*memory, unbroken);
     session->start(now);
   }
   void receive(const Bytes& frame) {
@@ -63,8 +61,8 @@ struct SessionTest : ::testing::Test {
   Duration now{};
   std::vector<Command> commands;
   int only_for_archive = 0;
-  int guesses = 0;  // They are marked, and noted nowhere else here.
-  std::vector<PmuIds> retractions;
+  int guesses = 0;  // They are only for the archive, and noted nowhere else here.
+  FrameType preferred = FrameType::cfg2;
   bool ours_alone = true, unbroken = false;
   std::optional<Session::Memory> memory;
   std::vector<Duration> read_at;
@@ -173,7 +171,8 @@ TEST_F(SessionTest, AChangeOfSizeThatIsAnnouncedAsItIsMadeLosesNoFrame) {
   receive_data(5, configuration_changing);
   receive_data(2);
   receive_configuration();
-  EXPECT_EQ(std::exchange(volts, {}), right(7));
+  EXPECT_EQ(std::exchange(volts, {}), right(2));
+  EXPECT_EQ(std::exchange(guesses, 0), 5);
 
   stream.pmus[0].format.float_phasors = false;
   for (int change = 0; change < 2; ++change) {
@@ -183,6 +182,22 @@ TEST_F(SessionTest, AChangeOfSizeThatIsAnnouncedAsItIsMadeLosesNoFrame) {
   receive_configuration();
   EXPECT_EQ(volts, right(2));
   EXPECT_EQ(guesses, 12) << "a second announcement may be of a second change";
+}
+
+TEST_F(SessionTest, AConfigurationOfAnotherSizeThatComesEarlyCostsNoFrame) {
+  for (const bool takes_commands : {false, true}) {
+    start(takes_commands);
+    receive_configuration();
+    c37118::Configuration next = stream;
+    next.pmus[0].format.float_phasors = !stream.pmus[0].format.float_phasors;
+    receive_data(2, configuration_changing);
+    receive(encode_configuration(next));
+    receive_data(5, configuration_changing);
+    stream = next;
+    receive_data(3);
+    receive_configuration();
+    EXPECT_EQ(std::exchange(volts, {}), right(10));
+  }
 }
 
 TEST_F(SessionTest, AnOutageDoesNotChooseTheKindOfConfiguration) {
@@ -210,17 +225,6 @@ TEST_F(SessionTest, AnOutageDoesNotChooseTheKindOfConfiguration) {
   ASSERT_EQ(known.type, FrameType::cfg1);
   run(8s, true, true);
   EXPECT_EQ(known.type, FrameType::cfg2) << "though every request for it was lost at first";
-}
-
-TEST_F(SessionTest, DISABLED_AnUnannouncedChangeOfScaleIsNotMisreadLive) {
-  start(false);
-  receive_configuration();
-  receive_data(5);
-  ASSERT_EQ(std::exchange(volts, {}), right(5));
-  stream.pmus[0].phasors[0].scale *= 2;
-  receive_data(60);
-  PROMISE();
-  EXPECT_LE(std::ranges::count(volts, 660), only_for_archive) << "frames went on at half their value";
 }
 
 TEST_F(SessionTest, APushingDeviceMayGoOverToALesserKind) {
@@ -282,7 +286,9 @@ TEST_F(SessionTest, ALargeStreamKeepsAMinuteOfFramesToo) {
   encode_data(frame, stream, c37118::stamp_of(noon, stream.time_base), std::vector(180, sample_data()));
   ASSERT_GT(frame.size() * 3600, 16U << 20);
   for (int count = 0; count < 3600; ++count) receive(frame);
-  EXPECT_EQ(session->frames_unconfirmed(), 3600U);
+  stream.pmus[1].phasors[0].name = "OTHER";
+  receive_configuration();
+  EXPECT_EQ(volts.size(), 2 * 3600U);
   start(false);
   for (int count = 0; count < 3600; ++count) receive(frame);
   EXPECT_EQ(session->frames_held(), 3600U);
@@ -407,64 +413,6 @@ TEST_F(SessionTest, FramesThatNoConfigurationFitsAreCounted) {
   EXPECT_EQ(trouble, "3 of its frames are dropped, as their configuration never came");
 }
 
-TEST_F(SessionTest, APushedSmallChangeIsKeptUnderBothOnlyIfItCameAsBit10Rose) {
-  for (const bool changes_first : {false, true}) {
-    volts.clear();
-    start(false);
-    receive_configuration();
-    receive_data(20);
-    if (changes_first) stream.pmus[0].phasors[0].scale *= 1.015;
-    receive_data(10, configuration_changing);
-    if (!changes_first) stream.pmus[0].phasors[0].scale *= 1.015;
-    receive_data(5);
-    receive_configuration();
-    EXPECT_EQ(volts.size(), changes_first ? 45U : 35U);
-    EXPECT_EQ(std::ranges::count(volts, 1320), 35);
-  }
-}
-
-TEST_F(SessionTest, DISABLED_APushedChangeThatNoPhasorShowsIsKeptUnderBothIfItCameAsBit10Rose) {
-  start(false);
-  receive_configuration();
-  receive_data(20);
-  stream.pmus[0].phasors[0].scale *= 1.001;
-  receive_data(10, configuration_changing);
-  receive_data(5);
-  receive_configuration();
-  PROMISE();
-  EXPECT_EQ(volts.size(), 45U);
-}
-
-TEST_F(SessionTest, ASmallChangeThatIsAnnouncedAsItIsMadeIsKeptUnderBoth) {
-  start(false);
-  receive_configuration();
-  stream.pmus[0].phasors[0].scale *= 1.01;
-  receive_data(2, configuration_changing);
-  receive_configuration();
-  receive_data(1, configuration_changing);
-  EXPECT_EQ(volts, (std::vector<long>{1307, 1307, 1320, 1320, 1320}));
-}
-
-TEST_F(SessionTest, ASuccessorDoubtsWhatItsPredecessorWouldHave) {
-  const c37118::Configuration before = stream;
-  for (const bool reloads : {true, false}) {
-    stream = before;
-    memory.reset();
-    start(false);
-    receive_configuration();
-    receive_data(1);
-    volts.clear();
-    memory = session->memory();
-    unbroken = reloads;
-    start(false);
-    stream.pmus[0].phasors[0].scale *= 1.01;
-    receive_data(1);
-    EXPECT_EQ(volts.size(), reloads ? 1U : 0U) << "after a gap it waits for the configuration";
-    receive_configuration();
-    EXPECT_EQ(volts, (std::vector<long>{1307, 1333, 1320}));
-  }
-}
-
 TEST_F(SessionTest, ASuccessorReleasesWhatItsPredecessorHeld) {
   start(false);
   receive_data(4);
@@ -511,29 +459,6 @@ TEST_F(SessionTest, ANewPositionIsSeldomANewConfiguration) {
   EXPECT_EQ(trouble, "it has a new configuration, of 30 frames a second");
 }
 
-TEST_F(SessionTest, AChangeThatIsUndoneBeforeItsConfigurationComesIsMarked) {
-  for (const int counted : {0, 1}) {
-    for (const bool another_changes : {false, true}) {
-      stream.pmus.resize(2, stream.pmus[0]);
-      stream.pmus[1].id = 8;
-      start(false);
-      receive_configuration();
-      volts.clear();
-      guesses = 0;
-      for (const double factor : {2.0, 0.5}) {
-        receive_both(5, configuration_changing, 0);
-        stream.pmus[0].phasors[0].scale *= factor;
-        stream.pmus[0].change_count += counted;
-        if (another_changes && factor > 1) stream.pmus[1].phasors[0].scale *= 2;
-        receive_both(10, 0, 0);
-      }
-      receive_configuration();
-      EXPECT_EQ(volts, right(15));
-      EXPECT_EQ(guesses, 15);
-    }
-  }
-}
-
 TEST_F(SessionTest, OnePmusNewConfigurationExplainsNoOthersAnnouncement) {
   stream.pmus.resize(2, stream.pmus[0]);
   stream.pmus[1].id = 8;
@@ -557,75 +482,27 @@ TEST_F(SessionTest, OnePmusNewConfigurationExplainsNoOthersAnnouncement) {
   EXPECT_EQ(volts, right(30)) << "a PDC may announce one PMU's change in all";
 }
 
-TEST_F(SessionTest, AChangeThatClearlyFellInAGapPutsNoFrameInDoubt) {
-  const c37118::Configuration before = stream;
-  for (const int changes_at : {2, 5, 7}) {
-    stream = before;
-    memory.reset();
-    start(false);
-    receive_configuration();
-    volts.clear();
-    for (int index = 0; index < 10; ++index) {
-      if (index == 5) memory = session->memory();
-      if (index == 5) start(false);
-      if (index == changes_at) stream.pmus[0].phasors[0].scale *= 1.1;
-      receive_data(1);
-    }
-    receive_configuration();
-    EXPECT_EQ(volts == right(10), changes_at == 5);
-    EXPECT_EQ(std::ranges::count(volts, 1320), 10) << "each has its right reading, if not alone";
-  }
-}
-
-TEST_F(SessionTest, AHoldForAnotherReasonHidesNoEarlierChange) {
-  for (const std::string_view reason : {"hang-up", "successor", "event"}) {
-    SCOPED_TRACE(reason);
-    memory.reset();
-    start(true);
-    receive_configuration();
-    stream.pmus[0].phasors[0].scale *= 1.01;
-    receive_data(5);
-    volts.clear();
-    c37118::PmuData event = sample_data();
-    event.phasors[0] *= std::polar(1.0, 0.1);
-    if (reason == "hang-up") session->start(now);
-    if (reason == "successor") memory = session->memory();
-    if (reason == "successor") start(true);
-    receive(sample_frame(stream, noon, reason == "event" ? event : sample_data()));
-    receive_configuration();
-    EXPECT_EQ(std::ranges::count(volts, 1320), 6);
-  }
-}
-
-TEST_F(SessionTest, DISABLED_AChangeWithASignHidesNoEarlierOneWithNone) {
+TEST_F(SessionTest, AHangUpDatesNoChange) {
   start(true);
   receive_configuration();
   stream.pmus[0].phasors[0].scale *= 1.01;
   receive_data(5);
-  ASSERT_EQ(std::ranges::count(std::exchange(volts, {}), 1307), 5);
-  stream.pmus[0].phasors[0].scale *= 2;
-  stream.pmus[0].change_count += 2;
-  receive_data(1, configuration_changing);
+  session->start(now);
+  receive_data(1);
   receive_configuration();
-  ASSERT_EQ(std::ranges::count(volts, 1320), 1);
-  PROMISE();
-  EXPECT_EQ(volts.size() - 1 + guesses + retractions.size(), 5U) << "a second copy or a mark for each";
+  EXPECT_EQ(std::ranges::count(volts, 1320), 6);
 }
 
-TEST_F(SessionTest, AChangeThatIsAnnouncedOrShowsInTheDataPutsNoEarlierFrameInDoubt) {
-  for (const std::string_view sign : {"announced hang-up", "large hang-up", "jump"}) {
-    SCOPED_TRACE(sign);
-    start(true);
-    receive_configuration();
-    volts.clear();
-    const std::uint16_t status = sign == "announced hang-up" ? configuration_changing : 0;
-    receive_data(1, status);
-    receive_configuration();
-    receive_data(5, status);
-    stream.pmus[0].phasors[0].scale *= sign == "large hang-up" ? 1.1 : 1.03;
-    sign == "jump" ? receive_data(1) : session->start(now);
-    receive_configuration();
-    EXPECT_EQ(volts, right(sign == "jump" ? 7 : 6));
+TEST_F(SessionTest, ASuccessorThatMayHaveMissedFramesWaitsForAPushedConfiguration) {
+  start(false);
+  receive_configuration();
+  memory = session->memory();
+  for (const bool reloads : {true, false}) {
+    unbroken = reloads;
+    start(false);
+    receive_data(1);
+    EXPECT_EQ(session->frames_held(), reloads ? 0U : 1U);
+    EXPECT_TRUE(session->is_sighted());
   }
 }
 
@@ -661,107 +538,6 @@ TEST_F(SessionTest, AJumpAmongFramesThatNoEarlierConfigurationFitsMarksThoseBefo
   }
 }
 
-TEST_F(SessionTest, DISABLED_APdcsUnannouncedChangeBeforeItsFirstConfigurationIsMarked) {
-  stream.pmus.push_back(sample_pmu(8));
-  start(false);
-  receive_both(5, 0, 0);
-  stream.pmus[0].phasors[0].scale *= 2;
-  receive_both(5, 0, 0);
-  receive_configuration();
-  PROMISE();
-  EXPECT_EQ(volts, right(5));
-}
-
-TEST_F(SessionTest, FramesOfAConfigurationThatCameAndWentUnannouncedAreRetracted) {
-  stream.pmus.push_back(sample_pmu(8));
-  for (const bool resizes : {false, true}) {
-    start(false);
-    receive_configuration();
-    receive_both(5, 0, 0);
-    stream.pmus[0].phasors[0].scale *= 2;
-    receive_both(5, 0, 0);
-    stream.pmus[0].phasors[0].scale /= 2;
-    stream.pmus[0].format.float_phasors = resizes;
-    for (c37118::Pmu& pmu : stream.pmus) pmu.change_count += 2;
-    receive_configuration();
-    EXPECT_EQ(std::exchange(retractions, {}), std::vector(10, PmuIds{stream.pmus[0].id}));
-
-    receive_both(5, 0, 0);
-    c37118::PmuData fault = sample_data();
-    fault.phasors[0] /= 2;
-    Bytes frame;
-    encode_data(frame, stream, c37118::stamp_of(noon, stream.time_base), std::vector{fault, fault});
-    receive(frame);
-    receive_configuration();
-    EXPECT_TRUE(retractions.empty()) << "a later jump is the grid's";
-  }
-}
-
-TEST_F(SessionTest, FramesHeldSinceAnEarlierEditAreNotTakenForThoseOfTheNext) {
-  for (const bool is_soon : {true, false}) {
-    start(false);
-    receive_configuration();
-    if (!is_soon) now += 5min;
-    receive_data(2, configuration_changing);
-    receive_data(5);
-    stream.pmus[0].phasors[0].scale *= 2;
-    receive_configuration();
-    // With no change before it, the fall can only be of this one, which has corrected a wrong scale.
-    EXPECT_EQ(std::exchange(only_for_archive, 0), is_soon ? 10 : 0);
-  }
-}
-
-TEST_F(SessionTest, DISABLED_FramesHeldSinceAnEarlierEditAreMarkedAtASmallOne) {
-  start(false);
-  receive_configuration();
-  receive_data(2, configuration_changing);
-  receive_data(5);
-  stream.pmus[0].phasors[0].scale *= 1.03;
-  receive_configuration();
-  PROMISE();
-  EXPECT_EQ(only_for_archive, 10);
-}
-
-TEST_F(SessionTest, HeldFramesAreMarkedIfTheConfigurationThatUndoesTheirChangeComesFirst) {
-  for (const bool rescales : {true, false}) {
-    start(false);
-    receive_configuration();
-    receive_data(5, configuration_changing);
-    if (rescales) stream.pmus[0].phasors[0].scale *= 2;
-    receive_data(4);
-    if (rescales) stream.pmus[0].phasors[0].scale /= 2;
-    stream.pmus[0].change_count += 2;
-    receive_configuration();
-    EXPECT_EQ(std::exchange(guesses, 0), rescales ? 4 : 0);
-  }
-}
-
-TEST_F(SessionTest, AChangeCountThatStartsAgainRetractsOnlyTheFramesSinceAJump) {
-  stream.pmus[0].change_count = 7;
-  start(false);
-  receive_configuration();
-  receive_data(5);
-  stream.pmus[0].phasors[0].scale *= 2;
-  receive_data(3);
-  stream.pmus[0].phasors[0].scale /= 2;  // The restart undoes it.
-  stream.pmus[0].change_count = 0;
-  receive_configuration();
-  EXPECT_EQ(retractions.size(), 3U);
-}
-
-TEST_F(SessionTest, DISABLED_AnEventBeforeADevicesRestartIsNotMarked) {
-  stream.pmus[0].change_count = 7;
-  start(false);
-  receive_configuration();
-  receive_data(5);
-  receive_event(3);
-  stream.pmus[0].change_count = 0;
-  receive_configuration();
-  receive_event(3);
-  PROMISE();
-  EXPECT_TRUE(retractions.empty());
-}
-
 // Even a count that moved by 1 may have started again in between.
 TEST_F(SessionTest, AJumpAmongAResizedDevicesHeldFramesMarksThoseBeforeIt) {
   for (const int changes : {0, 1, 2}) {
@@ -777,61 +553,10 @@ TEST_F(SessionTest, AJumpAmongAResizedDevicesHeldFramesMarksThoseBeforeIt) {
   }
 }
 
-TEST_F(SessionTest, DISABLED_AnEventAmongAResizedDevicesHeldFramesMarksNone) {
-  start(false);
-  receive_configuration();
-  receive_data(3);
-  stream.pmus[0].format.float_phasors = !stream.pmus[0].format.float_phasors;
-  stream.pmus[0].change_count += 1;
-  receive_data(5);
-  receive_event(2);
-  receive_configuration();
-  PROMISE();
-  EXPECT_EQ(guesses, 0);
-}
-
-TEST_F(SessionTest, AnswersConfirmFramesWhileBit10IsUpOnceTheDataHaveShownTheChange) {
-  start(true);
-  receive_configuration();
-  receive_data(3);
-  stream.pmus[0].phasors[0].scale *= 2;
-  receive_data(1, configuration_changing);
-  receive_configuration();
-  receive_data(5, configuration_changing);
-  receive_configuration();
-  receive_data(2, configuration_changing);
-  EXPECT_EQ(std::exchange(volts, {}), right(11));
-  stream.pmus[0].phasors[0].scale *= 1.005;
-  receive_configuration();
-  receive_data(1, configuration_changing);
-  EXPECT_EQ(volts.size(), 2U + 1);
-}
-
-TEST_F(SessionTest, FramesBetweenAnEarlyConfigurationAndItsChangeAreRetracted) {
-  for (const bool takes_commands : {false, true}) {
-    for (const bool is_early : {false, true}) {
-      start(takes_commands);
-      receive_configuration();
-      receive_data(2, configuration_changing);
-      receive_configuration();
-      c37118::Configuration next = stream;
-      next.pmus[0].phasors[0].scale *= 2;
-      if (!is_early) stream = next;
-      for (int i = 0; i < 2; ++i) {
-        receive(encode_configuration(next));
-        receive_data(3, configuration_changing);
-      }
-      stream = next;
-      receive_data(1);
-      EXPECT_EQ(std::exchange(retractions, {}).size(), is_early ? 6U : 0U);
-    }
-  }
-}
-
 TEST_F(SessionTest, ALesserKindConfirmsNoFrameWhileTheBetterMayStillCome) {
-  start(true);
   c37118::Configuration lesser = stream;
-  lesser.type = FrameType::cfg3;
+  stream.type = preferred = FrameType::cfg3;
+  start(true);
   lesser.pmus[0].phasors[0].scale *= 2;
   receive(encode_configuration(lesser));
   session->on_tick(now += 1s);
@@ -885,17 +610,18 @@ TEST_F(SessionTest, ASuccessorKnowsThatTheStreamWasAPdcs) {
   }
   memory = session->memory();
   start(false);
-  EXPECT_TRUE(session->has_had_several());
+  EXPECT_TRUE(session->needs_pmu_ids());
 }
 
 TEST(StationSplit, APdcsLastPmuIsNotTakenForTheStationThatHasTheStreamsId) {
   c37118::Configuration stream = sample_stream(1);
   stream.pmus = {sample_pmu(4)};
-  const auto has_it = [&](const std::vector<WantedStation>& wanted, bool has_had_several) {
-    return StationSplit(stream, wanted, [](const std::string&) {}, {}, has_had_several).has(1);
+  const auto has_it = [&](const std::vector<WantedStation>& wanted, bool needs_pmu_ids) {
+    return StationSplit(stream, wanted, [](const std::string&) {}, {}, needs_pmu_ids).has(1);
   };
   EXPECT_TRUE(has_it({{1}}, false));
   EXPECT_FALSE(has_it({{1}}, true));
+  EXPECT_TRUE(has_it({{1, 4}}, true));
   EXPECT_FALSE(has_it({{1}, {4}}, false));
 }
 
@@ -976,11 +702,10 @@ TEST(StationSplit, AStationThatOnlyOneConfigurationHasIsMarkedAsInDoubt) {
   after.pmus = {sample_pmu(14), sample_pmu(16)};
   StationSplit split(after, std::vector<WantedStation>{{14}, {15}, {16}}, [](const std::string&) {}, before);
   using Doubts = std::map<StationId, frames::Doubt>;
-  const auto retracted = std::make_shared<const PmuIds>(PmuIds{16});
   const auto doubts = [&](Fit fit) {
     const Bytes frame = sample_frame(after, noon);
     Doubts seen;
-    split.split(c37118::read_header(frame).value(), frame, {.fit = fit, .retracted = retracted},
+    split.split(c37118::read_header(frame).value(), frame, {.fit = fit},
                 [&](const frames::ConfigurationPtr& configuration, ByteView) {
                   seen[configuration->station] = configuration->doubt;
                 });
@@ -988,7 +713,9 @@ TEST(StationSplit, AStationThatOnlyOneConfigurationHasIsMarkedAsInDoubt) {
   };
   EXPECT_EQ(doubts(Fit::second), (Doubts{{14, none}, {15, retraction}, {16, guess}}));
   EXPECT_EQ(doubts(Fit::guess), (Doubts{{14, guess}, {16, guess}}));
-  EXPECT_EQ(doubts(Fit::retraction), (Doubts{{16, retraction}}));
+  EXPECT_EQ(doubts(Fit::unsure), (Doubts{{14, guess}, {16, guess}}));
+  split.rely_on_sightings();
+  EXPECT_EQ(doubts(Fit::unsure), (Doubts{{14, none}, {16, none}}));
   EXPECT_EQ(doubts(Fit::first), (Doubts{{14, none}, {16, none}}));
 }
 

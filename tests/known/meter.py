@@ -24,6 +24,7 @@ class Meter(PlainDevice):
         self.circuit = circuit
         self.name = "SUB"
         self.hz = 60.0  # That of the grid, by which phasors turn.
+        self.pmu_ids = {}  # By station, where they differ.
         self.claimed_hz = {}
         self.statuses = defaultdict(int)
         self.forge = lambda station, readings: readings
@@ -51,8 +52,8 @@ class Meter(PlainDevice):
             phasors = list(self.forge(station, self.circuit.readings(station)))
             bits = list(self.forge_bits(self.circuit.bits(station)))
             labels = phasors + [f"A{n}" for n in range(len(self.analogs))] + bits + [""] * (-len(bits) % 16)
-            body += struct.pack(">16s5H", self.name.encode().ljust(16), station, FLOAT_PHASORS_AND_FREQUENCY,
-                                len(phasors), len(self.analogs), bool(bits))
+            body += struct.pack(">16s5H", self.name.encode().ljust(16), self.pmu_ids.get(station, station),
+                                FLOAT_PHASORS_AND_FREQUENCY, len(phasors), len(self.analogs), bool(bits))
             body += "".join(label.ljust(16) for label in labels).encode()
             body += b"".join(struct.pack(">BxH", label[0] != "V", 1) for label in phasors)
             body += b"".join(struct.pack(">I", unit) for _, unit in self.analogs)

@@ -261,6 +261,21 @@ def test_frames_that_are_stamped_ahead_are_archived(lab):
     assert {row["quality"] for row in rows} == {"stamp far from now"}
 
 
+def test_an_agent_that_restarts_loses_only_its_downtime_and_completeness_says_so(lab):
+    site = lab.wired(by_agent=[1]).begin()
+    start = next_second()
+    time.sleep(0.5)
+    killed = time.time()
+    site.agents[1].kill()
+    time.sleep(1)
+    site.spawn("agent", 1, site.meters[1].address)
+    downtime = time.time() - killed
+    _, end = let_pass(2)
+    promise_archived(site, 1, start, end, spare=(downtime + 0.3) * site.rate)
+    [report] = rows_of(site.query("completeness", start, end, "--stations", 1))
+    assert int(report["due"]) - int(report["present"]) == site.lacking(1, start, end) > 0
+
+
 def test_a_killed_agents_successor_marks_what_it_misread(lab):
     site = lab.wired(pushing=[1], by_agent=[1])
     meter = site.meters[1]
@@ -279,7 +294,7 @@ def test_a_killed_agents_successor_marks_what_it_misread(lab):
 
     def is_marked():
         rows = rows_of(site.query("export", *span, "--stations", 1))
-        return rows and all("conflict" in row["quality"] for row in rows)
+        return rows and all(row["quality"] == "unknown configuration" for row in rows)
 
     promise(soon(is_marked, 15), "frames that may have been misread have no remark")
 

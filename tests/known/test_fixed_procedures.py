@@ -571,6 +571,7 @@ def test_commission_confirms_its_own_table_on_an_export_with_corrections(lab):
     def turn(row):
         return {"correction_angle": 120 * ((row["station"], row["channel"]) == ("3", "V"))}
 
+    earlier = let_pass(1)
     edit_rows(wrong, turn)
     site.stage("staged", lambda staged: edit_rows(staged / "channels.csv", turn))
     site.change_model("model activate", "staged")
@@ -581,6 +582,7 @@ def test_commission_confirms_its_own_table_on_an_export_with_corrections(lab):
         return len({row["station"] for row in rows}) == 6 and "corrected" in rows[0] and done.stdout
 
     (folder / "readings.csv").write_text(wait_for(export, "readings under the wrong table"))
+    assert {row["correction_ratio"] for row in rows_of(site.query("export", *earlier))} == {"1"}
     options = "commission", *tables[:4], "--readings", folder / "readings.csv"
     assert meridian(*options, "--channels", wrong, "--out", first, check=False).returncode == 3
     again = meridian(*options, "--channels", first, "--out", second, check=False)

@@ -20,32 +20,8 @@ def unit(lab, folder, name):
         promise(False, what)
 
 
-def test_an_unannounced_change_of_scale_is_not_misread_live(lab):
-    unit(lab, "devices", "AnUnannouncedChangeOfScaleIsNotMisreadLive")
-
-
-def test_a_pdcs_change_before_its_first_configuration_is_marked(lab):
-    unit(lab, "devices", "APdcsUnannouncedChangeBeforeItsFirstConfigurationIsMarked")
-
-
-def test_frames_held_since_an_earlier_edit_are_marked_at_a_small_one(lab):
-    unit(lab, "devices", "FramesHeldSinceAnEarlierEditAreMarkedAtASmallOne")
-
-
-def test_an_event_before_a_devices_restart_is_not_marked(lab):
-    unit(lab, "devices", "AnEventBeforeADevicesRestartIsNotMarked")
-
-
-def test_an_event_among_a_resized_devices_held_frames_is_not_marked(lab):
-    unit(lab, "devices", "AnEventAmongAResizedDevicesHeldFramesMarksNone")
-
-
 def test_a_concentrators_secret_keeps_no_mac_frame_out(lab):
     unit(lab, "concentrator", "AForgerWithAConcentratorsSecretKeepsNoMacFrameOut")
-
-
-def test_integer_copies_under_two_kinds_of_configuration_are_one_frame(lab):
-    unit(lab, "replica", "IntegerCopiesAreOneFrameThoughTwoKindsRoundTheirScaleApart")
 
 
 def test_a_third_store_restarts_while_two_are_gone(lab):
@@ -54,14 +30,6 @@ def test_a_third_store_restarts_while_two_are_gone(lab):
 
 def test_a_power_cut_just_after_a_disk_has_caught_up_is_no_loss(lab):
     unit(lab, "store", "AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk")
-
-
-def test_a_pushed_change_at_the_rise_of_bit_10_is_marked_though_no_phasor_shows_it(lab):
-    unit(lab, "devices", "APushedChangeThatNoPhasorShowsIsKeptUnderBothIfItCameAsBit10Rose")
-
-
-def test_a_change_with_a_sign_hides_no_earlier_one(lab):
-    unit(lab, "devices", "AChangeWithASignHidesNoEarlierOneWithNone")
 
 
 def test_a_store_on_a_full_disk_catches_up(lab):

@@ -6,7 +6,6 @@
 #include "replica/gather/feed.hpp"
 #include "replica/solve/area_frequencies.hpp"
 #include "site/in_memory.hpp"
-#include "support/known.hpp"
 #include "world/cluster/tiny_grid.hpp"
 
 namespace meridian::estimator {
@@ -77,7 +76,7 @@ TEST_F(SlotReadingsTest, ACopyUnderAnotherConfigurationIsARivalOnlyIfItReadsOthe
   EXPECT_EQ(seen().rivals.size(), 1U);
 }
 
-TEST_F(SlotReadingsTest, DISABLED_IntegerCopiesAreOneFrameThoughTwoKindsRoundTheirScaleApart) {
+TEST_F(SlotReadingsTest, IntegerCopiesAreOneFrameThoughTwoKindsRoundTheirScaleApart) {
   world::RingStation device(*model_, plain_station, {});
   c37118::Configuration stream = device.configuration->parsed;
   stream.pmus[0].format.float_phasors = false;
@@ -93,8 +92,8 @@ TEST_F(SlotReadingsTest, DISABLED_IntegerCopiesAreOneFrameThoughTwoKindsRoundThe
                   Fingerprinter(1, 2).of(record), via++);
   }
   ASSERT_LT(error_of(plain_station), 1e-3);
-  PROMISE();
   EXPECT_TRUE(seen().rivals.empty());
+  EXPECT_EQ(seen().stations[plain_station].also_via, 8);
 }
 
 TEST_F(SlotReadingsTest, AFloodOfRivalsLeavesRoomForTheOtherPath) {

@@ -171,15 +171,13 @@ class Agent {
         disk_(open_disk(folder_)),
         lock_(lock_folder(folder_)),
         spool_(*disk_, id_, options.spool_bytes_max, run_writes()),
-        session_file_(*disk_, devices::name_of_stream(address_in(options)), run_writes()),
+        session_file_(*disk_, devices::name_of_stream(address_in(options))),
         hub_(loop, site_),
         links_(hub_, tls_of(*site_, id_)),
         route_(station::route_of(*site_, id_, own_time())),
         sender_(route_, links_, spool_,
-                {.on_outcome =
-                     [this](Instant, const station::SpooledFrame&, station::Outcome outcome) {
-                       ++outcomes_.at(static_cast<std::size_t>(outcome));
-                     }},
+                {.on_outcome = [this](Instant, const station::SpooledFrame& spooled,
+                                      station::Outcome outcome) { on_outcome(spooled, outcome); }},
                 {.datagrams = options.datagrams, .seed = id_, .clock = read_boot_clock}),
         ports_(loop),
         reader_(loop, ports_, address_in(options),
@@ -187,12 +185,18 @@ class Agent {
                      [this, wanted = devices::WantedStation{id_, address_in(options).pmu_id}](
                          const c37118::Configuration& stream) {
                        split_.emplace(stream, std::span(&wanted, 1), complain, std::exchange(stream_, stream),
-                                      reader_.has_had_several());
+                                      reader_.needs_pmu_ids());
+                       if (const auto& unnamed = split_->unnamed_pmu())
+                         complain(
+                             fmt::format("if PMU {0} is this station, put pmu={0} in its address: an agent "
+                                         "with a new spool needs that",
+                                         unnamed->pmu_id.value()));
                        session_changed_ = true;
                      },
                  .on_data = [this](const c37118::Header& header, ByteView frame,
                                    const devices::Arrival& arrival) { on_data(header, frame, arrival); },
-                 .on_trouble = complain},
+                 .on_trouble = complain,
+                 .on_sighting = std::bind_front(&Agent::on_sighting, this)},
                 std::move(inherited)),
         timer_(loop, [this] { tick(); }),
         asked_to_hand_over_(loop, net::Event::On::signal, SIGUSR2,
@@ -207,6 +211,7 @@ class Agent {
     };
     log::info("spool {} holds {} frames", folder_.string(), sender_.unsettled());
     sender_.recall(read_told_times(*disk_));
+    if (site_->allows(site::Release::v0_4)) reader_.require_pmu_ids();
     session_file_.restore(reader_, reader_.has_inherited_a_port());
     timer_.start_in(sync_interval);
     asked_to_hand_over_.start();
@@ -219,10 +224,7 @@ class Agent {
     if (running_sync_) running_sync_();
     net::run_on(writing_.loop(), [] {}).wait();
     spool_.sync();
-    session_file_.sync_frames();
     session_file_.take_save(reader_, true)();
-    // Only a later frame would show in their log that they have been confirmed.
-    if (reader_.frames_unconfirmed() == 0) session_file_.remove_frames();
     if (has_new_time()) save_told_times(*disk_, sender_.told_times());
     report();
     return stops ? std::nullopt : std::move(handed_over_);
@@ -236,19 +238,41 @@ class Agent {
   }
 
   void on_data(const c37118::Header& header, ByteView stream_frame, const devices::Arrival& arrival) {
-    session_file_.note_frame(reader_, stream_frame, arrival);
-    split_->split(
-        header, stream_frame, arrival, [&](const frames::ConfigurationPtr& configuration, ByteView frame) {
-          const auto placement = frames::place(*configuration, frame, site_->settings.rate);
-          if (std::exchange(config_, configuration->tag) != configuration->tag)
-            sender_.set_configuration(*configuration);
-          const Slot slot = placement ? placement->slot : 0;
-          if (placement) devices_epoch_ = site_->settings.rate.time_of(slot) - arrival.at;
-          const Duration held = net::steady_clock() - arrival.at;
-          sender_.submit(wall_clock(), slot, frame, prover_.prove_next(*configuration, frame, last_link_),
-                         arrival.live || held < held_live_max,
-                         birth_of(sender_, site_->settings.rate.time_of(slot), arrival));
-        });
+    if (relies_on_sightings_ && reader_.is_sighted()) split_->rely_on_sightings();
+    split_->split(header, stream_frame, arrival,
+                  [&](const frames::ConfigurationPtr& configuration, ByteView frame) {
+                    const auto placement = frames::place(*configuration, frame, site_->settings.rate);
+                    const Slot slot = placement ? placement->slot : 0;
+                    if (placement) devices_epoch_ = site_->settings.rate.time_of(slot) - arrival.at;
+                    submit(*configuration, slot, frame, prover_.prove_next(*configuration, frame, last_link_),
+                           arrival, true);
+                  });
+  }
+
+  // A site that isn't upgraded refuses them, and would take a live one for a fault of the station. They are
+  // sent all the same, as the bundle may be older than the upgrade: the first that is saved tells.
+  void on_sighting(const devices::StreamSighting& sighting, const devices::Arrival& arrival) {
+    split_->split(sighting, [&](const frames::ConfigurationPtr& configuration, ByteView frame) {
+      submit(*configuration, frames::place_sighting(frame, site_->settings.rate).value().slot, frame,
+             prover_.prove(*configuration, frame), arrival, relies_on_sightings_);
+    });
+  }
+
+  void submit(const frames::StationConfiguration& configuration, Slot slot, ByteView frame, ByteView proof,
+              const devices::Arrival& arrival, bool may_be_live) {
+    if (std::exchange(config_, configuration.tag) != configuration.tag)
+      sender_.set_configuration(configuration);
+    const bool is_fresh = arrival.live || net::steady_clock() - arrival.at < held_live_max;
+    sender_.submit(wall_clock(), slot, frame, proof, may_be_live && is_fresh,
+                   birth_of(sender_, site_->settings.rate.time_of(slot), arrival));
+  }
+
+  void on_outcome(const station::SpooledFrame& spooled, station::Outcome outcome) {
+    if (frames::is_sighting(spooled.frame)) {
+      relies_on_sightings_ |= outcome == station::Outcome::acknowledged;
+    } else {
+      ++outcomes_.at(static_cast<std::size_t>(outcome));
+    }
   }
 
   // Waits for a moment at which no frame is half read or held. Those that stay held pass by the session's
@@ -263,7 +287,7 @@ class Agent {
     hand_over_timer_->start_in(5ms);
   }
 
-  // Otherwise the next process would put them in conflict for a small change that is made meanwhile.
+  // The next process may start too late for that, or find that the device has been changed.
   void confirm_last_frames() {
     reader_.confirm();
     devices::await_last_answers(loop_, [this] { return !reader_.awaits_an_answer(); });
@@ -304,10 +328,7 @@ class Agent {
       report();
     }
     if (running_sync_) return;
-    running_sync_ = [this] {
-      spool_.sync();
-      session_file_.sync_frames();
-    };
+    running_sync_ = [this] { spool_.sync(); };
     // Held frames are nowhere else. The spool comes first, as it has those that have just been released.
     if (const bool holds = reader_.frames_held() > 0; std::exchange(session_changed_, holds) || holds) {
       running_sync_ = [sync = running_sync_, save = session_file_.take_save(reader_, false)] {
@@ -383,6 +404,7 @@ class Agent {
   std::optional<c37118::Configuration> stream_;
   std::optional<devices::StationSplit> split_;
   std::optional<wire::ConfigTag> config_;
+  bool relies_on_sightings_ = site_->allows(site::Release::v0_4);
 
   std::array<std::uint64_t, 3> outcomes_{};  // By station::Outcome.
   std::vector<NodeId> paths_;

@@ -67,11 +67,6 @@ void SpoolWriter::remove(std::string name) {
   });
 }
 
-void SpoolWriter::skip_sync() {
-  const std::scoped_lock lock(unsynced_mutex_);
-  unsynced_.clear();
-}
-
 void SpoolWriter::sync() {
   std::unique_lock lock(unsynced_mutex_);
   const auto files = std::exchange(unsynced_, {});

@@ -24,8 +24,6 @@ class SpoolWriter {
   void remove(std::string name);
   // Makes all that has been written durable. It blocks, and may be on any thread.
   void sync();
-  // In place of that, for files that needn't outlast a power cut: it closes those that are finished.
-  void skip_sync();
 
   // Whether a record before this sequence number still waits to be written.
   [[nodiscard]] bool is_behind(wire::Sequence end) const { return waiting_bytes_ > 0 && done_through_ < end; }

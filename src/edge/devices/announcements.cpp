@@ -59,10 +59,6 @@ Announcements::Edges Announcements::take(ByteView frame) {
   return edges;
 }
 
-std::size_t Announcements::count_in(ByteView frame) const {
-  return std::ranges::count_if(offsets_, [&](std::size_t offset) { return announces(frame, offset); });
-}
-
 std::size_t Announcements::count() const { return bits_.size() - std::ranges::count(bits_, Bit::down); }
 
 void Announcements::clear() { std::ranges::fill(bits_, Bit::down); }

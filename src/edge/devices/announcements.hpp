@@ -19,9 +19,8 @@ class Announcements {
   // For each configuration that comes, before it is adopted.
   void note(const c37118::Configuration& old, const c37118::Configuration& next);
   void adopt(const c37118::Configuration& configuration);
-  // These two want a frame of the adopted configuration's size.
+  // It wants a frame of the adopted configuration's size.
   Edges take(ByteView frame);
-  [[nodiscard]] std::size_t count_in(ByteView frame) const;
 
   [[nodiscard]] std::size_t count() const;  // In the last frame.
   void clear();

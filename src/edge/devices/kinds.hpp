@@ -12,7 +12,12 @@ class Kinds {
  public:
   explicit Kinds(c37118::FrameType preferred);
 
-  [[nodiscard]] c37118::FrameType preferred() const { return kinds_.front(); }
+  // A CFG-1 needn't tell what a device does, and one whose CFG-3 is preferred may have a scale that only that
+  // kind tells.
+  [[nodiscard]] bool confirms(c37118::FrameType kind) const {
+    return kind == kinds_.front() ||
+           (kinds_.front() != c37118::FrameType::cfg3 && kind != c37118::FrameType::cfg1);
+  }
   [[nodiscard]] std::size_t rank_of(c37118::FrameType kind) const;  // 0 is the best.
   // For a connection that has left so many requests unanswered.
   [[nodiscard]] c37118::FrameType to_try(std::size_t unanswered) const;

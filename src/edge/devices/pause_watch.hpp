@@ -4,7 +4,7 @@
 #include <optional>
 #include <utility>
 
-#include "devices/session.hpp"
+#include "devices/arrival.hpp"
 
 namespace meridian::devices {
 

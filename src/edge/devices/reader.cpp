@@ -115,7 +115,8 @@ void DeviceReader::on_resolved(const net::Endpoint& device) {
 }
 
 bool DeviceReader::is_at_rest() const {
-  return !in_session_ || (stream_splitter_.is_between_frames() && datagram_splitter_.is_between_frames());
+  return !in_session_ || (stream_splitter_.is_between_frames() && datagram_splitter_.is_between_frames() &&
+                          !session_.owes_a_sighting());
 }
 
 DeviceSockets DeviceReader::hand_over() {
@@ -169,6 +170,11 @@ Session::Handlers DeviceReader::session_handlers() {
             handlers_.on_data(header, frame, pauses_.date(arrival, session_.time_of(header)));
           },
       .on_trouble = [this](const std::string& cause) { report(cause); },
+      .on_sighting =
+          [this](const StreamSighting& sighting) {
+            if (handlers_.on_sighting)
+              handlers_.on_sighting(sighting, pauses_.date({false, sighting.at}, sighting.pmus.front().time));
+          },
       .is_ours_alone = address_.group.empty()};
   if (address_.transport != Transport::push) handlers.send = [this](ByteView command) { send(command); };
   return handlers;

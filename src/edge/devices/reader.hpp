@@ -25,6 +25,8 @@ class DeviceReader {
     OnData on_data;
     // In words. Not repeated while the cause stays the same.
     std::function<void(const std::string& cause)> on_trouble;
+    // May be empty. The arrival is that of its configuration.
+    std::function<void(const StreamSighting&, const Arrival&)> on_sighting;
   };
 
   // The address has a stream id, and for push:// a data port.
@@ -57,18 +59,20 @@ class DeviceReader {
   [[nodiscard]] Session::Memory memory() const { return session_.memory(); }
   void recall(const Session::Memory& memory, bool unbroken) { session_.recall(memory, unbroken); }
   [[nodiscard]] bool has_inherited_a_port() const { return inherited_.datagrams.descriptor() >= 0; }
-  [[nodiscard]] bool has_had_several() const { return session_.has_had_several(); }
+  void require_pmu_ids() { session_.require_pmu_ids(); }
+  [[nodiscard]] bool needs_pmu_ids() const { return session_.needs_pmu_ids(); }
+  [[nodiscard]] bool is_sighted() const { return session_.is_sighted(); }
   [[nodiscard]] std::size_t frames_held() const { return session_.frames_held(); }
-  [[nodiscard]] std::size_t frames_unconfirmed() const { return session_.frames_unconfirmed(); }
 
-  // Before it is let go: only the device's next configuration can show that its last frames were misread.
+  // Before it is let go: only the device's next configuration can confirm its last frames.
   void confirm() {
     if (in_session_) session_.confirm(net::steady_clock());
+    send_due_command();
   }
   void give_up_held() { session_.give_up_held(); }
   [[nodiscard]] bool awaits_an_answer() const { return in_session_ && session_.awaits_an_answer(); }
 
-  // Whether no frame is half read.
+  // Whether no frame is half read, and no sighting untold.
   [[nodiscard]] bool is_at_rest() const;
   // Stops reading for good, unknown to the device. Not from a handler.
   DeviceSockets hand_over();

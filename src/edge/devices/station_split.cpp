@@ -8,38 +8,48 @@ namespace meridian::devices {
 
 StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const WantedStation> stations,
                            const std::function<void(const std::string& cause)>& on_trouble,
-                           const std::optional<c37118::Configuration>& before, bool has_had_several) {
+                           const std::optional<c37118::Configuration>& before, bool needs_pmu_ids) {
   const bool alone = stream.pmus.size() == 1;
-  // A lone device's PMU may go by another id than its stream. The last that is left of a PDC's is no such
-  // one.
   const bool is_lone_device =
-      alone && !has_had_several && std::ranges::none_of(stations, [&](const WantedStation& other) {
+      alone && !needs_pmu_ids && std::ranges::none_of(stations, [&](const WantedStation& other) {
         return !other.pmu_id && other.station == stream.pmus[0].id;
       });
   for (const auto& [station, pmu_id] : stations) {
     const std::uint16_t id =
         pmu_id.value_or(is_lone_device && stream.stream_id == station ? stream.pmus[0].id : station);
     if (const auto count = std::ranges::count(stream.pmus, id, &c37118::Pmu::id); count != 1) {
-      on_trouble(
-          fmt::format("its stream has {} PMUs with the id {}{}", count, id,
-                      count == 0 && !pmu_id ? "; if it goes by another, put pmu=N in its address" : ""));
+      const std::string remedy =
+          count > 0 ? ""
+          : alone ? fmt::format("; if PMU {0} is this station, put pmu={0} in its address", stream.pmus[0].id)
+          : pmu_id ? ""
+                   : "; if it goes by another, put pmu=N in its address";
+      on_trouble(fmt::format("its stream has {} PMUs with the id {}{}", count, id, remedy));
       continue;
     }
+    if (!pmu_id && id != station) unnamed_pmu_ = {station, id};
     std::size_t offset = 0;
     auto pmu = stream.pmus.begin();
     for (; pmu->id != id; ++pmu) offset += c37118::block_bytes(*pmu);
     const bool untouched = alone && (stream.stream_id == station || id == station);
     try {
-      // With no stamp, or the hash would depend on when the device was asked.
-      const Bytes frame = c37118::encode_configuration(
-          {stream.type, untouched ? stream.stream_id : station, stream.time_base, {*pmu}, stream.data_rate});
-      parts_.push_back({frames::parse_configuration(station, frame), offset, untouched});
+      // Never with the device's stamp, or the hash would depend on when the device was asked.
+      const auto stamped = [&](c37118::Stamp stamp) {
+        return frames::parse_configuration(
+            station, c37118::encode_configuration({stream.type,
+                                                   untouched ? stream.stream_id : station,
+                                                   stream.time_base,
+                                                   {*pmu},
+                                                   stream.data_rate},
+                                                  stamp));
+      };
+      parts_.push_back({stamped({}), stamped(frames::stamp_for_sighted_stream(stream.stream_id)),
+                        static_cast<std::size_t>(pmu - stream.pmus.begin()), offset, untouched});
     } catch (const Error& error) {
       on_trouble(error.what());
     }
   }
   if (!before || c37118::data_frame_bytes(*before) != c37118::data_frame_bytes(stream)) return;
-  const StationSplit earlier(*before, stations, [](const std::string&) {}, {}, alone && has_had_several);
+  const StationSplit earlier(*before, stations, [](const std::string&) {}, {}, alone && needs_pmu_ids);
   for (Part& part : parts_) part.is_new = !earlier.has(part.configuration->station);
   std::ranges::copy_if(earlier.parts_, std::back_inserter(departed_),
                        [&](const Part& part) { return !has(part.configuration->station); });
@@ -50,9 +60,8 @@ bool StationSplit::has(StationId station) const {
                              [&](const Part& part) { return part.configuration->station == station; });
 }
 
-void StationSplit::split(
-    const c37118::Header& header, ByteView frame, const Arrival& arrival,
-    const std::function<void(const frames::ConfigurationPtr&, ByteView frame)>& on_frame) {
+void StationSplit::split(const c37118::Header& header, ByteView frame, const Arrival& arrival,
+                         const OnFrame& on_frame) {
   const auto pass = [&](Part& part, frames::Doubt doubt) {
     const bool marked = doubt != frames::Doubt::none;
     if (marked && (!part.doubtful || part.doubtful->doubt != doubt))
@@ -63,19 +72,24 @@ void StationSplit::split(
           part.offset, part.configuration->shape.bytes - c37118::frame_bytes_min));
       c37118::finish_frame(frame_);
     }
-    on_frame(marked ? part.doubtful : part.configuration, part.untouched ? frame : ByteView(frame_));
+    on_frame(marked                 ? part.doubtful
+             : relies_on_sightings_ ? part.sighted
+                                    : part.configuration,
+             part.untouched ? frame : ByteView(frame_));
   };
   const Fit fit = arrival.fit;
   for (Part& part : parts_) {
-    const bool is_guess = fit == Fit::guess || (fit == Fit::second && part.is_new);
-    if (fit != Fit::retraction) {
-      pass(part, is_guess ? frames::Doubt::guess : frames::Doubt::none);
-    } else if (arrival.retracted->contains(part.configuration->pmu().id)) {
-      pass(part, frames::Doubt::retraction);
-    }
+    const bool is_guess = fit == Fit::guess || (fit == Fit::second && part.is_new) ||
+                          (fit == Fit::unsure && !relies_on_sightings_);
+    pass(part, is_guess ? frames::Doubt::guess : frames::Doubt::none);
   }
   if (fit != Fit::second) return;
   for (Part& part : departed_) pass(part, frames::Doubt::retraction);
+}
+
+void StationSplit::split(const StreamSighting& sighting, const OnFrame& on_frame) const {
+  for (const Part& part : parts_)
+    on_frame(part.sighted, frames::encode_sighting(*part.sighted, sighting.pmus.at(part.position)));
 }
 
 }  // namespace meridian::devices

@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "devices/session.hpp"
-#include "frames/station_configuration.hpp"
+#include "devices/arrival.hpp"
+#include "devices/sighting_log.hpp"
 
 namespace meridian::devices {
 
@@ -20,23 +20,34 @@ struct WantedStation {
 // make the same bytes.
 class StationSplit {
  public:
+  using OnFrame = std::function<void(const frames::ConfigurationPtr&, ByteView frame)>;
+
   // Stations that the stream lacks, or that are past the limits, go to `on_trouble` and are left out.
-  // `before` is the stream's configuration before this one, if it had any. `has_had_several` if
-  // any of its configurations had more than one PMU.
+  // `before` is the stream's configuration before this one, if it had any.
+  //
+  // Releases before 0.4 gave a stream's only PMU to the station with the stream's id, though it may be the
+  // last that is left of a PDC's. Without `needs_pmu_ids` that is still done, for readers that were set up
+  // then.
   StationSplit(const c37118::Configuration& stream, std::span<const WantedStation> stations,
                const std::function<void(const std::string& cause)>& on_trouble,
-               const std::optional<c37118::Configuration>& before = {}, bool has_had_several = false);
+               const std::optional<c37118::Configuration>& before = {}, bool needs_pmu_ids = true);
 
+  // The station that has been given a PMU by that old rule.
+  [[nodiscard]] const std::optional<WantedStation>& unnamed_pmu() const { return unnamed_pmu_; }
   [[nodiscard]] bool has(StationId station) const;
   // `frame` has the size that the configuration gives. The view passed on lasts only for the call.
   // A frame's second copy shows a doubt only for a station that both configurations have. Any other gets a
   // copy whose configuration says so, as does a guess.
-  void split(const c37118::Header& header, ByteView frame, const Arrival& arrival,
-             const std::function<void(const frames::ConfigurationPtr&, ByteView frame)>& on_frame);
+  void split(const c37118::Header& header, ByteView frame, const Arrival& arrival, const OnFrame& on_frame);
+  // Sightings always go under the configurations that say that their reader records them.
+  void split(const StreamSighting& sighting, const OnFrame& on_frame) const;
+  // From now on data frames do too. Call it only once the archive takes sightings.
+  void rely_on_sightings() { relies_on_sightings_ = true; }
 
  private:
   struct Part {
-    frames::ConfigurationPtr configuration;
+    frames::ConfigurationPtr configuration, sighted;
+    std::size_t position = 0;
     std::size_t offset = 0;  // Of its block, in the stream's body.
     bool untouched = false;
     bool is_new = false;
@@ -45,7 +56,9 @@ class StationSplit {
 
   std::vector<Part> parts_;
   std::vector<Part> departed_;  // Of the configuration before, if its frames had this size.
+  std::optional<WantedStation> unnamed_pmu_;
   Bytes frame_;
+  bool relies_on_sightings_ = false;
 };
 
 }  // namespace meridian::devices

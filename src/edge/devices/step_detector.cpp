@@ -8,7 +8,7 @@ namespace {
 
 // A jump is over 2% of the phasor and 8 times its usual move, which covers noise and the turning off the
 // nominal frequency. These are squares.
-constexpr double least_of_size = jump_share_least * jump_share_least;
+constexpr double least_of_size = 0.02 * 0.02;
 constexpr double least_of_usual = 8 * 8;
 constexpr double landing_miss_max = 0.1 * 0.1;  // Of the jump's length.
 constexpr double usual_frames = 16;

@@ -11,8 +11,6 @@ enum class Step : std::uint8_t {
   exchange  // Phasors took each other's values, which a grid hardly ever does.
 };
 
-constexpr double jump_share_least = 0.02;  // Of the phasor.
-
 // Follows one stream's phasors from frame to frame, under one configuration.
 class StepDetector {
  public:

@@ -1,6 +1,9 @@
 #include "output/aligner.hpp"
 
 #include <algorithm>
+#include <ranges>
+
+#include "c37118/data.hpp"
 
 namespace meridian::output {
 namespace {
@@ -23,19 +26,17 @@ bool is_due(const frames::StationConfiguration& configuration, Slot slot, SlotRa
                        : slot * data_rate % rate.per_second == 0;
 }
 
-// Whatever their kinds, names and positions, they give the same bytes the same meaning.
 bool read_alike(const frames::StationConfiguration& one, const frames::StationConfiguration& other) {
   if (one.hash == other.hash) return true;
-  const auto meaning = [](c37118::Pmu pmu) {
-    for (c37118::PhasorChannel& phasor : pmu.phasors)
-      phasor = {phasor.name, phasor.is_current, pmu.scales_phasors() ? phasor.scale : 1,
-                phasor.angle_offset_rad};
-    for (c37118::AnalogChannel& analog : pmu.analogs)
-      analog = {analog.name, 0, pmu.is_from_cfg3 ? analog.scale : 1, analog.offset};
-    return pmu;
+  // Analog values are passed on too, so a scale that only one of two kinds gives them is a difference.
+  const auto scale_alike = [&](std::size_t analog) {
+    return std::ranges::all_of(std::array{0.0, 1.0}, [&](double sent) {
+      return c37118::scaled_analog(one.pmu(), analog, sent) ==
+             c37118::scaled_analog(other.pmu(), analog, sent);
+    });
   };
-  return one.parsed.time_base == other.parsed.time_base &&
-         c37118::reads_like(meaning(one.pmu()), meaning(other.pmu()));
+  return c37118::mean_the_same(one.parsed, other.parsed) &&
+         std::ranges::all_of(std::views::iota(std::size_t{0}, one.pmu().analogs.size()), scale_alike);
 }
 
 }  // namespace

@@ -158,6 +158,7 @@ class Concentrator final : public node::Node {
             {"stations_on_time", awaited},
             {"troubled_stations", troubles},
             {"troubled_devices", devices_ ? devices_->troubles() : nlohmann::json::array()},
+            {"unnamed_pmus", devices_ ? devices_->unnamed_pmus() : nlohmann::json::array()},
             {"estimators", feed_.replicas_reached(now)},
             {"releasing", intake_.saver().is_spool_behind() || (devices_ && devices_->frames_released() > 0)},
             {"spooling", intake_.saver().has_spooled_frames()},

@@ -9,23 +9,21 @@
 namespace meridian::concentrator {
 
 // What the devices' readers leave to this concentrator's next process, in files like an agent's. Without them
-// a restart would forget the frames that the next configuration may show to be misread. It would also hold a
-// pushing device's frames until it describes itself, which may be only once a minute.
+// a restart would lose the frames that are held. It would also hold a pushing device's frames until it
+// describes itself, which may be only once a minute.
 class DeviceMemories {
  public:
   explicit DeviceMemories(node::Host& host);  // It blocks.
 
   // For a new reader, which must last until `forget`. It blocks if an earlier process left files.
   void restore(const std::string& stream, devices::DeviceReader& reader, bool pushes);
-  // These three pass over a stream that wasn't restored.
+  // These two pass over a stream that wasn't restored.
   void forget(const std::string& stream);
-  void note_frame(const std::string& stream, ByteView frame, const devices::Arrival& arrival);
   void note_configuration(const std::string& stream);
   void tick();
   // Nothing more is noted, and `finish` will save what the readers know now. They may go meanwhile.
   void close();
-  // It blocks. The frames of the `confirmed` streams can't be misread any more.
-  void finish(std::span<const std::string> confirmed);
+  void finish();  // It blocks.
 
  private:
   void run(std::function<void()> job);
@@ -42,14 +40,13 @@ class DeviceMemories {
   node::Host& host_;
   std::set<std::string> left_;  // The files that were there at the start.
   std::map<std::string, Memory> memories_;
-  Duration synced_at_{};
+  Duration held_saved_at_{};
   int jobs_running_ = 0;
-  std::atomic<std::size_t> writes_waiting_ = 0;
   bool is_closed_ = false;
   std::vector<std::function<void()>> last_saves_;
-  // Not the host's, which would wait for a hung disk before the devices are let go. Last, so that they stop
-  // first. A write mustn't wait for a sync.
-  node::ThreadWorker writing_, syncing_;
+  // Not the host's, which would wait for a hung disk before the devices are let go. Last, so that it stops
+  // first.
+  node::ThreadWorker saving_;
 };
 
 }  // namespace meridian::concentrator

@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include "base/log.hpp"
+#include "frames/sighting.hpp"
 #include "site/history.hpp"
 
 namespace meridian::concentrator {
@@ -77,10 +78,17 @@ TimeVerdict Intake::judge(Instant now, Duration steady, const Arrival& arrival) 
 
 void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr& configuration,
                   ByteView frame, ByteView proof, bool live, FrameAge age, Origin origin) {
-  const auto placement = frames::place(*configuration, frame, settings_.rate);
+  const auto placement = frames::place_frame_or_sighting(*configuration, frame, settings_.rate);
   const Instant stamp = placement ? stamp_of(*placement) : now;
   const bool on_time = placement && sockets_read_at_ < stamp + settings_.wait;
-  count(!live ? resent_ : on_time ? on_time_ : late_);
+  if (!frames::is_sighting(frame)) {
+    count(!live ? resent_ : on_time ? on_time_ : late_);
+  } else if (upgraded_from_ != std::numeric_limits<Slot>::max()) {
+    live = false;  // It says nothing of its station's health.
+    age.archive_only = true;
+  } else {
+    return saver_.refuse(station, origin);
+  }
   if (!placement) {
     if (live) station.note_trouble(Reason::undecodable_frame, settings_.rate.at_or_before(now));
     return saver_.refuse(station, origin);
@@ -126,7 +134,7 @@ bool Intake::take_again(Instant now, const SpoolRecord& kept) {
   const Reading& reading = kept.reading;
   const bool by_time_of_day = reading.boot != boot_ || kept.time_was_proven;
   const Duration waited = std::max(by_time_of_day ? now - reading.time : steady - reading.steady, 0us);
-  const auto placement = frames::place(*kept.configuration, kept.frame, settings_.rate);
+  const auto placement = frames::place_frame_or_sighting(*kept.configuration, kept.frame, settings_.rate);
   Station& station = find_plain_(kept.configuration->station);
   const Arrival arrival{
       .station = station,

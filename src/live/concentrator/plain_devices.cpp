@@ -12,6 +12,8 @@ constexpr Duration stand_in_stagger = 400ms;
 // Long enough for the concentrator that takes over to connect.
 constexpr Duration hand_over_time = 2s;
 constexpr Duration last_answer_patience = 1s;
+// Stores take a removed station's frames for a little longer than this.
+constexpr Duration sighted_after_removal = 20s;
 constexpr std::ptrdiff_t old_bindings_max = 8;
 constexpr Duration device_stamp_age_max = wire::feed_late_max + 1s;
 // Twice as long as the other nodes wait before they give this one up.
@@ -28,6 +30,7 @@ bool is_over_tcp(const devices::DeviceAddress& address) {
 
 void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest) {
   rate_ = site.settings.rate;
+  is_upgraded_ = site.allows(site::Release::v0_4);
   earliest_ = earliest < latest ? std::optional(rate_.time_of(earliest)) : std::nullopt;
   const site::NodeSpec* self = site.find_node(self_);
   const auto versions = site.models.between(earliest - rate_.slots_in(linger), latest + rate_.slots_in(lead));
@@ -50,6 +53,7 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
     stream.is_read_out = false;
     stream.dropped.reset();
     if (stream.stations.empty()) stream.dropped = {net::steady_clock(), rate_.time_of(earliest) - linger};
+    if (stream.dropped && stream.reader) stream.reader->confirm();
   }
   if (self != nullptr) bind_streams(site, *self, earliest, latest);
 }
@@ -97,6 +101,7 @@ void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& se
     if (std::ranges::equal(next, stream.bindings, are_alike)) continue;
     stream.bindings = std::move(next);
     if (stream.configuration) bind_stations(name, stream);
+    save_sighting(stream);
   }
 }
 
@@ -170,6 +175,8 @@ void PlainDevices::release() {
 // configuration. Its device may be wanted elsewhere, so only one that pushes is awaited for long.
 bool PlainDevices::may_owe_frames(const Stream& stream) {
   if (!stream.reader) return false;
+  if (stream.reader->awaits_an_answer() && net::steady_clock() - stream.dropped->first < last_answer_patience)
+    return true;
   const bool holds_frames = stream.reader->frames_held() > 0;
   const bool pushes = stream.address.transport == devices::Transport::push;
   const Duration patience = holds_frames && pushes ? configuration_wait_max : device_stamp_age_max - linger;
@@ -211,38 +218,27 @@ void PlainDevices::tick(Instant now, bool reaches_estimators, bool cut_off) {
   arm_watchdog();
 }
 
-// What is saved is from before the last answers, so the next process still marks a change that one shows.
 void PlainDevices::on_stop() {
   is_stopping_ = true;
   memories_.close();
-  const std::vector<std::string> confirmed = confirm_all();
+  confirm_all();
   // A slow disk mustn't keep stand-ins from the devices.
   watchdog_.reset();
   streams_.clear();
   release();
-  memories_.finish(confirmed);
+  memories_.finish();
 }
 
-// Otherwise the next process would put the last frames in conflict for any change that is made meanwhile.
-std::vector<std::string> PlainDevices::confirm_all() {
-  std::map<std::string, int> asked;
+// The next reader may start too late for that, or find that the device has been changed meanwhile.
+void PlainDevices::confirm_all() {
   for (auto& [name, stream] : streams_) {
-    if (!stream.reader || stream.reader->frames_held() > 0) continue;
-    stream.reader->confirm();
-    if (stream.reader->awaits_an_answer()) asked[name] = stream.configurations;
+    if (stream.reader) stream.reader->confirm();
   }
-  const auto has_answered = [&](const auto& entry) {
-    const auto found = streams_.find(entry.first);
-    return found != streams_.end() && found->second.reader && found->second.reader->is_connected() &&
-           !found->second.reader->awaits_an_answer();
+  const auto awaits_an_answer = [](const auto& entry) {
+    const std::optional<devices::DeviceReader>& reader = entry.second.reader;
+    return reader && reader->is_connected() && reader->frames_held() == 0 && reader->awaits_an_answer();
   };
-  devices::await_last_answers(loop_, [&] { return std::ranges::all_of(asked, has_answered); });
-  std::vector<std::string> confirmed;
-  for (const auto& entry : asked) {
-    if (has_answered(entry) && streams_.at(entry.first).configurations == entry.second)
-      confirmed.push_back(entry.first);
-  }
-  return confirmed;
+  devices::await_last_answers(loop_, [&] { return std::ranges::none_of(streams_, awaits_an_answer); });
 }
 
 void PlainDevices::review_tenure(const std::string& name, Stream& stream, bool reaches_estimators,
@@ -299,17 +295,20 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
               [this, &name, &stream](const c37118::Configuration& configuration) {
                 memories_.note_configuration(name);
                 stream.configuration_before = std::exchange(stream.configuration, configuration);
-                ++stream.configurations;
-                stream.has_had_several |= stream.reader->has_had_several();
+                stream.sighting.reset();
+                stream.needs_pmu_ids |= is_upgraded_ || stream.reader->needs_pmu_ids();
                 bind_stations(name, stream);
               },
-          .on_data =
-              [this, &name, &stream](const c37118::Header& header, ByteView frame,
-                                     const devices::Arrival& arrival) {
-                memories_.note_frame(name, frame, arrival);
-                on_data(stream, header, frame, arrival);
-              },
-          .on_trouble = [&name](const std::string& cause) { log::warn("device {}: {}", name, cause); }});
+          .on_data = [this, &stream](
+                         const c37118::Header& header, ByteView frame,
+                         const devices::Arrival& arrival) { on_data(stream, header, frame, arrival); },
+          .on_trouble = [&name](const std::string& cause) { log::warn("device {}: {}", name, cause); },
+          .on_sighting =
+              [this, &stream](const devices::StreamSighting& sighting, const devices::Arrival& arrival) {
+                stream.sighting = {sighting, arrival};
+                save_sighting(stream);
+              }});
+  stream.relies_on_sightings = is_upgraded_;
   if (is_over_tcp(stream.address)) stream.reader->keep_trying_for(lead + linger + 1s);
   memories_.restore(name, *stream.reader, stream.address.transport == devices::Transport::push);
 }
@@ -317,6 +316,7 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
 void PlainDevices::stop_reading(const std::string& name, Stream& stream) {
   if (stream.reader) stream.reader->give_up_held();
   memories_.forget(name);
+  stream.sighting.reset();
   stream.reader.reset();
 }
 
@@ -340,6 +340,20 @@ void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteVie
   released_bytes_ += sizeof(Released) + frame.size();
 }
 
+void PlainDevices::save_sighting(Stream& stream) {
+  if (!is_upgraded_ || !stream.sighting) return;
+  stream.relies_on_sightings = true;
+  for (auto binding = stream.bindings.begin(); binding != stream.bindings.end(); ++binding) {
+    binding->split->rely_on_sightings();
+    const auto next = std::next(binding);
+    if (binding->is_past && rate_.time_of(next->from_slot) < ticked_at_ - sighted_after_removal) continue;
+    binding->split->split(stream.sighting->first,
+                          [&](const frames::ConfigurationPtr& configuration, ByteView own) {
+                            on_frame_(configuration, own, stream.sighting->second);
+                          });
+  }
+}
+
 bool PlainDevices::may_release() const {
   return is_stopping_ || (released_in_turn_ < released_in_turn_max && has_room_());
 }
@@ -358,10 +372,21 @@ void PlainDevices::bind_stations(const std::string& name, Stream& stream) {
     const auto complain = [&](const std::string& cause) {
       if (!binding.is_past) log::warn("device {}: {}", name, stream.split_trouble = cause);
     };
-    binding.split =
-        std::make_shared<devices::StationSplit>(*stream.configuration, binding.stations, complain,
-                                                stream.configuration_before, stream.has_had_several);
+    binding.split = std::make_shared<devices::StationSplit>(
+        *stream.configuration, binding.stations, complain, stream.configuration_before, stream.needs_pmu_ids);
+    if (stream.relies_on_sightings) binding.split->rely_on_sightings();
   }
+}
+
+nlohmann::json PlainDevices::unnamed_pmus() const {
+  nlohmann::json list = nlohmann::json::array();
+  for (const auto& [name, stream] : streams_) {
+    const auto binding = std::ranges::find(stream.bindings, false, &Binding::is_past);
+    if (binding == stream.bindings.end() || !binding->split) continue;
+    if (const auto& unnamed = binding->split->unnamed_pmu())
+      list.push_back({{"station", unnamed->station}, {"pmu", unnamed->pmu_id.value()}});
+  }
+  return list;
 }
 
 nlohmann::json PlainDevices::troubles() const {

@@ -43,6 +43,8 @@ class PlainDevices {
   [[nodiscard]] std::size_t frames_released() const { return released_.size(); }  // And waiting for room.
   // The streams that it should read and can't, as a JSON array.
   [[nodiscard]] nlohmann::json troubles() const;
+  // As {station, pmu}, those that are read from a lone PMU with another id, which their address doesn't name.
+  [[nodiscard]] nlohmann::json unnamed_pmus() const;
 
  private:
   // Whose frames a stream carries under one model.
@@ -70,8 +72,10 @@ class PlainDevices {
     std::optional<Instant> wish_changed_at;
     bool was_asked_last = false;  // For its configuration, as it is about to be let go.
     std::optional<c37118::Configuration> configuration, configuration_before;
-    bool has_had_several = false;  // PMUs, as any of its readers here knew.
-    int configurations = 0;        // How many it has adopted.
+    bool needs_pmu_ids = false;  // As any of its readers here knew, or since the upgrade.
+    // The last of that configuration. A station that joins the stream needs it too.
+    std::optional<std::pair<devices::StreamSighting, devices::Arrival>> sighting;
+    bool relies_on_sightings = false;  // From its first after the site's upgrade.
     std::string split_trouble;
     std::optional<devices::DeviceReader> reader;
   };
@@ -91,6 +95,7 @@ class PlainDevices {
   void bind_streams(const site::Site& site, const site::NodeSpec& self, Slot earliest, Slot latest);
   void add_to_stream(const site::Site& site, const site::NodeSpec& self, const grid::Station& station);
   void on_data(Stream& stream, const c37118::Header& header, ByteView frame, const devices::Arrival& arrival);
+  void save_sighting(Stream& stream);
   void hand_on(devices::StationSplit& split, const c37118::Header& header, ByteView frame,
                const devices::Arrival& arrival);
   [[nodiscard]] bool may_release() const;
@@ -101,14 +106,14 @@ class PlainDevices {
   void review_tenure(const std::string& name, Stream& stream, bool reaches_estimators, bool cut_off);
   [[nodiscard]] static bool may_owe_frames(const Stream& stream);
   void arm_watchdog();
-  // The streams whose frames so far a last answer confirms.
-  std::vector<std::string> confirm_all();
+  void confirm_all();
   [[nodiscard]] bool is_asked_for(const Stream& stream) const;
 
   net::Loop& loop_;
   NodeId self_;
   SlotRate rate_;
   Instant ticked_at_;
+  bool is_upgraded_ = false;  // To release 0.4.
   bool is_stopping_ = false;
   std::optional<Instant> earliest_;  // While the clock is in doubt.
   OnFrame on_frame_;

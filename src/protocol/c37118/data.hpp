@@ -66,6 +66,9 @@ struct BlockLayout {
 // What turns RawBlock::unscaled_phasor into volts or amperes.
 Complex phasor_factor(const Pmu& pmu, std::size_t index);
 
+// The share of itself by which that can differ between a CFG-2 and a CFG-3 of one device. Zero for floats.
+double scale_rounding(const Pmu& pmu, std::size_t index);
+
 // An analog value with CFG-3's scale and offset. What CFG-2's unit means is up to the user.
 double scaled_analog(const Pmu& pmu, std::size_t index, double as_sent);
 

@@ -27,21 +27,25 @@ bool agree_across_kinds(const Pmu& left, const Pmu& right) {
       !std::ranges::equal(left.analogs, right.analogs, are_named_alike) ||
       !std::ranges::equal(left.digitals, right.digitals, have_like_bits))
     return false;
-  // A CFG-2 gives an integer's scale in whole steps, and a CFG-3 as a float. Rounding that costs more than a
-  // tenth of the standard's 1% is a difference all the same.
-  constexpr double step_of_cfg2 = 1e-5, float_error = 1.2e-7, rounding_share_max = 1e-3;
   for (std::size_t index = 0; index < left.phasors.size(); ++index) {
     const Complex factor = phasor_factor(left, index);
-    const double step =
-        left.format.float_phasors ? 0 : std::min(step_of_cfg2, rounding_share_max * std::abs(factor));
     const bool is_near =
-        std::abs(phasor_factor(right, index) - factor) <= step + float_error * std::abs(factor);
+        std::abs(phasor_factor(right, index) - factor) <= scale_rounding(left, index) * std::abs(factor);
     if (!is_near || left.phasors[index].is_current != right.phasors[index].is_current) return false;
   }
   return true;
 }
 
 }  // namespace
+
+// A CFG-2 gives an integer's scale in whole steps, and a CFG-3 as a float. Rounding that costs more than a
+// tenth of the standard's 1% is a difference all the same.
+double scale_rounding(const Pmu& pmu, std::size_t index) {
+  constexpr double step_of_cfg2 = 1e-5, float_error = 1.2e-7, share_max = 1e-3;
+  return pmu.format.float_phasors
+             ? 0
+             : std::min(share_max, step_of_cfg2 / std::abs(pmu.phasors[index].scale) + float_error);
+}
 
 bool read_alike(const Configuration& left, const Configuration& right) {
   return left.time_base == right.time_base && std::ranges::equal(left.pmus, right.pmus, reads_like);

@@ -34,6 +34,9 @@ ConfigurationPtr parse_configuration(StationId station, ByteView frame) {
     for (const Doubt doubt : {Doubt::guess, Doubt::retraction}) {
       if (header->stamp == stamp_for(doubt)) configuration.doubt = doubt;
     }
+    if (const auto id = static_cast<std::uint16_t>(header->stamp.fraction);
+        header->stamp == stamp_for_sighted_stream(id))
+      configuration.sighted_stream = id;
   }
   return std::make_shared<const StationConfiguration>(std::move(configuration));
 }
@@ -42,6 +45,8 @@ ConfigurationPtr with_doubt(const StationConfiguration& configuration, Doubt dou
   return parse_configuration(configuration.station,
                              c37118::encode_configuration(configuration.parsed, stamp_for(doubt)));
 }
+
+c37118::Stamp stamp_for_sighted_stream(std::uint16_t stream_id) { return {0xFFFF'FFD1, stream_id, 0}; }
 
 std::optional<Placement> place(FrameShape shape, ByteView frame, SlotRate rate) {
   if (frame.size() != shape.bytes) return std::nullopt;

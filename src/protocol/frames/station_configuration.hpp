@@ -38,6 +38,10 @@ struct StationConfiguration {
   StationId station = 0;
   Doubt doubt = Doubt::none;
 
+  // Set if its reader records sightings (sighting.hpp), so that its frames are good only as far as those
+  // confirm them. It is the id of the device's stream, which keeps two sources of one station apart. Like a
+  // doubt, it stands in the stamp.
+  std::optional<std::uint16_t> sighted_stream;
   Bytes frame;
   Digest hash{};
   c37118::Configuration parsed;
@@ -51,6 +55,7 @@ using ConfigurationPtr = std::shared_ptr<const StationConfiguration>;
 // id or stream id is `station`.
 ConfigurationPtr parse_configuration(StationId station, ByteView frame);
 ConfigurationPtr with_doubt(const StationConfiguration& configuration, Doubt doubt);
+c37118::Stamp stamp_for_sighted_stream(std::uint16_t stream_id);
 
 // What a data frame's header says of its time.
 struct Placement {

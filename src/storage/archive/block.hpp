@@ -32,9 +32,18 @@ using Stream = std::uint32_t;
 constexpr Stream estimate_streams = 1 << 16;
 // After those, one for each cell's gaps: see gaps.hpp.
 constexpr Stream gap_streams = estimate_streams + grid::cells_max * window_slots;
-constexpr Stream stream_end = gap_streams + grid::cells_max;
+// And one for each station's sightings: see frames/sighting.hpp. Only from release 0.4.
+constexpr Stream sighting_streams = 1 << 18;
+static_assert(gap_streams + grid::cells_max <= sighting_streams);
+constexpr Stream stream_end = sighting_streams + estimate_streams;
 constexpr Stream gap_stream(CellId cell) { return gap_streams + cell - 1; }
-constexpr bool holds_estimates(Stream stream) { return stream >= estimate_streams; }  // Or gaps.
+constexpr Stream sighting_stream(StationId station) { return sighting_streams + station; }
+constexpr bool holds_sightings(Stream stream) { return stream >= sighting_streams; }
+// Or gaps.
+constexpr bool holds_estimates(Stream stream) {
+  return stream >= estimate_streams && !holds_sightings(stream);
+}
+constexpr StationId station_of(Stream stream) { return static_cast<StationId>(stream % sighting_streams); }
 constexpr Stream estimate_stream(Slot slot, CellId cell = 1) {
   return estimate_streams + (cell - 1) * window_slots + slot % window_slots;
 }

@@ -129,6 +129,9 @@ struct ListBlocks {
   bool sealed_only = false;
   std::vector<StationId> stations;  // Increasing. None means all.
   MERIDIAN_FIELDS(id, range.from, range.until, frames, estimates, sealed_only, stations)
+
+  // A reader that asks for neither frames nor estimates gets the stations' sightings.
+  [[nodiscard]] bool is_for_sightings() const { return !frames && !estimates && !sealed_only; }
 };
 
 struct BlockInfo {

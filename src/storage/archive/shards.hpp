@@ -11,7 +11,7 @@ inline std::size_t shard_count_of(const site::ShardMap& layout) { return layout.
 
 std::size_t shard_of(Stream stream, const auto& layout) {
   if (holds_estimates(stream)) return (stream - estimate_streams) % shard_count_of(layout);
-  return layout.shard_of(static_cast<StationId>(stream));
+  return layout.shard_of(station_of(stream));
 }
 
 }  // namespace meridian::archive

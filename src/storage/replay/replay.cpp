@@ -107,9 +107,10 @@ void add_station(Job& job, grid::StationIndex station, const Block& block, archi
 // Turns one window's blocks into readings, on several threads: signatures are most of the work.
 class Gatherer {
  public:
-  explicit Gatherer(const archive::ArchiveReader& reader)
+  explicit Gatherer(archive::ArchiveReader& reader)
       : rate_(reader.site()->settings.rate),
-        checkers_(reader.threads(), {reader.site(), archive::Proofs::all}) {}
+        checkers_(reader.threads(), {reader.site(), archive::Proofs::all, frames::Units::per_unit,
+                                     std::make_shared<archive::Confirmations>(reader)}) {}
 
   void gather(std::span<const Block> blocks, std::span<Job> jobs) {
     archive::for_each_index(jobs.size(), static_cast<int>(checkers_.size()),

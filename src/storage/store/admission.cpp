@@ -5,6 +5,7 @@
 
 #include "archive/messages.hpp"
 #include "base/log.hpp"
+#include "frames/sighting.hpp"
 
 namespace meridian::store {
 namespace {
@@ -152,6 +153,8 @@ Outcome Admission::check_new_frame(Instant now, Route& route, const wire::FrameR
                                    const archive::Configuration& configuration, const archive::Block* block,
                                    bool live) {
   if (record.frame.size() > frames::data_frame_bytes_max) return Outcome::over_cap;
+  // Stores of earlier releases couldn't copy its stream.
+  if (frames::is_sighting(record.frame) && !site_->allows(site::Release::v0_4)) return Outcome::try_later;
   const std::size_t versions = block != nullptr ? versions_from(*block, route.concentrator, record.slot) : 0;
   const bool new_configuration = block == nullptr || block->find_configuration(record.config) == nullptr;
   // A faster device's frames between two slots are kept with the first. The credits bound their bytes.
@@ -190,7 +193,7 @@ bool Admission::is_genuine(const wire::FrameRecord& record,
                            const archive::Configuration& configuration) const {
   try {
     const auto parsed = frames::parse_configuration(record.station, *configuration.bytes);
-    const auto placement = frames::place(*parsed, record.frame, site_->settings.rate);
+    const auto placement = frames::place_frame_or_sighting(*parsed, record.frame, site_->settings.rate);
     return placement && placement->slot == record.slot && !verifier_.verify(*parsed, record);
   } catch (const Malformed&) {
     return false;

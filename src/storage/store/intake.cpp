@@ -2,6 +2,7 @@
 
 #include "archive/gaps.hpp"
 #include "archive/quorum.hpp"
+#include "frames/sighting.hpp"
 #include "store/jobs.hpp"
 #include "wire/packed_records.hpp"
 
@@ -26,7 +27,10 @@ constexpr std::size_t loaded_windows_max = 64;
 // On a busy machine a job takes milliseconds to reach its thread and come back, however small it is.
 constexpr std::size_t parcels_per_job_max = 32;
 
-BlockKey key_of(const wire::FrameRecord& record) { return {archive::window_of(record.slot), record.station}; }
+BlockKey key_of(const wire::FrameRecord& record) {
+  return {archive::window_of(record.slot),
+          frames::is_sighting(record.frame) ? archive::sighting_stream(record.station) : record.station};
+}
 
 node::Metric& frame_counter(node::Host& host, std::string_view outcome) {
   return host.metric(node::MetricType::counter, "meridian_store_frames_total", "Frames offered to this store",
@@ -303,7 +307,7 @@ archive::Holding Intake::admit(Instant now, node::Peer from, std::uint64_t id, s
       outcome = route != nullptr
                     ? admission_.check_new_frame(now, *route, record, *configuration, block, live)
                     : Outcome::try_later;
-      if (outcome == Outcome::saved) insert(now, record.station, item, configuration);
+      if (outcome == Outcome::saved) insert(now, key_of(record).stream, item, configuration);
       if (outcome == Outcome::saved && came_live(record)) keeper_.clock().on_live_frame(record.slot);
     }
     if (outcome != Outcome::saved) answer.refusals.push_back({index, outcome});

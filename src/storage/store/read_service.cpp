@@ -23,6 +23,9 @@ void require_sense(const archive::ListBlocks& request) {
 }
 
 bool is_wanted(const archive::ListBlocks& request, Window window, Stream stream) {
+  // Repair copies them with the frames.
+  if (archive::holds_sightings(stream))
+    return request.is_for_sightings() || (request.frames && request.sealed_only);
   if (!archive::holds_estimates(stream)) return request.frames;
   if (stream >= archive::gap_streams)
     return request.estimates && request.sealed_only;  // Only repair copies them.
@@ -159,7 +162,9 @@ void ReadService::list(const archive::ListBlocks& request, bool with_gaps, Reply
     return refuse(request.id, "it is starting", std::move(reply));
   archive::Listing listing{request.id};
   for (const archive::ShardStanding& shard : standing_) listing.caught_up.push_back(shard.caught_up ? 1 : 0);
-  const std::vector<Stream> streams(request.stations.begin(), request.stations.end());
+  std::vector<Stream> streams(request.stations.begin(), request.stations.end());
+  if (request.is_for_sightings())
+    std::ranges::transform(request.stations, streams.begin(), archive::sighting_stream);
   std::vector<WindowListing> unsealed;
   if (!request.sealed_only)
     unsealed = open_.list(archive::window_of(from), archive::window_of(until - 1) + 1, streams);

@@ -103,6 +103,12 @@ int report(const archive::QueryResult& result) {
                "meridian: {} frames with a bad signature and {} undecodable ones count as no readings\n",
                tally.bad_signatures, tally.undecodable);
   }
+  if (tally.provisional_from != Instant::max()) {
+    fmt::print(
+        stderr,
+        "meridian: frames from {} on are provisional until their devices repeat their configurations\n",
+        format_time(tally.provisional_from));
+  }
   return report(result.completeness);
 }
 

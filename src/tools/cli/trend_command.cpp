@@ -23,13 +23,13 @@ Command::Run define(CLI::App& app) {
     const SlotRate rate = options->reader().site()->settings.rate;
     tables::CsvWriter table(tables::CsvWriter::standard_output(),
                             {"time", "station", "channel", "quantity", "minimum", "mean", "maximum", "count",
-                             "left_out", "late"});
+                             "left_out", "late", "unconfirmed"});
     for (const archive::TrendSeries& series : trend.series) {
       Slot slot = trend.from_slot;
       for (const archive::TrendPoint& point : series.points) {
         table.row(rate.time_of(slot), series.station, series.channel, to_string(series.quantity),
                   tables::Fixed{point.minimum}, tables::Fixed{point.mean}, tables::Fixed{point.maximum},
-                  point.count, point.left_out, point.late);
+                  point.count, point.left_out, point.late, point.unconfirmed);
         slot += trend.slots_per_point;
       }
     }

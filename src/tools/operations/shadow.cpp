@@ -39,10 +39,11 @@ std::string name_of(const grid::Model& model, const estimation::Finding& finding
 
 class Trial {
  public:
-  Trial(const site::SitePtr& site, grid::ModelPtr tried)
+  Trial(archive::ArchiveReader& reader, grid::ModelPtr tried)
       : model(std::move(tried)),
-        checker_(site, archive::Proofs::all),
-        estimator_(model, {.model_error = site->settings.model_error, .is_steady = true}) {}
+        checker_(reader.site(), archive::Proofs::all, frames::Units::per_unit,
+                 std::make_shared<archive::Confirmations>(reader)),
+        estimator_(model, {.model_error = reader.site()->settings.model_error, .is_steady = true}) {}
 
   // Nothing if no station has a frame for the slot.
   std::optional<estimation::State> estimate(std::span<const archive::Block> blocks, Slot slot, Instant time) {
@@ -138,10 +139,10 @@ std::string named_only_by(const char* title, const ShadowScore& worse, const Sha
 
 ShadowReport try_every(Slot step, const site::SitePtr& site, const grid::ModelPtr& candidate,
                        archive::SlotRange range, bool needs_frames = true) {
-  Trial active(site, site->model_at(range.from));
-  Trial tried(site, site->history->models->with_settings(candidate, range.from));
-  ShadowReport report;
   archive::ArchiveReader reader(site, archive::dial_with(site, site::user_credential(*site)));
+  Trial active(reader, site->model_at(range.from));
+  Trial tried(reader, site->history->models->with_settings(candidate, range.from));
+  ShadowReport report;
   const auto completeness = reader.read_frames(range, {}, [&](std::span<const archive::Block> rest) {
     while (!rest.empty()) {
       const auto blocks = archive::take_window(rest);

@@ -6,6 +6,7 @@
 #include "node/status_links.hpp"
 #include "operations/bundles.hpp"
 #include "operations/model_changes.hpp"
+#include "operations/pmu_ids.hpp"
 #include "site/exact_phasors.hpp"
 #include "site/folder.hpp"
 
@@ -78,6 +79,7 @@ site::Fault fault_in_program(const site::Site& site, const site::NodeSpec& node,
 void finish_upgrade(changes::Desk& desk, const std::string& note, const Progress& progress) {
   if (!desk.site()->allows(site::Release::current)) {
     require_no_old_node(desk);
+    name_lone_pmus(desk, note, progress);
     desk.commit({{site::FinishUpgrade{version()}}, note});
     refresh_bundles(*desk.site());
     // An older release may have left a rollback waiting that would undo a later model.

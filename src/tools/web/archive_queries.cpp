@@ -121,6 +121,7 @@ void get_trend(const Request& request, Answer& answer) {
       entry["mean"].push_back(point.mean);
       entry["maximum"].push_back(point.maximum);
       entry["late"].push_back(point.late);
+      entry["unconfirmed"].push_back(point.unconfirmed);
     }
   }
   answer.write({{"from", format_time(rate.time_of(trend.from_slot))},

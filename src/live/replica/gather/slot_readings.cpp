@@ -97,7 +97,7 @@ void SlotReadings::add(grid::StationIndex station, const frames::Decoder& decode
     }
   } else if (copies.is_signed) {
     return;
-  } else if (fingerprint != copies.fingerprint && !reads_as_main(station, decoder, record)) {
+  } else if (fingerprint != copies.fingerprint && !merge_into_main(station, decoder, record)) {
     add_rival(station, decoder, record, fingerprint, via);
   } else if (const auto& known = input_->readings.stations[station];
              known.via != via && known.also_via == 0) {
@@ -106,8 +106,9 @@ void SlotReadings::add(grid::StationIndex station, const frames::Decoder& decode
 }
 
 // Two paths may have been given configurations that differ only in their kind, or in a name or position.
-bool SlotReadings::reads_as_main(grid::StationIndex station, const frames::Decoder& decoder,
-                                 const wire::FrameRecord& record) const {
+// False, and nothing changed, if this copy says something else.
+bool SlotReadings::merge_into_main(grid::StationIndex station, const frames::Decoder& decoder,
+                                   const wire::FrameRecord& record) {
   const Copies& spec = copies_[station];
   if (checksum_of(record) != spec.checksum) return false;
   const estimation::Readings& main = input_->readings;
@@ -118,14 +119,24 @@ bool SlotReadings::reads_as_main(grid::StationIndex station, const frames::Decod
     return one == other || (std::isnan(one) && std::isnan(other));
   };
   const StationFrequency& frequency = input_->frequencies[station];
-  return decoded.unusable == main.stations[station].unusable && breakers == main.breakers &&
-         (decoded.unusable || (are_same(static_cast<float>(decoded.frequency_hz), frequency.hz) &&
-                               are_same(static_cast<float>(decoded.rocof_hz_s), frequency.hz_per_s))) &&
-         std::ranges::equal(values_pu,
-                            std::span(main.values_pu).subspan(spec.first_channel, spec.channel_count),
-                            [&](Complex one, Complex other) {
-                              return are_same(one.real(), other.real()) && are_same(one.imag(), other.imag());
-                            });
+  const c37118::Pmu& pmu = decoder.configuration().pmu();
+  double rounding = 0;
+  for (std::size_t phasor = 0; phasor < pmu.phasors.size(); ++phasor)
+    rounding = std::max(rounding, c37118::scale_rounding(pmu, phasor));
+  const bool agrees =
+      decoded.unusable == main.stations[station].unusable && breakers == main.breakers &&
+      (decoded.unusable || (are_same(static_cast<float>(decoded.frequency_hz), frequency.hz) &&
+                            are_same(static_cast<float>(decoded.rocof_hz_s), frequency.hz_per_s))) &&
+      std::ranges::equal(
+          values_pu, std::span(main.values_pu).subspan(spec.first_channel, spec.channel_count),
+          [&](Complex one, Complex other) {
+            return (are_same(one.real(), other.real()) && are_same(one.imag(), other.imag())) ||
+                   std::abs(one - other) < rounding * std::abs(one);
+          });
+  // The finer scale counts, whichever copy came first.
+  if (agrees && rounding > 0 && pmu.is_from_cfg3)
+    std::ranges::copy(values_pu, writable().readings.values_pu.begin() + spec.first_channel);
+  return agrees;
 }
 
 void SlotReadings::decode_as_main(grid::StationIndex station, const frames::Decoder& decoder,

@@ -99,8 +99,8 @@ class SlotReadings {
   void remark_on_refusal(grid::StationIndex station);
   void decode_as_main(grid::StationIndex station, const frames::Decoder& decoder,
                       const wire::FrameRecord& record, NodeId via);
-  [[nodiscard]] bool reads_as_main(grid::StationIndex station, const frames::Decoder& decoder,
-                                   const wire::FrameRecord& record) const;
+  bool merge_into_main(grid::StationIndex station, const frames::Decoder& decoder,
+                       const wire::FrameRecord& record);
   void add_rival(grid::StationIndex station, const frames::Decoder& decoder, const wire::FrameRecord& record,
                  std::uint64_t fingerprint, NodeId via);
 

@@ -53,6 +53,7 @@ std::string describe(const Query& query, StationId station, const Recording& rec
   std::vector<std::string> digitals{"conflict", "unverified", "unusable"};
   for (int bit = 0; bit < 16; ++bit) digitals.push_back(fmt::format("STAT bit {}", bit));
   digitals.emplace_back("steadily late");
+  digitals.emplace_back("configuration unconfirmed");
 
   std::string text = fmt::format("{},{},2013\r\n{},{}A,{}D\r\n", plain(recording.station_name), station,
                                  analogs.size() + digitals.size(), analogs.size(), digitals.size());
@@ -147,7 +148,7 @@ class Samples final : public Part {
     fmt::format_to(out, ",{:d},{:d},{:d}", frame.copies > 1, frame.judgement == Judgement::unverified,
                    frame.objection().has_value());
     for (int bit = 0; bit < 16; ++bit) fmt::format_to(out, ",{}", frame.decoded.status >> bit & 1);
-    fmt::format_to(out, ",{:d}\r\n", frame.timing.is_late());
+    fmt::format_to(out, ",{:d},{:d}\r\n", frame.timing.is_late(), frame.is_unconfirmed());
   }
 
   const Query& query_;

@@ -25,7 +25,7 @@ class OriginalFrames final : public Part {
     for (const CheckedFrame& frame : slot.frames) {
       // A frame's own status speaks for itself.
       const bool has_remark = frame.copies > 1 || frame.timing.quality != wire::TimeQuality::good ||
-                              frame.doubt != frames::Doubt::none;
+                              frame.has_unknown_configuration() || frame.is_unconfirmed();
       if (frame.is_reading())
         frames_.emplace_back(&slot.block, frame.item, has_remark ? frame.quality() : "");
     }
@@ -67,7 +67,7 @@ struct BinaryTable {
       values;  // For each row: real and imaginary part of each channel, frequency, its rate of change.
   MERIDIAN_FIELDS(station, channels, times, statuses, qualities, values)
 
-  static constexpr std::uint8_t conflict = 1, unverified = 2, unusable = 4, late = 8;
+  static constexpr std::uint8_t conflict = 1, unverified = 2, unusable = 4, late = 8, unconfirmed = 16;
 };
 
 class BinaryTables final : public Part {
@@ -84,7 +84,8 @@ class BinaryTables final : public Part {
       table.qualities.push_back((frame.copies > 1 ? BinaryTable::conflict : 0) |
                                 (frame.judgement == Judgement::unverified ? BinaryTable::unverified : 0) |
                                 (frame.objection() ? BinaryTable::unusable : 0) |
-                                (frame.timing.is_late() ? BinaryTable::late : 0));
+                                (frame.timing.is_late() ? BinaryTable::late : 0) |
+                                (frame.is_unconfirmed() ? BinaryTable::unconfirmed : 0));
       for (const std::size_t channel : chosen_) {
         table.values.push_back(static_cast<float>(frame.values_pu[channel].real()));
         table.values.push_back(static_cast<float>(frame.values_pu[channel].imag()));
@@ -133,8 +134,11 @@ QueryResult export_readings(ArchiveReader& reader, const Query& query, const Sin
                                        "angle", "quality"};
   if (!per_unit) header.emplace_back("unit");
   // So that `estimate` doesn't apply the corrections of channels.csv a second time, and `commission` can put
-  // another table's in their place.
+  // another table's in their place. A span from before a site's first correction says so too.
   const bool says_corrected =
+      std::ranges::any_of(
+          reader.site()->models,
+          [](const site::ModelVersion& version) { return has_corrections(*version.model); }) ||
       reader.site()->any_model_between(query.range.from, query.range.until, has_corrections);
   if (says_corrected) header.insert(header.end(), {"corrected", "correction_ratio", "correction_angle"});
   return export_table(reader, query, sink, header, [&](CsvWriter& table, const StationSlot& slot) {

@@ -10,13 +10,14 @@ namespace {
 
 constexpr std::size_t decoders_max = 64 << 10;
 
+// Two paths may have been given a CFG-2 and a CFG-3, which describe one thing in different terms.
 bool says_the_same(const CheckedFrame& left, const CheckedFrame& right) {
-  const frames::StationConfiguration &one = left.decoder->configuration(),
-                                     &other = right.decoder->configuration();
-  // Two paths may have been given a CFG-2 and a CFG-3, which describe one thing in different terms.
+  const c37118::Configuration &one = left.decoder->configuration().parsed,
+                              &other = right.decoder->configuration().parsed;
+  const bool have_equal_values =
+      std::ranges::equal(std::as_bytes(left.values_pu), std::as_bytes(right.values_pu));
   return std::ranges::equal(left.item.body, right.item.body) &&
-         std::ranges::equal(std::as_bytes(left.values_pu), std::as_bytes(right.values_pu)) &&
-         (one.parsed.type != other.parsed.type || c37118::reads_like(one.pmu(), other.pmu()));
+         (c37118::mean_the_same(one, other) || (one.type != other.type && have_equal_values));
 }
 
 // One reader's knowledge outweighs another's guess, unless it has been retracted.
@@ -24,19 +25,17 @@ frames::Doubt doubt_of_both(frames::Doubt one, frames::Doubt other) {
   return std::max(one, other) == frames::Doubt::retraction ? frames::Doubt::retraction : std::min(one, other);
 }
 
-// Null if it is missing or malformed: a concentrator can store any bytes as a configuration.
+}  // namespace
+
 frames::ConfigurationPtr parse_stored(const Block& block, wire::ConfigTag tag) {
   const Configuration* stored = block.find_configuration(tag);
   try {
-    return stored == nullptr
-               ? nullptr
-               : frames::parse_configuration(static_cast<StationId>(block.key().stream), *stored->bytes);
+    return stored == nullptr ? nullptr
+                             : frames::parse_configuration(station_of(block.key().stream), *stored->bytes);
   } catch (const Malformed&) {
     return nullptr;
   }
 }
-
-}  // namespace
 
 std::string_view to_string(Judgement judgement) {
   constexpr std::array<std::string_view, 6> names{"unsigned",      "verified",    "unverified",
@@ -54,16 +53,19 @@ std::string CheckedFrame::quality() const {
             ? timing.text()
             : estimation::to_string(*reason));
   if (timing.is_late()) add(timing.text());
+  if (is_unconfirmed()) add("configuration unconfirmed");
   return text;
 }
 
-FrameChecker::FrameChecker(const site::SitePtr& site, Proofs proofs, frames::Units units)
+FrameChecker::FrameChecker(const site::SitePtr& site, Proofs proofs, frames::Units units,
+                           std::shared_ptr<Confirmations> confirmations)
     : rate_(site->settings.rate),
       timing_(*site),
       first_release_until_(site::first_slot_under(*site, site::Release::v0_2)),
       proofs_(proofs),
       units_(units),
-      verifier_(site, site::estimators_secret(*site)) {}
+      verifier_(site, site::estimators_secret(*site)),
+      confirmations_(std::move(confirmations)) {}
 
 void FrameChecker::follow_chain(Block& block, SlotRange range) const {
   if (proofs_ != Proofs::all) return;
@@ -98,6 +100,15 @@ const frames::Decoder* FrameChecker::find_decoder(const Block& block, const wire
       prepared.decoder.emplace(std::move(configuration), *model, rate_, units_, corrections);
   }
   return prepared.decoder ? &*prepared.decoder : nullptr;
+}
+
+frames::Confirmation FrameChecker::confirm(const Block& block, const CheckedFrame& frame) {
+  const frames::StationConfiguration& configuration = frame.decoder->configuration();
+  if (!configuration.sighted_stream || !confirmations_) return frames::Confirmation::not_judged;
+  const auto [window, stream] = block.key();
+  auto& known = prepared_.at({stream, frame.item.tag}).brackets;
+  if (!known || known->first != window) known.emplace(window, confirmations_->around(window, configuration));
+  return known->second.at(frame.time);
 }
 
 Duration FrameChecker::past_slot_of(const wire::FrameRecord& record, const frames::Decoder* decoder) const {
@@ -169,8 +180,15 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
       return earlier.is_reading() && says_the_same(earlier, frame);
     };
     if (!frame.is_reading()) continue;
+    frame.confirmation = confirm(block, frame);
     if (const auto same = std::find_if(frames_.begin(), frames_.end() - 1, repeats); &*same != &frame) {
+      // As the estimators do, so that the values don't depend on which copy came first.
+      if (decoder->configuration().pmu().is_from_cfg3 && !same->decoder->configuration().pmu().is_from_cfg3) {
+        std::swap(*same, frame);
+        std::swap(same->copy, frame.copy);
+      }
       frame.judgement = Judgement::repeat;
+      same->confirmation = std::min(same->confirmation, frame.confirmation);
       same->doubt = doubt_of_both(same->doubt, frame.doubt);
     } else {
       frame.copy = ++copies;

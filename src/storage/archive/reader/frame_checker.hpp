@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "archive/reader/confirmations.hpp"
 #include "archive/reader/stored_timing.hpp"
 #include "frames/decoder.hpp"
 #include "frames/proof.hpp"
@@ -34,13 +35,20 @@ struct CheckedFrame {
   int copies = 0;
   TimeRemark timing;
   frames::Doubt doubt{};  // Of its configuration, by all the copies that say the same.
+  frames::Confirmation confirmation = frames::Confirmation::not_judged;  // Likewise.
 
   [[nodiscard]] bool is_reading() const { return judgement < Judgement::bad_signature; }
+  [[nodiscard]] bool has_unknown_configuration() const {
+    return doubt != frames::Doubt::none || confirmation == frames::Confirmation::contradicted;
+  }
+  [[nodiscard]] bool is_unconfirmed() const {
+    return confirmation == frames::Confirmation::unconfirmed && !objection();
+  }
   // Why its values shouldn't be used: the frame's own word, or that of the concentrator that saw it come.
   [[nodiscard]] std::optional<estimation::Reason> objection() const {
     if (decoded.unusable) return decoded.unusable;
     if (timing.is_disputed()) return estimation::Reason::stamp_far_from_now;
-    if (doubt != frames::Doubt::none) return estimation::Reason::unknown_configuration;
+    if (has_unknown_configuration()) return estimation::Reason::unknown_configuration;
     return std::nullopt;
   }
   // Empty for a plain good reading; else such as "conflict 1 of 2; clock unlocked".
@@ -55,7 +63,9 @@ enum class Proofs : std::uint8_t {
 // One thread at a time.
 class FrameChecker {
  public:
-  FrameChecker(const site::SitePtr& site, Proofs proofs, frames::Units units = frames::Units::per_unit);
+  // Without `confirmations` no frame is judged by its sightings.
+  FrameChecker(const site::SitePtr& site, Proofs proofs, frames::Units units = frames::Units::per_unit,
+               std::shared_ptr<Confirmations> confirmations = {});
 
   // Proves the chained frames of the range for about one signature check, which spares `check_slot` one each.
   void follow_chain(Block& block, SlotRange range) const;
@@ -75,10 +85,13 @@ class FrameChecker {
     SharedBytes configuration;
     frames::Corrections corrections{};
     std::optional<frames::Decoder> decoder;  // Nothing if the configuration is missing or malformed.
+    std::optional<std::pair<Window, frames::Brackets>> brackets;
   };
 
   const frames::Decoder* find_decoder(const Block& block, const wire::FrameRecord& record,
                                       const grid::ModelPtr& model);
+
+  frames::Confirmation confirm(const Block& block, const CheckedFrame& frame);
 
   [[nodiscard]] Duration past_slot_of(const wire::FrameRecord& record, const frames::Decoder* decoder) const;
 
@@ -90,11 +103,15 @@ class FrameChecker {
   Proofs proofs_;
   frames::Units units_;
   frames::Verifier verifier_;
+  std::shared_ptr<Confirmations> confirmations_;
   std::map<std::pair<Stream, wire::ConfigTag>, Prepared> prepared_;
   std::vector<CheckedFrame> frames_;
   std::vector<Complex> values_;
   std::optional<Duration> later_in_slot_;
 };
+
+// Null if it is missing or malformed: a concentrator can store any bytes as a configuration.
+frames::ConfigurationPtr parse_stored(const Block& block, wire::ConfigTag tag);
 
 // The model of each slot of one window, looked up once.
 class WindowModels {

@@ -431,7 +431,8 @@ class ArchiveReader::State {
 };
 
 ArchiveReader::ArchiveReader(site::SitePtr site, Dial dial, int threads)
-    : state_(std::make_unique<State>(std::move(site), std::move(dial), threads)) {}
+    : state_(std::make_unique<State>(site, dial, threads)),
+      for_sightings_(std::make_unique<State>(std::move(site), std::move(dial), 1)) {}
 
 ArchiveReader::~ArchiveReader() = default;
 
@@ -454,6 +455,16 @@ Completeness ArchiveReader::fetch_frames(SlotRange range, std::span<const Statio
   const std::set<StationId> distinct(stations.begin(), stations.end());
   return state_->read({.range = range, .frames = true, .stations = {distinct.begin(), distinct.end()}},
                       batches, visit);
+}
+
+std::vector<FetchedBlock> ArchiveReader::fetch_sightings(SlotRange range,
+                                                         std::span<const StationId> stations) {
+  const std::set<StationId> distinct(stations.begin(), stations.end());
+  std::vector<FetchedBlock> blocks;
+  for_sightings_->read(
+      {.range = range, .stations = {distinct.begin(), distinct.end()}}, Batches::small,
+      [&](std::vector<FetchedBlock> batch) { std::ranges::move(batch, std::back_inserter(blocks)); });
+  return blocks;
 }
 
 Completeness ArchiveReader::read_frames(SlotRange range, std::span<const StationId> stations,

@@ -73,6 +73,10 @@ class ArchiveReader {
   Completeness fetch_frames(SlotRange range, std::span<const StationId> stations, Batches batches,
                             const OnFetched& visit);
 
+  // The blocks of the stations' sightings, as far as the stores give them: one that is missing only costs a
+  // claim. It has connections of its own, so it may be called during another read, by one thread at a time.
+  std::vector<FetchedBlock> fetch_sightings(SlotRange range, std::span<const StationId> stations);
+
   // Every version of every estimate, by slot, cell and version, as an encoded wire::EstimateRecord. No cells
   // means all of them. A span in which a published one may be missing is a doubt.
   using OnEstimate = std::function<void(Slot slot, std::uint32_t version, ByteView estimate)>;
@@ -90,7 +94,7 @@ class ArchiveReader {
   [[nodiscard]] OnFetched decoding_for(OnBlocks visit) const;
 
   class State;
-  std::unique_ptr<State> state_;
+  std::unique_ptr<State> state_, for_sightings_;
 };
 
 }  // namespace meridian::archive

@@ -35,6 +35,8 @@ void count(std::span<const CheckedFrame> frames, Tally& tally) {
   tally.conflicts += frames.front().copies > 1 ? 1 : 0;
   tally.bad_signatures += std::ranges::count(frames, Judgement::bad_signature, &CheckedFrame::judgement);
   tally.undecodable += std::ranges::count(frames, Judgement::undecodable, &CheckedFrame::judgement);
+  if (frames.front().confirmation == frames::Confirmation::provisional)
+    tally.provisional_from = std::min(tally.provisional_from, frames.front().time);
 }
 
 void run(Slice& slice, const Query& query, FrameChecker& checker) {
@@ -65,11 +67,12 @@ void run(Slice& slice, const Query& query, FrameChecker& checker) {
 
 class Scanner {
  public:
-  Scanner(const ArchiveReader& reader, const Query& query, const MakePart& make_part)
+  Scanner(ArchiveReader& reader, const Query& query, const MakePart& make_part)
       : site_(reader.site()),
         query_(query),
         make_part_(make_part),
-        checkers_(reader.threads(), FrameChecker(site_, query.proofs, query.units)),
+        checkers_(reader.threads(), FrameChecker(site_, query.proofs, query.units,
+                                                 std::make_shared<Confirmations>(reader, query.stations))),
         pipeline_(reader.threads()) {}
 
   // One job takes a block from its stored bytes to the part, while it is in one processor's cache.
@@ -142,6 +145,7 @@ class Scanner {
     tally_.conflicts += slice.tally.conflicts;
     tally_.bad_signatures += slice.tally.bad_signatures;
     tally_.undecodable += slice.tally.undecodable;
+    tally_.provisional_from = std::min(tally_.provisional_from, slice.tally.provisional_from);
   }
 
   site::SitePtr site_;

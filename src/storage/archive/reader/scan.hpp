@@ -38,6 +38,8 @@ struct Tally {
   std::uint64_t conflicts = 0;  // Times of one station.
   std::uint64_t bad_signatures = 0;
   std::uint64_t undecodable = 0;
+  // The time of the first reading that its device's next configuration has yet to confirm, if there is one.
+  Instant provisional_from = Instant::max();
 };
 
 struct QueryResult {

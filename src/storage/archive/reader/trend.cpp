@@ -29,7 +29,7 @@ struct Sums {
   Complex directions;
   Direction lowest{{-1, 0.0}};
   Direction highest{{-1, -0.0}};
-  std::uint32_t late = 0;
+  std::uint32_t late = 0, unconfirmed = 0;
 
   void add(Complex value) {
     const double size = std::sqrt(std::norm(value));
@@ -45,6 +45,7 @@ struct Sums {
     count += other.count;
     left_out += other.left_out;
     late += other.late;
+    unconfirmed += other.unconfirmed;
     magnitudes += other.magnitudes;
     magnitude.widen(other.magnitude);
     directions += other.directions;
@@ -55,13 +56,14 @@ struct Sums {
   [[nodiscard]] TrendPoint point(Quantity quantity) const {
     if (count == 0) return {0, left_out};
     if (quantity != Quantity::angle)
-      return {count, left_out, magnitude.low, magnitudes / count, magnitude.high, late};
+      return {count, left_out, magnitude.low, magnitudes / count, magnitude.high, late, unconfirmed};
     return {count,
             left_out,
             to_degrees(std::arg(lowest.unit)),
             to_degrees(std::arg(directions)),
             to_degrees(std::arg(highest.unit)),
-            late};
+            late,
+            unconfirmed};
   }
 };
 
@@ -99,6 +101,7 @@ class BlockSums final : public Part {
           sums[point].add(frame.values_pu[channel]);
         }
         if (frame.timing.is_late()) sums[point].late += sums[point].count - before;
+        if (frame.is_unconfirmed()) sums[point].unconfirmed += sums[point].count - before;
       }
     }
   }

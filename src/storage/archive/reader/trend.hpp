@@ -11,7 +11,8 @@ struct TrendPoint {
   double minimum = no_value;
   double mean = no_value;
   double maximum = no_value;
-  std::uint32_t late = 0;  // Of those counted. Their clock may have been behind.
+  std::uint32_t late = 0;         // Of those counted. Their clock may have been behind.
+  std::uint32_t unconfirmed = 0;  // Of those counted. They may have been made under another configuration.
 };
 
 enum class Quantity : std::uint8_t { magnitude, angle, frequency };  // Per unit, degrees, hertz.

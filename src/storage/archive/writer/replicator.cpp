@@ -15,7 +15,7 @@
 #include "archive/writer/store_witness.hpp"
 #include "archive/writer/writer_link.hpp"
 #include "base/prefetch.hpp"
-#include "frames/station_configuration.hpp"
+#include "frames/sighting.hpp"
 #include "wire/packed_records.hpp"
 
 namespace meridian::archive {
@@ -74,7 +74,8 @@ class Replicator::State {
   bool add_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
                  Urgency urgency, Ticket ticket) {
     if (is_full(urgency)) return false;
-    const bool asks = site_->allows(site::Release::v0_2) && second_copies_.expected(record.station);
+    const bool asks = site_->allows(site::Release::v0_2) && second_copies_.expected(record.station) &&
+                      !frames::is_sighting(record.frame);
     enqueue_frame(now, record, configuration,
                   urgency == Urgency::backfill ? Lane::backfill
                   : asks                       ? Lane::asking

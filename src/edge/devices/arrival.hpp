@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+
+#include "base/codec.hpp"
+#include "c37118/frame.hpp"
+
+namespace meridian::devices {
+
+// What is known of the configuration that a frame is handed on under.
+enum class Fit : std::uint8_t {
+  first,   // It was the device's, as far as anything shows yet.
+  second,  // The frame has gone on under the one before, and was made under either.
+  unsure,  // It is the only known one that the frame fits, but the device gave a sign of another.
+  guess,   // The same, and this reader leaves before the device's next configuration.
+};
+
+// How a data frame came from its device.
+struct Arrival {
+  bool live = true;             // False if it was held, or is handed on again.
+  Duration at{};                // On the steady clock: it was made by then,
+  Duration doubt{};             // and at most so much earlier, but for its way here.
+  bool may_be_misread = false;  // A sign of a change came after it was held, so it is only for the archive.
+  Fit fit = Fit::first;         // Of this handing on alone, and so never saved.
+  MERIDIAN_FIELDS(live, at, doubt, may_be_misread)
+};
+using OnData = std::function<void(const c37118::Header&, ByteView frame, const Arrival&)>;
+
+struct KeptFrame {
+  Bytes frame;
+  Arrival arrival;
+  MERIDIAN_FIELDS(frame, arrival)
+};
+
+}  // namespace meridian::devices

@@ -1,0 +1,62 @@
+#include "devices/change_signs.hpp"
+
+#include <utility>
+
+namespace meridian::devices {
+
+void ChangeSigns::adopt(const c37118::Configuration& configuration) {
+  frame_bytes_ = c37118::data_frame_bytes(configuration);
+  time_base_ = configuration.time_base;
+  frames_per_second_ = configuration.frames_per_second();
+  announcements_.adopt(configuration);
+  steps_ = StepDetector(configuration);
+}
+
+Sign ChangeSigns::take(const c37118::Header& header, ByteView frame) {
+  if (frame.size() != frame_bytes_) {
+    announcements_.clear();
+    return Sign::change;
+  }
+  const Step step = steps_.take(frame);
+  const Announcements::Edges edges = announcements_.take(frame);
+  // The standard sets the bit before a change and clears it at the change; some devices set it at the change
+  // or after. So either edge is a reason to ask. One that can't be asked must be waited for, unless it has
+  // sent the new configuration already.
+  const bool is_announced = can_ask_ ? edges.rise || edges.fall : edges.fall && !edges.is_explained;
+  if (is_announced || step == Step::exchange || has_quickened(header)) return Sign::change;
+  return step == Step::jump ? Sign::jump : Sign::none;
+}
+
+void ChangeSigns::skip(ByteView frame) {
+  announcements_.take(frame);
+  steps_.take(frame);
+}
+
+// Under the old rate, its frames would crowd the site's timestamps and put the good ones in conflict. One
+// short gap may be a clock that is set, and a device that never keeps its stated rate gives no sign at all.
+bool ChangeSigns::has_quickened(const c37118::Header& header) {
+  const Instant stamp = c37118::time_of(header.stamp, time_base_);
+  const double periods = to_seconds(stamp - std::exchange(last_stamp_, stamp)) * frames_per_second_;
+  const double slack = 0.05 + to_seconds(1ms) * frames_per_second_;  // Stamps may be cut to that.
+  if (std::abs(periods - 1) <= slack) short_gaps_ = 0;
+  if (periods <= 0 || periods >= 1 - slack || !short_gaps_ || ++*short_gaps_ < 2) return false;
+  short_gaps_.reset();
+  return true;
+}
+
+std::size_t frames_before_the_last_sign(const c37118::Configuration& next, std::span<const KeptFrame> held,
+                                        bool jumps_count) {
+  ChangeSigns signs(false);
+  signs.adopt(next);
+  const std::size_t bytes = c37118::data_frame_bytes(next);
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < held.size(); ++index) {
+    const Bytes& frame = held[index].frame;
+    const Sign sign = signs.take(c37118::read_header(frame).value(), frame);
+    if (sign == Sign::change || (sign == Sign::jump && jumps_count))
+      count = frame.size() == bytes ? index : index + 1;
+  }
+  return count;
+}
+
+}  // namespace meridian::devices

@@ -1,0 +1,111 @@
+#include "frames/confirmation.hpp"
+
+#include <ranges>
+
+namespace meridian::frames {
+namespace {
+
+constexpr Duration sighting_saved_within = 15s;
+
+bool agrees(const Seen& seen, const StationConfiguration& configuration) {
+  return seen.configuration->hash == configuration.hash ||
+         c37118::mean_the_same(seen.configuration->parsed, configuration.parsed);
+}
+
+// Frames of one size had this PMU's block in two places, so some may hold another's readings.
+bool has_moved(const Sighting& from, const Sighting& until) {
+  return from.stream_frame_bytes == until.stream_frame_bytes && from.offset != until.offset;
+}
+
+// One change can't have been undone, and some devices count each new position of their receiver.
+bool may_hide_a_change(const Sighting& from, const Sighting& until) {
+  return static_cast<std::uint16_t>(until.change_count - from.change_count) > 1 ||
+         from.ids_ahead != until.ids_ahead;
+}
+
+// A device may give a new configuration first, and go over to it only as bit 10 falls. No announcement is
+// that early, so a bit that stays up for good does no lasting harm. `seen` ends with the sighting in
+// question.
+bool is_in_force(std::span<const Seen> seen, const StationConfiguration& configuration) {
+  const Sighting& last = seen.back().sighting;
+  Instant later = last.time;
+  for (const Seen& earlier : std::views::reverse(seen)) {
+    const Sighting& sighting = earlier.sighting;
+    if (!agrees(earlier, configuration) || has_moved(sighting, last) || may_hide_a_change(sighting, last) ||
+        std::exchange(later, sighting.time) - sighting.time > sightings_apart_max)
+      return false;
+    if (!sighting.announces || last.time - sighting.time >= sightings_apart_max) return true;
+  }
+  return false;
+}
+
+// Until the device goes over to a new layout, other bytes lie where this PMU's bit 10 should.
+bool has_just_moved(std::span<const Seen> seen) {
+  const Instant since = seen.back().sighting.time - announcement_time;
+  for (std::size_t index = seen.size() - 1; index > 0 && seen[index].sighting.time > since; --index) {
+    const Sighting &from = seen[index - 1].sighting, &until = seen[index].sighting;
+    if ((has_moved(from, until) || from.ids_ahead != until.ids_ahead) &&
+        until.time - from.time <= sightings_apart_max)
+      return true;
+  }
+  return false;
+}
+
+// `seen` is in order of time.
+Confirmation judge_at(Instant time, std::span<const Seen> seen, const StationConfiguration& configuration,
+                      Instant now) {
+  using enum Confirmation;
+  const auto next =
+      std::ranges::upper_bound(seen, time, {}, [](const Seen& one) { return one.sighting.time; });
+  const std::span earlier(seen.begin(), next);
+  const bool has_before = !earlier.empty() && time - earlier.back().sighting.time < sightings_apart_max;
+  const bool has_after = next != seen.end() && next->sighting.time - time <= sightings_apart_max;
+  if ((has_before && !agrees(earlier.back(), configuration)) || (has_after && !agrees(*next, configuration)))
+    return contradicted;
+  if (!has_before) return unconfirmed;
+  const Sighting& from = earlier.back().sighting;
+  if (has_after && has_moved(from, next->sighting)) return contradicted;
+  if (!is_in_force(earlier, configuration) || has_just_moved(earlier)) return unconfirmed;
+  if (!has_after)
+    return now - from.time > sightings_apart_max + sighting_saved_within ? unconfirmed : provisional;
+  const Sighting& until = next->sighting;
+  return may_hide_a_change(from, until) || until.follows_two_signs ||
+                 until.time - from.time > sightings_apart_max
+             ? unconfirmed
+             : confirmed;
+}
+
+}  // namespace
+
+Brackets::Brackets(const StationConfiguration& configuration, std::vector<Seen> seen, Instant now) {
+  std::erase_if(seen, [&](const Seen& one) {
+    return one.configuration->sighted_stream != configuration.sighted_stream;
+  });
+  // Of several at one time, those that claim least stand next to the frames that they speak of.
+  std::ranges::sort(seen, {}, [](const Seen& one) {
+    return std::tuple(one.sighting.time, one.sighting.change_count, !one.sighting.follows_two_signs,
+                      one.sighting.announces, one.configuration->tag);
+  });
+  // The verdict can change only where a sighting lies, comes within reach or passes out of it.
+  for (const Seen& one : seen) {
+    sightings_.push_back(one.sighting);
+    for (const int reach : {-1, 0, 1}) verdicts_[one.sighting.time + reach * sightings_apart_max] = {};
+  }
+  for (auto& [time, verdict] : verdicts_) verdict = judge_at(time, seen, configuration, now);
+}
+
+// A sighting has the stamp of the frame after it, which may be off that frame's due time.
+Confirmation Brackets::at(Instant time) const {
+  const auto next = verdicts_.upper_bound(time + off_grid_max);
+  return next == verdicts_.begin() ? Confirmation::unconfirmed : std::prev(next)->second;
+}
+
+bool Brackets::settles(Instant from, Instant until) const {
+  const auto next = std::ranges::upper_bound(sightings_, from, {}, &Sighting::time);
+  if (next == sightings_.begin()) return false;
+  const Sighting& opening = *std::prev(next);
+  return !opening.announces && sightings_.front().time <= opening.time - announcement_time &&
+         sightings_.back().time > until + off_grid_max;
+}
+
+}  // namespace meridian::frames

@@ -1,0 +1,42 @@
+#include "operations/pmu_ids.hpp"
+
+#include <thread>
+
+#include "devices/address.hpp"
+#include "node/status_links.hpp"
+#include "operations/model_changes.hpp"
+
+namespace meridian::operations {
+
+void name_lone_pmus(changes::Desk& desk, const std::string& note, const Progress& progress) {
+  const site::SitePtr site = desk.site();
+  const grid::ModelPtr active = active_model(*site);
+  // By station and old address, as a model that waits may give the station another device.
+  std::map<std::pair<StationId, std::string>, std::string> addresses;
+  for (const nlohmann::json& answer : node::query_status(*site, site->nodes, desk.tls())) {
+    for (const nlohmann::json& lone : answer.value("unnamed_pmus", nlohmann::json::array())) {
+      const grid::StationIndex index = active->find_station(lone.at("station").get<StationId>());
+      if (index < 0) continue;
+      const grid::Station& station = active->stations[index];
+      if (station.address.empty() || devices::parse_address(station.address).pmu_id) continue;
+      const char separator = station.address.find('?') == std::string::npos ? '?' : '&';
+      addresses[{station.id, station.address}] =
+          fmt::format("{}{}pmu={}", station.address, separator, lone.at("pmu").get<std::uint16_t>());
+    }
+  }
+  if (addresses.empty()) return;
+  const auto apply = [&](grid::Model& model) {
+    for (grid::Station& station : model.stations) {
+      if (const auto found = addresses.find({station.id, station.address}); found != addresses.end())
+        station.address = found->second;
+    }
+  };
+  const ModelEdit edit{"name-pmus", apply};
+  edit_models(desk, edit, {{}, note});
+  for (const auto& [old, address] : addresses)
+    progress(fmt::format("station {} is read from a PMU with another id, so its address is now {}", old.first,
+                         address));
+  std::this_thread::sleep_for(edit.notice + 1s);
+}
+
+}  // namespace meridian::operations

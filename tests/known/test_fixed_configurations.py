@@ -1,0 +1,119 @@
+"""Which configuration, and which PMU, a device's frames are taken for. These must pass."""
+
+import signal
+import time
+from pathlib import Path
+
+import harness
+import pytest
+from circuit import chain
+from harness import BINARY, wait_for
+from lab import edit_rows, let_pass, promise, rows_of
+from test_fixed_devices import always, never, promise_archived
+
+RELEASED = Path(BINARY).parent / "released" / "0.3.0" / "build" / "meridian"
+
+
+def settled_remarks(site, station, start, end):
+    """Waits until none of the span's frames is provisional."""
+
+    def export():
+        done = site.query("export", start, end, "--stations", station)
+        return "provisional" not in done.stderr and rows_of(done)
+
+    return {row["quality"] for row in wait_for(export, "the device's next configuration", 20)}
+
+
+def relabel(station, readings):
+    """Only the configuration shows this edit."""
+    return dict(zip(reversed(readings), readings.values()))
+
+
+def test_frames_are_provisional_until_their_configuration_is_repeated(lab):
+    site = lab.wired(pushing=[1]).begin()
+    site.meters[1].describes = never
+    span = let_pass(1)
+    done = site.query("export", *span, "--stations", 1)
+    assert done.returncode == 0 and "provisional" in done.stderr
+    assert {row["quality"] for row in rows_of(done)} == {""}
+    site.meters[1].describes = always
+    assert settled_remarks(site, 1, *span) == {""}
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_a_stand_in_judges_the_last_frames_of_two_dead_readers(lab, is_edited):
+    site = lab.wired(apart=[1]).begin()
+    meter = site.meters[1]
+    meter.describes = never
+    span = let_pass(1)
+    site.kill("concentrator-1", "concentrator-2", "store-1", "store-2")
+    if is_edited:
+        meter.forge = relabel
+    meter.describes = always
+    assert settled_remarks(site, 1, *span) == {"unknown configuration" if is_edited else ""}
+
+
+def test_a_signed_stations_frames_are_confirmed_through_its_agents_death(lab):
+    site = lab.wired(chain(3, signed=[1])).begin()
+    start, _ = let_pass(1)
+    site.agents[1].kill()
+    site.agents[1].wait()
+    site.spawn("agent", 1, site.meters[1].address)
+    assert settled_remarks(site, 1, start - 30, let_pass(2)[1]) == {""}
+
+
+def test_a_station_that_moves_to_another_device_has_no_remark(lab):
+    site = lab.wired(apart=[1]).begin()
+    successor = lab.meter(chain(3), [2, 1], site.rate, stream=60)
+    successor.analogs = [(5, 1)]
+    site.stage("moved", lambda folder: edit_rows(folder / "stations.csv", lambda row: {
+        "address": successor.address} if row["station"] == "1" else {}))
+    start = int(time.time())
+    site.change_model("model activate", "moved")
+    assert settled_remarks(site, 1, start - 30, let_pass(2)[1]) == {""}
+
+
+def test_a_fresh_reader_takes_no_pdcs_last_pmu_for_the_station_with_its_stream_id(lab):
+    site = lab.wired(chain(4), apart=[1], streams={1: 1})
+    site.meters[1].stations = [4]  # All that is left in that stream.
+    site.launch(*site.nodes)
+    site.wait_ready()
+    wait_for(lambda: not site.lacking(2, *let_pass(1)), "frames")
+    start, end = let_pass(2)
+    kept = (end - start) * site.rate - site.lacking(1, start, end)
+    promise(not kept, f"{kept} of another PMU's frames are archived as station 1's")
+    assert "put pmu=4 in its address" in str(site.report("concentrator-1")["troubled_devices"])
+
+
+@pytest.mark.skipif(not RELEASED.exists(), reason="release 0.3.0 isn't built: run `make released`")
+def test_lone_devices_with_other_pmu_ids_are_read_through_an_upgrade_with_no_remark(lab, monkeypatch):
+    program = lab.folder / "meridian"
+    program.symlink_to(RELEASED)
+    monkeypatch.setattr(harness, "BINARY", program)
+    grid = chain(4)
+    site = lab.wired(grid, apart=[1], by_agent=[2], pushing=[3])
+    for station in 1, 2:
+        site.meters[station].pmu_ids = {station: 70}
+    site.agents[2].kill()
+    agent = site.spawn("agent", 2, site.meters[2].address)
+    site.begin()
+    start, _ = let_pass(1)
+    program.unlink()
+    program.symlink_to(BINARY)
+    for name in site.nodes:
+        site.running[name].terminate()
+        site.running[name].wait()
+        site.start(name)
+        site.wait_ready()
+    assert "&pmu=70" in site.run("upgrade").stdout
+    agent.send_signal(signal.SIGTERM)
+    agent.wait()
+    site.spawn("agent", 2, site.meters[2].address)
+    site.kill("concentrator-1")
+    site.start("concentrator-1")
+    site.kill("concentrator-2")
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "frames")
+    span = let_pass(1)
+    for station in 1, 2, 3:
+        promise_archived(site, station, *span)
+        assert settled_remarks(site, station, start, span[1]) <= {"", "late"}
