@@ -2,7 +2,6 @@
 
 import time
 
-from circuit import chain
 from harness import wait_for
 from lab import USUAL_TIMES, estimates, firsts, following, lacks_a_station, promise
 from test_fixed_readers import edit_station
