@@ -1,5 +1,7 @@
 #include "concentrator/save/spool.hpp"
 
+#include <future>
+
 #include "base/log.hpp"
 
 namespace meridian::concentrator {
@@ -333,7 +335,7 @@ void Spool::sync_and_remove() {
 }
 
 void Spool::finish() {
-  const std::string failure = try_on_disk([&] {
+  const auto write_the_rest = [&] {
     for (Chunk& chunk : unwritten_chunks(disk_bytes_max)) {
       chunk.write(host_.disk());
       unsynced_.insert(chunk.name);
@@ -343,7 +345,10 @@ void Spool::finish() {
       if (is_syncing_ && !page.is_settled()) unsynced_.insert(page.name);
     }
     sync_files(host_.disk(), unsynced_);
-  });
+  };
+  // Not on the node's own thread, which a kill couldn't end while a disk hangs.
+  const std::string failure =
+      std::async(std::launch::async, [&] { return try_on_disk(write_the_rest); }).get();
   if (!failure.empty()) log::warn("frames are lost, as the spool can't be written: {}", failure);
 }
 
