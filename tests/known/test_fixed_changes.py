@@ -8,7 +8,8 @@ import time
 import pytest
 from circuit import chain, iso
 from harness import read_rows, wait_for, write_rows
-from lab import edit_rows, estimates, is_whole, time_of
+from http_client import Api
+from lab import edit_rows, estimates, is_whole, let_pass, time_of
 
 
 def stage_sigma(site, name, sigma):
@@ -154,6 +155,20 @@ def test_a_new_site_confirms_its_model_with_a_machine_down(lab):
     site = lab.wired()
     site.launch(*site.nodes.keys() - {"store-5", "estimator-5"})
     site.watch().next(lambda one: is_whole(one) and not is_unconfirmed(one))
+
+
+def test_neither_a_rolling_restart_nor_two_lost_machines_costs_a_confirmation_or_a_read(lab):
+    site = lab.wired().begin()
+    start = time.time()
+    site.run("restart", *site.role("store", "estimator"), "--pause", 0)
+    span = let_pass(1)
+    wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
+    site.kill("store-1", "store-2", "estimator-1", "estimator-2", "gateway-1")
+    lost = time.time()
+    site.feed.next(lambda one: is_whole(one) and time_of(one) > lost + 4)
+    assert not any(map(is_unconfirmed, estimates(site.feed.records(), start)))
+    assert Api(site, "gateway-2").open("model").status == 200
+    assert site.lacking(1, *span) == 0
 
 
 def test_a_change_at_short_notice_is_put_off_until_every_estimate_can_have_it(lab):

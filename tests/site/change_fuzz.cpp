@@ -10,7 +10,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   error_of(
       [&] { MERIDIAN_CHECK(!site::is_authentic(site::Change({bytes.begin(), bytes.end()}), authority)); });
   error_of([&] {
-    const site::Action action = site::decode_action(bytes);
+    const site::Action action = site::decode_action(bytes, Role::administrator);
     site::describe(action, site->settings.rate);
     const site::ChangePtr change = change_by(Role::administrator, 1, {action});
     error_of([&] { site::apply_changes(site, {change}, test_time); });

@@ -318,11 +318,22 @@ TEST_F(Changes, AReleaseLeavesAHoldOfThatNameThatItDidntKnowOf) {
 TEST(ChangeRecord, NewKindsAreStoredAsOneThatOlderProgramsRead) {
   const Bytes longest = encode_action(ReleaseSpan{std::string(64, 'a'), {}});
   EXPECT_LE(decode<AcknowledgeIncident>(longest).incident.size(), 256);
-  EXPECT_EQ(std::get<ReleaseSpan>(decode_action(longest)).name.size(), 64);
-  for (const char* name : {"action ", "action 1", "action 1c", "action zz", "action ff", "action 1501"})
-    EXPECT_EQ(std::get<AcknowledgeIncident>(decode_action(encode(AcknowledgeIncident{name}))).incident, name);
+  EXPECT_EQ(std::get<ReleaseSpan>(decode_action(longest, Role::administrator)).name.size(), 64);
+  for (const char* name : {"action ", "action 1", "action 1c", "action zz", "action ff", "action 1501"}) {
+    const Action read = decode_action(encode(AcknowledgeIncident{name}), Role::administrator);
+    EXPECT_EQ(std::get<AcknowledgeIncident>(read).incident, name);
+  }
+}
+
+TEST(ChangeRecord, AnIncidentThatIsNamedLikeANewKindGainsNothing) {
   const auto disguised = decode<AcknowledgeIncident>(encode_action(SetRetention{1s}));
-  EXPECT_TRUE(fault_in_permission(*change_by(Role::operator_, 1, {disguised})));
+  for (const Role signer : {Role::operator_, Role::gateway}) {
+    const Role user = signer == Role::gateway ? Role::administrator : signer;
+    const ChangePtr change =
+        make_change({1, test_time, {signer, "ana", "SERIAL"}, "ana", user, ""}, {disguised}, nullptr);
+    EXPECT_EQ(fault_in_permission(*change), std::nullopt) << "a node of 0.3 may have taken it, so all must";
+    EXPECT_EQ(apply_changes(with_history(small_site()), {change}, test_time)->settings.retention, 0s);
+  }
 }
 
 TEST(ChangeRecord, IsAuthenticOnlyUnderTheIdentityThatItsCertificateHas) {

@@ -27,18 +27,6 @@ Action decode_by_kind(ByteView bytes) {
   }
 }
 
-// An incident's name is a user's text, so whatever isn't such an action stays an acknowledgement.
-Action unwrap(Action action) {
-  const auto* wrapper = std::get_if<AcknowledgeIncident>(&action);
-  if (wrapper == nullptr || !wrapper->incident.starts_with(wrapping_prefix)) return action;
-  const auto bytes = trust::parse_hex(std::string_view(wrapper->incident).substr(wrapping_prefix.size()));
-  try {
-    return bytes && kind_of(*bytes) >= first_wrapped_kind ? decode_by_kind(*bytes) : action;
-  } catch (const Malformed&) {
-    return action;
-  }
-}
-
 template <class T>
 bool in_range(const T& action) {
   bool good = true;
@@ -49,6 +37,25 @@ bool in_range(const T& action) {
   };
   std::apply([&](const auto&... fields) { (check(fields), ...); }, action.fields());
   return good;
+}
+
+bool is_in_range(const Action& action) {
+  return std::visit([](const auto& chosen) { return in_range(chosen); }, action);
+}
+
+// An incident's name is a user's text, which a gateway or an older node takes as it comes. So it stays an
+// acknowledgement unless it is such an action, and the signer is a user who may make that one.
+Action unwrap(Action action, Role signer) {
+  const auto* wrapper = std::get_if<AcknowledgeIncident>(&action);
+  if (wrapper == nullptr || !wrapper->incident.starts_with(wrapping_prefix)) return action;
+  const auto bytes = trust::parse_hex(std::string_view(wrapper->incident).substr(wrapping_prefix.size()));
+  try {
+    if (!bytes || kind_of(*bytes) < first_wrapped_kind) return action;
+    Action wrapped = decode_by_kind(*bytes);
+    return signer >= role_needed(wrapped) && is_in_range(wrapped) ? wrapped : action;
+  } catch (const Malformed&) {
+    return action;
+  }
 }
 
 struct Describer {
@@ -158,12 +165,10 @@ Bytes encode_action(const Action& action) {
   return encode(AcknowledgeIncident{std::string(wrapping_prefix) + to_hex(bytes)});
 }
 
-Action decode_action(ByteView bytes) {
-  Action action = unwrap(decode_by_kind(bytes));
-  if (!std::visit([](const auto& chosen) { return in_range(chosen); }, action)) {
-    throw Malformed("a change has a time, role or name out of range");
-  }
-  return action;
+Action decode_action(ByteView bytes, Role signer) {
+  Action action = decode_by_kind(bytes);
+  if (!is_in_range(action)) throw Malformed("a change has a time, role or name out of range");
+  return unwrap(std::move(action), signer);
 }
 
 Role role_needed(const Action& action) {

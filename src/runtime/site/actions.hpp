@@ -244,7 +244,7 @@ inline std::string holder_name(const Identity& identity) {
 }
 
 Bytes encode_action(const Action& action);
-Action decode_action(ByteView bytes);  // Throws Malformed.
+Action decode_action(ByteView bytes, Role signer);  // Throws Malformed.
 
 // Operator or administrator.
 Role role_needed(const Action& action);

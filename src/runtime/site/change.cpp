@@ -67,7 +67,7 @@ Change::Change(Bytes bytes) : record(std::move(bytes)) {
     throw Malformed("a change has a time, role or name out of range");
   }
   if (by.note.size() > note_bytes_max) throw Malformed("a note is longer than {} bytes", note_bytes_max);
-  for (const ByteView action : body.actions) actions.push_back(decode_action(action));
+  for (const ByteView action : body.actions) actions.push_back(decode_action(action, by.signer.role));
   certificate = envelope.certificate;
   signature = envelope.signature;
 }
