@@ -188,6 +188,8 @@ def test_the_retention_time_changes_without_a_restart(lab):
         assert {site.report(store)["retention_s"] for store in site.role("store")} == {seconds}
     assert "delete nothing" in site.run("retention").stdout
     assert "other settings" not in site.run("doctor", check=False).stdout
+    site.set("format", 3)  # The command must refuse by itself, as nodes of release 0.3 wouldn't.
+    assert "`meridian upgrade` first" in site.run("retention", 60, check=False).stderr
 
 
 def test_one_of_two_holds_of_a_name_is_released_by_its_id(lab):

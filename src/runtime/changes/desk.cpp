@@ -195,6 +195,8 @@ Outcome Desk::deliver(const site::ChangePtr& change, const std::vector<Digest>& 
 Outcome Desk::offer(const site::ChangePtr& change, const std::vector<Digest>& basis,
                     const std::optional<Identity>& on_behalf_of, bool& may_be_taken) {
   if (const auto fault = site::fault_in_permission(*change)) return {change->id, Result::refused, *fault};
+  if (const auto fault = site::fault_in_release(*change, *site_))
+    return {change->id, Result::refused, *fault};
   std::string first_cause, delay;
   // Sending one change to several nodes does no harm: it has one id.
   for (const site::NodeSpec& node : nodes_to_try()) {

@@ -192,6 +192,7 @@ void require_no_new_doubt(const Site& before, const Site& next, const Change& ch
 SitePtr admit_change(const SitePtr& site, const ChangePtr& change, Instant now) {
   const Authorship& by = change->by;
   require_none(fault_in_permission(*change));
+  require_none(fault_in_release(*change, *site));
   require(!site->revoked_serials.contains(by.signer.serial), "the credential of {} is revoked",
           by.signer.name);
   require(std::chrono::abs(by.issued - now) <= clock_difference_max,
@@ -205,7 +206,6 @@ SitePtr admit_change(const SitePtr& site, const ChangePtr& change, Instant now) 
           changes_max);
   const SlotRate rate = site->settings.rate;
   for (const Action& action : change->actions) {
-    require(site->allows(release_needed(action)), "this takes `meridian upgrade` first");
     const auto slot = effective_slot(action);
     require(!slot || rate.time_of(*slot) >= now - lateness_max,
             "{} has passed, and published estimates are never rebuilt on another model",

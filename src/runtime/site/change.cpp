@@ -114,6 +114,13 @@ Fault fault_in_permission(const Change& change) {
   return {};
 }
 
+Fault fault_in_release(const Change& change, const Site& site) {
+  for (const Action& action : change.actions) {
+    if (!site.allows(release_needed(action))) return "this takes `meridian upgrade` first";
+  }
+  return {};
+}
+
 std::vector<ChangePtr> read_changes(Disk& disk) {
   return read_change_files(disk.list(),
                            [&](const std::string& name) { return disk.read_whole(name).value_or(Bytes{}); });

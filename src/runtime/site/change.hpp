@@ -68,6 +68,9 @@ trust::Verifier read_authorities(const std::filesystem::path& folder);
 // authenticated, and no further than an operator could.
 Fault fault_in_permission(const Change& change);
 
+// The author must check this too, since a node of an older release would call the change saved.
+Fault fault_in_release(const Change& change, const Site& site);
+
 // Each change is a file of its own, among whatever else the disk holds. A damaged one is passed over.
 std::vector<ChangePtr> read_changes(Disk& disk);
 // Needs no right to write: a service sees its bundle read-only.

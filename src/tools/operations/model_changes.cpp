@@ -316,19 +316,17 @@ Slot roll_back(changes::Desk& desk, const std::optional<Digest>& model, std::opt
                const std::string& note, const Progress& tell) {
   const site::SitePtr site = desk.site();
   const Slot asked_for = slot_for(*site, at);
-  const ModelPlan before(*site);
-  if (at && !model && before.has_undoing_at(asked_for))
+  ModelPlan plan(*site);
+  if (at && !model && plan.has_undoing_at(asked_for))
     throw Error(
         "nothing was changed, as a rollback is set for that time already. To undo more, name the model");
-  std::vector<ModelPlan::Undoing> undoings;
-  const auto steps_for = [&](Slot slot) {
-    ModelPlan plan = before;
-    undoings = model ? std::vector{plan.undo(*model, slot)} : plan.undo_latest(slot, asked_for);
-    return plan.steps_from(undoings.front().from_slot);
+  ModelPlan trial = plan;
+  const auto undo_from = [&](ModelPlan& in, Slot slot) {
+    return model ? std::vector{in.undo(*model, slot)} : in.undo_latest(slot, asked_for);
   };
-  std::vector<ModelPlan::Step> steps = steps_for(asked_for);
-  if (!at && !std::holds_alternative<Digest>(steps.front().model))
-    steps = steps_for(soon(*site, staging_notice));
+  const bool must_stage = !trial.staged_for(undo_from(trial, asked_for).front().from_slot);
+  const std::vector<ModelPlan::Undoing> undoings =
+      undo_from(plan, must_stage && !at ? soon(*site, staging_notice) : asked_for);
   changes::Draft draft{.note = note};
   std::set<StationId> returning;
   for (const site::EndModelChange& undoing : undoings) {
@@ -336,7 +334,7 @@ Slot roll_back(changes::Desk& desk, const std::optional<Digest>& model, std::opt
     for (const Identity& station : stations_removed_by(*site, undoing.change))
       returning.insert(std::stoi(station.name));
   }
-  commit_steps(desk, std::move(draft), std::move(steps), returning);
+  commit_steps(desk, std::move(draft), plan.steps_from(undoings.front().from_slot), returning);
   for (const ModelPlan::Undoing& undoing : undoings) {
     tell(fmt::format("This undoes the change {}, which brought the model {}.",
                      site::abbreviate(undoing.change), find_staged(*site, to_hex(undoing.model)).name));

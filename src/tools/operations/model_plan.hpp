@@ -28,6 +28,9 @@ class ModelPlan {
   Undoing undo(const Digest& model, Slot slot);
   [[nodiscard]] bool has_undoing_at(Slot slot) const;
 
+  // Nothing if the model for that slot is still to be staged.
+  [[nodiscard]] std::optional<Digest> staged_for(Slot slot) const;
+
   struct Step {
     Slot from_slot = 0;
     std::variant<Digest, grid::Model> model;  // A staged one, or one that is still to be sealed and staged.
@@ -70,7 +73,6 @@ class ModelPlan {
                                                   const std::function<bool(const Deed&)>& counts) const;
   [[nodiscard]] std::optional<std::size_t> latest_to_undo(Slot slot) const;
   [[nodiscard]] Version version_at(Slot slot) const;
-  [[nodiscard]] std::optional<Digest> staged_for(Slot slot) const;
   [[nodiscard]] const Digest& told_for(Slot slot) const { return std::prev(told_.upper_bound(slot))->second; }
   [[nodiscard]] grid::Model derive(const Version& version) const;
 
