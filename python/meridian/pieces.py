@@ -131,6 +131,7 @@ class PieceReader:
         findings = [
             Finding(SUBJECTS[subject], VERDICTS[verdict], reasons[reason], *plan.names[subject, index])
             for subject, verdict, reason, indices in groups
+            if reasons[reason] != "tap moved"  # That is for clients that read no tap settings.
             for index in indices
         ]
         chunks, added = bodies[: len(own.sections)], bodies[len(own.sections):]

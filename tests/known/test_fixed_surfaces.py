@@ -35,7 +35,9 @@ with Subscription(Site.load(sys.argv[1]), {wanted}) as feed:
 
 def with_a_moved_tap(lab):
     """Stages a range for branch 1-2, and moves its tap. Returns the site and the true flow."""
-    site = lab.wired(circuit := chain(4)).begin()
+    site = lab.wired(circuit := chain(4))
+    site.set("format", 3)  # As the last release made it.
+    site.begin().run("upgrade")
     site.stage("ranges", lambda folder: (folder / "ranges.csv").write_text(
         "bus,to_bus,tap_min,tap_max\n1,2,0.9,1.1\n"))
     site.change_model("model activate", "ranges")

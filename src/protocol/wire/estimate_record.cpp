@@ -74,8 +74,7 @@ EstimateRecord pack_state(const estimation::State& state, Team& team) {
 EstimateEncoder::EstimateEncoder(grid::ModelPtr model)
     : model_(std::move(model)),
       layout_(layout_of(grid::whole_of(*model_), grid::cell_of(*model_))),
-      taps_(grid::whole_of(*model_), grid::cell_of(*model_)),
-      tap_moves_(grid::whole_of(*model_), grid::cell_of(*model_), *taps_.transformers) {
+      taps_(grid::whole_of(*model_), grid::cell_of(*model_)) {
   const grid::CellMap& cells = grid::whole_of(*model_).cells;
   const auto buses = cells.buses_of(grid::cell_of(*model_));
   for (std::int32_t row = 0; row < std::ssize(buses); ++row) {
@@ -106,19 +105,21 @@ Bytes EstimateEncoder::encode(EstimateRecord label, const estimation::State& sta
       model_->part ? estimation::published_state(*model_, state) : estimation::State{};
   const estimation::State& published = model_->part ? of_cell : state;
   MERIDIAN_CHECK(published.buses.size() == whole.cells.buses_of(label.cell).size());
-  std::vector<estimation::Finding> findings = published.findings;
-  const std::vector<Complex> moves =
-      published.inner_voltages_pu.empty() ? std::vector<Complex>{} : tap_moves_.find(published, findings);
 
+  const bool has_taps = !published.inner_voltages_pu.empty();
   const std::size_t mark = layout_->size() + 1;
   const std::size_t islands = mark + CompactRecord::empty_sections;
-  const std::size_t tap_count = extended && !moves.empty() ? taps_.sections.size() : 0;
+  const std::size_t tap_count = extended && has_taps ? taps_.section_count() : 0;
   std::vector<Bytes> bodies(islands + 1 + tap_count);
   std::vector<CompactRecord::Section> sections(bodies.size());
   const auto make_body = [&](std::size_t section) -> Bytes {
-    if (section == 0) return encode_findings(findings);
+    if (section == 0) {
+      std::vector<estimation::Finding> findings = published.findings;
+      if (has_taps) taps_.add_findings(published, findings);
+      return encode_findings(findings);
+    }
     if (section < mark) return encode_chunk((*layout_)[section - 1], published.buses);
-    if (section > islands) return encode_taps(taps_.sections[section - islands - 1], moves);
+    if (section > islands) return taps_.encode(section - islands - 1, published);
     if (section < islands) return {};
     Frequencies measured = frequencies();
     label.frequencies = std::move(measured.areas);
@@ -127,7 +128,7 @@ Bytes EstimateEncoder::encode(EstimateRecord label, const estimation::State& sta
     return meridian::encode(measured.islands);
   };
   team.run(static_cast<int>(bodies.size()), [&](int task) {
-    const std::size_t section = (islands + task) % bodies.size();  // The frequencies take longest.
+    const std::size_t section = (islands + task) % bodies.size();  // The longest go first.
     bodies[section] = make_body(section);
     sections[section] = CompactRecord::Section::of(bodies[section]);
   });
@@ -141,7 +142,7 @@ Bytes EstimateEncoder::encode(EstimateRecord label, const estimation::State& sta
     sections.resize(mark);
   }
   Bytes bytes;
-  bytes.reserve(4 * (published.buses.size() + moves.size()) + 4096);
+  bytes.reserve(4 * (published.buses.size() + published.inner_voltages_pu.size()) + 4096);
   Writer writer(bytes);
   visit_compact_head(writer, label, sections);
   for (const Bytes& body : bodies) writer.raw(body);

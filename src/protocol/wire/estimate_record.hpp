@@ -88,8 +88,7 @@ class EstimateEncoder {
   grid::ModelPtr model_;
   std::shared_ptr<const Layout> layout_;
   std::vector<std::int32_t> own_rows_;
-  CellTaps taps_;
-  TapMoves tap_moves_;
+  TapEncoder taps_;
 };
 
 // A compact record is a head and then sections: the findings, and each chunk of buses. Format 3 goes on

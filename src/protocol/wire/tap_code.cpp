@@ -3,6 +3,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/prefetch.hpp"
 #include "wire/golomb.hpp"
 #include "wire/layout.hpp"
 
@@ -65,11 +66,14 @@ CellTaps::CellTaps(const grid::Model& whole, CellId cell) {
   transformers = std::make_shared<const std::vector<Transformer>>(std::move(own));
 }
 
-Bytes encode_taps(const TapLayout& layout, std::span<const Complex> moves) {
+Bytes TapEncoder::encode(std::size_t section, const estimation::State& state) const {
+  MERIDIAN_CHECK(state.inner_voltages_pu.size() == changers_.size());
+  const TapLayout& layout = taps_.sections[section];
+  for (const std::int32_t row : layout.rows) prefetch_object(state.buses[changers_[row].from_row]);
   const std::size_t count = layout.rows.size();
   std::array<std::array<std::uint32_t, TapLayout::taps_max>, 2> columns{};
   for (std::size_t i = 0; i < count; ++i) {
-    const Complex move = moves[layout.rows[i]];
+    const Complex move = move_of(layout.rows[i], state);
     if (std::isnan(move.real())) continue;
     const auto in_steps = [per_step = 1U << layout.step_bits[i]](double value) {
       return fold_sign(std::lround(value * per_step));
@@ -109,12 +113,12 @@ void decode_taps(const TapLayout& layout, ByteView bytes, std::span<TapSetting> 
   }
 }
 
-TapMoves::TapMoves(const grid::Model& whole, CellId cell, const std::vector<Transformer>& transformers)
-    : one_mva_pu_(1 / whole.network.base_mva) {
+TapEncoder::TapEncoder(const grid::Model& whole, CellId cell)
+    : taps_(whole, cell), one_mva_pu_(1 / whole.network.base_mva) {
   const auto row_of = [buses = whole.cells.buses_of(cell)](grid::BusIndex bus) {
     return static_cast<std::int32_t>(std::ranges::lower_bound(buses, bus) - buses.begin());
   };
-  for (const Transformer& transformer : transformers) {
+  for (const Transformer& transformer : *taps_.transformers) {
     const grid::Branch& branch = whole.network.branches[transformer.branch];
     const grid::BranchAdmittance admittance = grid::admittance_of(branch);
     changers_.push_back(
@@ -122,32 +126,35 @@ TapMoves::TapMoves(const grid::Model& whole, CellId cell, const std::vector<Tran
   }
 }
 
-std::vector<Complex> TapMoves::find(const estimation::State& state,
-                                    std::vector<estimation::Finding>& findings) const {
+Complex TapEncoder::move_of(std::size_t at, const estimation::State& state) const {
+  constexpr double norm_max = tap_move_max * tap_move_max;
+  const estimation::BusState& from = state.buses[changers_[at].from_row];
+  if (std::max(from.status, state.buses[changers_[at].to_row].status) == estimation::BusStatus::unobservable)
+    return no_value;
+  const Complex inner_pu = state.inner_voltages_pu[at];
+  const Complex move = from.voltage_pu * std::conj(inner_pu) / std::norm(inner_pu);
+  return std::norm(move) < norm_max && std::norm(move) > 1 / norm_max ? move : no_value;
+}
+
+void TapEncoder::add_findings(const estimation::State& state,
+                              std::vector<estimation::Finding>& findings) const {
   MERIDIAN_CHECK(state.inner_voltages_pu.size() == changers_.size());
-  std::vector<Complex> moves(changers_.size(), no_value);
   for (std::size_t at = 0; at < changers_.size(); ++at) {
     const Changer& changer = changers_[at];
     const estimation::BusState& from = state.buses[changer.from_row];
     const estimation::BusState& to = state.buses[changer.to_row];
     if (std::max(from.status, to.status) == estimation::BusStatus::unobservable) continue;
-    const Complex inner_pu = state.inner_voltages_pu[at];
-    const Complex move = from.voltage_pu * std::conj(inner_pu) / std::norm(inner_pu);
-    constexpr double norm_max = tap_move_max * tap_move_max;
-    if (std::norm(move) < norm_max && std::norm(move) > 1 / norm_max) {
-      moves[at] = move;
-      const auto flow_pu = [&](Complex at_tap_pu) {
-        return at_tap_pu * std::conj(changer.ff * at_tap_pu + changer.ft * to.voltage_pu);
-      };
-      const Complex right_pu = flow_pu(inner_pu);
-      if (std::norm(flow_pu(from.voltage_pu) - right_pu) <=
-          std::max(one_mva_pu_ * one_mva_pu_, std::norm(flow_share_of_note * right_pu)))
-        continue;
-    }
+    const auto flow_pu = [&](Complex at_tap_pu) {
+      return at_tap_pu * std::conj(changer.ff * at_tap_pu + changer.ft * to.voltage_pu);
+    };
+    const Complex right_pu = flow_pu(state.inner_voltages_pu[at]);
+    // False too if there is no inner voltage.
+    const bool is_near = std::norm(flow_pu(from.voltage_pu) - right_pu) <=
+                         std::max(one_mva_pu_ * one_mva_pu_, std::norm(flow_share_of_note * right_pu));
+    if (is_near) continue;
     findings.push_back({estimation::Subject::branch, changer.branch, estimation::Verdict::flagged,
                         estimation::Reason::tap_moved});
   }
-  return moves;
 }
 
 }  // namespace meridian::wire

@@ -57,20 +57,20 @@ struct CellTaps {
   std::vector<TapLayout> sections;
 };
 
-// A move is the voltage at the tap's bus over the inner one, so 1 is the model's setting.
-Bytes encode_taps(const TapLayout& layout, std::span<const Complex> moves);
-void decode_taps(const TapLayout& layout, ByteView bytes,
-                 std::span<TapSetting> settings);  // Throws Malformed.
+// Throws Malformed.
+void decode_taps(const TapLayout& layout, ByteView bytes, std::span<TapSetting> settings);
 
-// Finds what a state says of a cell's tap changers.
-class TapMoves {
+// Its states are those of estimation::published_state(), with inner voltages.
+class TapEncoder {
  public:
-  TapMoves(const grid::Model& whole, CellId cell, const std::vector<Transformer>& transformers);
+  TapEncoder(const grid::Model& whole, CellId cell);
 
-  // Of a state from estimation::published_state(). Readers of format 2 take the model's setting, so this adds
-  // a `tap_moved` finding wherever that would give them a wrong flow.
-  [[nodiscard]] std::vector<Complex> find(const estimation::State& state,
-                                          std::vector<estimation::Finding>& findings) const;
+  [[nodiscard]] std::size_t section_count() const { return taps_.sections.size(); }
+  // The voltage at the tap's bus over the inner one, so 1 is the model's setting. NaN if there is none.
+  [[nodiscard]] Complex move_of(std::size_t at, const estimation::State& state) const;
+  [[nodiscard]] Bytes encode(std::size_t section, const estimation::State& state) const;
+  // Readers of format 2 take the model's setting. This adds `tap_moved` wherever that gives a wrong flow.
+  void add_findings(const estimation::State& state, std::vector<estimation::Finding>& findings) const;
 
  private:
   struct Changer {
@@ -79,6 +79,7 @@ class TapMoves {
     Complex ff, ft;  // As in grid::BranchAdmittance.
   };
 
+  CellTaps taps_;
   std::vector<Changer> changers_;
   double one_mva_pu_;
 };

@@ -192,9 +192,7 @@ int count_taps_differing(const wire::EstimateRecord& record, const grid::Model& 
                          const estimation::State& again) {
   if (record.taps.settings.empty() || again.inner_voltages_pu.empty()) return 0;
   const wire::CellTaps taps(whole, record.cell);
-  std::vector<estimation::Finding> for_older_readers;
-  const std::vector<Complex> moves =
-      wire::TapMoves(whole, record.cell, *taps.transformers).find(again, for_older_readers);
+  const wire::TapEncoder encoder(whole, record.cell);
   int count = 0;
   for (const wire::TapLayout& section : taps.sections) {
     for (std::size_t at = 0; at < section.rows.size(); ++at) {
@@ -202,7 +200,7 @@ int count_taps_differing(const wire::EstimateRecord& record, const grid::Model& 
       if (std::isnan(setting.ratio)) continue;
       const Complex published =
           std::polar(setting.ratio / section.ratios[at], setting.shift_rad - section.shifts_rad[at]);
-      count += std::abs(published - moves[section.rows[at]]) >
+      count += std::abs(published - encoder.move_of(section.rows[at], again)) >
                        std::ldexp(1, -section.step_bits[at]) + voltage_tolerance_pu
                    ? 1
                    : 0;
