@@ -73,6 +73,17 @@ def test_a_station_that_moves_to_another_device_has_no_remark(lab):
     assert settled_remarks(site, 1, start - 30, let_pass(2)[1]) == {""}
 
 
+def test_a_drained_concentrator_waits_for_the_configuration_of_the_frames_that_it_holds(lab):
+    site = lab.wired(apart=[1], paths=1).begin()
+    meter = site.meters[1]
+    meter.describes, meter.analogs = never, [(5, 1)]
+    span = let_pass(1)
+    site.spawn("drain", "concentrator-1")
+    time.sleep(5)
+    meter.describes = always
+    promise_archived(site, 1, *span)
+
+
 def test_a_fresh_reader_takes_no_pdcs_last_pmu_for_the_station_with_its_stream_id(lab):
     site = lab.wired(chain(4), apart=[1], streams={1: 1})
     site.meters[1].stations = [4]  # All that is left in that stream.

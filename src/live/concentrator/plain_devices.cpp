@@ -209,8 +209,11 @@ void PlainDevices::tick(Instant now, bool reaches_estimators, bool cut_off) {
                                            : (2 * place - 1) * stand_in_stagger / 2;
     if (now - *stream.wish_changed_at < patience) continue;
     if (!wanted && !std::exchange(stream.was_asked_last, true)) stream.reader->confirm();
+    // Its successor couldn't read the device yet either, and would never get the frames that are held here.
+    const bool must_finish = !wanted && reaches_estimators && stream.reader->frames_held() > 0;
     if (!wanted && stream.reader->awaits_an_answer() &&
-        now - *stream.wish_changed_at < patience + last_answer_patience)
+        now - *stream.wish_changed_at <
+            patience + (must_finish ? configuration_wait_max : last_answer_patience))
       continue;
     wanted ? start_reading(name, stream) : stop_reading(name, stream);
   }
