@@ -53,8 +53,22 @@ std::optional<Reason> first_branch_in(const State& state) {
 TEST(Claims, ALineIsOpenOnlyIfItsFlowWasSeenToFall) {
   EXPECT_EQ(first_branch_in(RowOfLines(2, 0.3).after({0.3, 0})), Reason::branch_open);
   const State never_flowed = RowOfLines(2, 0.3).after({0, 0});
-  EXPECT_EQ(first_branch_in(never_flowed), Reason::branch_in_doubt);
-  EXPECT_FALSE(never_flowed.buses[1].dead);
+  EXPECT_EQ(first_branch_in(never_flowed), Reason::model_mismatch);
+  EXPECT_EQ(never_flowed.buses[1].status, BusStatus::contested);
+}
+
+TEST(Claims, APlantThatIsOffTodayRaisesNoFinding) {
+  RowOfLines row(2, -0.5);
+  const State state = row.after({0});
+  EXPECT_EQ(state.findings, std::vector<Finding>{});
+  EXPECT_EQ(state.buses[1].status, BusStatus::contested);
+  EXPECT_EQ(first_branch_in(row.after({-0.5, 0})), Reason::branch_in_doubt);
+}
+
+TEST(Claims, ACurrentThatBearsOutTheModelsOpenBranchIsNotNamed) {
+  RowOfLines row(2, 0);
+  row.sketch.draft.network.branches[0].in_service = false;
+  EXPECT_EQ(row.after({0}).findings, std::vector<Finding>{});
 }
 
 TEST(Claims, ASmallLoadThatIsOffTodayRaisesNoFindingAndIsContested) {

@@ -156,6 +156,23 @@ TEST(Injections, NameALoadThatHasOutgrownItsLimitUntilTheOperatorRaisesIt) {
   EXPECT_TRUE(estimate_with(model).findings.empty());
 }
 
+// Taken together they balance, as a bend's excesses do.
+TEST(Injections, NameNeighboursThatAreALittlePastTheirLimitsAndAccuseNoStation) {
+  grid::Model model = *trial_grid();
+  const Outcome honest(swing, 1, 0);
+  const std::vector<Complex> powers_pu = grid::injections_at(model.network, honest.truth.voltages_pu);
+  for (grid::BusIndex bus = 0; bus < std::ssize(powers_pu) / 6; ++bus) {
+    if (model.network.buses[bus].zero_injection) continue;
+    const double mw =
+        model.network.base_mva * powers_pu[bus].real() / std::abs(honest.truth.voltages_pu[bus]);
+    model.limits.push_back(model.limits.size() % 2 == 0 ? grid::InjectionLimit{bus, mw + 9, mw + 40}
+                                                        : grid::InjectionLimit{bus, mw - 40, mw - 9});
+  }
+  const State state = estimate_with(model);
+  EXPECT_GT(state.findings.size(), 10);
+  for (const Finding& finding : state.findings) EXPECT_EQ(finding.subject, Subject::zero_injection);
+}
+
 TEST(Injections, CostNoStationWhenTheCasesLoadsAreNothingLikeTodays) {
   grid::Model model = *trial_grid();
   for (grid::BusIndex bus = 0; bus < std::ssize(model.network.buses); ++bus) {

@@ -148,7 +148,8 @@ FlowCalculator::BranchStates FlowCalculator::branch_states(
   }
   std::vector<BusStatus> shown = shown_by_currents(*model_, findings);
   for (std::size_t branch = 0; branch < count; ++branch) {
-    if (!closed[branch] || !network.branches[branch].in_service) shown[branch] = BusStatus::unchecked;
+    if (closed[branch] != network.branches[branch].in_service) shown[branch] = BusStatus::unchecked;
+    if (!closed[branch]) shown[branch] = std::min(shown[branch], BusStatus::unchecked);
   }
   for (const wire::NamedFinding& finding : findings) {
     const bool says_closed = finding.reason == estimation::Reason::branch_closed;

@@ -141,29 +141,20 @@ void Selection::append_findings(const std::function<bool(RowIndex)>& in_signed_s
     findings.push_back({Subject::zero_injection, layout_->rows->bus_of(row), verdict_of(standings_[row]),
                         still_used ? Reason::contradicts_neighbours : reasons_[row]});
   });
-  std::vector<BranchIndex> named;
-  solver::for_each_set(std::as_bytes(std::span(branches_)),
-                       [&](BranchIndex branch) { named.push_back(branch); });
-  const auto not_closed = std::ssize(named);
+  // A current that bears out the model's open branch is used for that, and isn't named.
   for_each_switched([&](BranchIndex branch) {
-    if (closed(branch)) named.push_back(branch);
-  });
-  std::ranges::inplace_merge(named, named.begin() + not_closed);
-  for (const BranchIndex branch : named) {
-    if (closed(branch)) {
-      findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::branch_closed});
-      continue;
-    }
+    if (closed(branch))
+      return findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::branch_closed});
     const Reason reason =
         branches_[branch] == BranchState::open ? Reason::branch_open : Reason::branch_in_doubt;
-    if (!as_modelled(branch)) findings.push_back({Subject::branch, branch, Verdict::flagged, reason});
+    findings.push_back({Subject::branch, branch, Verdict::flagged, reason});
     for (const ChannelIndex channel : layout_->currents_on[branch]) {
       if (standings_[channel] != Standing::used) continue;
       // Unsigned data may have opened the branch, and then the signed solve still has a signed current.
       const Verdict verdict = layout_->meters[channel].is_signed ? Verdict::flagged : Verdict::excluded;
       findings.push_back({Subject::channel, channel, verdict, reason});
     }
-  }
+  });
 }
 
 std::vector<StationIndex> unsigned_stations_near(const Layout& layout, const Selection& selection,

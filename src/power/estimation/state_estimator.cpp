@@ -213,6 +213,7 @@ struct StateEstimator::Parts {
   void name_suspect_branches() {
     std::set<BranchIndex> suspects = unmetered_suspects(layout, selection, full_solve.solution().voltages_pu);
     for (const BranchIndex branch : trips.suspects_at(time)) suspects.insert(branch);
+    suspects.insert(lost_flows.idle_today().begin(), lost_flows.idle_today().end());
     for (const BranchIndex branch : suspects) {
       if (selection.closed(branch))
         state->findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::model_mismatch});

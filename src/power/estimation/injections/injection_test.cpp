@@ -125,7 +125,10 @@ std::vector<BusIndex> InjectionTest::mark_bends() {
   std::vector<Tally> tallies(excesses_.size());
   for (std::size_t index = 0; index < excesses_.size(); ++index) {
     Tally& tally = tallies[groups[index]];
-    tally.inexcusable += excesses_[index].excusable ? 0 : 1;
+    // On any real day some loads are a little past their limits, and a few of those are neighbours.
+    const double slight_pu = std::min(small_flow_pu, model_.radii_pu[excesses_[index].bus]);
+    tally.inexcusable +=
+        !excesses_[index].excusable && size_of(excesses_[index].beyond_pu) > slight_pu ? 1 : 0;
     tally.beside_liars += excesses_[index].beside_liars ? 1 : 0;
     tally.net_pu += excesses_[index].beyond_pu;
     tally.gross_pu += std::sqrt(std::norm(excesses_[index].beyond_pu));

@@ -34,7 +34,9 @@ bool has_ends_apart(const Layout& layout, const Solved& solved, BranchIndex bran
       layout.branches[branch].is_tap_changer()
           ? solution.variances[from] + solution.variances[to]
           : impedance_squared * variance_of_current(end, solution, solved.solver.covariance_across(branch));
-  const double meter_variance = layout.meters[layout.currents_on[branch].front()].variance_fixed;
+  // A closed one reads as open up to five of these sigmas, and noise may hide as many again.
+  const IdleModel& idle = layout.idle_models[layout.currents_on[branch].front()];
+  const double meter_variance = 4 * (idle.variance_fixed + idle.charging_variance);
   return idle_gap_squared(layout, branch, solution.voltages_pu[from], solution.voltages_pu[to]) >
          alarm_score * (gap_variance + impedance_squared * meter_variance);
 }

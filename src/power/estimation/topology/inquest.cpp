@@ -115,6 +115,20 @@ bool Inquest::lost_another_near(BranchIndex branch) const {
   return pocket_at(from, to, Lost::avoided).lost_another || pocket_at(to, from, Lost::avoided).lost_another;
 }
 
+bool Inquest::leads_to_source(BranchIndex branch) const {
+  const auto [from, to] = layout_.rows->ends_of(branch);
+  const auto is_such = [](const Pocket& pocket) { return pocket.has_source && !pocket.live; };
+  return is_such(pocket_at(from, to, Lost::crossed)) || is_such(pocket_at(to, from, Lost::crossed));
+}
+
+bool Inquest::shows_a_trip(BranchIndex branch) const {
+  const auto [from, to] = layout_.rows->ends_of(branch);
+  return pocket_at(from, to, Lost::avoided).shows_dead || pocket_at(to, from, Lost::avoided).shows_dead ||
+         lacks_charging(layout_, selection_, values_pu_, branch) ||
+         has_another_opened_near(layout_, selection_, from, branch) ||
+         has_another_opened_near(layout_, selection_, to, branch);
+}
+
 bool Inquest::ends_are_live(BranchIndex branch) const {
   const auto [from, to] = layout_.rows->ends_of(branch);
   return pocket_at(from, to, Lost::avoided).live && pocket_at(to, from, Lost::avoided).live;

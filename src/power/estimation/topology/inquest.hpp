@@ -22,6 +22,10 @@ class Inquest {
   [[nodiscard]] bool ends_differ(BranchIndex branch) const;
   [[nodiscard]] bool ends_are_seen(BranchIndex branch) const;
   [[nodiscard]] bool lost_another_near(BranchIndex branch) const;
+  // It is the only way to a small pocket that nothing shows live, and that may have a generator.
+  [[nodiscard]] bool leads_to_source(BranchIndex branch) const;
+  // More than its idleness speaks of one: a dead side, missing charging, or another branch that has opened.
+  [[nodiscard]] bool shows_a_trip(BranchIndex branch) const;
   // Both sides have a voltage somewhere, or are too large to have none.
   [[nodiscard]] bool ends_are_live(BranchIndex branch) const;
   // In doubt if one in series with it may be the one that opened, or a value carried across it would be a

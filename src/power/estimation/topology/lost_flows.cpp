@@ -234,6 +234,7 @@ void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) 
       selection.set_branch(meter.branch, BranchState::in_doubt);
   }
   cutting_off_.clear();
+  idle_today_.clear();
   const Inquest inquest(layout_, values_pu, selection, lost_);
   for (const BranchIndex branch : lost_) {
     if (selection.closed(branch) && inquest.ends_differ(branch))
@@ -243,8 +244,14 @@ void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) 
   std::vector<std::pair<BranchIndex, BranchState>> outcomes;
   for (const BranchIndex branch : lost_) {
     if (!selection.closed(branch)) continue;
-    if (const BranchState outcome = outcome_for(branch, inquest, values_pu); outcome != BranchState::closed)
+    const BranchState outcome = outcome_for(branch, inquest, values_pu);
+    if (outcome == BranchState::closed) continue;
+    // If only the case says that it should carry a flow, the load or plant beyond may be off today.
+    if (fall_of(branch) != Fall::unseen || inquest.shows_a_trip(branch)) {
       outcomes.emplace_back(branch, outcome);
+    } else if (!inquest.leads_to_source(branch)) {
+      idle_today_.push_back(branch);
+    }
   }
   for (auto& [branch, outcome] : outcomes) {
     if (outcome != BranchState::open || inquest.ends_are_live(branch)) continue;
@@ -265,23 +272,23 @@ Fall LostFlows::fall_of(BranchIndex branch) const {
   return std::ranges::binary_search(cutting_off_, branch) ? Fall::into_the_dark : Fall::between_live_buses;
 }
 
-// Something has tripped for certain, and only few rows are asked, so three sigmas are enough.
 void LostFlows::doubt_beside_misfits(const Solved& solved, Selection& selection) const {
-  constexpr double telling_score = 9;
-  const auto has_failed = [&](RowIndex row) {
-    if (row < 0) return false;
-    if (selection.in_use(row)) return residual_score(solved.problem, solved.solution, row) > telling_score;
-    return selection.was_delivered(row) && selection.reason(row) != Reason::branch_in_doubt;
-  };
-  const auto fails_at = [&](BusIndex bus) {
-    return has_failed(layout_.rows->zero_injection_row(bus)) ||
-           std::ranges::any_of(layout_.viewers_of[bus], [&](ChannelIndex viewer) {
-             return !layout_.meters[viewer].is_current() && has_failed(viewer);
-           });
-  };
   for (const BranchIndex branch : lost_) {
+    // After a fall something has tripped for certain, and only few rows are asked, so 3.5 sigmas are enough.
+    const double telling_score = fall_of(branch) == Fall::unseen ? alarm_score : 12;
+    const auto misfits = [&](RowIndex row) {
+      if (row < 0) return false;
+      if (selection.in_use(row)) return residual_score(solved.problem, solved.solution, row) > telling_score;
+      return selection.was_delivered(row) && selection.reason(row) != Reason::branch_in_doubt;
+    };
+    const auto misfits_at = [&](BusIndex bus) {
+      return misfits(layout_.rows->zero_injection_row(bus)) ||
+             std::ranges::any_of(layout_.viewers_of[bus], [&](ChannelIndex viewer) {
+               return !layout_.meters[viewer].is_current() && misfits(viewer);
+             });
+    };
     const auto [from, to] = layout_.rows->ends_of(branch);
-    if (selection.closed(branch) && (fails_at(from) || fails_at(to)))
+    if (selection.closed(branch) && (misfits_at(from) || misfits_at(to)))
       selection.set_branch(branch, BranchState::in_doubt);
   }
 }

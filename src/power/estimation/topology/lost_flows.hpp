@@ -30,6 +30,9 @@ class LostFlows {
   void blame(std::span<const Complex> values_pu, Selection& selection);
   // After `blame`: what is known of how this branch came to read like an open one.
   [[nodiscard]] Fall fall_of(BranchIndex branch) const;
+  // After `blame`: those that carry nothing though the case loads them well, with no other sign of a trip.
+  // They stay closed, so that the buses behind them keep a contested value.
+  [[nodiscard]] const std::vector<BranchIndex>& idle_today() const { return idle_today_; }
   // After the solve: puts in doubt the branches that were excused although a voltage or zero injection at one
   // end doesn't fit. Solve again if that changes the selection.
   void doubt_beside_misfits(const Solved& solved, Selection& selection) const;
@@ -75,6 +78,7 @@ class LostFlows {
   std::vector<BranchIndex> fallen_;    // or whose flow this solver or another saw go.
   std::vector<ChannelIndex> incidental_;
   std::vector<ChannelIndex> stepping_;
+  std::vector<BranchIndex> idle_today_;
   std::vector<BranchIndex> cutting_off_;  // Opened by the last `blame`, with no sign of life beyond.
 };
 
