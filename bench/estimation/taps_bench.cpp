@@ -38,7 +38,7 @@ void run(const Options& options, const grid::ModelPtr& model, double share, esti
   std::mt19937_64 random(options.seed);
   const auto truth =
       testing::solved_truth(testing::with_moved_controls(*model, {share, options.tap}, random));
-  estimation::StateEstimator estimator(model, {.revision = revision});
+  estimation::StateEstimator estimator(model, {.revision = revision, .is_steady = true});
   testing::ControlScore score;
   estimation::State state;
   std::vector<double> cpu_ms;
@@ -80,7 +80,7 @@ void run_all(const Options& options) {
       "medians.\n",
       model->network.buses.size(), model->tap_changers.size());
   fmt::print(
-      "moved rev  anch check  unch  cont unobs   wrong outside findings  flows  wrong  sigma  bound  loose "
+      "moved rev  anch check  unch  cont unobs   wrong outside  accused  flows  wrong  sigma  bound  loose "
       "cpu ms\n");
   for (const double share : {0.0, 0.25, 1.0}) {
     for (const auto revision : {estimation::Revision::v0_3, estimation::Revision::current})

@@ -1,6 +1,6 @@
 #include "estimation/fixtures.hpp"
-#include "estimation/grid_events.hpp"
 #include "estimation/memory/nearby_frames.hpp"
+#include "estimation/moved_controls.hpp"
 #include "grid/topology.hpp"
 #include "support/known.hpp"
 
@@ -113,6 +113,7 @@ struct Layouts {
   bool whole_substations;
   double signed_share = 0.3;
   int anchored_min = 20;  // In calm, so that there are bounds to break.
+  bool controls_move = false;
 
   friend void PrintTo(const Layouts& layout, std::ostream* out) { *out << layout.seed; }
 };
@@ -122,12 +123,18 @@ class Bounds : public ::testing::TestWithParam<Layouts> {
  protected:
   static constexpr int buses = 100;
 
-  void hold_through(grid::Network network, Events (*events_of)(const grid::Network&)) {
-    for (grid::Bus& bus : network.buses) bus.zero_injection_confirmed = bus.zero_injection;
+  static grid::ModelPtr model_of(const grid::Network& network) {
     const grid::ModelPtr model = testing::trial_model(network, GetParam().seed,
                                                       {.signed_share = GetParam().signed_share,
                                                        .breaker_share = 0,
                                                        .whole_substations = GetParam().whole_substations});
+    return GetParam().controls_move ? model : testing::with_fixed_controls(*model);
+  }
+
+  void hold_through(grid::Network network, Events (*events_of)(const grid::Network&)) {
+    for (grid::Bus& bus : network.buses) bus.zero_injection_confirmed = bus.zero_injection;
+    const grid::ModelPtr model = model_of(network);
+    if (GetParam().controls_move) network = testing::with_moved_controls(*model, {.tap = 0.07}, random_);
     for (grid::Bus& bus : network.buses) bus.load_pu *= between(0.6, 1.2);
     const EventGrid today(
         network, [&] { return weak_share_ > 0 && between(0, 1) < weak_share_ ? 100 : between(0.18, 0.35); });
@@ -153,10 +160,7 @@ class Bounds : public ::testing::TestWithParam<Layouts> {
   // Each frame is a mean of the calm grid and the event. A value may be of that mean, or of the frame's
   // instant.
   int count_broken_in_straddling_frames(const grid::Network& network, const Events& events, bool saw_calm) {
-    const grid::ModelPtr model = testing::trial_model(network, GetParam().seed,
-                                                      {.signed_share = GetParam().signed_share,
-                                                       .breaker_share = 0,
-                                                       .whole_substations = GetParam().whole_substations});
+    const grid::ModelPtr model = model_of(network);
     const EventGrid today(network, [] { return 0.25; });
     const EventGrid::Truth before = today.after({});
     NearbyFrames frames(2s);
@@ -247,6 +251,11 @@ TEST_P(Bounds, HoldInAFrameThatStraddlesAnEvent) {
 
 INSTANTIATE_TEST_SUITE_P(SmallGrids, Bounds,
                          ::testing::Values(Layouts{1, false}, Layouts{11, false}, Layouts{2, true}));
+// No anchor crosses a tap changer, which costs stations that read one bus each.
+INSTANTIATE_TEST_SUITE_P(MovedTaps, Bounds,
+                         ::testing::Values(Layouts{1, false, 0.3, 15, true},
+                                           Layouts{11, false, 0.3, 15, true},
+                                           Layouts{2, true, 0.3, 20, true}));
 // These anchor less than the promised share: see the README's known issues. What they claim must hold too.
 INSTANTIATE_TEST_SUITE_P(FewSigned, Bounds,
                          ::testing::Values(Layouts{1, false, 0.2, 10}, Layouts{11, false, 0.2, 10},

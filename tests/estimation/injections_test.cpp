@@ -116,11 +116,19 @@ TEST(SparseFactor, GivesTheDiagonalOfTheInverse) {
 TEST(Injections, GiveAwayABendWhereNoStationSigns) {
   grid::Model model = *trial_grid();
   for (grid::Station& station : model.stations) station.signing = grid::Signing::none;
-  Outcome outcome("[[event]]\nwhat='bend'\nstations='25%'\nnear='any'", 1, 0.5, grid::seal(std::move(model)));
-  const int moved = outcome.misleading(outcome.estimator.recompute(outcome.truth.readings, {}));
-  EXPECT_GT(moved, 200);
-  EXPECT_LE(outcome.misleading(outcome.state), 0.02 * moved);
-  EXPECT_LT(outcome.score.honest_excluded, outcome.score.honest_channels / 100);
+  const auto expect_given_away = [](const grid::ModelPtr& grid, std::uint64_t seeds) {
+    Score score;
+    for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+      Outcome outcome("[[event]]\nwhat='bend'\nstations='25%'\nnear='any'", seed, 0.5, grid);
+      const int moved = outcome.misleading(outcome.estimator.recompute(outcome.truth.readings, {}));
+      EXPECT_GT(moved, 200) << seed;
+      EXPECT_LE(outcome.misleading(outcome.state), 0.02 * moved) << seed;
+      score.add(*grid, outcome.truth, outcome.state);
+    }
+    EXPECT_LT(score.honest_excluded, score.honest_channels / 100);
+  };
+  expect_given_away(testing::with_fixed_controls(model), 1);
+  expect_given_away(grid::seal(model), 6);  // A shunt that may have switched blurs some bends' rims.
 }
 
 TEST(Injections, LetRealEventsAndLoadsPass) {
@@ -207,7 +215,11 @@ TEST(LooseBound, HoldsAgainstAnAttackerWhoKnowsTheLimits) {
     SCOPED_TRACE(beneath);
     const Outcome outcome(everywhere + std::string(beneath), 1);
     EXPECT_GT(outcome.misleading(outcome.state), 200);
-    EXPECT_GT(expect_within_loose_bounds(outcome), 0.5);
+    expect_within_loose_bounds(outcome);
+    // It feigns no moves of taps or shunts, so it comes near the bound only where they are fixed.
+    const Outcome fixed(everywhere + std::string(beneath), 1, 0.5,
+                        testing::with_fixed_controls(*trial_grid()));
+    EXPECT_GT(expect_within_loose_bounds(fixed), 0.5);
   }
 }
 

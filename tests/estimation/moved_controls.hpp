@@ -28,12 +28,14 @@ inline grid::Network with_moved_controls(const grid::Model& model, ControlMoves 
     const double at =
         positions.try_emplace({from.substation, from.base_kv, network.buses[branch.to].base_kv}, drawn)
             .first->second;
-    if (!changer.tap.is_fixed()) branch.tap *= 1 + at * moves.tap;
-    if (!changer.shift_rad.is_fixed()) branch.shift_rad += at * moves.shift_rad;
+    branch.tap = std::clamp(branch.tap * (1 + at * moves.tap), changer.tap.least, changer.tap.most);
+    branch.shift_rad =
+        std::clamp(branch.shift_rad + at * moves.shift_rad, changer.shift_rad.least, changer.shift_rad.most);
   }
   for (grid::Bus& bus : network.buses) {
-    if (bus.shunt_pu.imag() != 0 && is_moved(random))
-      bus.shunt_pu.imag(bus.shunt_pu.imag() * (1 + position(random)));
+    const grid::Range range = susceptance_range_pu(bus);
+    if (!range.is_fixed() && is_moved(random))
+      bus.shunt_pu.imag(std::lerp(range.least, range.most, (1 + position(random)) / 2));
   }
   return network;
 }
@@ -54,7 +56,7 @@ struct ControlScore {
   int outside = 0;             // Of a bound or a loose bound.
   int flows = 0;               // Of tap changers, that are given,
   int wrong_flows = 0;         // and off by 0.02 pu and a tenth.
-  int accused = 0;             // Findings on anything that is not missing.
+  int accused = 0;  // Findings against stations and channels, but for those that follow their branch.
 
   void add(const grid::Model& model, const EventGrid::Truth& truth, const estimation::State& state) {
     for (std::size_t index = 0; index < state.buses.size(); ++index) {
@@ -68,7 +70,12 @@ struct ControlScore {
     for (std::size_t index = 0; index < state.inner_voltages_pu.size(); ++index)
       add_flow(model, model.tap_changers[index].branch, state.inner_voltages_pu[index], truth, state);
     for (const estimation::Finding& finding : state.findings)
-      accused += finding.verdict != estimation::Verdict::missing ? 1 : 0;
+      accused += finding.verdict != estimation::Verdict::missing &&
+                         finding.subject <= estimation::Subject::channel &&
+                         finding.reason != estimation::Reason::branch_in_doubt &&
+                         finding.reason != estimation::Reason::branch_open
+                     ? 1
+                     : 0;
   }
 
  private:

@@ -128,8 +128,10 @@ TEST(Scenario, ASmoothBendLeavesNoTrustedBusWrongAndTheStationsAtItsRimInUse) {
 
 TEST(Scenario, FixedTapsThatMoveByTwoStepsLeaveNoBusWrong) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-    Replica replica(testing::world_of(testing::with_fixed_controls(*trial_grid()),
-                                      "[[event]]\nwhat='tap-move'\nat_s=2\nbranches=10\npercent=1.25", seed));
+    const grid::ModelPtr model = testing::with_fixed_controls(*trial_grid());
+    Replica replica(
+        testing::world_of(model, "[[event]]\nwhat='tap-move'\nat_s=2\nbranches=10\npercent=1.25", seed),
+        model);
     const Score score = replica.run_until(2.3);
     EXPECT_EQ(score.wrong, decltype(score.wrong){}) << seed;
     EXPECT_GE(std::ranges::count_if(replica.plot().branches,

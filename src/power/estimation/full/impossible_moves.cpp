@@ -1,19 +1,22 @@
 #include "estimation/full/impossible_moves.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "estimation/injections/injection_model.hpp"
 
 namespace meridian::estimation {
 
 ImpossibleMoves::ImpossibleMoves(const Layout& layout) : layout_(layout) {
-  std::vector<std::vector<BranchIndex>> lists(layout.bus_count);
+  std::map<std::int32_t, std::vector<BranchIndex>> by_substation;
   for (const solver::InnerNode& inner : layout.rows->inner_nodes()) {
     const BranchModel& branch = layout.branches[inner.branch];
     if (!branch.shifts_phase)
-      lists[layout.model->network.buses[branch.from].substation].push_back(inner.branch);
+      by_substation[layout.model->network.buses[branch.from].substation].push_back(inner.branch);
   }
-  std::erase_if(lists, std::ranges::empty);
+  std::vector<std::vector<BranchIndex>> lists;
+  lists.reserve(by_substation.size());
+  for (auto& [substation, list] : by_substation) lists.push_back(std::move(list));
   substations_ = Lists(lists);
   substation_count_ = static_cast<std::int32_t>(lists.size());
 }

@@ -179,7 +179,10 @@ void Sides::split_turned_buses() {
 }
 
 bool Sides::contradict(ChannelIndex first, ChannelIndex second) const {
-  return score_between(views_[first], views_[second]) > alarm_score ||
+  // Two taps may well stand at opposite ends of their ranges, so their sigmas add up.
+  View widened = views_[first];
+  widened.variance += 2 * std::sqrt(layout_.sights[first].tap_variance * layout_.sights[second].tap_variance);
+  return score_between(widened, views_[second]) > alarm_score ||
          (is_across_a_ratio(layout_, first) && turn_score(first, views_[second]) > alarm_score) ||
          (is_across_a_ratio(layout_, second) && turn_score(second, views_[first]) > alarm_score);
 }

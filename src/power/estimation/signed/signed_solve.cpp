@@ -62,6 +62,7 @@ SignedSolve::SignedSolve(const Layout& whole, const SignedPart& part, double mod
       undisputed_solver_(layout_.rows, {.exact_zero_injections = model_error == 0}, team),
       neighbour_test_(layout_, team),
       residual_test_(layout_, team),
+      impossible_moves_(layout_),
       state_(unknown_state(whole)),
       undisputed_problem_(*layout_.rows),
       undisputed_state_(state_),
@@ -279,6 +280,17 @@ void SignedSolve::fit(const std::stop_token& stop) {
   disputed_rows_.clear();
 }
 
+const std::vector<ResidualTest::Suspect>& SignedSolve::find_suspects(int round) {
+  if (const std::vector<BranchIndex> branches = impossible_moves_.find(*solution_); !branches.empty()) {
+    solver::Problem held = problem_;
+    impossible_moves_.hold(branches, *solution_, held);
+    const auto& suspects =
+        residual_test_.find(held, undisputed_solver_.solve(held), undisputed_solver_, round);
+    if (!suspects.empty()) return suspects;
+  }
+  return residual_test_.find(problem_, *solution_, solver_, round);
+}
+
 void SignedSolve::solve_and_test(const std::stop_token& stop) {
   // Where the neighbours agreed last time, the solve needn't wait to hear that they do this time.
   const bool beside = neighbours_agreed_ && team_.threads() > 1;
@@ -290,7 +302,7 @@ void SignedSolve::solve_and_test(const std::stop_token& stop) {
   for (int round = 0; round < rounds_max; ++round) {
     if (round > 0 || !beside || !neighbours_agreed_) solve(stop);
     if (stop.stop_requested()) return;
-    const auto& suspects = residual_test_.find(problem_, *solution_, solver_, round);
+    const auto& suspects = find_suspects(round);
     if (suspects.empty()) return;
     for (const ResidualTest::Suspect& suspect : suspects) {
       if (round + 1 == rounds_max) {

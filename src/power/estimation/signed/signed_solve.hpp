@@ -2,6 +2,7 @@
 
 #include <stop_token>
 
+#include "estimation/full/impossible_moves.hpp"
 #include "estimation/full/residual_test.hpp"
 #include "estimation/full/weights.hpp"
 #include "estimation/screening/neighbour_test.hpp"
@@ -74,6 +75,7 @@ class SignedSolve {
   [[nodiscard]] bool rests_on(RowIndex row) const;
   void mark_lapsed(const Selection& all);
   void compare_neighbours(Selection& selection);
+  const std::vector<ResidualTest::Suspect>& find_suspects(int round);
   void solve_and_test(const std::stop_token& stop);
   void solve(const std::stop_token& stop = {});
   void fit(const std::stop_token& stop);
@@ -113,6 +115,7 @@ class SignedSolve {
   const solver::Solution* solution_ = nullptr;
   NeighbourTest neighbour_test_;
   ResidualTest residual_test_;
+  ImpossibleMoves impossible_moves_;
   std::optional<Proof> proof_;
   SignedState state_;
 

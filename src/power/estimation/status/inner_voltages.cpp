@@ -29,10 +29,11 @@ std::optional<Complex> metered_inner_current(const Layout& layout, const Solved&
   return weight > 0 ? std::optional(sum / weight) : std::nullopt;
 }
 
-// Nothing if it rests on the weak row, and so on the model's tap.
+// Nothing unless zero injections give it closely. Otherwise it leans on the weak row, and so on the model's
+// tap.
 std::optional<Complex> inferred_inner_current(const Layout& layout, const Solved& solved, BranchIndex branch,
                                               Complex gain) {
-  constexpr double sigma_share_max = 0.1;
+  constexpr double sigma_share_max = 0.04;
   const EndModel& from = layout.end_model(branch, grid::End::from);
   const Complex current = from.current_at(solved.solution.voltages_pu);
   if (variance_of_current(from, solved.solution, solved.solver.covariance_across(branch)) >
