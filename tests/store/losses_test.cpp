@@ -25,7 +25,8 @@ void flip_bit_in_block(SimulatedHost* store, const std::string& segment) {
 void expect_loss_known(Rig& rig) {
   const Rig::Contents contents = rig.read_all();
   EXPECT_LT(contents.frames.size(), rig.saved().size());
-  EXPECT_FALSE(contents.completeness.complete());
+  EXPECT_TRUE(contents.completeness.doubts.contains(archive::Completeness::past_repair));
+  EXPECT_FALSE(contents.completeness.doubts.contains(archive::Completeness::damaged));
   for (const SimulatedHost* store : rig.stores) {
     EXPECT_EQ(Rig::status(store)["lost_windows"], 1);
     EXPECT_EQ(Rig::status(store)["three_copies"], false);
@@ -203,6 +204,25 @@ TEST(Losses, AreNotMadeOfADamagedBlockWithAFrameThatWasNeverSaved) {
 }
 
 TEST(Losses, AreNotMadeOfADamagedBlockOfWhichNothingWasSaved) { damage_a_block_with_an_unsaved_frame(false); }
+
+// With two new disks beside it, only the receipt shows that the later form of the block includes the damaged
+// one.
+TEST(Losses, AreNotMadeOfAStandInsDamagedPartBesideTwoNewDisks) {
+  Rig rig;
+  const Slot slot = archive::first_slot_of(archive::window_of(rig.first_slot) - 20);
+  save_a_frame_of_the_victim(rig, slot);
+  const std::string name = Rig::segments_of(rig.stores[2]).front();
+  const Bytes part = rig.stores[2]->disk().read_whole(name).value();
+  save_a_frame_of_the_victim(rig, slot + 1);
+  rig.stores[3]->kill();
+  rig.stores[3]->disk().replace_whole(name, part);
+  flip_bit_in_block(rig.stores[3], name);
+  for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);
+  for (SimulatedHost* store : rig.stores) store->start();
+  rig.world.run_for(60s);
+  EXPECT_TRUE(rig.wait_for("three_copies"));
+  rig.expect_exactly_the_saved();
+}
 
 TEST(Losses, OfALastCopyWithNoIndexAreNotHiddenByAStandInsPart) {
   Rig rig;

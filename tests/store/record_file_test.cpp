@@ -5,7 +5,8 @@
 namespace meridian::testing {
 namespace {
 
-const std::array side_files{"accounted", "clock", "compared", "damage", "expired", "layout", "origin"};
+const std::array side_files{"accounted", "clock",   "compared", "coverage",
+                            "damage",    "expired", "layout",   "origin"};
 
 TEST(RecordFile, TellsAMissingFileFromADamagedOneAndFromOtherFormats) {
   log::configure("test", log::Level::silent);

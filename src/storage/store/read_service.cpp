@@ -14,6 +14,7 @@ using archive::WindowListing;
 constexpr std::size_t windows_per_reply_max = 512;
 constexpr std::size_t blocks_per_listing_max = 16 << 10;
 constexpr std::size_t awaiting_judgement_max = 256;
+constexpr Duration judgement_awaited_for = 4s;  // Within a reader's patience.
 
 void require_sense(const archive::ListBlocks& request) {
   if (request.range.from < 0 || request.range.until <= request.range.from ||
@@ -119,6 +120,7 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
       if (asked.sealed_only || !coverage_.expects_to_judge_soon() ||
           awaiting_judgement_.size() == awaiting_judgement_max)
         return receipts(asked, std::move(reply));
+      if (awaiting_judgement_.empty()) judgement_awaited_ = {now, judgement_awaited_for};
       awaiting_judgement_.emplace_back(std::move(asked), std::move(reply));
       return;
     }
@@ -186,8 +188,9 @@ WindowSet ReadService::lost_windows() const {
   return lost;
 }
 
-void ReadService::on_tick() {
-  if (awaiting_judgement_.empty() || coverage_.expects_to_judge_soon()) return;
+void ReadService::on_tick(Instant now) {
+  if (awaiting_judgement_.empty() || (coverage_.expects_to_judge_soon() && !judgement_awaited_.passed(now)))
+    return;
   for (auto& [request, reply] : std::exchange(awaiting_judgement_, {})) receipts(request, std::move(reply));
 }
 

@@ -27,7 +27,7 @@ class ReadService {
 
   // Throws Malformed. `reply` is called once, and never from inside this call.
   void serve(Instant now, Asker& asker, ByteView request, Reply reply);
-  void on_tick();
+  void on_tick(Instant now);
   // Where a loss is on record, which listings give as damage.
   [[nodiscard]] WindowSet lost_windows() const;
 
@@ -53,6 +53,7 @@ class ReadService {
   node::Worker& worker_;
   node::Worker& counter_;
   std::vector<std::pair<archive::AskReceipts, Reply>> awaiting_judgement_;
+  archive::Deadline judgement_awaited_;
 };
 
 }  // namespace meridian::store

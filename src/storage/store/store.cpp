@@ -172,7 +172,7 @@ class Store final : public node::Node {
       repair_.note_lost_disks(origins_.still_behind());
       repair_.on_tick(now);
       surplus_.on_tick(now);
-      reads_.on_tick();
+      reads_.on_tick(now);
       if (keeper_.is_open()) auditor_.on_tick(now);
       for (const auto& [metric, value] : gauges_) *metric = value();
     }

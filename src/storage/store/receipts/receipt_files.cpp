@@ -53,7 +53,7 @@ std::optional<CountedBlocks> read_receipt(Disk& disk, Window window,
 void write_receipt(Disk& disk, Window window, const CountedBlocks& blocks) {
   const Window page = archive::page_start(window);
   make_receipt_folders(disk, page);
-  archive::write_record_file(disk, receipt_path(window), receipt_format, blocks);
+  unless_unusable([&] { archive::write_record_file(disk, receipt_path(window), receipt_format, blocks); });
   disk.sync_names(receipts_of_page(page));
   disk.sync_names(receipts_folder);
 }
