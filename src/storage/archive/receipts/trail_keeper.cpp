@@ -8,7 +8,9 @@ namespace {
 
 const char* const trails_file = "trails";
 constexpr std::uint8_t trails_format = 1;
-constexpr Duration between_trail_savings = 1500ms;  // A little less than between a store's marks.
+// A power cut forgets what came since the last saving. A store's new run is saved at once.
+constexpr Duration between_mark_savings = 1s;
+constexpr Duration between_late_write_savings = 200ms;
 
 }  // namespace
 
@@ -23,21 +25,25 @@ TrailKeeper::TrailKeeper(node::Host& host)
           log::warn("can't vouch for the stores' disks: {}", error.what());
         }
       },
-      [this, loaded](Instant) {
+      [this, loaded](Instant now) {
         is_loaded_ = loaded->has_value();
         trails_.add(loaded->value_or(Trails{}));
         answer();
-        if (has_new_run_) save_if_due();
+        on_wake(now);
       });
 }
 
-void TrailKeeper::on_trails(NodeId store, const Trails& trails) {
-  for (const Mark mark : trails.of(store).runs)
-    has_new_run_ |= std::ranges::count(trails_.of(store).runs, mark.run, &Mark::run) == 0;
+void TrailKeeper::on_trails(Instant now, NodeId store, const Trails& trails) {
+  const bool has_new_run = std::ranges::any_of(trails.of(store).runs, [&](Mark mark) {
+    return std::ranges::count(trails_.of(store).runs, mark.run, &Mark::run) == 0;
+  });
+  const Duration pause = trails.news_for(trails_).empty() ? between_mark_savings : between_late_write_savings;
+  const Duration due = has_new_run || !last_saving_ ? host_.steady_time() : *last_saving_ + pause;
+  next_saving_ = std::min(due, next_saving_.value_or(due));
   trails_.add(trails);
   is_answered_.try_emplace(store, false);
   answer();
-  save_if_due();
+  on_wake(now);
 }
 
 void TrailKeeper::answer() {
@@ -46,11 +52,13 @@ void TrailKeeper::answer() {
   }
 }
 
-void TrailKeeper::save_if_due() {
-  if (!is_loaded_ || is_saving_ || (!has_new_run_ && host_.steady_time() < next_saving_)) return;
+void TrailKeeper::on_wake(Instant now) {
+  if (!is_loaded_ || is_saving_ || !next_saving_) return;
+  if (const Duration wait = *next_saving_ - host_.steady_time(); wait > Duration{0})
+    return host_.wake_by(now + wait);
   is_saving_ = true;
-  has_new_run_ = false;
-  next_saving_ = host_.steady_time() + between_trail_savings;
+  last_saving_ = host_.steady_time();
+  next_saving_.reset();
   worker_.submit(
       [&disk = host_.disk(), trails = trails_] {
         try {
@@ -59,9 +67,9 @@ void TrailKeeper::save_if_due() {
           log::warn("{}", error.what());
         }
       },
-      [this](Instant) {
+      [this](Instant when) {
         is_saving_ = false;
-        if (has_new_run_) save_if_due();
+        on_wake(when);
       });
 }
 

@@ -14,11 +14,11 @@ class TrailKeeper {
   explicit TrailKeeper(node::Host& host);
 
   void on_link_down(NodeId store) { is_answered_.erase(store); }
-  void on_trails(NodeId store, const Trails& trails);
+  void on_trails(Instant now, NodeId store, const Trails& trails);
+  void on_wake(Instant now);
 
  private:
   void answer();
-  void save_if_due();
 
   node::Host& host_;
   node::Worker& worker_;
@@ -26,8 +26,9 @@ class TrailKeeper {
   std::map<NodeId, bool> is_answered_;  // For each store that has spoken on its present link.
   bool is_loaded_ = false;              // Never, if a later release wrote the file.
   bool is_saving_ = false;
-  bool has_new_run_ = false;
-  Duration next_saving_{};  // By steady time.
+  // By steady time.
+  std::optional<Duration> last_saving_;
+  std::optional<Duration> next_saving_;  // If there is news.
 };
 
 }  // namespace meridian::archive

@@ -212,6 +212,7 @@ class Replicator::State {
   [[nodiscard]] Instant next_tick() const { return next_tick_ ? next_tick_->time() : Instant::max(); }
 
   void on_wake(Instant now) {
+    if (trails) trails->on_wake(now);
     send_due(now);
     if (next_tick_) host_.wake_by(std::min(next_tick(), next_overdue()));
   }
@@ -566,7 +567,7 @@ bool Replicator::on_message(Instant now, node::Peer from, ByteView message) {
   } else if (kind_of(message) == Sighting::kind && state_->witness) {
     state_->witness->on_sighting(static_cast<NodeId>(from.id), decode<Sighting>(message));
   } else if (kind_of(message) == Trails::kind && state_->trails) {
-    state_->trails->on_trails(static_cast<NodeId>(from.id), decode<Trails>(message));
+    state_->trails->on_trails(now, static_cast<NodeId>(from.id), decode<Trails>(message));
   } else {
     return false;
   }
