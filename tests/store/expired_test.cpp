@@ -89,21 +89,14 @@ TEST_F(Expired, WhatThreeDeletedReadsAsDeletedEvenWhenTheirDisksAreReplaced) {
   EXPECT_TRUE(says_deleted());
 }
 
-TEST_F(Expired, AnEarlierReleasesMarkIsClearedWhereThreeNeverDeleted) {
-  for (const int place : {0, 1}) delete_at(member(place));
-  upgrade_with_lists_of_an_earlier_release();
-  rig.expect_exactly_the_saved();
-  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
-}
-
 class ExpiredWithEveryFrame : public Expired {
  protected:
   ExpiredWithEveryFrame() : Expired(1) {}
 };
 
 // Nothing shows that three stores never deleted it. But no more than all that was due can have been saved.
-TEST_F(ExpiredWithEveryFrame, AnEarlierReleasesMarkIsPassedOverThoughFilesHaveLostTheirTimes) {
-  delete_at(member(0));
+TEST_F(ExpiredWithEveryFrame, AnEarlierReleasesMarkIsPassedOverWhereNoDueFrameIsMissing) {
+  for (const int place : {0, 1}) delete_at(member(place));
   for (SimulatedHost* store : rig.stores) {
     store->kill();
     store->disk().restore(store->disk().image());
@@ -112,6 +105,20 @@ TEST_F(ExpiredWithEveryFrame, AnEarlierReleasesMarkIsPassedOverThoughFilesHaveLo
   ASSERT_EQ(rig.read_all().frames, rig.saved());
   const archive::SlotRange range{archive::first_slot_of(span.from), archive::first_slot_of(span.until)};
   EXPECT_TRUE(rig.reader().read_frames(range, {}, [](auto) {}).complete());
+  EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
+}
+
+TEST_F(Expired, AnEarlierReleasesMarkStaysWhereADeletedWindowWasSoonWrittenToAgain) {
+  for (SimulatedHost* store : rig.stores) {
+    delete_at(store);
+    const SampleFrame frame = rig.station(3).frame(archive::first_slot_of(window));
+    const auto block = std::make_shared<archive::Block>(archive::BlockKey{window, 3});
+    block->add_configuration({frame.tag, frame.configuration});
+    block->insert(frame.item());
+    store::Shelf(store->disk(), rig.site->shard_map()).add(window, {{3, block}});
+  }
+  upgrade_with_lists_of_an_earlier_release();
+  EXPECT_TRUE(says_deleted());
 }
 
 // Repair gives three stores the same part of each block, which looks like a whole shard.

@@ -74,7 +74,6 @@ class PosixFile final : public File {
   }
 
   std::uint64_t size() override { return status().st_size; }
-  Instant last_written() override { return Instant{std::chrono::seconds{status().st_mtime}}; }
 
   // Inodes are used again, so the time of birth goes with the number.
   std::uint64_t identity() override {

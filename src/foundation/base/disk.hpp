@@ -39,7 +39,6 @@ class File {
   virtual void sync() = 0;
   virtual void truncate(std::uint64_t size) = 0;
   virtual std::uint64_t size() = 0;
-  virtual Instant last_written() = 0;  // By this machine's clock as it then stood.
   // It outlasts renames and reboots. A copy of the file has another; a snapshot of its disk has the same.
   virtual std::uint64_t identity() = 0;
 };

@@ -22,7 +22,6 @@ bool ExpiredWindows::load(Disk& disk) {
     if (!spans) continue;
     const std::scoped_lock lock(mutex_);
     windows_.add(WindowSet(*spans));
-    is_hearsay_ = format == hearsay_format;
     break;
   }
   return true;
@@ -33,9 +32,8 @@ void ExpiredWindows::save(Disk& disk) {
   const std::uint64_t changes = changes_;
   if (changes == changes_saved_) return;
   const std::vector<WindowSpan> spans = windows_.spans();
-  const std::uint8_t format = is_hearsay_ ? hearsay_format : expired_format;
   lock.unlock();
-  archive::write_record_file(disk, expired_file, format, spans);
+  archive::write_record_file(disk, expired_file, expired_format, spans);
   changes_saved_ = changes;
 }
 
@@ -54,18 +52,6 @@ void ExpiredWindows::extend(WindowSpan span, Window unheld_from) {
 void ExpiredWindows::strike_off(const WindowSet& windows) {
   const std::scoped_lock lock(mutex_);
   for (const WindowSpan span : windows.spans()) changes_ += windows_.remove(span) ? 1 : 0;
-}
-
-bool ExpiredWindows::is_hearsay() const {
-  const std::scoped_lock lock(mutex_);
-  return is_hearsay_;
-}
-
-void ExpiredWindows::end_hearsay(const WindowSet& never_deleted) {
-  const std::scoped_lock lock(mutex_);
-  if (!windows_.empty()) ++changes_;
-  windows_ = windows_.without(never_deleted);
-  is_hearsay_ = false;
 }
 
 bool ExpiredWindows::overlaps(WindowSpan span) const {

@@ -12,9 +12,8 @@ using archive::WindowSet;
 // The windows that this store can't vouch for because of retention: it has deleted them, or it lacks them and
 // other stores have. Reads of them say that they are incomplete. A window is struck off only once the store
 // again holds all of it that three others don't.
-//
-// Earlier releases gave every store every other's list, so that a list of theirs is hearsay: it also names
-// windows that the store never deleted.
+// Releases before 0.3 gave every store every other's list, so theirs can name windows that the store kept.
+// Nothing on the disk tells those from windows that were deleted and then written to again.
 //
 // Any thread may call; only `load` and `save` block, and those one at a time.
 class ExpiredWindows {
@@ -28,17 +27,12 @@ class ExpiredWindows {
   void extend(archive::WindowSpan span, archive::Window unheld_from);
   void strike_off(const WindowSet& windows);
 
-  [[nodiscard]] bool is_hearsay() const;
-  // From then on it is saved in a format that earlier releases don't read.
-  void end_hearsay(const WindowSet& never_deleted);
-
   [[nodiscard]] bool overlaps(archive::WindowSpan span) const;
   [[nodiscard]] WindowSet windows() const;
 
  private:
   mutable std::mutex mutex_;
   WindowSet windows_;
-  bool is_hearsay_ = true;
   std::uint64_t changes_ = 0;
   std::uint64_t changes_saved_ = 0;
 };

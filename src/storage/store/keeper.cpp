@@ -331,8 +331,6 @@ void Keeper::clean(Instant now) {
        logs = log_.release(now, open_.oldest_log_needed(), room_bytes() > log_.bytes())](Window until) {
         Disk& disk = host_.disk();
         for (const std::string& name : logs) unless_unusable([&] { disk.remove(name); });
-        if (site->allows(site::Release::v0_3) && shelf_.expired().is_hearsay())
-          shelf_.sift_hearsay(site->settings.rate);
         retention_.expire(shelf_, until);
         try {
           shelf_.save_damage();

@@ -103,9 +103,6 @@ class Shelf {
   void expire(std::span<const archive::WindowSpan> spans, const std::function<bool(Window)>& may_delete);
   // Strikes the window off the expired ones, unless it has lost blocks again since `drop_count` was that.
   void regain(Window window, std::uint64_t since_drop_count);
-  // Once, for a list of expired windows from an earlier release: keeps only those that this store may itself
-  // have deleted.
-  void sift_hearsay(SlotRate rate);
 
   // These change no window.
   void save_damage();  // And the losses, if anything is new.

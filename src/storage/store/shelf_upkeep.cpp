@@ -10,7 +10,6 @@ constexpr std::size_t segments_per_window_max = 6;
 constexpr std::size_t expired_at_once_max = 64;
 constexpr std::size_t drops_remembered = 4096;
 constexpr int pages_measured_at_once = 16;
-constexpr Duration first_sealed_within = 10s;  // Of a window's end.
 
 }  // namespace
 
@@ -212,24 +211,6 @@ void Shelf::expire(std::span<const archive::WindowSpan> spans,
 
 void Shelf::regain(Window window, std::uint64_t since_drop_count) {
   if (!has_dropped(window, since_drop_count)) expired_.strike_off(WindowSet::of(window));
-}
-
-// Retention removes a window's first segment first. One that was written as the window ended is thus the one
-// that the store sealed, and not a copy fetched after a deletion. A file whose time is any other, as after a
-// copy that didn't keep it, proves nothing.
-void Shelf::sift_hearsay(SlotRate rate) {
-  WindowSet never_deleted;
-  for (const auto& [from, until] : expired_.windows().spans()) {
-    for (const Window window : windows(from, until, std::numeric_limits<std::size_t>::max())) {
-      const std::scoped_lock lock(mutex_);
-      const auto first = catalogue_.open_segment({window, 1});
-      const Instant written = first ? first->last_written() : Instant{};
-      if (written >= rate.time_of(archive::first_slot_of(window)) &&
-          written < rate.time_of(archive::first_slot_of(window + 1)) + first_sealed_within)
-        never_deleted.add({window, window + 1});
-    }
-  }
-  expired_.end_hearsay(never_deleted);
 }
 
 }  // namespace meridian::store

@@ -23,7 +23,6 @@ class SimulatedDisk::Inode final : public File {
 
   void truncate(std::uint64_t size) override { change({Change::truncate, disk_.call_time(), size, {}}); }
   std::uint64_t size() override { return cached_.size(); }
-  Instant last_written() override { return written_; }
   std::uint64_t identity() override { return identity_; }
   void set_identity(std::uint64_t identity) { identity_ = identity; }
 
@@ -85,12 +84,10 @@ class SimulatedDisk::Inode final : public File {
   void change(Change change) {
     settle(disk_.scheduler_.now());
     apply(change, cached_);
-    if (change.type != Change::sync) written_ = change.time;
     changes_.push_back(std::move(change));
   }
 
   SimulatedDisk& disk_;
-  Instant written_;  // A file from an image has no time.
   Bytes cached_;
   Bytes durable_;
   std::uint64_t identity_;

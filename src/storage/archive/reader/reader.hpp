@@ -15,7 +15,8 @@ inline SlotRange slots_between(SlotRate rate, Instant from, Instant until) {
 }
 
 struct Completeness {
-  static constexpr const char* deleted = "some of this span is past the retention time, and has been deleted";
+  static constexpr const char* deleted =
+      "some of this span has passed the retention time, and may have been deleted";
   static constexpr const char* damaged = "stores have found damage in this span, and not yet repaired it";
   static constexpr const char* past_repair =
       "saved data of this span may be lost for good, to damage or to lost disks";

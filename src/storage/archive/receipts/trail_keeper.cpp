@@ -37,8 +37,10 @@ void TrailKeeper::on_trails(Instant now, NodeId store, const Trails& trails) {
   const bool has_new_run = std::ranges::any_of(trails.of(store).runs, [&](Mark mark) {
     return std::ranges::count(trails_.of(store).runs, mark.run, &Mark::run) == 0;
   });
-  const Duration pause = trails.news_for(trails_).empty() ? between_mark_savings : between_late_write_savings;
-  const Duration due = has_new_run || !last_saving_ ? host_.steady_time() : *last_saving_ + pause;
+  has_late_write_ |= !trails.news_for(trails_).empty();
+  const Duration due = has_new_run       ? Duration{}
+                       : has_late_write_ ? late_writes_wait_until_
+                                         : marks_wait_until_;
   next_saving_ = std::min(due, next_saving_.value_or(due));
   trails_.add(trails);
   is_answered_.try_emplace(store, false);
@@ -57,7 +59,9 @@ void TrailKeeper::on_wake(Instant now) {
   if (const Duration wait = *next_saving_ - host_.steady_time(); wait > Duration{0})
     return host_.wake_by(now + wait);
   is_saving_ = true;
-  last_saving_ = host_.steady_time();
+  marks_wait_until_ = host_.steady_time() + between_mark_savings;
+  if (std::exchange(has_late_write_, false))
+    late_writes_wait_until_ = host_.steady_time() + between_late_write_savings;
   next_saving_.reset();
   worker_.submit(
       [&disk = host_.disk(), trails = trails_] {

@@ -26,8 +26,10 @@ class TrailKeeper {
   std::map<NodeId, bool> is_answered_;  // For each store that has spoken on its present link.
   bool is_loaded_ = false;              // Never, if a later release wrote the file.
   bool is_saving_ = false;
+  bool has_late_write_ = false;  // Since the last saving.
   // By steady time.
-  std::optional<Duration> last_saving_;
+  Duration marks_wait_until_{};
+  Duration late_writes_wait_until_{};
   std::optional<Duration> next_saving_;  // If there is news.
 };
 
