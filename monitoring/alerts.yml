@@ -3,7 +3,7 @@ groups:
   - name: meridian-estimates
     rules:
       - alert: NoEstimates
-        expr: absent(sum(rate(meridian_gateway_estimates_total[20s])) > 0)
+        expr: absent(sum(rate(meridian_gateway_estimates_total[1m])) > 0)
         for: 10s
         labels: {severity: critical}
         annotations: {summary: "No gateway delivers estimates."}
@@ -25,10 +25,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of the buses have no value."}
       - alert: BusesContested
-        expr: max(meridian_gateway_buses{status="contested"}) > 0
+        # Buses behind idle lines are contested on any day, with nothing flagged.
+        expr: max(meridian_gateway_buses{status="contested"}) > 0 and sum(increase(meridian_station_named_total{verdict="flagged"}[1m])) > 0
         for: 30s
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} buses rest on measurements in doubt. See the console's incidents."}
+        annotations: {summary: "{{ $value }} buses are contested, and measurements are in doubt. See the console's incidents."}
       - alert: ForgedFrames
         expr: sum(increase(meridian_estimator_frames_total{fate=~"refused_signature|not_its_station"}[1m])) > 0
         labels: {severity: critical}

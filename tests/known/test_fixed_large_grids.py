@@ -69,15 +69,16 @@ def test_a_generators_trip_gets_no_closed_branch_named_open(lab):
 
 
 def test_estimates_stay_usable_while_taps_move(lab):
-    arguments = "tap-moves --from 2 --seconds 0.2 --seeds 8 --buses 1000".split()
-    totals = subprocess.check_output([built("checks_bench"), *arguments], text=True).splitlines()
+    totals = benchmark("checks_bench tap-moves --from 2 --seconds 0.2 --seeds 8 --buses 1000")
     unusable = totals[-1].split()[2]
     assert unusable.startswith("0/"), f"{unusable} estimates are unusable"
 
 
 def benchmark(command):
+    """The rows of its table, without the sentences round them."""
     program, *arguments = command.split()
-    return subprocess.check_output([built(program), *arguments], text=True).splitlines()
+    lines = subprocess.check_output([built(program), *arguments], text=True).splitlines()
+    return [line for line in lines if not line.endswith(".")]
 
 
 def test_a_storm_leaves_no_bus_outside_its_bound_or_loose_bound(lab):
