@@ -10,10 +10,6 @@
 namespace meridian::bench {
 namespace {
 
-double reach_of(grid::Range range, double setting) {
-  return std::max(range.most - setting, setting - range.least);
-}
-
 // The case's stored voltages, or none if they are no solution of it.
 std::vector<Complex> case_voltages_pu(const grid::Network& network) {
   const auto is_off = [](Complex mismatch_pu) { return std::abs(mismatch_pu.real()) > 0.05; };
@@ -37,10 +33,10 @@ class LeastSquares::Equations {
     int unknowns = static_cast<int>(network_.buses.size());
     if (basis.controls_move) changers_ = model.tap_changers;
     for (const grid::TapChanger& changer : changers_) behind_tap_[changer.branch] = unknowns++;
+    add_taps();
     const std::vector<double> flows_pu = flows_for(basis, values_pu);
     add_channels(basis, values_pu, flows_pu);
     add_zero_injections(basis, flows_pu);
-    add_taps();
     solve(unknowns);
   }
 
@@ -65,10 +61,10 @@ class LeastSquares::Equations {
   using Matrix = Eigen::SparseMatrix<Precise>;
 
   static constexpr double model_error = 0.02;
-  static constexpr double tap_end_error = 0.03;
   static constexpr double balance_sigma_min_pu = 0.001;
 
   // By branch: the largest current in use. With none, the case's flow or what meters bring to either end.
+  // It is never under half the charging current.
   [[nodiscard]] std::vector<double> flows_for(const Basis& basis, std::span<const Complex> values_pu) const {
     std::vector<double> flows_pu(network_.branches.size(), no_value);
     std::vector<Complex> brought_pu(network_.buses.size());
@@ -93,12 +89,13 @@ class LeastSquares::Equations {
           flows_pu[index] = std::max(flows_pu[index], std::abs(brought_pu[bus]));
       }
     }
+    for (std::size_t index = 0; index < flows_pu.size(); ++index)
+      flows_pu[index] = std::max(flows_pu[index], 1.15 * std::abs(network_.branches[index].charging_pu) / 2);
     return flows_pu;
   }
 
   [[nodiscard]] double error_share(grid::BranchIndex branch, grid::End end) const {
-    const bool at_tap = end == grid::End::from && behind_tap_[branch] != network_.branches[branch].from;
-    return at_tap ? std::hypot(model_error, tap_end_error) : model_error;
+    return std::hypot(model_error, end == grid::End::from ? tap_sigmas_[branch] : 0);
   }
 
   void add_row(const Terms& terms, Complex value_pu, double sigma_pu) {
@@ -127,7 +124,8 @@ class LeastSquares::Equations {
       if (!basis.zero_injections[bus]) continue;
       Terms terms{{bus, network_.buses[bus].shunt_pu}};
       const grid::Range shunt_pu = grid::susceptance_range_pu(network_.buses[bus]);
-      double sigma_pu = basis.controls_move ? reach_of(shunt_pu, network_.buses[bus].shunt_pu.imag()) / 3 : 0;
+      double sigma_pu =
+          basis.controls_move ? shunt_pu.reach_from(network_.buses[bus].shunt_pu.imag()) / 3 : 0;
       for (const grid::BranchEnd& end : topology_.ends_at(bus)) {
         const grid::Branch& branch = network_.branches[end.branch];
         if (basis.closed[end.branch]) {
@@ -141,18 +139,25 @@ class LeastSquares::Equations {
     }
   }
 
+  // The stars of one substation count as one end, so that three-winding units in parallel are a bank too.
   void add_taps() {
-    const auto ends_of = [&](const grid::TapChanger& changer) -> std::pair<grid::BusIndex, grid::BusIndex> {
-      return std::minmax(network_.branches[changer.branch].from, network_.branches[changer.branch].to);
+    const auto bank_of = [&](const grid::TapChanger& changer) {
+      const auto end_at = [&](grid::BusIndex bus) {
+        return network_.buses[bus].is_star() ? ~network_.buses[bus].substation : bus;
+      };
+      return std::minmax(
+          {end_at(network_.branches[changer.branch].from), end_at(network_.branches[changer.branch].to)});
     };
-    std::map<std::pair<grid::BusIndex, grid::BusIndex>, int> in_parallel;
-    for (const grid::TapChanger& changer : changers_) ++in_parallel[ends_of(changer)];
+    std::map<std::pair<int, int>, int> in_parallel;
+    for (const grid::TapChanger& changer : changers_) ++in_parallel[bank_of(changer)];
     for (const grid::TapChanger& changer : changers_) {
       const grid::Branch& branch = network_.branches[changer.branch];
-      const double reach = std::hypot(reach_of(changer.tap, branch.tap) / branch.tap,
-                                      reach_of(changer.shift_rad, branch.shift_rad));
-      add_row({{behind_tap_[changer.branch], 1}, {branch.from, -1}}, 0,
-              reach / 5 * std::sqrt(in_parallel[ends_of(changer)]));
+      const Complex furthest =
+          std::polar(std::max(branch.tap / changer.tap.least, changer.tap.most / branch.tap),
+                     changer.shift_rad.reach_from(branch.shift_rad));
+      tap_sigmas_[changer.branch] =
+          1.1 * std::abs(furthest - 1.0) / 5 * std::sqrt(in_parallel[bank_of(changer)]);
+      add_row({{behind_tap_[changer.branch], 1}, {branch.from, -1}}, 0, tap_sigmas_[changer.branch]);
     }
   }
 
@@ -177,6 +182,7 @@ class LeastSquares::Equations {
   const grid::Network& network_;
   grid::Topology topology_;
   std::span<const grid::TapChanger> changers_;
+  std::vector<double> tap_sigmas_ = std::vector<double>(network_.branches.size());
   std::vector<int> behind_tap_;  // By branch: the unknown that stands for its `from` bus.
   std::vector<Eigen::Triplet<Precise>> entries_;
   std::vector<Precise> sides_;

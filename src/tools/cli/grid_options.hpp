@@ -8,8 +8,7 @@ namespace meridian::cli {
 
 // For every command and benchmark that works the simulated grid out.
 inline void add_grid_options(CLI::App& app, simulation::GridChoice& grid) {
-  app.add_flag("--still,!--ordinary", grid.still,
-               "Taps, shunts, loads and dispatch stay as the case has them");
+  app.add_flag("--still", grid.still, "Taps, shunts, loads and dispatch stay as the case has them");
   auto* truth =
       app.add_option("--truth", grid.truth, "A second case of the same grid, which the stations read")
           ->type_name("CASE");

@@ -25,7 +25,7 @@ GridOptions GridChoice::options_for(const grid::Model& model) const {
 
 std::vector<std::string> GridChoice::arguments() const {
   std::vector<std::string> words;
-  if (!still) words.emplace_back("--ordinary");
+  if (still) words.emplace_back("--still");
   if (!truth.empty()) words.insert(words.end(), {"--truth", truth});
   if (with_switching) words.emplace_back("--with-switching");
   return words;

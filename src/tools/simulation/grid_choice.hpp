@@ -8,7 +8,7 @@ namespace meridian::simulation {
 
 // The user's word on how the simulated grid differs from its model.
 struct GridChoice {
-  bool still = true;
+  bool still = false;
   std::filesystem::path truth;  // A second case; empty for none.
   bool with_switching = false;  // Of that case.
 
