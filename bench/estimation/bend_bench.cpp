@@ -154,7 +154,7 @@ void run_all(const Options& options) {
   for (std::size_t index = 0; !options.each && index < tallies.size(); ++index)
     print_row(std::filesystem::path(options.scenarios[index]).stem(), tallies[index]);
   for (std::size_t index = 0; index < tallies.size(); ++index)
-    fmt::print("{}: {}\n", options.scenarios[index], tallies[index].grade.unshown_text(share_max));
+    fmt::print(stderr, "{}: {}\n", options.scenarios[index], tallies[index].grade.unshown_text(share_max));
 }
 
 }  // namespace

@@ -75,7 +75,7 @@ void compare(const grid::ModelPtr& model, const std::string& name, const Options
       pair(std::mem_fn(&Grade::honest_excluded)),
       fmt::format("{:.2f}/{:.2f}", tie_mva(departure.global_tie_squares_pu),
                   tie_mva(departure.tie_squares_pu)));
-  fmt::print("    {}\n", cells.unshown_text(simulation::unshown_share_max(model->network)));
+  fmt::print(stderr, "{}: {}\n", name, cells.unshown_text(simulation::unshown_share_max(model->network)));
   std::fflush(stdout);
 }
 

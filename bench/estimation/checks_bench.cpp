@@ -211,7 +211,7 @@ void run_all(const Options& options) {
     if (options.seeds > 1) print_row("all " + name, total);
   }
   for (const auto& [name, total] : totals)
-    fmt::print("{}: {} {}\n", name, total.all.unshown_text(share_max), total.all.recomputed_text());
+    fmt::print(stderr, "{}: {} {}\n", name, total.all.unshown_text(share_max), total.all.recomputed_text());
 }
 
 }  // namespace

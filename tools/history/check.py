@@ -110,7 +110,8 @@ class Check:
     def _left_aside(verdict: Verdict, results: list[SpanResult]) -> str:
         share = sum(each.unshown for each in results) / max(1, sum(each.determined for each in results))
         limit = results[0].unshown_share_max
-        verdict.require("so few buses are left aside that the run counts", share <= limit, f"{share:.2%}")
+        rule = TIMING + "so few buses are left aside that usable estimates count"
+        verdict.require(rule, share <= limit, f"{share:.2%}")
         return f"No honest reading showed {share:.2%} of the buses to be connected (limit {limit:.0%})."
 
     def _compare(

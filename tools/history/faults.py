@@ -81,7 +81,7 @@ def damage(drill: Drill) -> None:
         drill.kill(*names)
         for file in [
             *drill.data(running).glob("*.segment"),
-            *(f for n in names for f in drill.data(n).iterdir()),
+            *(f for n in names for f in drill.data(n).rglob("*") if f.is_file()),
         ]:
             try:
                 with file.open("r+b") as stream:
