@@ -282,6 +282,9 @@ void Desk::tell_of_own_ban(const site::Change& change) const {
 
 Digest Desk::commit(const Draft& draft) {
   const site::ChangePtr change = sign(draft);
+  // By the draft, as a wrapped action that is beyond its signer reads back as a harmless one.
+  if (const auto fault = site::fault_in_permission(change->by, draft.actions))
+    throw Error("nothing was changed: {}", *fault);
   PendingSecrets secrets(site_->folder, change->id, draft.secrets);
   const Duration limit = net::steady_clock() + commit_patience;
   const std::vector<Digest> basis = site::basis_of(*site_, *change);

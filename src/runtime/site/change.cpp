@@ -95,14 +95,13 @@ trust::Verifier read_authorities(const std::filesystem::path& folder) {
           folder / authority_name};
 }
 
-Fault fault_in_permission(const Change& change) {
-  const Authorship& by = change.by;
+Fault fault_in_permission(const Authorship& by, const std::vector<Action>& actions) {
   const bool for_self =
       is_user(by.signer.role) && by.signer.role == by.user_role && by.signer.name == by.user;
   const bool through_gateway = by.signer.role == Role::gateway && is_user(by.user_role);
   if (!for_self && !through_gateway) return fmt::format("{} may not sign for {}", by.signer.name, by.user);
-  if (change.actions.empty()) return "the change does nothing";
-  for (const Action& action : change.actions) {
+  if (actions.empty()) return "the change does nothing";
+  for (const Action& action : actions) {
     const Role needed = role_needed(action);
     if (by.user_role < needed) {
       return fmt::format("{} has the role {}, and this takes an {}", by.user, to_string(by.user_role),

@@ -66,7 +66,10 @@ trust::Verifier read_authorities(const std::filesystem::path& folder);
 
 // Users sign for themselves, as far as their role goes. A gateway signs for a user whom it has
 // authenticated, and no further than an operator could.
-Fault fault_in_permission(const Change& change);
+Fault fault_in_permission(const Authorship& by, const std::vector<Action>& actions);
+inline Fault fault_in_permission(const Change& change) {
+  return fault_in_permission(change.by, change.actions);
+}
 
 // The author must check this too, since a node of an older release would call the change saved.
 Fault fault_in_release(const Change& change, const Site& site);
