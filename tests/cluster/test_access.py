@@ -13,7 +13,7 @@ import urllib.request
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from harness import PATIENCE_S, Cluster, meridian, read_rows, wait_for
+from harness import PATIENCE_S, Cluster, end, meridian, read_rows, wait_for
 from link import Link, counted
 
 KEY = struct.pack("<qI", 1, 1)
@@ -98,6 +98,9 @@ def test_a_concentrators_credential_is_good_for_nothing_but_its_job(idle_cluster
 def test_a_concentrators_credential_cannot_speak_for_another(make_cluster):
     cluster = make_cluster("--concentrators", 8)
     cluster.up()
+    cluster.simulate()
+    cluster.watch("--buses", "none").next()  # Estimates begin with a station, and go on without.
+    end(cluster.simulator)
     cluster.kill("concentrator-1")
     lists = {int(row["station"]): row["concentrators"] for row in read_rows(cluster.folder / "stations.csv")}
     own = next(station for station, names in lists.items() if "concentrator-1" in names)

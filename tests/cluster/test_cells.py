@@ -116,6 +116,7 @@ def test_a_switch_reaches_a_cell_that_is_far_from_it(make_cluster, tmp_path):
         + "".join(f"{bus - 1} {bus} 0.0001 0.001 0 0 0 0 0 0 1 -360 360;\n" for bus in buses[1:]) + "];\n")
     cluster = make_cluster("--grid", tmp_path / "chain.m", "--cells", 2, "--rate", 10)
     cluster.up()
+    cluster.simulate()
     near, far = (cluster.watch("--buses", bus) for bus in (1, 60))
     first = near.next()["model"]
     far.next()
@@ -127,6 +128,7 @@ def test_a_switch_reaches_a_cell_that_is_far_from_it(make_cluster, tmp_path):
 def test_http_follows_a_bus_into_another_cell(make_cluster, tmp_path):
     cluster = make_cluster("--buses", 200, "--cells", 2, "--rate", 10)
     cluster.up()
+    cluster.simulate()
     cluster.run("model export", tmp_path / "model")
     rows = read_rows(tmp_path / "model" / "cells.csv")
     write_rows(tmp_path / "model" / "cells.csv", [row | {"cell": 3 - int(row["cell"])} for row in rows])

@@ -15,6 +15,7 @@ def gateway_pids(cluster):
 def test_streams_of_a_cell_that_is_still_to_come(make_cluster):
     cluster = make_cluster("--buses", 200, "--rate", 10)
     cluster.up()
+    cluster.simulate()
     cluster.run("roster add-cell")
     wait_for(lambda: all(node["up"] for node in cluster.status()["nodes"]), "the new cell")
     pids, api = gateway_pids(cluster), Api(cluster)
@@ -41,6 +42,7 @@ def test_a_relay_lets_go_of_cells_that_nobody_wants(make_cluster, monkeypatch):
     for name in relays:
         config.write_text(config.read_text().replace(f'name = "{name}"', f'name = "{name}"\nrelay = true'))
     cluster.up()
+    cluster.simulate()
     pids = gateway_pids(cluster)
 
     def cells_taken_in():

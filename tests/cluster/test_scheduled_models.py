@@ -123,6 +123,7 @@ def first_valid_status(port):
 def test_commands_change_todays_model_and_carry_over_to_those_that_wait(make_cluster, tmp_path):
     cluster = make_cluster("--buses", 100, "--rate", 10)
     cluster.up()
+    cluster.simulate()
     watch = cluster.watch("--buses", "none")
     first = watch.next()["model"]
 

@@ -37,6 +37,7 @@ def test_a_restart_raises_the_cap_of_full_stores(make_cluster):
 def test_a_restart_gives_full_stores_a_retention_time(make_cluster):
     cluster = make_cluster("--buses", 100, "--rate", 30)
     cluster.up()
+    cluster.simulate()
     change_setting(cluster, "disk_cap_mb", 0.001)
     full = "store-3", "store-4", "store-5"
     cluster.restart(*full)

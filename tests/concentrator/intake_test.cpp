@@ -1,6 +1,7 @@
 #include "concentrator/region.hpp"
 #include "concentrator/sources/range_set.hpp"
 #include "support/known.hpp"
+#include "wire/frame_tap.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -221,7 +222,7 @@ TEST(Concentrator, AMacStationsFrameIsPassedOnAndSavedAfterAnyNumberOfForgeries)
   EXPECT_EQ(station.sender.unsettled(), 0U);
 }
 
-TEST(Concentrator, DISABLED_AForgerWithAConcentratorsSecretKeepsNoMacFrameOut) {
+TEST(Concentrator, AForgerWithAConcentratorsSecretGetsNothingUsedAndKeepsNoMacFrameOutOfTheArchive) {
   Region region({Signing::mac}, 1);
   TestStation& station = region.station(1);
   station.measuring = false;
@@ -241,8 +242,45 @@ TEST(Concentrator, DISABLED_AForgerWithAConcentratorsSecretKeepsNoMacFrameOut) {
   region.world.run_for(3s);
   const auto& copies = region.estimator().copies[{1, slot}];
   ASSERT_FALSE(copies.empty());
-  PROMISE();
-  EXPECT_EQ(std::ranges::count(copies, genuine, &NotingEstimator::Copy::frame), 1);
+  const frames::Verifier estimators(region.site, site::estimators_secret(*region.site));
+  for (const NotingEstimator::Copy& copy : copies) {
+    const wire::FrameRecord record{1, slot, station.configuration->tag, 0, copy.frame, copy.proof};
+    EXPECT_EQ(estimators.verify(*station.configuration, record) == Reason::bad_signature,
+              copy.frame != genuine);
+  }
+  EXPECT_EQ(station.outcomes[Outcome::acknowledged].count(slot), 1U);
+}
+
+TEST(Concentrator, ATapGetsNoMacFrameWhoseTagIsBad) {
+  struct Tap : QuietNode {
+    explicit Tap(node::Host& own_host) : host(own_host) {}
+    void on_link_up(Instant, node::Peer peer) override { host.send(peer, wire::TapRequest{{1}}); }
+    void on_message(Instant, node::Peer, ByteView message) override {
+      if (kind_of(message) != wire::TapFrame::kind) return;
+      Reader record(decode<wire::TapFrame>(message).record);
+      const ByteView frame = wire::read_frame_record(record).frame;
+      frames.emplace(frame.begin(), frame.end());
+    }
+
+    node::Host& host;
+    std::set<Bytes> frames;
+  };
+  Region region({Signing::mac}, 1);
+  world::SimulatedHost& user = region.world.add(
+      {Role::viewer, 1}, [](world::SimulatedHost& host) { return std::make_unique<Tap>(host); });
+  user.start();
+  user.dial(region.concentrator(0).peer());
+  region.world.run_for(100ms);
+  TestStation& station = region.station(1);
+  station.before_frame = [&](Instant now, Slot slot) {
+    station.sender.submit(now, 0, forgery(station, slot, 0),
+                          station.prover.prove(*station.configuration, station.frame_of(slot)));
+  };
+  const std::set<Bytes>& tapped = dynamic_cast<Tap&>(user.node()).frames;
+  for (const Slot slot : region.run(300ms)) {
+    EXPECT_TRUE(tapped.contains(station.frame_of(slot)));
+    EXPECT_FALSE(tapped.contains(forgery(station, slot, 0)));
+  }
 }
 
 TEST(Concentrator, BackfillKeepsNoStationOnAThinLinkOutOfTheEstimates) {

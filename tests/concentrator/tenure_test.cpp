@@ -62,7 +62,7 @@ TEST_F(TenureTest, OneThatIsCutOffStopsTakingDatagramsBackFromAnother) {
     ASSERT_EQ(tenure.review(now += 6s, view), loss < 5 ? Tenure::Step::none : Tenure::Step::yield);
   }
   view.is_read = false;
-  EXPECT_EQ(absence(view), 4s);
+  EXPECT_EQ(absence(view), 5min);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""Clients on a machine whose clock is wrong. These must pass."""
+"""Clients and nodes on a machine whose clock is wrong. These must pass."""
 
 import os
 import subprocess
@@ -10,7 +10,7 @@ import pytest
 from circuit import chain
 from harness import BINARY, ROOT, Watch, wait_for
 from http_client import Api
-from lab import let_pass, promise, rows_of, soon, time_of
+from lab import USUAL_TIMES, estimates, firsts, let_pass, promise, rows_of, soon, time_of
 
 PYTHON_WATCH = """
 import json, sys, meridian
@@ -72,3 +72,20 @@ def test_a_key_ends_by_the_clusters_clock_and_not_the_operators(lab):
     words = BINARY, "key", "retire", site.folder, "1", "--from", "now"
     subprocess.run(words, env=os.environ | site.environments["user"], check=True)
     promise(judgements(span) == {"verified"}, f"frames from before the command are {judgements(span)}")
+
+
+def test_a_site_that_starts_with_its_clocks_ahead_and_no_stations_publishes_no_estimate_of_the_future(lab):
+    site = lab.simulated(**USUAL_TIMES)
+    set_ahead = site.give_clocks(*site.nodes)
+    set_ahead(60)
+    site.launch(*site.nodes)
+    site.wait_ready()
+    assert "estimates begin when a station sends" in site.run("status").stdout
+    feed = site.watch()
+    time.sleep(6)
+    promise(not estimates(feed.records()), "it has estimates, though nothing shows that its time is right")
+    set_ahead(0)
+    site.simulate()
+    promise(soon(lambda: len(estimates(feed.records())) > site.rate, 25), "no estimates begin by themselves")
+    times = list(map(time_of, estimates(firsts(feed.records()))))
+    assert times == sorted(times) and times[-1] < time.time()

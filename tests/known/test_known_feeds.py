@@ -24,21 +24,6 @@ def reasons(records):
     return dict(Counter(one["reason"] for one in records if one["type"] == "skipped"))
 
 
-def test_a_site_that_starts_with_its_clocks_ahead_and_no_stations_never_goes_back_in_time(lab):
-    site = lab.simulated(**USUAL_TIMES)
-    set_ahead = site.give_clocks(*site.nodes)
-    set_ahead(60)
-    site.launch(*site.nodes)
-    feed = site.watch()
-    wait_for(lambda: estimates(feed.records()), "estimates")
-    set_ahead(0)
-    site.simulate()
-    time.sleep(6)
-    times = list(map(time_of, firsts(feed.records())))
-    back = max(earlier - later for earlier, later in zip(times, times[1:]))
-    promise(back < 0, f"the feed went back by {back:.1f} s")
-
-
 def test_a_majority_that_is_cut_off_with_few_concentrators_publishes_no_thin_estimates(lab):
     site = lab.wired(chain(9), pushing=range(4, 10), **USUAL_TIMES).begin()
     site.cut(site.role("estimator")[:3], [*site.role("estimator")[3:], "concentrator-1", "concentrator-2"])

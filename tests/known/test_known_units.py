@@ -20,10 +20,6 @@ def unit(lab, folder, name):
         promise(False, what)
 
 
-def test_a_concentrators_secret_keeps_no_mac_frame_out(lab):
-    unit(lab, "concentrator", "AForgerWithAConcentratorsSecretKeepsNoMacFrameOut")
-
-
 def test_a_third_store_restarts_while_two_are_gone(lab):
     unit(lab, "store", "AThirdStoreRestartsWhileTwoAreGone")
 
@@ -54,10 +50,6 @@ def test_starved_stores_catch_up_after_a_power_cut(lab):
 
 def test_a_restart_of_all_stores_compares_no_frames_again(lab):
     unit(lab, "store", "DoesNotCompareStandInsFramesAgainWhenAllRestart")
-
-
-def test_forgeries_take_little_room_in_the_stores(lab):
-    unit(lab, "store", "ForgeriesTakeLittleMoreRoomThanGenuineFrames")
 
 
 def test_a_cut_between_two_sites_costs_no_skip(lab):

@@ -556,7 +556,7 @@ TEST_F(Estimators, WhatWasVotedOnDuringAStallIsNotVotedOnAgain) {
     machine.disk().sync_time = 2ms;
     machine.step_clock(-10s);
   }
-  for (SimulatedHost* node : cluster_->nodes()) node->start();
+  for (SimulatedHost& machine : cluster_->world.hosts()) machine.start();
   run_for(9s);
   EXPECT_FALSE(estimator(0).node().status(estimator(0).now()).at("voting"));
   run_for(7s);

@@ -2,7 +2,6 @@
 
 #include "archive/messages.hpp"
 #include "store/rig.hpp"
-#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -167,7 +166,7 @@ TEST(Admission, FramesKeepTheirOwnConfigurationsHoweverManyTakeTurns) {
   rig.expect_exactly_the_saved();
 }
 
-TEST(Admission, DISABLED_ForgeriesTakeLittleMoreRoomThanGenuineFrames) {
+TEST(Admission, ForgeriesTakeLittleMoreRoomThanGenuineFrames) {
   Rig rig;
   constexpr int slots = 600;
   const SampleStation& station = rig.station(signed_station);
@@ -177,8 +176,33 @@ TEST(Admission, DISABLED_ForgeriesTakeLittleMoreRoomThanGenuineFrames) {
     rig.offer(0, forged);
   }
   rig.world.run_for(3s);
-  PROMISE();
   EXPECT_LT(rig.saved().size() * 8000, slots * station.frame(0).frame.size() * 10);
+}
+
+TEST(Admission, SmallForgeriesComeNoFasterThanTheLiveAllowanceAndHoldUpNoGenuineBackfill) {
+  const auto site = std::make_shared<const site::Site>(sample_site(3));
+  for (const StationId id : {signed_station, mac_station}) {
+    store::Admission admission(site);
+    const SampleStation station(*site, id);
+    Instant now = world::World::beginning;
+    const auto takes = [&](const SampleFrame& frame) {
+      return admission.check_new_frame(
+                 now, *admission.find_route(site->nodes_with(Role::concentrator)[0], id), frame.record(),
+                 {frame.tag, frame.configuration}, nullptr, false) == Outcome::saved;
+    };
+    const Slot slot = site->settings.rate.nearest(now - 1h);
+    const SampleFrame forged = station.frame(slot, 0.1), genuine = station.frame(slot);
+    std::size_t forged_bytes = 0;
+    for (int count = 0; count < 3000; ++count, now += 2ms) {
+      if (takes(forged))
+        forged_bytes += forged.frame.size() + forged.proof.size() + forged.configuration->size();
+      ASSERT_TRUE(count % 2 == 0 || takes(genuine));
+    }
+    constexpr std::size_t live_allowance_a_second = std::size_t{256 + 2 * 32} * 60;
+    EXPECT_GT(forged_bytes, 6 * live_allowance_a_second)
+        << "a station with a wrong key gets its backfill through";
+    EXPECT_LT(forged_bytes, 24 * live_allowance_a_second);
+  }
 }
 
 TEST(Admission, AStationMaySendTheLargestFramesAtFullRate) {

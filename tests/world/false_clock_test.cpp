@@ -173,8 +173,26 @@ TEST_F(FalseClocks, ThatMostMachinesContradictDecideNothingWhileTheStationsAreSi
     EXPECT_GT(cluster.with(Role::gateway)[0]->metric_value("meridian_gateway_skips_total"), 30);
     EXPECT_EQ(cluster.with(Role::gateway)[1]->metric_value("meridian_gateway_skips_total"), 0);
     step(0, count, -1h);
+    for (SimulatedHost* station : cluster.with(Role::station)) station->start();
     EXPECT_TRUE(cluster.await_ready(5s)) << count;
   }
+}
+
+TEST_F(FalseClocks, ThatAllMachinesShareDecideNothingUntilAStationSends) {
+  Cluster& cluster = start();
+  for (SimulatedHost& machine : cluster.world.hosts()) machine.cut_power();
+  for (SimulatedHost* node : cluster.nodes()) {
+    node->step_clock(1h);
+    if (node->peer().role != Role::gateway) node->start();
+  }
+  const std::size_t decided = cluster.audit.decided.size();
+  cluster.world.run_for(20s);
+  EXPECT_EQ(cluster.audit.decided.size(), decided);
+  for (SimulatedHost* node : cluster.nodes()) node->step_clock(-1h);
+  for (const Role role : {Role::station, Role::gateway}) {
+    for (SimulatedHost* machine : cluster.with(role)) machine->start();
+  }
+  EXPECT_TRUE(cluster.await_ready(10s));
 }
 
 TEST_F(FalseClocks, OfMostMachinesThatAreAheadHoldUpNoStart) {

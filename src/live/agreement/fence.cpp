@@ -239,7 +239,10 @@ bool Fence::cover_what_disks_may_lack() {
   Slot floor = rate_.nearest(time + horizon_lead);
   for (const Life& life : ledger.lives) floor = std::max(floor, life.horizon);
   began_together_at_ = time;
+  first_floor_ = floor;
   note_unwitnessed();
+  // A floor in a false future could never be taken back.
+  if (!host_.time_has_witness()) return false;
   // From now on a start believes our ledger, so that must cover whatever this disk has forgotten of it.
   for (Life& life : ledger_.lives) life.horizon = std::max(life.horizon, floor);
   return true;

@@ -40,6 +40,8 @@ class Fence {
   [[nodiscard]] bool settled() const { return settled_; }
   // It has heard all that it will of earlier lives, and lacks only a time that can be believed.
   [[nodiscard]] bool awaits_the_time() const { return !settled_ && roll_call_; }
+  // It is settled, or lacks only a station to bear out its time. History can be accounted for without one.
+  [[nodiscard]] bool knows_its_past() const { return settled_ || began_together_at_; }
   [[nodiscard]] Slot floor() const { return floor_; }
   [[nodiscard]] Slot horizon() const { return horizon_; }
   [[nodiscard]] bool covers(Slot slot) const { return slot >= floor_ && slot < horizon_; }
@@ -50,8 +52,8 @@ class Fence {
   [[nodiscard]] bool takes_new_values(Slot slot) const { return slot >= first_proposable_; }
   [[nodiscard]] Slot claimed_horizon() const { return claim_.horizon; }
   [[nodiscard]] Slot stored_horizon() const { return stored_horizon_; }  // Once settled.
-  // Once settled: the previous life's horizon if it may have ended together with two others, or else 0. It
-  // rises if a store shows that the life went on through a stall.
+  // Once it knows its past: the previous life's horizon if it may have ended together with two others, or
+  // else 0. It rises if a store shows that the life went on through a stall.
   [[nodiscard]] Slot unwitnessed_below() const { return unwitnessed_below_; }
   // Until enough stores have answered: from there to the floor that this life began with. Otherwise empty.
   [[nodiscard]] std::pair<Slot, Slot> perhaps_voted_on() const;

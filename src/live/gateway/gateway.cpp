@@ -139,6 +139,7 @@ class Gateway final : public node::Node {
     }
     nlohmann::json report{
         {"ready", silent.empty()},
+        {"takes_subscribers", is_open()},
         {"last_estimate", last_estimate ? nlohmann::json(format_time(*last_estimate)) : nullptr},
         {"majority_reachable", majority_reachable},
         {"stations_in_use", station_use_.describe(*holdings_.site->ready_model_at(rate().nearest(now)))},

@@ -285,7 +285,11 @@ nlohmann::json Estimator::status(Instant /*now*/) const {
   const Slot present = member_.slot_at(0s);
   const bool fit = member_.line().fit(present)[member_.peers().self()];
   std::string state = "voting";
-  if (fence.awaits_the_time()) {
+  const bool awaits_a_station =
+      fence.awaits_the_time() && fence.knows_its_past() && feeds_.hears_no_station();
+  if (awaits_a_station) {
+    state = "waiting for a station to send, which shows whether its clock is right";
+  } else if (fence.awaits_the_time()) {
     state =
         "starting: it waits for a concentrator, and for the stations and the other clocks to bear out its "
         "time";
@@ -312,7 +316,8 @@ nlohmann::json Estimator::status(Instant /*now*/) const {
   for (const auto& [model, slot] : last_uses_)
     models_used[to_hex(model)] = format_time(settings_.rate.time_of(slot));
   return {
-      {"ready", health.voting && health.concentrators > 0 && flowing},
+      {"ready", awaits_a_station || (health.voting && health.concentrators > 0 && flowing)},
+      {"awaits_a_station", awaits_a_station},
       {"state", state},
       {"voting", health.voting},
       {"taking_turns", fit},

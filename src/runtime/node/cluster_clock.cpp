@@ -82,7 +82,7 @@ void ClusterClock::inherit(Duration asked, Instant its_clock, Duration answered,
   zero_ = (legacy_ == Legacy::taken ? std::clamp(so_far, its_clock, its_clock + round_trip) : machine_clock) -
           answered;
   stations_ = {.doubt = first_doubt};
-  counts_on_ = true;
+  counts_on_ = has_witness_ = true;
   std::erase_if(ranges_, [](const auto& entry) { return entry.second.standing <= Standing::tentative; });
 }
 
@@ -149,6 +149,7 @@ void ClusterClock::observe_own(NodeId self, Duration before, Instant machine_clo
 void ClusterClock::note(StationsTime stations) {
   using enum StationsTime::Is;
   borne_out_ |= stations.is == the_same || (stations.is == unopposed && !outvoted_);
+  has_witness_ |= stations.is == the_same || (stations.is == unopposed && stations.has_witness);
   if (stations.is == unopposed) return;
   if (stations.is != the_same && legacy_ != Legacy::awaited) legacy_ = Legacy::given_up;
   stations_ = stations;

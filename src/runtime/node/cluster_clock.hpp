@@ -48,6 +48,7 @@ class ClusterClock {
   [[nodiscard]] Standing standing() const;
   [[nodiscard]] bool is_proven() const { return standing() == Standing::proven; }
   [[nodiscard]] bool is_tentative() const { return standing() <= Standing::tentative; }
+  [[nodiscard]] bool has_witness() const { return has_witness_; }
   // As in Host. A gateway's is if it has only its own clock, while the estimators are still trying theirs, or
   // have the same and find the stations against it.
   [[nodiscard]] bool is_in_doubt(Duration steady) const;
@@ -74,6 +75,7 @@ class ClusterClock {
 
   Role role_;
   bool borne_out_ = false;
+  bool has_witness_ = false;  // Some station has been near its time, or near the one that it inherited.
   Legacy legacy_ = Legacy::awaited;
   std::optional<Duration> first_unheeded_at_;
   std::map<NodeId, Duration> doubted_at_;  // By those whose clocks aren't heeded.

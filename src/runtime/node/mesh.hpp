@@ -45,6 +45,7 @@ class Mesh {
   [[nodiscard]] std::size_t queued_bytes(Peer to) const;
   [[nodiscard]] std::size_t unsent_bytes(Peer to) const;
   void note_stations_time(StationsTime time) { clock_.note(time); }
+  [[nodiscard]] bool time_has_witness() const { return clock_.has_witness(); }
   [[nodiscard]] bool time_is_proven() const { return clock_.is_proven(); }
   [[nodiscard]] bool time_is_in_doubt() const { return clock_.is_in_doubt(unslewed_.now()); }
   [[nodiscard]] const Identity* identity_of(Peer peer) const;

@@ -106,6 +106,8 @@ class Host {
   // After a start, while the time rests on clocks that nothing has borne out. A node then does nothing by it
   // that can't be taken back.
   [[nodiscard]] virtual bool time_is_in_doubt() const { return false; }
+  // For an estimator: whether any station has been near its time. All machines may share an error.
+  [[nodiscard]] virtual bool time_has_witness() const { return true; }
   // Whether most stations have borne the cluster's time out. Only then can it prove a stamp wrong.
   [[nodiscard]] virtual bool time_is_proven() const { return false; }
 

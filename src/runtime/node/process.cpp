@@ -85,6 +85,7 @@ class ProcessHost final : public Host {
   [[nodiscard]] std::size_t queued_bytes(Peer to) const override { return mesh_.queued_bytes(to); }
   [[nodiscard]] std::size_t unsent_bytes(Peer to) const override { return mesh_.unsent_bytes(to); }
   void note_stations_time(StationsTime time) override { mesh_.note_stations_time(time); }
+  [[nodiscard]] bool time_has_witness() const override { return mesh_.time_has_witness(); }
   [[nodiscard]] bool time_is_proven() const override { return mesh_.time_is_proven(); }
   [[nodiscard]] bool time_is_in_doubt() const override { return mesh_.time_is_in_doubt(); }
   [[nodiscard]] const Identity* identity_of(Peer peer) const override { return mesh_.identity_of(peer); }

@@ -24,6 +24,7 @@ struct StationsTime {
   // Their time less the cluster's, as far as stamps show. It is less still by the frames' delay. Nothing if
   // it isn't known.
   std::optional<Duration> lead = 0us;
+  bool has_witness = true;  // An unopposed time has none if no station sends.
 };
 
 }  // namespace meridian::node

@@ -18,6 +18,7 @@ constexpr std::size_t allowance_base_bytes = 256;
 constexpr std::size_t allowance_per_channel_bytes = 32;
 constexpr std::size_t route_bytes_per_slot = frames::data_frame_bytes_max + 256;
 constexpr Duration route_saves_for = 20s;
+constexpr Duration unproved_saves_for = 10s;
 constexpr double concentrator_bytes_per_second = 4e6;
 constexpr Duration concentrator_saves_for = 90s;
 constexpr std::size_t item_cost_bytes = 32;  // Even an empty frame takes memory and a place in the log.
@@ -30,6 +31,7 @@ constexpr std::size_t block_bytes_max = archive::window_slots * route_bytes_per_
 constexpr std::size_t block_configurations_max = 8;
 
 constexpr int signature_checks_per_second = 1000;  // For each concentrator: 5% of a core.
+constexpr std::size_t bytes_a_spot_check = 8 << 10;
 
 std::uint32_t route_key(NodeId concentrator, StationId station) {
   return std::uint32_t{concentrator} << 16 | station;
@@ -61,7 +63,9 @@ bool has_filled(const archive::Block& block, NodeId concentrator, bool new_confi
 
 }  // namespace
 
-Admission::Admission(site::SitePtr site) : verifier_(site, std::nullopt) { on_site(std::move(site)); }
+Admission::Admission(site::SitePtr site, std::uint64_t seed) : verifier_(site, std::nullopt), random_(seed) {
+  on_site(std::move(site));
+}
 
 void Admission::on_site(site::SitePtr site) {
   site_ = std::move(site);
@@ -172,21 +176,44 @@ Outcome Admission::check_new_frame(Instant now, Route& route, const wire::FrameR
         live && versions < route.free_frames ? std::min<std::size_t>(bytes, route.frame_allowance_bytes) : 0;
     const std::size_t cost =
         bytes - free_bytes + configuration_bytes + (free_bytes == 0 ? item_cost_bytes : 0);
-    if (cost == 0 || charge(now, route, cost)) return Outcome::saved;
+    if (cost == 0) return Outcome::saved;
+    if (route.is_signed && !passes_spot_check(now, route, record, configuration, cost))
+      return Outcome::try_later;
+    if (charge(now, route, cost)) return Outcome::saved;
   }
   if (!route.is_signed) return capped ? Outcome::over_cap : Outcome::try_later;
   // It may be the genuine frame, so its station must keep it until this machine has been given the secret.
   if (verifier_.lacks_key_for(record)) return Outcome::try_later;
+  if (!may_check_signature(now, route.concentrator)) return Outcome::try_later;
+  if (is_genuine(record, configuration)) return Outcome::saved;
+  return capped ? Outcome::over_cap : Outcome::try_later;
+}
 
-  Sender& sender = senders_[route.concentrator];
+// To check all of a signed station's backfill would take a store's whole thread. So frames are picked by
+// chance, and one that fails is charged for all the bytes that it stands for. Once the credit is short, each
+// is checked. It is earned as fast as the live allowance, and isn't nil, as honest frames can fail too: those
+// from before the station signed, under a wrong key, or filed by when they were made.
+bool Admission::passes_spot_check(Instant now, Route& route, const wire::FrameRecord& record,
+                                  const archive::Configuration& configuration, std::size_t cost) {
+  Credit& credit = route.unproved;
+  credit.earn(now, 1.0 * route.frame_allowance_bytes * route.free_frames * site_->settings.rate.per_second,
+              unproved_saves_for);
+  const bool by_chance = credit.bytes >= bytes_a_spot_check;
+  if (by_chance && random_() % bytes_a_spot_check >= cost) return true;
+  if (may_check_signature(now, route.concentrator) && is_genuine(record, configuration)) return true;
+  const auto charged = static_cast<double>(by_chance ? std::max(cost, bytes_a_spot_check) : cost);
+  if (credit.bytes < charged) return false;
+  credit.bytes -= charged;
+  return true;
+}
+
+bool Admission::may_check_signature(Instant now, NodeId concentrator) {
+  Sender& sender = senders_[concentrator];
   if (sender.second.passed(now)) {
     sender.second = {now, 1s};
     sender.signature_checks_left = signature_checks_per_second;
   }
-  if (sender.signature_checks_left == 0) return Outcome::try_later;
-  --sender.signature_checks_left;
-  if (is_genuine(record, configuration)) return Outcome::saved;
-  return capped ? Outcome::over_cap : Outcome::try_later;
+  return sender.signature_checks_left-- > 0;
 }
 
 bool Admission::is_genuine(const wire::FrameRecord& record,

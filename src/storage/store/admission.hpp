@@ -2,6 +2,7 @@
 
 #include <tsl/robin_map.h>
 
+#include <random>
 #include <unordered_map>
 
 #include "archive/block.hpp"
@@ -29,7 +30,8 @@ class Admission {
   static constexpr Duration ahead_max = 10s;
   static constexpr Duration backfill_max = std::chrono::days{30};
 
-  explicit Admission(site::SitePtr site);
+  // No concentrator may know the `seed`, by which frames are picked to be checked.
+  explicit Admission(site::SitePtr site, std::uint64_t seed = 0);
   void on_site(site::SitePtr site);
 
   // The rules for one station's frames from one concentrator.
@@ -40,6 +42,7 @@ class Admission {
     std::uint8_t free_frames = 1;  // In a slot, by the rate that the operator stated.
     std::uint32_t frame_allowance_bytes = 0;
     Credit credit;
+    Credit unproved;                           // For a signed station's frames that fail their check.
     archive::Configuration configuration;      // The last one sent; null bytes if none.
     std::vector<archive::Configuration> kept;  // The latest last.
 
@@ -66,6 +69,9 @@ class Admission {
   };
 
   bool charge(Instant now, Route& route, std::size_t bytes);
+  bool passes_spot_check(Instant now, Route& route, const wire::FrameRecord& record,
+                         const archive::Configuration& configuration, std::size_t cost);
+  bool may_check_signature(Instant now, NodeId concentrator);
   [[nodiscard]] bool is_genuine(const wire::FrameRecord& record,
                                 const archive::Configuration& configuration) const;
 
@@ -73,6 +79,7 @@ class Admission {
   frames::Verifier verifier_;
   tsl::robin_map<std::uint32_t, Route, archive::IdHash> routes_;
   std::unordered_map<NodeId, Sender> senders_;
+  std::mt19937_64 random_;
 };
 
 }  // namespace meridian::store

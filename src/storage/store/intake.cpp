@@ -55,7 +55,7 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBl
       log_(log),
       keeper_(keeper),
       loader_(host.make_worker("backfill", 1, node::Priority::normal)),
-      admission_(site),
+      admission_(site, host.random()),
       frames_new_(frame_counter(host, "new")),
       frames_duplicate_(frame_counter(host, "duplicate")),
       frames_refused_(frame_counter(host, "refused")),

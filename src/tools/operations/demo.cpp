@@ -177,7 +177,7 @@ int run_demo(DemoOptions options) {
     const bool report_due = Clock::now() >= next_report;
     if (flowing_since && !report_due) continue;
     const nlohmann::json status = gather_status(nodes.site(), links);
-    if (!flowing_since && status["ready"]) {
+    if (!flowing_since && status["ready"] && !status["awaits_a_station"]) {
       announce(site, options, status);
       flowing_since = Clock::now();
     }

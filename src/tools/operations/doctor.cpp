@@ -354,7 +354,7 @@ class Doctor {
     }
     const auto serves = [](const Answering& one) { return gets_every_cell(one.node, one.answer); };
     if (std::ranges::none_of(up_, serves)) note(Severity::failure, "no estimates flow");
-    return "estimates flow";
+    return examination_.awaits_a_station ? "estimates begin when a station sends" : "estimates flow";
   }
 
   const site::Site& site_;
@@ -373,6 +373,7 @@ Examination examine(const site::Site& site, const Credential& credential) {
                           .began = wall_clock()};
   examination.answers = node::query_status(site, site.nodes, tls);
   examination.ended = wall_clock();
+  examination.awaits_a_station = excuse_gateways(site, examination.answers);
   if (load_holder(credential.holder_file).facts().identity.role < Role::operator_) return examination;
   for (std::size_t i = 0; i < site.nodes.size(); ++i) {
     const site::NodeSpec& node = site.nodes[i];

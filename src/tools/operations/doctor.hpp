@@ -18,6 +18,7 @@ struct Examination {
   Instant authority_expires;
   Instant began;  // By this machine's clock, the answers were made between these two.
   Instant ended;
+  bool awaits_a_station = false;
 };
 
 enum class Severity { good, warning, failure };

@@ -57,6 +57,8 @@ std::string cells_summary(const json& status) {
 }
 
 const char* flow_of(const json& status) {
+  if (status["ready"] == true && status.value("awaits_a_station", false))
+    return "estimates begin when a station sends";
   if (status["ready"] == true) return "estimates flow";
   const auto is_ready = [](const json& cell) { return cell["ready"] == true; };
   const json cells = status.value("cells", json::array());
@@ -78,6 +80,8 @@ std::string state_of(const json& node) {
 // Estimates flow even when they rest on nothing.
 std::string remarks_on(const json& status) {
   std::string text;
+  if (status.value("awaits_a_station", false))
+    text += "The estimators that wait have heard none of the stations, and need one to check their clocks.\n";
   if (const json stations = status.value("stations", json());
       status["ready"] == true && stations.is_object()) {
     const int total = stations.value("of", 0);
@@ -102,13 +106,29 @@ std::string http_address(const site::Site& site, const site::NodeSpec& node) {
                      node.http_port);
 }
 
+bool excuse_gateways(const site::Site& site, std::vector<json>& answers) {
+  std::map<CellId, int> ready, awaiting;
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    if (site.nodes[i].role != Role::estimator) continue;
+    ready[site.nodes[i].cell] += answers[i].value("ready", false) ? 1 : 0;
+    awaiting[site.nodes[i].cell] += answers[i].value("awaits_a_station", false) ? 1 : 0;
+  }
+  const auto is_majority = [](const auto& cell) { return 2 * cell.second > site::estimator_count; };
+  if (!std::ranges::all_of(ready, is_majority) || std::ranges::none_of(awaiting, is_majority)) return false;
+  for (json& answer : answers) {
+    if (answer.value("takes_subscribers", false)) answer["ready"] = true;
+  }
+  return true;
+}
+
 bool gets_every_cell(const site::NodeSpec& node, const json& answer) {
   return node.role == Role::gateway && !node.relay && answer.value("ready", false);
 }
 
 json gather_status(const site::Site& site, node::StatusLinks& links) {
-  const std::vector<json> answers = links.ask(site, site.nodes, 1s);
+  std::vector<json> answers = links.ask(site, site.nodes, 1s);
   json status{{"ready", false},
+              {"awaits_a_station", excuse_gateways(site, answers)},
               {"trial", site.trial},
               {"upgraded", site.allows(site::Release::current)},
               {"nodes", json::array()}};

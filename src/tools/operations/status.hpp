@@ -21,4 +21,9 @@ std::string format_status(const nlohmann::json& status);
 
 std::string http_address(const site::Site& site, const site::NodeSpec& node);
 
+// A site that lacks nothing but a station to send is ready, so that it can be checked before any is
+// connected. Its gateways only know that no estimates come. If the site is such, this calls them ready and
+// returns true. `answers` are those of all its nodes, in their order.
+bool excuse_gateways(const site::Site& site, std::vector<nlohmann::json>& answers);
+
 }  // namespace meridian::operations

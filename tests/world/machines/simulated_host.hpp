@@ -27,6 +27,7 @@ class SimulatedHost final : public node::Host {
   bool send_datagram(node::Peer to, ByteView message) override;
   [[nodiscard]] std::size_t queued_bytes(node::Peer to) const override;
   void note_stations_time(node::StationsTime time) override { cluster_clock_.note(time); }
+  [[nodiscard]] bool time_has_witness() const override { return cluster_clock_.has_witness(); }
   [[nodiscard]] bool time_is_proven() const override { return cluster_clock_.is_proven(); }
   [[nodiscard]] bool time_is_in_doubt() const override { return cluster_clock_.is_in_doubt(steady()); }
   void disconnect(node::Peer peer) override;

@@ -8,7 +8,9 @@ namespace {
 
 constexpr int retry_growth = 8;
 constexpr Duration retry_max = 24h;
-constexpr Duration absence_least = 4s;
+constexpr Duration give_way_least = 4s;
+// A try by one that is cut off costs a working reader some frames, and helps only if that has died.
+constexpr Duration yield_least = 5min;
 constexpr Duration try_time = 60s;  // A try that lasts so long has succeeded.
 // By then the estimators have asked for a stand-in, and that is dialling.
 constexpr Duration patience_least = 2s;
@@ -19,9 +21,9 @@ constexpr Duration between_losses_max = 15s;  // Each reader takes 3 s to notice
 
 }  // namespace
 
-void Tenure::Absence::begin(Duration now) {
+void Tenure::Absence::begin(Duration now, Duration least) {
   if (!is_on && now > until + try_time) length = {};
-  length = std::clamp(retry_growth * length, absence_least, retry_max);
+  length = std::clamp(retry_growth * length, least, retry_max);
   until = now + length;
   is_on = true;
 }
@@ -33,13 +35,13 @@ Tenure::Step Tenure::review(Duration now, const View& view) {
   // It may have been banned or replaced, and would never be told.
   if (view.is_cut_off && view.is_read && std::max(view.evictions, losses_) >= evictions_to_yield) {
     losses_ = 0;
-    yielding_.begin(now);
+    yielding_.begin(now, yield_least);
     return Step::yield;
   }
   // Two readers of a device that serves only its newest client would evict each other for ever. The first on
   // the list never gives way, so one always reads it.
   if (!view.is_first && view.evictions >= (giving_way_.is_on ? 1 : 2)) {
-    giving_way_.begin(now);
+    giving_way_.begin(now, give_way_least);
     return Step::give_way;
   }
   return must_step_aside(now, view) ? Step::step_aside : Step::none;

@@ -39,12 +39,12 @@ class Tenure {
   [[nodiscard]] bool yields() const { return yielding_.is_on; }
 
  private:
-  // It lasts 4 s, and eight times as long each time that it begins again within a minute of its end.
+  // It lasts eight times as long each time that it begins again within a minute of its end.
   struct Absence {
     bool is_on = false;
     Duration until{}, length{};
 
-    void begin(Duration now);
+    void begin(Duration now, Duration least);
   };
 
   bool must_step_aside(Duration now, const View& view);

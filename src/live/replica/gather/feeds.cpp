@@ -178,7 +178,7 @@ void Feeds::judge_the_time() {
     if (reports.lead && abs(lead) > abs(*reports.lead)) reports.lead = lead;
   }
   if (const auto time = witness_.judge(reports)) host_.note_stations_time(*time);
-  if (!host_.time_is_in_doubt()) return;
+  if (!host_.time_is_in_doubt() && host_.time_has_witness()) return;
   if (const auto time = witness_.judge_start(reports, live_ > 0 && peers_.majority_has_our_time()))
     host_.note_stations_time(*time);
 }

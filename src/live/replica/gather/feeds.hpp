@@ -54,6 +54,8 @@ class Feeds {
   // Asks those that are heard again for their frames of the slot, and strikes them off. False if none is.
   bool recall(Slot slot, std::vector<NodeId>& concentrators);
 
+  [[nodiscard]] bool hears_no_station() const { return witness_.hears_no_station(); }
+
  private:
   [[nodiscard]] bool is_live(const Feed& feed) const;
   [[nodiscard]] bool is_silent(const Feed& feed) const;

@@ -56,13 +56,17 @@ class TimeWitness {
   std::optional<node::StationsTime> judge_start(const Reports& reports, bool clocks_agree) {
     // If nearly all are against it, waiting costs nothing: the estimates would be dark.
     const int near = reports.stations - reports.far_off - reports.ahead - reports.behind;
+    hears_none_ = reports.stations == 0;
     const bool vouched = 2 * reports.on_time > reports.stations;
     vouched_for_ = vouched ? vouched_for_ + interval : 0us;
     unopposed_for_ = clocks_agree && 10 * near >= reports.stations ? unopposed_for_ + interval : 0us;
     if (vouched_for_ > interval) return {{node::StationsTime::Is::the_same, age_max_ + leeway}};
-    if (unopposed_for_ >= stations_wait) return {{node::StationsTime::Is::unopposed}};
+    if (unopposed_for_ >= stations_wait)
+      return {{.is = node::StationsTime::Is::unopposed, .has_witness = near > 0}};
     return std::nullopt;
   }
+  // As a start's time was last judged.
+  [[nodiscard]] bool hears_no_station() const { return hears_none_; }
 
  private:
   // For stations to connect after a power cut. It passes within the 4 s that a start sits out anyway.
@@ -83,6 +87,7 @@ class TimeWitness {
 
   Duration age_max_;
   Ages ages_;  // Those that weren't timely.
+  bool hears_none_ = false;
   Duration vouched_for_{}, unopposed_for_{};
   std::int64_t early_ = 0, timely_ = 0, late_ = 0;
 };

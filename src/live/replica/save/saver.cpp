@@ -220,7 +220,7 @@ void Saver::on_tick() {
 
 void Saver::look_back() {
   if (!has_looked_back_) {
-    if (!member_.fence().settled() || spool_.is_reading()) return;
+    if (!member_.fence().knows_its_past() || spool_.is_reading()) return;
     has_looked_back_ = true;
     next_review_at_ = {};
     spool_.forget_stop();

@@ -1,0 +1,52 @@
+# A frame's time is judged once
+
+## The problem
+
+A concentrator judged a stamp, and stored only a delay. Readers guessed the verdict again from runs of delays, and the concentrator rounded delays to steer that guess. So:
+
+- A run that was cut by the edge of a window was misjudged, both ways.
+- When three stores restarted for a second, prompt frames were resent with equal delays, and exported as `steadily late`.
+- A cluster that started with wrong clocks, or an agent whose machine's clock was wrong, had good frames exported as a wrong clock.
+- A site that started ahead with no stations published empty estimates of the future. The manual's remedy was to delete ledgers, which gives up the promise of one content for each version.
+
+## What was built
+
+`judge_time` is a pure function of a frame's delay, its age, its station's usual lateness, and what speaks for the concentrator's clock. Its verdict is stored. Estimators that start together wait for a station.
+
+### Where the verdict goes
+
+| Option | Finding |
+|---|---|
+| A column of its own | Cleanest, but it changes the record, the packed record, the store's log and the block. |
+| Store the lateness, and let readers compare it with the wait | Backfill would look live to the retention clock and to `completeness`. A new `wait_ms` would change old remarks. Frames that 0.3 resent within 10 s would become `late`. |
+| Codes in the upper quarter of the delay's 16 bits | Chosen. No format changes, and a delay above 4 s is rounded to 16 ms. |
+
+Earlier releases used those values for delays of 49 to 65 s, so they count as codes only from the upgrade's slot on. Any plain delay is still read by 0.3's guess, on either side of that slot. So a concentrator that hears of the upgrade late does no harm.
+
+### What a wait hides
+
+Judging each frame alone has a price: every wait that isn't known makes a frame `late`. A resent frame of a station that tells no ages, and any frame read just after its reader stood still, have only a range of lateness.
+
+| Within that range, take | Finding |
+|---|---|
+| The most | A frozen concentrator marks good frames. Making the simulator tell ages would hide that in tests, and not for older agents. |
+| The least | Every pause clears the frames of a slow clock, which 0.3 marked. |
+| The station's usual lateness, or else none | Chosen. It also replaced the rule that a resent frame shares its live frames' trouble. |
+
+Readers noticed their own pauses only from 750 ms on, and a frame is late from 170. They now notice 130 ms.
+
+A stall of the station's own link still makes its frames `late`, unless it tells ages. Excusing frames whose stamps run on unbroken was considered. It would clear the first second of a clock that stood still, and `late` is true of a stall.
+
+### Waiting for a station
+
+Making a stationless site not ready would have broken every installation script that runs `status --wait` before a device is connected. It is ready, and says what it waits for. Nine tests expected votes or estimates with no station, and now start theirs.
+
+The first version held up the whole of an estimator's start. History then read as unknown on a restored site with no stations, as no estimator gave its account. Now only the floor and the votes wait.
+
+## What failed
+
+The first classifier asked whether a verdict rests on time spent in the link by adding that time back. That is wrong for a frame with a wide range, and marked 1,567 of 3,300 good frames after an agent's reboot. It now works the range out again.
+
+## What it costs
+
+A clock that is 1 to 9 whole seconds behind was unusable, and is now `late`, so `trend` uses it and counts it. A frame that an agent disputed before a reboot is `time unconfirmed` even where its device was wrong.
