@@ -50,15 +50,16 @@ export function Frequencies({ picture: { grid, estimate } }: { picture: Picture 
               <td>
                 {buses?.length ? (
                   <button
-                    className="link warning"
+                    className="link"
+                    title={counted(buses.length, "bus", "buses")}
                     onClick={() =>
                       attend({ subjects: Array.from(buses, (key) => ({ kind: "bus", key })), closeUp: true })
                     }
                   >
-                    Island of {counted(buses.length, "bus", "buses")} in area {area}
+                    Area {area} island
                   </button>
                 ) : (
-                  `${buses ? "Rest of area" : "Area"} ${area}`
+                  `Area ${area}${buses ? " rest" : ""}`
                 )}
               </td>
               <td className="number">{amount(hz, 3, " Hz")}</td>

@@ -12,6 +12,8 @@ const spansMs = { "1 min": 60_000, "10 min": 600_000, "1 h": 3_600_000 };
 const pointCount = 60;
 /** Each is a whole estimate that the gateway must read. */
 const samplesMax = 900;
+/** So that a busy gateway answers each in time. */
+const samplesInARequest = 100;
 const estimatesRefreshMs = 2000;
 const readingsRefreshMs = 10_000;
 
@@ -97,24 +99,28 @@ function EstimateCharts(props: Props & { spanMs: number }) {
   }).current;
   held.toMs = picture.estimate.timeMs;
 
-  const readMore = async (signal: AbortSignal) => {
-    const { toMs, readToMs, samples } = held;
-    if (toMs === readToMs) return true;
-    // The newest estimates may not have reached the stores at the last reading.
-    const overlapMs = 1000 + (1000 * every) / framesPerSecond;
-    const fromMs = Math.max(toMs - spanMs, readToMs < toMs ? readToMs - overlapMs : 0);
-    const span = { from: isoTime(fromMs), to: isoTime(toMs + 1), every, scatter: true };
+  const readPart = async (fromMs: number, untilMs: number, signal: AbortSignal) => {
+    const span = { from: isoTime(fromMs), to: isoTime(untilMs), every, scatter: true };
     const parameters = { ...span, ...quantities.parameters, measurements: false };
     const { body, doubt } = await readEstimates(parameters, signal, (response) => response.text());
     for (const line of body.split("\n").filter(Boolean)) {
       const record: ArchivedEstimate = JSON.parse(line);
       const timeMs = Date.parse(record.time);
-      samples.set(timeMs, quantities.archived(record, samples.get(timeMs) ?? []));
+      held.samples.set(timeMs, quantities.archived(record, held.samples.get(timeMs) ?? []));
     }
+    if (doubt || held.doubtMs < held.toMs - spanMs) Object.assign(held, { doubt, doubtMs: untilMs });
+  };
+  const readMore = async (signal: AbortSignal) => {
+    const { toMs, readToMs, samples } = held;
+    if (toMs === readToMs) return;
+    const sampleMs = (1000 * every) / framesPerSecond;
+    const partMs = samplesInARequest * sampleMs;
+    // The last second's estimates may not have reached the stores at the last reading.
+    let fromMs = Math.max(toMs - spanMs, readToMs < toMs ? readToMs - 1000 - sampleMs : 0);
+    for (; fromMs < toMs; fromMs += partMs)
+      await readPart(fromMs, Math.min(fromMs + partMs + sampleMs, toMs + 1), signal);
     for (const timeMs of samples.keys()) if (timeMs < toMs - spanMs || timeMs > toMs) samples.delete(timeMs);
-    if (doubt || held.doubtMs < toMs - spanMs) Object.assign(held, { doubt, doubtMs: toMs });
     held.readToMs = toMs;
-    return true;
   };
   const { failure } = useAnswer("", readMore, estimatesRefreshMs);
 
