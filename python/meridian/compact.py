@@ -102,7 +102,7 @@ class TapDecoder:
         if any(len(column) != len(one.rows) for one in layouts for column in one):
             raise ValueError("a layout of taps makes no sense")
         sizes = [len(one.rows) for one in layouts]
-        ratios, shifts_rad, step_bits, rows = map(np.concatenate, zip(*layouts))
+        ratios, shifts_rad, step_bits, rows = TapLayout._make(np.concatenate(one) for one in zip(*layouts))
         self._column_sizes = np.repeat(sizes, 2)
         self._code_bits = np.concatenate([np.tile(one.step_bits, 2) for one in layouts], dtype=np.int64)
         taps = np.zeros(row_count, np.int64)  # In coding order, the tap of each row.

@@ -219,6 +219,7 @@ def test_a_real_site_asks_for_a_token_and_keeps_it_through_a_failover(make_clust
     browser.wait_text(".sign-in", "Not signed in")
     browser.type("input[type=password]", token + "\n")
     browser.wait_text("#freshness", "LIVE")
+    browser.wait_text("#gateway", "gateway-")
 
     serving = browser.text("#gateway").split()[-1]
     cluster.kill(serving)

@@ -98,13 +98,17 @@ def test_flows_and_angles_match_a_calculation_from_the_case_file(cluster):
             readers[int(row["channel"].partition("_")[2]) - 1].add(row["station"])
     for (near, far, r, x, b, _, _, _, tap, shift, *_), flow, read_by in zip(rows, record["flows"], readers):
         # An ideal transformer, which loses nothing, and then a pi section.
+        tap, shift = flow.get("ratio", tap), flow.get("shift", shift)
         inner = voltage[near] / cmath.rect(tap or 1, math.radians(shift))
         power = 100 * inner * ((inner - voltage[far]) / complex(r, x) + inner * 0.5j * b).conjugate()
         assert (flow["bus"], flow["to_bus"]) == (near, far)
-        if f"{flow['bus']}-{flow['to_bus']}/{flow['circuit']}" not in doubted:
+        if {name: flow[name] for name in ("bus", "to_bus", "circuit")} in record["taps"]:
+            assert flow["status"] == "unobservable" and not read_by
+        elif f"{flow['bus']}-{flow['to_bus']}/{flow['circuit']}" not in doubted:
             rounding = 100 * 1e-6 / abs(complex(r, x))
             assert complex(flow["mw"], flow["mvar"]) == pytest.approx(power, abs=0.001 + rounding)
             shown = "anchored" if read_by & signed else "checked" if len(read_by) > 1 else "unchecked"
+            shown = shown if read_by else "contested"
             assert flow["status"] == max(worse(near, far), shown, key=STATUSES.index)
     for angle, number in zip(record["angles"], (50, 100), strict=True):
         assert angle["degrees"] == pytest.approx(

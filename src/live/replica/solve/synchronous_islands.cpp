@@ -62,6 +62,7 @@ SynchronousIslands::SynchronousIslands(const grid::Model& model) : model_(model)
 
 std::vector<bool> SynchronousIslands::closed_branches(const estimation::State& state) const {
   std::vector<bool> closed;
+  closed.reserve(model_.network.branches.size());
   for (const grid::Branch& branch : model_.network.branches) closed.push_back(branch.in_service);
   for (const estimation::Finding& finding : state.findings) {
     if (switches_a_branch(finding))
