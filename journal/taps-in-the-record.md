@@ -1,6 +1,6 @@
 # Carrying taps to subscribers, old and new
 
-**The problem.** Once taps are unknowns, a flow from two voltages and the model's tap is wrong. `format_bench --ordinary` shows errors of up to 2,253 MVA at 11,000 generated buses, and 8,049 on case_ACTIVSg10k.
+**The problem.** Once taps are unknowns, a flow from two voltages and the model's tap is wrong. `format_bench` shows errors of up to 2,253 MVA at 11,000 generated buses, and 8,049 on case_ACTIVSg10k.
 Even with no tap moved it is 50 MVA, because nothing ties the errors of the two ends together any more. Released clients work flows out in just that way, and refuse a record whose first byte isn't 2.
 
 | Option | Outcome |

@@ -566,5 +566,13 @@ TEST_F(IncidentsTest, AnAcknowledgementCoversNoSubjectThatJoinedJustAfterItsId) 
   EXPECT_TRUE(list()[0].contains("acknowledged"));
 }
 
+TEST_F(IncidentsTest, TheIdOfALargeIncidentFitsInAChange) {
+  Findings many;
+  for (StationId id = 1; id <= 500; ++id) many = many + stations_with(Reason::bad_signature, {id});
+  play(1s, many);
+  acknowledge(list()[0]);
+  EXPECT_TRUE(list()[0].contains("acknowledged"));
+}
+
 }  // namespace
 }  // namespace meridian::web

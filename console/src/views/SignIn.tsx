@@ -1,20 +1,12 @@
 import { type FormEvent, useState } from "react";
-import { gateways, messageOf, Refused } from "../data/gateways";
+import { gateways, messageOf } from "../data/gateways";
 
 export function SignIn({ cancel }: { cancel?: () => void }) {
   const [token, setToken] = useState("");
   const [failure, setFailure] = useState("");
   const submit = (event: FormEvent) => {
     event.preventDefault();
-    gateways
-      .signIn(token.trim())
-      .catch((error) =>
-        setFailure(
-          error instanceof Refused && error.status === 401
-            ? "this token is wrong, or has expired or been revoked"
-            : messageOf(error),
-        ),
-      );
+    gateways.signIn(token.trim()).catch((error) => setFailure(messageOf(error)));
   };
   return (
     <form className="sign-in" onSubmit={submit}>

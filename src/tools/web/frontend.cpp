@@ -191,6 +191,9 @@ class Frontend final : public node::Frontend {
                                header(*exchange, "host"));
     }
     const std::optional<Identity> user = authenticate(*exchange, *site_);
+    if (!user && !header(*exchange, "authorization").empty())
+      throw HttpError(401,
+                      "the token is wrong or has been revoked, and this needs a user's certificate or token");
     if (!user) throw HttpError(401, "this needs a user's certificate or token");
     if (!site::is_in_force(*site_, *user, wall_clock()))
       throw HttpError(401,

@@ -20,8 +20,7 @@ constexpr std::size_t scattered_in_an_attack_min = 3;
 constexpr double scattered_share_in_an_attack = 0.03;
 constexpr std::uint64_t missed_samples_max = 2;  // While trouble has yet to count.
 constexpr std::array kind_names{"sensor", "clock", "link", "model", "concentrator"};  // As stored in ids.
-constexpr std::size_t marked_max = 32;
-constexpr std::size_t id_bytes_max = 1000;
+constexpr std::size_t marked_max = 12;  // A change has room for an id of 256 bytes.
 
 std::string mark_of(std::string_view keys) { return "#" + to_hex(sha256(as_bytes(keys))).substr(0, 6); }
 
@@ -339,7 +338,7 @@ void Incidents::read_acknowledgements(const site::Site& site) const {
       R"((.*?:)(?:(#[#0-9a-f]+):)?(\d{4}-\d\d-\d\dT\S+)(?: since (\S+))?( attack)?)");
   for (const auto& [id, change] : history_->acknowledged_incidents) {
     std::smatch parts;
-    if (id.size() > id_bytes_max || !std::regex_match(id, parts, form)) continue;
+    if (!std::regex_match(id, parts, form)) continue;
     if (const auto grown = parse_time(parts.str(3)))
       acknowledgements_.emplace(*grown, Acknowledgement{parts[1], parts[2], parse_time(parts.str(4)),
                                                         parts[5].matched, &change->by});
