@@ -28,7 +28,7 @@ class Substation {
     bool has_remark = false, is_wrong = false;
   };
 
-  Substation(bool takes_commands, int pmus) : takes_commands_(takes_commands) {
+  Substation(bool takes_commands, std::uint16_t pmus) : takes_commands_(takes_commands) {
     for (std::uint16_t id = 1; id <= pmus; ++id) {
       stream.pmus.push_back(sample_pmu(id, {.float_phasors = false}));
       stream.pmus.back().change_count = 7;

@@ -1,0 +1,59 @@
+# Which configuration a frame was made under
+
+## The problem
+
+A C37.118 data frame doesn't name its configuration. Release 0.3 took every frame for good unless a rule found it bad. When a new configuration came, the reader looked at jumps in the phasors,
+edges of bit 10 and change counts, guessed when the change had happened, and marked the doubtful frames by sending them again.
+
+We knew that this had failed from the README, which listed seven wrong or missing marks. Each was left over from a rule that had mended an earlier one. The marks also died with their reader,
+so every reader wrote every frame to disk a second time, and a power cut still lost them.
+
+A review by a model proposed the invariant that we kept: a frame is good only if the device gave the same configuration before it and after it, and no phasor's value has a say.
+
+## Options
+
+Only the last was built. The others were weighed against the code and the existing tests.
+
+| Option | Why not, or what it gave |
+|---|---|
+| The same rule, with second copies as its marks | It needs no new format, but a dead reader still leaves misread frames with no remark. |
+| Each reader stores *brackets*: from, until, and both configurations. This was the review's design. | A bracket needs one reader at both ends. Every failover of a one-path device, and every loss of two concentrators, would mark up to 5 s of good frames. |
+| Records among the station's own frames, in every window that they cover | A block could be judged alone. But a pushing device would reopen about seven sealed blocks a minute, and have its frames written twice. |
+| **Each reader stores *sightings*, and the archive's reader pairs them** | A reader needs no memory at all. A stand-in's first sighting closes a dead reader's last span. The rules are one pure function, which a later release can mend for frames that are already stored. |
+
+A sighting is a C37.118 header frame under the configuration that was seen. So the spools, the link, the signatures and the replicator carry it unchanged, and there is no new message.
+Stores file it in a stream of its own. A read fetches sightings only when it meets a frame whose configuration asks for them, so simulated stations and older agents cost nothing and get no remark.
+
+## What we kept of the old way
+
+The review dropped the second reading of a misread frame. Its right values would then be in no export, where 0.3 gave them. So a reader still keeps the frames since the last configuration in memory, and sends them again
+if nothing dated the change. That is a guess, but it now decides only whether a second reading is offered. It is also all that marks frames between `restart` and `upgrade`, where it catches less than 0.3 did.
+
+## What the seeded test found
+
+`tests/devices/confirmation_test.cpp` runs an hour of random edits, restarts, events and dead readers. No misread row may lack a remark, and no row over three minutes from an edit or a device's restart may have one.
+
+| Rules | Result |
+|---|---|
+| The review's table, with the block's offset compared too | Failed at seed 7 |
+| A reader distrusts bit 10 for a minute after it has seen the blocks move | 8 of 1,000 seeds failed |
+| That rule in the archive's reader instead; the ids ahead of a PMU are compared; two changes on both sides of it count | 1 of 1,000 |
+| A change of the ids ahead starts that minute too | 4 of 3,000 |
+
+Our first guess at seed 7, that a moved block was simply not compared, was wrong. Most failures were a PDC that reorders PMUs of unequal size and gives the new configuration early. Other bytes then lie where the status words should be, so bit 10 can't be read.
+The four that are left push, and were also edited or restarted between the same two configurations. They are among the README's limits. Marking a minute more after every restart of a PDC should close them, and we judged that the worse trade.
+In the last three runs no seed had a needless remark. The committed test runs 40 seeds.
+
+Working through those seeds also showed a loss: an early configuration of another frame size left the frames until the switch with none that fitted. Such a configuration now waits for its first frame.
+
+## Costs
+
+- An announced edit now marks that PMU's frames since the configuration before, where 0.3 marked none.
+- A device with `cfg=3` and no CFG-3 is always `configuration unconfirmed`.
+COSTS
+- The review expected to delete 650 lines and add 350. With the smaller fixes that went with it, the change deleted 1,180 lines of source and added 1,677.
+
+## PMU ids
+
+A stream's only PMU used to count as the station with the stream's id. The last PMU of a PDC looks just the same, and was archived as another station. Stations are now matched by PMU id alone.
+To drop the rule at once would have stopped lone devices in mid-upgrade, and they can't resend. So concentrators keep it until `upgrade`, which first writes `pmu=` wherever they report using it. An agent keeps it if its spool or bundle is from before.
