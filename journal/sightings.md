@@ -50,7 +50,8 @@ Working through those seeds also showed a loss: an early configuration of anothe
 
 - An announced edit now marks that PMU's frames since the configuration before, where 0.3 marked none.
 - A device with `cfg=3` and no CFG-3 is always `configuration unconfirmed`.
-COSTS
+- Each reader saves 32 bytes for a station every 5 s, and no longer writes each frame to its own disk. A concentrator with a PDC of 40 stations at 60 frames a second took 3.03 s of processor time a minute, against 3.07 s for 0.3. That is one run each, on a very crowded machine.
+- A read of such stations also fetches the sightings of at least 72 s before its span, over connections of its own. We have no sound figure for that, nor for their room in the stores.
 - The review expected to delete 650 lines and add 350. With the smaller fixes that went with it, the change deleted 1,180 lines of source and added 1,677.
 
 ## PMU ids

@@ -84,13 +84,18 @@ TEST_F(SlotReadingsTest, IntegerCopiesAreOneFrameThoughTwoKindsRoundTheirScaleAp
   const StationId id = device.configuration->station;
   device.configuration = frames::parse_configuration(id, encode_configuration(stream));
   const Bytes frame = device.frame(slot, slot);
-  for (NodeId via = 7; const auto kind : {c37118::FrameType::cfg2, c37118::FrameType::cfg3}) {
+  const auto add_as = [&](c37118::FrameType kind, NodeId via) {
     stream.type = kind;
     const auto configuration = frames::parse_configuration(id, encode_configuration(stream));
     const wire::FrameRecord record{id, slot, configuration->tag, 0, frame};
     readings_.add(plain_station, frames::Decoder(configuration, *model_, {}), record,
-                  Fingerprinter(1, 2).of(record), via++);
-  }
+                  Fingerprinter(1, 2).of(record), via);
+    return error_of(plain_station);
+  };
+  const double rough = add_as(c37118::FrameType::cfg2, 7), fine = add_as(c37118::FrameType::cfg3, 8);
+  EXPECT_NE(fine, rough);
+  for (c37118::PhasorChannel& phasor : stream.pmus[0].phasors) phasor.scale += 5e-6;
+  EXPECT_EQ(add_as(c37118::FrameType::cfg3, 8), fine) << "a further copy has moved the values";
   ASSERT_LT(error_of(plain_station), 1e-3);
   EXPECT_TRUE(seen().rivals.empty());
   EXPECT_EQ(seen().stations[plain_station].also_via, 8);

@@ -66,6 +66,7 @@ Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotR
     : shape_(configuration->shape),
       layout_(configuration->pmu()),
       station_(configuration->station),
+      is_of_cfg3_(configuration->pmu().is_from_cfg3),
       rate_(rate),
       configuration_(std::move(configuration)) {
   const grid::StationIndex index = model.find_station(configuration_->station);

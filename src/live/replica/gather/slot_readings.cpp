@@ -133,8 +133,8 @@ bool SlotReadings::merge_into_main(grid::StationIndex station, const frames::Dec
             return (are_same(one.real(), other.real()) && are_same(one.imag(), other.imag())) ||
                    std::abs(one - other) < rounding * std::abs(one);
           });
-  // The finer scale counts, whichever copy came first.
-  if (agrees && rounding > 0 && pmu.is_from_cfg3)
+  // The finer scale counts, whichever copy came first. Only once, or a run of copies could walk the values.
+  if (agrees && rounding > 0 && decoder.is_of_cfg3() && !std::exchange(copies_[station].is_of_cfg3, true))
     std::ranges::copy(values_pu, writable().readings.values_pu.begin() + spec.first_channel);
   return agrees;
 }
@@ -144,6 +144,7 @@ void SlotReadings::decode_as_main(grid::StationIndex station, const frames::Deco
   SlotInput& input = writable();
   Copies& spec = copies_[station];
   spec.checksum = checksum_of(record);
+  spec.is_of_cfg3 = decoder.is_of_cfg3();
   const frames::Decoded decoded = decoder.decode(
       record, std::span(input.readings.values_pu).subspan(spec.first_channel, spec.channel_count),
       input.readings.breakers);

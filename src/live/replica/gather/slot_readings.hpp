@@ -88,6 +88,7 @@ class SlotReadings {
     bool is_signed = false;
     bool due = false;
     bool present = false;
+    bool is_of_cfg3 = false;  // The main values are.
     std::optional<estimation::Reason> refusal;
   };
   struct Rival {  // In step with Readings::rivals.
