@@ -24,3 +24,6 @@ which leaves too few witnesses. One run that paused two stores to provoke that w
 **Tests.** `tests/store/expired_test.cpp`. The two that clear a mark fail with the old spreading; the other two check that a true loss keeps its mark.
 
 **Cost.** Format 2 of `expired`.
+
+**The files' times were wrong too, and are no longer used.** The frozen sites of 0.1 and 0.2 each had a window that was deleted and then written to again 2 s after its end. Its new first segment passed for the
+original, and after the upgrade the span exported as whole with no frames. Release 0.4 keeps every old mark, and a read passes over one only if no due frame is missing. A kept span with real gaps therefore goes on saying that it may have been deleted.

@@ -1013,9 +1013,31 @@ TEST(Losses, AreNotSeenInOldDisksByAnEstimatorThatComesAndGoes) {
   for (std::uint64_t seed = 1; seed <= seed_count(4); ++seed) put_back_two_at_a_time(seed, true);
 }
 
+// Only an estimator has heard more of the third store than its backup has, and it is away while that catches
+// up.
 TEST(Losses, DISABLED_AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk) {
+  Rig rig;
+  SimulatedHost* third = rig.stores[2];
+  rig.estimators[0]->start();
+  rig.flow(20s, 60);
+  const auto backup = third->disk().image();
+  for (const SimulatedHost* store : rig.stores) rig.world.cut(*third, *store);
+  rig.world.run_for(20s);
+  rig.estimators[0]->cut_power();
+  third->cut_power();
+  third->disk().restore(backup);
+  rig.world.mend_all();
+  third->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  third->cut_power();
+  for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);
+  rig.estimators[0]->start();
+  for (SimulatedHost* store : rig.stores) store->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  ASSERT_EQ(rig.read_all().frames, rig.saved());
   PROMISE();
-  for (const std::uint64_t seed : {264, 288}) put_back_two_at_a_time(seed, true);
+  EXPECT_TRUE(rig.wait_for("three_copies"));
+  rig.expect_exactly_the_saved();
 }
 
 TEST(Losses, AreNotSeenInDisksReplacedInASitesFirstSeconds) { put_back_two_at_a_time(40); }
