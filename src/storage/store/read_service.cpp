@@ -201,6 +201,11 @@ void ReadService::receipts(const archive::AskReceipts& request, Reply reply) {
   WindowSet doubted;
   for (const ShardStatement& shard : coverage_.statements().own().shards)
     doubted.add(WindowSet(shard.doubted));
+  // Once the estimators have said that no earlier estimate waits, none can come any more.
+  const bool is_closed =
+      !request.frames && std::ranges::all_of(keeper_.accounts().by_cell(*site_), [&](const auto& cell) {
+        return request.range.until <= cell.second.accounted_until;
+      });
   const auto is_asked_for = [request](BlockKey key) {
     return (request.stations.empty() ||
             std::ranges::binary_search(request.stations, key.stream, std::less<Stream>{})) &&
@@ -209,10 +214,11 @@ void ReadService::receipts(const archive::AskReceipts& request, Reply reply) {
   run(
       worker_, request.id,
       [lost = lost_windows().shared_with(WindowSet(span)).spans(),
-       unnoticed = origins_.wiped(doubted).spans(),
+       unnoticed = origins_.wiped(doubted).spans(), shards = coverage_.of_shards(span, is_closed),
        job = receipts_.receipts(request.id, span, is_asked_for)] {
         archive::Receipts answer = job();
         answer.lost = lost;
+        answer.shards = shards;
         for (archive::ShardCoverage& shard : answer.shards)
           shard.owed.insert(shard.owed.end(), unnoticed.begin(), unnoticed.end());
         return answer;

@@ -269,14 +269,16 @@ void Coverage::on_writes(Instant now, const WindowSet& windows) {
   }
 }
 
-std::vector<archive::ShardCoverage> Coverage::of_shards(archive::WindowSpan span) const {
+std::vector<archive::ShardCoverage> Coverage::of_shards(archive::WindowSpan span, bool is_closed) const {
   const WindowSet asked(span);
   std::vector<archive::ShardCoverage> shards(site_->shards.size());
   for (std::size_t shard = 0; shard < shards.size(); ++shard) {
     if (!archive::is_member(site_->shards[shard], host_.self())) continue;
-    if (const std::optional<WindowSet> doubts = statements_.doubts_of(shard))
-      shards[shard] = {true, asked.shared_with(*doubts).spans(),
-                       asked.shared_with(WindowSet(statements_.own().shards[shard].owed)).spans()};
+    const ShardStatement& own = statements_.own().shards[shard];
+    const WindowSet owed = asked.shared_with(WindowSet(own.owed));
+    std::optional<WindowSet> doubts = statements_.doubts_of(shard);
+    if (!doubts && is_closed && owed.empty()) doubts.emplace(own.doubted);
+    if (doubts) shards[shard] = {true, asked.shared_with(*doubts).spans(), owed.spans()};
   }
   return shards;
 }

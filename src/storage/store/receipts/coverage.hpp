@@ -33,7 +33,8 @@ class Coverage {
   [[nodiscard]] const Statements& statements() const { return statements_; }
   [[nodiscard]] const WindowSet& receipts() const { return receipts_; }  // The windows that have one here.
   [[nodiscard]] archive::Window due_before(Instant now) const;           // Later windows get no receipt yet.
-  [[nodiscard]] std::vector<archive::ShardCoverage> of_shards(archive::WindowSpan span) const;
+  // If nothing can be added to what is asked for, its receipts hold however old the disks are.
+  [[nodiscard]] std::vector<archive::ShardCoverage> of_shards(archive::WindowSpan span, bool is_closed) const;
   // It can't judge some shard yet, but has only just begun to ask.
   [[nodiscard]] bool expects_to_judge_soon() const;
   // The store has caught up, and its disk says that it is sure, unless that waits for nodes that are away.

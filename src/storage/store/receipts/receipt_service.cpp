@@ -39,7 +39,7 @@ const CountedBlock* find_counted(const auto& windows, Window window, const archi
 ReceiptService::Job ReceiptService::receipts(std::uint64_t id, archive::WindowSpan span,
                                              std::function<bool(BlockKey)> is_wanted) {
   return [this, is_wanted = std::move(is_wanted), left = WindowSet(span).shared_with(coverage_.receipts()),
-          answer = archive::Receipts{.id = id, .shards = coverage_.of_shards(span)}]() mutable {
+          answer = archive::Receipts{.id = id}]() mutable {
     for (std::size_t blocks = 0; !left.empty();) {
       const Window window = left.take_first();
       if (blocks >= receipt_blocks_max || answer.receipts.size() + answer.unreadable.size() == receipts_max) {
