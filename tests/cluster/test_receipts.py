@@ -7,7 +7,7 @@ from harness import end, wait_for
 
 
 def test_a_read_is_whole_after_any_stop_and_never_after_all_disks_have_gone(make_cluster, tmp_path):
-    cluster = make_cluster("--buses", 30)
+    cluster = make_cluster()
     up = cluster.up()
     stores, estimators = cluster.names("store"), cluster.names("estimator")
     everyone = [node["name"] for node in cluster.status()["nodes"]]

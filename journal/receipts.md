@@ -1,0 +1,42 @@
+# Receipts
+
+**The problem.** When all five stores of a shard answered, a read took that for proof that nothing was lost. Witnesses (`storage/store/origins.cpp`) listed the exceptions, so a loss was hidden whenever a witness was away, late or itself restored.
+Five tests showed that, and five empty stores exported no rows with exit code 0. The same witnesses also recorded losses where there were none.
+
+**The decision.** A read is whole only on a positive record. [docs/stores.md](../docs/stores.md#receipts) describes the result. A receipt counts each slot, since backfill could make up a block's total. It counts only what three machines hold, since a frame that was never acknowledged is no loss.
+
+## Options
+
+The first column's were argued and not built.
+
+| Considered | Built instead | Why |
+|---|---|---|
+| After any stop of three stores, the last 12 s and the outage are unknown for good | Estimators keep each store's latest marks, and the store's file holds its own inode and time of birth | A real fleet always has a silent station, so every power cut would have spoilt its span. A record of an orderly stop isn't enough either, as most backups contain one. |
+| If all five stores go back, every earlier hole is in doubt | The marks carry the windows that backfill has reached, in 32 entries for each store | Restoring five backups would have put a month in doubt, where release 0.3 kept it whole |
+| Compare receipts by digests of pages | Each store lists the windows that it owes, and takes over those that a peer has settled | One list then serves live windows, backfill, new disks and the upgrade |
+| Compare only damaged or old spans with their receipts | Every read is compared | Segments can vanish without any store knowing. A block with the receipt's fingerprint isn't decoded for this. |
+
+The first row has a price. Snapshots of three whole disks, from the last seconds before a power cut, can't be told from that power cut. The README has this among its limits.
+
+## What each part gained
+
+| Part | Result |
+|---|---|
+| Receipts and marks, only adding doubt | The five tests of hidden losses pass |
+| Receipts overrule a witness in windows that they have settled, and write off damage there | Two false losses went, and so did a scripted form of the window that read as damaged |
+| A span with every due frame is whole | It replaced [a guess from files' times](bugs/kept-span-reads-as-deleted.md), which had hidden a deletion |
+
+500 seeds of backups, snapshots and backfill hid no loss with the witnesses silenced, and 500 with two disks lost at a time raised no doubt. An earlier state of the code passed 800 further seeds of the whole cluster.
+With the witnesses switched off, 12 tests of `losses_test.cpp` fail. Ten want `three_copies` or `lost_windows` to tell of the loss, which receipts don't do yet, and two run before the upgrade.
+
+## Cost
+
+In one run of 43 s at 1,000 buses, on an overloaded machine with its files in memory, the new threads of five stores and five estimators took 0.012 cores in all. The stores' part was 5% of their processor time.
+Receipts were 3.5% of the segments' size. A receipt grows with the gaps in its frames, and a block without any takes 24 bytes. Nothing is done for each frame. A read takes one more round trip for each listing, which wasn't timed. Nothing was measured at 11,000 buses.
+
+## What failed
+
+- Estimators first wrote the marks down every 2 s. Seed 32 then hid backfill that came just before a total power cut. With a wait of 0.2 s after any saving, seed 155 did. The wait now counts only from the last saving of a late write.
+- No receipt was to be settled for a window with a recorded loss. New disks then never finished taking over their peers' receipts. Now such losses become doubts once, when receipts begin.
+- While the estimators were away, even old history was in doubt after a restart of the stores. No estimate can be added before their last account, so that part is whole again.
+- New messages moved every seed, which showed two older faults. Slow stores that had caught up called the roll so often that the last one never did, in 2 of 16 seeds without receipts and none of 16 after the fix. And the simulated disk could keep a rename while it lost the sync before it.
