@@ -47,7 +47,7 @@ Inquest::Pocket Inquest::pocket_at(BusIndex entrance, BusIndex across, Lost lost
       return {.entrance = entrance, .cut_off = false, .live = true, .lost_another = pocket.lost_another};
     pocket.has_source |= layout_.may_have_source[bus] != 0;
     pocket.has_load |= layout_.model->network.buses[bus].load_pu != 0.0;
-    if (const auto voltage = voltage_at(bus))
+    if (const auto voltage = voltage_at(bus, Precision::rough))
       (std::norm(*voltage) > square(live_voltage_min_pu) ? pocket.live : pocket.shows_dead) = true;
     for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
       if (!selection_.closed(end.branch)) {
@@ -63,12 +63,13 @@ Inquest::Pocket Inquest::pocket_at(BusIndex entrance, BusIndex across, Lost lost
 }
 
 // As measured there, or across a branch that shows itself closed.
-std::optional<Complex> Inquest::voltage_at(BusIndex bus) const {
+std::optional<Complex> Inquest::voltage_at(BusIndex bus, Precision precision) const {
   for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
     const Meter& meter = layout_.meters[viewer];
     if (!selection_.in_use(viewer) || !selection_.in_use(meter.voltage)) continue;
     if (!meter.is_current()) return values_pu_[viewer];
     if (flow_on(layout_, selection_, values_pu_, meter.branch) != Flow::flowing) continue;
+    if (precision == Precision::close && layout_.branches[meter.branch].is_tap_changer()) continue;
     const EndModel& end = layout_.end_model(meter);
     return end.per_current * values_pu_[viewer] + end.per_voltage * values_pu_[meter.voltage];
   }

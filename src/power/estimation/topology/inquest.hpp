@@ -37,10 +37,14 @@ class Inquest {
  private:
   struct Pocket;
   enum class Lost : std::uint8_t { avoided, crossed };
+  enum class Precision : std::uint8_t {
+    close,
+    rough
+  };  // A rough voltage may be off by a tap changer's range.
 
   [[nodiscard]] Pocket pocket_at(BusIndex entrance, BusIndex across, Lost lost) const;
   [[nodiscard]] BranchState beside_unlit(BranchIndex branch, const Pocket& unlit, const Pocket& other) const;
-  [[nodiscard]] std::optional<Complex> voltage_at(BusIndex bus) const;
+  [[nodiscard]] std::optional<Complex> voltage_at(BusIndex bus, Precision precision = Precision::close) const;
   [[nodiscard]] bool is_joint(BusIndex bus) const;
 
   const Layout& layout_;
