@@ -1,4 +1,6 @@
-# Taps that move unreported
+# Fixed taps that move unreported
+
+From release 0.4 this holds only for taps that are taken as fixed. [Tap changers](tap-changers.md) are unknowns.
 
 ## The problem
 

@@ -1,5 +1,6 @@
 """Upgrades under load. `make released` builds the program that they start from."""
 
+import csv
 import json
 import math
 import os
@@ -98,6 +99,27 @@ def test_a_node_that_has_not_heard_of_the_upgrade_learns_of_it(make_cluster, tmp
             wait_for(lambda: cluster.node(name)["up"], f"{name} to start")
             wait_for(lambda: cluster.report(name).get("site", {}).get("upgraded"), f"{name} to learn")
         cluster.wait_ready()
+
+
+def test_running_estimators_take_up_the_new_method_when_the_upgrade_is_finished(make_cluster):
+    cluster = make_cluster("--buses", 100, "--rate", 10)
+    config = cluster.folder / "meridian.toml"
+    config.write_text(config.read_text().replace("format = 4", "format = 3"))
+    cluster.up()
+    cluster.simulate()
+    cluster.wait_ready()
+    watch = cluster.watch("--buses", "all")
+    first = watch.next(lambda record: record["counts"]["checked"] > 0)
+    assert not first.get("taps")
+    cluster.run("upgrade")
+    watch.next(lambda record: record.get("taps"), "an estimate with tap settings")
+    span = "--from", first["time"], "--to", watch.next()["time"]
+
+    def outcomes():
+        rows = csv.DictReader(cluster.run("replay", *span, check=False).stdout.splitlines())
+        return {(row["release"], row["outcome"]) for row in rows}
+
+    wait_for(lambda: outcomes() == {("older", "confirmed"), ("this", "confirmed")}, "both to be confirmed")
 
 
 def test_a_released_site_is_upgraded_under_load(make_cluster, tmp_path, monkeypatch):
