@@ -25,8 +25,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of the buses have no value."}
       - alert: BusesContested
-        # Buses behind idle lines are contested on any day, with nothing flagged.
-        expr: max(meridian_gateway_buses{status="contested"}) > 0 and sum(increase(meridian_station_named_total{verdict="flagged"}[1m])) > 0
+        # Buses behind idle lines are contested on any day, with no measurement in doubt.
+        expr: max(meridian_gateway_buses{status="contested"}) > 0 and sum(increase(meridian_gateway_doubted_total[1m])) > 0
         for: 30s
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} buses are contested, and measurements are in doubt. See the console's incidents."}

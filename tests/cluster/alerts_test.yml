@@ -35,3 +35,13 @@ tests:
           - {labels: '{alertname="NoEstimatorToSpare"}', value: 1}
           - {labels: '{alertname="FewerThanThreeCopies"}', value: 1}
           - {labels: '{alertname="FramesNotSaved"}', value: 1}
+  - name: buses behind idle lines are contested, and after a minute a measurement is flagged too
+    interval: 5s
+    input_series:
+      - {series: 'meridian_gateway_buses{status="contested"}', values: 125x36}
+      - {series: 'meridian_gateway_doubted_total', values: 0x12 300+300x24}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BusesContested"}', eval_time: 1m, exp_samples: []}
+      - expr: count(ALERTS{alertname="BusesContested", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{}', value: 1}]

@@ -26,13 +26,26 @@ const grid::Station* station_of(const grid::Model& model, const estimation::Find
   return nullptr;
 }
 
+// A bus that is past its limits is named as a zero injection too, but is no measurement.
+bool doubts_a_measurement(const estimation::Finding& finding) {
+  if (finding.subject == Subject::zero_injection)
+    return finding.reason != estimation::Reason::impossible_injection;
+  return finding.subject <= Subject::channel && finding.verdict != Verdict::missing;
+}
+
 }  // namespace
+
+StationUse::StationUse(node::Host& host)
+    : host_(host),
+      doubted_(host.metric(node::MetricType::counter, "meridian_gateway_doubted_total",
+                           "Findings of first versions that flag or exclude measurements")) {}
 
 void StationUse::add(const grid::Model& model, CellId cell_id, Instant time,
                      std::span<const wire::FindingRecord> findings) {
   Cell& cell = cells_[cell_id];
   cell = {cell.estimates + 1, time};
   for (const estimation::Finding& finding : findings) {
+    if (doubts_a_measurement(finding)) doubted_ += 1;
     const grid::Station* named = station_of(model, finding);
     if (named == nullptr || first_cell_of(*named) != cell_id || finding.verdict > Verdict::missing) continue;
     if (named->id >= stations_.size()) stations_.resize(named->id + 1);

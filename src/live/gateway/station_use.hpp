@@ -11,7 +11,7 @@ namespace meridian::gateway {
 // stations. A station that several cells use counts in the first.
 class StationUse {
  public:
-  explicit StationUse(node::Host& host) : host_(host) {}
+  explicit StationUse(node::Host& host);
 
   void add(const grid::Model& model, CellId cell, Instant time,
            std::span<const wire::FindingRecord> findings);
@@ -38,6 +38,7 @@ class StationUse {
   void count(Station& station, StationId id, estimation::Verdict verdict, std::uint64_t estimate);
 
   node::Host& host_;
+  node::Metric& doubted_;
   std::vector<Station> stations_;  // By id.
   std::map<CellId, Cell> cells_;
 };
