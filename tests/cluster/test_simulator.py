@@ -25,9 +25,9 @@ def phasor(bus: Json) -> complex:
     return cmath.rect(float(bus["vm"]), math.radians(float(bus["va"])))
 
 
-def assert_true(cluster: Cluster, estimate: Json) -> None:
+def assert_true(cluster: Cluster, estimate: Json, *grid: object) -> None:
     just_after = datetime.fromisoformat(estimate["time"]) + timedelta(milliseconds=1)
-    table = cluster.run("truth", "--from", estimate["time"], "--to", just_after.isoformat()).stdout
+    table = cluster.run("truth", "--from", estimate["time"], "--to", just_after.isoformat(), *grid).stdout
     truth = {int(row["bus"]): phasor(row) for row in csv.DictReader(io.StringIO(table))}
     for bus in estimate["buses"]:
         if bus["status"] != "unobservable":
@@ -62,6 +62,22 @@ def test_a_disturbance_changes_the_truth_that_estimates_follow(cluster: Cluster)
     assert announced
     tripped = watch.next(lambda record: record["time"] > announced[1], "an estimate after the trip")
     assert_true(cluster, tripped)
+
+
+def test_estimates_follow_a_second_case_whose_taps_stand_elsewhere(idle_cluster, tmp_path):
+    model = (idle_cluster.folder / "grid.m").read_text()
+    table = re.search(r"mpc.branch = \[(.*?)\];", model, re.DOTALL)[1]
+    rows = [row.split() for row in table.split(";") if row.strip()]
+    for row in (row for row in rows if float(row[8]) not in (0, 1)):
+        row[8] = "1.05"
+    second = tmp_path / "second.m"
+    second.write_text(model.replace(table, "".join(" ".join(row) + ";\n" for row in rows)))
+    idle_cluster.simulate("--truth", second)
+    idle_cluster.wait_ready()
+    estimate = idle_cluster.watch().next(lambda record: record["counts"]["unobservable"] == 0)
+    assert_true(idle_cluster, estimate, "--truth", second)
+    with pytest.raises(AssertionError):
+        assert_true(idle_cluster, estimate, "--still")
 
 
 def test_disturbances_in_one_second_are_all_kept(make_cluster: Callable[..., Cluster]) -> None:

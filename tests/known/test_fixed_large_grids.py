@@ -69,7 +69,7 @@ def test_a_generators_trip_gets_no_closed_branch_named_open(lab):
 
 
 def test_estimates_stay_usable_while_taps_move(lab):
-    totals = benchmark("checks_bench tap-moves --from 2 --seconds 0.2 --seeds 8 --buses 1000")
+    totals = benchmark("checks_bench tap-moves --from 2 --seconds 0.2 --seeds 24 --buses 1000")
     unusable = totals[-1].split()[2]
     assert unusable.startswith("0/"), f"{unusable} estimates are unusable"
 

@@ -16,7 +16,7 @@ class Recomputing : public ::testing::Test {
   [[nodiscard]] simulation::World world_of(const std::string& name) const {
     return {model,
             simulation::parse_scenario(simulation::scenario_text(name), name),
-            {.seed = 3, .start = testing::trial_start}};
+            {.seed = 3, .start = testing::trial_start, .grid = {.ordinary = true}}};
   }
 
   [[nodiscard]] Answer estimate_of(const simulation::World& world) const {
@@ -40,6 +40,22 @@ TEST_F(Recomputing, EveryValueFollowsFromTheFindings) {
     EXPECT_GT(grade.recomputed, 400) << name;
     EXPECT_EQ(grade.recomputed_differing, 0) << name;
   }
+}
+
+TEST_F(Recomputing, AnOrdinaryGridsEstimatesStayUsableAndRightThroughItsSteps) {
+  const simulation::World world = world_of("honest-swing");
+  estimation::StateEstimator estimator(model, {});
+  Grader grader(*model, 20ms, nullptr);
+  Grade total;
+  for (Slot now = slot; now < slot + 3600; now += 12) {
+    const Answer answer(estimator.estimate(take_snapshot(world, now).readings), *model);
+    total.add(grader.grade(world, now, answer));
+    if (total.slots % 30 == 0) Recomputer(*model).check(world, now, answer, total);
+  }
+  EXPECT_EQ(total.unusable_slots, 0);
+  EXPECT_EQ(total.outside_bound + total.beyond_six_sigmas, 0);
+  EXPECT_GT(total.flows, 9 * std::ssize(model->tap_changers));
+  EXPECT_EQ(total.wrong_flows, 0);
 }
 
 TEST_F(Recomputing, FindsAnExclusionThatIsNotNamed) {
