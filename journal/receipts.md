@@ -38,5 +38,6 @@ Receipts were 3.5% of the segments' size. A receipt grows with the gaps in its f
 
 - Estimators first wrote the marks down every 2 s. Seed 32 then hid backfill that came just before a total power cut. With a wait of 0.2 s after any saving, seed 155 did. The wait now counts only from the last saving of a late write.
 - No receipt was to be settled for a window with a recorded loss. New disks then never finished taking over their peers' receipts. Now such losses become doubts once, when receipts begin.
+- A store took over a window from a peer whose own receipt had just been found damaged, and settled it with none. It now goes by what the peer owes as it answers.
 - While the estimators were away, even old history was in doubt after a restart of the stores. No estimate can be added before their last account, so that part is whole again.
 - New messages moved every seed, which showed two older faults. Slow stores that had caught up called the roll so often that the last one never did, in 2 of 16 seeds without receipts and none of 16 after the fix. And the simulated disk could keep a rename while it lost the sync before it.

@@ -246,13 +246,15 @@ class Rig {
     }
     for (SimulatedHost* store : stores) store->start();
     EXPECT_TRUE(wait_for("caught_up"));
-    // As a store would that had been sent them.
-    const archive::LateWrite write{{1, world.now()}, {newest - count * step, newest + 1}};
-    for (const SimulatedHost* store : stores)
-      estimators.back()->send(store->peer(), archive::Trails{{{.late = {write}}}});
-    world.run_for(10ms);
-    EXPECT_TRUE((!site->allows(site::Release::v0_4) || wait_for("receipts_done")) &&
-                wait_for("three_copies"));
+    if (site->allows(site::Release::v0_4)) {
+      // As a store would that had been sent them.
+      const archive::LateWrite write{{1, world.now()}, {newest - count * step, newest + 1}};
+      for (const SimulatedHost* store : stores)
+        estimators.back()->send(store->peer(), archive::Trails{{{.late = {write}}}});
+      world.run_for(10ms);
+      EXPECT_TRUE(wait_for("receipts_done"));
+    }
+    EXPECT_TRUE(wait_for("three_copies"));
   }
 
   // Its calls run the world while they wait.

@@ -214,7 +214,8 @@ void ReadService::receipts(const archive::AskReceipts& request, Reply reply) {
   run(
       worker_, request.id,
       [lost = lost_windows().shared_with(WindowSet(span)).spans(),
-       unnoticed = origins_.wiped(doubted).spans(), shards = coverage_.of_shards(span, is_closed),
+       unnoticed = (request.sealed_only ? WindowSet{} : origins_.wiped(doubted)).spans(),
+       shards = coverage_.of_shards(span, is_closed),
        job = receipts_.receipts(request.id, span, is_asked_for)] {
         archive::Receipts answer = job();
         answer.lost = lost;

@@ -122,8 +122,14 @@ Audit::Outcome Audit::conclude(Disk& disk) const {
     if (after != before || !own_receipts.contains(window)) write_receipt(disk, window, after);
     outcome.written.add({window, window + 1});
   }
-  for (std::size_t shard = 0; shard < shards.size(); ++shard)
-    outcome.settled[shard].add(shards[shard].taken_over.shared_with(readable));
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    WindowSet taken = shards[shard].taken_over.shared_with(readable);
+    // That store may have lost a receipt since its statement.
+    for (const auto& [store, reply] : replies) {
+      if (shard < reply.shards.size()) taken = taken.without(WindowSet(reply.shards[shard].owed));
+    }
+    outcome.settled[shard].add(taken);
+  }
   return outcome;
 }
 

@@ -278,7 +278,8 @@ std::vector<archive::ShardCoverage> Coverage::of_shards(archive::WindowSpan span
     const WindowSet owed = asked.shared_with(WindowSet(own.owed));
     std::optional<WindowSet> doubts = statements_.doubts_of(shard);
     if (!doubts && is_closed && owed.empty()) doubts.emplace(own.doubted);
-    if (doubts) shards[shard] = {true, asked.shared_with(*doubts).spans(), owed.spans()};
+    shards[shard] = {doubts.has_value(), asked.shared_with(doubts.value_or(WindowSet{})).spans(),
+                     owed.spans()};
   }
   return shards;
 }
