@@ -18,15 +18,15 @@ The first Polish runs were all unusable, because 150 zero currents on branches t
 
 ## Was the record or the outside solver wrong?
 
-An outside solver had differed from published values by up to 0.09 pu, under attacks and after reclosings. That run wasn't kept, so a new solver was written on Eigen, and then given each of the old one's habits in turn. The trial was 32 scenarios on four grids, and 7.1 million values of release 0.3's method.
+An outside solver had differed from published values by up to 0.09 pu, under attacks and after reclosings. That run wasn't kept, so a new solver was written on Eigen, and then given each habit of the outside solver that we still have in turn. The trial was 32 scenarios on four grids, and 7.1 million values of release 0.3's method.
 
 | The solver | Widest gap, pu |
 |---|---|
 | Follows the manual's "What a value rests on" | 0.01, and none past its tolerance |
-| Ignores findings on branches | 0.09 after a trip on ACTIVSg2000, and up to 0.87 with reclosings |
+| Ignores findings on branches | 0.09 after a trip on ACTIVSg2000, 0.87 through trips and reclosings, and 2.05 at most |
 | Uses a signed channel that is flagged `contradicts neighbours` | 0.04 |
 | Expects the full solve's value at such a channel's buses | 0.06 |
 
-So the solver was at fault. Twice we thought that the record was, with gaps of 0.24 and 0.86 pu. Both were our own guess at which branches the signed solve has. It has one that the full solve left out, unless a signed current in use reads as open.
+So that solver was very likely at fault. Twice we thought that the record was, with gaps of 0.24 and 0.86 pu. Both were our own guess at which branches the signed solve has. It has one that the full solve left out, unless a signed current in use reads as open.
 
 The record doesn't give the signed solve's weights, so the few values from that solve are held only to three sigmas. The new solver first had the weights of the design's sketch for taps, and 42 values on ACTIVSg10k then differed by about 0.001 pu. With the estimator's real formula none did.
