@@ -61,7 +61,10 @@ export const HealthView = memo(function HealthView(props: { picture?: Picture; i
             </section>
           ))}
       </div>
-      {picture && <Stations picture={picture} concentrators={withRole("concentrator")} />}
+      <aside>
+        {picture && <Stations picture={picture} />}
+        <Devices concentrators={withRole("concentrator")} />
+      </aside>
     </>
   );
 });
@@ -124,54 +127,51 @@ function NodeTile({ node, charge, cellLost }: { node: NodeStatus; charge?: strin
   );
 }
 
-function Stations({
-  picture: { grid, estimate },
-  concentrators,
-}: {
-  picture: Picture;
-  concentrators: NodeStatus[];
-}) {
-  const devices = concentrators.flatMap(({ name, detail }) =>
-    (detail.troubled_devices ?? []).map(
-      ({ stations, cause }) => `${name} can't read station ${stations.join(", ")}: ${cause}.`,
-    ),
-  );
+function Stations({ picture: { grid, estimate } }: { picture: Picture }) {
   const findings = estimate.findings.filter(({ station, reason }) => station !== 0 && reason !== "not due");
   const stationsIn = (some: typeof findings) => new Set(some.map(({ station }) => station)).size;
   const judged = (verdict: string) =>
     whole(stationsIn(findings.filter((finding) => finding.verdict === verdict)));
   return (
-    <aside>
-      <section id="stations">
-        <h2>Stations</h2>
-        <Facts
-          facts={{
-            All: whole(grid.stations.id.length),
-            Signed: whole(grid.stations.signed.filter(Boolean).length),
-            "Without fault": estimate.cells.some(({ version }) => version === 0)
-              ? "unknown"
-              : whole(grid.stations.id.length - stationsIn(findings)),
-            Missing: judged("missing"),
-            Excluded: judged("excluded"),
-            Flagged: judged("flagged"),
-          }}
-        />
-        <Findings grid={grid} findings={findings} most={200} />
-      </section>
-      {devices.length > 0 && (
-        <section id="devices">
-          <h2>
-            Plain devices <small>{counted(devices.length, "path")} down</small>
-          </h2>
-          <ul className="findings">
-            {devices.slice(0, devicesShownMax).map((words) => (
-              <li key={words} className="missing">
-                {words}
-              </li>
-            ))}
-          </ul>
-        </section>
-      )}
-    </aside>
+    <section id="stations">
+      <h2>Stations</h2>
+      <Facts
+        facts={{
+          All: whole(grid.stations.id.length),
+          Signed: whole(grid.stations.signed.filter(Boolean).length),
+          "Without fault": estimate.cells.some(({ version }) => version === 0)
+            ? "unknown"
+            : whole(grid.stations.id.length - stationsIn(findings)),
+          Missing: judged("missing"),
+          Excluded: judged("excluded"),
+          Flagged: judged("flagged"),
+        }}
+      />
+      <Findings grid={grid} findings={findings} most={200} />
+    </section>
+  );
+}
+
+/** It needs no estimate, as there is none until some device is read. */
+function Devices({ concentrators }: { concentrators: NodeStatus[] }) {
+  const devices = concentrators.flatMap(({ name, detail }) =>
+    (detail.troubled_devices ?? []).map(
+      ({ stations, cause }) => `${name} can't read station ${stations.join(", ")}: ${cause}.`,
+    ),
+  );
+  if (devices.length === 0) return null;
+  return (
+    <section id="devices">
+      <h2>
+        Plain devices <small>{counted(devices.length, "path")} down</small>
+      </h2>
+      <ul className="findings">
+        {devices.slice(0, devicesShownMax).map((words) => (
+          <li key={words} className="missing">
+            {words}
+          </li>
+        ))}
+      </ul>
+    </section>
   );
 }
