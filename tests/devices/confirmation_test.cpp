@@ -9,6 +9,7 @@
 #include "c37118/samples.hpp"
 #include "devices/session.hpp"
 #include "devices/station_split.hpp"
+#include "support/known.hpp"
 
 namespace meridian::devices {
 namespace {
@@ -29,7 +30,7 @@ class Substation {
   };
 
   Substation(bool takes_commands, std::uint16_t pmus) : takes_commands_(takes_commands) {
-    for (std::uint16_t id = 1; id <= pmus; ++id) {
+    for (std::uint16_t id = 1; id <= static_cast<std::uint16_t>(pmus); ++id) {
       stream.pmus.push_back(sample_pmu(id, {.float_phasors = false}));
       stream.pmus.back().change_count = 7;
       wanted_.push_back({id});
@@ -443,6 +444,15 @@ TEST(Confirmation, UnderRandomEditsEveryMisreadRowHasARemarkAndNoneFarFromAnEdit
   }
   EXPECT_GT(misread, 10'000);
   EXPECT_GT(calm, 10'000);
+}
+
+// The four of the first 3,000 seeds in which a PDC reorders its PMUs just after another edit or a restart.
+TEST(Confirmation, DISABLED_MarksAnEarlyReorderingThatFollowsAnotherEdit) {
+  PROMISE();
+  for (const unsigned seed : {1553, 1734, 2014, 2069}) {
+    const auto is_unmarked = [](const Substation::Row& row) { return row.is_wrong && !row.has_remark; };
+    EXPECT_EQ(std::ranges::count_if(RandomHour(seed).device.rows(), is_unmarked), 0) << seed;
+  }
 }
 
 }  // namespace

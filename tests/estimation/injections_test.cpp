@@ -2,6 +2,7 @@
 
 #include "estimation/fixtures.hpp"
 #include "estimation/injections/sparse_factor.hpp"
+#include "support/known.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -129,6 +130,15 @@ TEST(Injections, GiveAwayABendWhereNoStationSigns) {
   };
   expect_given_away(testing::with_fixed_controls(model), 1);
   expect_given_away(grid::seal(model), 6);  // A shunt that may have switched blurs some bends' rims.
+}
+
+TEST(Injections, DISABLED_CostFewHonestChannelsInABendWhereNoStationSigns) {
+  grid::Model model = *trial_grid();
+  for (grid::Station& station : model.stations) station.signing = grid::Signing::none;
+  const Outcome outcome("[[event]]\nwhat='bend'\nstations='25%'\nnear='any'", 1, 0.5,
+                        grid::seal(std::move(model)));
+  PROMISE();
+  EXPECT_LT(outcome.score.honest_excluded, outcome.score.honest_channels / 100);
 }
 
 TEST(Injections, LetRealEventsAndLoadsPass) {

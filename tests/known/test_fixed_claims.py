@@ -7,7 +7,7 @@ import pytest
 from circuit import LINE, TRUSTED, Circuit, chain, error_of, estimate, is_misleading, polar, tripped
 from harness import wait_for, write_rows
 from http_client import Api
-from lab import bus_of, edit_rows, estimates, following, promise, time_of
+from lab import bus_of, edit_rows, estimates, following, is_whole, lacks_a_station, promise, time_of
 
 
 @pytest.mark.parametrize("signed", [(), (1, 4)], ids=["unsigned", "signed"])
@@ -71,7 +71,8 @@ def test_a_signed_station_that_freezes_breaks_no_bound(lab):
     site = lab.wired(grid, rate=60)
     for meter in site.meters.values():
         meter.hz = 60.02
-    assert bus_of(site.begin().feed.next(), 1)["status"] == "anchored"
+    complete = site.begin().feed.next(lambda one: is_whole(one) and not lacks_a_station(one))
+    assert bus_of(complete, 1)["status"] == "anchored"
     following(site.feed, 2)
     turn, start = site.meters[1].turn, time.time() + 0.5
     site.meters[1].turn = lambda seconds: turn(min(seconds, start))
