@@ -60,6 +60,33 @@ taps, and solve again for the residual test alone. That happened at none of 64 c
 The views stay because they name a lone sensor without troubling its neighbours. The signed solve holds taps too: without that, two swapped currents outvoted the honest ones.
 Bends still leave more `unchecked` buses wrong than with fixed taps. With whole substations, gaps-and-bent goes from 0 to 0.5, and hidden-bend and smooth-bend stay at 0.4 and 0.5.
 
+## Wrong buses in the storm
+
+On a cluster at 11,000 buses, 15 s of the storm left 264 to 668 wrong `unchecked` buses in all, up to 59 sigmas off. Release 0.3 had 0 to 5 on the still grid.
+We guessed that false magnitudes were reading as moved taps, and that was wrong. In one process, all 752 wrong values of the second row below were off more in angle than in magnitude,
+724 of them by over 2° of the bend's 3°. Only 32 were at a tap changer's bus. They are pockets of the bent region that gaps have cut off from honest stations.
+
+These are wrong `unchecked` buses for a timestamp, from `checks_bench storm`. The first column ran this program at revision 0.3. That, and the sparse turns, took temporary patches.
+
+| Run | 0.3, still | 0.4, still | 0.4, ordinary |
+|---|---|---|---|
+| 3,000 buses, starting during the attack: `--seeds 4 --from 6 --seconds 0.5` | | 2.2 | 2.2 |
+| The same at 11,000, as are all below | 12.3 | 11.5 | 15.7 |
+| Starting before the attack: `--from 2 --seconds 8` | 0 | 0 | 0.04 |
+| One timestamp in 12: `--seeds 6 --from 3 --seconds 5` | 0.2 | 1.4 | 1.2 |
+| Its seed 4 alone | 0 | 7.2 | 6.1 |
+| One in 20: `--seeds 2 --from 3 --seconds 10` | 2.2 | | 3.6 |
+
+No `anchored` or `checked` bus was wrong, and none left a bound or a loose bound. There are two causes, and we don't know each one's share on the cluster.
+
+- **A solver with no quarantine misses pockets, at both revisions.** It has none if it starts during the attack, or if its turns are over 250 ms apart, as under overload.
+- **An unmetered tap changer hides a turn.** At seed 4, three bent stations are behind the transformer of a silent one. With fixed taps they contradict their neighbours at every timestamp, and now only at some.
+  Over 3 s, 6.0 buses were wrong, and none with taps and shunts fixed. Taking out the loads' growth, the rule for slight excesses, or the controls' allowance in the fit of a bend each left 6.0.
+  A real unknown for each tap should end it. That is not built, and it is a known issue.
+
+In one of the cluster's three runs, the benchmark's recomputation also differed at 1 value of 61,579, by 0.026 pu. In one process none did, of 243,064 at 11,000 buses, and 920,590 at 3,000 with `--absent 0.15`.
+Those runs never lose just one of a station's two copies at random, so they don't rule out that the benchmark guesses the wrong copy.
+
 ## Smaller decisions
 
 - **The weak row's sigma.** A fifth of the range, 0.03, puts a ratio that is 15% low at 6.4 sigmas at a bus of 1.1 pu. It is 0.039 instead.

@@ -25,6 +25,14 @@ def test_a_slow_bend_leaves_at_most_2_percent_of_its_buses_trusted(lab):
     promise(trusted <= 2, f"{trusted}% of the moved buses stay trusted")
 
 
+@pytest.mark.xfail(strict=True, reason="see the README's known issues")
+def test_a_bend_behind_an_unmetered_tap_changer_is_found(lab):
+    """Three bent stations are behind a silent one's transformer. With fixed taps, no bus is wrong."""
+    row = benchmark("checks_bench storm --still --seed 4 --from 3.9 --seconds 0.6")[-1]
+    wrong = float(row.split()[12])
+    promise(wrong == 0, f"{wrong} unchecked buses are wrong at each timestamp")
+
+
 @pytest.mark.parametrize("attack", [
     "storm --buses 200 --seed 21 --seeds 2 --from 2.9 --seconds 2.4",
     "gaps-and-bent --buses 3000 --seed 10 --from 4 --seconds 0.15",
