@@ -101,7 +101,8 @@ void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& se
     if (std::ranges::equal(next, stream.bindings, are_alike)) continue;
     stream.bindings = std::move(next);
     if (stream.configuration) bind_stations(name, stream);
-    save_sighting(stream);
+    // An old sighting is saved later than live frames, so it mustn't be the first that they rely on.
+    if (stream.relies_on_sightings) save_sighting(stream);
   }
 }
 
