@@ -77,7 +77,8 @@ std::string SegmentFolders::catalogue_path(Window page) const {
 }
 
 void SegmentFolders::discard(const std::string& path) {
-  unless_unusable([&] { disk_.remove(path); });
+  // The caller holds the shelf's lock, and a removal can stand still even when the name has gone.
+  if (vacated_.erase(path) == 0) unless_unusable([&] { disk_.remove(path); });
 }
 
 void SegmentFolders::move(const std::string& from, const std::string& to) {
@@ -116,7 +117,10 @@ std::optional<std::vector<std::string>> SegmentFolders::set_aside_if(
     asides.push_back(aside);
     paths.push_back(path_of(id));
   }
-  if (is_allowed()) return asides;
+  if (is_allowed()) {
+    vacated_ = {paths.begin(), paths.end()};
+    return asides;
+  }
   for (std::size_t at = 0; at < asides.size(); ++at) put_back(asides[at], paths[at]);
   return std::nullopt;
 }

@@ -42,7 +42,8 @@ class SegmentFolders {
   [[nodiscard]] std::vector<SegmentId> loose_in(Window page) const;
 
   Disk& disk_;
-  std::set<SegmentId> loose_;  // In the store's own folder.
+  std::set<SegmentId> loose_;      // In the store's own folder.
+  std::set<std::string> vacated_;  // The paths of the segments that were last set aside.
   std::set<Window> folders_;
 };
 
