@@ -80,4 +80,6 @@ def test_a_signed_station_that_freezes_breaks_no_bound(lab):
     for record in records:
         bus = bus_of(record, 1)
         assert error_of(bus, grid.voltage[1] * turn(time_of(record))) <= bus.get("bound", 0), bus
-    assert (1, "frozen value") in [(one.get("station"), one["reason"]) for one in records[-1]["measurements"]]
+    last = [record for record in records if not lacks_a_station(record)][-1]
+    assert time_of(last) > start + 1
+    assert (1, "frozen value") in [(one.get("station"), one["reason"]) for one in last["measurements"]]
