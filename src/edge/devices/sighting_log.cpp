@@ -53,8 +53,12 @@ void SightingLog::on_data(Duration now, const c37118::Header& header, ByteView f
     if (std::min(std::chrono::abs(stride), std::chrono::abs(stride - (now - last_frame_->at))) >
         clock_step_least) {
       const std::optional<Reading> before = std::exchange(last_frame_, {});
-      if (!before_a_step_ && !awaits_a_frame_ && now - latest_.at < frames::sightings_apart_max)
+      if (!before_a_step_ && !awaits_a_frame_ && now - latest_.at < frames::sightings_apart_max) {
+        // Nothing was seen at this time. If the clock comes back, frames that are yet to be made will lie
+        // before it, so it may open a bracket but must confirm none that it closes.
+        for (frames::Sighting& pmu : latest_.pmus) pmu.follows_two_signs |= stride > 0s;
         tell(time_before(reading));
+      }
       if (!before_a_step_) before_a_step_ = before;
     }
   }

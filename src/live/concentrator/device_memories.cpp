@@ -5,8 +5,21 @@
 namespace meridian::concentrator {
 namespace {
 
-// A store may share the disk, and a concentrator have hundreds of such streams.
-constexpr Duration held_save_interval = 10s;
+// Each save rewrites all that a stream holds. A store may share the disk, and a concentrator have a large PDC
+// or hundreds of streams, so saves are as frequent as these rates allow.
+constexpr double saved_bytes_per_second = 4e6, saved_files_per_second = 40;
+constexpr Duration held_save_interval_least = 500ms, held_save_interval_max = 10s;
+
+Duration pause_after_saving(const devices::DeviceReader& reader) {
+  double bytes = 0;
+  try {
+    for (const devices::KeptFrame& kept : reader.memory().held)
+      bytes += static_cast<double>(kept.frame.size());
+  } catch (const Error&) {
+    return held_save_interval_least;  // The save has logged it.
+  }
+  return from_seconds(std::max(bytes / saved_bytes_per_second, 1 / saved_files_per_second));
+}
 
 std::string prefix_of(const std::string& stream) {
   return fmt::format("device-{:016x}-", Reader(sha256(as_bytes(stream))).read<std::uint64_t>());
@@ -50,8 +63,8 @@ void DeviceMemories::run(std::function<void()> job) {
 
 void DeviceMemories::tick() {
   if (jobs_running_ > 0) return;
-  const bool saves_held = host_.steady_time() - held_saved_at_ >= held_save_interval;
-  if (saves_held) held_saved_at_ = host_.steady_time();
+  const bool saves_held = host_.steady_time() >= held_save_due_;
+  Duration pause{};
   for (auto& [stream, memory] : memories_) {
     const bool holds = memory.reader->frames_held() > 0;
     memory.is_being_saved =
@@ -59,7 +72,11 @@ void DeviceMemories::tick() {
     if (!memory.is_being_saved) continue;
     memory.has_held_frames = holds;
     run(memory.file->take_save(*memory.reader, false));
+    if (holds && saves_held) pause += pause_after_saving(*memory.reader);
   }
+  if (saves_held)
+    held_save_due_ =
+        host_.steady_time() + std::clamp(pause, held_save_interval_least, held_save_interval_max);
 }
 
 void DeviceMemories::close() {

@@ -40,7 +40,7 @@ class DeviceMemories {
   node::Host& host_;
   std::set<std::string> left_;  // The files that were there at the start.
   std::map<std::string, Memory> memories_;
-  Duration held_saved_at_{};
+  Duration held_save_due_{};
   int jobs_running_ = 0;
   bool is_closed_ = false;
   std::vector<std::function<void()>> last_saves_;

@@ -25,6 +25,23 @@ frames::Doubt doubt_of_both(frames::Doubt one, frames::Doubt other) {
   return std::max(one, other) == frames::Doubt::retraction ? frames::Doubt::retraction : std::min(one, other);
 }
 
+// A reader that missed an edit also hands frames on under its outdated configuration. Such a copy is no rival
+// to the same bytes under a confirmed one. Returns how many readings are left.
+int dismiss_misread_copies(std::span<CheckedFrame> checked) {
+  int copies = 0;
+  for (CheckedFrame& frame : checked) {
+    if (!frame.is_reading()) continue;
+    const auto corrects = [&](const CheckedFrame& other) {
+      return other.judgement == frame.judgement && other.confirmation == frames::Confirmation::confirmed &&
+             !other.has_unknown_configuration() && std::ranges::equal(other.item.body, frame.item.body);
+    };
+    if (frame.confirmation == frames::Confirmation::contradicted && std::ranges::any_of(checked, corrects))
+      frame.judgement = Judgement::repeat;
+    frame.copy = frame.is_reading() ? ++copies : 0;
+  }
+  return copies;
+}
+
 }  // namespace
 
 frames::ConfigurationPtr parse_stored(const Block& block, wire::ConfigTag tag) {
@@ -194,6 +211,7 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
       frame.copy = ++copies;
     }
   }
+  if (copies > 1) copies = dismiss_misread_copies(frames_);
   for (CheckedFrame& frame : frames_) frame.copies = copies;
   return frames_;
 }
