@@ -204,3 +204,25 @@ def test_one_of_two_holds_of_a_name_is_released_by_its_id(lab):
     assert json.loads(site.run("audit", "--json").stdout.splitlines()[0])["id"].startswith(first)
     site.run("hold", "event", "--release", "--id", first)
     assert ids() == others
+
+
+@pytest.mark.parametrize("at_first", [0, 3600])
+def test_a_restored_file_does_not_bring_back_a_shorter_retention(lab, at_first):
+    site = lab.wired(retention_s=at_first).begin()
+    stores = site.role("store")
+
+    def restart_with(seconds):
+        site.set("retention_s", seconds)
+        site.restart(*stores)
+        wait_for(lambda: site.says("caught_up", *stores), "the stores")
+
+    site.run("retention", 60)
+    restart_with(86400)
+    assert site.report(stores[0])["retention_s"] == 86400
+    restart_with(at_first)
+    site.run("switch", 2, 3, "open")
+    assert {site.report(store)["retention_s"] for store in stores} == {86400}
+    site.run("retention", 60)
+    assert site.report(stores[0])["retention_s"] == 60
+    restart_with(at_first)
+    assert site.report(stores[0])["retention_s"] == 60

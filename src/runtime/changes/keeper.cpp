@@ -19,6 +19,7 @@
 #include "site/cell_view.hpp"
 #include "site/config_file.hpp"
 #include "site/history.hpp"
+#include "site/retention.hpp"
 #include "site/rivals.hpp"
 #include "site/secrets.hpp"
 
@@ -101,6 +102,8 @@ class Keeper final : public node::Node {
     if (self_.role == Role::store) intents_.load();
     const auto bundled = site_->history ? site_->history->changes : std::vector<site::ChangePtr>{};
     site::SitePtr current = site::apply_changes(site_, exchange_.load(bundled), now);
+    if (self_.role == Role::store)
+      current = site::keep_lengthened_retention(std::move(current), host_.disk());
     if (exchange_.is_blank()) recall_.note_blank_start();
     for (const site::ChangePtr& change : current->history->changes) exchange_.add(change);
     adopt(now, with_view(std::move(current), self_, nullptr));

@@ -238,6 +238,10 @@ SitePtr apply_changes(const SitePtr& site, const std::vector<ChangePtr>& more, I
   history->overruled = find_overruled(*next, changes);
   Fold fold(*next, *history);
   for (const ChangePtr& change : changes) fold.add(change);
+  // A store may have lengthened it: see keep_lengthened_retention().
+  if (const auto change = retention_change(*history);
+      change && before != nullptr && change == retention_change(*before))
+    next->settings.retention = site->settings.retention;
 
   history->models.emplace(next->models.front().model, fold.entries,
                           before != nullptr ? &*before->models : nullptr);

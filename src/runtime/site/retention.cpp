@@ -1,5 +1,7 @@
 #include "site/retention.hpp"
 
+#include <ranges>
+
 #include "base/disk.hpp"
 #include "base/log.hpp"
 #include "site/folder.hpp"
@@ -23,6 +25,28 @@ std::optional<Duration> recorded_retention(const std::filesystem::path& folder) 
     const bool was_set = record.retention != 0s || record.set != Instant{};
     return record.format == RetentionRecord::current_format && was_set ? std::optional(record.retention)
                                                                        : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+constexpr const char* lengthening_name = "retention_lengthened";
+
+struct Lengthening {
+  static constexpr std::uint8_t current_format = 1;
+
+  std::uint8_t format = current_format;
+  Digest change{};
+  Duration retention{};
+  MERIDIAN_FIELDS(format, change, retention)
+};
+
+std::optional<Duration> recorded_lengthening(Disk& disk, const Digest& change) {
+  try {
+    const auto record = decode<Lengthening>(disk.read_whole(lengthening_name).value_or(Bytes{}));
+    return record.format == Lengthening::current_format && record.change == change
+               ? std::optional(record.retention)
+               : std::nullopt;
   } catch (const Error&) {
     return std::nullopt;
   }
@@ -55,6 +79,29 @@ Duration record_retention(const Site& site, const NodeSpec& store) {
 
 Duration retention_after(const SetRetention& change, Duration in_file) {
   return in_file == change.in_file ? change.retention : longer_of(change.retention, in_file);
+}
+
+std::optional<Digest> retention_change(const History& history) {
+  for (const ChangePtr& change : history.changes | std::views::reverse) {
+    if (change->has_any<SetRetention>() && !history.void_changes.contains(change->id)) return change->id;
+  }
+  return std::nullopt;
+}
+
+SitePtr keep_lengthened_retention(SitePtr site, Disk& disk) {
+  const std::optional<Digest> change = retention_change(*site->history);
+  if (!change) return site;
+  const std::optional<Duration> kept = recorded_lengthening(disk, *change);
+  const auto lengthened = std::make_shared<Site>(*site);
+  Duration& retention = lengthened->settings.retention;
+  retention = longer_of(retention, kept.value_or(retention));
+  try {
+    if (kept != retention)
+      disk.replace_whole(lengthening_name, encode(Lengthening{.change = *change, .retention = retention}));
+  } catch (const DiskError& error) {
+    log::warn("can't record the retention time: {}", error.what());
+  }
+  return lengthened;
 }
 
 }  // namespace meridian::site

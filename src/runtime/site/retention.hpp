@@ -3,7 +3,7 @@
 // The retention time is the one setting that destroys what can't be put back, and a file can be an old copy.
 // So meridian.toml can set a site's first time, and can lengthen the one in force. Only a change shortens it.
 
-#include "site/actions.hpp"
+#include "site/history.hpp"
 
 namespace meridian::site {
 
@@ -20,5 +20,12 @@ Duration record_retention(const Site& site, const NodeSpec& store);
 
 // A file that has been edited since the change still lengthens it.
 Duration retention_after(const SetRetention& change, Duration in_file);
+
+// The id of the change that set the time in force, if one did.
+std::optional<Digest> retention_change(const History& history);
+
+// For a store that starts, with every change that it holds. A file that was edited and then put back looks
+// unedited, so the store records how far the latest change has been lengthened. It blocks.
+SitePtr keep_lengthened_retention(SitePtr site, Disk& disk);
 
 }  // namespace meridian::site

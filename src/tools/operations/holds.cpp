@@ -82,7 +82,7 @@ void set_retention(changes::Desk& desk, Duration retention, const std::string& n
     fmt::print(
         stderr,
         "Note: {} goes by retention_s = {}. If its meridian.toml differs from this folder's, copy its bundle "
-        "over and restart it.\n",
+        "over, restart it, and run this again.\n",
         store.name, kept_s);
   }
 }
