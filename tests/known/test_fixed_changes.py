@@ -226,3 +226,16 @@ def test_a_restored_file_does_not_bring_back_a_shorter_retention(lab, at_first):
     assert site.report(stores[0])["retention_s"] == 60
     restart_with(at_first)
     assert site.report(stores[0])["retention_s"] == 60
+
+
+def test_an_outage_whose_model_is_corrected_still_ends(lab):
+    site = lab.wired().begin()
+    begins, ends = iso(time.time() + 3600), iso(time.time() + 7200)
+    stage_sigma(site, "outage", 0.003)
+    stage_sigma(site, "corrected", 0.004)
+    site.run("model activate", "outage", "--at", begins)
+    site.run("model rollback", "--at", ends)
+    first = last_model(site)
+    assert first != "outage"
+    site.run("model activate", "corrected", "--at", begins)
+    assert last_model(site) == first

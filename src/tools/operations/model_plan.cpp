@@ -106,15 +106,19 @@ bool ModelPlan::read_as_rollback(const site::ActivateModel& step) {
   return false;
 }
 
-// It replaces one that was scheduled for the same time. But commands that follow an edit within its notice
-// share its slot, and each of those is a step of its own.
+// It replaces one that was scheduled for the same time, and ends when that would have. But commands that
+// follow an edit within its notice share its slot, and each of those is a step of its own.
 void ModelPlan::add_activation(const Digest& id, const site::ActivateModel& step, bool is_scheduled) {
+  Slot until_slot = Deed{}.until_slot;
   for (std::size_t deed = 1; deed < deeds_.size(); ++deed) {
     if (deeds_[deed].from_slot != step.from_slot) continue;
-    if (deeds_[deed].is_scheduled) end(deed, step.from_slot);
+    if (deeds_[deed].is_scheduled && step.from_slot < deeds_[deed].until_slot) {
+      until_slot = deeds_[deed].until_slot;
+      end(deed, step.from_slot);
+    }
     is_scheduled &= deeds_[deed].is_scheduled;
   }
-  deeds_.push_back({Kind::activation, id, step.hash, step.from_slot, is_scheduled, order_});
+  deeds_.push_back({Kind::activation, id, step.hash, step.from_slot, is_scheduled, order_, until_slot});
   staged_[version_at(step.from_slot)] = step.hash;
 }
 
