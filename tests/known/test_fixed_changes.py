@@ -239,3 +239,25 @@ def test_an_outage_whose_model_is_corrected_still_ends(lab):
     assert first != "outage"
     site.run("model activate", "corrected", "--at", begins)
     assert last_model(site) == first
+
+
+@pytest.mark.parametrize("waits", [False, True])
+def test_a_new_station_does_not_get_the_rows_of_the_one_that_had_its_number(lab, waits):
+    site = lab.wired(chain(4)).begin()
+
+    def leave_out(model):
+        for table in model / "stations.csv", model / "channels.csv":
+            write_rows(table, [row for row in read_rows(table) if row["station"] != "4"])
+
+    site.stage("without", leave_out)
+    site.change_model("model activate", "without")
+    rollback = "model rollback", "without", "--at", iso(time.time() + 3600)
+    write_rows(site.logs / "s.csv", [{"station": 4}])
+    write_rows(site.logs / "c.csv", [{"station": 4, "channel": "V", "kind": "V", "bus": 2}])
+    add = "station add", "--stations", site.logs / "s.csv", "--channels", site.logs / "c.csv"
+    if waits:
+        site.run(*rollback)
+        assert "a different station 4" in site.run(*add, check=False).stderr
+    for command in [("station remove", 4), add] if waits else [add, rollback]:
+        site.run(*command)
+    assert column_in_the_end(site, "channels.csv", "bus")[-1] == "2"

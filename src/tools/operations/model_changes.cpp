@@ -381,6 +381,7 @@ Slot add_stations(changes::Desk& desk, const grid::TableFiles& tables, const std
       if (is_active && model.find_station(station.id) >= 0)
         throw Error("the model already has a station {}", station.id);
     }
+    require_same_stations(model, added);
     copy_stations(model, added, stations_only_in(added, model));
     is_active = false;
   };

@@ -76,6 +76,25 @@ class Transplant {
   grid::Topology old_, new_;
 };
 
+// What a station's frames mean, in terms that hold in any network.
+std::set<std::string> wiring_of(const StationRows& rows, const grid::Network& network) {
+  const auto name_end = [&](grid::BranchIndex index, grid::End end) {
+    if (index < 0) return std::string();
+    const grid::Branch& branch = network.branches[index];
+    return fmt::format("{} {} {}", network.buses[grid::bus_at(branch, end)].number,
+                       network.buses[grid::bus_at(branch, grid::opposite(end))].number, branch.circuit);
+  };
+  std::set<std::string> wiring;
+  for (const grid::Channel& row : rows.channels) {
+    wiring.insert(fmt::format("channel {} {} {} {:.6f} {:.6f}", row.name, network.buses[row.bus].number,
+                              name_end(row.branch, row.end), row.correction.real(), row.correction.imag()));
+  }
+  for (const grid::Breaker& row : rows.breakers)
+    wiring.insert(
+        fmt::format("breaker {} {} {}", row.bit_name, name_end(row.branch, row.end), row.closed_when));
+  return wiring;
+}
+
 // A list that the model has chosen for itself keeps its order, and gains any newcomer as a spare: a device
 // may have been pointed at that one.
 void repeat_on_list(std::vector<std::string>& list, const std::vector<std::string>& before,
@@ -108,6 +127,18 @@ void copy_stations(grid::Model& model, const grid::Model& source, const std::set
     if (ids.contains(id) && !rows.contains(id)) transplant.move(rows[id] = std::move(own));
   }
   set_rows(model, rows);
+}
+
+void require_same_stations(const grid::Model& model, const grid::Model& added) {
+  const auto rows = rows_by_station(model);
+  for (const auto& [id, own] : rows_by_station(added)) {
+    const auto other = rows.find(id);
+    if (other == rows.end()) continue;
+    const grid::Station& station = other->second.station;
+    if (station.address != own.station.address || station.is_signed() != own.station.is_signed() ||
+        wiring_of(other->second, model.network) != wiring_of(own, added.network))
+      throw Error("it has a different station {0}. Use another number, or `station remove` {0} first", id);
+  }
 }
 
 void repeat_edit(grid::Model& model, const grid::Model& before, const grid::Model& after) {

@@ -17,6 +17,10 @@ void drop_stations(grid::Model& model, const std::set<StationId>& ids);
 // circuits. A station that the model has already keeps its own rows.
 void copy_stations(grid::Model& model, const grid::Model& source, const std::set<StationId>& ids);
 
+// Throws if a station of `added` has its number in `model` too, but is another device or measures other
+// things.
+void require_same_stations(const grid::Model& model, const grid::Model& added);
+
 // Does to `model` what made `after` of `before`: to its stations, their lists of concentrators, and its cut.
 void repeat_edit(grid::Model& model, const grid::Model& before, const grid::Model& after);
 

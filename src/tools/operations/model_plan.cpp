@@ -225,6 +225,7 @@ grid::Model ModelPlan::derive(const Version& version) const {
   }
   for (const std::size_t edit : edits_only_in(edits, nearest->first.second)) {
     const auto [before, after] = models_of(edit);
+    drop_stations(model, stations_only_in(*after, *before));  // Their numbers have gone to the added ones.
     repeat_edit(model, *before, *after);
   }
   return model;
