@@ -261,3 +261,23 @@ def test_a_new_station_does_not_get_the_rows_of_the_one_that_had_its_number(lab,
     for command in [("station remove", 4), add] if waits else [add, rollback]:
         site.run(*command)
     assert column_in_the_end(site, "channels.csv", "bus")[-1] == "2"
+
+
+def test_the_rollback_of_an_edit_of_a_waiting_model_undoes_nothing_else(lab):
+    site = lab.wired().begin()
+
+    def with_a_station(model):
+        for table in model / "stations.csv", model / "channels.csv":
+            rows = read_rows(table)
+            new = {key: "" if key == "address" else value for key, value in rows[0].items()}
+            write_rows(table, [*rows, new | {"station": 99}])
+
+    stage_sigma(site, "fix", 0.004)
+    site.change_model("model activate", "fix")
+    site.stage("next", with_a_station)
+    site.run("model activate", "next", "--at", iso(time.time() + 3600))
+    site.run("station remove", 99)
+    assert site.run("model rollback").stderr.count("This undoes") == 1
+    site.run("model export", site.logs / "active")
+    assert read_rows(site.logs / "active" / "channels.csv")[0]["sigma"] == "0.004"
+    assert "99" in column_in_the_end(site, "stations.csv", "station")

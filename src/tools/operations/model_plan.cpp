@@ -156,7 +156,10 @@ std::vector<ModelPlan::Undoing> ModelPlan::undo_latest(Slot slot, Slot begun_by)
     const Deed& undone = deeds_[*deed];
     const bool is_called_off =
         undone.from_slot > begun_by || (undone.from_slot == begun_by && undone.is_scheduled);
-    if (is_called_off || !before || trial.staged_for(begun_by) != before) return undoings;
+    // An edit may have changed only a model that waits.
+    const bool had_effect =
+        std::ranges::any_of(undone.effects, [](const Effect& one) { return one.before != one.after; });
+    if (is_called_off || had_effect || !before || trial.staged_for(begun_by) != before) return undoings;
   }
   throw Error("there is nothing to roll back: the site has had only one model, or every other is undone");
 }
