@@ -71,3 +71,12 @@ file was protecting at its upgrade. So the file stays, with a simpler rule and n
 
 "Has heard no other node" is too weak for a gateway, which usually shares its machine with a store and an estimator. It goes by whether it hears a holder of every saved change.
 Stores and concentrators keep the weak rule, so that two surviving stores can still be read.
+
+## What independent tests then found
+
+| Commands | What happened | Fix |
+|---|---|---|
+| `retention 60`, a longer time in the file, then the first file again | The file looked unedited, so the stores went by 60 s | Each store records the latest change's id with the longest time since. The longest time ever won't do, as it hides an edit to a time between the two. |
+| Schedule an outage and its end, then correct its model | The end named only the replaced activation, so the outage stayed. Release 0.3 had this right. | A replacement inherits the end |
+| Add a station under a number that a waiting model has | It got the old station's bus | Refused, unless it is the same station. Replacing the rows would have left it the old one's credentials. |
+| Remove a station that only a waiting model has, and roll back | The activation before was undone too | A rollback stops at an edit that changed any model |

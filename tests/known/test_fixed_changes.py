@@ -251,7 +251,8 @@ def test_a_new_station_does_not_get_the_rows_of_the_one_that_had_its_number(lab,
 
     site.stage("without", leave_out)
     site.change_model("model activate", "without")
-    rollback = "model rollback", "without", "--at", iso(time.time() + 3600)
+    ends = iso(time.time() + 3600)
+    rollback = "model rollback", "without", "--at", ends
     write_rows(site.logs / "s.csv", [{"station": 4}])
     write_rows(site.logs / "c.csv", [{"station": 4, "channel": "V", "kind": "V", "bus": 2}])
     add = "station add", "--stations", site.logs / "s.csv", "--channels", site.logs / "c.csv"
@@ -260,7 +261,10 @@ def test_a_new_station_does_not_get_the_rows_of_the_one_that_had_its_number(lab,
         assert "a different station 4" in site.run(*add, check=False).stderr
     for command in [("station remove", 4), add] if waits else [add, rollback]:
         site.run(*command)
-    assert column_in_the_end(site, "channels.csv", "bus")[-1] == "2"
+    last = [line.split()[1] for line in site.run("model list").stdout.splitlines() if "active from" in line]
+    site.run("model export", site.logs / "last", "--model", last[-1])
+    rows = read_rows(site.logs / "last" / "channels.csv")
+    assert [row["bus"] for row in rows if row["station"] == "4"] == ["2"]
 
 
 def test_the_rollback_of_an_edit_of_a_waiting_model_undoes_nothing_else(lab):
