@@ -3,29 +3,9 @@
 import socket
 import threading
 import time
-from collections import Counter
 
-from lab import let_pass, promise, rows_of, soon
-from test_fixed_devices import always, never
-
-
-def voltages(site, start, end):
-    return rows_of(site.query("export", start, end, "--stations", 1, "--channels", "V"))
-
-
-def remarks(site, start, end):
-    soon(lambda: not site.lacking(1, start, end), 15)
-    assert not site.lacking(1, start, end)
-    return dict(Counter(row["quality"] for row in voltages(site, start, end)))
-
-
-def reorder(station, readings):
-    return dict(reversed(readings.items()))
-
-
-def rename(station, readings):
-    """No data frame shows this edit."""
-    return {label.replace("I", "J"): value for label, value in readings.items()}
+from lab import let_pass, promise, soon
+from test_fixed_plain_paths import remarks
 
 
 def delay_second_path(lab, meter, seconds):
@@ -59,53 +39,3 @@ def test_a_slow_second_path_marks_no_frame_that_the_first_read_in_time(lab):
     time.sleep(4)
     found = remarks(site, *span)
     promise(set(found) == {""}, f"frames that were read in time have these remarks: {found}")
-
-
-def test_a_concentrator_that_missed_an_edit_puts_no_later_frame_in_conflict(lab):
-    site = lab.wired(pushing=[1]).begin()
-    meter = site.meters[1]
-    time.sleep(2)
-    site.kill("concentrator-1")
-    meter.forge = reorder
-    time.sleep(3)
-    assert set(remarks(site, *let_pass(1))) == {""}
-    meter.describes = never  # Its configurations are a minute apart.
-    site.start("concentrator-1")
-    time.sleep(1)
-    span = let_pass(2)
-    meter.describes = always
-    time.sleep(3)
-    found = remarks(site, *span)
-    promise(set(found) == {""}, f"frames between equal configurations have these remarks: {found}")
-
-
-def test_held_frames_outlast_the_death_of_both_their_readers(lab):
-    site = lab.wired(pushing=[1]).begin()
-    meter, readers = site.meters[1], ["concentrator-1", "concentrator-2"]
-    meter.describes, meter.analogs = never, [(5, 1)]
-    site.restart(*readers)  # They save what they hold every 10 s, counted from their start.
-    time.sleep(1)
-    span = let_pass(2)
-    time.sleep(1)
-    site.restart(*readers)
-    meter.describes = always
-    soon(lambda: not site.lacking(1, *span), 5)
-    lacking = site.lacking(1, *span)
-    promise(not lacking, f"{lacking} of 20 frames that both had read 2 s before are not in the archive")
-
-
-def test_one_frame_with_a_stamp_ahead_confirms_none_across_a_later_edit(lab):
-    site = lab.wired(pushing=[1]).begin()
-    meter = site.meters[1]
-    time.sleep(2)
-    meter.describes, stamp = never, int(time.time()) + 13
-    meter.extra = [meter.measure(stamp * site.rate)]
-    time.sleep(1)
-    meter.forge = rename
-    span = let_pass(2)
-    site.restart("concentrator-1", "concentrator-2")
-    time.sleep(max(0, stamp + 1 - time.time()))
-    meter.describes = always
-    time.sleep(3)
-    found = remarks(site, *span)
-    promise("" not in found, f"frames of an outdated configuration have these remarks: {found}")
