@@ -11,6 +11,7 @@ import { Banner, StaleNotice } from "./panels/Banner";
 import { Choice, Navigation } from "./panels/common";
 import { IncidentAlert } from "./panels/Incidents";
 import { Search } from "./panels/Search";
+import { BareGridView } from "./views/BareGridView";
 import { HealthView } from "./views/HealthView";
 import { correctionsWithinMs, HistoryView } from "./views/HistoryView";
 import { LiveView } from "./views/LiveView";
@@ -59,6 +60,7 @@ function Console({ feed, live, signIn }: { feed: Live; live: LiveState; signIn: 
         {view === "live" && picture && session && (
           <LiveView {...{ picture, session, attention, incidents }} />
         )}
+        {view === "live" && !picture && live.timeliness?.estimates === 0 && <BareGridView />}
         {view === "history" && session && <HistoryView {...{ moment, session, attention, feed }} />}
         {view === "health" && (
           <HealthView picture={live.stale ? undefined : picture} incidents={incidents.answer} />

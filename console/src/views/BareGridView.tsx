@@ -1,0 +1,42 @@
+import { useState } from "react";
+import type { ModelTables } from "../data/answers";
+import { Status } from "../data/feed";
+import { gateways } from "../data/gateways";
+import { Grid, type Picture } from "../data/grid";
+import { useAnswer } from "../data/useAnswer";
+import { type Attention, GridMap } from "../map/GridMap";
+import { Camera } from "../map/projection";
+
+function withoutValues(grid: Grid): Picture {
+  const [buses, branches] = [grid.buses.number.length, grid.branches.from.length];
+  const unobservable = (rows: number) => new Uint8Array(rows).fill(Status.unobservable);
+  const none = (rows: number) => new Float32Array(rows).fill(NaN);
+  const absent = new Uint16Array();
+  return {
+    grid,
+    estimate: {
+      ...{ timeMs: 0, version: 0, digest: "", estimator: "", model: "" },
+      ...{ counts: [], frequencies: [], islands: [], taps: new Map(), findings: [], cells: [] },
+      busNumbers: Int32Array.from(grid.buses.number),
+      buses: {
+        ...{ status: unobservable(buses), vm: none(buses), va: none(buses) },
+        ...{ sigma: absent, bound: absent, looseBound: absent },
+      },
+      flows: { status: unobservable(branches), mw: none(branches), mvar: none(branches) },
+    },
+  };
+}
+
+/** The model's map with no value at any bus, for a site that has no estimate to show. */
+export function BareGridView() {
+  const [camera] = useState(() => new Camera());
+  const [attention, attend] = useState<Attention>({ subjects: [], closeUp: false });
+  const { answer: picture } = useAnswer("", async (signal) =>
+    withoutValues(new Grid(await gateways.get<ModelTables>("model", {}, signal))),
+  );
+  return (
+    <div className="stage">
+      {picture && <GridMap mode="status" {...{ picture, camera, attention, attend }} />}
+    </div>
+  );
+}
