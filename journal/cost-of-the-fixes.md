@@ -15,6 +15,20 @@ Each ran its own default workload, so 0.3 had the still grid and 0.4 the ordinar
 
 The host withheld 25 s of processor time during 0.3's first run, and about 1 s in the others. [tap-changers.md](tap-changers.md) has the causes of the wrong values.
 
+The first of 0.4's storm runs failed, as one of 61,579 values differed by 0.026 pu when the judge worked it out again. That hasn't recurred.
+
+## With the remaining fixes
+
+Three more pairs of the storm were run in the same way, with 54ceec3b for 0.4.
+
+| | 0.3 | 0.4 |
+|---|---|---|
+| Usable state age, median, ms | 57, 72, 142 | infinite, 136, 174 |
+| p99.9 | infinite | infinite |
+| Skipped of 900 | 4, 31, 14 | 305, 31, 66 |
+| Unusable | 59, 99, 119 | 181, 92, 104 |
+| Wrong `unchecked` values | 4, 0, 46 | 481, 457, 592 |
+
 ## Release 0.3 against 0.2
 
 **Release 0.3 doesn't keep up with the storm on this one machine, where 0.2 did.** Each release kept 28 to 29 of the 32 cores busy. No run broke a promise that the benchmark checks. The cause wasn't traced, beyond the [longer solves](../CHANGELOG.md#what-the-fixes-cost).
