@@ -62,6 +62,7 @@ class DeviceReader {
   void require_pmu_ids() { session_.require_pmu_ids(); }
   [[nodiscard]] bool needs_pmu_ids() const { return session_.needs_pmu_ids(); }
   [[nodiscard]] bool is_sighted() const { return session_.is_sighted(); }
+  void set_sightings_saved(bool saved) { session_.set_sightings_saved(saved); }
   [[nodiscard]] std::size_t frames_held() const { return session_.frames_held(); }
 
   // Before it is let go: only the device's next configuration can confirm its last frames.

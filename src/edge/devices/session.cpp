@@ -46,7 +46,8 @@ void Session::leave(Duration now, bool may_stop) {
 }
 
 Session::Memory Session::memory() const {
-  const c37118::Stamp stamp = is_sighted_ ? frames::stamp_for_sighted_stream(stream_id_) : c37118::Stamp{};
+  const c37118::Stamp stamp =
+      is_sighted_ && are_sightings_saved_ ? frames::stamp_for_sighted_stream(stream_id_) : c37118::Stamp{};
   return {configuration_ ? c37118::encode_configuration_frames(*configuration_, stamp) : Bytes{},
           held_.frames(), needs_pmu_ids_};
 }

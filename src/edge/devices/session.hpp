@@ -52,8 +52,9 @@ class Session {
 
   [[nodiscard]] bool awaits_an_answer() const { return conversation_.awaits_an_answer(); }
   [[nodiscard]] bool awaits_a_better_kind() const { return conversation_.awaits_a_better_kind(); }
-  // False while it goes by a configuration that a program of release 0.3 left.
+  // False while it goes by a configuration that was left by a process that saved no sightings.
   [[nodiscard]] bool is_sighted() const { return is_sighted_; }
+  void set_sightings_saved(bool saved) { are_sightings_saved_ = saved; }
   [[nodiscard]] bool owes_a_sighting() const { return !sightings_.is_at_rest(); }
   // No data has come through for so long that it is time to connect afresh.
   [[nodiscard]] bool is_stuck(Duration now) const;
@@ -99,6 +100,7 @@ class Session {
   bool goes_on_unbroken_ = false;
   bool needs_pmu_ids_ = false;
   bool is_sighted_ = false;
+  bool are_sightings_saved_ = true;
   bool is_confirming_ = false;
 
   Sign hold_ = Sign::change;  // Why frames are held. A new connection counts as a change.

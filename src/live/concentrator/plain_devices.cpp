@@ -300,6 +300,8 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
                 memories_.note_configuration(name);
                 stream.configuration_before = std::exchange(stream.configuration, configuration);
                 stream.sighting.reset();
+                // One that is remembered from before the site's upgrade has no sighting in the archive.
+                stream.relies_on_sightings &= stream.reader->is_sighted();
                 stream.needs_pmu_ids |= is_upgraded_ || stream.reader->needs_pmu_ids();
                 bind_stations(name, stream);
               },
@@ -313,6 +315,7 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
                 save_sighting(stream);
               }});
   stream.relies_on_sightings = is_upgraded_;
+  stream.reader->set_sightings_saved(is_upgraded_);
   if (is_over_tcp(stream.address)) stream.reader->keep_trying_for(lead + linger + 1s);
   memories_.restore(name, *stream.reader, stream.address.transport == devices::Transport::push);
 }
@@ -346,7 +349,10 @@ void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteVie
 
 void PlainDevices::save_sighting(Stream& stream) {
   if (!is_upgraded_ || !stream.sighting) return;
-  stream.relies_on_sightings = true;
+  if (!std::exchange(stream.relies_on_sightings, true) && stream.reader) {
+    stream.reader->set_sightings_saved(true);
+    memories_.note_configuration(devices::name_of_stream(stream.address));
+  }
   for (auto binding = stream.bindings.begin(); binding != stream.bindings.end(); ++binding) {
     binding->split->rely_on_sightings();
     const auto next = std::next(binding);
