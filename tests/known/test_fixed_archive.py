@@ -224,6 +224,7 @@ def test_a_store_that_stands_still_as_it_deletes_respects_a_hold(lab, calls):
     # Only a rename is traced by the name that it starts from, so sealing isn't held up.
     paths = [f"-P{file}{end}" for file in files for end in ("", ".aside")]
     trace = lab.folder / "trace"
+    trace.touch()  # It may be read before strace has opened it.
     tracer = lab.delay_calls(calls, 100, [site.running[store] for store in stores], f"-o{trace}", *paths)
     stalled = wait_for(lambda: [file for file in files if f'("{file}' in trace.read_text()], "a deletion", 40)
     start = window * WINDOW / RATE
