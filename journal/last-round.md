@@ -1,7 +1,7 @@
 # The round of fixes after release 0.2
 
 Models tested release 0.2 (`10f388f`), and then each fix. [bugs/](bugs) has a file for each bug or cause, with its test and its cost. *K* numbers are of a list of the bugs that were
-admitted before the round; the others are testers' finds. The [README](../README.md#known-issues) has the trigger and test of each that is open.
+admitted before the round; the others are testers' finds. The [README](../docs/known-issues.md) has the trigger and test of each that is open.
 
 ## Fixed
 
@@ -83,7 +83,7 @@ Each account shows two cases that the system can't tell apart, or data that reac
 | 77 | A cut-off majority's thin estimates | [thin-estimates-never-corrected](bugs/thin-estimates-never-corrected.md) |
 | | Every disk goes back at once; a count of missed corrections that later shrinks; a PDC's last PMU at a fresh reader | [old-disks-read-as-whole](bugs/old-disks-read-as-whole.md), [missed-count-above-the-final-lack](bugs/missed-count-above-the-final-lack.md), [last-pmu-taken-for-another](bugs/last-pmu-taken-for-another.md) |
 
-K18 and K50 to K52, on what colluding stations can do, are in [security](../docs/security.md#what-cant-be-prevented). K49, K55, K57, K58 and K60, and the rest of K1, K11 and K35, are among the README's [limits that stay](../README.md#limits-that-stay).
+K18 and K50 to K52, on what colluding stations can do, are in [security](../docs/security.md#what-cant-be-prevented). K49, K55, K57, K58 and K60, and the rest of K1, K11 and K35, are among the README's [limits that stay](../docs/known-issues.md).
 
 ## Not attempted
 

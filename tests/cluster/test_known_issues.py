@@ -1,4 +1,4 @@
-"""The README's known issues and the tests that are expected to fail name each other."""
+"""The known issues and the tests that are expected to fail name each other."""
 
 import re
 
@@ -6,11 +6,11 @@ from harness import ROOT
 
 
 def test_each_known_issue_has_its_test_and_each_test_its_line():
-    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    page = (ROOT / "docs" / "known-issues.md").read_text()
     written = [name for file in (ROOT / "tests" / "known").glob("test_known_*.py")
                for name in re.findall(r"(?m)^def (test_\w+)", file.read_text())]
     assert len(written) == len(set(written))
-    assert set(re.findall(r"`(test_\w+)`", section)) == set(written)
+    assert set(re.findall(r"`(test_\w+)`", page)) == set(written)
 
 
 def test_each_disabled_unit_test_is_run_as_a_known_issue():

@@ -236,4 +236,4 @@ def test_a_released_site_is_upgraded_under_load(make_cluster, tmp_path, monkeypa
     assert {(record["time"], record["digest"]) for record in estimates} <= digests
     assert len(estimates) > 0.95 * len(records)
     if skipped := len(records) - len(estimates):
-        pytest.xfail(f"{skipped} timestamps were skipped: see the README's known issues")
+        pytest.xfail(f"{skipped} timestamps were skipped: see docs/known-issues.md")

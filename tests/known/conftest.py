@@ -28,7 +28,7 @@ def is_known(path):
 def pytest_collection_modifyitems(items):
     for item in items:
         if is_known(item.path):
-            item.add_marker(pytest.mark.xfail(reason="see the README's known issues", strict=False))
+            item.add_marker(pytest.mark.xfail(reason="see docs/known-issues.md", strict=False))
 
 
 def pytest_pyfunc_call(pyfuncitem):

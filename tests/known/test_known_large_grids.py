@@ -25,7 +25,7 @@ def test_a_slow_bend_leaves_at_most_2_percent_of_its_buses_trusted(lab):
     promise(trusted <= 2, f"{trusted}% of the moved buses stay trusted")
 
 
-@pytest.mark.xfail(strict=True, reason="see the README's known issues")
+@pytest.mark.xfail(strict=True, reason="see docs/known-issues.md")
 def test_a_bend_behind_an_unmetered_tap_changer_is_found(lab):
     """Three bent stations are behind a silent one's transformer. With fixed taps, no bus is wrong."""
     row = benchmark("checks_bench storm --still --seed 4 --from 3.9 --seconds 0.6")[-1]
