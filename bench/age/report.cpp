@@ -20,11 +20,8 @@ void print_answers(const Run& run, const Grade& total, Breaches& breaches) {
     fmt::print("{} {:.0f} {}", status == 0 ? "" : ",", total.buses[status] / slots,
                to_string(static_cast<estimation::BusStatus>(status)));
   }
-  fmt::print(
-      ".\nErrors: rms {:.2f} sigmas, worst {:.1f}. Wrong in all: {} anchored, {} checked, {} unchecked, {} "
-      "contested.\n",
-      std::sqrt(total.squared_sigmas / std::max<std::int64_t>(total.valued(), 1)), total.worst_sigmas,
-      total.wrong[0], total.wrong[1], total.wrong[2], total.wrong[3]);
+  fmt::print(".\nErrors: rms {:.2f} sigmas, worst {:.1f}.\n",
+             std::sqrt(total.squared_sigmas / std::max<std::int64_t>(total.valued(), 1)), total.worst_sigmas);
   fmt::print(
       "Of {:.0f} honest, punctual channels a timestamp: {:.1f} missing, {:.1f} excluded, {:.1f} flagged; "
       "{:.1f} of "
@@ -55,8 +52,6 @@ std::size_t print_deliveries(const Run& run, Breaches& breaches) {
   for (const auto& [reason, count] : reasons) fmt::print("Skipped {} times: {}\n", count, reason);
   fmt::print("Delivered, usable or not, to the first subscriber: {}\n",
              delivered_ages(run.receptions, &Reception::best_age).text());
-  fmt::print("Delivered, usable or not, to the last subscriber:  {}\n",
-             delivered_ages(run.receptions, &Reception::worst_age).text());
   if (std::ranges::any_of(run.receptions, [](const Reception& one) { return one.digests.size() > 1; })) {
     fmt::print("Delivered, usable or not, to the last who takes one cell: {}\n",
                delivered_ages(run.receptions, &Reception::worst_age_in_one_cell).text());
@@ -67,12 +62,23 @@ std::size_t print_deliveries(const Run& run, Breaches& breaches) {
   return std::ranges::count(run.receptions, false, &Reception::complete);
 }
 
+// One estimate can be unusable in several ways.
 void print_causes(const Run& run) {
-  const auto count = [&](bool (Grade::*fails)() const) {
-    return std::ranges::count_if(run.grades, [&](const auto& entry) { return (entry.second.*fails)(); });
+  const auto count = [&](const auto& fails) {
+    return std::ranges::count_if(run.grades,
+                                 [&](const auto& entry) { return std::invoke(fails, entry.second); });
   };
-  fmt::print("unusable for want of channels: {}; of buses: {}; for contested buses: {}\n",
-             count(&Grade::lacks_measurements), count(&Grade::lacks_buses), count(&Grade::contests_too_much));
+  const auto lacking = count(&Grade::lacks_measurements);
+  const auto missing = count([](const Grade& grade) {
+    return grade.lacks_measurements() && grade.honest_missing >= grade.honest_excluded;
+  });
+  int ungraded = 0;
+  for (Slot slot = run.from; const Reception& reception : run.receptions)
+    ungraded += !run.grades.contains(slot++) && reception.complete() ? 1 : 0;
+  fmt::print(
+      "unusable by cause: channels missing {}, channels excluded {}, buses dark {}, buses contested {}; not "
+      "graded {}\n",
+      missing, lacking - missing, count(&Grade::lacks_buses), count(&Grade::contests_too_much), ungraded);
 }
 
 void print_audit(const Ledger::Audit& audit, Breaches& breaches) {
@@ -93,21 +99,27 @@ bool print_report(const Run& run) {
 
   print_answers(run, total, breaches);
   if (run.audit) print_audit(*run.audit, breaches);
-  const double cores = print_usage(run.usage_before, run.usage_after);
+  const std::string usage = print_usage(run.usage_before, run.usage_after);
   const std::size_t skipped = print_deliveries(run, breaches);
   const double seconds = static_cast<double>(run.receptions.size()) / run.rate.per_second;
+  if (run.fleet) fmt::print("The stations sent late by: {}\n", run.fleet->lateness.text());
+
+  fmt::print("\n{}", usage);
   if (run.fleet) {
-    fmt::print("The stations sent late by: {}. Of the frames due within W, {:.3f}% missed it.\n",
-               run.fleet->lateness.text(), 100 * total.tardy_share());
     if (total.stations_lagged()) breaches.emplace_back("the stations were too late for the run to count");
-    fmt::print("\nframes/s: {:.0f} made, {:.0f} acknowledged; {} refused, {} dropped\n",
-               run.fleet->made / seconds, run.fleet->acknowledged / seconds, run.fleet->refused,
-               run.fleet->dropped);
-    fmt::print("acknowledgement: {}\nnode cores: {:.2f}\n", run.fleet->acknowledgement_delay.text(), cores);
+    fmt::print(
+        "frames/s: {:.0f} made, {:.0f} acknowledged; {} refused, {} dropped; {:.3f}% left too late for W\n",
+        run.fleet->made / seconds, run.fleet->acknowledged / seconds, run.fleet->refused, run.fleet->dropped,
+        100 * total.tardy_share());
+    fmt::print("acknowledgement: {}\n", run.fleet->acknowledgement_delay.text());
   }
-  if (total.unusable_slots > 0) print_causes(run);
+  fmt::print("wrong values: {} anchored, {} checked, {} unchecked, {} contested; {} outside their bound\n",
+             total.wrong[0], total.wrong[1], total.wrong[2], total.wrong[3], total.outside_bound);
   fmt::print("timestamps: {}, skipped {}, unusable {}\n", run.receptions.size(), skipped,
              total.unusable_slots);
+  print_causes(run);
+  fmt::print("delivered age, usable or not: {}\n",
+             delivered_ages(run.receptions, &Reception::worst_age).text());
   fmt::print("promises: {}\n",
              breaches.empty() ? "kept" : fmt::format("BROKEN: {}", fmt::join(breaches, "; ")));
   fmt::print("usable state age: {}\n", usable_ages(run.receptions, run.grades, run.from).text());

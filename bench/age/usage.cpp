@@ -1,5 +1,6 @@
 #include "usage.hpp"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -53,7 +54,7 @@ Usage take_usage(const site::Site& site) {
   return usage;
 }
 
-double print_usage(const Usage& before, const Usage& after) {
+std::string print_usage(const Usage& before, const Usage& after) {
   struct Row {
     int nodes = 0;
     double cores = 0, busiest = 0, first_mb = 0, last_mb = 0, in_mbit_s = 0, out_mbit_s = 0;
@@ -75,22 +76,24 @@ double print_usage(const Usage& before, const Usage& after) {
   }
   fmt::print("role          nodes   cores  busiest  largest MB: start    end  Mbit/s: in     out\n");
   double cores = 0;
+  std::vector<std::string> by_role;
   for (const auto& [role, row] : rows) {
     fmt::print("{:<13} {:5} {:7.2f} {:8.2f} {:18.0f} {:6.0f} {:11.0f} {:7.0f}\n", role, row.nodes, row.cores,
                row.busiest, row.first_mb, row.last_mb, row.in_mbit_s, row.out_mbit_s);
     cores += row.cores;
+    by_role.push_back(fmt::format("{}s {:.2f}", role, row.cores));
   }
   const auto own_cores = [&](const std::string& threads) {
     const bool known = before.own_cpu_s.contains(threads) && after.own_cpu_s.contains(threads);
     return known ? (after.own_cpu_s.at(threads) - before.own_cpu_s.at(threads)) / span_s : 0;
   };
-  fmt::print(
-      "The benchmark's own cores: stations {:.2f}, subscribers {:.2f}, checking {:.2f}. Busy on this "
-      "machine: "
-      "{:.1f} of {}.\n",
-      own_cores("stations"), own_cores("subscribers"), own_cores("judge"),
-      (after.machine_cpu_s - before.machine_cpu_s) / span_s, std::thread::hardware_concurrency());
-  return cores;
+  return fmt::format(
+      "node cores: {:.2f} ({})\n"
+      "own cores: stations {:.2f}, subscribers {:.2f}, checking {:.2f}; this machine: {:.1f} of {}\n"
+      "an estimator's memory: {:.0f} MB\n",
+      cores, fmt::join(by_role, ", "), own_cores("stations"), own_cores("subscribers"), own_cores("judge"),
+      (after.machine_cpu_s - before.machine_cpu_s) / span_s, std::thread::hardware_concurrency(),
+      rows[std::string(to_string(Role::estimator))].last_mb);
 }
 
 }  // namespace meridian::bench

@@ -25,8 +25,8 @@ struct Usage {
 
 Usage take_usage(const site::Site& site);
 
-// A table by role. Returns the cores of all nodes together. A node that is missing from either, or was
-// started again in between, is left out.
-double print_usage(const Usage& before, const Usage& after);
+// Prints a table by role, and returns the summary's lines on cores and memory. A node that is missing from
+// either, or was started again in between, is left out.
+std::string print_usage(const Usage& before, const Usage& after);
 
 }  // namespace meridian::bench
