@@ -716,7 +716,7 @@ TEST_F(Estimators, TheBackupMakesNoCorrectionFromOtherFramesThanTheAuthorHad) {
       wire::append(records, record);
     }
     batch.records = records;
-    wire::write_feed_batch(batch, false, message);
+    message = encode(batch);
   };
   host(Role::station, 4).lag = 450ms;
   run_for(2s);

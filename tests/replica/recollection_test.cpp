@@ -416,29 +416,6 @@ TEST(Recollection, OutlastsAllFiveDisksInAnUpgradeFromTheFirstRelease) { replace
 
 TEST(Recollection, OutlastsFiveOldDisksInAnUpgradeFromTheFirstRelease) { replace_disks_in_an_upgrade(true); }
 
-TEST(Recollection, InAnUpgradeOneReplicaWaitsForTheStoresOnlyIfItsDiskMayBeOld) {
-  log::configure("test", log::Level::silent);
-  Cluster cluster(1, Layout{.frames_per_second = 10, .stations = 7, .release = site::Release::v0_1});
-  ASSERT_TRUE(cluster.await_ready(10s));
-  cluster.world.run_for(5s);
-  for (SimulatedHost* store : cluster.with(Role::store)) store->kill();
-  SimulatedHost& replica = *cluster.with(Role::estimator).front();
-  const auto waits = [&] { return replica.disk().read_whole("branches") == Bytes{}; };
-  const auto waits_after = [&](Duration away) {
-    replica.kill();
-    cluster.world.run_for(away);
-    replica.start();
-    cluster.world.run_for(10s);
-    return waits();
-  };
-  EXPECT_FALSE(waits_after(1s));
-  EXPECT_TRUE(waits_after(70s));
-  EXPECT_TRUE(waits_after(1s));
-  for (SimulatedHost* store : cluster.with(Role::store)) store->start();
-  cluster.world.run_for(15s);
-  EXPECT_FALSE(waits());
-}
-
 TEST(Recollection, WaitsForThreeStoresOfEveryShard) {
   log::configure("test", log::Level::silent);
   Cluster cluster(1, Layout{.frames_per_second = 10, .stations = 7, .stores = 10});

@@ -55,18 +55,18 @@ void send_stamped(Rig& rig, Duration span, Duration stations_ahead) {
 
 void expect_the_young_frames(Rig& rig) {
   const auto offered = rig.offered;  // More are saved during the read.
-  std::set<Rig::Identity> found;
+  std::set<std::pair<StationId, Slot>> found;
   rig.reader().read_frames({0, archive::first_slot_of(archive::window_end)}, {},
                            [&](std::span<const archive::Block> blocks) {
                              for (const archive::Block& block : blocks) {
                                for (std::size_t index = 0; index < block.size(); ++index)
-                                 found.emplace(block.key().stream, block.slot_at(index), Bytes{});
+                                 found.emplace(block.key().stream, block.slot_at(index));
                              }
                            });
   for (const Rig::Offered& frame : offered) {
     if (frame.outcome != Outcome::saved || rig.world.now() - frame.at >= rig.site->settings.retention)
       continue;
-    ASSERT_TRUE(found.contains({std::get<0>(frame.identity), std::get<1>(frame.identity), {}}))
+    ASSERT_TRUE(found.contains({std::get<0>(frame.identity), std::get<1>(frame.identity)}))
         << "sent " << to_seconds(rig.world.now() - frame.at) << " s ago";
   }
 }

@@ -117,16 +117,12 @@ std::set<archive::Content> contents_written(Rig& rig, const std::function<void()
   return contents;
 }
 
-TEST(SecondPath, OnlyAsksOnceTheSiteIsUpgraded) {
-  for (const bool upgraded : {false, true}) {
-    site::Site site = sample_site(Rig::station_count);
-    site.release = upgraded ? site::Release::v0_2 : site::Release::v0_1;
-    Rig rig(1, site);
-    let_the_first_path_lead(rig);
-    EXPECT_EQ(contents_written(rig, [&] { let_the_first_path_lead(rig); }),
-              std::set{upgraded ? archive::Content::frame_query : archive::Content::frames});
-    rig.expect_exactly_the_saved();
-  }
+TEST(SecondPath, OnlyAsks) {
+  Rig rig;
+  let_the_first_path_lead(rig);
+  EXPECT_EQ(contents_written(rig, [&] { let_the_first_path_lead(rig); }),
+            std::set{archive::Content::frame_query});
+  rig.expect_exactly_the_saved();
 }
 
 TEST(SecondPath, AForgeryOrNothingFromTheFirstIsNotTakenForItsFrame) {

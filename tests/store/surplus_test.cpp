@@ -112,24 +112,6 @@ TEST(Surplus, AReadThatListedItBeforeTheDropIsWhole) {
   EXPECT_FALSE(decode<archive::Blocks>(ask(fetch)).blocks.at(0).damaged);
 }
 
-TEST(Surplus, IsKeptAndNothingNewIsSentUntilTheSiteIsUpgraded) {
-  site::Site site = sample_site(Rig::station_count);
-  site.release = site::Release::v0_1;
-  Rig rig(1, site);
-  rig.world.on_send = [&](auto&, auto, ByteView message) {
-    EXPECT_TRUE(kind_of(message) < archive::AskOutline::kind ||
-                kind_of(message) > archive::CheckBlocks::kind);
-  };
-  rig.shelve_past(5, 300);
-  stay_away_until_repaired(rig, {0});
-  rig.world.run_for(30s);
-  EXPECT_EQ(rig.total_of(dropped), 0);
-  rig.world.on_send = nullptr;
-  rig.change_site([](site::Site& changed) { changed.release = site::Release::current; });
-  rig.world.run_for(20s);
-  expect_exactly_three_copies(rig);
-}
-
 TEST(Repair, StopsWhenTheAbsentStoreIsBack) {
   Rig rig;
   rig.shelve_past(300);

@@ -13,13 +13,10 @@ using changes::Result;
 
 class Holds : public ::testing::Test {
  protected:
-  void start(int store_count, site::Release release = site::Release::current) {
+  void start(int store_count) {
     log::configure("world", log::Level::silent);
-    cluster = std::make_unique<Cluster>(1, Layout{.frames_per_second = 60,
-                                                  .stations = 4,
-                                                  .stores = store_count,
-                                                  .retention = 15s,
-                                                  .release = release});
+    cluster = std::make_unique<Cluster>(
+        1, Layout{.frames_per_second = 60, .stations = 4, .stores = store_count, .retention = 15s});
     ASSERT_TRUE(cluster->await_ready(10s));
     stores = cluster->with(Role::store);
     window = archive::window_of(cluster->present()) + 1;
@@ -155,18 +152,6 @@ TEST_F(Holds, AShorterRetentionTimeActsOnlyOnceMostStoresHaveIt) {
   restart_with(stores[2], cluster->site);
   cluster->world.run_for(20s);
   EXPECT_EQ(count_stores_with(*cluster, window), 2);
-}
-
-TEST_F(Holds, DuringAnUpgradeEveryStoreMustHaveAHoldAndDeletionWaits) {
-  start(5, site::Release::v0_2);
-  const Fault cut = cut_off(*cluster, {stores[1]});
-  EXPECT_EQ(cluster->commit(*stores[0], hold_on(window)), Result::unconfirmed);
-  cut.undo();
-  EXPECT_EQ(cluster->commit(*stores[0], hold_on(window)), Result::saved);
-  run_until_expiry_and(12s);
-  EXPECT_TRUE(read_window(*cluster, window + 1).is_whole());
-  ASSERT_EQ(cluster->commit(*stores[0], site::FinishUpgrade{"0.3.0"}), Result::saved);
-  expect_held_and_the_next_deleted();
 }
 
 class HoldSeeds : public ::testing::TestWithParam<int> {};

@@ -51,7 +51,6 @@ class Fence {
   }
   [[nodiscard]] bool takes_new_values(Slot slot) const { return slot >= first_proposable_; }
   [[nodiscard]] Slot claimed_horizon() const { return claim_.horizon; }
-  [[nodiscard]] Slot stored_horizon() const { return stored_horizon_; }  // Once settled.
   // Once it knows its past: the previous life's horizon if it may have ended together with two others, or
   // else 0. It rises if a store shows that the life went on through a stall.
   [[nodiscard]] Slot unwitnessed_below() const { return unwitnessed_below_; }

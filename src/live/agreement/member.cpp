@@ -31,11 +31,9 @@ void Member::advance(Instant now) {
 }
 
 void Member::on_site(const site::Site& site) {
-  site_upgraded_ = site.allows(site::Release::v0_2);
-  speaks_0_3_ = site.allows(site::Release::v0_3);
   relays_.set_site(site);
   // A shard's five, so that any three that are read include one of any three that were written.
-  fence_.set_stores(speaks_0_3_ ? site.shards.at(0).stores : std::vector<NodeId>{});
+  fence_.set_stores(site.shards.at(0).stores);
 }
 
 void Member::on_link_up(node::Peer peer) {
@@ -44,7 +42,7 @@ void Member::on_link_up(node::Peer peer) {
   Heartbeat greeting = heartbeat();
   greeting.decided = voter_.recent_outcomes();
   host_.send(peer, greeting);
-  if (!seat && speaks_0_3_) host_.send(peer, voter_.bygones());
+  if (!seat) host_.send(peer, voter_.bygones());
   seat ? fence_.on_link_up(*seat) : voter_.add_gateway(peer);
 }
 
@@ -80,8 +78,7 @@ void Member::on_message(node::Peer from, ByteView message) {
   }
 }
 
-void Member::on_heartbeat(Seat from, Heartbeat heartbeat) {
-  if (!speaks_0_3_) heartbeat.health.lacks_stations = 0;
+void Member::on_heartbeat(Seat from, const Heartbeat& heartbeat) {
   peers_.on_heartbeat(from, heartbeat);
   for (const Outcome& outcome : heartbeat.decided) voter_.learn(outcome);
   for (const Key key : heartbeat.saved) events_.on_saved_elsewhere(key);
@@ -100,7 +97,6 @@ void Member::on_declaration(node::Peer from, const DeclareDead& declaration) {
 }
 
 void Member::note_win(Slot slot) {
-  if (!site_upgraded_) return;
   for (const Demotion& demotion : line_.note_win(slot, slot_at(0s))) {
     log::warn("node {} is late with its turns, and goes to the end of the line for {:.0f} s",
               seats_.peer(demotion.seat).id,

@@ -26,7 +26,7 @@ class Member {
 
   void set_concentrators_heard(int count, bool lacks_stations = false) {
     health_.concentrators = static_cast<std::uint16_t>(count);
-    health_.lacks_stations = lacks_stations && speaks_0_3_;
+    health_.lacks_stations = lacks_stations;
     update_health();
   }
   // Our first version of this slot was decided.
@@ -47,7 +47,7 @@ class Member {
   [[nodiscard]] const Health& health() const { return health_; }
 
  private:
-  void on_heartbeat(Seat from, Heartbeat heartbeat);
+  void on_heartbeat(Seat from, const Heartbeat& heartbeat);
   void on_declaration(node::Peer from, const DeclareDead& declaration);
   void update_health();
   [[nodiscard]] Heartbeat heartbeat() const;
@@ -62,8 +62,6 @@ class Member {
   Relays relays_;
   Fence fence_;
   Voter voter_;
-  bool site_upgraded_ = false;
-  bool speaks_0_3_ = false;
 
   Health health_;
   Duration next_heartbeat_at_{};

@@ -146,7 +146,7 @@ struct Health {
   Slot horizon = 0;                 // up to but not including here.
   bool voting = false;              // The present lies in that range, and it hears a majority.
   std::uint16_t concentrators = 0;  // How many it hears, or 0 until their links are back after a cut.
-  // Not 0 if its slots are thin while another hears more of them. Release 0.1 has something else here.
+  // Not 0 if its slots are thin while another hears more of them.
   std::int64_t lacks_stations = 0;
   std::array<std::int64_t, 3> unused{};
   MERIDIAN_FIELDS(floor, horizon, voting, unused[0], unused[1], unused[2], concentrators, lacks_stations)

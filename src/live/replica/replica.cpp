@@ -72,9 +72,7 @@ class Estimator final : public node::Node {
         first_versions_(host, settings_, member_, feeds_, intake_, slots_, bases_, setup_,
                         solver_threads(*site_)),
         corrections_(host, settings_, member_, intake_, slots_, bases_, setup_),
-        saver_(host, site_, member_) {
-    bases_.on_site(*site_);
-  }
+        saver_(host, site_, member_) {}
 
   void on_start(Instant now) override {
     member_.advance(now);
@@ -134,7 +132,6 @@ class Estimator final : public node::Node {
     site_ = site;
     setup_.format = format_for(*site);
     member_.on_site(*site);
-    bases_.on_site(*site);
     feeds_.on_site(site);
     intake_.on_site(site);
     saver_.on_site(now, std::move(site));

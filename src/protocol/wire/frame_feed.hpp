@@ -84,15 +84,13 @@ inline bool is_feed_batch(ByteView message) {
   return kind_of(message) == FeedBatch::kind || kind_of(message) == packed_feed_batch_kind;
 }
 
-inline void write_feed_batch(FeedBatch batch, bool packed, Bytes& message) {
+inline void write_feed_batch(FeedBatch batch, Bytes& message) {
   thread_local Bytes records;
-  if (packed) {
-    records.clear();
-    pack_records(batch.records, Tags::kept, records);
-    batch.records = records;
-  }
+  records.clear();
+  pack_records(batch.records, Tags::kept, records);
+  batch.records = records;
   message.clear();
-  Writer{message}(packed ? packed_feed_batch_kind : FeedBatch::kind, batch);
+  Writer{message}(packed_feed_batch_kind, batch);
 }
 
 // Of either kind. Its records are plain, and last until this thread's next call.

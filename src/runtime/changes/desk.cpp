@@ -207,12 +207,8 @@ Outcome Desk::offer(const site::ChangePtr& change, const std::vector<Digest>& ba
       if (!decode<Holdings>(session.receive()).current)
         throw Error("{}: it is in touch with too few nodes", node.name);
       sent = true;
-      if (site_->allows(site::Release::v0_3)) {
-        session.send(SubmitInFull{change->record, on_behalf_of ? on_behalf_of->serial : "", basis},
-                     outcome_timeout);
-      } else {
-        session.send(Submit{change->record}, outcome_timeout);
-      }
+      session.send(SubmitInFull{change->record, on_behalf_of ? on_behalf_of->serial : "", basis},
+                   outcome_timeout);
       auto outcome = decode<Outcome>(session.receive(outcome_timeout));
       sent = false;
       if (outcome.result == Result::unavailable) {

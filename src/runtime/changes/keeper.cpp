@@ -441,6 +441,7 @@ class Keeper final : public node::Node {
     host_.send(from, Outcome{change->id, Result::unconfirmed, "a concentrator can't tell what is saved"});
   }
 
+  // A history from before release 0.3 has no way to overrule a stranded change.
   [[nodiscard]] bool needs_floor(const Submission& submission) const {
     return site_->allows(site::Release::v0_3) && site::must_be_judged_in_turn(*submission.change);
   }
@@ -485,9 +486,7 @@ class Keeper final : public node::Node {
           continue;
         submission.steady_since = std::max(submission.steady_since, *since);
       }
-      if (site_->allows(site::Release::v0_3) &&
-          !roll_.has_heard_since(now, submission.steady_since, *site_, self_, exchange_.compared()))
-        continue;
+      if (!roll_.has_heard_since(now, submission.steady_since, *site_, self_, exchange_.compared())) continue;
       if (submission.basis && std::ranges::any_of(*submission.basis, [&](const Digest& id) {
             return site::is_overruled(*site_, id);
           })) {
@@ -583,7 +582,6 @@ class Keeper final : public node::Node {
     if (submission.refusal) return submission.refusal;
     const bool keeps_data = submission.change->has_any<site::SetHold, site::SetRetention>();
     site::Fault shortfall = shortfall_of(*site_, submission.holders, exchange_.compared());
-    if (!shortfall && keeps_data) shortfall = store_that_may_overlook(*site_, submission.holders);
     if (!shortfall && needs_floor(submission) && !knows_every_intent(submission))
       shortfall = "too few stores confirm that it stands";
     if (submission.stage == Submission::spreading && !shortfall && !submission.saved_at)

@@ -17,8 +17,7 @@ bool LeaveSeeker::grants(const LeaveRequest& request, const site::Site& site) co
 }
 
 void LeaveSeeker::ask(Instant now, const site::Site& site, const std::set<node::Peer>& compared) {
-  // Nodes of an earlier release grant nothing, and call a hold saved without waiting.
-  if (site.settings.retention == Duration{0} || !site.allows(site::Release::v0_3)) return;
+  if (site.settings.retention == Duration{0}) return;
   const Duration steady = host_.steady_time();
   if (steady >= next_request_) {
     next_request_ = steady + between_requests;

@@ -59,7 +59,7 @@ struct Submit {
   MERIDIAN_FIELDS(record)
 };
 
-// In place of Submit, once the site allows release 0.3.
+// A Submit from the change's author, with what the change rests on.
 struct SubmitInFull {
   static constexpr std::uint8_t kind = 0x1D;
   ByteView record;

@@ -44,16 +44,6 @@ site::Fault shortfall_of(const site::Site& site, const std::set<NodeId>& holders
                      cells == 1 ? "" : fmt::format(" of cell {}", least_cell));
 }
 
-site::Fault store_that_may_overlook(const site::Site& site, const std::set<NodeId>& holders) {
-  if (site.allows(site::Release::v0_3)) return {};
-  for (const NodeId store : site.nodes_with(Role::store)) {
-    if (holders.contains(store)) continue;
-    return fmt::format("{} hasn't saved it, and until the site's upgrade is finished every store must",
-                       site.find_node(store)->name);
-  }
-  return {};
-}
-
 bool stores_include_a_holder(const site::Site& site, const std::set<node::Peer>& heard) {
   const std::vector<NodeId> stores = site.nodes_with(Role::store);
   std::set<NodeId> unheard(stores.begin(), stores.end());

@@ -13,10 +13,6 @@ namespace meridian::changes {
 site::Fault shortfall_of(const site::Site& site, const std::set<NodeId>& holders,
                          const std::set<node::Peer>& reached);
 
-// Stores of an earlier release delete without a leave. So until the site's upgrade is finished, a hold is
-// saved only once every store has it.
-site::Fault store_that_may_overlook(const site::Site& site, const std::set<NodeId>& holders);
-
 // Whether the stores among `heard` must include a holder of each saved change: all but two machines' do.
 bool stores_include_a_holder(const site::Site& site, const std::set<node::Peer>& heard);
 

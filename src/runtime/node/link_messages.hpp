@@ -8,12 +8,12 @@ namespace meridian::node {
 
 constexpr std::uint8_t link_kind_max = 0x0F;
 
-// The first message, each way, on a link between two nodes. Release 0.1 hangs up on any protocol but the
+// The first message, each way, on a link between two nodes. Release 0.3 hangs up on any protocol but the
 // first, which is therefore spoken until the site's upgrade is finished. After that a node answers the first
 // with the current one, and waits to hear it back: a node that merely missed the news then repeats it.
 struct Join {
   static constexpr std::uint8_t kind = 0x01;
-  static constexpr std::uint32_t first_protocol = 1;
+  static constexpr std::uint32_t first_protocol = 3;
   static constexpr std::uint32_t current_protocol = 4;
   std::uint32_t protocol = current_protocol;
   MERIDIAN_FIELDS(protocol)
@@ -39,7 +39,7 @@ struct Pong {
   MERIDIAN_FIELDS(ping_sent, clock)
 };
 
-// From release 0.3, in place of a Pong between nodes.
+// In place of a Pong between nodes.
 struct GradedPong {
   static constexpr std::uint8_t kind = 0x07;
   Pong pong;

@@ -38,7 +38,9 @@ bool carries_votes(Role from, Role to) {
 
 static_assert(Join::current_protocol == static_cast<std::uint32_t>(site::Release::current));
 
-Join greeting(const site::Site& site) { return {static_cast<std::uint32_t>(site.release)}; }
+Join greeting(const site::Site& site) {
+  return {std::max(Join::first_protocol, static_cast<std::uint32_t>(site.release))};
+}
 
 Digest name_of(const net::Stream& stream) { return stream.export_key("meridian control"); }
 
@@ -152,18 +154,14 @@ bool Mesh::should_dial(const site::NodeSpec& node) const {
 // A relay has no link to an estimator, so the stores pass the cluster's time on to it.
 bool Mesh::takes_time_from(Role role) const { return role == (self_.relay ? Role::store : Role::estimator); }
 
-// An earlier release doesn't say whether it merely tells its machine's clock.
-bool Mesh::asks_all_for_time() const {
-  return self_.role == Role::estimator && clock_.is_tentative() && site_->allows(site::Release::v0_3);
-}
+bool Mesh::asks_all_for_time() const { return self_.role == Role::estimator && clock_.is_tentative(); }
 
 void Mesh::answer_ping(Link& link, const Ping& ping) {
   // The peer may know the time better, and would forget it on hearing ours.
   if (asks_all_for_time() && link.peer.role != Role::estimator && is_node(link.peer.role) && !link.told_time)
     return;
   const Pong pong{ping.sent, clock_.to_tell(wall_clock(), unslewed_.now())};
-  const bool graded = is_node(link.peer.role) && site_->allows(site::Release::v0_3);
-  link.stream->send(graded
+  link.stream->send(is_node(link.peer.role)
                         ? encode(GradedPong{pong, static_cast<std::uint8_t>(clock_.standing()), wall_clock()})
                         : encode(pong));
 }
@@ -262,8 +260,7 @@ void Mesh::join_control(Link& control, const JoinControl& join) {
   control.is_control = true;
   control.partner = link;
   link->partner = &control;
-  // Its link has settled the protocol. This is the answer that every release with such connections accepts.
-  control.stream->send(encode(Join{static_cast<std::uint32_t>(site::Release::v0_2)}));
+  control.stream->send(encode(Join{Join::first_protocol}));
   bring_up(control);
 }
 
@@ -292,7 +289,8 @@ void Mesh::on_first_message(Link& link, ByteView message) {
 }
 
 void Mesh::on_join(Link& link, const Join& join) {
-  if (join.protocol < Join::first_protocol || join.protocol > Join::current_protocol)
+  // A control connection has its link's protocol, whatever number comes on it.
+  if (!link.is_control && (join.protocol < Join::first_protocol || join.protocol > Join::current_protocol))
     throw Malformed("it speaks protocol {}, and this node {}", join.protocol, Join::current_protocol);
   if (!link.dialled && !dials(link.peer.role, self_.role)) throw Malformed("its role has no business here");
   if (!link.is_control && join.protocol < greeting(*site_).protocol) {
@@ -300,7 +298,7 @@ void Mesh::on_join(Link& link, const Join& join) {
     return link.stream->send(encode(greeting(*site_)));
   }
   // A link that is up ignores a Join, so it does no harm if the first one said the same.
-  if (!link.dialled || join.protocol > Join::first_protocol) link.stream->send(encode(join));
+  link.stream->send(encode(join));
   refused_as_old_.erase(link.peer.id);
   link.stream->send(encode(Ping{unslewed_.now()}));
   bring_up(link);
@@ -459,8 +457,7 @@ void Mesh::tick() {
   }
   for (const auto& [id, link_id] : dialled_) {
     Link& link = links_.at(link_id);
-    if (site_->allows(site::Release::v0_2) && link.up && !link.closing && link.partner == nullptr &&
-        carries_votes(self_.role, link.peer.role))
+    if (link.up && !link.closing && link.partner == nullptr && carries_votes(self_.role, link.peer.role))
       dial_control(link);
   }
   tick_timer_.start_in(tick_interval);

@@ -1,7 +1,6 @@
 #pragma once
 
-// What stores ask each other to keep the cost of comparing flat, and to give up surplus copies. They are sent
-// only once the site allows release 0.2.
+// What stores ask each other to keep the cost of comparing flat, and to give up surplus copies.
 
 #include "archive/messages.hpp"
 

@@ -320,8 +320,7 @@ void Keeper::clean(Instant now) {
   std::optional<RetentionClock::State> clock;
   if (clock_.take_fall() || is_due(next_clock_saving_, between_clock_savings(site_->settings.retention)))
     clock = clock_.state();
-  // Until the upgrade is finished, the earlier release must be able to start on this folder.
-  const bool files = site_->allows(site::Release::v0_2) && summarized_until_ == archive::window_end;
+  const bool files = summarized_until_ == archive::window_end;
   lanes_.run_expiry(
       retention_.first_retained(),
       [this, site = site_, clock, files, looks_again = is_due(next_second_look_, between_second_looks),
@@ -334,7 +333,7 @@ void Keeper::clean(Instant now) {
         retention_.expire(shelf_, until);
         try {
           shelf_.save_damage();
-          if (clock) unless_unusable([&] { RetentionClock::save(disk, *clock, *site); });
+          if (clock) unless_unusable([&] { RetentionClock::save(disk, *clock); });
           if (looks_again) record_layout(disk, *site);
           if (saves_catalogue) shelf_.save_catalogue();
           if (saves_comparisons) unless_unusable([&] { comparisons_.save(disk, shelf_.oldest()); });

@@ -8,8 +8,7 @@ namespace meridian::store {
 // Keeps the linked stores told of the losses that this one knows of, and learns theirs.
 class LossTeller {
  public:
-  LossTeller(node::Host& host, const site::SitePtr& site, Losses& losses)
-      : host_(host), site_(site), losses_(losses) {}
+  LossTeller(node::Host& host, Losses& losses) : host_(host), losses_(losses) {}
 
   void on_link_up(node::Peer store) { told_[store] = 0; }
   void on_link_down(node::Peer store) { told_.erase(store); }
@@ -24,7 +23,6 @@ class LossTeller {
   // Call it before serving a catch-up too, so that a new disk knows of the losses before it vouches for
   // reads.
   void tell() {
-    if (!site_->allows(site::Release::v0_3)) return;
     const std::uint64_t changes = losses_.changes();
     for (auto& [store, told] : told_) {
       if (std::exchange(told, changes) != changes) host_.send(store, archive::KnownLosses{losses_.all()});
@@ -33,7 +31,6 @@ class LossTeller {
 
  private:
   node::Host& host_;
-  const site::SitePtr& site_;
   Losses& losses_;
   std::map<node::Peer, std::uint64_t> told_;  // As Losses::changes.
 };

@@ -137,11 +137,7 @@ void Origins::on_tick(Instant now, bool is_caught_up, const Growth& growth) {
       if (own_.is_new) own_.began_with.push_back(origin.disk);
     }
     if (own_.started_behind && own_.count_at_start == 0 && !is_one_of_three_) note_replacement(0);
-    own_.caught_up_unheard = !site_->allows(site::Release::v0_3) && others_.empty();
-    if (own_.caught_up_unheard && own_.is_new) {
-      own_.empty_from = now - (host_.steady_time() - started_);
-      own_.empty_until = now;
-    }
+    own_.caught_up_unheard = false;
     own_.has_caught_up = true;
     own_.is_new = false;
     on_news();
@@ -153,7 +149,7 @@ void Origins::on_tick(Instant now, bool is_caught_up, const Growth& growth) {
     note_replacement(end_of_loss_at(now));
   note_growth(now, growth);
   tell();
-  if (site_->allows(site::Release::v0_3) && host_.steady_time() >= next_count_at_) is_saved_ = false;
+  if (host_.steady_time() >= next_count_at_) is_saved_ = false;
   if (is_busy_ || (is_loaded_ && is_saved_) || host_.steady_time() < next_try_at_) return;
   is_busy_ = is_saved_ = true;
   next_try_at_ = host_.steady_time() + origin_retry_after;
@@ -161,7 +157,7 @@ void Origins::on_tick(Instant now, bool is_caught_up, const Growth& growth) {
 }
 
 void Origins::save(Instant now) {
-  const bool counts = own_.has_caught_up && site_->allows(site::Release::v0_3);
+  const bool counts = own_.has_caught_up;
   // Frames of the window before may still be on their way.
   if (counts) {
     own_.whole_until = archive::window_of(site_->settings.rate.nearest(now)) - 1;
@@ -173,7 +169,7 @@ void Origins::save(Instant now) {
     next.count = std::max(own_.count, highest_heard_) + 1;
     next.started_behind = false;
     reached = {host_.self(), next.run, next.count};
-  } else if (site_->allows(site::Release::v0_3)) {
+  } else {
     reached = take_step(host_.self(), next);
   }
   const bool is_heard = reached && (own_.started_behind ? counts : has_estimator_linked_);
@@ -464,7 +460,7 @@ void Origins::on_news() {
 }
 
 void Origins::tell() {
-  if (!is_loaded_ || !site_->allows(site::Release::v0_3)) return;
+  if (!is_loaded_) return;
   own_.heard_runs.clear();
   for (const auto& [store, origin] : others_) own_.heard_runs.push_back(origin.run);
   for (auto& [store, told] : told_) {
@@ -477,8 +473,7 @@ bool Origins::awaits_others() const {
   const auto has_heard = [&](const Origin& other) {
     return std::ranges::count(other.heard_runs, own_.run) > 0;
   };
-  return !own_.has_caught_up && site_->allows(site::Release::v0_3) &&
-         host_.steady_time() < started_ + others_awaited_for &&
+  return !own_.has_caught_up && host_.steady_time() < started_ + others_awaited_for &&
          std::ranges::count_if(std::views::values(others_), has_heard) + 1 <
              std::ssize(site_->nodes_with(Role::store));
 }

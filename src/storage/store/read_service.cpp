@@ -173,7 +173,7 @@ void ReadService::list(const archive::ListBlocks& request, bool with_gaps, Reply
   run(
       request.id,
       [this, request, streams, unsealed = std::move(unsealed), listing, wiped = origins_.wiped(),
-       names_damage = request.sealed_only && streams.empty() && site_->allows(site::Release::v0_3),
+       names_damage = request.sealed_only && streams.empty(),
        add_gaps = with_gaps ? find_gaps(request.range, *site_, keeper_.accounts(), open_, shelf_) : nullptr] {
         archive::Listing listed =
             list_blocks(shelf_, request, streams, unsealed, wiped, names_damage, listing);

@@ -317,7 +317,7 @@ void Repair::next_difference(Instant now) {
                                     : shelving_bytes_ > shelving_bytes_max ||
                                           pass_->batches - pass_->batches_shelved >= shelving_batches_max;
   if (pass_->awaits_shelf) return;
-  if (all_fetched) return pass_->vacant.empty() ? finish_pass(now) : ask_whether_expired(now);
+  if (all_fetched) return finish_pass(now);
   if (!pass_->to_fetch.empty()) return fetch_round(now);
   if (pass_->differences.empty()) return survey_next(now);
   Difference& difference = pass_->differences.front();

@@ -115,8 +115,6 @@ class Repair {
     int reliefs = 0;  // Windows.
     Progress progress;
     std::deque<archive::WindowSpan> to_survey;
-    // In a catch-up without outlines: where no store has anything. Whether that was deleted has to be asked.
-    WindowSet vacant;
     std::deque<Difference> differences;
     // For the first of those differences:
     std::map<NodeId, std::deque<archive::BlockInfo>> to_fetch;
@@ -153,7 +151,6 @@ class Repair {
   [[nodiscard]] std::set<Window> pages_to_survey(const std::map<NodeId, archive::Outline>& outlines,
                                                  bool all_are_listed) const;
   void weigh_expired(const std::map<NodeId, archive::Outline>& outlines);
-  void ask_whether_expired(Instant now);
   void check_regaining(Difference& difference, const std::map<NodeId, archive::Listing>& listings) const;
   // Whether every shard has three such members that have caught up.
   [[nodiscard]] bool are_whole_by(

@@ -21,13 +21,6 @@ std::set<NodeId> damaged_among(const std::map<NodeId, const archive::WindowSumma
 
 void Repair::outline(Instant now) {
   Pass& pass = *pass_;
-  if (!site_->allows(site::Release::v0_2)) {
-    pass.to_survey.push_back({0, archive::window_end});
-    const site::Settings& settings = site_->settings;
-    if (std::ranges::any_of(pass.duties, &Duty::catching_up) && settings.retention > Duration{0})
-      pass.vacant.add({0, archive::window_of(settings.rate.at_or_before(now - settings.retention))});
-    return survey_next(now);
-  }
   Writer circumstances(pass.progress.circumstances);
   for (const auto& [store, roll] : pass.present) {
     circumstances(store);
@@ -159,8 +152,7 @@ bool Repair::may_have_surplus(std::size_t shard, const Summaries& summaries) con
     const auto summary = summaries.find(store);
     return summary != summaries.end() && summary->second->shards[shard] != Fingerprint{};
   };
-  return site_->allows(site::Release::v0_2) && holds_some(host_.self()) &&
-         !surplus_.three_ahead(shard, holds_some).empty();
+  return holds_some(host_.self()) && !surplus_.three_ahead(shard, holds_some).empty();
 }
 
 // What repair has copied is the same as its source. A stand-in's parts of blocks are like nobody else's, and
@@ -200,7 +192,6 @@ bool Repair::was_rehearsed(Comparisons::Place place, Fingerprint holdings) {
 }
 
 void Repair::compare_window(Instant now, Window window, const Summaries& summaries) {
-  pass_->vacant.remove({window, window + 1});
   if (!keeper_.is_kept(window)) {
     // It will count as caught up without this window, which the others may not have deleted yet.
     if (std::ranges::any_of(pass_->duties, &Duty::catching_up)) shelf_.expired().add(WindowSet::of(window));

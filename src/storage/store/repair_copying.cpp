@@ -126,8 +126,7 @@ std::uint64_t Repair::third_fault_through(std::size_t shard, const std::set<Node
 // Where a write-off is in sight, the judgement waits for it, as all have then sealed what they hold.
 Evidence Repair::evidence_of(const std::map<NodeId, RepairListing>& listings,
                              const std::set<NodeId>& damaged) const {
-  Evidence evidence{.covers_all_saved = pass_->differences.front().writes_off_damage,
-                    .knows_lost_disks = site_->allows(site::Release::v0_3)};
+  Evidence evidence{.covers_all_saved = pass_->differences.front().writes_off_damage};
   for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
     if (std::ranges::count(archive::possible_holders(site_->shards[shard]), host_.self()) == 0) continue;
     if (covers(shard, damaged) ? pass_->seals_first : has_heard_all(shard, damaged))

@@ -32,9 +32,6 @@ void Repair::weigh_expired(const std::map<NodeId, archive::Outline>& outlines) {
     anywhere.add(lists[store] = WindowSet(outline.expired));
     for (const archive::WindowSpan span : outline.expired) edges.insert({span.from, span.until});
   }
-  // Stores of an earlier release would only hand back what this one left out.
-  if (!site_->allows(site::Release::v0_3)) return shelf_.expired().add(anywhere);
-
   WindowSet whole;
   Window from = 0;
   for (const Window until : edges) {
@@ -55,19 +52,6 @@ void Repair::weigh_expired(const std::map<NodeId, archive::Outline>& outlines) {
     }
     pass_->differences.push_back(std::move(difference));
   }
-}
-
-// Release 0.1 tells only of a whole span, so its empty windows are taken for deleted with the rest.
-void Repair::ask_whether_expired(Instant now) {
-  const archive::WindowSpan span = *pass_->vacant.before(archive::window_end);
-  pass_->vacant.remove(span);
-  const archive::ListBlocks request{
-      .range = {archive::first_slot_of(span.from), archive::first_slot_of(span.until)}, .sealed_only = true};
-  ask_present<archive::Listing>(now, request, [this, span](Instant when, const auto& replies) {
-    if (std::ranges::any_of(replies, [](const auto& reply) { return reply.second.expired; }))
-      shelf_.expired().add(WindowSet(span));
-    next_difference(when);
-  });
 }
 
 void Repair::check_regaining(Difference& difference,

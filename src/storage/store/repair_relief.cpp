@@ -15,7 +15,7 @@ void Repair::find_crowded() {
   Pass& pass = *pass_;
   std::set<NodeId> short_anywhere;
   bool is_whole = true;  // This store, wherever it keeps copies. Its own work comes first.
-  for (std::size_t shard = 0; shard < standing_.size() && site_->allows(site::Release::v0_3); ++shard) {
+  for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
     std::set<NodeId> short_members;
     bool is_stuck = true;
     for (const NodeId store : site_->shards[shard].stores) {

@@ -39,10 +39,8 @@ std::optional<RetentionClock::State> RetentionClock::load(Disk& disk) {
   return state && !state->offsets.empty() ? std::move(state) : std::nullopt;
 }
 
-void RetentionClock::save(Disk& disk, const State& state, const site::Site& site) {
-  if (site.allows(site::Release::v0_3))
-    return archive::write_record_file(disk, clock_file, clock_format, state);
-  archive::write_record_file(disk, clock_file, first_format, FirstState{state.running, state.offsets});
+void RetentionClock::save(Disk& disk, const State& state) {
+  archive::write_record_file(disk, clock_file, clock_format, state);
 }
 
 void RetentionClock::start_from(Instant time) {

@@ -42,7 +42,7 @@ class RetentionClock {
 
   // These two block. A state that is old, as after a power cut or from a backup, keeps things longer.
   static std::optional<State> load(Disk& disk);
-  static void save(Disk& disk, const State& state, const site::Site& site);
+  static void save(Disk& disk, const State& state);
 
   explicit RetentionClock(SlotRate rate) : rate_(rate) {}
 

@@ -147,8 +147,7 @@ bool Shelf::is_lost(const Shelved& shelved, const Damage& known, const Evidence&
     const std::size_t shard = archive::shard_of(lost->stream, shards_);
     // Where this run would have seen two other faults, all that was saved has a sound copy. The block may
     // have been larger by items that never were.
-    const bool may_be_smaller =
-        evidence.covers_all_saved && evidence.knows_lost_disks && known.number > damage_of_earlier_runs_;
+    const bool may_be_smaller = evidence.covers_all_saved && known.number > damage_of_earlier_runs_;
     return evidence.shards.contains(shard) &&
            std::ranges::none_of(evidence.listings, [&](const RepairListing& listing) {
              const bool others_count = !is_third_fault(shard) && !listing.is_damaged_in(lost->stream);

@@ -30,7 +30,7 @@ class Store final : public node::Node {
         intake_(host, site_, shelf_, open_, log_, keeper_),
         writers_(host, shelf_, keeper_),
         origins_(host, site_),
-        loss_teller_(host, site_, shelf_.losses()),
+        loss_teller_(host, shelf_.losses()),
         coverage_(host, site_, [this] { return reads_.lost_windows(); }),
         reads_(host, site_, shelf_, open_, keeper_, origins_, coverage_, standing_),
         auditor_(host, site_, shelf_, keeper_, reads_, coverage_),
@@ -236,9 +236,7 @@ class Store final : public node::Node {
 
   void tell_of_slow_frames(Instant now) {
     const std::optional<Slot> oldest = keeper_.clock().oldest_live();
-    if (!oldest || site_->settings.rate.time_of(*oldest) > now - slow_from ||
-        !site_->allows(site::Release::v0_3))
-      return;
+    if (!oldest || site_->settings.rate.time_of(*oldest) > now - slow_from) return;
     for (const NodeId store : site_->nodes_with(Role::store)) {
       if (store != host_.self()) host_.send({Role::store, store}, SlowFrame{*oldest});
     }

@@ -15,7 +15,6 @@ constexpr Duration answer_time_max = 30s;
 }  // namespace
 
 void IncidentBorrower::poll(const site::SitePtr& site) {
-  if (!site->allows(site::Release::v0_3)) return;
   if (std::exchange(watched_since_, incidents_.watched_since()) != watched_since_) note_missed();
   for (const site::NodeSpec& node : site->nodes) {
     if (node.role != Role::gateway || node.relay || node.name == self_) continue;

@@ -30,9 +30,7 @@ std::map<StationId, std::set<CellId>> cells_by_station(const site::Site& site,
 CellFeeds::CellFeeds(node::Host& host, site::SitePtr site) : host_(host) { on_site(std::move(site)); }
 
 Feed& CellFeeds::feed_of(CellId cell) {
-  Feed& feed = feeds_.try_emplace(cell, host_, site_->settings).first->second;
-  feed.pack_records(site_->allows(site::Release::v0_2));
-  return feed;
+  return feeds_.try_emplace(cell, host_, site_->settings).first->second;
 }
 
 void CellFeeds::on_site(site::SitePtr site) {
@@ -100,7 +98,7 @@ void CellFeeds::tell_lead(std::vector<Duration> leads) {
   const bool far = !leads.empty() && abs(*middle) > wire::feed_early_max / 2;
   const Duration lead =
       far ? std::clamp<Duration>(*middle, -wire::FeedLead::most, wire::FeedLead::most) : 0us;
-  if ((std::exchange(lead_, lead) == 0us && !far) || !site_->allows(site::Release::v0_3)) return;
+  if (std::exchange(lead_, lead) == 0us && !far) return;
   for (const auto& [estimator, feed] : by_estimator_)
     host_.send({Role::estimator, estimator}, wire::FeedLead{lead});
 }

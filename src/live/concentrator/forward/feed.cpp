@@ -176,7 +176,7 @@ void Feed::send_due(Instant now, Slot complete_through, bool flush) {
 }
 
 void Feed::send(Instant now, NodeId estimator, Replica& replica, Bytes& records) {
-  wire::write_feed_batch({complete_through_, replica.wanted.turns, records}, packs_, message_);
+  wire::write_feed_batch({complete_through_, replica.wanted.turns, records}, message_);
   host_.send(peer_of(estimator), ByteView(message_));
   records.clear();
   replica.first_awaited.reset();

@@ -13,7 +13,6 @@ class Feed {
  public:
   Feed(node::Host& host, const site::Settings& settings);
 
-  void pack_records(bool packs) { packs_ = packs; }  // Only once the site is upgraded.
   void on_link_up(NodeId estimator);
   void on_link_down(NodeId estimator) { replicas_.erase(estimator); }
   void on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted);
@@ -65,7 +64,6 @@ class Feed {
   std::vector<RecentSlot> recent_;  // As far back as frames can make corrections.
   wire::FeedStations stations_;
   Slot complete_through_ = 0;
-  bool packs_ = false;
   Bytes message_;
 };
 

@@ -155,7 +155,7 @@ void Feeds::judge_the_time() {
   const Slot well_ahead = rate.at_or_after(watch_.clock() + wire::feed_early_max);
   const Slot well_behind = rate.at_or_before(watch_.clock() - site_->settings.wait - wire::feed_early_max);
   TimeWitness::Reports reports;
-  if (site_->allows(site::Release::v0_3)) reports.lead = 0us;
+  reports.lead = 0us;
   for (const auto& [id, feed] : feeds_) {
     if (!is_live(feed)) continue;
     // No concentrator speaks for more stations than list it.
@@ -240,7 +240,6 @@ std::vector<NodeId> Feeds::silent_for(Slot slot) const {
 }
 
 bool Feeds::recall(Slot slot, std::vector<NodeId>& concentrators) {
-  if (!site_->allows(site::Release::v0_3)) return false;
   const auto ask = [&](NodeId id) {
     const auto feed = feeds_.find(id);
     return feed != feeds_.end() && is_live(feed->second) && host_.send(peer_of(id), wire::FeedRecall{slot});

@@ -194,7 +194,7 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
 void Intake::read(Slot slot, OpenSlot& open) {
   if (open.readings) return;
   slots_read_ += 1;
-  open.readings.emplace(open.model, slot, site_->settings.rate, site_->allows(site::Release::v0_3));
+  open.readings.emplace(open.model, slot, site_->settings.rate);
   for (const Bytes& block : std::exchange(open.unread, {})) {
     for (Reader reader(block); !reader.done();) {
       const auto via = reader.read<NodeId>();

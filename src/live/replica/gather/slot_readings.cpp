@@ -32,8 +32,7 @@ std::uint64_t Fingerprinter::of(const wire::FrameRecord& record, std::uint64_t m
   return key[0];
 }
 
-SlotReadings::SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate, bool names_absent_bits)
-    : names_absent_bits_(names_absent_bits), copies_(model->stations.size()) {
+SlotReadings::SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate) : copies_(model->stations.size()) {
   estimation::Readings readings(*model, rate.time_of(slot));
   input_ = std::make_shared<SlotInput>(
       SlotInput{std::move(model), std::move(readings), std::vector<StationFrequency>(copies_.size())});
@@ -161,7 +160,6 @@ void SlotReadings::decode_as_main(grid::StationIndex station, const frames::Deco
         {estimation::Subject::channel, channel, estimation::Verdict::flagged, Reason::one_phase});
   }
   for (const grid::BreakerIndex breaker : decoder.absent_breakers()) {
-    if (!names_absent_bits_) break;
     input.readings.remarks.push_back(
         {estimation::Subject::breaker, breaker, estimation::Verdict::missing, Reason::channel_not_in_frame});
   }

@@ -34,8 +34,7 @@ struct SlotInput {
 // size depends on the model alone, whatever a concentrator sends.
 class SlotReadings {
  public:
-  // Replicas before release 0.3 would take a breaker bit that is named for one that reads open.
-  SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate, bool names_absent_bits = true);
+  SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate);
 
   // The decoder must be for this model. The caller has verified a signed station's frame; the first such
   // frame stands. An unsigned station's differing frames become rivals. `via` is 0 if paths don't count.
@@ -107,7 +106,6 @@ class SlotReadings {
 
   std::shared_ptr<SlotInput> input_;
   bool shared_ = false;
-  bool names_absent_bits_;
   std::vector<Copies> copies_;  // By station.
   std::vector<Rival> rivals_;
   int stations_due_ = 0;

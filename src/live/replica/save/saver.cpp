@@ -126,7 +126,6 @@ void Saver::on_saved_elsewhere(Key key) {
 }
 
 void Saver::add_gap(const archive::Gap& gap) {
-  if (!site_->allows(site::Release::v0_3)) return;
   for (Slot from = gap.range.from, until = 0; from < gap.range.until; from = until) {
     until = std::min(gap.range.until, archive::first_slot_of(archive::window_of(from) + 1));
     keep_gap({true, from, gap.version, until});
@@ -232,7 +231,7 @@ void Saver::look_back() {
     if (*stalled_below > doubt.from) add_gap({doubt});
   }
   const Slot horizon = member_.fence().unwitnessed_below();
-  if (horizon <= last_seconds_.until || !site_->allows(site::Release::v0_3)) return;
+  if (horizon <= last_seconds_.until) return;
   // It was still running when it claimed that horizon.
   const Duration span = agreement::horizon_lead + on_disk_within + archive::versions_made_within;
   last_seconds_ = {std::max<Slot>(0, horizon - site_->settings.rate.slots_in(span)), horizon};
@@ -275,8 +274,7 @@ void Saver::note_undecided_votes() {
     if (!member_.peers().may_have_majority(key.slot)) sat_out_until = std::max(sat_out_until, key.slot + 1);
   }
   // One of those that sit out may have cast the third vote in its earlier life. Only a gateway would know.
-  if (sat_out_until == 0 || host_.steady_time() < next_inquiry_at_ || !site_->allows(site::Release::v0_3))
-    return;
+  if (sat_out_until == 0 || host_.steady_time() < next_inquiry_at_) return;
   next_inquiry_at_ = host_.steady_time() + between_inquiries;
   for (const node::Peer gateway : gateways_) host_.send(gateway, agreement::AskReleased{sat_out_until});
 }
@@ -295,7 +293,7 @@ void Saver::note_unkept() {
 }
 
 void Saver::give_account() {
-  if (!has_looked_back_ || !site_->allows(site::Release::v0_3)) return;
+  if (!has_looked_back_) return;
   std::vector<archive::Gap> overdue;
   if (const archive::SlotRange doubt = span_in_doubt(); doubt.until > 0) overdue.push_back({doubt});
   if (const auto parked = spool_.parked_span()) {

@@ -58,31 +58,6 @@ Recollection::Recollection(node::Host& host, SlotRate rate)
   }
 }
 
-bool Recollection::note_if_lost() {
-  if (!is_blank_) return false;
-  try {
-    if (disk_.open(file_name)) return true;
-    if (disk_.open(agreement::LedgerFile::usual_name)) return false;
-    disk_.replace_whole(file_name, {});
-  } catch (const DiskError& error) {
-    log::warn("can't save the file '{}': {}", file_name, error.what());
-  }
-  return true;
-}
-
-void Recollection::note_as_lost() {
-  is_blank_ = true;
-  worker_.submit(
-      [&disk = disk_] {
-        try {
-          disk.replace_whole(file_name, {});
-        } catch (const DiskError& error) {
-          log::warn("can't save the file '{}': {}", file_name, error.what());
-        }
-      },
-      [this](Instant) { saved_.reset(); });
-}
-
 void Recollection::on_solved(const grid::Model& model, Instant time,
                              std::span<const estimation::Finding> findings) {
   memory_.learn(model, time, findings);

@@ -31,12 +31,6 @@ class Recollection {
   void on_solved(const grid::Model& model, Instant time, std::span<const estimation::Finding> findings);
   void on_decided(const grid::Model& model, Instant time, std::span<const estimation::Finding> findings);
 
-  // Whether its disk is empty or its file unreadable, where release 0.1 only wrote none. Call it at the
-  // start. It blocks, and leaves an empty file so that a restart finds the same.
-  bool note_if_lost();
-  // Leaves such a file in place of one that may be old, until on_restored().
-  void note_as_lost();
-
   // It also keeps the signed readings, for the timestamps beside this one.
   [[nodiscard]] estimation::Remembered recall(const grid::Model& model, const estimation::Readings& readings);
 

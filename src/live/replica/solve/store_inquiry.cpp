@@ -11,8 +11,6 @@ namespace meridian::estimator {
 namespace {
 
 constexpr int ticks_to_retry = 20;
-// A store of release 0.1 hangs up at the question, and needs its link for saving estimates.
-constexpr int ticks_to_retry_an_older_store = 20 * ticks_to_retry;
 // Rounds begin this long before a gain, so that the first estimate after it has nearly everything.
 constexpr Duration lead = 3s;
 constexpr Duration between_rounds = 200ms;
@@ -20,8 +18,6 @@ constexpr Duration between_rounds = 200ms;
 constexpr Duration saving_time = 1s;
 // A cell's estimates this near to a gain are its last before it.
 constexpr Duration near_gain = 100ms;
-// A disk that is further behind than this may be from a backup.
-constexpr Duration restart_time_max = 60s;
 constexpr Slot never = std::numeric_limits<Slot>::max();
 
 Slot at_least_a_slot(SlotRate rate, Duration span) { return std::max<Slot>(1, rate.slots_in(span)); }
@@ -34,38 +30,15 @@ StoreInquiry::StoreInquiry(node::Host& host, const site::SitePtr& site, Recollec
       recollection_(recollection),
       worker_(host.make_worker("inquiry", 1, node::Priority::normal)),
       cell_(site->find_node(host.self())->cell) {
-  may_go_without_ = !site_->allows(site::Release::v0_2) && !recollection_.note_if_lost();
-  if (!may_go_without_) begin({}, {cell_});
-}
-
-// The stores may not know the question, so it is put only if this disk may be old and the others' too. A
-// replica that is just restarted beside running ones learns from their estimates.
-void StoreInquiry::decide_whether_to_ask(const agreement::Member& member) {
-  const agreement::Fence& fence = member.fence();
-  if (!fence.settled()) return;
-  if (!member.peers().may_have_majority(present_) ||
-      fence.stored_horizon() < present_ - site_->settings.rate.slots_in(restart_time_max)) {
-    may_go_without_ = false;
-    recollection_.note_as_lost();
-    return begin({}, {cell_});
-  }
-  if (!recollection_.first_decided()) return;
-  may_go_without_ = false;
-  // The site has only ever had one cell.
-  settled_ = 0;
-  surveyed_changes_ = 0;
-  recollection_.on_restored();
-  tell_recollection();
+  begin({}, {cell_});
 }
 
 void StoreInquiry::on_link_up(node::Peer peer) {
   if (peer.role != Role::store) return;
   stores_.insert(peer);
   if (!round_) return;
-  const bool may_be_older = !site_->allows(site::Release::v0_2) && !linked_before_.insert(peer).second;
   for (auto& [id, question] : round_->open) {
-    if (!question.answered.contains(peer))
-      question.due[peer] = may_be_older ? ticks_to_retry_an_older_store : 0;
+    if (!question.answered.contains(peer)) question.due[peer] = 0;
   }
   ask(*round_);
 }
@@ -78,7 +51,6 @@ void StoreInquiry::on_link_down(node::Peer peer) {
 
 void StoreInquiry::on_tick(const agreement::Member& member) {
   const Slot present = present_ = member.slot_at(0s);
-  if (may_go_without_) return decide_whether_to_ask(member);
   if (round_) return ask(*round_);
   if (is_busy_ || !settled_) return;
   if (surveyed_changes_ != (site_->history ? site_->history->changes.size() : 0)) return survey(*settled_);

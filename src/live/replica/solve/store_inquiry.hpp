@@ -39,7 +39,6 @@ class StoreInquiry {
     std::vector<wire::EstimateRecord> records;
   };
 
-  void decide_whether_to_ask(const agreement::Member& member);
   void begin(std::optional<Slot> gain, const std::vector<CellId>& cells);
   void ask(Round& round);
   void conclude(Round& answered);
@@ -52,8 +51,7 @@ class StoreInquiry {
   Recollection& recollection_;
   node::Worker& worker_;
   const CellId cell_;
-  std::set<node::Peer> stores_, linked_before_;
-  bool may_go_without_ = false;  // In an upgrade from 0.1, until it knows whether the start needs a round.
+  std::set<node::Peer> stores_;
   Slot present_ = 0;
   std::uint64_t next_id_ = 0;
   std::optional<Round> round_;

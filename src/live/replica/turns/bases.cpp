@@ -39,7 +39,6 @@ Digest digest_without(std::span<const grid::StationIndex> lacked, const SlotInpu
 }  // namespace
 
 void Bases::announce(agreement::Key key, const SlotInput& input) const {
-  if (!in_use_) return;
   agreement::Basis basis{key};
   bool more_may_come = false;
   for (grid::StationIndex index = 0; index < std::ssize(input.readings.stations); ++index) {
@@ -68,7 +67,6 @@ void Bases::on_basis(agreement::Seat from, agreement::Basis basis) {
 }
 
 bool Bases::has_the_authors_frames(OpenSlot& open) const {
-  if (!in_use_) return true;
   const auto found = open.bases.find({open.decided.version, open.decided.author});
   return found != open.bases.end() &&
          found->second.digest == digest_without(found->second.lacked, *open.readings->snapshot());

@@ -11,7 +11,6 @@ class Bases {
   Bases(node::Host& host, const agreement::Member& member, OpenSlots& slots)
       : host_(host), member_(member), slots_(slots) {}
 
-  void on_site(const site::Site& site) { in_use_ = site.allows(site::Release::v0_3); }
   // Call it once the solve is under way, so that it takes none of that time and still precedes the proposal.
   void announce(agreement::Key key, const SlotInput& input) const;
   void on_basis(agreement::Seat from, agreement::Basis basis);
@@ -22,7 +21,6 @@ class Bases {
   node::Host& host_;
   const agreement::Member& member_;
   OpenSlots& slots_;
-  bool in_use_ = false;
 };
 
 }  // namespace meridian::estimator

@@ -95,7 +95,7 @@ class ArchiveReader::State {
                     const std::set<CellId>& cells = {}, UnknownSpans* unknown = nullptr) {
     Completeness completeness;
     cells_ = cells;
-    asks_for_gaps_ = unknown != nullptr && site_->allows(site::Release::v0_3);
+    asks_for_gaps_ = unknown != nullptr;
     request.range.from = std::max<Slot>(request.range.from, 0);
     request.range.until = std::min(request.range.until, first_slot_of(window_end));
     shards_.clear();

@@ -74,8 +74,7 @@ class Replicator::State {
   bool add_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
                  Urgency urgency, Ticket ticket) {
     if (is_full(urgency)) return false;
-    const bool asks = site_->allows(site::Release::v0_2) && second_copies_.expected(record.station) &&
-                      !frames::is_sighting(record.frame);
+    const bool asks = second_copies_.expected(record.station) && !frames::is_sighting(record.frame);
     enqueue_frame(now, record, configuration,
                   urgency == Urgency::backfill ? Lane::backfill
                   : asks                       ? Lane::asking
@@ -397,10 +396,8 @@ class Replicator::State {
       if (due && link.has_room(now, id, urgency)) {
         (tried ? *attempt : parcel.attempts.emplace_back()) = {.store = store, .only_asked = may_ask};
         if (may_ask && parcel.query.empty()) parcel.make_frame_query();
-        if (!may_ask && site_->allows(site::Release::v0_2) && parcel.content == Content::frames &&
-            parcel.packed.empty())
+        if (!may_ask && parcel.content == Content::frames && parcel.packed.empty())
           wire::pack_records(parcel.items, wire::Tags::left_out, parcel.packed);
-        link.may_name_configurations = site_->allows(site::Release::v0_3);
         link.enqueue(now, id, parcel, urgency, patience_,
                      parcel.content == Content::frames ? may_ask : !tried && !parcel.query.empty());
       } else if (due && counted_on) {

@@ -58,8 +58,7 @@ void StoreWitness::on_link_up(NodeId store) {
 
 void StoreWitness::tell(NodeId store) {
   const auto known = std::ranges::find(sightings_, store, &Sighting::store);
-  if (known != sightings_.end() && site_->allows(site::Release::v0_3))
-    host_.send({Role::store, store}, *known);
+  if (known != sightings_.end()) host_.send({Role::store, store}, *known);
 }
 
 void StoreWitness::on_sighting(NodeId store, const Sighting& sighting) {

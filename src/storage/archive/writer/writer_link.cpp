@@ -67,8 +67,7 @@ void WriterLink::enqueue(Instant now, std::uint64_t id, const PendingParcel& par
       if (kept.size() == configurations_kept) kept.erase(kept.begin());
       kept.push_back(configuration.tag);
       const ByteView tag(reinterpret_cast<const std::uint8_t*>(&configuration.tag), sizeof configuration.tag);
-      out.configurations.push_back(
-          {station, is_kept && may_name_configurations ? tag : *configuration.bytes});
+      out.configurations.push_back({station, is_kept ? tag : *configuration.bytes});
     }
     sent = parcel.configurations;
   }

@@ -38,7 +38,6 @@ class WriterLink {
   std::uint64_t round_of_news = 0;    // Begun on its latest word of a catch-up.
   std::optional<Deadline> round_due;  // While it owes the echo of a round.
   Deadline dissenting;
-  bool may_name_configurations = false;  // In place of sending again those that the store keeps.
   Write outgoing;
 
  private:
