@@ -4,11 +4,11 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 # Each test cluster is 15 processes that keep time.
 CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
-# Those of the known issues have a few buses each, and mostly wait.
+# Those of the lab and the known issues have a few buses each, and mostly wait.
 TINY_CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 PYTEST = /usr/bin/python3 -m pytest -rfEs
 
-.PHONY: build demo released programs programs-sanitized test test-sanitized bench lint package clean
+.PHONY: build demo released programs programs-sanitized test test-timed test-sanitized bench lint package clean
 
 build:
 	tools/install-packages build
@@ -34,8 +34,12 @@ programs-sanitized:
 test: programs
 	tools/install-packages test
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
-	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(CLUSTERS) --dist loadfile --ignore tests/known tests
-	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(TINY_CLUSTERS) tests/known
+	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(CLUSTERS) --dist loadfile --ignore tests/lab --ignore tests/known tests
+	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(TINY_CLUSTERS) tests/lab tests/known
+
+# These hold real programs to their usual deadlines, so they need an idle machine.
+test-timed: programs
+	MERIDIAN_TIMED=1 MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(TINY_CLUSTERS) tests/lab/timed
 
 test-sanitized: programs-sanitized
 	ctest --test-dir $(BUILD)-sanitized --parallel $(JOBS) --output-on-failure

@@ -12,7 +12,7 @@ If only its machine's clock says that it has no work, it asks a concentrator bef
 **Considered and dropped.** Starting at once, and exiting when the time is known: a service would start it again and again, and each start would evict the concentrator of a device that serves its newest client.
 Going by the concentrator's word alone: that is told only once on each connection, and one wrong concentrator would move every agent.
 
-**Tests.** In `tests/known/test_fixed_devices.py`, `test_an_agent_that_boots_with_its_clock_ahead_runs_until_its_station_becomes_plain` and `test_an_agent_that_boots_with_its_clock_ahead_keeps_todays_concentrators` fail without the fix.
+**Tests.** In `tests/lab/devices/test_devices.py`, `test_an_agent_that_boots_with_its_clock_ahead_runs_until_its_station_becomes_plain` and `test_an_agent_that_boots_with_its_clock_ahead_keeps_todays_concentrators` fail without the fix.
 `test_an_agent_whose_station_has_become_plain_as_scheduled_does_not_start` guards the refusal.
 
 **Wrong guess.** The second test first killed the later model's only concentrator, and passed without the fix, as the agent fell back on another.

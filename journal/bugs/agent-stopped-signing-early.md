@@ -10,6 +10,6 @@
 
 **What is left.** See [the agent's route and start](agent-boots-into-a-future-model.md), and [the concentrator's](concentrator-boots-into-a-future-model.md).
 
-**Tests.** `test_an_agent_that_boots_with_its_clock_ahead_uses_no_future_model` in `tests/known/test_fixed_devices.py`.
+**Tests.** `test_an_agent_that_boots_with_its_clock_ahead_uses_no_future_model` in `tests/lab/devices/test_devices.py`.
 
 **Cost.** A station that has become unsigned keeps sending proofs until its key is taken from the agent's folder.

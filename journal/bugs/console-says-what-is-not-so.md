@@ -16,7 +16,7 @@
 
 **Wrong guess.** Asking only that the named subject was seen after the acknowledged incident began isn't enough: a station can leave one incident for another that began before it left.
 
-**Tests.** `IncidentsTest.AnAcknowledgementIsOfOneIncidentThoughAStationHasBeenInTwo`, `ABranchThatIsOpenAsModelledIsNoTrouble`, and `known/test_fixed_console.py`. The holes, the
+**Tests.** `IncidentsTest.AnAcknowledgementIsOfOneIncidentThoughAStationHasBeenInTwo`, `ABranchThatIsOpenAsModelledIsNoTrouble`, and `lab/subscribers/test_console.py`. The holes, the
 points' times, the new findings, the old choice of versions, the clock's step and the abandoned sign-in have no test yet.
 
 **Cost.** A model incident for an unreported trip lists the branch, and no longer the stations that measure it.

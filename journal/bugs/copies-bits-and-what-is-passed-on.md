@@ -14,6 +14,6 @@
 **What is left.** Integer phasors whose CFG-2 and CFG-3 round their scale differently still count as differing: a tolerance would make the estimate depend on which came first.
 Two devices whose configurations are the same in every byte can't be told apart in a `c37118` export.
 
-**Tests.** `tests/replica/slot_readings_test.cpp`, `tests/output/forwarding_test.cpp`, `tests/frames/frames_test.cpp`, and `tests/known/test_fixed_devices.py`.
+**Tests.** `tests/replica/slot_readings_test.cpp`, `tests/output/forwarding_test.cpp`, `tests/frames/frames_test.cpp`, and `tests/lab/devices/test_devices.py`.
 
 **Cost.** Where the configurations differ, the second copy is decoded too. `replay` of an older archive uses bits that the published estimate ignored, and names those that it couldn't read.

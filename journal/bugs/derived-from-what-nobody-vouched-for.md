@@ -14,4 +14,4 @@ Taking every cell for an angle would have been simpler, but one lost cell would 
 The cost: most trips are seen only by unsigned stations, and now read `unchecked`. A branch that is reclosed shows no finding for its signed current, so it needs a signed bit to be `anchored`.
 An angle is `contested` if its way trips and the next leads through a cell that the stream lacks; `buses=all` avoids that. A branch that no finding names is still taken to be as the model has it.
 
-`known/test_fixed_values.py` has a test of each, and both fail without the fix. `web/flows_test.cpp` has the rules.
+`lab/estimates/test_values.py` has a test of each, and both fail without the fix. `web/flows_test.cpp` has the rules.

@@ -10,6 +10,6 @@
 
 **What was left** is in [far-off-stamps-not-archived.md](far-off-stamps-not-archived.md) and [waiting-frames-lost-at-restart.md](waiting-frames-lost-at-restart.md).
 
-**Tests.** `test_frames_that_are_stamped_ahead_are_archived` in `tests/known/test_fixed_devices.py`.
+**Tests.** `test_frames_that_are_stamped_ahead_are_archived` in `tests/lab/devices/test_devices.py`.
 
 **Cost.** Up to 8 MB at a concentrator.

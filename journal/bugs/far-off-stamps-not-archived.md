@@ -12,6 +12,6 @@
 
 **What is left.** An agent's frames are moved only once most of its concentrator's stations agree with that clock. Until then they stay in its spool. At first those that were too old went on to be refused, which a model testing the fix showed on a site of two stations.
 
-**Tests.** `FramesWhoseStampsNoArchiveTakesAreFiledByWhenTheyWereMade` in `tests/concentrator/device_clock_test.cpp`, and the first test of `tests/known/test_fixed_readers.py`.
+**Tests.** `FramesWhoseStampsNoArchiveTakesAreFiledByWhenTheyWereMade` in `tests/concentrator/device_clock_test.cpp`, and the first test of `tests/lab/devices/test_readers.py`.
 
 **Cost.** A new value of a stored field, behind the upgrade's gate.

@@ -10,6 +10,6 @@
 A row that starts with # is a comment if its first column holds no names; otherwise a blank after the # decides, and a warning gives the line. Circuits are numbered last. Lost letters get a note, and no encoding is guessed.
 On the way: a line that was turned round in an exported case lost its circuit and end shunts.
 
-**Tests.** `tables/csv_test.cpp`, `grid/raw_test.cpp`, `known/test_fixed_files.py`.
+**Tests.** `tables/csv_test.cpp`, `grid/raw_test.cpp`, `lab/operating/test_files.py`.
 
 **Cost.** None measured.

@@ -12,6 +12,6 @@
 
 **What is left.** The cause of the one bit 10 is inferred from the code; it wasn't seen again.
 
-**Tests.** The two tests of `forward` in `tests/known/test_fixed_readers.py`, and `tests/output/forwarding_test.cpp`.
+**Tests.** The two tests of `forward` in `tests/lab/devices/test_readers.py`, and `tests/output/forwarding_test.cpp`.
 
 **Cost.** A handshake a second at one of its concentrators.

@@ -22,6 +22,6 @@ A first version let held frames that go under two configurations reach the estim
 A device that describes itself only while stopped was not yet [stopped for the routine request](unconfirmed-for-too-long.md).
 A concentrator keeps no configuration over a restart, so a push device is then out of the estimates until it sends one.
 
-**Tests.** `tests/devices/session_test.cpp`, and `tests/known/test_fixed_devices.py`.
+**Tests.** `tests/devices/session_test.cpp`, and `tests/lab/devices/test_devices.py`.
 
 **Cost.** More frames are archived under two configurations, and so marked as conflicts. While an agent holds frames it rewrites `session` every second.

@@ -10,6 +10,6 @@
 
 **Not done.** Lists that a user writes are taken as they are, with no warning about their zones.
 
-**Tests.** `tests/known/test_fixed_status.py`. `Doctor.FindsEachFaultAndNothingElse` had two gateways in its healthy site; it now checks the warning, and goes on with three.
+**Tests.** `tests/lab/operating/test_status.py`. `Doctor.FindsEachFaultAndNothingElse` had two gateways in its healthy site; it now checks the warning, and goes on with three.
 
 **Cost.** One more process, and the estimators' traffic to it.

@@ -12,6 +12,6 @@ Rewriting `session` every second was ruled out: it is 65 times the writing, and 
 
 **What is left.** A concentrator has no disk. If every concentrator that read those frames restarts before the next configuration, they stay unmarked.
 
-**Tests.** `tests/agent/unconfirmed_log_test.cpp`, and `test_a_killed_agents_successor_marks_what_it_misread` in `tests/known/test_fixed_devices.py`.
+**Tests.** `tests/agent/unconfirmed_log_test.cpp`, and `test_a_killed_agents_successor_marks_what_it_misread` in `tests/lab/devices/test_devices.py`.
 
 **Cost.** An agent writes each frame of its stream a second time, with 38 bytes more, and syncs one more file a second.

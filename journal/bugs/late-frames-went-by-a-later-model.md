@@ -12,6 +12,6 @@ Going by the stamp alone would have hidden a new device whose clock is an hour b
 
 **What is left.** An address that no model has any more is still read for only 2 s longer, and what is on its way or held then is lost. Reading it longer would keep a one-client device from its next reader.
 
-**Tests.** `test_frames_that_are_held_past_a_change_of_model_go_by_their_own` in `tests/known/test_fixed_devices.py`.
+**Tests.** `test_frames_that_are_held_past_a_change_of_model_go_by_their_own` in `tests/lab/devices/test_devices.py`.
 
 **Cost.** None known.

@@ -18,7 +18,7 @@ there, and stops a read of the archive between batches. A search for a model by 
 subscribers with one certificate as they fail over; for the same reason a gateway gives no credential a share, only the slice. Reading the status's three small files on another
 thread would make `doctor` and `key rotate` act on old answers, so they are still read on the node's own.
 
-**Tests.** `node/user_turns_test.cpp`, `QueryPoolTest.OneUsersQueriesLeaveThreadsForOthers` and `QueriesEndWhenTheirClientsHaveGone`, and `known/test_fixed_access.py`. These
+**Tests.** `node/user_turns_test.cpp`, `QueryPoolTest.OneUsersQueriesLeaveThreadsForOthers` and `QueriesEndWhenTheirClientsHaveGone`, and `lab/operating/test_access.py`. These
 replace three tests of the open bugs that measured seconds and skips.
 
 **Cost.** One credential runs two queries of a kind at a time, where it ran four. A client that shuts its sending end and then awaits a slow answer gets a 500.

@@ -14,6 +14,6 @@
 
 **What is left.** A site whose lists for one stream differ already, or are written so, keeps them. A device that [hangs up very quickly](quick-hang-ups-lost-a-path.md) is still taken for one that serves a single client.
 
-**Tests.** `tests/agent/disk_spool_test.cpp`, `tests/devices/session_test.cpp`, and `tests/known/test_fixed_devices.py`.
+**Tests.** `tests/agent/disk_spool_test.cpp`, `tests/devices/session_test.cpp`, and `tests/lab/devices/test_devices.py`.
 
 **Cost.** An agent that is killed also loses the frames that its disk had not yet taken, if they weren't acknowledged.

@@ -8,7 +8,7 @@ real programs had become unit tests, or checks of a log line.
 
 **Cause.** A test that must pass can't depend on the machine's speed, and more than the timing was taken out.
 
-**Fix.** The untimed checks are back in `tests/known/test_fixed_*.py`. Nine timed ones are in `test_fixed_timed.py`, and run only with `MERIDIAN_TIMED=1`.
+**Fix.** The untimed checks are back in `tests/known/test_fixed_*.py`. Nine timed ones are in `lab/timed/test_deadlines.py`, and run only with `MERIDIAN_TIMED=1`.
 
 Of 23 originals, 22 passed on their one run, on two shared cores. `test_retiring_a_users_old_certificate_leaves_no_gap` failed beside another site, with 135 estimates lacking among eight subscribers, and passed
 alone. It is an open bug again. Its cause was not looked for.
@@ -19,7 +19,7 @@ alone. It is an open bug again. Its cause was not looked for.
 
 Another model read the tests that changed with the later fixes, and found thirteen looser than before.
 
-- Nine originals are back in `test_fixed_timed_faults.py`, and passed once on an idle machine. Like `test_fixed_timed.py`, it isn't part of CI.
+- Nine originals are back in `lab/timed/test_faults.py`, and passed once on an idle machine. Like `lab/timed/test_deadlines.py`, it isn't part of CI.
 - The original of the pushing device at `restart` still fails, with 39 estimates that lack it. Its replacement had looked only at the archive. It is a known issue again.
 - Two tests of spurs have their workload back, and one of them is a known issue.
 - Not put back: a real hold during a stalled unlink, which is now a unit test with a stub; exactly six turns each at the original workload, where one more or less is allowed; and the check that no false notice of unknown losses comes in `agreement_test.cpp`.

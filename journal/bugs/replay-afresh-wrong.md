@@ -8,6 +8,6 @@
 
 **Fix.** Frames that the archive marks, for their clock or their configuration, are left out and named. A new solver takes over the last one's switched branches, and the first takes those of the estimates just before the span.
 
-**Tests.** `test_estimating_afresh_*` in `known/test_fixed_models.py`, and `Replay.EstimatesAfreshWithoutAFrameOfADoubtfulConfiguration`.
+**Tests.** `test_estimating_afresh_*` in `lab/operating/test_models.py`, and `Replay.EstimatesAfreshWithoutAFrameOfADoubtfulConfiguration`.
 
 **Cost.** It reads 5 s of estimates first.

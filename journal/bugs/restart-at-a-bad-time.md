@@ -11,4 +11,4 @@ operator's, and the command went by the site as it had been at its start. `resum
 **Fix.** It waits for each role and cell in which any node is ready. Its own drain is in one change with a note of the restart, so it ends only such a one, and also those that an
 earlier run left. `resume` brings its folder up to date first.
 
-**Tests.** The four tests of `restart` and that of `resume`, in `known/test_fixed_procedures.py`.
+**Tests.** The four tests of `restart` and that of `resume`, in `lab/operating/test_procedures.py`.

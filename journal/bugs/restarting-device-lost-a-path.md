@@ -12,6 +12,6 @@ Trying again sooner than in a day was ruled out: each try costs a true one-clien
 
 **What is left.** See [quicker hang-ups](quick-hang-ups-lost-a-path.md).
 
-**Tests.** `test_a_device_that_has_restarted_a_few_times_keeps_both_paths` in `tests/known/test_fixed_devices.py`.
+**Tests.** `test_a_device_that_has_restarted_a_few_times_keeps_both_paths` in `tests/lab/devices/test_devices.py`.
 
 **Cost.** Two readers whose dials take over a second fight ten rounds longer.

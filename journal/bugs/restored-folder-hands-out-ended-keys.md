@@ -15,6 +15,6 @@ secrets are written again before bundling.
 
 **Dropped.** Leaving the ended file out of the bundle: `rsync --delete` would then take the working key from the station.
 
-**Tests.** `test_a_restored_folder_hands_out_no_ended_key` and the two tests of a backup beside it, in `known/test_fixed_procedures.py`.
+**Tests.** `test_a_restored_folder_hands_out_no_ended_key` and the two tests of a backup beside it, in `lab/operating/test_procedures.py`.
 
 **Left.** The bundles that come back with the backup are as old as it is until that command has run. The manual says to copy none before.

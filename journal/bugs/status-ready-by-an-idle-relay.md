@@ -10,4 +10,4 @@
 
 **Not fixed.** On a crowded machine `status` calls a starved node down. Within a bounded wait it looks the same as a frozen one.
 
-**Tests.** `tests/known/test_fixed_status.py`.
+**Tests.** `tests/lab/operating/test_status.py`.

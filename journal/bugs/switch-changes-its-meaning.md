@@ -10,6 +10,6 @@
 and the activation is refused. Guessing that the open one went would be wrong for a RAW case that drops circuit 2. Archived estimates name models by hash, so the old rule stays for steps from before the upgrade.
 A new action to mark the rule was rejected: agents of 0.2 read changes from their bundles, and pass over one with an unknown action.
 
-**Tests.** `site/branch_settings_test.cpp`, and three tests in `known/test_fixed_models.py`. The test of a dropped circuit had two equal ones, which is now refused; it has unequal ones, and the unit test has the refusal.
+**Tests.** `site/branch_settings_test.cpp`, and three tests in `lab/operating/test_models.py`. The test of a dropped circuit had two equal ones, which is now refused; it has unequal ones, and the unit test has the refusal.
 
 **Cost.** Loading a site unpacks each model on which a tap or a named circuit was set.

@@ -19,7 +19,7 @@ stayed in the future until the ledgers were deleted. A relay skipped everything 
 **Considered and dropped.** Refusing every step leaves a site that booted with slow clocks, or a suspended one, on the wrong time for good. Believing a step after a while only delays the jump. So the stations decide, and late frames,
 which a network can cause, only ever permit a step back. Letting two clocks of three move the time on the operator's word would let two wild ones raise the floors.
 
-**Tests.** `FalseClocks.*` in the seeded world, `Sequence.ADecisionOfTheFutureSkipsNothing`, and the relay's and the booting gateway's tests in tests/known/test_fixed_feeds.py.
+**Tests.** `FalseClocks.*` in the seeded world, `Sequence.ADecisionOfTheFutureSkipsNothing`, and the relay's and the booting gateway's tests in tests/lab/subscribers/test_feeds.py.
 
 **Cost.** A true step of all clocks is followed up to a second late, and first versions lack their frames meanwhile. While three clocks are refused, the time drifts with the steady clocks.
 

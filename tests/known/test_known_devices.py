@@ -4,8 +4,8 @@ import time
 
 from harness import wait_for
 from lab import USUAL_TIMES, estimates, firsts, following, lacks_a_station, promise
-from test_fixed_readers import edit_station
-from test_fixed_timed_faults import promise_no_filler_at_new_keys
+from devices.test_readers import edit_station
+from timed.test_faults import promise_no_filler_at_new_keys
 
 
 def test_stations_with_one_path_miss_no_estimate_at_a_plain_readers_new_certificate(lab):

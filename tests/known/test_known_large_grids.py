@@ -4,7 +4,7 @@ import re
 
 import pytest
 from lab import promise
-from test_fixed_large_grids import benchmark
+from estimates.test_large_grids import benchmark
 
 
 def test_estimates_stay_usable_through_a_real_event(lab):

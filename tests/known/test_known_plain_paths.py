@@ -5,7 +5,7 @@ import threading
 import time
 
 from lab import let_pass, promise, soon
-from test_fixed_plain_paths import remarks
+from devices.test_plain_paths import remarks
 
 
 def delay_second_path(lab, meter, seconds):

@@ -1,4 +1,4 @@
-"""As test_fixed_timed.py, for the operator's procedures, devices, stalled disks and wrong clocks."""
+"""As lab/timed/test_deadlines.py, for the operator's procedures, devices, stalled disks and wrong clocks."""
 
 import math
 import shutil
@@ -17,10 +17,10 @@ from link import Link
 from meter import next_frame
 from plain_device import DATA, START
 from shelves import RATE, start_archive
-from test_fixed_devices import INVALID, ask, next_valid_data, promise_archived, schedule, serve
-from test_fixed_devices import promise_both_paths_after_hang_ups
-from test_fixed_readers import start_forward, statuses_between
-from test_fixed_timed import pytestmark  # noqa: F401
+from devices.test_devices import INVALID, ask, next_valid_data, promise_archived, schedule, serve
+from devices.test_devices import promise_both_paths_after_hang_ups
+from devices.test_readers import start_forward, statuses_between
+from timed.test_deadlines import pytestmark  # noqa: F401
 
 
 def test_a_device_that_has_hung_up_in_quick_succession_keeps_both_paths(lab):

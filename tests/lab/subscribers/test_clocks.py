@@ -1,4 +1,4 @@
-"""Clients and nodes on a machine whose clock is wrong. These must pass."""
+"""Clients and nodes on a machine whose clock is wrong."""
 
 import os
 import subprocess

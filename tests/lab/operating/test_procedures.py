@@ -3,17 +3,15 @@
 import json
 import re
 import shutil
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import harness
 import pytest
 from circuit import chain, iso
 from harness import meridian, read_rows, wait_for, write_rows
 from http_client import Api
 from lab import USUAL_TIMES, edit_rows, estimates, let_pass, promise, soon, time_of
-from lab import built, rows_of
+from lab import rows_of
 
 
 def back_up(site):
@@ -311,20 +309,15 @@ def test_a_backup_from_before_a_node_and_a_station_were_added_can_issue_credenti
         assert list((backup / "bundles").rglob(name))
 
 
-def test_the_first_releases_watch_starts_once_a_model_has_limits(lab, monkeypatch):
-    released = built("released/0.1.0/build/meridian")
-    with monkeypatch.context() as patch:
-        patch.setattr(harness, "BINARY", released)
-        site = lab.simulated("--buses", 300)
+def test_a_model_with_limits_is_hidden_from_the_first_releases_subscribers(lab):
+    """They stop at a model that they can't read, but pass over a change that finishes an upgrade."""
+    site = lab.simulated("--buses", 300)
+    site.set_format(1)
     site.begin().run("upgrade")
-
-    def watch():
-        words = released, "watch", site.folder, "--seconds", "1"
-        return subprocess.run(words, capture_output=True, text=True, timeout=30)
-
     site.stage("limited", lambda model: write_rows(model / "limits.csv", [{"bus": 6, "p_max": 500}]))
-    site.change_model("model activate", "limited")
-    assert (done := watch()).returncode == 0 and "anchored" in done.stdout, done.stderr
+    changes = [file.read_bytes() for file in (site.folder / "changes").iterdir()]
+    [staging] = [change for change in changes if b"limited" in change]
+    assert b"0.2.x" in staging
 
 
 def test_a_staged_model_undoes_no_station_that_was_added_or_removed_since(lab):

@@ -6,7 +6,7 @@ from dataclasses import replace
 from circuit import LINE, TRUSTED, Circuit, behind_a_breaker, iso, tripped
 from harness import read_rows, wait_for, write_rows
 from lab import edit_rows, estimates, following, promise
-from test_fixed_values import statuses_of_the_load, trip_a_load_that_is_small_in_the_case
+from estimates.test_values import statuses_of_the_load, trip_a_load_that_is_small_in_the_case
 
 
 def test_the_trip_of_an_unmetered_load_outlasts_a_restart_of_all_estimators(lab):

@@ -122,6 +122,12 @@ class Site(Cluster):
         super().close()
         shutil.rmtree(self.folder, ignore_errors=True)
 
+    def set_format(self, number):
+        """Makes it a site of an earlier release, whose upgrade isn't finished."""
+        text, found = re.subn(r"(?m)^format = \d+", f"format = {number}", self.config.read_text())
+        assert found == 1
+        self.config.write_text(text)
+
     def role(self, *roles, cell=None):
         return [name for name, node in self.nodes.items()
                 if node["role"] in roles and cell in (None, node.get("cell", 1))]

@@ -13,7 +13,7 @@ from harness import BINARY, PATIENCE_S, ROOT, wait_for
 from http_client import Api
 from lab import time_of
 from meter import command, next_frame
-from test_fixed_console import open_console
+from subscribers.test_console import open_console
 
 RELEASED = BINARY.parent / "released" / "0.3.0"
 TAP = 1.05

@@ -1,4 +1,4 @@
-"""A plain device's frames are neither lost nor misread on their way to the archive. These must pass."""
+"""A plain device's frames are neither lost nor misread on their way to the archive."""
 
 import fcntl
 import signal
@@ -10,7 +10,7 @@ from circuit import chain
 from harness import wait_for
 from lab import edit_rows, estimates, let_pass, promise, rows_of, soon
 from plain_device import DATA, PlainDevice
-from test_fixed_devices import always, announce_a_change, never, promise_archived
+from devices.test_devices import always, announce_a_change, never, promise_archived
 
 
 def test_a_pdcs_held_frames_wait_for_room_on_their_way_to_the_stores(lab):

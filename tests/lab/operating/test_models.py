@@ -74,8 +74,8 @@ def test_an_open_breaker_is_remembered(lab, step):
             f"the bus behind it is at {abs(after.voltage[102]):.2f} pu, and is published as {last}")
 
 
-def test_an_open_breaker_outlasts_all_five_disks_beside_the_first_releases_stores(lab, monkeypatch):
-    grid, released = behind_a_breaker(24), built("released/0.1.0/build/meridian")
+def test_an_open_breaker_outlasts_all_five_disks_beside_the_last_releases_stores(lab, monkeypatch):
+    grid, released = behind_a_breaker(24), built("released/0.3.0/build/meridian")
     with monkeypatch.context() as patch:
         patch.setattr("harness.BINARY", released)
         site = lab.wired(grid, apart=[101])

@@ -1,4 +1,4 @@
-"""As test_fixed_timed.py, for new cuts, power cuts and starts."""
+"""As lab/timed/test_deadlines.py, for new cuts, power cuts and starts."""
 
 import signal
 import time
@@ -7,7 +7,7 @@ from circuit import chain, iso
 from harness import read_rows, wait_for
 from http_client import Api
 from lab import USUAL_TIMES, edit_rows, estimates, promise, soon, time_of
-from test_fixed_timed import pytestmark  # noqa: F401
+from timed.test_deadlines import pytestmark  # noqa: F401
 
 
 def site_before_a_cut(lab):

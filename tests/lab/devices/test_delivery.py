@@ -6,9 +6,9 @@ import pytest
 from harness import wait_for
 from http_client import Api, operator_token
 from lab import USUAL_TIMES, let_pass, next_second, promise, rows_of, soon
-from test_fixed_devices import always, announce_a_change, never, promise_archived
-from test_fixed_devices import promise_both_paths_after_hang_ups
-from test_fixed_readers import edit_station, remarks, site_whose_only_reader_is_cut_off
+from devices.test_devices import always, announce_a_change, never, promise_archived
+from devices.test_devices import promise_both_paths_after_hang_ups
+from devices.test_readers import edit_station, remarks, site_whose_only_reader_is_cut_off
 
 
 def test_a_device_that_has_hung_up_at_a_rivals_pace_keeps_both_paths(lab):

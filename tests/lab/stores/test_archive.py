@@ -9,7 +9,7 @@ import pytest
 from circuit import LINE, chain, iso
 from harness import wait_for
 from http_client import Api
-from lab import (Site, built, edit_rows, estimates, fake_time, following, let_pass, next_second, promise,
+from lab import (Site, edit_rows, estimates, fake_time, following, let_pass, next_second, promise,
                  rows_of, time_of)
 from meter import KilovoltMeter
 from shelves import RATE, WINDOW, blocks, sealed_window, start_archive
@@ -240,8 +240,8 @@ def test_a_store_that_stands_still_as_it_deletes_respects_a_hold(lab, calls):
     assert [file for file in still_there if not file.exists()] == []
 
 
-def test_frames_of_the_first_release_are_not_scaled_twice(lab, monkeypatch):
-    released, circuit = built("released/0.1.0/build/meridian"), chain(3)
+def test_frames_of_the_first_release_are_not_scaled_twice(lab):
+    circuit = chain(3)
     meter = KilovoltMeter(circuit, [1, 2, 3], 10)
     lab.callback(meter.close)
     tables = circuit.write(lab.folder / "model", columns=lambda station: {"address": meter.address})
@@ -253,15 +253,13 @@ def test_frames_of_the_first_release_are_not_scaled_twice(lab, monkeypatch):
         truths = {str(station): abs(circuit.readings(station)["V"]) for station in meter.stations}
         return {row["station"]: round(float(row["magnitude"]) / truths[row["station"]], 2) for row in rows}
 
-    with monkeypatch.context() as patch:
-        for module in "harness", "lab":
-            patch.setattr(f"{module}.BINARY", released)
-        site = Site(lab, *tables)
-        site.meters = {1: meter}
-        start_archive(site)
-        span = wait_for(lambda: errors(site, span := let_pass(1)) and span, "frames")
-        assert errors(site, span)["1"] == 1
-        site.kill(*site.running)
+    site = Site(lab, *tables)
+    site.set_format(1)
+    site.meters = {1: meter}
+    start_archive(site)
+    span = wait_for(lambda: errors(site, span := let_pass(1)) and span, "frames")
+    assert errors(site, span)["1"] == 1
+    site.kill(*site.running)
     site.begin()
     assert errors(site, span) == {"1": 1, "2": 1, "3": 1.01}
     site.run("upgrade")

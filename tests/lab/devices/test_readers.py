@@ -1,4 +1,4 @@
-"""Plain devices and `forward` through restarts, wrong clocks and changes of the site. These must pass."""
+"""Plain devices and `forward` through restarts, wrong clocks and changes of the site."""
 
 import subprocess
 import time
@@ -9,7 +9,7 @@ from harness import BINARY, wait_for
 from lab import FIRST_GROUP, edit_rows, let_pass, next_second, promise, rows_of, soon
 from meter import next_frame
 from plain_device import START, PlainDevice
-from test_fixed_devices import INVALID, always, ask, never, promise_archived, schedule
+from devices.test_devices import INVALID, always, ask, never, promise_archived, schedule
 
 
 def edit_station(number, edit):

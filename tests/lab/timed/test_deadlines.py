@@ -1,4 +1,4 @@
-"""Fixed bugs at their usual deadlines, on real programs. Run them with MERIDIAN_TIMED=1, on an idle machine.
+"""Fixed bugs at their usual deadlines, on real programs. Run them with `make test-timed`, on an idle machine.
 
 They count skips and seconds, which a busy machine costs too, so `make test` has only their untimed forms.
 """
@@ -24,8 +24,8 @@ from http_client import Api, operator_token
 from lab import USUAL_TIMES, estimates, firsts, following, is_whole, let_pass, promise, shell, soon, time_of
 from link import Link
 from plain_device import DATA
-from test_fixed_access import STATUS_REQUEST
-from test_fixed_feeds import gateway_feed, site_with_corrections, told_of, versions_lacked
+from operating.test_access import STATUS_REQUEST
+from subscribers.test_feeds import gateway_feed, site_with_corrections, told_of, versions_lacked
 
 pytestmark = pytest.mark.skipif("MERIDIAN_TIMED" not in os.environ, reason="it takes an idle machine")
 

@@ -1,4 +1,4 @@
-"""Reading devices and passing their frames on, under faults that need the lab. These must pass."""
+"""Reading devices and passing their frames on, under faults that need the lab."""
 
 import math
 import os

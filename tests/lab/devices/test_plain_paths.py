@@ -4,7 +4,7 @@ import time
 from collections import Counter
 
 from lab import let_pass, promise, rows_of, soon
-from test_fixed_devices import always, never
+from devices.test_devices import always, never
 
 
 def voltages(site, start, end):

@@ -1,4 +1,4 @@
-"""Which configuration, and which PMU, a device's frames are taken for. These must pass."""
+"""Which configuration, and which PMU, a device's frames are taken for."""
 
 import signal
 import time
@@ -9,7 +9,7 @@ import pytest
 from circuit import chain
 from harness import BINARY, wait_for
 from lab import edit_rows, let_pass, promise, rows_of
-from test_fixed_devices import always, never, promise_archived
+from devices.test_devices import always, never, promise_archived
 
 RELEASED = Path(BINARY).parent / "released" / "0.3.0" / "build" / "meridian"
 

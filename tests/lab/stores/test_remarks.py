@@ -6,8 +6,8 @@ import time
 import pytest
 from circuit import chain
 from lab import USUAL_TIMES, estimates, following, let_pass, next_second, promise, rows_of
-from test_fixed_devices import promise_archived
-from test_fixed_readers import remarks
+from devices.test_devices import promise_archived
+from devices.test_readers import remarks
 
 
 def late_share(site, station, span):

@@ -1,0 +1,1 @@
+from fixtures import lab, pytest_pyfunc_call, two_cores  # noqa: F401
