@@ -41,10 +41,17 @@ if nothing dated the change. That is a guess, but it now decides only whether a 
 | A change of the ids ahead starts that minute too | 4 of 3,000 |
 
 Our first guess at seed 7, that a moved block was simply not compared, was wrong. Most failures were a PDC that reorders PMUs of unequal size and gives the new configuration early. Other bytes then lie where the status words should be, so bit 10 can't be read.
-The four that are left push, and were also edited or restarted between the same two configurations. They are among the README's limits. Marking a minute more after every restart of a PDC should close them, and we judged that the worse trade.
+The last four pushed, and had also been edited or restarted between the same two configurations. The blocks had moved, and the early configuration moved them back, so it looked like no move.
 In the last three runs no seed had a needless remark. The committed test runs 40 seeds.
 
-Working through those seeds also showed a loss: an early configuration of another frame size left the frames until the switch with none that fitted. Such a configuration now waits for its first frame.
+We closed those by asking what shows that a configuration is in force. A PMU's own bit doesn't, since nothing says yet which block is its own. Now any PMU's bit 10 counts, which needs no history: up to the first block that
+moves, the status words are where both layouts have them. A PDC may raise only a later block's bit, so where blocks differ in size, anything that can hide a change also starts the minute. That costs such a PDC a minute of
+`configuration unconfirmed` after a restart.
+
+A harsher generator (up to four uneven PMUs, an edit every 25 s, and often only one of the moved PMUs announcing) then failed 3 of 300 seeds. Each time two PMUs changed places around a third and changed back, while the readers
+restarted. The rule for that lived in a reader's memory. Each sighting now carries the sums of the counts before and after its PMU, and the archive's reader applies the rule.
+
+Working through the first seeds also showed a loss: an early configuration of another frame size left the frames until the switch with none that fitted. Such a configuration now waits for its first frame.
 
 ## Costs
 

@@ -9,7 +9,6 @@
 #include "c37118/samples.hpp"
 #include "devices/session.hpp"
 #include "devices/station_split.hpp"
-#include "support/known.hpp"
 
 namespace meridian::devices {
 namespace {
@@ -331,8 +330,14 @@ TEST(Confirmation, GoodFramesBesideALongSilenceOrAWrongClockAreConfirmed) {
 // Edits with every habit of announcing them, restarts of the device and its readers, and events on the grid.
 class RandomHour {
  public:
-  explicit RandomHour(unsigned seed) : random_(seed), pushes_(one_in(2)), device(!pushes_, 1 + below(3)) {
-    for (Duration at = 2min; at < 55min; at += one_in(2) ? up_to(50s) : up_to(12min))
+  // A `restless` PDC has blocks of several sizes, and is reordered and edited about twice a minute.
+  explicit RandomHour(unsigned seed, bool restless = false)
+      : random_(seed),
+        is_restless_(restless),
+        pushes_(one_in(2)),
+        device(!pushes_, (restless ? 2 : 1) + below(3)) {
+    for (c37118::Pmu& pmu : device.stream.pmus) pmu.format.float_frequency ^= restless && one_in(2);
+    for (Duration at = 2min; at < 55min; at += restless || one_in(2) ? up_to(50s) : up_to(12min))
       plan_.emplace(at, [this] { one_in(6) ? restart_device() : edit(); });
     for (Duration at = 1min; at < 55min; at += up_to(3min))
       plan_.emplace(at, [this] { device.level = 0.5 + 0.1 * below(6); });
@@ -361,7 +366,7 @@ class RandomHour {
     ++pmu.change_count;
     if (one_in(5)) {
       pmu.format.float_frequency = !pmu.format.float_frequency;
-    } else if (one_in(5)) {
+    } else if (one_in(is_restless_ ? 2 : 5)) {
       ++other.change_count;
       std::swap(pmu, other);
     } else {
@@ -379,6 +384,7 @@ class RandomHour {
       if (pmu.change_count != std::ranges::find(device.stream.pmus, pmu.id, &c37118::Pmu::id)->change_count)
         ids.push_back(pmu.id);
     }
+    if (is_restless_ && one_in(2)) ids = {ids[below(static_cast<int>(ids.size()))]};
     const Duration span = up_to(40s);
     const auto announce = [=, this] {
       for (const std::uint16_t id : ids)
@@ -418,7 +424,7 @@ class RandomHour {
   }
 
   std::mt19937 random_;
-  bool pushes_;
+  bool is_restless_, pushes_;
   bool is_editing_ = false;
   std::multimap<Duration, std::function<void()>> plan_;
   std::vector<Duration> causes_;
@@ -447,12 +453,43 @@ TEST(Confirmation, UnderRandomEditsEveryMisreadRowHasARemarkAndNoneFarFromAnEdit
 }
 
 // The four of the first 3,000 seeds in which a PDC reorders its PMUs just after another edit or a restart.
-TEST(Confirmation, DISABLED_MarksAnEarlyReorderingThatFollowsAnotherEdit) {
-  PROMISE();
+TEST(Confirmation, MarksAnEarlyReorderingThatFollowsAnotherEdit) {
   for (const unsigned seed : {1553, 1734, 2014, 2069}) {
     const auto is_unmarked = [](const Substation::Row& row) { return row.is_wrong && !row.has_remark; };
     EXPECT_EQ(std::ranges::count_if(RandomHour(seed).device.rows(), is_unmarked), 0) << seed;
   }
+}
+
+TEST(Confirmation, EveryMisreadRowOfARestlessPdcHasARemark) {
+  for (const unsigned seed : {0, 1, 2, 3, 4, 5, 24, 105, 119}) {  // The last three shift a bystander.
+    const auto is_unmarked = [](const Substation::Row& row) { return row.is_wrong && !row.has_remark; };
+    EXPECT_EQ(std::ranges::count_if(RandomHour(seed, true).device.rows(), is_unmarked), 0) << seed;
+  }
+}
+
+TEST(Confirmation, APdcThatCountsAnEditForAllItsPmusMarksOnlyTheEditedOne) {
+  Substation device(false, 5);
+  for (int count = 0; count < 3; ++count) {
+    device.describe();
+    device.run(10s);
+    device.rescale(1.01, 0);
+    for (c37118::Pmu& pmu : device.stream.pmus) ++pmu.change_count;
+  }
+  EXPECT_EQ(device.verdicts(3), "0 confirmed, 20 provisional");
+}
+
+TEST(Confirmation, AFirstConfigurationMayBeAnEarlyReordering) {
+  Substation device(false, 2);
+  device.described = device.stream;
+  std::swap(device.stream.pmus[0], device.stream.pmus[1]);
+  device.announces_until[1] = 5s;
+  for (int count = 0; count < 3; ++count) {
+    device.describe();
+    device.run(5s);
+    device.stream = *device.described;
+    device.run(5s);
+  }
+  EXPECT_EQ(device.verdicts(), "0 unconfirmed, 10 confirmed, 20 provisional");
 }
 
 }  // namespace

@@ -90,7 +90,3 @@ def test_errors_within_the_standard_get_no_channel_named(lab):
 
 def test_a_bend_with_no_signed_station_costs_few_honest_channels(lab):
     unit(lab, "estimation", "CostFewHonestChannelsInABendWhereNoStationSigns")
-
-
-def test_a_pdcs_early_reordering_after_another_edit_is_marked(lab):
-    unit(lab, "devices", "MarksAnEarlyReorderingThatFollowsAnotherEdit")

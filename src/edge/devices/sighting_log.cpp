@@ -17,25 +17,32 @@ void SightingLog::on_configuration(Duration now, const c37118::Configuration& co
   const std::vector<std::size_t> offsets = block_offsets_of(configuration);
   const auto bytes = static_cast<std::uint16_t>(c37118::data_frame_bytes(configuration));
   const std::vector<frames::Sighting> before = std::exchange(latest_.pmus, {});
-  // Blocks can have moved and moved back between any two PMUs that have each counted two changes.
-  std::size_t first_recounted = offsets.size(), last_recounted = 0;
-  for (std::size_t index = 0; index < std::min(before.size(), offsets.size()); ++index) {
-    if (static_cast<std::uint16_t>(configuration.pmus[index].change_count - before[index].change_count) <= 1)
-      continue;
-    first_recounted = std::min(first_recounted, last_recounted = index);
+  std::uint16_t counts_ahead = 0, counts_behind = 0, count_pattern = 0;
+  for (const c37118::Pmu& pmu : configuration.pmus) {
+    counts_behind += pmu.change_count;
+    count_pattern = count_pattern * 251 + pmu.change_count - configuration.pmus[0].change_count;
   }
   bits_.resize(offsets.size());
+  const bool is_uneven = std::ranges::any_of(configuration.pmus, [&](const c37118::Pmu& pmu) {
+    return c37118::block_bytes(pmu) != c37118::block_bytes(configuration.pmus[0]);
+  });
   std::uint16_t ids_ahead = 0;
   for (std::size_t index = 0; index < offsets.size(); ++index) {
     // One that is still untold has no frame after it, so this takes its place.
     const bool inherits_signs = awaits_a_frame_ && index < before.size() && before[index].follows_two_signs;
-    latest_.pmus.push_back({.change_count = configuration.pmus[index].change_count,
-                            .follows_two_signs = std::exchange(bits_[index].falls, 0) > 1 || resizes_ > 1 ||
-                                                 inherits_signs ||
-                                                 (first_recounted < index && index < last_recounted),
-                            .ids_ahead = ids_ahead,
-                            .offset = static_cast<std::uint16_t>(offsets[index]),
-                            .stream_frame_bytes = bytes});
+    const std::uint16_t count = configuration.pmus[index].change_count;
+    counts_behind -= count;
+    latest_.pmus.push_back(
+        {.change_count = count,
+         .follows_two_signs = std::exchange(bits_[index].falls, 0) > 1 || resizes_ > 1 || inherits_signs,
+         .ids_ahead = ids_ahead,
+         .offset = static_cast<std::uint16_t>(offsets[index]),
+         .stream_frame_bytes = bytes,
+         .is_uneven = is_uneven,
+         .counts_ahead = counts_ahead,
+         .counts_behind = counts_behind,
+         .count_pattern = count_pattern});
+    counts_ahead += count;
     ids_ahead += configuration.pmus[index].id + 1;
   }
   latest_.at = now;
@@ -97,10 +104,9 @@ void SightingLog::follow_signs(ByteView frame) {
 
 void SightingLog::close_frames(Instant time, bool may_skip_a_repeat) {
   awaits_a_frame_ = false;
-  for (std::size_t index = 0; index < latest_.pmus.size(); ++index) {
-    frames::Sighting& pmu = latest_.pmus[index];
-    pmu.announces = bits_[index].is_up || frame_bytes_ != pmu.stream_frame_bytes;
-  }
+  const bool is_any_up = std::ranges::any_of(bits_, &Bit::is_up);
+  for (frames::Sighting& pmu : latest_.pmus)
+    pmu.announces = is_any_up || frame_bytes_ != pmu.stream_frame_bytes;
   if (const std::optional<Reading> before = std::exchange(before_a_step_, {})) {
     tell(time_after(*before));
   } else if (may_skip_a_repeat && latest_.at - told_.at < repeats_within &&

@@ -1,6 +1,6 @@
 #include "frames/confirmation.hpp"
 
-#include <ranges>
+#include <algorithm>
 
 namespace meridian::frames {
 namespace {
@@ -19,32 +19,42 @@ bool has_moved(const Sighting& from, const Sighting& until) {
 
 // One change can't have been undone, and some devices count each new position of their receiver.
 bool may_hide_a_change(const Sighting& from, const Sighting& until) {
-  return static_cast<std::uint16_t>(until.change_count - from.change_count) > 1 ||
-         from.ids_ahead != until.ids_ahead;
+  const auto is_recounted = [&](std::uint16_t Sighting::* count) {
+    return static_cast<std::uint16_t>(until.*count - from.*count) > 1;
+  };
+  // Two PMUs that change places shift those between them. A PDC may count one edit for all its PMUs alike.
+  const bool may_have_shifted = is_recounted(&Sighting::counts_ahead) &&
+                                is_recounted(&Sighting::counts_behind) &&
+                                from.count_pattern != until.count_pattern;
+  return is_recounted(&Sighting::change_count) || may_have_shifted || from.ids_ahead != until.ids_ahead ||
+         until.follows_two_signs;
 }
 
 // A device may give a new configuration first, and go over to it only as bit 10 falls. No announcement is
 // that early, so a bit that stays up for good does no lasting harm. `seen` ends with the sighting in
 // question.
 bool is_in_force(std::span<const Seen> seen, const StationConfiguration& configuration) {
-  const Sighting& last = seen.back().sighting;
-  Instant later = last.time;
-  for (const Seen& earlier : std::views::reverse(seen)) {
-    const Sighting& sighting = earlier.sighting;
-    if (!agrees(earlier, configuration) || has_moved(sighting, last) || may_hide_a_change(sighting, last) ||
-        std::exchange(later, sighting.time) - sighting.time > sightings_apart_max)
-      return false;
-    if (!sighting.announces || last.time - sighting.time >= sightings_apart_max) return true;
+  const Instant last = seen.back().sighting.time;
+  for (std::size_t index = seen.size() - 1; agrees(seen[index], configuration); --index) {
+    const Sighting& until = seen[index].sighting;
+    if (!until.announces || last - until.time >= sightings_apart_max) return true;
+    if (index == 0) break;
+    const Sighting& from = seen[index - 1].sighting;
+    if (has_moved(from, until) || may_hide_a_change(from, until) ||
+        until.time - from.time > sightings_apart_max)
+      break;
   }
   return false;
 }
 
-// Until the device goes over to a new layout, other bytes lie where this PMU's bit 10 should.
-bool has_just_moved(std::span<const Seen> seen) {
+// Until the device goes over to a new layout, other bytes lie where this PMU's bit 10 should. The layout
+// may be new though it looks like the last, if there can have been another between them.
+bool may_just_have_moved(std::span<const Seen> seen) {
   const Instant since = seen.back().sighting.time - announcement_time;
   for (std::size_t index = seen.size() - 1; index > 0 && seen[index].sighting.time > since; --index) {
     const Sighting &from = seen[index - 1].sighting, &until = seen[index].sighting;
-    if ((has_moved(from, until) || from.ids_ahead != until.ids_ahead) &&
+    if ((has_moved(from, until) || from.ids_ahead != until.ids_ahead ||
+         (until.is_uneven && may_hide_a_change(from, until))) &&
         until.time - from.time <= sightings_apart_max)
       return true;
   }
@@ -65,14 +75,12 @@ Confirmation judge_at(Instant time, std::span<const Seen> seen, const StationCon
   if (!has_before) return unconfirmed;
   const Sighting& from = earlier.back().sighting;
   if (has_after && has_moved(from, next->sighting)) return contradicted;
-  if (!is_in_force(earlier, configuration) || has_just_moved(earlier)) return unconfirmed;
+  if (!is_in_force(earlier, configuration) || may_just_have_moved(earlier)) return unconfirmed;
   if (!has_after)
     return now - from.time > sightings_apart_max + sighting_saved_within ? unconfirmed : provisional;
   const Sighting& until = next->sighting;
-  return may_hide_a_change(from, until) || until.follows_two_signs ||
-                 until.time - from.time > sightings_apart_max
-             ? unconfirmed
-             : confirmed;
+  return may_hide_a_change(from, until) || until.time - from.time > sightings_apart_max ? unconfirmed
+                                                                                        : confirmed;
 }
 
 }  // namespace

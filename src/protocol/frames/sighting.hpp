@@ -16,14 +16,20 @@ constexpr Duration sightings_apart_max = 130s;
 struct Sighting {
   Instant time;  // By the device's clock. Frames with this stamp or a later one came after it.
   std::uint16_t change_count = 0;
-  // Status bit 10 is up, or the frames have another size, so the device may not yet go by this configuration.
+  // A status bit 10 is up, or the frames have another size, so the device may not yet go by this
+  // configuration. Any PMU's bit counts: until then, nothing says which block is whose.
   bool announces = false;
   // Since the reader's last sighting, the stream has told of two changes that this PMU may not count.
   bool follows_two_signs = false;
   // Where the PMU was in the device's stream: a sum over the ids before it, and its block's place in a data
   // frame.
   std::uint16_t ids_ahead = 0, offset = 0, stream_frame_bytes = 0;
-  MERIDIAN_FIELDS(change_count, announces, follows_two_signs, ids_ahead, offset, stream_frame_bytes)
+  // The stream's blocks differ in size, so in another order their status words would lie elsewhere.
+  bool is_uneven = false;
+  // Sums of the change counts of the PMUs before it and after it, and a tag of how the counts differ.
+  std::uint16_t counts_ahead = 0, counts_behind = 0, count_pattern = 0;
+  MERIDIAN_FIELDS(change_count, announces, follows_two_signs, ids_ahead, offset, stream_frame_bytes,
+                  is_uneven, counts_ahead, counts_behind, count_pattern)
 };
 
 // As a C37.118 header frame.
@@ -31,7 +37,7 @@ Bytes encode_sighting(const StationConfiguration& configuration, const Sighting&
 std::optional<Sighting> decode_sighting(ByteView frame);
 
 constexpr std::string_view sighting_label = "seen 1";
-constexpr std::size_t sighting_bytes = c37118::frame_bytes_min + sighting_label.size() + 10;
+constexpr std::size_t sighting_bytes = c37118::frame_bytes_min + sighting_label.size() + 17;
 
 // Quick, and false for every data frame.
 inline bool is_sighting(ByteView frame) {
