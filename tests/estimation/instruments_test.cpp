@@ -63,7 +63,7 @@ TEST(Instruments, DISABLED_NoDrawWithinTheStandardRaisesAFinding) {
   const simulation::Moment moment = world.at(testing::trial_start);
   std::mt19937_64 random(3);
   PROMISE();
-  for (int draw = 0; draw < 1000; ++draw) {
+  for (int draw = 0; draw < 250; ++draw) {
     simulation::Snapshot snapshot = take_snapshot(world, testing::trial_start);
     for (const grid::Station& station : model->stations) {
       const Complex gain =

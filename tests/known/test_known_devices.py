@@ -2,12 +2,14 @@
 
 import time
 
+import pytest
 from harness import wait_for
 from lab import USUAL_TIMES, estimates, firsts, following, lacks_a_station, promise
 from devices.test_readers import edit_station
 from timed.test_faults import promise_no_filler_at_new_keys
 
 
+@pytest.mark.race
 def test_stations_with_one_path_miss_no_estimate_at_a_plain_readers_new_certificate(lab):
     site = lab.wired(paths=1, rate=60, **USUAL_TIMES).begin()
     site.run("credential renew", "concentrator-1")
@@ -19,6 +21,7 @@ def test_stations_with_one_path_miss_no_estimate_at_a_plain_readers_new_certific
     promise(not lacking, f"{lacking} estimates lack stations")
 
 
+@pytest.mark.race
 def test_a_station_with_one_concentrator_misses_no_estimate_at_its_new_certificate(lab):
     site = lab.wired(by_agent=[1], rate=60, **USUAL_TIMES)
     edit_station(1, lambda row: {"paths": 1, "concentrators": "concentrator-1"})(site.folder)
