@@ -68,6 +68,6 @@ To drop the rule at once would have stopped lone devices in mid-upgrade, and the
 
 ## Three faults that a tester found
 
-- **Held frames reached the disk every 10 s**, and killing both readers lost 3.6 s of them. They are now saved every 0.5 s, as far as 4 MB and 40 files a second allow, and every 10 s at worst. Those rates are chosen, not measured. A large PDC's long hold thus still risks 10 s. An appended log would close that, but needs a new file format.
+- **Held frames reached the disk every 10 s**, and killing both readers lost 3.6 s of them. They are now saved every 0.5 s, as far as 4 MB and 40 files a second allow, and every 10 s at worst. Those rates are chosen, not measured. A large PDC's long hold thus still risks 10 s. [An appended log](held-frames.md) has since closed that.
 - **One frame stamped far ahead left a sighting in the future**, which confirmed frames after a later silent edit. The sighting made at a forward step now has `follows_two_signs`, so it opens a bracket and confirms none that it closes. The cost is that good frames between it and the sighting before read `configuration unconfirmed`.
 - **A reader that missed an edit put confirmed frames in conflict**, by archiving them under its old configuration too. The archive's readers now take a contradicted copy for a repeat if the same bytes are confirmed under another configuration.

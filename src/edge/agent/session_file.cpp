@@ -1,5 +1,7 @@
 #include "agent/session_file.hpp"
 
+#include <set>
+
 #include "agent/boot_clock.hpp"
 #include "base/log.hpp"
 
@@ -8,9 +10,6 @@ namespace {
 
 constexpr std::uint32_t format = 1;
 constexpr Duration recent_within = 10s;
-
-// In place of a time on the steady clock of another boot.
-constexpr devices::Arrival arrival_before_boot{.live = false, .doubt = std::chrono::days{30}};
 
 struct Saved {
   std::uint32_t format = 0;
@@ -25,23 +24,45 @@ struct Saved {
                   passed_a_step, memory.needs_pmu_ids)
 };
 
+// The file's frames are among the logged ones, or came after them.
+void add_to(devices::Session::Memory& logged, devices::Session::Memory saved) {
+  if (logged.held.empty()) return void(logged = std::move(saved));
+  logged.needs_pmu_ids |= saved.needs_pmu_ids;
+  std::set<std::string_view> known;
+  for (const devices::KeptFrame& kept : logged.held) known.insert(as_text(kept.frame));
+  std::erase_if(saved.held,
+                [&](const devices::KeptFrame& kept) { return known.contains(as_text(kept.frame)); });
+  std::ranges::move(saved.held, std::back_inserter(logged.held));
+}
+
 }  // namespace
 
-void SessionFile::restore(devices::DeviceReader& reader, bool may_go_on) {
+void date_before_boot(std::span<devices::KeptFrame> frames) {
+  for (devices::KeptFrame& kept : frames) kept.arrival = {.live = false, .doubt = std::chrono::days{30}};
+}
+
+void SessionFile::restore(devices::DeviceReader& reader, bool may_go_on, devices::Session::Memory logged) {
   for (const char* left_by_0_3 : {"unconfirmed-0", "unconfirmed-1"}) remove_file(prefix_ + left_by_0_3);
+  bool is_known = !logged.held.empty();
+  bool has_just_ended = false;
   try {
     const station::ClockReading clock = read_boot_clock();
     const std::optional<Bytes> content = disk_.read_whole(file_name_);
-    if (!content) return;
-    auto saved = decode<Saved>(*content);
-    if (saved.format != format || saved.stream_name != stream_name_) return;
-    if (saved.at.boot != clock.boot) {
-      for (devices::KeptFrame& kept : saved.memory.held) kept.arrival = arrival_before_boot;
+    Saved saved = content ? decode<Saved>(*content) : Saved{};
+    if (saved.format == format && saved.stream_name == stream_name_) {
+      if (saved.at.boot != clock.boot) date_before_boot(saved.memory.held);
+      has_just_ended =
+          saved.is_last && saved.at.boot == clock.boot && clock.time - saved.at.time < recent_within;
+      add_to(logged, std::move(saved.memory));
+      is_known = true;
     }
-    reader.recall(saved.memory, may_go_on && saved.is_last && saved.at.boot == clock.boot &&
-                                    clock.time - saved.at.time < recent_within);
   } catch (const Error& error) {
     log::warn("the file '{}' is of no use: {}", file_name_, error.what());
+  }
+  try {
+    if (is_known) reader.recall(logged, may_go_on && has_just_ended);
+  } catch (const Error& error) {
+    log::warn("what was kept of device {} is of no use: {}", stream_name_, error.what());
   }
 }
 

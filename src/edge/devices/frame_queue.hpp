@@ -14,22 +14,30 @@ class FrameQueue {
   std::size_t push(ByteView frame, const Arrival& arrival, std::size_t bytes_max) {
     bytes_.insert(bytes_.end(), frame.begin(), frame.end());
     entries_.push_back({std::ssize(frame), arrival});
+    ++pushed_;
     std::size_t dropped = 0;
     for (; bytes_.size() > bytes_max; ++dropped, entries_.pop_front())
       bytes_.erase(bytes_.begin(), bytes_.begin() + entries_.front().bytes);
     return dropped;
   }
 
-  [[nodiscard]] std::vector<KeptFrame> frames() const {
-    std::vector<KeptFrame> frames;
-    frames.reserve(size());
-    for (auto begin = bytes_.begin(); const auto& [bytes, arrival] : entries_) {
-      frames.push_back({{begin, begin + bytes}, arrival});
-      begin += bytes;
+  // Without the first `skipped` of all that were ever pushed.
+  [[nodiscard]] std::vector<KeptFrame> frames(std::uint64_t skipped = 0) const {
+    std::vector<KeptFrame> frames(std::min(size(), pushed_ - skipped));
+    auto end = bytes_.end();
+    auto entry = entries_.rbegin();
+    for (auto kept = frames.rbegin(); kept != frames.rend(); ++kept, ++entry) {
+      *kept = {{end - entry->bytes, end}, entry->arrival};
+      end -= entry->bytes;
     }
     return frames;
   }
-  std::vector<KeptFrame> take() { return std::exchange(*this, {}).frames(); }
+  std::vector<KeptFrame> take() {
+    const FrameQueue taken = std::exchange(*this, {});
+    pushed_ = taken.pushed_;
+    return taken.frames();
+  }
+  [[nodiscard]] std::uint64_t pushed() const { return pushed_; }
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
 
  private:
@@ -40,6 +48,7 @@ class FrameQueue {
 
   std::deque<std::uint8_t> bytes_;
   std::deque<Entry> entries_;
+  std::uint64_t pushed_ = 0;
 };
 
 }  // namespace meridian::devices

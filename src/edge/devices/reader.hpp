@@ -56,7 +56,7 @@ class DeviceReader {
   [[nodiscard]] std::string trouble() const;
 
   // For a reader of a later process, which recalls it before its loop runs. That throws Malformed.
-  [[nodiscard]] Session::Memory memory() const { return session_.memory(); }
+  [[nodiscard]] Session::Memory memory(std::uint64_t skipped = 0) const { return session_.memory(skipped); }
   void recall(const Session::Memory& memory, bool unbroken) { session_.recall(memory, unbroken); }
   [[nodiscard]] bool has_inherited_a_port() const { return inherited_.datagrams.descriptor() >= 0; }
   void require_pmu_ids() { session_.require_pmu_ids(); }
@@ -64,6 +64,7 @@ class DeviceReader {
   [[nodiscard]] bool is_sighted() const { return session_.is_sighted(); }
   void set_sightings_saved(bool saved) { session_.set_sightings_saved(saved); }
   [[nodiscard]] std::size_t frames_held() const { return session_.frames_held(); }
+  [[nodiscard]] std::uint64_t frames_ever_held() const { return session_.frames_ever_held(); }
 
   // Before it is let go: only the device's next configuration can confirm its last frames.
   void confirm() {

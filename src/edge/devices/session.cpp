@@ -45,11 +45,11 @@ void Session::leave(Duration now, bool may_stop) {
                    now - *data_at_ < silence_allowed(ours_within));
 }
 
-Session::Memory Session::memory() const {
+Session::Memory Session::memory(std::uint64_t skipped) const {
   const c37118::Stamp stamp =
       is_sighted_ && are_sightings_saved_ ? frames::stamp_for_sighted_stream(stream_id_) : c37118::Stamp{};
   return {configuration_ ? c37118::encode_configuration_frames(*configuration_, stamp) : Bytes{},
-          held_.frames(), needs_pmu_ids_};
+          held_.frames(skipped), needs_pmu_ids_};
 }
 
 void Session::recall(const Memory& memory, bool unbroken) {

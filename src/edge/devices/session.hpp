@@ -40,7 +40,8 @@ class Session {
   void leave(Duration now, bool may_stop);
   // Its owner sends those that fall due between the calls here.
   Commands& commands() { return conversation_.commands(); }
-  [[nodiscard]] Memory memory() const;  // Throws Error.
+  // Without the first `skipped` of the frames that it has ever held. Throws Error.
+  [[nodiscard]] Memory memory(std::uint64_t skipped = 0) const;
   // Before `start`. `unbroken` if no frame can have been missed since. Throws Malformed.
   void recall(const Memory& memory, bool unbroken);
   void on_frame(Duration now, const c37118::Header& header, ByteView frame);
@@ -69,6 +70,7 @@ class Session {
     return c37118::time_of(header.stamp, configuration_->time_base);
   }
   [[nodiscard]] std::size_t frames_held() const { return held_.size(); }
+  [[nodiscard]] std::uint64_t frames_ever_held() const { return held_.pushed(); }
   [[nodiscard]] std::size_t data_frame_bytes() const { return data_frame_bytes_; }
 
  private:

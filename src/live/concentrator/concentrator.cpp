@@ -63,6 +63,7 @@ class Concentrator final : public node::Node {
   void on_stop() override {
     if (devices_) devices_->on_stop();
     intake_.saver().on_stop();
+    if (devices_) devices_->finish();
   }
 
   void on_link_up(Instant now, node::Peer peer) override {
@@ -335,7 +336,8 @@ class Concentrator final : public node::Node {
     for (const auto& station : stations_) prefetch_object(*station);
     if (devices_)
       devices_->tick(now, feed_.reaches_a_cell(now),
-                     feed_.replicas_reached(now) == 0 && !intake_.replicator().can_save());
+                     feed_.replicas_reached(now) == 0 && !intake_.replicator().can_save(),
+                     intake_.saver().is_spool_behind());
     if (interval_ % intervals_a_loss_report == 0) report_losses();
     intake_.taps().tick();
     intake_.review_clock(now, stations_);

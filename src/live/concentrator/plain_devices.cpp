@@ -185,7 +185,7 @@ bool PlainDevices::may_owe_frames(const Stream& stream) {
          net::steady_clock() - stream.dropped->first < patience;
 }
 
-void PlainDevices::tick(Instant now, bool reaches_estimators, bool cut_off) {
+void PlainDevices::tick(Instant now, bool reaches_estimators, bool cut_off, bool is_spool_behind) {
   if (is_stopping_) return;
   ticked_at_ = now;
   release();
@@ -218,7 +218,7 @@ void PlainDevices::tick(Instant now, bool reaches_estimators, bool cut_off) {
       continue;
     wanted ? start_reading(name, stream) : stop_reading(name, stream);
   }
-  memories_.tick();
+  memories_.tick(is_spool_behind || !released_.empty());
   arm_watchdog();
 }
 
@@ -230,7 +230,6 @@ void PlainDevices::on_stop() {
   watchdog_.reset();
   streams_.clear();
   release();
-  memories_.finish();
 }
 
 // The next reader may start too late for that, or find that the device has been changed meanwhile.

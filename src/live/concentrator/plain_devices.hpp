@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "concentrator/device_memories.hpp"
+#include "concentrator/plain/device_memories.hpp"
 #include "concentrator/sources/stand_in_votes.hpp"
 #include "concentrator/sources/tenure.hpp"
 #include "devices/reader.hpp"
@@ -37,8 +37,9 @@ class PlainDevices {
   void set_roster(const site::Site& site, Slot earliest, Slot latest);
   StandInVotes& votes() { return votes_; }
   // Every 50 ms or so. `cut_off` if it reaches no estimator, and too few stores.
-  void tick(Instant now, bool reaches_estimators, bool cut_off);
-  void on_stop();  // As in Node. It runs the loop for a moment more.
+  void tick(Instant now, bool reaches_estimators, bool cut_off, bool is_spool_behind);
+  void on_stop();                        // As in Node. It runs the loop for a moment more.
+  void finish() { memories_.finish(); }  // After that, when the spool has been written. It blocks.
 
   [[nodiscard]] std::size_t frames_released() const { return released_.size(); }  // And waiting for room.
   // The streams that it should read and can't, as a JSON array.

@@ -3,8 +3,9 @@
 import time
 from collections import Counter
 
-from lab import let_pass, promise, rows_of, soon
 from devices.test_devices import always, never
+from lab import let_pass, promise, rows_of, soon
+from plain_device import DATA
 
 
 def voltages(site, start, end):
@@ -57,6 +58,32 @@ def test_held_frames_outlast_the_death_of_both_their_readers(lab):
     soon(lambda: not site.lacking(1, *span), 5)
     lacking = site.lacking(1, *span)
     promise(not lacking, f"{lacking} of 20 frames that both had read 2 s before are not in the archive")
+
+
+def test_a_long_holds_newest_frames_reach_the_disk_within_a_second(lab):
+    site = lab.wired().begin()
+    meter, readers = site.meters[1], ["concentrator-1", "concentrator-2"]
+    site.kill("concentrator-3")  # As a stand-in it would hold only a few frames.
+    # As many bytes as a large PDC sends in ten seconds. They fit no configuration, and so go no further.
+    ballast = [meter._frame(DATA, 0, bytes(60_000))] * 250
+    data = meter._data
+
+    def with_ballast(number):
+        meter._clients.update(dict.fromkeys(meter._clients, True))  # It never pauses to be asked.
+        frames, ballast[:25] = b"".join(ballast[:25]), []
+        return frames + data(number)
+
+    meter.describes, meter._data = never, with_ballast
+    assert soon(lambda: not ballast, 10)
+    spans = []
+    for pause in (1, 1, 3):
+        time.sleep(pause)
+        spans.append(let_pass(1))
+        site.restart(*readers)
+    meter.describes = always
+    soon(lambda: not any(site.lacking(1, *span) for span in spans), 15)
+    lacking = sum(site.lacking(1, *span) for span in spans)
+    promise(not lacking, f"{lacking} of 30 frames that were read a second before are not in the archive")
 
 
 def test_one_frame_with_a_stamp_ahead_confirms_none_across_a_later_edit(lab):

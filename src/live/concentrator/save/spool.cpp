@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/log.hpp"
+#include "concentrator/save/hashed_records.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -26,17 +27,6 @@ constexpr Duration refused_for_max = 15min;
 constexpr int refused_passes_max = 100;
 
 std::string prefix_of(int format) { return fmt::format("waiting-{}-", format); }
-
-// The cause of its failure, or nothing.
-template <class Work>
-std::string try_on_disk(const Work& work) {
-  try {
-    work();
-    return {};
-  } catch (const DiskError& error) {
-    return error.what();
-  }
-}
 
 void sync_files(Disk& disk, const std::set<std::string>& names) {
   for (const std::string& name : names) {
@@ -234,7 +224,7 @@ void Spool::load(Page& page) {
           page.due = host_.steady_time() + read_retry_interval;
           return log::warn("the file '{}' can't be read: {}", page.name, failure);
         }
-        const std::size_t records = count_spool_records(content);
+        const std::size_t records = count_hashed_records(content);
         if (!std::exchange(page.is_counted, true)) {
           page.waits.assign(page.waiting = records, true);
           disk_bytes_ += page.written_bytes = content.size();

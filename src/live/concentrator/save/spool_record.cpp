@@ -1,6 +1,6 @@
 #include "concentrator/save/spool_record.hpp"
 
-#include <xxhash.h>
+#include "concentrator/save/hashed_records.hpp"
 
 namespace meridian::concentrator {
 
@@ -14,16 +14,15 @@ void write_spool_record(Bytes& out, const SpoolRecord& record, SpoolConfiguratio
   writer(configuration.station, configuration.tag, is_first ? ByteView(configuration.frame) : ByteView{},
          record.frame, record.filing);
   if (!record.filing) writer(record.reading, record.time_was_proven);
-  Writer{out}(std::uint64_t{XXH3_64bits(body.data(), body.size())}, body);
+  write_hashed_record(out, body);
 }
 
 std::optional<SpoolRecord> read_spool_record(Reader& reader, int format,
                                              SpoolConfigurations& configurations) {
-  const auto hash = reader.read<std::uint64_t>();
-  const auto bytes = reader.read<ByteView>();
-  if (hash != XXH3_64bits(bytes.data(), bytes.size())) return std::nullopt;
+  const std::optional<ByteView> bytes = read_hashed_record(reader);
+  if (!bytes) return std::nullopt;
   try {
-    Reader body(bytes);
+    Reader body(*bytes);
     SpoolRecord record;
     SpoolConfigurations::key_type key;
     ByteView configuration;
@@ -38,19 +37,6 @@ std::optional<SpoolRecord> read_spool_record(Reader& reader, int format,
   } catch (const Malformed&) {  // The record with its configuration was damaged.
     return std::nullopt;
   }
-}
-
-std::size_t count_spool_records(ByteView content) {
-  std::size_t count = 0;
-  try {
-    for (Reader reader(content); !reader.done(); ++count) {
-      reader.read<std::uint64_t>();
-      reader.read<ByteView>();
-    }
-  } catch (const Malformed&) {
-    return count;
-  }
-  return count;
 }
 
 }  // namespace meridian::concentrator

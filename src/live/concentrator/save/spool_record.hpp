@@ -1,6 +1,6 @@
 #pragma once
 
-// The format of a spool's files. Each record is its hash and then its bytes.
+// The format of a spool's files, which are of hashed records.
 
 #include <map>
 
@@ -42,9 +42,7 @@ using SpoolConfigurations = std::map<std::pair<StationId, wire::ConfigTag>, fram
 constexpr int spool_format = 2;
 
 void write_spool_record(Bytes& out, const SpoolRecord& record, SpoolConfigurations& configurations);
-// Nothing if it is damaged. The reader must be at one of those that `count_spool_records` counts.
+// Nothing if it is damaged. The reader must be at one of those that `count_hashed_records` counts.
 std::optional<SpoolRecord> read_spool_record(Reader& reader, int format, SpoolConfigurations& configurations);
-// Up to one that is torn.
-std::size_t count_spool_records(ByteView content);
 
 }  // namespace meridian::concentrator

@@ -1,25 +1,9 @@
-#include "concentrator/device_memories.hpp"
+#include "concentrator/plain/device_memories.hpp"
 
 #include "base/log.hpp"
 
 namespace meridian::concentrator {
 namespace {
-
-// Each save rewrites all that a stream holds. A store may share the disk, and a concentrator have a large PDC
-// or hundreds of streams, so saves are as frequent as these rates allow.
-constexpr double saved_bytes_per_second = 4e6, saved_files_per_second = 40;
-constexpr Duration held_save_interval_least = 500ms, held_save_interval_max = 10s;
-
-Duration pause_after_saving(const devices::DeviceReader& reader) {
-  double bytes = 0;
-  try {
-    for (const devices::KeptFrame& kept : reader.memory().held)
-      bytes += static_cast<double>(kept.frame.size());
-  } catch (const Error&) {
-    return held_save_interval_least;  // The save has logged it.
-  }
-  return from_seconds(std::max(bytes / saved_bytes_per_second, 1 / saved_files_per_second));
-}
 
 std::string prefix_of(const std::string& stream) {
   return fmt::format("device-{:016x}-", Reader(sha256(as_bytes(stream))).read<std::uint64_t>());
@@ -28,7 +12,7 @@ std::string prefix_of(const std::string& stream) {
 }  // namespace
 
 DeviceMemories::DeviceMemories(node::Host& host)
-    : host_(host), saving_(*host.loop(), wall_clock, "devices", 1, Precedence::ordinary) {
+    : host_(host), held_(host), saving_(*host.loop(), wall_clock, "devices", 1, Precedence::ordinary) {
   try {
     for (std::string& name : host.disk().list()) left_.insert(std::move(name));
   } catch (const DiskError& error) {
@@ -39,7 +23,10 @@ DeviceMemories::DeviceMemories(node::Host& host)
 void DeviceMemories::restore(const std::string& stream, devices::DeviceReader& reader, bool pushes) {
   const std::string prefix = prefix_of(stream);
   const auto file = std::make_shared<agent::SessionFile>(host_.disk(), stream, prefix);
-  if (left_.erase(prefix + "session") > 0) file->restore(reader, true);
+  devices::Session::Memory logged = held_.take_left(stream);
+  if (left_.erase(prefix + "session") > 0 || !logged.held.empty())
+    file->restore(reader, true, std::move(logged));
+  held_.follow(stream, &reader);
   // Saved again at once, so that a later process doesn't take this one to have ended in good order.
   memories_[stream] = {&reader, file, pushes, true};
 }
@@ -48,6 +35,7 @@ void DeviceMemories::forget(const std::string& stream) {
   if (is_closed_) return;
   auto forgotten = memories_.extract(stream);
   if (!forgotten) return;
+  held_.follow(stream, nullptr);
   run([file = std::move(forgotten.mapped().file)] { file->remove(); });
 }
 
@@ -61,26 +49,21 @@ void DeviceMemories::run(std::function<void()> job) {
   saving_.submit(std::move(job), [this](Instant) { --jobs_running_; });
 }
 
-void DeviceMemories::tick() {
+void DeviceMemories::tick(bool is_releasing) {
+  held_.tick(is_releasing);
   if (jobs_running_ > 0) return;
-  const bool saves_held = host_.steady_time() >= held_save_due_;
-  Duration pause{};
   for (auto& [stream, memory] : memories_) {
     const bool holds = memory.reader->frames_held() > 0;
-    memory.is_being_saved =
-        std::exchange(memory.is_outdated, false) || (holds ? saves_held : memory.has_held_frames);
+    memory.is_being_saved = std::exchange(memory.is_outdated, false) || (!holds && memory.has_held_frames);
     if (!memory.is_being_saved) continue;
     memory.has_held_frames = holds;
     run(memory.file->take_save(*memory.reader, false));
-    if (holds && saves_held) pause += pause_after_saving(*memory.reader);
   }
-  if (saves_held)
-    held_save_due_ =
-        host_.steady_time() + std::clamp(pause, held_save_interval_least, held_save_interval_max);
 }
 
 void DeviceMemories::close() {
   is_closed_ = true;
+  held_.close();
   for (const auto& [stream, memory] : memories_) {
     const bool is_saved = !memory.is_being_saved && !memory.is_outdated && !memory.has_held_frames &&
                           memory.reader->frames_held() == 0;
@@ -95,6 +78,7 @@ void DeviceMemories::finish() {
   };
   step([this] { saving_.stop(); });
   for (const auto& save : last_saves_) step(save);
+  step([this] { held_.finish(); });
 }
 
 }  // namespace meridian::concentrator

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "agent/session_file.hpp"
-#include "node/thread_worker.hpp"
+#include "concentrator/plain/held_frames.hpp"
 
 namespace meridian::concentrator {
 
@@ -20,10 +20,10 @@ class DeviceMemories {
   // These two pass over a stream that wasn't restored.
   void forget(const std::string& stream);
   void note_configuration(const std::string& stream);
-  void tick();
+  void tick(bool is_releasing);  // As in HeldFrames.
   // Nothing more is noted, and `finish` will save what the readers know now. They may go meanwhile.
   void close();
-  void finish();  // It blocks.
+  void finish();  // It blocks. All released frames must be in the spool.
 
  private:
   void run(std::function<void()> job);
@@ -38,9 +38,9 @@ class DeviceMemories {
   };
 
   node::Host& host_;
+  HeldFrames held_;
   std::set<std::string> left_;  // The files that were there at the start.
   std::map<std::string, Memory> memories_;
-  Duration held_save_due_{};
   int jobs_running_ = 0;
   bool is_closed_ = false;
   std::vector<std::function<void()>> last_saves_;

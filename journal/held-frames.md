@@ -1,0 +1,28 @@
+# Held frames are appended to one log
+
+## The problem
+
+A reader holds a device's frames while it awaits the configuration. Those frames are nowhere else, and the stated limit for a plain device's frame to reach a disk is a second.
+Each save rewrote all that a stream held, in a file of its own, with two syncs. So its cost grew with the length of the hold and with the number of streams, and saves were spaced out to as much as 10 s.
+
+Reading the code showed a second gap. A stream's file was emptied at the first tick after its frames were released, though up to 256 MB of them could still be waiting in memory for room in the spool.
+
+## Options
+
+| Option | |
+|---|---|
+| Rewrite more often, within a rate of bytes and files | The first fix. It mends only small holds. |
+| An appended file for each stream | Hundreds of streams still need hundreds of syncs. Not built. |
+| Put held frames in the spool | Its records are one station's, under a known configuration. Held frames have neither. Not built. |
+| **One appended log for all streams** | Chosen: one write and one sync every 200 to 250 ms, of only the new frames. |
+
+Each record says from which chunk on each stream is still needed, so the newest record alone decides what a restart recalls, and files can go in any order.
+A file that is under a quarter needed has its chunks moved to the newest. Otherwise one device that holds a trickle for hours would keep all that a large PDC ever held.
+
+A chunk stays for 2 s after its frames were released, and for as long as released frames wait or the spool is behind. A process that dies in that time recalls them under the configuration of the first, just as if it had died before the new one came.
+
+An orderly stop still writes the held frames to the `device-*` files too, so that release 0.3 finds them if an upgrade is given up.
+
+## The test
+
+Our first test passed on the old code. It killed the readers 2 s after its one span, and the old code's save, 3.75 s after each start, happened to fall in between. It now kills them three times, a second after each span.
