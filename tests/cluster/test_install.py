@@ -4,7 +4,6 @@ import gzip
 import os
 import re
 import subprocess
-from pathlib import Path
 
 from harness import BINARY, PATIENCE_S
 
@@ -35,7 +34,7 @@ def test_the_installed_library_manual_and_completion_work(make_cluster, tmp_path
     run(
         "cmake",
         "-S",
-        Path(__file__).parent / "consumer",
+        prefix / "share" / "meridian" / "examples" / "cpp",
         "-B",
         tmp_path / "build",
         f"-DCMAKE_PREFIX_PATH={prefix}",
@@ -45,7 +44,8 @@ def test_the_installed_library_manual_and_completion_work(make_cluster, tmp_path
     cluster.up()
     cluster.simulate()
     cluster.wait_ready()
-    assert run(tmp_path / "build" / "consumer", cluster.folder).split()[0] == "120"
+    _, status, voltage_pu, *_ = run(tmp_path / "build/watch_bus", cluster.folder, 7).splitlines()[-1].split()
+    assert status != "unobservable" and 0.9 < float(voltage_pu) < 1.1
 
 
 def test_a_folder_that_cannot_be_written_still_gives_its_changes(idle_cluster):

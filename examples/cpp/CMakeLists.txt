@@ -1,0 +1,5 @@
+cmake_minimum_required(VERSION 3.25)
+project(watch_bus C CXX)
+find_package(meridian 0.1 REQUIRED)
+add_executable(watch_bus watch_bus.cpp)
+target_link_libraries(watch_bus PRIVATE meridian::client)

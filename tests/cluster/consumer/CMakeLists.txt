@@ -1,5 +1,0 @@
-cmake_minimum_required(VERSION 3.25)
-project(consumer C CXX)
-find_package(meridian 0.1 REQUIRED)
-add_executable(consumer consumer.cpp)
-target_link_libraries(consumer PRIVATE meridian::client)
