@@ -460,8 +460,9 @@ TEST(Confirmation, MarksAnEarlyReorderingThatFollowsAnotherEdit) {
   }
 }
 
+// In seeds 24 to 119 two PMUs shift a third. In 632 a reader cuts its held frames by too late a layout.
 TEST(Confirmation, EveryMisreadRowOfARestlessPdcHasARemark) {
-  for (const unsigned seed : {0, 1, 2, 3, 4, 5, 24, 105, 119}) {  // The last three shift a bystander.
+  for (const unsigned seed : {0, 1, 2, 3, 4, 5, 24, 105, 119, 632}) {
     const auto is_unmarked = [](const Substation::Row& row) { return row.is_wrong && !row.has_remark; };
     EXPECT_EQ(std::ranges::count_if(RandomHour(seed, true).device.rows(), is_unmarked), 0) << seed;
   }

@@ -42,7 +42,7 @@ StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const 
                                                    stream.data_rate},
                                                   stamp));
       };
-      parts_.push_back({stamped({}), stamped(frames::stamp_for_sighted_stream(stream.stream_id)),
+      parts_.push_back({stamped({}), stamped(frames::stamp_for_sighted_stream(stream.stream_id, offset)),
                         static_cast<std::size_t>(pmu - stream.pmus.begin()), offset, untouched});
     } catch (const Error& error) {
       on_trouble(error.what());

@@ -75,6 +75,10 @@ Confirmation judge_at(Instant time, std::span<const Seen> seen, const StationCon
   if (!has_before) return unconfirmed;
   const Sighting& from = earlier.back().sighting;
   if (has_after && has_moved(from, next->sighting)) return contradicted;
+  // A reader that missed a configuration may have cut the frames that it held by a later one.
+  const std::size_t offset = c37118::header_bytes + configuration.bytes_ahead;
+  if (offset != from.offset && !(has_after && offset == next->sighting.offset))
+    return has_after ? contradicted : unconfirmed;
   if (!is_in_force(earlier, configuration) || may_just_have_moved(earlier)) return unconfirmed;
   if (!has_after)
     return now - from.time > sightings_apart_max + sighting_saved_within ? unconfirmed : provisional;

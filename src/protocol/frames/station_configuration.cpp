@@ -34,9 +34,12 @@ ConfigurationPtr parse_configuration(StationId station, ByteView frame) {
     for (const Doubt doubt : {Doubt::guess, Doubt::retraction}) {
       if (header->stamp == stamp_for(doubt)) configuration.doubt = doubt;
     }
-    if (const auto id = static_cast<std::uint16_t>(header->stamp.fraction);
-        header->stamp == stamp_for_sighted_stream(id))
+    const auto id = static_cast<std::uint16_t>(header->stamp.fraction);
+    const auto bytes_ahead = static_cast<std::uint16_t>(header->stamp.second);
+    if (header->stamp == stamp_for_sighted_stream(id, bytes_ahead)) {
       configuration.sighted_stream = id;
+      configuration.bytes_ahead = bytes_ahead;
+    }
   }
   return std::make_shared<const StationConfiguration>(std::move(configuration));
 }
@@ -46,7 +49,9 @@ ConfigurationPtr with_doubt(const StationConfiguration& configuration, Doubt dou
                              c37118::encode_configuration(configuration.parsed, stamp_for(doubt)));
 }
 
-c37118::Stamp stamp_for_sighted_stream(std::uint16_t stream_id) { return {0xFFFF'FFD1, stream_id, 0}; }
+c37118::Stamp stamp_for_sighted_stream(std::uint16_t stream_id, std::uint16_t bytes_ahead) {
+  return {0xFFFE'0000 + bytes_ahead, stream_id, 0};
+}
 
 std::optional<Placement> place(FrameShape shape, ByteView frame, SlotRate rate) {
   if (frame.size() != shape.bytes) return std::nullopt;
