@@ -223,7 +223,9 @@ def test_a_real_site_asks_for_a_token_and_keeps_it_through_a_failover(make_clust
 
     serving = browser.text("#gateway").split()[-1]
     cluster.kill(serving)
-    wait_live_on(browser, ({"gateway-1", "gateway-2"} - {serving}).pop())
+    others = set(cluster.names("gateway")) - {serving}
+    wait_for(lambda: others & set(browser.text("#gateway").split()), "another gateway")
+    browser.wait_text("#freshness", "LIVE")
     cluster.run("disturb", "lost-links")
     browser.wait_text("[data-kind=link]", "no frame")
     assert "Acknowledge" not in browser.text("#incidents")

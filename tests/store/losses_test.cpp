@@ -1067,6 +1067,22 @@ TEST(Losses, AreNotSeenInDisksThatAreReplacedTwoAtATime) {
   rig.expect_exactly_the_saved();
 }
 
+// A slow disk has the frames some seconds before it has the others' receipts.
+TEST(Losses, AreNotSeenIfAThirdDiskGoesAsSoonAsSlowOnesClaimThreeCopies) {
+  Rig rig;
+  rig.shelve_past(20);
+  for (SimulatedHost* store : std::span(rig.stores).last(2)) {
+    Rig::destroy(store);
+    store->disk().sync_time = 300ms;
+    store->start();
+  }
+  ASSERT_TRUE(rig.wait_for("three_copies"));
+  Rig::destroy(rig.stores[0]);
+  rig.stores[0]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  rig.expect_exactly_the_saved();
+}
+
 TEST(Layout, AStoreWithFramesRefusesAnotherRate) {
   Rig rig;
   rig.shelve_past(1);

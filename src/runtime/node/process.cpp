@@ -149,7 +149,8 @@ class ProcessHost final : public Host {
                    {"cluster_clock", format_time(now)},
                    {"links", mesh_.linked_nodes()},
                    {"bytes_received", net::traffic_in.bytes()},
-                   {"bytes_sent", net::traffic_out.bytes()}});
+                   {"bytes_sent", net::traffic_out.bytes()},
+                   {"sends", net::traffic_out.transfers()}});
     return answer;
   }
 

@@ -17,7 +17,7 @@ class StatusLinks {
   explicit StatusLinks(net::TlsPtr tls) : tls_(std::move(tls)) {}
 
   // Each answer is Node::status plus "pid", "clock" (the machine's), "cluster_clock", "serial", "links",
-  // "bytes_received" and "bytes_sent"; or {"error": cause} if there is none.
+  // "bytes_received", "bytes_sent" and "sends"; or {"error": cause} if there is none.
   std::vector<nlohmann::json> ask(const site::Site& site, const std::vector<site::NodeSpec>& nodes,
                                   Duration patience);
 

@@ -256,7 +256,10 @@ class Store final : public node::Node {
   [[nodiscard]] bool has_caught_up() const {
     return repair_.is_caught_up() && origins_.has_saved_catch_up() && coverage_.is_ready();
   }
-  [[nodiscard]] bool has_three_copies() const { return repair_.has_three_copies() && !wiped_until(); }
+  // Or at this one. Until it has caught up, its disk counts as lost even if it has every frame.
+  [[nodiscard]] bool has_three_copies() const {
+    return has_caught_up() && repair_.has_three_copies() && !wiped_until();
+  }
 
   std::array<Exchange*, 4> exchanges() {
     return {&repair_.exchange(), &repair_.lookout(), &surplus_.exchange(), &auditor_.exchange()};
