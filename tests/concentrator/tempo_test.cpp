@@ -1,5 +1,6 @@
 #include "concentrator/save/tempo.hpp"
 
+#include "archive/messages.hpp"
 #include "concentrator/region.hpp"
 
 namespace meridian::testing {
@@ -7,27 +8,75 @@ namespace {
 
 using concentrator::Tempo;
 
-// `slow` of each interval's hundred frames wait for a stand-in.
-void run(Tempo& tempo, Duration span, Duration answer, Duration latest_wake, int slow = 0) {
+void run(Tempo& tempo, Duration span, Duration answer, Duration latest_wake) {
   for (auto left = span / wire::link_receipt_interval; left > 0; --left) {
-    for (int frame = 0; frame < 100; ++frame)
-      tempo.note_save(tempo.stores_tick() + answer + (frame < slow ? 30ms : 0ms));
+    tempo.note_save(Tempo::stores_tick + answer);
     tempo.end_interval(latest_wake, false);
   }
 }
 
-TEST(Tempo, HurriesOnlyWhileStoresAreSlowToAnswer) {
+TEST(Tempo, NeitherSlowStoresNorLateWakesAloneMakeItShed) {
   Tempo tempo;
-  run(tempo, 10s, 10ms, 1ms);
-  EXPECT_EQ(tempo.stores_tick(), 50ms);
-  run(tempo, 50ms, 10ms, 1ms, 60);
-  EXPECT_EQ(tempo.stores_tick(), 25ms);
   run(tempo, 10s, 200ms, 1ms);
-  EXPECT_EQ(tempo.stores_tick(), 25ms);
   EXPECT_FALSE(tempo.sheds());
   run(tempo, 20s, 10ms, 10ms);
-  EXPECT_EQ(tempo.stores_tick(), 50ms);
-  EXPECT_FALSE(tempo.sheds()) << "late wakes do no harm while frames and saves are prompt";
+  EXPECT_FALSE(tempo.sheds());
+}
+
+struct StoreTraffic {
+  double writes = 0, parcels = 0, copies = 0;
+};
+
+StoreTraffic store_traffic_during(Region& region, const std::function<void()>& action) {
+  StoreTraffic traffic;
+  std::set<std::pair<NodeId, std::uint64_t>> parcels;
+  region.world.on_send = [&](const world::SimulatedHost& from, node::Peer, ByteView message) {
+    if (from.peer().role != Role::concentrator || kind_of(message) != archive::Write::kind) return;
+    ++traffic.writes;
+    for (const archive::Parcel& parcel : decode<archive::Write>(message).parcels) {
+      ++traffic.copies;
+      traffic.parcels += parcels.emplace(from.self(), parcel.id).second ? 1 : 0;
+    }
+  };
+  action();
+  region.world.on_send = nullptr;
+  return traffic;
+}
+
+TEST(Tempo, StoresThatAreSlowInTurnGetNoMoreWork) {
+  Region region(std::vector(10, grid::Signing::none));
+  region.run(10s);
+  const StoreTraffic calm = store_traffic_during(region, [&] { region.world.run_for(20s); });
+  const auto strain = [&] {
+    for (int turn = 0; turn < 200; ++turn) {
+      for (world::SimulatedHost* store : region.hosts[Role::store])
+        store->disk().sync_time = region.world.random().chance(0.15) ? 150ms : 2ms;
+      region.world.run_for(100ms);
+    }
+  };
+  strain();
+  const StoreTraffic strained = store_traffic_during(region, strain);
+  EXPECT_LT(strained.writes, 1.1 * calm.writes);
+  EXPECT_LT(strained.copies, 3.1 * strained.parcels);
+  for (StationId id = 1; id <= 10; ++id) region.expect_all_acknowledged(id);
+}
+
+TEST(Tempo, StoresThatAreAllBehindGetFewerAndLargerWrites) {
+  Region region(std::vector(10, grid::Signing::none));
+  region.run(10s);
+  const StoreTraffic calm = store_traffic_during(region, [&] { region.run(5s); });
+  for (world::SimulatedHost* store : region.hosts[Role::store]) store->disk().sync_time = 300ms;
+  EXPECT_LT(store_traffic_during(region, [&] { region.run(5s); }).writes, calm.writes / 2);
+  EXPECT_LT(region.station(1).sender.unsettled(), 90U);
+  for (StationId id = 1; id <= 10; ++id) region.expect_all_acknowledged(id);
+}
+
+TEST(Tempo, LiveFramesThatAreAllLateAreSavedAsFastAsTheyCome) {
+  constexpr StationId stations = 60;
+  Region region(std::vector(stations, grid::Signing::none));
+  for (StationId id = 1; id <= stations; ++id) region.station(id).delay = 500ms;
+  region.run(8s);
+  for (StationId id = 1; id <= stations; ++id) ASSERT_LT(region.station(id).sender.unsettled(), 10U);
 }
 
 // All concentrators and stores get the processor only now and then.

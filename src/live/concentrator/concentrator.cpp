@@ -343,15 +343,14 @@ class Concentrator final : public node::Node {
     intake_.review_clock(now, stations_);
     archive::Replicator& replicator = intake_.replicator();
     Tempo& tempo = intake_.saver().tempo();
-    const ResendBudget::Load load{intake_.take_late_majority(), tempo.slowest_save(),
+    const ResendBudget::Load load{intake_.take_late_majority(),    tempo.slowest_save(),
                                   std::exchange(latest_wake_, {}), replicator.backfill_waiting(),
-                                  intake_.saver().wants_credit()};
+                                  intake_.saver().wants_credit(),  intake_.saver().is_spool_pressed()};
     tempo.end_interval(load.latest_wake, load.live_frames_late);
-    replicator.set_pace(tempo.stores_tick(), tempo.stores_patience());
+    replicator.set_patience(tempo.stores_patience());
     shedding_ = tempo.sheds() ? 1 : 0;
     resend_budget_.begin_interval(load, stations_, replicator.can_save());
-    // With some to spare, for repeats and for what has waited here.
-    replicator.pace_backfill(1.5 * resend_budget_.frames_per_second());
+    replicator.pace_backfill(resend_budget_.pace_of_writes());
     intake_.saver().tick(now, resend_budget_.spool_credit());
     std::vector<wire::FeedStation> heard;
     heard.reserve(stations_.size());

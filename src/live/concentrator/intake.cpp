@@ -164,7 +164,8 @@ void Intake::send_on(Instant now, const Arrival& arrival, const TimeVerdict& ver
                       configuration,
                       {station.id, *slot, configuration->tag, code, frame, proof},
                       origin,
-                      is_disputed && !verdict.timing.is_moved ? std::optional(verdict.lead) : std::nullopt};
+                      is_disputed && !verdict.timing.is_moved ? std::optional(verdict.lead) : std::nullopt,
+                      live};
 
   const Slot current = settings_.rate.at_or_before(now);
   if (live && !placement.on_grid && placement.past_slot == 0us && !verdict.timing.is_moved)

@@ -17,6 +17,8 @@ constexpr int link_wish_max = 1024;
 // A wish for this many frames says that the station can tell their timing. An agent doesn't know its
 // concentrators' releases, and those before 0.3 hang up on any other news. A wish for none must follow.
 constexpr std::uint16_t link_offer_of_timing = 0xFFFF;
+// A wish for link_wish_max frames, from a station whose spool is over half full.
+constexpr std::uint16_t link_urgent_wish = 0xFFFE;
 
 // A station numbers its frames. The numbers mean something only within one connection.
 using Sequence = std::uint64_t;

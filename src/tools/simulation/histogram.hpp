@@ -10,11 +10,13 @@
 
 namespace meridian::simulation {
 
-// Durations, to within 50 µs up to a second, in fixed memory. Quantiles err on the long side.
+// Durations, to within 50 µs up to a second and 20 ms up to a minute, in fixed memory. Quantiles err on the
+// long side.
 class Histogram {
  public:
   void add(Duration value) {
-    ++bins_[std::clamp<std::int64_t>(value / bin_width, 0, bin_count - 1)];
+    const std::int64_t bin = value < 1s ? value / fine_width : fine_bins + (value - 1s) / coarse_width;
+    ++bins_[std::clamp<std::int64_t>(bin, 0, bin_count - 1)];
     ++count_;
     worst_ = std::max(worst_, value);
   }
@@ -33,7 +35,7 @@ class Histogram {
     std::uint64_t seen = 0;
     for (std::int64_t bin = 0; bin + 1 < bin_count; ++bin) {
       seen += bins_[bin];
-      if (seen >= wanted) return std::min((bin + 1) * bin_width, worst_);
+      if (seen >= wanted) return std::min(start_of(bin + 1), worst_);
     }
     return worst_;
   }
@@ -46,8 +48,13 @@ class Histogram {
   }
 
  private:
-  static constexpr Duration bin_width = 50us;
-  static constexpr std::int64_t bin_count = 20'000;
+  static constexpr Duration fine_width = 50us, coarse_width = 20ms;
+  static constexpr std::int64_t fine_bins = 1s / fine_width;
+  static constexpr std::int64_t bin_count = fine_bins + 1min / coarse_width;
+
+  static Duration start_of(std::int64_t bin) {
+    return bin < fine_bins ? bin * fine_width : 1s + (bin - fine_bins) * coarse_width;
+  }
 
   std::vector<std::uint64_t> bins_ = std::vector<std::uint64_t>(bin_count);
   std::uint64_t count_ = 0;

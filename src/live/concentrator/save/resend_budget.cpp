@@ -1,6 +1,7 @@
 #include "concentrator/save/resend_budget.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace meridian::concentrator {
 namespace {
@@ -8,7 +9,8 @@ namespace {
 constexpr int budget_idle = 100;  // A failover's resends are quick at this, and a whole fleet's harmless.
 // As shares of the live frames that its stations send in an interval.
 constexpr double budget_max_share = 3;
-constexpr double budget_lagging_share = 0.25;
+constexpr double budget_lagging_share = 0.05;
+constexpr double budget_pressed_share = 0.5;
 constexpr double growth_share = 0.05;
 constexpr int live_frames_least = 135;  // A small concentrator has as much to spare as one with this many.
 constexpr Duration save_patience_least = 150ms;
@@ -21,6 +23,7 @@ void ResendBudget::note_wanted(StationLink& link, int frames) const {
   StationLink::Resends& resends = link.resends;
   const double start = resends.wanted > 0 ? resends.place - resends.wanted : std::max(served_, resends.place);
   resends.wanted = std::min(frames, wire::link_wish_max);
+  resends.is_pressed = frames == wire::link_urgent_wish;
   resends.place = start + resends.wanted;
 }
 
@@ -28,6 +31,7 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
   ++intervals_;
   waiting_.clear();
   int streaming = 0;
+  bool is_pressed = load.is_spool_pressed && load.spool_wants_credit;
   for (const auto& station : stations) {
     streaming += station->link || station->is_plain ? 1 : 0;
     if (!station->link) continue;
@@ -35,6 +39,7 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
     StationLink::Resends& resends = station->link->resends;
     resends.wished = resends.wanted > 0;
     if (resends.wished) waiting_.push_back(station.get());
+    is_pressed |= resends.wished && resends.is_pressed;
     // One lost frame may be resent without asking. Under strain only a few stations are offered that.
     const bool offered =
         resends.wanted == 0 && (budget_ >= budget_idle || (intervals_ + station->id) % 8 == 0);
@@ -47,20 +52,22 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
   const bool lagging = load.live_frames_late || load.latest_wake > wake_lateness_max ||
                        load.slowest_live_save > std::max(save_patience_least, 2 * usual_save_);
   const bool used = !waiting_.empty() || load.backfill_waiting > 0 || load.spool_wants_credit;
-  const auto share = [&](double part) {
-    return static_cast<int>(part * std::max(streaming * frames_per_interval_, live_frames_least));
-  };
+  live_frames_ = std::max(streaming * frames_per_interval_, live_frames_least);
+  const auto share = [&](double part) { return static_cast<int>(std::ceil(part * live_frames_)); };
   const int grown = std::min(budget_ + share(growth_share), used ? share(budget_max_share) : budget_idle);
   // While nothing is saved, every station builds up a backlog. They must not all begin on it at once. And on
   // a busy machine live frames lag whatever backfill does, so lag alone never stops it.
   budget_ = !saving   ? std::max(budget_ / 2, budget_min)
-            : lagging ? std::min(grown, std::max(budget_ * 3 / 4, share(budget_lagging_share)))
+            : lagging ? std::min(grown, std::max(budget_ * 3 / 4, share(is_pressed ? budget_pressed_share
+                                                                                   : budget_lagging_share)))
                       : grown;
   spool_credit_ = 0;
   if (!saving || std::cmp_greater(load.backfill_waiting, budget_)) return;
   if (load.spool_wants_credit) spool_credit_ = waiting_.empty() ? budget_ : budget_ / 2;
 
-  std::ranges::stable_sort(waiting_, {}, [](const Station* station) { return station->link->resends.place; });
+  std::ranges::stable_sort(waiting_, {}, [](const Station* station) {
+    return std::pair(!station->link->resends.is_pressed, station->link->resends.place);
+  });
   int left = budget_ - spool_credit_;
   for (Station* station : waiting_) {
     StationLink::Resends& resends = station->link->resends;

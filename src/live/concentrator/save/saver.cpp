@@ -13,6 +13,8 @@ constexpr Duration report_within = 70ms;  // Of a frame's arrival.
 constexpr Duration report_gathering = wire::link_receipt_interval / 2;
 // Past this nothing is gained by hurrying, and more receipts would add to the overload.
 constexpr Duration report_overdue = 200ms;
+// An overload makes live frames late. As backfill they would be paced, then turned away, and come twice.
+constexpr Duration live_age_max = 2s;
 // About 15 s of a full region. Buffers and tickets can double it, and a concentrator must stay under 100 MB.
 constexpr std::size_t backlog_bytes_max = 32 << 20;
 constexpr std::size_t waiting_bytes_max = 8 << 20;
@@ -37,7 +39,7 @@ Saver::Saver(node::Host& host, const site::SitePtr& site, std::function<Station*
       replicator_(
           host, site,
           [this](Instant now, std::span<const archive::Receipt> receipts) { on_receipts(now, receipts); },
-          Tempo{}.stores_tick()),
+          Tempo::stores_tick),
       saved_(outcomes(host, "saved")),
       refused_(outcomes(host, "refused")),
       over_limit_(outcomes(host, "over_station_limit")),
@@ -64,7 +66,8 @@ void Saver::save_extra(Instant now, const Judged& frame) {
 // A frame that isn't taken goes unmentioned in receipts, and so its station resends it.
 void Saver::save(Instant now, const Judged& frame) {
   Station& station = frame.station;
-  const bool fresh = now - rate_.time_of(frame.record.slot) <= wire::feed_resend_span_least &&
+  const bool fresh = now - rate_.time_of(frame.record.slot) <=
+                         (frame.came_live ? live_age_max : wire::feed_resend_span_least) &&
                      !wire::timing_in(frame.record.delay_ms).is_disputed();
   const Urgency urgency = fresh ? Urgency::live : Urgency::backfill;
   if (frame.origin.is_plain()) return save_plain(now, frame, urgency);

@@ -22,6 +22,7 @@ struct Judged {
   wire::FrameRecord record;
   Origin origin;
   std::optional<Duration> lead;  // As in Filing.
+  bool came_live = false;
 };
 
 // Takes frames to the stores, and answers for each. A linked station's frame that can't be saved now is left
@@ -58,6 +59,7 @@ class Saver {
   [[nodiscard]] bool has_spooled_frames() const { return spool_ && spool_->has_frames(); }
   // Whether a plain device's frame has been only in memory for over a second, as the disk fails.
   [[nodiscard]] bool is_spool_behind() const { return spool_ && spool_->is_behind(); }
+  [[nodiscard]] bool is_spool_pressed() const { return spool_ && spool_->is_over_half_full(); }
   [[nodiscard]] bool has_room_to_spare() const { return spool_->has_room_to_spare(); }
 
   // Whether the stores have answered for any frame since the last call.

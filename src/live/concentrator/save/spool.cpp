@@ -49,12 +49,13 @@ struct Spool::Chunk {
   std::size_t offset = 0;
   Bytes bytes;
   std::size_t spool_bytes = 0;  // On disk, with this chunk.
+  std::size_t room = 0;         // For the whole spool, as the write found it.
   bool is_written = false;
 
   // A store may share the disk, so the spool leaves as much free as it takes.
   void write(Disk& disk) {
-    if (spool_bytes > std::min<std::uint64_t>(disk_bytes_max, disk.free_bytes()))
-      throw DiskFull("the spool has taken its {} MB", spool_bytes >> 20);
+    room = std::min<std::uint64_t>(disk_bytes_max, (disk.free_bytes() + spool_bytes) / 2);
+    if (spool_bytes > room) throw DiskFull("the spool has taken its {} MB", spool_bytes >> 20);
     const auto file = disk.open(name);
     (file ? file : disk.create(name))->write_at(offset, bytes);
     is_written = true;
@@ -80,6 +81,7 @@ Spool::Spool(node::Host& host)
 
 bool Spool::is_full() const { return memory_bytes_ >= memory_bytes_max; }
 bool Spool::has_room_to_spare() const { return memory_bytes_ < memory_bytes_max / 2; }
+bool Spool::is_over_half_full() const { return has_failed_ || disk_bytes_ > disk_room_ / 2; }
 bool Spool::has_frames() const { return !std::ranges::all_of(pages_, &Page::is_settled); }
 
 bool Spool::is_behind() const {
@@ -280,6 +282,7 @@ void Spool::write() {
           if (!chunk.is_written) break;
           chunk.page->written_bytes += chunk.bytes.size();
           disk_bytes_ += chunk.bytes.size();
+          disk_room_ = chunk.room;
           unsynced_.insert(chunk.name);
           spare_memory(*chunk.page);
         }

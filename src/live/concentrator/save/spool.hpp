@@ -34,6 +34,7 @@ class Spool {
 
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool has_room_to_spare() const;  // Beyond what live frames may need.
+  [[nodiscard]] bool is_over_half_full() const;
   void add(const SpoolRecord& record);
   Place add_taken(const SpoolRecord& record);
   void settle(Place place);
@@ -98,7 +99,7 @@ class Spool {
   Page* open_ = nullptr;
   std::optional<Pass> pass_;
   std::set<std::string> unsynced_;
-  std::size_t memory_bytes_ = 0, disk_bytes_ = 0;
+  std::size_t memory_bytes_ = 0, disk_bytes_ = 0, disk_room_ = SIZE_MAX;
   bool is_writing_ = false, is_syncing_ = false, is_loading_ = false;
   bool has_failed_ = false;  // The last write.
   Duration next_write_{}, next_sync_{};

@@ -47,9 +47,10 @@ class StationLink {
   // In frames. ResendBudget keeps these.
   struct Resends {
     int wanted = 0;
-    double place = 0;     // The lowest is served first.
-    int credit = 0;       // For this interval.
-    bool wished = false;  // That credit was asked for, and so is given only once.
+    double place = 0;         // The lowest is served first.
+    int credit = 0;           // For this interval.
+    bool wished = false;      // That credit was asked for, and so is given only once.
+    bool is_pressed = false;  // Its spool is over half full, so it goes before the others.
     int last_credit = 0;
   } resends;
   LinkPace pace;

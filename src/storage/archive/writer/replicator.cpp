@@ -12,6 +12,7 @@
 #include "archive/receipts/trail_keeper.hpp"
 #include "archive/shards.hpp"
 #include "archive/writer/second_copies.hpp"
+#include "archive/writer/shard_health.hpp"
 #include "archive/writer/store_witness.hpp"
 #include "archive/writer/writer_link.hpp"
 #include "base/prefetch.hpp"
@@ -46,14 +47,6 @@ Outcome outcome_of(const std::map<NodeId, Outcome>& refusals) {
   return is_final ? refusals.begin()->second : Outcome::try_later;
 }
 
-struct ShardView {
-  bool writable = false;  // Three of its machines take writes.
-  // By urgency. False if fewer than three are prompt. The cause is then an overload, or lies with this node,
-  // and more copies would add to it.
-  std::array<bool, 2> stand_ins_help{};
-  bool three_keep_up = false;  // None of them is far behind, though they may be slow.
-};
-
 }  // namespace
 
 class Replicator::State {
@@ -64,7 +57,7 @@ class Replicator::State {
         on_receipts_(std::move(on_receipts)),
         tick_(tick_of(*site_, tick)),
         queues_(site_->shards.size()),
-        views_(site_->shards.size()) {
+        healths_(site_->shards.size()) {
     const site::NodeSpec* self = site_->find_node(host.self());
     if (self == nullptr || self->role != Role::estimator) return;
     witness.emplace(host, site_);
@@ -189,8 +182,8 @@ class Replicator::State {
     if (next_tick_ && next_tick_->passed(now)) {
       patience_ = live_patience();
       judge_stores(now);
-      for (std::size_t shard = 0; shard < views_.size(); ++shard) {
-        if (!views_[shard].writable) continue;
+      for (std::size_t shard = 0; shard < healths_.size(); ++shard) {
+        if (!healths_[shard].takes_a_write(now)) continue;
         for (const Lane lane : {Lane::live, Lane::asking})
           queues_[shard].stop_filling(queues_[shard].filling_in(lane));
       }
@@ -204,10 +197,7 @@ class Replicator::State {
     }
   }
 
-  void set_pace(Duration tick, Duration patience_least) {
-    tick_ = tick_of(*site_, tick);
-    patience_least_ = patience_least;
-  }
+  void set_patience(Duration least) { patience_least_ = least; }
   [[nodiscard]] Instant next_tick() const { return next_tick_ ? next_tick_->time() : Instant::max(); }
 
   void on_wake(Instant now) {
@@ -227,12 +217,14 @@ class Replicator::State {
   }
 
   [[nodiscard]] bool can_save() const {
-    for (std::size_t shard = 0; shard < views_.size(); ++shard) {
-      if (!views_[shard].writable && site_->uses_shard(host_.self(), shard)) return false;
+    for (std::size_t shard = 0; shard < healths_.size(); ++shard) {
+      if (!healths_[shard].is_writable() && site_->uses_shard(host_.self(), shard)) return false;
     }
     return true;
   }
-  [[nodiscard]] bool can_save(StationId station) const { return views_[site_->shard_of(station)].writable; }
+  [[nodiscard]] bool can_save(StationId station) const {
+    return healths_[site_->shard_of(station)].is_writable();
+  }
   [[nodiscard]] std::size_t backlog_bytes() const { return backlog_bytes_[0] + backlog_bytes_[1]; }
 
   std::optional<double> backfill_per_second;
@@ -247,25 +239,13 @@ class Replicator::State {
     return backlog_bytes_[index_of(urgency)] >= backlog_bytes_max[index_of(urgency)];
   }
 
-  template <class Condition>
-  [[nodiscard]] bool enough_machines(const site::Shard& shard, const Condition& condition) const {
-    MachineCount machines(*site_);
-    for (const NodeId store : shard.stores) {
-      if (const auto link = links_.find(store); link != links_.end() && condition(link->second))
-        machines.add(store);
-    }
-    return machines.enough();
-  }
-
   [[nodiscard]] Deadline next_tick_after(Instant now) const {
     return {now, tick_ - now.time_since_epoch() % tick_};
   }
 
   void count_accepting() {
-    for (std::size_t shard = 0; shard < views_.size(); ++shard) {
-      views_[shard].writable =
-          enough_machines(site_->shards[shard], [](const WriterLink& link) { return link.state.accepting; });
-    }
+    for (std::size_t shard = 0; shard < healths_.size(); ++shard)
+      healths_[shard].set_members(*site_, site_->shards[shard], links_);
   }
 
   PendingParcel& new_parcel(Instant now, std::size_t shard, Urgency urgency) {
@@ -300,21 +280,12 @@ class Replicator::State {
 
   void judge_stores(Instant now) {
     for (auto& [store, link] : links_) link.check_lateness(now);
-    for (std::size_t shard = 0; shard < views_.size(); ++shard) {
-      for (const Urgency urgency : {Urgency::live, Urgency::backfill}) {
-        views_[shard].stand_ins_help[index_of(urgency)] = enough_machines(
-            site_->shards[shard],
-            [&](const WriterLink& link) { return link.is_working(now) && !link.is_slow(now, urgency); });
-      }
-      views_[shard].three_keep_up = enough_machines(site_->shards[shard], [&](const WriterLink& link) {
-        return link.is_working(now) && !link.is_far_behind();
-      });
-    }
+    for (ShardHealth& health : healths_) health.judge(now);
   }
 
   void dispatch_live(Instant now) {
     for (auto& [id, parcel] : parcels_) {
-      if (parcel.urgency_at(now) == Urgency::live && views_[parcel.shard].writable &&
+      if (parcel.urgency_at(now) == Urgency::live && healths_[parcel.shard].is_writable() &&
           parcel.held_back.passed(now) && !queues_[parcel.shard].is_filling(parcel)) {
         place(now, id, parcel, Urgency::live);
       }
@@ -328,10 +299,10 @@ class Replicator::State {
     const double earned = backfill_per_second.value_or(0) * copies * to_seconds(tick_);
     backfill_credit_ = std::min(backfill_credit_ + earned, 2 * earned);
     backfill_waiting = 0;
-    std::vector<bool> stopped(views_.size());
+    std::vector<bool> stopped(healths_.size());
     for (auto& [id, parcel] : parcels_) {
       if (parcel.urgency_at(now) == Urgency::live || !parcel.held_back.passed(now)) continue;
-      if (stopped[parcel.shard] || !views_[parcel.shard].writable ||
+      if (stopped[parcel.shard] || !healths_[parcel.shard].is_writable() ||
           (backfill_per_second && backfill_credit_ <= 0)) {
         backfill_waiting += parcel.attempts.size() < copies ? parcel.tickets.size() : 0;
         continue;
@@ -383,17 +354,14 @@ class Replicator::State {
       const bool tried = attempt != parcel.attempts.end();
       const bool holds = tried && counts(parcel, *attempt);
       if (!holds && !link.is_working(now)) continue;
-      const ShardView& view = views_[parcel.shard];
-      const bool passed_over = link.is_stuck(now) ||
-                               (link.is_slow(now, urgency) && view.stand_ins_help[index_of(urgency)]) ||
-                               (urgency == Urgency::live && link.is_far_behind() && view.three_keep_up);
-      const bool counted_on = holds || !passed_over;
+      const bool counted_on = holds || !healths_[parcel.shard].passes_over(now, link, urgency);
       if (counted_on) expected.add(store);
 
       const bool may_ask = asks_left > 0;
       if (may_ask) --asks_left;
       const bool due = (!tried || attempt->wanted) && (counted_on || !link.is_far_behind());
       if (due && link.has_room(now, id, urgency)) {
+        if (!tried && urgency == Urgency::live) healths_[parcel.shard].note_copy(parcel.attempts.size());
         (tried ? *attempt : parcel.attempts.emplace_back()) = {.store = store, .only_asked = may_ask};
         if (may_ask && parcel.query.empty()) parcel.make_frame_query();
         if (!may_ask && parcel.content == Content::frames && parcel.packed.empty())
@@ -449,9 +417,10 @@ class Replicator::State {
       wire::append(receipt.record, record);
       receipt.configuration = parcel.configurations->at(record.station).bytes;
     }
-    // A few can wait for the next tick. More mean that another path has just failed.
+    // A few can wait for the next tick. More mean that another path has just failed, or under strain
+    // that the stores have yet to read its frames.
     const std::size_t lacking = parcel.tickets.size() - (receipts.size() - receipts_before);
-    if (8 * lacking > parcel.tickets.size()) {
+    if (8 * lacking > parcel.tickets.size() && !healths_[parcel.shard].is_strained()) {
       hurried_ = true;
       queues_[parcel.shard].stop_filling(queues_[parcel.shard].filling_in(Lane::live));
       host_.wake_by(now);
@@ -506,7 +475,7 @@ class Replicator::State {
   std::map<NodeId, WriterLink> links_;  // Those that are up.
   Parcels parcels_;
   std::vector<ShardQueue> queues_;
-  std::vector<ShardView> views_;
+  std::vector<ShardHealth> healths_;
   SecondCopies second_copies_;
   bool hurried_ = false;  // A parcel is to go before the next tick.
   std::uint64_t round_ = 0;
@@ -573,7 +542,7 @@ bool Replicator::on_message(Instant now, node::Peer from, ByteView message) {
 
 void Replicator::on_wake(Instant now) { state_->on_wake(now); }
 void Replicator::send_due(Instant now) { state_->send_due(now); }
-void Replicator::set_pace(Duration tick, Duration patience_least) { state_->set_pace(tick, patience_least); }
+void Replicator::set_patience(Duration least) { state_->set_patience(least); }
 Instant Replicator::next_tick() const { return state_->next_tick(); }
 void Replicator::on_site(Instant /*now*/, site::SitePtr site) { state_->on_site(std::move(site)); }
 bool Replicator::can_save() const { return state_->can_save(); }

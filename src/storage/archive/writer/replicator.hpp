@@ -48,7 +48,7 @@ class Replicator {
   // Called only from on_message. It may add items.
   using OnReceipts = std::function<void(Instant now, std::span<const Receipt> receipts)>;
 
-  // Each store is sent one message a tick.
+  // Each store is sent one message a tick, or fewer while most are behind.
   Replicator(node::Host& host, site::SitePtr site, OnReceipts on_receipts, Duration tick = 25ms);
   ~Replicator();
 
@@ -72,9 +72,8 @@ class Replicator {
   // In place of that, for a node that wakes every few milliseconds, and also at `next_tick`.
   void send_due(Instant now);
   [[nodiscard]] Instant next_tick() const;
-  // A new tick, from the one after the next, and the least that a store is given to answer for a live parcel
-  // before another is sent it too.
-  void set_pace(Duration tick, Duration patience_least);
+  // The least that a store is given to answer for a live parcel before another is sent it too.
+  void set_patience(Duration least);
   void on_site(Instant now, site::SitePtr site);
 
   [[nodiscard]] bool can_save() const;  // Each of its shards has three working stores on three machines.

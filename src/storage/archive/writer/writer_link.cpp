@@ -7,6 +7,9 @@ constexpr Duration backfill_patience = 3s;
 constexpr Duration stuck_after = 5s;
 constexpr Duration far_behind_after = 400ms;  // Past its patience.
 constexpr Duration slow_for = 60ms;           // After a late answer, a stand-in gets every parcel at once.
+constexpr Duration behind_after = 90ms;
+constexpr Duration slowness_remembered = 2s;  // So that stores that are slow in turn are all seen to be.
+constexpr Duration waking_spread = 400ms;  // After a pause of all stores, the first to answer are no better.
 constexpr Duration rest_after_unavailable = 500ms;
 constexpr Duration rest_after_busy = 250ms;
 constexpr Duration between_repeats = 500ms;  // Of all configurations.
@@ -19,9 +22,10 @@ constexpr std::size_t unanswered_backfill_max = 16;
 
 // Late backfill says nothing of live parcels, which a store takes by a shorter way.
 void WriterLink::check_lateness(Instant now) {
-  far_behind_ = false;
+  behind_ = far_behind_ = false;
   next_overdue_ = Instant::max();
   for (const auto& [id, waiting] : unanswered_) {
+    behind_ |= waiting.urgency == Urgency::live && now - waiting.sent > behind_after;
     if (!waiting.patience.passed(now)) {
       if (waiting.urgency == Urgency::live) next_overdue_ = std::min(next_overdue_, waiting.patience.time());
       continue;
@@ -32,6 +36,8 @@ void WriterLink::check_lateness(Instant now) {
   if (busy_patience_ && busy_patience_->passed(now) && !busy_.passed(now))
     slow_[index_of(Urgency::backfill)] = {now, slow_for};
   if (round_due && round_due->passed(now)) slow_.fill({now, slow_for});
+  if (is_slow(now, Urgency::live)) lately_slow_ = {now, slowness_remembered};
+  if (far_behind_) lately_far_behind_ = {now, waking_spread};
 }
 
 bool WriterLink::is_stuck(Instant now) const {

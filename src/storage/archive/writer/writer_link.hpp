@@ -18,9 +18,13 @@ class WriterLink {
   [[nodiscard]] bool is_slow(Instant now, Urgency urgency) const {
     return !slow_[index_of(urgency)].passed(now);
   }
-  [[nodiscard]] bool is_far_behind() const { return far_behind_; }  // With live parcels.
-  [[nodiscard]] bool is_stuck(Instant now) const;                   // Its disk may never answer.
-  void check_lateness(Instant now);                                 // On every tick.
+  // These four are of live parcels. One that is behind owes the answer to a write from before the last.
+  [[nodiscard]] bool has_been_prompt(Instant now) const { return lately_slow_.passed(now); }
+  [[nodiscard]] bool is_behind() const { return behind_; }
+  [[nodiscard]] bool is_far_behind() const { return far_behind_; }
+  [[nodiscard]] bool has_kept_up(Instant now) const { return lately_far_behind_.passed(now); }
+  [[nodiscard]] bool is_stuck(Instant now) const;  // Its disk may never answer.
+  void check_lateness(Instant now);                // On every tick.
   // When it next has news for check_lateness: a live parcel's patience runs out.
   [[nodiscard]] Instant next_overdue() const { return next_overdue_; }
   // Live parcels seldom take longer. Zero until one has been answered.
@@ -52,7 +56,8 @@ class WriterLink {
   std::array<std::size_t, 2> unanswered_bytes_{};   // These three are by urgency.
   std::array<std::size_t, 2> unanswered_parcels_{};
   std::array<Deadline, 2> slow_;
-  bool far_behind_ = false;
+  Deadline lately_slow_, lately_far_behind_;
+  bool behind_ = false, far_behind_ = false;
   std::map<StationId, std::vector<wire::ConfigTag>> configurations_kept_;  // By the store, the latest last.
   std::vector<SharedConfigurations> configurations_sent_;                  // By shard.
   Duration round_trip_{0};                                                 // Smoothed, of live parcels.
