@@ -90,7 +90,7 @@ Run measure(const Options& options, Subject& subject) {
   for (const auto& [at, fault] : faults) {
     if (site.find_node(fault.node) == nullptr) throw Error("the site has no node named {}", fault.node);
   }
-  Judge judge(subject.script().world(), site.settings.wait, trial ? &trial->ledger() : nullptr);
+  Judge judge(subject.script().world(), site, trial ? &trial->ledger() : nullptr);
   Audience audience(subject.site, options.audience, judge);
   audience.wait_until_served([&] { subject.pass_time(wall_clock() + 100ms, judge); });
   subject.pass_time(wall_clock() + from_seconds(options.warm_up_s), judge);

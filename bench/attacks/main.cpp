@@ -33,7 +33,7 @@ class Campaign {
   explicit Campaign(const Options& options)
       : options_(options),
         trial_(options.trial),
-        judge_(world(), trial_.site()->settings.wait, &trial_.ledger()),
+        judge_(world(), *trial_.site(), &trial_.ledger()),
         audience_(trial_.site(), options.audience, judge_) {
     audience_.wait_until_served([this] { trial_.tend(); });
   }

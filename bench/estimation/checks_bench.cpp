@@ -41,6 +41,8 @@ struct Options {
   double from_s = 2;
   double seconds = 1;
   double absent = 0;
+  double lost_copies = 0;
+  double late_concentrators = 0;
   int recompute_every = 12;
   bool weather = false;
   bool baseline = false;
@@ -136,7 +138,12 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, Estimato
   Result result;
   for (Slot slot = scored_from + first; slot < scored_from + last; ++slot) {
     if (slot % 5 >= 2) continue;  // As one replica sees them.
-    simulation::Snapshot snapshot = take_snapshot(world, slot);
+    const auto draw = [&](double share) { return share > 0 && std::bernoulli_distribution(share)(random); };
+    std::map<NodeId, bool> is_late;
+    simulation::Snapshot snapshot = take_snapshot(world, slot, 20ms, [&](grid::StationIndex, NodeId via) {
+      return is_late.try_emplace(via, draw(options.late_concentrators)).first->second ||
+             draw(options.lost_copies);
+    });
     for (estimation::StationReading& station : snapshot.readings.stations) {
       if (std::bernoulli_distribution(options.absent)(random)) station = {};
     }
@@ -235,6 +242,10 @@ int main(int argc, char** argv) {
   app.add_option("--absent", options.absent,
                  "Share of stations dropped, afresh at each timestamp. It is for timing: the grade counts "
                  "them as owed")
+      ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--lost-copies", options.lost_copies, "The same for single copies of stations' frames")
+      ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--late-concentrators", options.late_concentrators, "And for all that a concentrator sends")
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--recompute-every", options.recompute_every,
                  "One estimate in so many is worked out again (12)")

@@ -27,6 +27,7 @@ struct Answer {
   std::vector<estimation::BusState> buses;
   std::map<grid::BranchIndex, wire::TapSetting> taps;  // Empty if they are taken as modelled.
   std::vector<wire::NamedFinding> findings;
+  std::vector<wire::LoneCopiesRecord> lone_copies;
   std::vector<Use> channels;
   std::set<std::string> accused;  // Concentrators.
   int other_findings = 0;         // Of breakers, branches and zero injections.

@@ -11,8 +11,11 @@ constexpr std::size_t buses_per_thread = 4000;  // In a storm, a grade takes ove
 
 }  // namespace
 
-Judge::Judge(simulation::WorldPtr world, Duration wait, const Ledger* ledger, ClaimsWriter* claims)
-    : world_(std::move(world)), claims_(claims) {
+Judge::Judge(simulation::WorldPtr world, const site::Site& site, const Ledger* ledger, ClaimsWriter* claims)
+    : world_(std::move(world)),
+      recomputer_(world_->model(), [site](std::string_view name) { return site.find_node(name)->id; }),
+      claims_(claims) {
+  const Duration wait = site.settings.wait;
   const std::size_t count = world_->model().network.buses.size() / buses_per_thread + 1;
   while (threads_.size() < count) threads_.emplace_back([=, this] { work(wait, ledger); });
 }

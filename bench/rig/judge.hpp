@@ -8,6 +8,7 @@
 #include "grid/topology.hpp"
 #include "rig/claims.hpp"
 #include "rig/recomputation.hpp"
+#include "site/site.hpp"
 
 namespace meridian::bench {
 
@@ -16,7 +17,8 @@ namespace meridian::bench {
 class Judge {
  public:
   // `ledger` may be null. `claims` gets each estimate, for grading again later.
-  Judge(simulation::WorldPtr world, Duration wait, const Ledger* ledger, ClaimsWriter* claims = nullptr);
+  Judge(simulation::WorldPtr world, const site::Site& site, const Ledger* ledger,
+        ClaimsWriter* claims = nullptr);
   ~Judge();
 
   void set_world(simulation::WorldPtr world);
@@ -37,7 +39,7 @@ class Judge {
   std::mutex mutex_;
   std::condition_variable changed_;
   simulation::WorldPtr world_;
-  const Recomputer recomputer_{world_->model()};
+  const Recomputer recomputer_;
   std::deque<client::Estimate> waiting_;
   std::multimap<Slot, client::Estimate> samples_;
   std::set<Slot> in_hand_;

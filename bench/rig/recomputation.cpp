@@ -7,6 +7,7 @@
 #include "grid/controls.hpp"
 #include "grid/power_flow.hpp"
 #include "rig/least_squares.hpp"
+#include "simulation/world/snapshot.hpp"
 
 namespace meridian::bench {
 namespace {
@@ -19,10 +20,10 @@ using estimation::Verdict;
 // What one cell's findings say that its values rest on: see "What a value rests on" in docs/estimation.md.
 struct Grounds {
   Basis full, signed_only;
-  std::vector<bool> disputed;    // By bus: at a signed channel that its neighbours contradict.
-  std::vector<bool> unfinished;  // By bus: within three branches of a row whose checks didn't finish.
-  std::vector<bool> named;       // By branch.
-  std::vector<bool> lone_copy;   // By station: its frame came only through an accused concentrator.
+  std::vector<bool> disputed;      // By bus: at a signed channel that its neighbours contradict.
+  std::vector<bool> unfinished;    // By bus: within three branches of a row whose checks didn't finish.
+  std::vector<bool> named;         // By branch.
+  std::vector<NodeId> lone_paths;  // By station: the concentrator that its only copy came through, or 0.
 };
 
 class GroundsReader {
@@ -41,11 +42,15 @@ class GroundsReader {
       grounds_.signed_only.channels[channel] = model.stations[model.channels[channel].station].is_signed();
     grounds_.disputed = grounds_.unfinished = std::vector<bool>(network.buses.size());
     grounds_.named.resize(network.branches.size());
-    grounds_.lone_copy.resize(model.stations.size());
+    grounds_.lone_paths.resize(model.stations.size());
   }
 
   Grounds read(const Answer& answer) && {
     grounds_.full.controls_move = grounds_.signed_only.controls_move = !answer.taps.empty();
+    for (const wire::LoneCopiesRecord& copies : answer.lone_copies) {
+      if (copies.cell != cell_of(model_)) continue;
+      for (const StationId id : copies.stations) grounds_.lone_paths.at(model_.find_station(id)) = copies.via;
+    }
     for (const wire::NamedFinding& finding : answer.findings) {
       if (finding.cell != 0 && finding.cell != cell_of(model_)) continue;
       if (finding.subject == Subject::station || finding.subject == Subject::channel) read_channels(finding);
@@ -70,7 +75,7 @@ class GroundsReader {
   void read_channels(const wire::NamedFinding& finding) {
     const grid::StationIndex place = model_.find_station(finding.station);
     const grid::Station& station = model_.stations.at(place);
-    if (finding.reason == Reason::concentrator_disagrees) grounds_.lone_copy[place] = true;
+    if (finding.reason == Reason::copies_differ) grounds_.lone_paths[place] = 0;
     for (auto index = station.first_channel; index < station.first_channel + station.channel_count; ++index) {
       const grid::Channel& channel = model_.channels[index];
       if (!finding.name.empty() && finding.name != channel.name) continue;
@@ -119,13 +124,13 @@ class GroundsReader {
 class CellCheck {
  public:
   CellCheck(const grid::Model& model, const simulation::World& world, const simulation::Moment& moment,
-            const Answer& answer)
+            const Answer& answer, const Recomputer::IdOf& id_of)
       : model_(model),
         world_(world),
         moment_(moment),
         answer_(answer),
         grounds_(GroundsReader(model).read(answer)),
-        values_pu_(readings_pu()),
+        values_pu_(readings_pu(id_of)),
         full_(model, grounds_.full, values_pu_) {}
 
   void check_buses(Grade& grade) {
@@ -186,7 +191,7 @@ class CellCheck {
   }
 
   // Of two copies that differ, a sound estimate has used the one that no attacker's concentrator touched.
-  [[nodiscard]] std::vector<Complex> readings_pu() const {
+  [[nodiscard]] std::vector<Complex> readings_pu(const Recomputer::IdOf& id_of) const {
     std::vector<Complex> values_pu;
     simulation::Report report;
     for (grid::StationIndex index = 0; index < std::ssize(model_.stations); ++index) {
@@ -194,7 +199,8 @@ class CellCheck {
       world_.report(moment_, station, report);
       const simulation::Plot* owned = world_.find(simulation::What::own_concentrator, station, moment_.slot);
       if (owned != nullptr && owned->event.treachery.bend &&
-          (model_.stations[index].paths == 1 || grounds_.lone_copy[index]))
+          (model_.stations[index].paths == 1 ||
+           (grounds_.lone_paths[index] != 0 && grounds_.lone_paths[index] == id_of(owned->concentrator))))
         world_.bend(*owned, moment_, station, 1, report);
       std::ranges::copy(report.values_pu, std::back_inserter(values_pu));
     }
@@ -253,7 +259,11 @@ class CellCheck {
 
 }  // namespace
 
-Recomputer::Recomputer(const grid::Model& model) {
+Recomputer::Recomputer(const grid::Model& model)
+    : Recomputer(model, [&model](std::string_view name) { return simulation::snapshot_id_of(model, name); }) {
+}
+
+Recomputer::Recomputer(const grid::Model& model, IdOf id_of) : id_of_(std::move(id_of)) {
   const auto whole = std::make_shared<const grid::Model>(model);
   for (CellId cell = 1; cell <= model.cells.count(); ++cell)
     cells_.push_back(grid::make_cell_model(whole, cell));
@@ -262,7 +272,7 @@ Recomputer::Recomputer(const grid::Model& model) {
 void Recomputer::check(const simulation::World& world, Slot slot, const Answer& answer, Grade& grade) const {
   const simulation::Moment moment = world.at(slot);
   for (const grid::ModelPtr& cell : cells_) {
-    CellCheck check(*cell, world, moment, answer);
+    CellCheck check(*cell, world, moment, answer, id_of_);
     check.check_buses(grade);
     check.check_flows(grade);
   }

@@ -8,12 +8,16 @@ namespace meridian::bench {
 
 class Recomputer {
  public:
-  explicit Recomputer(const grid::Model& model);
+  using IdOf = std::function<NodeId(std::string_view concentrator)>;
+
+  Recomputer(const grid::Model& model, IdOf id_of);
+  explicit Recomputer(const grid::Model& model);  // For estimates of snapshots. The model must outlive it.
 
   // Fills in the counts of `grade` that need it. Too slow for every timestamp. From any thread.
   void check(const simulation::World& world, Slot slot, const Answer& answer, Grade& grade) const;
 
  private:
+  IdOf id_of_;
   std::vector<grid::ModelPtr> cells_;
 };
 

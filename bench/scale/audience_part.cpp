@@ -47,7 +47,7 @@ int run(Options options) {
   if (options.audience.part == 1) {
     world = options.world.script_for(*site, wall_clock()).world();
     if (!options.claims.empty()) claims.emplace(options.claims);
-    judge.emplace(world, site->settings.wait, nullptr, claims ? &*claims : nullptr);
+    judge.emplace(world, *site, nullptr, claims ? &*claims : nullptr);
   }
   Audience audience(site, options.audience, judge ? &*judge : nullptr);
   if (wall_clock() > *options.from) throw Error("--from has passed before the subscribers were made");

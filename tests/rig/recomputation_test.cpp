@@ -42,6 +42,25 @@ TEST_F(Recomputing, EveryValueFollowsFromTheFindings) {
   }
 }
 
+// With no second copy to differ from, nothing accuses the concentrator that bent the first.
+TEST_F(Recomputing, TheRecordSaysWhoseCopyWasUsed) {
+  const simulation::World world = world_of("storm");
+  const NodeId owned = simulation::snapshot_id_of(*model, world.plots().back()->concentrator);
+  const auto is_honest_copy = [&](grid::StationIndex station, NodeId via) {
+    return via != owned && world.find(simulation::What::own_concentrator, station, slot) != nullptr;
+  };
+  const estimation::Readings readings = take_snapshot(world, slot, 20ms, is_honest_copy).readings;
+  const estimation::State state = estimation::StateEstimator(model, {}).estimate(readings);
+  Team alone(1);
+  const Bytes record = wire::EstimateEncoder(model).encode({.format = wire::extended_format}, state, alone,
+                                                           [] { return wire::Frequencies{}; });
+  Answer answer(state, *model);
+  answer.lone_copies = wire::decode_without_buses(record).lone_copies;
+  EXPECT_EQ(check(world, answer).recomputed_differing, 0);
+  answer.lone_copies.clear();
+  EXPECT_GT(check(world, answer).recomputed_differing, 0);
+}
+
 TEST_F(Recomputing, AnOrdinaryGridsEstimatesStayUsableAndRightThroughItsSteps) {
   const simulation::World world = world_of("honest-swing");
   estimation::StateEstimator estimator(model, {});

@@ -123,8 +123,11 @@ Estimate PieceReader::read(wire::Piece piece) const {
   estimate.buses.resize(row_count);
   for (const auto& [section, layout] : cell.chunks)
     wire::decode_chunk(layout, next_body(section), estimate.buses);
-  if (record.is_extended())
-    estimate.islands = decode<std::vector<wire::IslandFrequency>>(next_body(record.island_section()));
+  if (record.is_extended()) {
+    wire::IslandSection section = wire::decode_island_section(next_body(record.island_section()), head.cell);
+    estimate.islands = std::move(section.islands);
+    estimate.lone_copies = std::move(section.lone_copies);
+  }
   if (record.has_taps() && cell.transformers) {
     estimate.taps = {cell.transformers, std::vector<wire::TapSetting>(cell.transformers->size())};
     for (const auto& [number, layout] : cell.tap_sections)

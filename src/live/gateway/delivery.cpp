@@ -69,6 +69,7 @@ client::Estimate make_delivery(wire::EstimateRecord record, const Digest& digest
   estimate.bus_numbers = share(numbers);
   estimate.buses = record.buses.take(own_rows);
   estimate.taps = std::move(record.taps);
+  estimate.lone_copies = std::move(record.lone_copies);
   if (!of_several) return estimate;
   estimate.bus_positions = share(own_positions);
   estimate.cells.push_back({record.cell, record.version, digest, std::move(record.estimator), "",

@@ -187,6 +187,7 @@ struct StateEstimator::Parts {
       if (task == 1) state->findings = findings_of(before);
     });
     if (selection != before) state->findings = findings_of(selection);
+    state->lone_copies = intake.lone_copies();
     assessed_paths = intake.sole_paths();
   }
 

@@ -125,7 +125,9 @@ Bytes EstimateEncoder::encode(EstimateRecord label, const estimation::State& sta
     label.frequencies = std::move(measured.areas);
     for (const std::int32_t row : own_rows_)
       ++label.counts[static_cast<std::size_t>(published.buses[row].status)];
-    return meridian::encode(measured.islands);
+    IslandSection body{std::move(measured.islands)};
+    for (const estimation::LoneCopies& copies : published.lone_copies) body.lone_copies.push_back({copies});
+    return meridian::encode(body);
   };
   team.run(static_cast<int>(bodies.size()), [&](int task) {
     const std::size_t section = (islands + task) % bodies.size();  // The longest go first.
@@ -188,6 +190,12 @@ void CompactRecord::check_fit(const Layout& layout, const CellTaps& taps) const 
     throw Malformed("an estimate doesn't fit its model");
 }
 
+IslandSection decode_island_section(ByteView body, CellId cell) {
+  auto section = decode<IslandSection>(body);
+  for (LoneCopiesRecord& copies : section.lone_copies) copies.cell = cell;
+  return section;
+}
+
 EstimateRecord decode_without_buses(ByteView bytes) {
   if (!is_compact(bytes)) {
     auto record = decode<EstimateRecord>(bytes);
@@ -198,8 +206,11 @@ EstimateRecord decode_without_buses(ByteView bytes) {
   const std::vector<ByteView> bodies = compact.split();
   for (const estimation::Finding& finding : decode_findings(bodies.front()))
     compact.summary.findings.push_back({finding});
-  if (compact.is_extended())
-    compact.summary.islands = decode<std::vector<IslandFrequency>>(bodies[compact.island_section()]);
+  if (compact.is_extended()) {
+    IslandSection section = decode_island_section(bodies[compact.island_section()], compact.summary.cell);
+    compact.summary.islands = std::move(section.islands);
+    compact.summary.lone_copies = std::move(section.lone_copies);
+  }
   return std::move(compact.summary);
 }
 

@@ -18,6 +18,11 @@ struct FindingRecord : estimation::Finding {
   MERIDIAN_FIELDS(subject, index, verdict, reason)
 };
 
+struct LoneCopiesRecord : estimation::LoneCopies {
+  CellId cell = 1;  // The record's, so it isn't stored.
+  MERIDIAN_FIELDS(via, stations)
+};
+
 // The median over the area's stations that were used.
 struct AreaFrequency {
   std::int32_t area = 0;
@@ -44,6 +49,15 @@ struct Frequencies {
   std::vector<IslandFrequency> islands;
 };
 
+// The section of format 3 that every subscriber gets.
+struct IslandSection {
+  std::vector<IslandFrequency> islands;
+  std::vector<LoneCopiesRecord> lone_copies;
+  MERIDIAN_FIELDS(islands, lone_copies)
+};
+
+IslandSection decode_island_section(ByteView body, CellId cell);  // Throws Malformed.
+
 constexpr std::uint8_t plain_format = 1;  // Release 0.1 knows no other.
 constexpr std::uint8_t compact_format = 2;
 // Format 2 with more sections, which its subscribers pass over. So its first byte is 2 as well.
@@ -65,6 +79,7 @@ struct EstimateRecord {
   // The rest is stored only in format 3.
   estimation::Revision revision = estimation::Revision::v0_3;
   std::vector<IslandFrequency> islands;
+  std::vector<LoneCopiesRecord> lone_copies;
   Taps taps;
   MERIDIAN_FIELDS(format, slot, version, estimator, model, counts[0], counts[1], counts[2], counts[3],
                   counts[4], findings, frequencies, buses)

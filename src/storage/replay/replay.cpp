@@ -56,6 +56,7 @@ struct Job {
   std::vector<estimation::Finding> findings;  // Of a published estimate, in `model`.
   std::vector<Had> had;                       // Empty: take all there is.
   std::map<StationId, std::size_t> picks;     // Which of conflicting frames it had; else the first to come.
+  std::map<StationId, NodeId> lone_paths;  // Where the estimate says whose copy it used, no pick is needed.
   // Results.
   std::shared_ptr<const estimator::SlotInput> input;
   bool has_frames = false;
@@ -93,6 +94,8 @@ void add_station(Job& job, grid::StationIndex station, const Block& block, archi
   if (copies.size() > 1) job.conflicting.push_back(id);
   if (copies.size() == 1 && had == Had::rival_frames && !job.had.empty()) job.rival_not_saved.push_back(id);
   if (copies.size() > 1 && had == Had::one_frame) {
+    const auto is_unused = [&](const CheckedFrame* frame) { return frame->item.via != job.lone_paths[id]; };
+    if (!std::ranges::all_of(copies, is_unused)) std::erase_if(copies, is_unused);
     for (std::size_t pick = 1; pick < copies.size(); ++pick) job.other_picks.emplace_back(id, pick);
     copies = {copies.at(job.picks[id])};
   }
@@ -344,7 +347,7 @@ class Trials {
     std::map<StationId, std::size_t> picks;
     for (const auto& [station, pick] : job.other_picks | std::views::take(rival_trials_max)) {
       if (best.outcome != Outcome::ambiguous) break;
-      Job other{job.slot, job.model, job.findings, job.had, picks};
+      Job other{job.slot, job.model, job.findings, job.had, picks, job.lone_paths};
       other.picks[station] = pick;
       gatherer_.gather(blocks, {&other, 1});
       const Confirmation result = judge(archived, other, solvers_for(model_error));
@@ -399,6 +402,9 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
         if (!job.model) continue;
         job.findings = estimation::findings_in(*job.model, {head.findings.begin(), head.findings.end()});
         job.had = frames_of(job.findings, *job.model);
+        for (const wire::LoneCopiesRecord& copies : head.lone_copies) {
+          for (const StationId station : copies.stations) job.lone_paths[station] = copies.via;
+        }
       }
       gatherer.gather(blocks, jobs);
       for (std::size_t at = 0; at < jobs.size(); ++at)

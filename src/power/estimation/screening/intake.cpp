@@ -99,6 +99,18 @@ void Intake::expect_second_copies(const std::vector<NodeId>& usual) {
   }
 }
 
+std::vector<LoneCopies> Intake::lone_copies() const {
+  std::map<NodeId, std::vector<StationId>> by_path;
+  for (StationIndex station = 0; station < std::ssize(sole_paths_); ++station) {
+    if (sole_paths_[station] != 0 && layout_.model->stations[station].paths > 1)
+      by_path[sole_paths_[station]].push_back(layout_.model->stations[station].id);
+  }
+  std::vector<LoneCopies> copies;
+  copies.reserve(by_path.size());
+  for (auto& [via, stations] : by_path) copies.push_back({via, std::move(stations)});
+  return copies;
+}
+
 // The selection names a station by its channels, and one that has only breaker bits has none.
 void Intake::apply_or_note(const Finding& finding, Selection& selection) {
   if (finding.subject == Subject::station && layout_.model->stations.at(finding.index).channel_count == 0)

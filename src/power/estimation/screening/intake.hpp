@@ -29,6 +29,7 @@ class Intake {
   // By station: the concentrator that alone vouches for its values, or 0 if none could have changed them
   // alone.
   [[nodiscard]] const std::vector<NodeId>& sole_paths() const { return sole_paths_; }
+  [[nodiscard]] std::vector<LoneCopies> lone_copies() const;  // The same, as the record has it.
   // Findings that the selection doesn't hold: alarms on concentrators, and remarks that bear on no value.
   [[nodiscard]] const std::vector<Finding>& notes() const { return notes_; }
 

@@ -87,6 +87,15 @@ constexpr Finding unconfirmed_model{Subject::concentrator, 0, Verdict::flagged, 
 // finding, so it must not count against the genuine frame.
 bool concerns_refused_copy(const Finding& finding);
 
+// Unsigned stations with two paths of which only this concentrator's copy was used. The other was refused or
+// didn't come in time, so the archive may hold a different one too.
+struct LoneCopies {
+  std::uint16_t via = 0;                // A NodeId.
+  std::vector<std::uint16_t> stations;  // Their ids.
+
+  bool operator==(const LoneCopies&) const = default;
+};
+
 // One timestamp's checked state.
 struct State {
   std::vector<BusState> buses;    // In the model's order.
@@ -94,6 +103,7 @@ struct State {
   // One for each of Model::tap_changers, from which grid::with_inner_voltage() gives the branch as it stands.
   // NaN where the readings don't show its flow. Empty if every tap was taken to be as the model has it.
   std::vector<Complex> inner_voltages_pu;
+  std::vector<LoneCopies> lone_copies;
 };
 
 std::string_view to_string(BusStatus status);

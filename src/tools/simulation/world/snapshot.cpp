@@ -92,14 +92,15 @@ NodeId snapshot_id_of(const grid::Model& model, std::string_view concentrator) {
   return id_among(concentrator_names(model), concentrator);
 }
 
-Snapshot take_snapshot(const World& world, Slot slot, Duration wait) {
+Snapshot take_snapshot(const World& world, Slot slot, Duration wait, const IsLost& is_lost) {
   const grid::Model& model = world.model();
   const Moment moment = world.at(slot);
   const Names names = concentrator_names(model);
   Snapshot snapshot{estimation::Readings(model, world.rate().time_of(slot)), moment.voltages_pu(),
                     std::vector<Honesty>(model.stations.size()), std::vector<double>(model.channels.size())};
   for (StationIndex station = 0; station < std::ssize(model.stations); ++station) {
-    const std::vector<Copy> copies = arriving_copies(world, moment, station, wait, names);
+    std::vector<Copy> copies = arriving_copies(world, moment, station, wait, names);
+    if (is_lost) std::erase_if(copies, [&](const Copy& copy) { return is_lost(station, copy.via); });
     if (copies.empty()) continue;
     const Plot* spoiler = world.find(What::bad_signatures, station, slot);
     if (spoiler != nullptr && !spoiler->event.genuine_follows) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "estimation/readings.hpp"
 #include "simulation/world/world.hpp"
 
@@ -21,7 +23,10 @@ struct Snapshot {
 // The id that a snapshot gives a concentrator: its place among the model's sorted names, from 1.
 NodeId snapshot_id_of(const grid::Model& model, std::string_view concentrator);
 
+// Whether the copy of a station's frame that this concentrator passed on fails to reach the estimator.
+using IsLost = std::function<bool(grid::StationIndex, NodeId)>;
+
 // Takes the frames that are sent within `wait` of the slot's time.
-Snapshot take_snapshot(const World& world, Slot slot, Duration wait = 20ms);
+Snapshot take_snapshot(const World& world, Slot slot, Duration wait = 20ms, const IsLost& is_lost = {});
 
 }  // namespace meridian::simulation
