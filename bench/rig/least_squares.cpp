@@ -162,14 +162,15 @@ class LeastSquares::Equations {
   }
 
   // A faint pull towards the last round's values keeps the matrix regular where nothing determines a bus.
+  // It must be very faint, or rows in which such a bus has a tiny coefficient come to bear on other buses.
   void solve(int unknowns) {
     constexpr int rounds = 4;
     Matrix rows(std::ssize(sides_), unknowns);
     rows.setFromTriplets(entries_.begin(), entries_.end());
     Matrix normal(unknowns, unknowns);
     normal.setIdentity();
-    normal = Precise(1e-4L) * normal + Matrix(rows.adjoint() * rows);
-    normal.diagonal() *= Precise(1 + 1e-17L);
+    normal = Precise(1e-9L) * normal + Matrix(rows.adjoint() * rows);
+    normal.diagonal() *= Precise(1 + 1e-18L);
     factor_.compute(normal);
     MERIDIAN_CHECK(factor_.info() == Eigen::Success);
     const Eigen::Map<const Vector> sides(sides_.data(), rows.rows());

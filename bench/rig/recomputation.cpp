@@ -231,6 +231,21 @@ class CellCheck {
     return {signed_gap_pu, signed_gap_pu > 3 * std::min(state.sigma_pu, 0.01)};
   }
 
+  // It is nothing, or what the line's charging would draw at its station's voltage.
+  [[nodiscard]] bool reads_as_if_open(std::size_t current) const {
+    const grid::Channel& channel = model_.channels[current];
+    const grid::Station& station = model_.stations[channel.station];
+    const double charging_pu = model_.network.branches[channel.branch].charging_pu;
+    const double noise_pu = 5 * channel.sigma_pu;
+    for (auto own = station.first_channel; own < station.first_channel + station.channel_count; ++own) {
+      if (model_.channels[own].branch >= 0 || model_.channels[own].bus != channel.bus) continue;
+      return std::abs(values_pu_[current]) < noise_pu ||
+             std::abs(values_pu_[current] - Complex{0, charging_pu} * values_pu_[own]) <
+                 std::hypot(noise_pu, 0.15 * charging_pu);
+    }
+    return std::abs(values_pu_[current]) < 1.15 * std::abs(charging_pu) + noise_pu;
+  }
+
   // A branch that the full solve left out is in the signed one, unless a signed current shows it open.
   [[nodiscard]] Basis signed_basis() const {
     Basis basis = grounds_.signed_only;
@@ -239,10 +254,7 @@ class CellCheck {
       if (channel.branch < 0 || grounds_.full.closed[channel.branch] ||
           !model_.stations[channel.station].is_signed())
         continue;
-      const double idle_pu =
-          1.15 * std::abs(model_.network.branches[channel.branch].charging_pu) + 5 * channel.sigma_pu;
-      if (basis.channels[index] && std::abs(values_pu_[index]) < idle_pu)
-        basis.closed[channel.branch] = false;
+      if (basis.channels[index] && reads_as_if_open(index)) basis.closed[channel.branch] = false;
     }
     return basis;
   }
