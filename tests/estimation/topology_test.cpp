@@ -405,6 +405,27 @@ TEST(Topology, AnExcusedBranchIsDoubtedAfterAllIfATestFailsAtItsEnd) {
 }
 
 // It parts along several unmetered branches round one bus, which only zero injections reach.
+// The gap is too small for any alarm, and the line's zero current holds the two buses together.
+TEST(Topology, SigmasCoverASmallGapAcrossALineThatReadsAsIfOpen) {
+  Sketch sketch({1, 1});
+  sketch.line(0, 1);
+  for (int station = 0; station < 16; ++station) {
+    sketch.station();
+    sketch.voltage(0);
+  }
+  sketch.current(0, 0);
+  sketch.station();
+  sketch.voltage(1);
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  Readings readings = sketch.read(*model);
+  const grid::Channel& sensor = model->channels.back();
+  sketch.voltages_pu[1] = readings.values_pu.back() = 1 + 4.5 * std::hypot(sensor.sigma_pu, sensor.sigma_rel);
+  const State state = StateEstimator(model, testing::steady).estimate(readings);
+  EXPECT_TRUE(state.findings.empty());
+  EXPECT_LT(error_at(state, sketch, 1), 5 * state.buses[1].sigma_pu);
+  EXPECT_LT(state.buses[0].sigma_pu, state.buses[1].sigma_pu / 2);
+}
+
 TEST(Topology, BoundsHoldWhereAnIslandPartsAmongGaps) {
   const grid::ModelPtr model =
       testing::trial_model(grid::generate_network(11'000, 1), 1, {.whole_substations = false});

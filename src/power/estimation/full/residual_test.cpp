@@ -69,29 +69,18 @@ void ResidualTest::score_station(StationIndex station, const solver::Problem& pr
   if (worst >= 0) found.push_back({worst, square(across) / weight + (alarm_score - turn_score), true});
 }
 
-// The zero currents at the two ends of an open branch vouch for each other, so each scores low, and the
-// honest rows round the loop score high. This scores the two as one reading of the flow. Their sum, which the
-// estimate can't follow, accounts for a redundancy of 1, and the flow has the rest.
 void ResidualTest::score_idle_branch(BranchIndex branch, const solver::Problem& problem,
                                      const solver::Solution& solution, std::vector<Suspect>& found) const {
   const auto currents = layout_.currents_on[branch];
-  if (currents.size() != 2) return;
-  Complex pull;
-  double weight = 0;
-  double redundancy = -1;
-  for (const ChannelIndex channel : currents) {
-    const Meter& meter = layout_.meters[channel];
+  const auto reads_nothing = [&](ChannelIndex channel) {
     const Complex value = problem.values_pu[channel];
-    if (solution.used[channel] == 0 || std::norm(value) > alarm_score * meter.variance_of(value)) return;
-    const EndModel& end = layout_.end_model(meter);
-    const Complex per_from_voltage = meter.end == grid::End::from ? end.own : end.mutual;
-    pull += std::conj(per_from_voltage) * solution.residuals_pu[channel] / problem.variances[channel];
-    weight += std::norm(per_from_voltage) / problem.variances[channel];
-    redundancy += solution.redundancies[channel];
-  }
-  if (redundancy < solver::redundancy_min) return;
-  const double score = std::norm(pull) / (weight * redundancy);
-  if (score > alarm_score) found.push_back({currents.front(), score});
+    return solution.used[channel] != 0 &&
+           std::norm(value) <= alarm_score * layout_.meters[channel].variance_of(value);
+  };
+  if (currents.size() != 2 || !std::ranges::all_of(currents, reads_nothing)) return;
+  const FlowMisfit misfit = flow_misfit(layout_, problem, solution, branch);
+  if (misfit.redundancy >= solver::redundancy_min && misfit.score > alarm_score)
+    found.push_back({currents.front(), misfit.score});
 }
 
 // A weak row is never taken out. If it fails as it would with the tap beyond its range, the branch is the

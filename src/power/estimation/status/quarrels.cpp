@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <ranges>
 
+#include "estimation/full/error_sizes.hpp"
 #include "estimation/limits.hpp"
+#include "estimation/topology/branch_states.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -15,13 +17,15 @@ constexpr double quarrel_excess_min_pu = 0.5 * fault_current_min_pu;
 constexpr double weak_shift_max_pu = 0.2;
 
 // Each with a voltage of its own, so that its word doesn't hang on the estimate.
-bool is_seen_by_two_stations(const Layout& layout, const Selection& selection, BusIndex bus) {
+bool is_seen_by_two_stations(const Layout& layout, const Selection& selection,
+                             std::span<const BranchIndex> idle, BusIndex bus) {
   StationIndex first = -1;
   return std::ranges::any_of(layout.viewers_of[bus], [&](ChannelIndex viewer) {
     const Meter& meter = layout.meters[viewer];
     if (!selection.in_use(viewer) || meter.voltage < 0 || !selection.in_use(meter.voltage) ||
         (meter.is_current() &&
-         (!selection.closed(meter.branch) || layout.branches[meter.branch].is_tap_changer())))
+         (!selection.closed(meter.branch) || layout.branches[meter.branch].is_tap_changer() ||
+          std::ranges::binary_search(idle, meter.branch))))
       return false;
     if (first < 0) first = meter.station;
     return meter.station != first;
@@ -62,16 +66,57 @@ double shift_by_excess(const Layout& layout, const InjectionModel& injections, c
              : 0;
 }
 
+// The closed branches whose meters read as they would if they were open, in increasing order.
+std::vector<BranchIndex> idle_branches(const Layout& layout, const Selection& selection,
+                                       std::span<const Complex> values_pu) {
+  std::vector<BranchIndex> idle;
+  for (BranchIndex branch = 0; branch < std::ssize(layout.branches); ++branch) {
+    if (selection.closed(branch) && may_be_open(flow_on(layout, selection, values_pu, branch)))
+      idle.push_back(branch);
+  }
+  return idle;
+}
+
+// The solve holds an idle branch's ends together. If it is really open, they are wrong by a gap that may
+// well be too small for an alarm. Calls reach(bus, shift_pu) for each sign of such a gap.
+void find_gaps_across(const Layout& layout, const Solved& solved, std::span<const BranchIndex> idle,
+                      const auto& reach) {
+  constexpr double telling_score = 6;
+  constexpr double telling_gap_pu = 0.005;
+  constexpr double noise_factor = 1.5;  // Noise may hide a third of a gap.
+  const auto ask_voltages_at = [&](BusIndex bus) {
+    for (const ChannelIndex viewer : layout.viewers_of[bus]) {
+      if (layout.meters[viewer].is_current()) break;
+      const double miss_pu = size_of(solved.solution.residuals_pu[viewer]);
+      if (miss_pu > telling_gap_pu && residual_score(solved.problem, solved.solution, viewer) > telling_score)
+        reach(bus, noise_factor * miss_pu);
+    }
+  };
+  for (const BranchIndex branch : idle) {
+    const FlowMisfit misfit = flow_misfit(layout, solved.problem, solved.solution, branch);
+    for (const BusIndex bus : {layout.branches[branch].from, layout.branches[branch].to}) {
+      if (misfit.gap_pu > telling_gap_pu && misfit.score > telling_score)
+        reach(bus, std::min(noise_factor * misfit.gap_pu, weak_shift_max_pu));
+      // A zero injection at one end bears the meters out, and then only voltages show the gap.
+      ask_voltages_at(bus);
+      std::ranges::for_each(layout.neighbours_of[bus], ask_voltages_at);
+    }
+  }
+}
+
 }  // namespace
 
 void widen_beside_quarrels(const Layout& layout, const InjectionModel& injections, const Solved& solved,
                            const Selection& selection, std::span<const Complex> delivered_pu,
                            double model_error, std::span<BusState> states) {
+  const std::vector<BranchIndex> idle = layout.revision >= Revision::v0_4
+                                            ? idle_branches(layout, selection, delivered_pu)
+                                            : std::vector<BranchIndex>{};
   std::vector<double> shifts_pu(layout.bus_count);
   std::vector<std::pair<BusIndex, double>> ring;
   const auto reach = [&](BusIndex bus, double shift_pu) {
     if (!(shift_pu > shifts_pu[bus]) || solved.solution.variances[bus] == solver::absent ||
-        is_seen_by_two_stations(layout, selection, bus))
+        is_seen_by_two_stations(layout, selection, idle, bus))
       return;
     shifts_pu[bus] = shift_pu;
     ring.emplace_back(bus, shift_pu);
@@ -89,6 +134,7 @@ void widen_beside_quarrels(const Layout& layout, const InjectionModel& injection
   });
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus)
     reach(bus, shift_by_excess(layout, injections, solved, selection, model_error, bus));
+  find_gaps_across(layout, solved, idle, reach);
   for (int hop = 0; hop < reach_hops; ++hop) {
     for (const auto& [bus, shift_pu] : std::exchange(ring, {})) {
       for (const BusIndex neighbour : layout.neighbours_of[bus]) reach(neighbour, shift_pu);
