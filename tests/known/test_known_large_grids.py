@@ -13,12 +13,6 @@ def test_estimates_stay_usable_through_a_real_event(lab):
     promise(unusable.startswith("0/"), f"{unusable} estimates are unusable")
 
 
-def test_an_unreported_trip_leaves_no_trusted_bus_wrong(lab):
-    row = benchmark("fault_sweep --buses 300 --seed 2 --only unreported --still")[-1]
-    anchored, _, checked, unchecked, _ = map(int, row.split("|")[2].split())
-    promise(not (wrong := anchored + checked + unchecked), f"{wrong} trips leave a trusted bus wrong")
-
-
 def test_a_slow_bend_leaves_at_most_2_percent_of_its_buses_trusted(lab):
     row = benchmark("bend_bench --seed 501 --seeds 2 --at 28 --buses 1500 slow-bend")[-1]
     trusted = float(row.split("|")[4].partition("%")[0])

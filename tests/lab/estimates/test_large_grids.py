@@ -5,6 +5,7 @@ import re
 import subprocess
 
 import numpy as np
+import pytest
 from circuit import estimate
 from harness import meridian, read_rows
 from lab import built
@@ -102,3 +103,10 @@ def test_an_unreported_trip_moves_no_trusted_bus_further_than_noise_can_hide(lab
     anchored, contested, checked, unchecked, _ = map(int, rows[-1].split("|")[2].split())
     assert anchored == contested == checked == 0 and unchecked <= 1
     assert all(float(error) < 0.016 for error in re.findall(r" off (\S+)", "\n".join(rows)))
+
+
+@pytest.mark.parametrize("grid", ["--seed 2 --still", "--seed 201"])
+def test_an_unreported_trip_leaves_no_trusted_bus_wrong(lab, grid):
+    row = benchmark(f"fault_sweep --buses 300 {grid} --only unreported")[-1]
+    anchored, _, checked, unchecked, _ = map(int, row.split("|")[2].split())
+    assert anchored + checked + unchecked == 0
