@@ -4,23 +4,15 @@
 
 #include <regex>
 
-#include "base/log.hpp"
+#include "age/measurement.hpp"
 #include "cli/world_options.hpp"
-#include "report.hpp"
 
 namespace meridian::bench {
 namespace {
 
-constexpr Duration settling = 1s;  // For the last timestamp's records, after its deadline.
-
-struct Options {
+struct Options : MeasurementOptions {
   double seconds = 60;
-  double warm_up_s = 3;
-  std::filesystem::path running_site;
-  TrialOptions trial;
-  AudienceOptions audience;
   bool full_feed = false;
-  bool check_archive = false;
   bool require_usable = false;
   std::vector<std::string> kills, freezes;
   std::filesystem::path timestamps_file;
@@ -49,83 +41,24 @@ std::multimap<Duration, Fault> faults_of(const Options& options) {
   return faults;
 }
 
-// The stations and nodes that are measured: a trial of our own, or a site that others run.
-class Subject {
- public:
-  explicit Subject(const Options& options) {
-    if (options.running_site.empty()) {
-      site = trial.emplace(options.trial).site();
-    } else {
-      site = site::load_site(options.running_site);
-      script_ = options.trial.world.script_for(*site, wall_clock());
-    }
-  }
-
-  [[nodiscard]] const simulation::Script& script() { return trial ? trial->simulation().script() : *script_; }
-
-  void pass_time(Instant until, Judge& judge) {
-    do {
-      const Duration step = std::clamp<Duration>(until - wall_clock(), 0ms, 100ms);
-      if (trial) {
-        trial->tend(step);
-      } else {
-        std::this_thread::sleep_for(step);
-        script_->read_disturbances();
-      }
-      judge.set_world(script().world());
-    } while (wall_clock() < until);
-  }
-
-  std::optional<Trial> trial;
-  site::SitePtr site;
-
- private:
-  std::optional<simulation::Script> script_;
-};
-
-Run measure(const Options& options, Subject& subject) {
-  const site::Site& site = *subject.site;
-  std::optional<Trial>& trial = subject.trial;
+Run measure(const Options& options) {
   const std::multimap<Duration, Fault> faults = faults_of(options);
+  Measurement measurement(options);
+  const site::Site& site = *measurement.site();
   for (const auto& [at, fault] : faults) {
     if (site.find_node(fault.node) == nullptr) throw Error("the site has no node named {}", fault.node);
   }
-  Judge judge(subject.script().world(), site, trial ? &trial->ledger() : nullptr);
-  Audience audience(subject.site, options.audience, judge);
-  audience.wait_until_served([&] { subject.pass_time(wall_clock() + 100ms, judge); });
-  subject.pass_time(wall_clock() + from_seconds(options.warm_up_s), judge);
-
-  Run run{.rate = site.settings.rate, .usage_before = take_usage(site)};
-  if (trial) trial->simulation().begin_scenario();
-  run.from = std::max(subject.script().start().value_or(0), run.rate.at_or_after(wall_clock() + 500ms));
-  if (trial) run.from = *subject.script().start();
-  const Slot until = run.from + run.rate.slots_in(from_seconds(options.seconds));
-  log::info("measuring for {} s from {}", options.seconds, format_time(run.rate.time_of(run.from)));
-  subject.pass_time(run.rate.time_of(run.from), judge);
-  if (trial) trial->simulation().fleet().take_figures();
+  const Slot from = measurement.begin();
   for (const auto& [at, fault] : faults) {
-    subject.pass_time(run.rate.time_of(run.from) + at, judge);
-    trial->send_signal(*site.find_node(fault.node), fault.signal);
+    measurement.pass_time(site.settings.rate.time_of(from) + at);
+    measurement.trial().send_signal(*site.find_node(fault.node), fault.signal);
   }
-  subject.pass_time(run.rate.time_of(until), judge);
-  if (trial) run.fleet = trial->simulation().fleet().take_figures();
-  subject.pass_time(run.rate.time_of(until) + site.settings.deadline + settling, judge);
-
-  run.usage_after = take_usage(site);
-  run.receptions = audience.receptions(run.from, until);
-  run.out_of_order = audience.out_of_order();
-  run.grades = judge.grades(run.from, until);
-  run.samples_compared = judge.samples_compared();
-  run.samples_differing = judge.samples_differing();
-  run.data_was_sound = has_only_link_trouble(*subject.script().world());
-  run.unshown_share_max = simulation::unshown_share_max(subject.script().world()->model().network);
-  return run;
+  return measurement.finish(from + site.settings.rate.slots_in(from_seconds(options.seconds)));
 }
 
 int run_benchmark(Options options) {
   std::vector<std::string>& init = options.trial.init_arguments;
   if (options.running_site.empty()) {
-    options.trial.keep_every_frame = options.check_archive;
     if (options.trial.world.start)
       throw Error("--start is only for --site: a site of its own starts when it is ready");
   } else if (!init.empty()) {
@@ -136,19 +69,7 @@ int run_benchmark(Options options) {
   options.trial.span = from_seconds(options.seconds + options.warm_up_s);
   if (options.full_feed) options.audience.taking_everything = options.audience.subscribers;
 
-  Subject subject(options);
-  Run run = measure(options, subject);
-  if (subject.trial) {
-    if (options.check_archive) {
-      subject.trial->simulation().fleet().finish(10s);
-      const Slot until = run.from + std::ssize(run.receptions);
-      // With a retention time, only what is surely still kept.
-      const Duration retention = subject.site->settings.retention;
-      const Slot oldest = retention > 0s ? run.rate.nearest(wall_clock() - retention / 2) : 0;
-      run.audit = subject.trial->ledger().audit(subject.site, std::clamp(oldest, run.from, until), until);
-    }
-    run.crashes = subject.trial->crashes();
-  }
+  const Run run = measure(options);
   if (!options.timestamps_file.empty()) write_timestamps(run, options.timestamps_file);
   const bool all_usable = std::isfinite(usable_ages(run.receptions, run.grades, run.from).quantile_ms(1));
   return print_report(run) && (all_usable || !options.require_usable) ? 0 : 1;
@@ -179,7 +100,7 @@ void define_options(CLI::App& app, Options& options) {
   own(app.add_option("--freeze", options.freezes, "NODE@SECONDS, or NODE@SECONDS+SECONDS to wake it")
           ->allow_extra_args(false));
   own(app.add_flag("--restart", options.trial.restart, "A killed node starts again a second later"));
-  own(app.add_flag("--check-archive", options.check_archive,
+  own(app.add_flag("--check-archive", options.trial.keep_every_frame,
                    "Read every acknowledged frame back afterwards"));
   app.add_flag("--require-usable", options.require_usable, "Fail if any timestamp is skipped or unusable");
   app.add_option("--timestamps", options.timestamps_file, "Write a CSV row for each timestamp to this file");

@@ -1,4 +1,4 @@
-#include "report.hpp"
+#include "age/report.hpp"
 
 #include <fmt/format.h>
 

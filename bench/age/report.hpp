@@ -1,8 +1,8 @@
 #pragma once
 
+#include "age/usage.hpp"
 #include "rig/ages.hpp"
 #include "simulation/stations/crew.hpp"
-#include "usage.hpp"
 
 namespace meridian::bench {
 

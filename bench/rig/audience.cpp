@@ -61,8 +61,10 @@ class Audience::Subscriber {
                      judge->submit_sample(estimate);
                  },
              .on_skip =
-                 [this](const client::Skipped& skipped) {
-                   keep({skipped.slot, Duration::max()});
+                 [this, rate = site->settings.rate](const client::Skipped& skipped) {
+                   keep({.slot = skipped.slot,
+                         .age = wall_clock() - rate.time_of(skipped.slot),
+                         .is_skip = true});
                    skip_reasons_[skipped.slot] = skipped.reason;
                  },
              .on_correction = [](const client::Estimate&) {}}) {}
@@ -73,7 +75,8 @@ class Audience::Subscriber {
     for (const Arrival& arrival : arrivals_) {
       if (arrival.slot < from || arrival.slot >= from + std::ssize(receptions)) continue;
       Reception& reception = receptions[arrival.slot - from];
-      if (arrival.age == Duration::max()) {
+      reception.last_record = std::max(reception.last_record, arrival.age);
+      if (arrival.is_skip) {
         ++reception.skips;
         reception.skip_reason = skip_reasons_.at(arrival.slot);
         continue;
@@ -91,8 +94,9 @@ class Audience::Subscriber {
  private:
   struct Arrival {
     Slot slot = 0;
-    Duration age{};  // Duration::max() for a skip.
+    Duration age{};
     bool of_one_cell = false;
+    bool is_skip = false;
     std::vector<std::pair<CellId, std::uint64_t>> digests;
   };
 
@@ -103,11 +107,11 @@ class Audience::Subscriber {
     for (const client::CellOutcome& cell : estimate.cells) {
       arrival.digests.emplace_back(cell.cell, Reader(cell.digest).read<std::uint64_t>());
       if (cell.version > 0) continue;
-      arrival.age = Duration::max();
+      arrival.is_skip = true;
       skip_reasons_[estimate.slot] = cell.skip_reason;
     }
     keep(std::move(arrival));
-    return arrivals_.back().age != Duration::max();
+    return !arrivals_.back().is_skip;
   }
 
   void keep(Arrival arrival) {
@@ -160,7 +164,7 @@ Audience::~Audience() = default;
 
 void Audience::wait_until_served(const std::function<void()>& pause) const {
   constexpr Duration patience = 30s;
-  for (const Instant give_up = wall_clock() + patience; served_ < subscribers_; pause()) {
+  for (const Instant give_up = wall_clock() + patience; !is_served(); pause()) {
     if (wall_clock() > give_up)
       throw Error("{} subscribers got no estimate in {} s", subscribers_ - served_, to_seconds(patience));
   }

@@ -19,6 +19,7 @@ struct Reception {
   Duration best_age = Duration::max();  // When it was decoded.
   Duration worst_age{};
   Duration worst_age_in_one_cell{};  // Of those who take only one cell of several.
+  Duration last_record{};            // When the last of them had an estimate or a skip.
   int estimates = 0;
   int skips = 0;  // Of any cell that a subscriber takes.
   int expected = 0;
@@ -40,7 +41,8 @@ class Audience {
       : Audience(site, options, &judge) {}
   ~Audience();
 
-  // Calls `pause` until every subscriber has had an estimate. Throws Error if that takes too long.
+  [[nodiscard]] bool is_served() const { return served_ == subscribers_; }  // Each has had an estimate.
+  // Calls `pause` until then. Throws Error if that takes too long.
   void wait_until_served(const std::function<void()>& pause) const;
   // Ask only for slots whose deadline has passed.
   std::vector<Reception> receptions(Slot from, Slot until);

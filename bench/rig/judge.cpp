@@ -12,9 +12,7 @@ constexpr std::size_t buses_per_thread = 4000;  // In a storm, a grade takes ove
 }  // namespace
 
 Judge::Judge(simulation::WorldPtr world, const site::Site& site, const Ledger* ledger, ClaimsWriter* claims)
-    : world_(std::move(world)),
-      recomputer_(world_->model(), [site](std::string_view name) { return site.find_node(name)->id; }),
-      claims_(claims) {
+    : world_(std::move(world)), site_(std::make_shared<const site::Site>(site)), claims_(claims) {
   const Duration wait = site.settings.wait;
   const std::size_t count = world_->model().network.buses.size() / buses_per_thread + 1;
   while (threads_.size() < count) threads_.emplace_back([=, this] { work(wait, ledger); });
@@ -31,6 +29,11 @@ Judge::~Judge() {
 void Judge::set_world(simulation::WorldPtr world) {
   const std::scoped_lock lock(mutex_);
   world_ = std::move(world);
+}
+
+void Judge::set_site(site::SitePtr site) {
+  const std::scoped_lock lock(mutex_);
+  site_ = std::move(site);
 }
 
 void Judge::submit(const client::Estimate& estimate) {
@@ -72,6 +75,8 @@ void Judge::work(Duration wait, const Ledger* ledger) {
   const grid::Model& model = first_world->model();
   const grid::Topology topology(model.network);
   Grader grader(model, wait, ledger);
+  std::optional<Recomputer> recomputer;
+  Digest recomputers_model{};
   for (lock.lock(); !stopping_;) {
     if (waiting_.empty() || wall_clock() < waiting_.front().time + grading_delay) {
       changed_.wait_for(lock, 50ms);
@@ -81,6 +86,7 @@ void Judge::work(Duration wait, const Ledger* ledger) {
     waiting_.pop_front();
     in_hand_.insert(estimate.slot);
     const simulation::WorldPtr world = world_;
+    const site::SitePtr site = site_;
     std::vector<client::Estimate> samples;
     while (!samples_.empty() && samples_.begin()->first <= estimate.slot) {
       samples.push_back(std::move(samples_.extract(samples_.begin()).mapped()));
@@ -89,8 +95,14 @@ void Judge::work(Duration wait, const Ledger* ledger) {
     const Answer answer(estimate, model);
     Grade grade = grader.grade(*world, estimate.slot, answer);
     // The odd slot makes the samples fall to each replica in turn.
-    if (estimate.slot % (world->rate().slots_in(2s) + 1) == 0)
-      recomputer_.check(*world, estimate.slot, answer, grade);
+    if (estimate.slot % (world->rate().slots_in(2s) + 1) == 0) {
+      if (std::exchange(recomputers_model, estimate.model) != estimate.model || !recomputer) {
+        const grid::ModelPtr named = site->find_model(estimate.model, estimate.slot);
+        recomputer.emplace(named ? *named : model,
+                           [site](std::string_view name) { return site->find_node(name)->id; });
+      }
+      recomputer->check(*world, estimate.slot, answer, grade);
+    }
     if (claims_ != nullptr) claims_->write(estimate);
     for (const client::Estimate& sample : samples) {
       if (sample.slot == estimate.slot) compare(sample, estimate, topology);

@@ -22,6 +22,7 @@ class Judge {
   ~Judge();
 
   void set_world(simulation::WorldPtr world);
+  void set_site(site::SitePtr site);  // With the branches that the operator has switched since.
   // An estimate with every bus. If too many are waiting it gets no grade, and so counts as unusable.
   void submit(const client::Estimate& estimate);
   // A filtered copy, to be compared with the whole.
@@ -39,7 +40,7 @@ class Judge {
   std::mutex mutex_;
   std::condition_variable changed_;
   simulation::WorldPtr world_;
-  const Recomputer recomputer_;
+  site::SitePtr site_;
   std::deque<client::Estimate> waiting_;
   std::multimap<Slot, client::Estimate> samples_;
   std::set<Slot> in_hand_;

@@ -32,7 +32,8 @@ class Ledger::Clerk final : public simulation::Witness {
     if (!place) return;
     std::atomic<std::uint8_t>& marks = ledger_.marks_[*place];
     const std::uint8_t before = marks.load(std::memory_order_relaxed);
-    const std::uint8_t after = before | mark_for(sighting);
+    const std::uint8_t mark = mark_for(sighting);
+    const std::uint8_t after = before | mark | ((before & mark & sent_once) != 0 ? sent_twice : 0);
     marks.store(after, std::memory_order_relaxed);
     if (ledger_.auditing_ && is_audited(after) && !is_audited(before)) {
       ledger_.saved_hash_sums_[sighting.slot - ledger_.first_] += sighting.content;
@@ -54,8 +55,9 @@ class Ledger::Clerk final : public simulation::Witness {
       case Happening::resent: {
         const bool in_time = sighting.time <= settings.rate.time_of(sighting.slot) + settings.wait;
         const bool plain_device = sighting.concentrator == 0;
-        return (in_time && !ledger_.broken_[sighting.concentrator] ? on_time : 0) |
-               (plain_device ? saved : 0);
+        const bool works = !ledger_.broken_[sighting.concentrator];
+        return (in_time && works ? on_time : 0) | (plain_device ? saved : 0) |
+               (works && sighting.what == Happening::sent ? sent_once : 0);
       }
       case Happening::saved:
         return saved;

@@ -17,6 +17,8 @@ class Ledger {
     on_time = 8,  // A frame was on its way to a working concentrator by t + W.
     saved =
         16,  // A concentrator acknowledged one. A plain device hears nothing, so all that it sent is owed.
+    sent_once = 32,   // It left live for a working concentrator,
+    sent_twice = 64,  // and for another.
   };
 
   // Slots outside the span have no marks. audit() needs `auditing`, which costs a hash of every frame.

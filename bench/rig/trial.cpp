@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "base/disk.hpp"
 #include "base/log.hpp"
 #include "operations/init.hpp"
 #include "operations/status.hpp"
@@ -16,13 +17,11 @@ namespace fs = std::filesystem;
 constexpr Duration patience = 45s;
 
 // Each device gets a loopback address of its own, in a block that other runs are unlikely to share.
-void make_devices_plain(const fs::path& folder) {
-  grid::Model model = site::read_model_files(folder);
+void make_devices_plain(grid::Model& model) {
   for (grid::Station& station : model.stations) {
     station.address =
         fmt::format("tcp://127.{}.{}.{}:4712", 1 + getpid() % 250, station.id / 256, station.id % 256);
   }
-  site::write_model_files(folder, model);
 }
 
 }  // namespace
@@ -38,6 +37,10 @@ Trial::Trial(TrialOptions options)
               options.folder.empty()},
       children_(fs::read_symlink("/proc/self/exe").replace_filename("meridian")) {
   make_site(options);
+  if (!options.scenario_text.empty()) {
+    options.world.scenario = folder_.path / "scenario.toml";
+    write_file(options.world.scenario, options.scenario_text);
+  }
   nodes_.emplace(site_, operations::UpOptions{.restart = options.restart, .log_to_files = true}, children_);
   ledger_.emplace(*site_, wall_clock(), 3 * patience + options.span, options.keep_every_frame);
   options.fleet.make_witness = [this] { return ledger_->make_witness(); };
@@ -69,7 +72,12 @@ void Trial::make_site(const TrialOptions& options) {
       if (!exit.clean) throw Error("meridian init {}", exit.how);
     }
   }
-  if (options.plain_devices) make_devices_plain(folder_.path);
+  if (options.plain_devices || options.edit_model) {
+    grid::Model model = site::read_model_files(folder_.path);
+    if (options.plain_devices) make_devices_plain(model);
+    if (options.edit_model) options.edit_model(model, *site::load_site(folder_.path));
+    site::write_model_files(folder_.path, model);
+  }
   site_ = site::load_site(folder_.path);
 }
 
@@ -111,6 +119,7 @@ void Trial::tend(Duration at_most) {
   const auto exits = children_.wait(at_most);
   if (children_.told_to_stop()) throw Error("interrupted");
   for (const auto& exit : exits) {
+    if (exit.clean && commands_.contains(exit.name)) continue;
     pids_.erase(exit.name);
     if (doomed_.erase(exit.name) == 0) crashes_.push_back(fmt::format("{} {}", exit.name, exit.how));
   }

@@ -11,8 +11,10 @@ struct TrialOptions {
       init_arguments;            // For `meridian init`. By default 11,000 buses, and W to suit the links.
   std::filesystem::path folder;  // Empty: a temporary one, removed afterwards.
   simulation::WorldChoice world;
+  std::string scenario_text;  // If any, it takes the place of the world's scenario.
   simulation::FleetOptions fleet;
-  bool plain_devices = false;     // Every station is a bare C37.118 device.
+  std::function<void(grid::Model&, const site::Site&)> edit_model;  // Optional: before anything runs.
+  bool plain_devices = false;                                       // Every station is a bare C37.118 device.
   bool keep_every_frame = false;  // Otherwise the stores keep half a minute, unless the arguments say.
   bool restart = false;           // A node that dies is started again a second later.
   Duration span{};                // The longest that it will run, once it is up.
@@ -35,6 +37,13 @@ class Trial {
   void tend(Duration at_most = 100ms);
   // SIGKILL, SIGSTOP or SIGCONT.
   void send_signal(const site::NodeSpec& node, int signal);
+  // Runs `meridian` beside the nodes. If it fails, that counts as a crash.
+  void start_command(const std::string& name, const std::vector<std::string>& arguments,
+                     const std::filesystem::path& output) {
+    commands_.insert(name);
+    children_.start(name, arguments, output);
+  }
+  [[nodiscard]] bool runs(const std::string& name) const { return children_.runs(name); }
 
  private:
   struct Folder {
@@ -54,6 +63,7 @@ class Trial {
   std::optional<simulation::Simulation> simulation_;
   std::map<std::string, pid_t> pids_;
   std::set<std::string> doomed_;
+  std::set<std::string> commands_;
   std::set<pid_t> frozen_;
   std::vector<std::string> crashes_;
 };

@@ -34,6 +34,7 @@ class Simulation {
   // Call it a few times a second. It logs each event as it is planned.
   std::vector<Takeover> tend();
 
+  [[nodiscard]] const site::SitePtr& site() const { return site_; }
   [[nodiscard]] Fleet& fleet() { return fleet_; }
   [[nodiscard]] const Script& script() const { return script_; }
 

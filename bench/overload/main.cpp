@@ -1,0 +1,28 @@
+// What a running cluster does in its worst minute, held to limits. docs/overload-benchmark.md is the
+// reference.
+
+#include "rig/main.hpp"
+
+#include "overload/rows.hpp"
+
+int main(int argc, char** argv) {
+  using namespace meridian;
+  CLI::App app(
+      "Overloads a cluster in one of eight ways, checks every answer, and holds the result to limits.");
+  std::string row;
+  bench::DrillOptions options;
+  app.add_option("TROUBLE", row)->required()->check(CLI::IsMember(bench::rows()));
+  app.add_option("--seconds", options.seconds, "How long the trouble lasts, in place of its usual time")
+      ->check(CLI::Range(1.0, 600.0));
+  app.add_option("--calm", options.calm_s, "Seconds before it, with which it is compared")
+      ->check(CLI::Range(1.0, 600.0))
+      ->capture_default_str();
+  app.add_option("--subscribers", options.measurement.audience.subscribers)
+      ->check(CLI::Range(1, 5000))
+      ->capture_default_str();
+  app.add_option("--crowd", options.crowd,
+                 "The consoles that query (150), or subscribers that reconnect (1000)")
+      ->check(CLI::Range(1, 5000));
+  return bench::run_main(app, options.measurement.trial, argc, argv,
+                         [&] { return bench::rows().at(row)(options).print(row) ? 0 : 1; });
+}
