@@ -23,6 +23,7 @@ int main(int argc, char** argv) {
   app.add_option("--crowd", options.crowd,
                  "The consoles that query (150), or subscribers that reconnect (1000)")
       ->check(CLI::Range(1, 5000));
+  app.add_option("--station-threads", options.measurement.trial.fleet.threads)->check(CLI::Range(1, 256));
   return bench::run_main(app, options.measurement.trial, argc, argv,
                          [&] { return bench::rows().at(row)(options).print(row) ? 0 : 1; });
 }

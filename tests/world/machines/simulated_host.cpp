@@ -6,7 +6,12 @@ namespace meridian::world {
 
 class SimulatedHost::Worker final : public node::Worker {
  public:
-  Worker(SimulatedHost& host, int threads) : host_(host), idle_threads_(threads) {}
+  Worker(SimulatedHost& host, int threads, node::Priority priority)
+      : host_(host),
+        idle_threads_(threads),
+        weight_(priority == node::Priority::live     ? 1
+                : priority == node::Priority::normal ? 0.2
+                                                     : 0.02) {}
 
   void submit(std::function<void()> work, std::function<void(Instant)> done) override {
     jobs_.push_back({std::move(work), std::move(done)});
@@ -30,16 +35,21 @@ class SimulatedHost::Worker final : public node::Worker {
     jobs_.pop_front();
     host_.disk_.take_time_spent();
     job.work();
-    const Duration took = host_.disk_.take_time_spent() +
-                          host_.compute(host_.world_.random().between(host_.job_time / 2, host_.job_time));
-    host_.post_after(took, [this, done = std::move(job.done)](Instant now) {
+    const Duration on_disk = host_.disk_.take_time_spent();
+    const Duration work = host_.world_.random().between(host_.job_time / 2, host_.job_time);
+    auto finish = [this, done = std::move(job.done)](Instant now) {
       if (done) done(now);
       run_next();
+    };
+    if (host_.processor == nullptr) return host_.post_after(on_disk + host_.compute(work), std::move(finish));
+    host_.processor->run(work, weight_, [&host = host_, life = host_.life_, on_disk, finish] {
+      if (life == host.life_) host.post_after(on_disk, finish);
     });
   }
 
   SimulatedHost& host_;
   int idle_threads_;
+  double weight_;  // Against the node's own thread.
   std::deque<Job> jobs_;
 };
 
@@ -74,13 +84,13 @@ void SimulatedHost::wake_by(Instant time) {
   post_after(due - world_.now(), [this, due](Instant now) {
     if (wake_at_ != due) return;
     wake_at_.reset();
+    charge(&Processor::Costs::wake_up);
     node_->on_wake(now);
   });
 }
 
-node::Worker& SimulatedHost::make_worker(const std::string& /*name*/, int threads,
-                                         node::Priority /*priority*/) {
-  return workers_.emplace_back(*this, threads);
+node::Worker& SimulatedHost::make_worker(const std::string& /*name*/, int threads, node::Priority priority) {
+  return workers_.emplace_back(*this, threads, priority);
 }
 
 node::Metric& SimulatedHost::metric(node::MetricType /*type*/, const std::string& name,
@@ -100,9 +110,29 @@ Duration SimulatedHost::compute(Duration work) {
   return until - world_.now();
 }
 
+void SimulatedHost::charge(Duration Processor::Costs::* cost) {
+  if (processor == nullptr) return;
+  if (unpaid_ == 0us) {
+    unpaid_ = processor->costs.wake_up;
+    post_after(0us, [this](Instant) {
+      paying_ = true;
+      processor->run(std::exchange(unpaid_, 0us), 1, [this, life = life_] {
+        if (life != life_) return;
+        paying_ = false;
+        run_held_up();
+      });
+    });
+  }
+  if (cost != &Processor::Costs::wake_up) unpaid_ += processor->costs.*cost;
+}
+
+void SimulatedHost::run_held_up() {
+  for (auto& action : std::exchange(held_up_, {})) post(std::move(action));
+}
+
 void SimulatedHost::post(std::function<void(Instant)> action) {
-  if (frozen_) {
-    while_frozen_.push_back(std::move(action));
+  if (is_held_up()) {
+    held_up_.push_back(std::move(action));
   } else if (running()) {
     action(now());
   }
@@ -127,8 +157,9 @@ void SimulatedHost::start() {
 
 void SimulatedHost::stop() {
   ++life_;
-  frozen_ = false;
-  while_frozen_.clear();
+  frozen_ = paying_ = false;
+  unpaid_ = 0us;
+  held_up_.clear();
   wake_at_.reset();
   links_.clear();
   node_.reset();
@@ -154,7 +185,7 @@ void SimulatedHost::cut_power() {
 void SimulatedHost::thaw() {
   frozen_ = false;
   world_.excuse_silence(*this);
-  for (auto& action : std::exchange(while_frozen_, {})) post(std::move(action));
+  run_held_up();
 }
 
 void SimulatedHost::step_clock(Duration step) { clock_error_ += step; }

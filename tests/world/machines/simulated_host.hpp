@@ -4,6 +4,7 @@
 
 #include "node/cluster_clock.hpp"
 #include "node/node.hpp"
+#include "world/machines/processor.hpp"
 #include "world/machines/simulated_disk.hpp"
 
 namespace meridian::world {
@@ -59,6 +60,8 @@ class SimulatedHost final : public node::Host {
   Duration job_time = 1ms;      // A worker's job takes up to this long, apart from the disk.
   std::size_t cores = 64;       // Its workers' jobs wait for one, so work that is done twice costs time.
   double bytes_per_second = 0;  // Each way, shared evenly by the links that are busy. 0: no limit.
+  // If given, it takes the place of `cores`, and the node's own thread needs time too. Hosts may share one.
+  Processor* processor = nullptr;
 
   [[nodiscard]] node::Peer peer() const { return peer_; }
   [[nodiscard]] bool running() const { return node_ != nullptr; }
@@ -79,6 +82,10 @@ class SimulatedHost final : public node::Host {
   void post_after(Duration delay, std::function<void(Instant now)> action);
   // Books the core that is free first, and says how long it is until the job is done.
   Duration compute(Duration work);
+  // The node's own thread does all that waits at once, and then nothing until it has paid for that.
+  void charge(Duration Processor::Costs::* cost);
+  [[nodiscard]] bool is_held_up() const { return frozen_ || paying_; }
+  void run_held_up();
   void stop();
 
   World& world_;
@@ -96,7 +103,9 @@ class SimulatedHost final : public node::Host {
   int starts_ = 0;
   std::uint64_t life_ = 0;  // Changes at every start and stop.
   bool frozen_ = false;
-  std::deque<std::function<void(Instant)>> while_frozen_;
+  bool paying_ = false;
+  Duration unpaid_{};
+  std::deque<std::function<void(Instant)>> held_up_;
   std::optional<Instant> wake_at_;  // In true time.
 };
 

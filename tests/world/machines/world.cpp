@@ -66,6 +66,7 @@ bool World::connect(SimulatedHost& from, node::Peer to) {
   }
   if (reachable.empty()) return false;
 
+  ++traffic.handshakes;
   auto link = std::make_shared<Link>();
   link->ends[0].host = &from;
   link->ends[1].host = random_.pick(reachable);
@@ -84,6 +85,7 @@ bool World::connect(SimulatedHost& from, node::Peer to) {
   for (const int side : {0, 1}) {
     Link::End& end = link->ends[side];
     end.announced = true;
+    end.host->charge(&Processor::Costs::handshake);
     end.host->node_->on_link_up(end.host->now(), link->ends[1 - side].host->peer());
   }
   return true;
@@ -113,9 +115,17 @@ void World::break_a_link(SimulatedHost& host) {
   hang_up(host, peer);
 }
 
+void World::count_sending(SimulatedHost& from, node::Peer to, ByteView message) {
+  ++traffic.messages[{from.peer().role, to.role}];
+  traffic.bytes[to].first += static_cast<double>(message.size());
+  traffic.bytes[from.peer()].second += static_cast<double>(message.size());
+  from.charge(&Processor::Costs::sending);
+}
+
 bool World::send(SimulatedHost& from, node::Peer to, ByteView message, Lane lane) {
   const auto found = from.links_.find(to);
   if (found == from.links_.end()) return false;
+  count_sending(from, to, message);
   if (on_send) on_send(from, to, message);
   const std::shared_ptr<Link> link = found->second;
   const int side = link->side_of(from);
@@ -130,6 +140,7 @@ bool World::send_datagram(SimulatedHost& from, node::Peer to, ByteView message) 
   const auto found = from.links_.find(to);
   if (found == from.links_.end()) return false;
   const std::shared_ptr<Link> link = found->second;
+  count_sending(from, to, message);
   const int side = 1 - link->side_of(from);
   const SimulatedHost& receiver = *link->ends[side].host;
   if (is_cut(from, receiver) || random_.chance(network.datagram_trouble)) return true;
@@ -210,7 +221,7 @@ void World::receive(const std::shared_ptr<Link>& link, int side, std::optional<B
   Link::End& end = link->ends[side];
   SimulatedHost& host = *end.host;
   if (end.life != host.life_ || !end.announced) return;
-  if (host.frozen_) {
+  if (host.is_held_up()) {
     return host.post(
         [this, link, side, message = std::move(message)](Instant) { receive(link, side, message); });
   }
@@ -222,6 +233,7 @@ void World::receive(const std::shared_ptr<Link>& link, int side, std::optional<B
     end.announced = false;
     return host.node_->on_link_down(host.now(), from);
   }
+  host.charge(&Processor::Costs::receiving);
   try {
     if (open) host.node_->on_message(host.now(), from, *message);
   } catch (const Malformed& error) {

@@ -21,6 +21,12 @@ struct NetworkConditions {
   double datagram_trouble = 0;  // The chance each of being lost, doubled, or held up.
 };
 
+struct Traffic {
+  std::map<std::pair<Role, Role>, double> messages;       // From and to. Datagrams too.
+  std::map<node::Peer, std::pair<double, double>> bytes;  // In and out.
+  double handshakes = 0;
+};
+
 // The two connections of a link. Each keeps its own order.
 enum class Lane : std::uint8_t { bulk, control };
 
@@ -44,6 +50,7 @@ class World : public Scheduler {
   [[nodiscard]] std::deque<SimulatedHost>& hosts() { return hosts_; }
 
   NetworkConditions network;
+  Traffic traffic;  // Since a test last cleared it.
   // Sees every message that enters a link.
   std::function<void(const SimulatedHost& from, node::Peer to, ByteView message)> on_send;
   // May then change it, as a node that lies would.
@@ -63,6 +70,7 @@ class World : public Scheduler {
   void tend_links(SimulatedHost& host);
   void excuse_silence(SimulatedHost& host);
 
+  void count_sending(SimulatedHost& from, node::Peer to, ByteView message);
   bool connect(SimulatedHost& from, node::Peer to);
   void enqueue(const std::shared_ptr<Link>& link, int side, std::optional<Bytes> message, Lane lane);
   void transmit(const std::shared_ptr<Link>& link, int side, Lane lane);

@@ -1,0 +1,116 @@
+// Overload must not feed itself: whatever is short, nobody answers by sending more.
+
+#include <gtest/gtest.h>
+
+#include "base/log.hpp"
+#include "support/known.hpp"
+#include "world/cluster/cluster.hpp"
+
+namespace meridian::world {
+namespace {
+
+using Rates = std::map<std::string, double>;  // For each timestamp, by route.
+
+// Every node shares one processor, as on a trial site.
+class Shortage : public ::testing::Test {
+ protected:
+  static constexpr int stations = 12;
+
+  void SetUp() override {
+    log::configure("world", log::Level::silent);
+    ASSERT_TRUE(cluster_.await_ready(10s));
+    for (SimulatedHost* host : cluster_.nodes()) host->processor = &processor_;
+    cluster_.world.run_for(3s);
+    calm_ = rates_over(4s);
+    cores_needed_ = processor_.used_s() / 7;
+    cluster_.expect_no_skips(0, cluster_.present() - 200);
+    ASSERT_EQ(cluster_.audit.violations, std::vector<std::string>{});
+  }
+
+  Rates rates_over(Duration span, const std::function<void()>& first = [] {}) {
+    cluster_.world.traffic = {};
+    const Slot from = cluster_.present();
+    first();
+    cluster_.world.run_for(span);
+    const auto slots = static_cast<double>(cluster_.present() - from);
+    Rates rates{{"handshakes", cluster_.world.traffic.handshakes / slots}};
+    for (const auto& [route, count] : cluster_.world.traffic.messages)
+      rates[fmt::format("{} to {}", to_string(route.first), to_string(route.second))] = count / slots;
+    return rates;
+  }
+
+  // Rare routes get a message in ten timestamps for chance.
+  void expect_no_rise(const Rates& rates) {
+    for (const auto& [route, rate] : rates) EXPECT_LE(rate, 1.1 * calm_[route] + 0.1) << route;
+  }
+
+  // The shortage must have cost only time.
+  void expect_recovery() {
+    cluster_.world.run_for(2s);
+    const Slot normal = cluster_.present();
+    cluster_.world.run_for(2s);
+    cluster_.expect_no_skips(0, normal);
+    const auto is_saved = [&](const auto& frame) {
+      return frame.first.second >= normal || cluster_.audit.acknowledged.contains(frame.first);
+    };
+    for (int second = 0; second < 30 && !std::ranges::all_of(cluster_.audit.sent, is_saved); ++second)
+      cluster_.world.run_for(1s);
+    EXPECT_TRUE(std::ranges::all_of(cluster_.audit.sent, is_saved));
+    cluster_.expect_archive_whole(normal);
+    EXPECT_EQ(cluster_.audit.violations, std::vector<std::string>{});
+  }
+
+  void run_short_of_cores(double share) {
+    processor_.set_cores(share * cores_needed_);
+    expect_no_rise(rates_over(6s));
+    processor_.set_cores(64);
+    expect_recovery();
+  }
+
+  // Each machine of the role gets two thirds of what it used in its busier direction.
+  void throttle(Role role) {
+    rates_over(2s);
+    for (SimulatedHost* host : cluster_.with(role)) {
+      const auto [in, out] = cluster_.world.traffic.bytes[host->peer()];
+      host->bytes_per_second = std::max(in, out) / 2 * 2 / 3;
+    }
+    expect_no_rise(rates_over(6s));
+    for (SimulatedHost* host : cluster_.with(role)) host->bytes_per_second = 0;
+    expect_recovery();
+  }
+
+  // What was held up comes afterwards, so the pause and the time after it count together.
+  void pause(Role role) {
+    expect_no_rise(rates_over(4s, [&] {
+      for (SimulatedHost* host : cluster_.with(role)) host->freeze();
+      cluster_.world.run_for(3s);
+      for (SimulatedHost* host : cluster_.with(role)) host->thaw();
+    }));
+    expect_recovery();
+  }
+
+  Cluster cluster_{1, {.frames_per_second = 60, .stations = stations, .concentrators = 4}};
+  Processor processor_{cluster_.world};
+  Rates calm_;
+  double cores_needed_ = 0;
+};
+
+TEST_F(Shortage, DISABLED_OfAThirdOfTheCores) { run_short_of_cores(2.0 / 3); }
+TEST_F(Shortage, DISABLED_OfHalfTheCores) { run_short_of_cores(0.5); }
+TEST_F(Shortage, OfNineTenthsOfTheCores) { run_short_of_cores(0.1); }
+TEST_F(Shortage, DISABLED_OfTheStoresBandwidth) { throttle(Role::store); }
+TEST_F(Shortage, DISABLED_OfTheEstimatorsBandwidth) { throttle(Role::estimator); }
+TEST_F(Shortage, DISABLED_OfTheConcentratorsBandwidth) { throttle(Role::concentrator); }
+TEST_F(Shortage, DISABLED_AsAllStoresPause) { pause(Role::store); }
+TEST_F(Shortage, DISABLED_AsAllConcentratorsPause) { pause(Role::concentrator); }
+TEST_F(Shortage, DISABLED_AsAllEstimatorsPause) { pause(Role::estimator); }
+
+using MessageBudget = Shortage;
+
+TEST_F(MessageBudget, DISABLED_HoldsInCalm) {
+  Rates budgets{};
+  for (const auto& [route, rate] : calm_) EXPECT_LE(rate, budgets[route]) << route;
+}
+
+}  // namespace
+}  // namespace meridian::world
