@@ -11,7 +11,10 @@ from tools.history.faults import FAULTS
 from tools.history.site import Site
 
 
-@pytest.mark.parametrize("faults", ["kill freeze old-disk no-majority", "kill-all-twice destroy damage"])
+@pytest.mark.parametrize(
+    "faults",
+    ["kill freeze old-disk no-majority", "kill-all-twice destroy damage", "starved-losses paused-losses"],
+)
 def test_the_promises_hold(make_cluster, faults):
     cluster = make_cluster("--buses", 150, "--signed-share", 0.3, "--rate", 30)
     site, folder = Site(cluster.folder, BINARY), cluster.logs.parent / "record"

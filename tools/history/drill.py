@@ -108,6 +108,19 @@ class Drill:
     def hold(self) -> None:
         time.sleep(self.hold_s)
 
+    def starve(self) -> None:
+        """Like `hold`, but each node stands still for half of the time, in stretches of up to a second or so.
+
+        Unlike a limit on cores, that overloads a site of any size, and unevenly.
+        """
+        running = [name for name in self.everyone if name in self._processes]
+        dice = random.Random(self.random.random())  # So that later victims don't depend on the time.
+        end = time.monotonic() + self.hold_s
+        while time.monotonic() < end:
+            self.send(dice.choice([signal.SIGSTOP, signal.SIGCONT]), dice.choice(running))
+            time.sleep(0.1 / len(running))
+        self.send(signal.SIGCONT, *running)
+
     def let_phase_end(self) -> None:
         """The last timestamps of a phase are still on their way, and the next fault must not strike them."""
         time.sleep(2 * DEADLINE_S)

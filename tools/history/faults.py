@@ -166,8 +166,44 @@ def change(drill: Drill) -> None:
         drill.wait_until_whole()
 
 
+def _settle(drill: Drill) -> None:
+    with drill.phase("all run again", "resumes"):
+        drill.hold()
+        drill.wait_until_whole()
+        time.sleep(1)
+
+
+def starved_losses(drill: Drill) -> None:
+    """Two machines lose their disks and come back, while no node gets the time that it needs."""
+    lost = drill.pick("store", 2) + drill.pick("estimator", 2) + drill.pick("concentrator")
+    names = lost + drill.pick("gateway")
+    with drill.phase(f"starved, and destroyed meanwhile: {' '.join(names)}", struck=names):
+        drill.starve()
+        drill.destroy(*names)
+        drill.starve()
+        drill.start(*names)
+        drill.starve()
+    _settle(drill)
+
+
+def paused_losses(drill: Drill) -> None:
+    """All of one role stand still, and so miss the loss of a store's disk and an estimator's restart."""
+    for role in "store", "concentrator", "gateway":
+        store, estimator = drill.pick("store") + drill.pick("estimator")
+        paused = [name for name in drill.everyone if name.startswith(role) and name != store]
+        with drill.phase(f"{role}s paused, {store} emptied, {estimator} restarted", struck=paused):
+            drill.send(signal.SIGSTOP, *paused)
+            time.sleep(1)
+            drill.destroy(store)
+            drill.kill(estimator)
+            drill.start(store, estimator)
+            drill.hold()
+            drill.send(signal.SIGCONT, *paused)
+        _settle(drill)
+
+
 FAULTS: dict[str, Callable[[Drill], None]] = {
     fault.__name__.replace("_", "-"): fault
     for fault in (kill, freeze, old_disk, no_majority, kill_all_twice, destroy)
-    + (full_disk, export, damage, change)
+    + (full_disk, export, damage, change, starved_losses, paused_losses)
 }
