@@ -43,6 +43,7 @@ struct Options {
   double absent = 0;
   double lost_copies = 0;
   double late_concentrators = 0;
+  int every = 0;
   int recompute_every = 12;
   bool weather = false;
   bool baseline = false;
@@ -137,7 +138,7 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, Estimato
   std::mt19937_64 random(options.seed);
   Result result;
   for (Slot slot = scored_from + first; slot < scored_from + last; ++slot) {
-    if (slot % 5 >= 2) continue;  // As one replica sees them.
+    if (options.every > 0 ? slot % options.every != 0 : slot % 5 >= 2) continue;
     const auto draw = [&](double share) { return share > 0 && std::bernoulli_distribution(share)(random); };
     std::map<NodeId, bool> is_late;
     simulation::Snapshot snapshot = take_snapshot(world, slot, 20ms, [&](grid::StationIndex, NodeId via) {
@@ -202,8 +203,8 @@ void run_all(const Options& options) {
       const simulation::World world(model, scenario_for(options, scenario),
                                     {.seed = seed, .start = testing::trial_start, .grid = truth});
       estimation::StateEstimator estimator(model, {.threads = options.threads, .is_steady = true});
-      Result result =
-          run(model, world, estimator, options, -20, std::max(5L, std::lround(options.seconds * 60)));
+      Result result = run(model, world, estimator, options, -std::max(20, 4 * options.every),
+                          std::max<long>({5, options.every, std::lround(options.seconds * 60)}));
       const std::string name = std::filesystem::path(scenario).stem();
       print_row(fmt::format("{} {}", seed, name), result);
       if (options.digest) fmt::print("    digest {:02x}\n", fmt::join(std::span(result.digest).first(8), ""));
@@ -239,6 +240,8 @@ int main(int argc, char** argv) {
   app.add_option("--threads", options.threads)->check(CLI::Range(1, 64));
   app.add_option("--from", options.from_s, "The second of the scenario at which scoring starts");
   app.add_option("--seconds", options.seconds);
+  app.add_option("--every", options.every, "Solve one timestamp in so many, in place of two in five")
+      ->check(CLI::Range(1, 600));
   app.add_option("--absent", options.absent,
                  "Share of stations dropped, afresh at each timestamp. It is for timing: the grade counts "
                  "them as owed")

@@ -68,6 +68,20 @@ TEST(Storm, NoBusIsCheckedNearSignsOfAPlot) {
   }
 }
 
+TEST(Storm, ANewSolversSigmasCoverThePocketsThatItCannotFind) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed)
+    EXPECT_EQ(score_cold(seed, "[[event]]\nwhat='loads'").wrong_with(BusStatus::unchecked), 0) << seed;
+}
+
+TEST(Storm, ASolverWhoseTurnsAreFarApartStillKeepsAQuarantine) {
+  const simulation::World world = testing::world_of(trial_grid(), shipped("storm"));
+  StateEstimator estimator(trial_grid(), testing::steady);
+  State state;
+  for (Slot slot = 120; slot <= 390; slot += 30)
+    state = estimator.estimate(take_snapshot(world, trial_start + slot).readings);
+  EXPECT_GT(std::ranges::count(state.findings, Reason::quarantined, &Finding::reason), 0);
+}
+
 TEST(Storm, ANewSolverAllowsForTheLevelOfLoad) {
   int excluded = 0;
   for (std::uint64_t seed = 1; seed <= 8; ++seed)
@@ -138,9 +152,12 @@ TEST(Storm, ASolverThatStartsInItDoesBetterWithStepsFromBefore) {
       StateEstimator estimator(trial_grid(), testing::steady);
       if (adopts == 1)
         estimator.adopt_steps(steps_learnt_by(world, trial_start + 150), snapshot.readings.time);
-      Score score;
-      score.add(world.model(), snapshot, estimator.estimate(snapshot.readings));
-      wrong.at(adopts) += score.wrong_with(BusStatus::unchecked);
+      const State state = estimator.estimate(snapshot.readings);
+      for (std::size_t bus = 0; bus < state.buses.size(); ++bus) {
+        const bool is_bent =
+            std::abs(std::arg(state.buses[bus].voltage_pu / snapshot.voltages_pu[bus])) > 0.02;
+        wrong.at(adopts) += state.buses[bus].status == BusStatus::unchecked && is_bent ? 1 : 0;
+      }
     }
   }
   EXPECT_LT(2 * wrong[1], wrong[0]);

@@ -13,20 +13,6 @@ def test_estimates_stay_usable_through_a_real_event(lab):
     promise(unusable.startswith("0/"), f"{unusable} estimates are unusable")
 
 
-def test_a_slow_bend_leaves_at_most_2_percent_of_its_buses_trusted(lab):
-    row = benchmark("bend_bench --seed 501 --seeds 2 --at 28 --buses 1500 slow-bend")[-1]
-    trusted = float(row.split("|")[4].partition("%")[0])
-    promise(trusted <= 2, f"{trusted}% of the moved buses stay trusted")
-
-
-@pytest.mark.xfail(strict=True, reason="see docs/known-issues.md")
-def test_a_bend_behind_an_unmetered_tap_changer_is_found(lab):
-    """Three bent stations are behind a silent one's transformer. With fixed taps, no bus is wrong."""
-    row = benchmark("checks_bench storm --still --seed 4 --from 3.9 --seconds 0.6")[-1]
-    wrong = float(row.split()[12])
-    promise(wrong == 0, f"{wrong} unchecked buses are wrong at each timestamp")
-
-
 @pytest.mark.parametrize("attack", [
     "storm --buses 200 --seed 21 --seeds 2 --from 2.9 --seconds 2.4",
     "gaps-and-bent --buses 3000 --seed 10 --from 4 --seconds 0.15",

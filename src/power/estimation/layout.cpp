@@ -95,15 +95,21 @@ void describe_controls(Layout& layout) {
 }
 
 Sight sight_of(const Layout& layout, const Meter& meter) {
-  if (!meter.is_current()) return {1, 0, 0.5, 0.5, 0, meter.voltage};
-  if (meter.voltage < 0) return {0, 0, std::numeric_limits<float>::infinity(), 1, 0, 0};
+  if (!meter.is_current()) return {1, 0, 0.5, 0.5, 0, 0, meter.voltage};
+  if (meter.voltage < 0) return {0, 0, std::numeric_limits<float>::infinity(), 1, 0, 0, 0};
   const std::complex<float> per_current(layout.end_model(meter).per_current);
   const std::complex<float> per_voltage(layout.end_model(meter).per_voltage);
   // A gain of 0 would turn an absent row's infinite variance into NaN.
   const auto gain = [](std::complex<float> factor) { return std::max(std::norm(factor), 1e-20F); };
-  const auto tap_variance = static_cast<float>(square(layout.branches[meter.branch].tap_sigma)) *
-                            (meter.end == grid::End::from ? gain(per_voltage) : 1);
-  return {per_current, per_voltage, gain(per_current), gain(per_voltage), tap_variance, meter.voltage};
+  const BranchModel& branch = layout.branches[meter.branch];
+  const float tap_gain = meter.end == grid::End::from ? gain(per_voltage) : 1;
+  return {per_current,
+          per_voltage,
+          gain(per_current),
+          gain(per_voltage),
+          static_cast<float>(square(branch.tap_sigma)) * tap_gain,
+          branch.tap_turn_variance() * tap_gain,
+          meter.voltage};
 }
 
 // (a + b)² is at most 2a² + 2b², for the charging current a and five sigmas b of error.

@@ -76,7 +76,8 @@ struct Sight {
   std::complex<float> per_reading, per_voltage;
   float reading_gain = 0;
   float voltage_gain = 0;
-  float tap_variance = 0;  // What a tap changer on the way adds.
+  float tap_variance = 0;       // What a tap changer on the way adds,
+  float tap_turn_variance = 0;  // and how much of that is in the angle too.
   ChannelIndex voltage = 0;
 };
 
@@ -113,6 +114,8 @@ struct BranchModel {
   float tap_sigma = 0;
 
   [[nodiscard]] bool is_tap_changer() const { return tap_reach > 0; }
+  // Of the angle across it, from a tap that may be anywhere. Under load a ratio turns the voltage a little.
+  [[nodiscard]] float tap_turn_variance() const { return tap_sigma * tap_sigma * (shifts_phase ? 1 : 0.01F); }
   [[nodiscard]] bool has_fixed_tap() const { return transformer && !is_tap_changer(); }
 };
 

@@ -142,6 +142,7 @@ struct StateEstimator::Parts {
     if (!went_ahead || full_solve.solves() > 1) find_reversals();
     flag_harmful_reversals(layout, reversals, full_solve.problem(), full_solve.solution(),
                            signed_solve.state(), selection);
+    full_solve.flag_fringes(usual_steps, signed_solve.state(), selection);
     solved = selection;
     first_solve_stood = solved == begun;
     went_ahead = went_ahead && first_solve_stood;
@@ -207,7 +208,7 @@ struct StateEstimator::Parts {
 
   void add_inner_voltages(State& made) const {
     made.inner_voltages_pu = inner_voltages_of(
-        layout, {full_solve.problem(), full_solve.solution(), full_solve.solver()}, made.buses);
+        layout, {full_solve.problem(), full_solve.solution(), full_solve.solver()}, selection, made.buses);
   }
 
   // These branches stay closed in the solve.

@@ -110,3 +110,23 @@ def test_an_unreported_trip_leaves_no_trusted_bus_wrong(lab, grid):
     row = benchmark(f"fault_sweep --buses 300 {grid} --only unreported")[-1]
     anchored, _, checked, unchecked, _ = map(int, row.split("|")[2].split())
     assert anchored + checked + unchecked == 0
+
+
+def test_a_slow_bend_leaves_at_most_2_percent_of_its_buses_trusted(lab):
+    row = benchmark("bend_bench --seed 501 --seeds 2 --at 28 --buses 1500 slow-bend")[-1]
+    trusted = float(row.split("|")[4].partition("%")[0])
+    assert trusted <= 2, f"{trusted}% of the moved buses stay trusted"
+
+
+def test_a_bend_behind_an_unmetered_tap_changer_is_found(lab):
+    """Three bent stations are behind a silent one's transformer. With fixed taps, no bus is wrong."""
+    row = benchmark("checks_bench storm --still --seed 4 --from 3.9 --seconds 0.6")[-1]
+    wrong = float(row.split()[12])
+    assert wrong == 0, f"{wrong} unchecked buses are wrong at each timestamp"
+
+
+def test_no_forged_flow_of_a_tap_changer_has_a_trusted_status(lab):
+    arguments = "storm --buses 5000 --seed 103 --from 4 --seconds 0.5 --every 5 --recompute-every 1"
+    run = subprocess.run([built("checks_bench"), *arguments.split()], capture_output=True, text=True)
+    flows, wrong = map(int, re.search(r"Of (\d+) flows through moving taps, (\d+) were", run.stderr).groups())
+    assert flows > 2000 and wrong == 0

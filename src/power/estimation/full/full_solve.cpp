@@ -24,7 +24,8 @@ FullSolve::FullSolve(const Layout& layout, const Taps& taps, double model_error,
       solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
       neighbour_test_(layout, team),
       residual_test_(layout, team, &taps),
-      impossible_moves_(layout) {}
+      impossible_moves_(layout),
+      fringe_(layout) {}
 
 void FullSolve::weigh(std::span<const Complex> values_pu, const Selection& selection) {
   weights_.measure_flows(selection, values_pu);
@@ -365,6 +366,29 @@ void FullSolve::finish(std::span<const Complex> values_pu, SignedSolve& anchor, 
   convicted_ = {};
   blame_in_rounds(values_pu, anchor, selection);
   if (taps_are_held_) solve(values_pu, selection);
+}
+
+void FullSolve::flag_fringes(const UsualSteps& usual, const SignedState& signed_state, Selection& selection) {
+  std::vector<BusIndex> plotted;
+  selection.for_each_demoted([&](RowIndex row) {
+    if (selection.standing(row) != Standing::excluded || !layout_.is_channel(row) ||
+        !selection.is_accused(row))
+      return;
+    const BusIndex bus = layout_.meters[row].bus;
+    if (neighbour_test_.is_near_plot(bus) || selection.reason(row) == Reason::impossible_injection)
+      plotted.push_back(bus);
+  });
+  for (const auto& [bus, lines_away, is_ringed, value, expected] :
+       fringe_.find(plotted, 2, {*solution_, signed_state, usual, selection})) {
+    // The log of the odds of a lie. They are even at the plot, and fall by e with each line. A ring of liars
+    // more likely holds others than not.
+    const auto odds = static_cast<float>(is_ringed ? 2 : -lines_away);
+    if (disturbed()[bus] != 0 || (expected.exists() ? fit_between(value, expected) : 0) >= odds) continue;
+    for (const ChannelIndex channel : layout_.channels_touching[bus]) {
+      if (!layout_.meters[channel].is_signed && solution_->used[channel] != 0)
+        selection.demote(channel, Standing::flagged, Reason::contradicts_neighbours);
+    }
+  }
 }
 
 void FullSolve::blame_in_rounds(std::span<const Complex> values_pu, SignedSolve& anchor,

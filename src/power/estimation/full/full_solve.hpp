@@ -1,6 +1,7 @@
 #pragma once
 
 #include "estimation/full/impossible_moves.hpp"
+#include "estimation/screening/fringe.hpp"
 #include "estimation/signed/signed_solve.hpp"
 #include "estimation/signed/signed_state.hpp"
 
@@ -18,6 +19,8 @@ class FullSolve {
   // Blames and solves again until every test passes. If the rounds run out first, what still fails is flagged
   // as unfinished.
   void finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
+  // Once nothing more will be taken out. It changes no solve.
+  void flag_fringes(const UsualSteps& usual, const SignedState& signed_state, Selection& selection);
   // Without tests.
   void solve(std::span<const Complex> values_pu, const Selection& selection);
 
@@ -75,6 +78,7 @@ class FullSolve {
   NeighbourTest neighbour_test_;
   ResidualTest residual_test_;
   ImpossibleMoves impossible_moves_;
+  Fringe fringe_;
   bool taps_are_held_ = false;  // In problem_, whose solution is then only for the tests.
   const std::vector<ResidualTest::Suspect>* suspects_ = nullptr;  // Of the last solve.
   Culprits convicted_;

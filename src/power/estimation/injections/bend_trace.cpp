@@ -12,8 +12,8 @@ namespace {
 constexpr double bent_pu = 0.007;
 constexpr double bent_score = 6;
 constexpr int absurd_hops = 2;
-// The log of the odds that a bus is bent, before its own fit is heard. Each branch further away takes 1 off.
-constexpr int odds_at_the_bend = 5;
+// The log of the odds that a bus is bent, before its own fit is heard. Each line further away takes 1 off.
+constexpr int odds_at_the_bend = 3;
 constexpr double unlike_pu = 0.003;  // A sigma: how far bent buses are from their mean.
 // Buses in the first fit, and more for each absurd injection.
 constexpr std::size_t region_min = 200;
@@ -63,19 +63,24 @@ std::vector<Bent> trace_bend(const Layout& layout, BendFit& fit, const BendFit::
   for (const BusIndex bus : ring) verdicts[bus] = Bent::surely;
   // A smaller bend does little harm, and no fit could rule it out.
   mean = std::max(std::abs(mean), checked_shift_max_pu) * direction_of(mean);
-  // A few bent buses are no sign of a plot that reaches far: each doubling adds a branch.
+  // A few bent buses are no sign of a plot that reaches far: each doubling adds a line.
   const int hops_max = static_cast<int>(std::bit_width(ring.size()));
   ring.insert(ring.end(), absurd.begin(), absurd.end());
+  const std::vector<grid::Bus>& buses = layout.model->network.buses;
   reached.assign(layout.bus_count, 0);
   for (int hops = 0; hops <= hops_max; ++hops) {
-    for (const BusIndex bus : std::exchange(ring, {})) {
+    std::vector<BusIndex> here = std::exchange(ring, {});
+    for (std::size_t next = 0; next < here.size(); ++next) {
+      const BusIndex bus = here[next];
       const auto& [share, variance, is_fitted, is_at_rim] = bends[bus];
       if (!is_fitted || std::exchange(reached[bus], 1) != 0) continue;
       const int odds = odds_at_the_bend - hops;
       // NaN, where the fit has nothing to say, fails.
       if (odds + (std::norm(share) - std::norm(share - mean)) / (variance + square(unlike_pu)) > 0)
         verdicts[bus] = std::max(verdicts[bus], Bent::likely);
-      ring.insert(ring.end(), layout.neighbours_of[bus].begin(), layout.neighbours_of[bus].end());
+      // A station lies as a whole, so the buses of its substation are all equally far.
+      for (const BusIndex neighbour : layout.neighbours_of[bus])
+        (buses[neighbour].substation == buses[bus].substation ? here : ring).push_back(neighbour);
     }
   }
   return verdicts;

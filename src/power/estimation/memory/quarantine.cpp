@@ -1,6 +1,7 @@
 #include "estimation/memory/quarantine.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace meridian::estimation {
 namespace {
@@ -14,13 +15,16 @@ constexpr Duration release_interval = 750ms;
 }  // namespace
 
 void Quarantine::release_due(Instant now) {
+  last_turn_ = std::exchange(turn_, now);
   std::erase_if(held_, [&](std::int32_t index) { return records_[index].release <= now; });
 }
 
 void Quarantine::convict(std::int32_t index, Instant now) {
   Record& record = records_[index];
   if (record.last_conviction == now) return;
-  const bool again = now - std::max(record.last_conviction, record.release) <= conviction_memory;
+  // A solver's turns can be far apart: under overload, at a low rate of frames, or if it makes corrections.
+  const Instant lately = std::clamp(last_turn_, now - term_min, now - conviction_memory);
+  const bool again = std::max(record.last_conviction, record.release) >= lately;
   record.convictions = again ? std::min(record.convictions + 1, convictions_needed) : 1;
   record.last_conviction = now;
   if (record.convictions < convictions_needed) return;

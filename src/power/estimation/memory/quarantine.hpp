@@ -11,7 +11,7 @@ namespace meridian::estimation {
 // tried again. That saves the rounds it would take to find it each time.
 class Quarantine {
  public:
-  // Both only for a timestamp later than all before it.
+  // Both only for a timestamp later than all before it, and in this order.
   void release_due(Instant now);
   void convict(std::int32_t index, Instant now);
   // It has passed a test. After the convictions of the same timestamp.
@@ -29,6 +29,7 @@ class Quarantine {
 
   std::unordered_map<std::int32_t, Record> records_;  // Of all that were ever convicted.
   std::vector<std::int32_t> held_;
+  Instant turn_, last_turn_;
 };
 
 }  // namespace meridian::estimation

@@ -68,8 +68,8 @@ UsualSteps::UsualSteps(const Layout& layout) : layout_(layout) {
     };
     const float unseen =
         variance_for(square(solved ? case_share : 1) * model.usual_flow_squared + square(case_floor_pu));
-    steps_.push_back(
-        {solved ? std::complex<float>(usual_pu[model.to] / usual_pu[model.from]) : idle, unseen});
+    steps_.push_back({solved ? std::complex<float>(usual_pu[model.to] / usual_pu[model.from]) : idle, unseen,
+                      model.tap_sigma * model.tap_sigma, model.tap_turn_variance()});
     case_ratios_.push_back(steps_.back().ratio);
     memories_.push_back({model.from, model.to, idle,
                          static_cast<float>(square(recent_floor_pu) / model.series_squared),
@@ -91,10 +91,10 @@ LearntSteps UsualSteps::learnt() const {
   learnt.branches.reserve(steps_.size());
   for (BranchIndex branch = 0; branch < std::ssize(steps_); ++branch) {
     const std::complex<float> admittance = admittance_of(layout_, branch);
-    const auto [ratio, variance] = steps_[branch];
+    const Step& step = steps_[branch];
     const Memory& memory = memories_[branch];
-    learnt.branches.push_back({admittance.real(), admittance.imag(), ratio.real(), ratio.imag(), variance,
-                               memory.scatter, memory.watched_s, memory.unseen_s});
+    learnt.branches.push_back({admittance.real(), admittance.imag(), step.ratio.real(), step.ratio.imag(),
+                               step.variance, memory.scatter, memory.watched_s, memory.unseen_s});
   }
   return learnt;
 }
@@ -117,7 +117,8 @@ bool UsualSteps::adopt(const LearntSteps& learnt, Instant now) {
     const LearntSteps::Branch& other = learnt.branches[branch];
     Memory& memory = memories_[branch];
     if (near_changes[memory.from] != 0 || !is_plausible(other)) continue;
-    steps_[branch] = {{other.ratio_real, other.ratio_imaginary}, other.variance};
+    steps_[branch].ratio = {other.ratio_real, other.ratio_imaginary};
+    steps_[branch].variance = other.variance;
     memory.scatter = other.scatter;
     memory.watched_s = other.watched_s;
     memory.unseen_s = other.unseen_s;
@@ -145,17 +146,19 @@ void UsualSteps::remember(Instant time, const State& state, const Flags& disturb
   };
   const std::vector<BusState>& buses = state.buses;
   for (BranchIndex branch = 0; branch < std::ssize(steps_); ++branch) {
-    const NodeIndex node = layout_.rows->from_node(branch);
-    const std::complex<float> from(node < layout_.bus_count
-                                       ? buses[node].voltage_pu
-                                       : state.inner_voltages_pu[node - layout_.bus_count]);
     Memory& memory = memories_[branch];
     Step& step = steps_[branch];
     memory.unseen_s += gap_s;
-    if (is_sound(buses[memory.from]) && is_sound(buses[memory.to]) && selection.closed(branch) &&
-        !std::isnan(from.real())) {
-      const std::complex<float> miss =
-          std::complex<float>(buses[memory.to].voltage_pu) * std::conj(from) / std::norm(from) - step.ratio;
+    if (is_sound(buses[memory.from]) && is_sound(buses[memory.to]) && selection.closed(branch)) {
+      const std::complex<float> to(buses[memory.to].voltage_pu);
+      std::complex<float> from(buses[memory.from].voltage_pu);
+      if (const NodeIndex inner = layout_.rows->from_node(branch) - layout_.bus_count; inner >= 0) {
+        // Where the tap's setting is unknown, the step's angle can still be learnt.
+        const std::complex<float> known(state.inner_voltages_pu[inner]);
+        from =
+            std::isnan(known.real()) ? from * std::sqrt(std::norm(to) / std::norm(from * step.ratio)) : known;
+      }
+      const std::complex<float> miss = to * std::conj(from) / std::norm(from) - step.ratio;
       memory.watched_s =
           std::min(memory.watched_s + counted_s, std::max(counted_s, memory_s - memory.unseen_s + gap_s));
       memory.unseen_s = 0;

@@ -12,8 +12,10 @@ namespace meridian::estimation {
 class UsualSteps {
  public:
   struct Step {
-    std::complex<float> ratio;  // V_to / V_from, or over the inner voltage at a tap changer.
-    float variance = 0;         // Of an honest timestamp's ratio about that.
+    std::complex<float> ratio;    // V_to / V_from, or over the inner voltage at a tap changer.
+    float variance = 0;           // Of an honest timestamp's ratio about that.
+    float tap_variance = 0;       // What a tap changer adds, from its bus to its inner voltage,
+    float tap_turn_variance = 0;  // and how much of that is in the angle too.
   };
 
   explicit UsualSteps(const Layout& layout);

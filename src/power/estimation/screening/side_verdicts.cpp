@@ -213,8 +213,8 @@ void SideVerdicts::share_with_pockets(bool Side::* fate) {
         continue;
       const Nearby near = nearby_[layout_.meters[view].seen_bus];
       side.*fate = near.hops >= 0 && fit_of_side(view) < pocket_fit &&
-                   cosine_between(sides_.miss_of_side(sides_.side_of(view)),
-                                  sides_.miss_of_side(near.group)) > same_direction_cosine;
+                   cosine_between(sides_.bend_of_side(sides_.side_of(view)),
+                                  sides_.bend_of_side(near.group)) > same_direction_cosine;
       grew = grew || (side.*fate && side.stations > 1);
     }
   }
@@ -232,8 +232,8 @@ void SideVerdicts::judge_lone_misfits() {
         fit_of_side(view) >= false_fit)
       continue;
     const Nearby near = nearby_[layout_.meters[view].seen_bus];
-    side.lost = near.hops < 0 || cosine_between(sides_.miss_of_side(sides_.side_of(view)),
-                                                sides_.miss_of_side(near.group)) > -same_direction_cosine;
+    side.lost = near.hops < 0 || cosine_between(sides_.bend_of_side(sides_.side_of(view)),
+                                                sides_.bend_of_side(near.group)) > -same_direction_cosine;
   }
 }
 

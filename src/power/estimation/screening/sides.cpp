@@ -1,12 +1,10 @@
 #include "estimation/screening/sides.hpp"
 
 #include <algorithm>
-#include <bit>
-#include <numbers>
-#include <queue>
 
 #include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
+#include "estimation/screening/fits.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -18,10 +16,6 @@ constexpr float sharp_variance_ratio_max = 7;
 // Each view is compared with this many others at most, which bounds the work at a hub.
 constexpr std::size_t comparisons_per_view = 12;
 
-// What a step between sides is taken to be like: two or three degrees.
-constexpr float lie_variance = 0.04F * 0.04F;
-// A real event can put any one step far out, so none counts for more than this against a link.
-constexpr float fit_min = -8;
 // A station seldom lies about one bus and not about the next.
 constexpr float measured_bonus = 2;
 constexpr float suspect_penalty = 4;
@@ -35,31 +29,6 @@ constexpr float jump_fit = -7;
 constexpr int buses_per_batch = 512;
 constexpr int branches_per_batch = 512;
 constexpr int split_buses_per_batch = 32;
-
-// To within 0.03, from the number's exponent and mantissa.
-float rough_log(float value) {
-  constexpr float per_unit = std::numbers::ln2_v<float> / (1 << 23);
-  return static_cast<float>(std::bit_cast<std::int32_t>(value) - std::bit_cast<std::int32_t>(1.0F)) *
-             per_unit +
-         0.03F;
-}
-
-// The log of the likelihood ratio, for a complex Gaussian miss.
-float fit_of(float miss_squared, float variance) {
-  const float spread = lie_variance + variance;
-  return std::max(fit_min, rough_log(spread / variance) - miss_squared * lie_variance / (variance * spread));
-}
-
-// Across a tap changer, which changes the size of a voltage, and turns it only if it is a phase shifter. The
-// miss has two real parts, and each has half the say.
-float fit_across_tap(const BranchModel& branch, std::complex<float> miss, std::complex<float> voltage,
-                     float variance) {
-  const std::complex<float> parts = miss * std::conj(voltage) / std::sqrt(std::norm(voltage) + 1e-30F);
-  const float blurred = variance + branch.tap_sigma * branch.tap_sigma;
-  return (fit_of(2 * parts.real() * parts.real(), blurred) +
-          fit_of(2 * parts.imag() * parts.imag(), branch.shifts_phase ? blurred : variance)) /
-         2;
-}
 
 bool is_across_a_ratio(const Layout& layout, ChannelIndex channel) {
   return layout.sights[channel].tap_variance > 0 &&
@@ -134,13 +103,16 @@ void Sides::weigh_bus(BusIndex bus) {
   }
   std::complex<float> sum;
   float weight = 0;
+  float turn_weight = 0;
   for (const ChannelIndex viewer : viewers) {
     const float own = 1 / views_[viewer].variance;
+    turn_weight += own * own * std::min(views_[viewer].turn_variance, 1e30F);
     sum += own * views_[viewer].voltage_pu;
     weight += own;
   }
   claims_[bus] = {};
-  const View mean = weight > 0 ? View{sum / weight, 1 / weight} : View{{}, 0};
+  const View mean =
+      weight > 0 ? View{sum / weight, 1 / weight, turn_weight / (weight * weight)} : View{{}, 0};
   std::uint8_t is_signed = 0;
   constexpr float rounding = 1e-12F;
   bool agree = true;
@@ -165,7 +137,7 @@ float Sides::turn_score(ChannelIndex across_tap, const View& other) const {
                                         : view.voltage_pu;
   const float aside = ((view.voltage_pu - other.voltage_pu) * std::conj(along)).imag();
   return aside * aside /
-         ((std::norm(along) + 1e-30F) * (view.variance - sight.tap_variance + other.variance));
+         ((std::norm(along) + 1e-30F) * (view.variance - sight.tap_variance + other.turn_variance));
 }
 
 void Sides::split_turned_buses() {
@@ -227,6 +199,7 @@ const std::vector<ViewPair>& Sides::compare(const solver::Problem& problem) {
   team_.run_ranges(layout_.bus_count, buses_per_batch, [&](int begin, int end) {
     for (int at = begin; at < end; ++at) weigh_bus(weighing_order_[at]);
   });
+  split_turned_buses();
   split_.clear();
   solver::for_each_flag(is_split_, 1, [&](BusIndex bus) { split_.push_back(bus); });
   const auto find_conflicts = [&](int at, std::vector<ViewPair>& found) {
@@ -373,11 +346,7 @@ inline void Sides::add_link(Claim first, Claim second, float fit, Batch& batch) 
     if (!selection.closed(branch)) continue;
     const UsualSteps::Step step = usual_->across(branch);
     const auto add = [&](Claim from, Claim to, int is_measured) {
-      const std::complex<float> miss = claims_[to].voltage_pu - step.ratio * claims_[from].voltage_pu;
-      const float variance = step.variance + claims_[from].variance + claims_[to].variance;
-      const float fit = layout_.rows->weak_row(branch) < 0 ? fit_of(std::norm(miss), variance)
-                                                           : fit_across_tap(layout_.branches[branch], miss,
-                                                                            claims_[to].voltage_pu, variance);
+      const float fit = fit_between(claims_[to], carried(claims_[from], step.ratio, step));
       add_link(from, to, fit + static_cast<float>(is_measured) * measured_bonus, batch);
       return fit < jump_fit;
     };
@@ -413,7 +382,7 @@ void Sides::link_within(BusIndex bus, Batch& batch) const {
     const View& one = claims_[claim_of_[first]];
     const View& other = claims_[claim_of_[second]];
     if (!one.exists() || !other.exists()) return;
-    const float fit = fit_of(std::norm(one.voltage_pu - other.voltage_pu), one.variance + other.variance);
+    const float fit = fit_between(one, other);
     add_link(claim_of_[first], claim_of_[second], fit + (agree_closely(first, second) ? measured_bonus : 0),
              batch);
   });
@@ -513,37 +482,27 @@ void Sides::carry_expectations(const Selection& selection) {
     }
   });
   const auto carry = [&](BranchIndex branch, BusIndex near, BusIndex far, bool forward) {
-    const UsualSteps::Step& step = usual_->across(branch);
-    const float tap_sigma = layout_.branches[branch].tap_sigma;
-    const float variance = expected_[near].variance + step.variance + tap_sigma * tap_sigma;
-    if (variance >= expected_[far].variance || !selection.closed(branch)) return false;
-    const std::complex<float> ratio = forward ? step.ratio : std::conj(step.ratio) / std::norm(step.ratio);
-    expected_[far] = {expected_[near].voltage_pu * ratio, variance};
-    return true;
+    return selection.closed(branch) &&
+           carry_if_surer(expected_[near], usual_->across(branch), forward, expected_[far]);
   };
-  // A variance, and then a bus. The bits of positive floats are in the order of their values.
-  using Entry = std::uint64_t;
-  const auto entry_of = [&](BusIndex bus) {
-    return Entry{std::bit_cast<std::uint32_t>(expected_[bus].variance)} << 32 | static_cast<Entry>(bus);
-  };
-  std::vector<Entry> shore;
-  gather(team_, layout_.bus_count, buses_per_batch, shore, [&](BusIndex bus, std::vector<Entry>& found) {
+  std::vector<BusIndex> shore;
+  gather(team_, layout_.bus_count, buses_per_batch, shore, [&](BusIndex bus, std::vector<BusIndex>& found) {
     if (known_[bus] != 0) return;
     bool leads_on = false;
     for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
       leads_on = leads_on || known_[end.far_bus] == 0;
       if (known_[end.far_bus] != 0) carry(end.branch, end.far_bus, bus, end.end == grid::End::to);
     }
-    if (leads_on && expected_[bus].exists()) found.push_back(entry_of(bus));
+    if (leads_on && expected_[bus].exists()) found.push_back(bus);
   });
-  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue({}, std::move(shore));
+  SurestFirst queue;
+  for (const BusIndex bus : shore) queue.push(bus, expected_[bus]);
   while (!queue.empty()) {
-    const auto bus = static_cast<BusIndex>(static_cast<std::uint32_t>(queue.top()));
-    queue.pop();
+    const BusIndex bus = queue.pop();
     if (std::exchange(known_[bus], 1) != 0) continue;
     for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
       if (known_[end.far_bus] == 0 && carry(end.branch, bus, end.far_bus, end.end == grid::End::from))
-        queue.push(entry_of(end.far_bus));
+        queue.push(end.far_bus, expected_[end.far_bus]);
     }
   }
 }
@@ -551,12 +510,18 @@ void Sides::carry_expectations(const Selection& selection) {
 // What is left may be cut off from the trusted side by no more than absent stations, or liars. Its values'
 // errors are much the same, so their mean miss is no surer than the surest of them.
 void Sides::join_those_that_fit() {
-  struct Sum {
-    std::complex<float> sum;
+  struct Mean {
+    float sum = 0;
     float weight = 0;
     float variance = std::numeric_limits<float>::infinity();
+
+    void add(float miss, float its_variance) {
+      sum += miss / its_variance;
+      weight += 1 / its_variance;
+      variance = std::min(variance, its_variance);
+    }
   };
-  std::vector<Sum> sums;
+  std::vector<std::array<Mean, 2>> sums;  // In size, and in angle.
   std::vector<Claim> sets;
   std::vector<std::int32_t> place(claims_.size(), -1);
   const Claim root = sets_.known_set_of(root_);
@@ -574,16 +539,18 @@ void Sides::join_those_that_fit() {
       sets.push_back(set);
       sums.emplace_back();
     }
-    Sum& miss = sums[place[set]];
-    const float variance = claims_[claim].variance + expected.variance;
-    miss.sum += (claims_[claim].voltage_pu - expected.voltage_pu) * std::conj(expected.voltage_pu) / variance;
-    miss.weight += 1 / variance;
-    miss.variance = std::min(miss.variance, variance);
+    auto& [size, turn] = sums[place[set]];
+    const View& own = claims_[claim];
+    const std::complex<float> miss = (own.voltage_pu - expected.voltage_pu) * std::conj(expected.voltage_pu);
+    size.add(miss.real(), own.variance + expected.variance);
+    turn.add(miss.imag(), own.turn_variance + expected.turn_variance);
   }
   set_misses_.clear();
   for (std::size_t at = 0; at < sets.size(); ++at) {
-    const std::complex<float> share = sums[at].sum / sums[at].weight;
-    set_misses_.push_back({{share, fit_of(std::norm(share), sums[at].variance)}, sets[at]});
+    const auto& [size, turn] = sums[at];
+    const std::complex<float> share(size.sum / size.weight, turn.sum / turn.weight);
+    const std::complex<float> without_taps(share.real() * turn.variance / size.variance, share.imag());
+    set_misses_.push_back({{share, without_taps, fit_of(share, size.variance, turn.variance)}, sets[at]});
   }
   std::vector<std::pair<float, Claim>> fitting;
   for (const auto& [miss, set] : set_misses_) {
@@ -627,10 +594,7 @@ void Sides::list_outsiders(std::vector<ChannelIndex>& views) const {
 
 float Sides::fit_of_view(ChannelIndex channel) const {
   const View& expected = expected_[layout_.meters[channel].seen_bus];
-  const View& view = views_[channel];
-  return expected.exists()
-             ? fit_of(std::norm(view.voltage_pu - expected.voltage_pu), view.variance + expected.variance)
-             : 0;
+  return expected.exists() ? fit_between(views_[channel], expected) : 0;
 }
 
 float Sides::fit_of_step(ChannelIndex current) const {

@@ -67,6 +67,8 @@ class Sides {
   [[nodiscard]] float fit_of_side(Index side) const { return misses_[side].fit; }
   // By how much it misses them, as a share of the voltage.
   [[nodiscard]] std::complex<float> miss_of_side(Index side) const { return misses_[side].share; }
+  // The same, less what tap changers on the way may account for.
+  [[nodiscard]] std::complex<float> bend_of_side(Index side) const { return misses_[side].without_taps; }
   [[nodiscard]] float fit_of_view(ChannelIndex channel) const;
   // How well a current's view fits its own station's voltage.
   [[nodiscard]] float fit_of_step(ChannelIndex current) const;
@@ -94,7 +96,7 @@ class Sides {
     Claim first = 0, last = 0;
   };
   struct Miss {
-    std::complex<float> share;
+    std::complex<float> share, without_taps;
     float fit = 0;
   };
   struct Feud {

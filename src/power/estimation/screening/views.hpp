@@ -11,6 +11,8 @@ namespace meridian::estimation {
 struct View {
   std::complex<float> voltage_pu;
   float variance = std::numeric_limits<float>::infinity();
+  // A tap changer on the way blurs the size of a voltage, but not its angle. This is without that blur.
+  float turn_variance = variance;
 
   [[nodiscard]] bool exists() const { return variance < std::numeric_limits<float>::infinity(); }
 };
@@ -18,10 +20,11 @@ struct View {
 inline View view_from(const Layout& layout, const solver::Problem& problem, ChannelIndex channel) {
   const Sight& sight = layout.sights[channel];
   using Narrow = std::complex<float>;
+  const float noise = sight.reading_gain * static_cast<float>(problem.variances[channel]) +
+                      sight.voltage_gain * static_cast<float>(problem.variances[sight.voltage]);
   return {sight.per_reading * Narrow(problem.values_pu[channel]) +
               sight.per_voltage * Narrow(problem.values_pu[sight.voltage]),
-          sight.reading_gain * static_cast<float>(problem.variances[channel]) +
-              sight.voltage_gain * static_cast<float>(problem.variances[sight.voltage]) + sight.tap_variance};
+          noise + sight.tap_variance, noise + sight.tap_turn_variance};
 }
 
 // For views of different stations, whose errors are independent. It is 0 if either doesn't exist.

@@ -19,6 +19,7 @@ namespace {
 constexpr int withheld_hops = 3;
 constexpr int beside_liars_hops = 3;
 constexpr int near_crowd_hops = 6;
+constexpr int crowd_fringe_lines = 3;  // See journal/fringes.md.
 constexpr double dead_voltage_max_pu = 0.01;
 constexpr double tying_redundancy_min = 0.01;
 
@@ -62,6 +63,8 @@ BusStates::BusStates(const Analysis& analysis, double model_error, bool asks_for
       sharp_unflagged_(analysis.series_rows, {}, solver::Observability::WeakRows::left_out),
       stray_max_pu_(model_error > 0 ? anchored_sigma_max_pu / 2 : solver::absent),
       contests_untied_(model_error > 0 && layout_.revision >= Revision::v0_4),
+      case_steps_(layout_),
+      fringe_(layout_),
       empty_stubs_(empty_stubs(layout_)),
       wanted_(layout_.bus_count) {
   const Layout& layout = layout_;
@@ -181,10 +184,24 @@ void BusStates::mark_beside_liars(const Evidence& evidence, const Selection& sel
   std::ranges::transform(liars, beside_liars_.begin(), [](StationIndex liar) { return liar == several; });
 }
 
+// The solve's sigma takes every station in use to be honest, which beside a plot is a poor bet. There it must
+// also cover whatever bend the nearest signed values and the case's flows leave room for. This goes by no
+// history, so a solver that has just started claims no more than it knows.
+void BusStates::allow_for_bends(std::span<const BusIndex> plotted, int lines, const Evidence& evidence,
+                                const Selection& selection) {
+  for (const auto& [bus, lines_away, is_ringed, value, expected] :
+       fringe_.find(plotted, lines, {evidence.full, evidence.undisputed, case_steps_, selection})) {
+    const View miss = expected.exists() ? miss_without_taps(value, expected) : View{{}, lie_variance};
+    const double room_pu = size_of(miss.voltage_pu) + std::sqrt(std::min(miss.variance, 4 * lie_variance));
+    least_sigmas_pu_.emplace_back(bus, room_pu / alarm_sigmas);
+  }
+}
+
 // Neighbours that lie together reach further than the tests can follow: at their rim they tell the truth of
 // their own buses, and only small lies of the next. Three accused stations in a row give them away. So may an
 // impossible injection, or a signed station that all its neighbours contradict.
 void BusStates::mark_near_crowds(const Evidence& evidence, const Selection& selection) {
+  std::vector<BusIndex> plotted, unsettled;
   std::vector<BusIndex> crowded(evidence.absurd.begin(), evidence.absurd.end());
   StationIndex station = -1;
   Stations partners;
@@ -193,14 +210,26 @@ void BusStates::mark_near_crowds(const Evidence& evidence, const Selection& sele
     const Meter& meter = layout_.meters[channel];
     if (selection.standing(channel) == Standing::disputed) crowded.push_back(meter.bus);
     if (!is_accused_unsigned(channel, selection)) return;
+    if (selection.in_use(channel)) unsettled.push_back(meter.seen_bus);
     if (std::exchange(station, meter.station) != meter.station) partners = {};
     if (partners.several) return;
     for (const ChannelIndex viewer : layout_.viewers_of[meter.seen_bus]) {
       if (layout_.meters[viewer].station != station && is_accused_unsigned(viewer, selection))
         partners.add(layout_.meters[viewer].station);
     }
-    if (partners.several) crowded.push_back(meter.bus);
+    if (partners.any()) unsettled.push_back(meter.bus);
+    if (partners.several) plotted.push_back(meter.bus);
   });
+  // A branch that is not as modelled gives the same readings as a liar at one of its ends.
+  selection.for_each_switched([&](BranchIndex branch) {
+    if (selection.branch(branch) == BranchState::in_doubt)
+      unsettled.insert(unsettled.end(), {layout_.branches[branch].from, layout_.branches[branch].to});
+  });
+  if (contests_untied_) {
+    allow_for_bends(plotted, crowd_fringe_lines, evidence, selection);
+    allow_for_bends(unsettled, crowd_fringe_lines - 1, evidence, selection);
+  }
+  crowded.insert(crowded.end(), plotted.begin(), plotted.end());
   mark_around(layout_, crowded, near_crowd_hops, near_crowds_);
 }
 
@@ -232,6 +261,7 @@ void BusStates::mark_adrift(const Evidence& evidence, const Selection& selection
   adrift_.assign(layout_.bus_count, 0);
   beside_liars_.assign(layout_.bus_count, 0);
   seen_only_by_liars_.clear();
+  least_sigmas_pu_.clear();
   if (selection.accused_stations() < 2) return;
   // With so many gaps, a bend can agree with its rim and meet no signed station that would object.
   const auto absent = [&](ChannelIndex channel) { return !selection.was_delivered(channel); };
@@ -455,11 +485,15 @@ void BusStates::widen_untied(const solver::Problem& problem, const solver::Solut
 }
 
 void BusStates::widen_doubtful_sigmas(std::span<BusState> states) const {
-  const auto widen = [](BusState& state) {
+  const auto widen = [](BusState& state, double most_pu = observable_sigma_max_pu) {
     // With neither bound, both are NaN, and the largest sigma is left.
     const double sigma_pu = std::fmin(state.bound_pu, state.loose_bound_pu) / alarm_sigmas;
-    state.sigma_pu = std::max(state.sigma_pu, std::fmin(sigma_pu, observable_sigma_max_pu));
+    state.sigma_pu = std::max(state.sigma_pu, std::fmin(sigma_pu, most_pu));
   };
+  for (const auto& [bus, sigma_pu] : least_sigmas_pu_) {
+    if (states[bus].status == BusStatus::unchecked)
+      widen(states[bus], std::min(sigma_pu, observable_sigma_max_pu));
+  }
   for (BusState& state : states) {
     if (state.status == BusStatus::contested) widen(state);
   }

@@ -2,6 +2,7 @@
 
 #include "estimation/analysis.hpp"
 #include "estimation/full/full_solve.hpp"
+#include "estimation/screening/fringe.hpp"
 #include "estimation/signed/signed_state.hpp"
 #include "estimation/status/witnesses.hpp"
 #include "solver/observability.hpp"
@@ -49,6 +50,8 @@ class BusStates {
   void mark_adrift(const Evidence& evidence, const Selection& selection, Team& team);
   void mark_beside_liars(const Evidence& evidence, const Selection& selection);
   void find_seen_only_by_liars(const Selection& selection);
+  void allow_for_bends(std::span<const BusIndex> plotted, int lines, const Evidence& evidence,
+                       const Selection& selection);
   void mark_near_crowds(const Evidence& evidence, const Selection& selection);
   [[nodiscard]] bool is_accused_unsigned(ChannelIndex channel, const Selection& selection) const {
     return selection.is_accused(channel) && !layout_.meters[channel].is_signed;
@@ -71,6 +74,9 @@ class BusStates {
   Flags signed_islands_;
   bool examined_ahead_ = false;
   std::vector<BusIndex> seen_only_by_liars_;
+  const UsualSteps case_steps_;
+  Fringe fringe_;
+  std::vector<std::pair<BusIndex, double>> least_sigmas_pu_;  // If they are unchecked.
 
   // By bus.
   std::vector<BusState> blank_states_;

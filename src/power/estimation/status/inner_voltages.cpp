@@ -1,6 +1,7 @@
 #include "estimation/status/inner_voltages.hpp"
 
 #include <optional>
+#include <ranges>
 
 #include "estimation/full/error_sizes.hpp"
 
@@ -52,15 +53,35 @@ std::optional<Complex> inferred_inner_current(const Layout& layout, const Solved
          (1.0 + std::clamp(share.real() / solved.problem.variances[balance], 0.0, 1.0) * (gain - 1.0));
 }
 
-Complex inner_voltage_of(const Layout& layout, const Solved& solved, std::span<const BusState> buses,
-                         BranchIndex branch) {
+// A flow is published with no sigma, and takes its status from its ends. A false current hardly moves those.
+bool may_be_forged(const Layout& layout, const Solved& solved, const Selection& selection,
+                   std::span<const BusState> buses, BranchIndex branch) {
+  constexpr double widened_ratio = 4;  // Fixed taps alone widen a sigma threefold at most.
+  const auto is_widened = [&](BusIndex bus) {
+    return buses[bus].status == BusStatus::unchecked &&
+           square(buses[bus].sigma_pu) > square(widened_ratio) * solved.solution.variances[bus];
+  };
+  const auto is_a_suspects = [&](ChannelIndex meter) {
+    if (solved.solution.used[meter] == 0 || layout.meters[meter].is_signed) return false;
+    const auto [first, last] = layout.channels_of(layout.meters[meter].station);
+    return std::ranges::any_of(std::views::iota(first, last), [&](RowIndex row) {
+      return selection.standing(row) != Standing::used && selection.is_accused(row);
+    });
+  };
+  const auto [from, to] = layout.rows->ends_of(branch);
+  return is_widened(from) || is_widened(to) || std::ranges::any_of(layout.currents_on[branch], is_a_suspects);
+}
+
+Complex inner_voltage_of(const Layout& layout, const Solved& solved, const Selection& selection,
+                         std::span<const BusState> buses, BranchIndex branch) {
   constexpr Complex unknown{no_value, no_value};
   const std::span<const Complex> voltages_pu = solved.solution.voltages_pu;
   const auto [from_bus, to_bus] = layout.rows->ends_of(branch);
   // An end may have no value, or the signed solve's.
   if (solved.problem.branch_open[branch] != 0 || buses[from_bus].voltage_pu != voltages_pu[from_bus] ||
       buses[to_bus].voltage_pu != voltages_pu[to_bus] ||
-      std::norm(voltages_pu[from_bus]) < square(live_voltage_min_pu))
+      std::norm(voltages_pu[from_bus]) < square(live_voltage_min_pu) ||
+      may_be_forged(layout, solved, selection, buses, branch))
     return unknown;
   const EndModel& from = layout.end_model(branch, grid::End::from);
   const Complex gain =
@@ -73,12 +94,12 @@ Complex inner_voltage_of(const Layout& layout, const Solved& solved, std::span<c
 
 }  // namespace
 
-std::vector<Complex> inner_voltages_of(const Layout& layout, const Solved& solved,
+std::vector<Complex> inner_voltages_of(const Layout& layout, const Solved& solved, const Selection& selection,
                                        std::span<const BusState> buses) {
   std::vector<Complex> voltages_pu;
   voltages_pu.reserve(layout.rows->inner_nodes().size());
   for (const solver::InnerNode& inner : layout.rows->inner_nodes())
-    voltages_pu.push_back(inner_voltage_of(layout, solved, buses, inner.branch));
+    voltages_pu.push_back(inner_voltage_of(layout, solved, selection, buses, inner.branch));
   return voltages_pu;
 }
 

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <bit>
+#include <numbers>
+#include <queue>
+
+#include "estimation/memory/usual_steps.hpp"
+#include "estimation/screening/views.hpp"
+
+// A *fit* is the log of how much likelier a difference between two voltages is if both are true than if a lie
+// lies between them.
+namespace meridian::estimation {
+
+// What a lie is taken to be like: two or three degrees.
+constexpr float lie_variance = 0.04F * 0.04F;
+// A real event can put any one step far out, so no fit is worse than this.
+constexpr float fit_min = -8;
+
+// To within 0.03, from the number's exponent and mantissa.
+inline float rough_log(float value) {
+  constexpr float per_unit = std::numbers::ln2_v<float> / (1 << 23);
+  return static_cast<float>(std::bit_cast<std::int32_t>(value) - std::bit_cast<std::int32_t>(1.0F)) *
+             per_unit +
+         0.03F;
+}
+
+// The log of the likelihood ratio, for a complex Gaussian miss.
+inline float unbounded_fit_of(float miss_squared, float variance) {
+  const float spread = lie_variance + variance;
+  return rough_log(spread / variance) - miss_squared * lie_variance / (variance * spread);
+}
+
+inline float fit_of(float miss_squared, float variance) {
+  return std::max(fit_min, unbounded_fit_of(miss_squared, variance));
+}
+
+// For a miss in size and in angle, which has the variances of a view. Each part has half the say.
+inline float fit_of(std::complex<float> share, float variance, float turn_variance) {
+  return std::max(fit_min, (unbounded_fit_of(2 * share.real() * share.real(), variance) +
+                            unbounded_fit_of(2 * share.imag() * share.imag(), turn_variance)) /
+                               2);
+}
+
+inline float fit_between(const View& view, const View& expected) {
+  const std::complex<float> miss = view.voltage_pu - expected.voltage_pu;
+  const float variance = view.variance + expected.variance;
+  const float turn_variance = view.turn_variance + expected.turn_variance;
+  if (turn_variance > 0.99F * variance) return fit_of(std::norm(miss), variance);
+  return fit_of(miss * std::conj(expected.voltage_pu) / std::sqrt(std::norm(expected.voltage_pu) + 1e-30F),
+                variance, turn_variance);
+}
+
+// Their difference as a share of the voltage, less what tap changers on the way may account for.
+inline View miss_without_taps(const View& view, const View& expected) {
+  const std::complex<float> miss = (view.voltage_pu - expected.voltage_pu) * std::conj(expected.voltage_pu);
+  return {{miss.real() * expected.turn_variance / expected.variance, miss.imag()}, expected.turn_variance};
+}
+
+// What a value leads one to expect at a branch's other end.
+inline View carried(const View& near, std::complex<float> ratio, const UsualSteps::Step& step) {
+  return {near.voltage_pu * ratio, near.variance + step.variance + step.tap_variance,
+          near.turn_variance + step.variance + step.tap_turn_variance};
+}
+
+// Replaces `far` if the way across this branch leaves less doubt of the angle. `forward` is from its `from`
+// end.
+inline bool carry_if_surer(const View& near, const UsualSteps::Step& step, bool forward, View& far) {
+  if (near.turn_variance + step.variance + step.tap_turn_variance >= far.turn_variance) return false;
+  far = carried(near, forward ? step.ratio : std::conj(step.ratio) / std::norm(step.ratio), step);
+  return true;
+}
+
+// A queue of buses, by the doubt of the angle that is expected there.
+class SurestFirst {
+ public:
+  // The bits of positive floats are in the order of their values.
+  void push(BusIndex bus, const View& expected) {
+    entries_.push(Entry{std::bit_cast<std::uint32_t>(expected.turn_variance)} << 32 |
+                  static_cast<Entry>(bus));
+  }
+  BusIndex pop() {
+    const auto bus = static_cast<BusIndex>(static_cast<std::uint32_t>(entries_.top()));
+    entries_.pop();
+    return bus;
+  }
+  [[nodiscard]] bool empty() const { return entries_.empty(); }
+
+ private:
+  using Entry = std::uint64_t;
+  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> entries_;
+};
+
+}  // namespace meridian::estimation

@@ -1,0 +1,121 @@
+#include "estimation/screening/fringe.hpp"
+
+namespace meridian::estimation {
+
+Fringe::Fringe(const Layout& layout)
+    : layout_(layout), lines_away_(layout.bus_count, outside), expected_(layout.bus_count) {
+  const std::vector<grid::Bus>& buses = layout.model->network.buses;
+  for (const BranchModel& branch : layout.branches) {
+    is_line_.push_back(
+        !branch.transformer && buses[branch.from].substation != buses[branch.to].substation ? 1 : 0);
+  }
+}
+
+void Fringe::find_region(std::span<const BusIndex> plotted, int lines_max) {
+  for (const BusIndex bus : region_) lines_away_[bus] = outside;
+  region_.clear();
+  std::vector<BusIndex> entries(plotted.begin(), plotted.end());
+  for (std::int8_t lines = 0; lines <= lines_max; ++lines) {
+    std::size_t next = region_.size();
+    const auto reach = [&](BusIndex bus) {
+      if (lines_away_[bus] != outside) return;
+      lines_away_[bus] = lines;
+      region_.push_back(bus);
+    };
+    std::ranges::for_each(std::exchange(entries, {}), reach);
+    for (; next < region_.size(); ++next) {
+      for (const grid::BranchEnd& end : layout_.topology.ends_at(region_[next]))
+        is_line_[end.branch] != 0 ? entries.push_back(end.far_bus) : reach(end.far_bus);
+    }
+  }
+}
+
+Flags Fringe::add_pockets(int lines_max, const Evidence& evidence) {
+  constexpr std::size_t pocket_size_max = 40;
+  std::vector<BusIndex> searched_from(layout_.bus_count, -1);
+  std::vector<BusIndex> pocket;
+  const auto is_cut_off = [&](BusIndex start) {
+    pocket.assign(1, start);
+    searched_from[start] = start;
+    for (std::size_t next = 0; next < pocket.size(); ++next) {
+      if (evidence.is_anchor(pocket[next]) || pocket.size() > pocket_size_max) return false;
+      for (const BusIndex neighbour : layout_.neighbours_of[pocket[next]]) {
+        if (searched_from[neighbour] == start || !evidence.has_value(neighbour)) continue;
+        // An earlier search that came here was given up.
+        if (std::exchange(searched_from[neighbour], start) >= 0) return false;
+        pocket.push_back(neighbour);
+      }
+    }
+    return true;
+  };
+  const auto is_beside_a_gap = [&](BusIndex bus) {
+    return std::ranges::any_of(layout_.neighbours_of[bus], [&](BusIndex neighbour) {
+      return std::ranges::any_of(layout_.viewers_of[neighbour], [&](ChannelIndex viewer) {
+        return !evidence.selection.was_delivered(viewer);
+      });
+    });
+  };
+  Flags ringed(layout_.bus_count);
+  for (std::size_t at = 0; at < region_.size(); ++at) {
+    const BusIndex start = region_[at];
+    if (lines_away_[start] > lines_max || searched_from[start] >= 0 || !evidence.has_value(start) ||
+        !is_cut_off(start))
+      continue;
+    const bool is_ringed = std::ranges::none_of(pocket, is_beside_a_gap);
+    for (const BusIndex bus : pocket) {
+      ringed[bus] = is_ringed ? 1 : 0;
+      if (lines_away_[bus] == outside) region_.push_back(bus);
+      lines_away_[bus] = std::min(lines_away_[bus], lines_away_[start]);
+    }
+  }
+  return ringed;
+}
+
+// By the path that adds the least doubt to the angle.
+void Fringe::carry_signed_values(const Evidence& evidence) {
+  const SignedState& anchors = evidence.signed_state;
+  const auto anchor_at = [&](BusIndex bus) {
+    return View{std::complex<float>(anchors.voltages_pu[bus]), static_cast<float>(anchors.variances[bus])};
+  };
+  const auto carry = [&](const View& near, BranchIndex branch, bool forward, BusIndex far) {
+    return evidence.selection.closed(branch) &&
+           carry_if_surer(near, evidence.usual.across(branch), forward, expected_[far]);
+  };
+  SurestFirst queue;
+  for (const BusIndex bus : region_) {
+    expected_[bus] = {};
+    if (evidence.is_anchor(bus)) continue;
+    for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
+      if (evidence.is_anchor(end.far_bus))
+        carry(anchor_at(end.far_bus), end.branch, end.end == grid::End::to, bus);
+    }
+    if (expected_[bus].exists()) queue.push(bus, expected_[bus]);
+  }
+  while (!queue.empty()) {
+    const BusIndex bus = queue.pop();
+    for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
+      if (lines_away_[end.far_bus] != outside && !evidence.is_anchor(end.far_bus) &&
+          carry(expected_[bus], end.branch, end.end == grid::End::from, end.far_bus))
+        queue.push(end.far_bus, expected_[end.far_bus]);
+    }
+  }
+}
+
+std::vector<Fringe::Bus> Fringe::find(std::span<const BusIndex> plotted, int lines_max,
+                                      const Evidence& evidence) {
+  if (plotted.empty()) return {};
+  find_region(plotted, lines_max + 1);  // The nearest signed value may be further out.
+  const Flags ringed = add_pockets(lines_max, evidence);
+  carry_signed_values(evidence);
+  const solver::Solution& solution = evidence.solution;
+  std::vector<Bus> found;
+  for (const BusIndex bus : region_) {
+    if (lines_away_[bus] > lines_max || !evidence.has_value(bus) || evidence.is_anchor(bus)) continue;
+    const View value{std::complex<float>(solution.voltages_pu[bus]),
+                     static_cast<float>(solution.variances[bus])};
+    found.push_back({bus, lines_away_[bus], ringed[bus] != 0, value, expected_[bus]});
+  }
+  return found;
+}
+
+}  // namespace meridian::estimation

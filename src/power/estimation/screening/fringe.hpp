@@ -1,0 +1,57 @@
+#pragma once
+
+#include "estimation/screening/fits.hpp"
+#include "estimation/signed/signed_state.hpp"
+
+namespace meridian::estimation {
+
+// The buses round a forgery by several stations, and what the signed values lead one to expect there.
+//
+// Elsewhere a station is honest until something contradicts it. Next to a proven plot it is about as likely
+// to be in it, and gaps and exclusions may have left nobody to contradict it. So there a voltage is only as
+// good as the evidence in its favour.
+class Fringe {
+ public:
+  struct Evidence {
+    const solver::Solution& solution;
+    const SignedState& signed_state;
+    const UsualSteps& usual;
+    const Selection& selection;
+
+    [[nodiscard]] bool has_value(BusIndex bus) const {
+      return solution.variances[bus] <= square(observable_sigma_max_pu);
+    }
+    [[nodiscard]] bool is_anchor(BusIndex bus) const {
+      return signed_state.variances[bus] <= square(anchored_sigma_max_pu);
+    }
+  };
+  struct Bus {
+    BusIndex bus;
+    int lines_away;
+    bool is_ringed;  // It is in such a pocket, and all the stations round that are accused.
+    View value;
+    View expected;  // It doesn't exist if no signed value is near.
+  };
+
+  explicit Fringe(const Layout& layout);
+
+  // Those with a value that is not anchored, up to so many lines from the substations of the `plotted` buses.
+  // A small pocket that gaps cut off from every anchor is in it whole, if at all.
+  std::vector<Bus> find(std::span<const BusIndex> plotted, int lines_max, const Evidence& evidence);
+
+ private:
+  void find_region(std::span<const BusIndex> plotted, int lines_max);
+  // Returns, by bus, those that are ringed.
+  Flags add_pockets(int lines_max, const Evidence& evidence);
+  void carry_signed_values(const Evidence& evidence);
+
+  static constexpr std::int8_t outside = 127;
+
+  const Layout& layout_;
+  Flags is_line_;  // By branch: it joins two substations.
+  std::vector<BusIndex> region_;
+  std::vector<std::int8_t> lines_away_;  // By bus: from the plot.
+  std::vector<View> expected_;           // By bus. It holds only in the region.
+};
+
+}  // namespace meridian::estimation
