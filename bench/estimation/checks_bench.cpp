@@ -11,6 +11,7 @@
 #include <random>
 #include <thread>
 
+#include "base/precedence.hpp"
 #include "cli/grid_options.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/trial.hpp"
@@ -49,12 +50,14 @@ struct Options {
   bool baseline = false;
   bool reasons = false;
   bool digest = false;
+  bool stages = false;
 };
 
 struct Result {
   Grade first, all;
   std::vector<double> wall_ms;
   double cpu_ms = 0;
+  std::array<double, estimation::stage_names.size()> stage_ms{};
   int solves = 0;
   Digest digest{};  // Of all its estimates.
   std::map<std::string, int> reasons;
@@ -104,6 +107,16 @@ void print_row(const std::string& name, Result& result) {
   std::fflush(stdout);
 }
 
+void print_stages(const Result& result) {
+  // In calm and in the storm, at 11,000 buses on one thread of a quiet machine.
+  constexpr std::array budgets_ms{"0.7, 1.0", "2.0, 2.5", "2.0, 5.0", "1.0, 2.2",
+                                  "0.8, 1.5", "1.7, 3.3", "0.4, 0.6"};
+  for (std::size_t stage = 0; stage < result.stage_ms.size(); ++stage) {
+    fmt::print("    {:8} {:5.2f} ms (budget {})\n", estimation::stage_names.at(stage),
+               result.stage_ms.at(stage) / result.all.slots, budgets_ms.at(stage));
+  }
+}
+
 void count_reasons(const estimation::State& state, Result& result) {
   constexpr std::array subjects{"station", "channel", "zero injection", "branch", "breaker", "concentrator"};
   for (const estimation::Finding& finding : state.findings) {
@@ -150,11 +163,22 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, Estimato
     }
     // The kernel stops a real-time thread that never rests, for 50 ms in every second.
     if (sched_getscheduler(0) != SCHED_OTHER) std::this_thread::sleep_for(4ms);
+    const auto add_stage_times = [&](double sign) {
+      if constexpr (requires { estimator.stage_times(); }) {
+        for (std::size_t stage = 0; stage < result.stage_ms.size() && slot >= scored_from; ++stage)
+          result.stage_ms.at(stage) +=
+              sign * estimator.stage_times().of(static_cast<estimation::Stage>(stage)).count();
+      }
+    };
+    add_stage_times(-1);
+    if (slot >= scored_from) name_thread("check");  // So that a profile can leave the rest out.
     const std::clock_t cpu_before = std::clock();
     const auto before = std::chrono::steady_clock::now();
     const estimation::StatePtr concluded = conclude(estimator, encoder, snapshot.readings, result.digest);
     const std::chrono::duration<double, std::milli> took = std::chrono::steady_clock::now() - before;
     if constexpr (requires { estimator.remember(); }) estimator.remember();
+    name_thread("bench");
+    add_stage_times(1);
     const estimation::State& state = *concluded;
     if (slot < scored_from) continue;
     result.cpu_ms += 1e3 * static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC;
@@ -208,6 +232,7 @@ void run_all(const Options& options) {
       const std::string name = std::filesystem::path(scenario).stem();
       print_row(fmt::format("{} {}", seed, name), result);
       if (options.digest) fmt::print("    digest {:02x}\n", fmt::join(std::span(result.digest).first(8), ""));
+      if (options.stages) print_stages(result);
       totals[name].add(result);
       if (!options.baseline) continue;
       LargestResidual baseline(model, 0.02, options.threads);
@@ -257,6 +282,8 @@ int main(int argc, char** argv) {
   app.add_flag("--baseline", options.baseline, "Also run largest-residual removal on the first timestamp");
   app.add_flag("--reasons", options.reasons, "Count the findings by reason");
   app.add_flag("--digest", options.digest, "Print a hash of the estimates, to see that a change kept them");
+  app.add_flag("--stages", options.stages,
+               "Print each stage's time, beside its budgets in calm and in the storm");
   meridian::cli::add_grid_options(app, options.truth);
   CLI11_PARSE(app, argc, argv);
   if (options.scenarios.empty()) options.scenarios.emplace_back("quiet");

@@ -5,6 +5,7 @@
 
 #include "base/team.hpp"
 #include "estimation/memory/learnt_steps.hpp"
+#include "estimation/pipeline/stages.hpp"
 #include "estimation/readings.hpp"
 #include "estimation/revision.hpp"
 #include "estimation/signed/signed_state.hpp"
@@ -27,7 +28,7 @@ using StatePtr = std::shared_ptr<const State>;
 // Whether a finding says that a reading was never there to use, as opposed to failing a test on its value.
 bool is_about_delivery(const Finding& finding);
 
-// Readings in, a checked state out. No I/O and no clock: its work is bounded by counting rounds.
+// Readings in, a checked state out. No I/O and no deadline: its work is bounded by counting rounds.
 // One caller at a time, but for solve_signed_ahead. Construction analyses the model, which is too slow for
 // the estimate's path.
 class StateEstimator {
@@ -71,6 +72,7 @@ class StateEstimator {
   // Of the last call: the solve that the bounds came from, and how many rounds the tests took.
   [[nodiscard]] const SignedState& signed_state() const;
   [[nodiscard]] int solves() const;
+  [[nodiscard]] const StageTimes& stage_times() const;
   // The threads, which are idle between calls.
   Team& team();
 

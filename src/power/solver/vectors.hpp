@@ -6,6 +6,12 @@
 #include "base/units.hpp"
 
 // What the solver's arrays hold, and the choice of instructions at run time.
+// Valgrind, with which the tests count instructions, decodes only one of the two equal encodings of this
+// move.
+#if defined(__x86_64__) && !defined(__clang__)
+asm(".macro vmovq operands:vararg\n{load} vmovq \\operands\n.endm");
+#endif
+
 namespace meridian::solver {
 
 // A complex number: real part, imaginary part.

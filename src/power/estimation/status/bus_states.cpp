@@ -389,23 +389,11 @@ void BusStates::examine_unanchored(const solver::Problem& problem, const solver:
   witnesses_.examine(problem, full, selection, wanted_, team);
 }
 
-// Nearly the same buses are anchored at every timestamp.
-void BusStates::examine_ahead(const solver::Problem& problem, const solver::Solution& full,
-                              const std::vector<NodeId>& sole_paths, const Selection& selection, Team& team) {
-  team.run(2, [&](int task) {
-    if (task == 1) return blank_states_.resize(layout_.bus_count);
-    witnesses_.summon(problem, selection, sole_paths, team);
-    examine_unanchored(problem, full, selection, team);
-  });
-  examined_ahead_ = true;
-}
-
 std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Selection& selection,
                                         Team& team) {
   team.run(4, [&](int task) {
     if (task == 1) {
-      if (!std::exchange(examined_ahead_, false))
-        witnesses_.summon(evidence.problem, selection, evidence.sole_paths, team);
+      witnesses_.summon(evidence.problem, selection, evidence.sole_paths, team);
       for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
         unanchored_[bus] = anchors(evidence.signed_only, bus) && is_proven(evidence.signed_only, bus) ? 0 : 1;
       examine_unanchored(evidence.problem, evidence.full, selection, team);
@@ -421,8 +409,7 @@ std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Sel
     });
   }
 
-  std::vector<BusState> states = std::exchange(blank_states_, {});
-  states.resize(layout_.bus_count);
+  std::vector<BusState> states(layout_.bus_count);
   team.run_ranges(layout_.bus_count, 1024, [&](BusIndex begin, BusIndex end) {
     for (BusIndex bus = begin; bus < end; ++bus) states[bus] = state_of(evidence, bus);
   });

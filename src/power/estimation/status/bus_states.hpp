@@ -24,12 +24,6 @@ class BusStates {
 
   BusStates(const Analysis& analysis, double model_error, bool asks_for_ties);
 
-  // A head start that needs no signed solve. It serves the next assess(), unless that is given other
-  // evidence or another selection: then call forget_ahead() first.
-  void examine_ahead(const solver::Problem& problem, const solver::Solution& full,
-                     const std::vector<NodeId>& sole_paths, const Selection& selection, Team& team);
-  void forget_ahead() { examined_ahead_ = false; }
-
   // With `test`, stations whose buses contradict their witnesses are flagged in `selection`.
   std::vector<BusState> assess(const Evidence& evidence, bool test, Selection& selection, Team& team);
   // After that, once the states have their loose bounds. A bus that no reading ties to the grid may have
@@ -72,14 +66,12 @@ class BusStates {
   bool has_dead_buses_as_modelled_ = true;
 
   Flags signed_islands_;
-  bool examined_ahead_ = false;
   std::vector<BusIndex> seen_only_by_liars_;
   const UsualSteps case_steps_;
   Fringe fringe_;
   std::vector<std::pair<BusIndex, double>> least_sigmas_pu_;  // If they are unchecked.
 
   // By bus.
-  std::vector<BusState> blank_states_;
   Flags unanchored_;  // At the last assess().
   Flags empty_stubs_;
   Flags wanted_;

@@ -1,0 +1,273 @@
+#include "estimation/pipeline/check.hpp"
+
+#include "estimation/screening/mute_stations.hpp"
+#include "estimation/screening/polarity.hpp"
+#include "estimation/state_estimator.hpp"
+#include "estimation/status/inner_voltages.hpp"
+#include "estimation/status/quarrels.hpp"
+#include "estimation/topology/last_words.hpp"
+#include "estimation/topology/line_faults.hpp"
+#include "estimation/topology/rival_branches.hpp"
+
+namespace meridian::estimation {
+
+Check::Check(const Analysis& analysis, double model_error, Team& team)
+    : analysis_(analysis),
+      layout_(analysis.layout),
+      model_error_(model_error),
+      team_(team),
+      intake_(layout_, team, model_error),
+      frozen_readings_(layout_),
+      lost_flows_(layout_, analysis.spurs, team),
+      signed_solve_(layout_, analysis.signed_part, model_error,
+                    model_error > 0 && layout_.revision >= Revision::v0_3, team),
+      branches_(layout_),
+      history_(layout_),
+      usual_steps_(layout_),
+      full_solve_(layout_, analysis.taps, model_error, team),
+      injection_test_(layout_, analysis.injections, model_error, team),
+      inferred_flows_(layout_, analysis.injections),
+      fault_draws_(layout_, analysis.injections, analysis.spurs, model_error, team),
+      past_trips_(layout_),
+      trips_(past_trips_),
+      loose_bounds_(layout_, analysis.injections, team),
+      bus_states_(analysis, model_error, layout_.revision >= Revision::v0_3),
+      untouched_(layout_),
+      delivered_(layout_),
+      tested_(layout_),
+      selection_(layout_) {}
+
+void Check::read_channels(const Readings& readings, Remembered remembered) {
+  const StageTimes::Timer timer(times_, Stage::channels);
+  time_ = readings.time;
+  remembered_ = std::move(remembered);
+  delivered_ = untouched_;
+  intake_.take(readings, delivered_);
+  exclude_mute_stations(layout_, intake_.values_pu(), delivered_);
+  frozen_ = frozen_readings_.find(readings, intake_.values_pu(), delivered_, remembered_.frozen);
+  exclude_frozen(frozen_, delivered_);
+  usual_steps_.scale_case_to(intake_.values_pu(), delivered_);
+  silent_breakers_ = silent_among(remembered_.breakers, intake_.bits());
+  lost_flows_.find(time_, intake_.values_pu(), delivered_, remembered_.opened);
+}
+
+SignedSolve::Inputs Check::signed_inputs() const {
+  return signed_solve_.pick(intake_.values_pu(), intake_.bits(), silent_breakers_, delivered_,
+                            remembered_.nearby);
+}
+
+const SignedSolve::Verdicts& Check::anchor(const SignedSolve::Inputs& inputs) {
+  const StageTimes::Timer timer(times_, Stage::anchor);
+  return signed_solve_.run(inputs);
+}
+
+void Check::solve(const SignedSolve::Verdicts& verdicts, const std::atomic<bool>& is_anchored) {
+  const StageTimes::Timer timer(times_, Stage::solve);
+  selection_ = delivered_;
+  verdicts.apply_to(selection_);
+  branches_.read(intake_.bits(), silent_breakers_, intake_.values_pu(), selection_);
+  branches_.doubt_unheard(intake_.bits(), remembered_, intake_.values_pu(), selection_);
+  doubt_faulted_lines(layout_, analysis_.feeds, intake_.values_pu(), model_error_, selection_);
+  lost_flows_.blame(intake_.values_pu(), selection_);
+  full_solve_.begin(
+      intake_.values_pu(), history_.quarantined(time_), usual_steps_,
+      [&] { return is_anchored.load() ? &signed_solve_ : nullptr; }, selection_);
+  flag_frozen(frozen_, selection_);
+  history_.flag_fringes(selection_);
+}
+
+void Check::solve_again() { full_solve_.solve(intake_.values_pu(), selection_); }
+
+bool Check::decide_branches() {
+  return branches_.decide(intake_.bits(), silent_breakers_, intake_.values_pu(), lost_flows_, last_solve(),
+                          selection_);
+}
+
+// True if the solve no longer fits the selection.
+bool Check::doubt_branches() {
+  const int changes = selection_.changes();
+  const Solved solved = last_solve();
+  const std::vector<BranchIndex> faulted =
+      fault_draws_.find(time_, solved, selection_, injection_test_.limits_fit());
+  decide_branches();
+  lost_flows_.doubt_beside_misfits(solved, selection_);
+  inferred_flows_.doubt(time_, solved, selection_);
+  doubt_rival_branches(layout_, intake_.values_pu(), model_error_, solved.problem, solved.solution,
+                       selection_);
+  fault_draws_.doubt(faulted, selection_);
+  return selection_.changes() != changes;
+}
+
+void Check::test() {
+  const StageTimes::Timer timer(times_, Stage::test);
+  full_solve_.finish(intake_.values_pu(), signed_solve_, selection_);
+  if (injection_test_.exclude_liars(
+          {full_solve_.problem(), full_solve_.solution(), full_solve_.solver(), signed_solve_.state()},
+          selection_))
+    solve_again();
+  for (bool is_stale = doubt_branches(); is_stale;) {
+    solve_again();
+    const int changes = selection_.changes();
+    decide_branches();
+    is_stale = selection_.changes() != changes;
+  }
+  const Solved solved = last_solve();
+  flag_harmful_reversals(layout_, find_unchecked_reversals(layout_, solved.problem, solved.solution, team_),
+                         solved.problem, solved.solution, signed_solve_.state(), selection_);
+  full_solve_.flag_fringes(usual_steps_, signed_solve_.state(), selection_);
+  tested_ = selection_;
+  was_solved_again_ = false;
+}
+
+void Check::enclose_as_signed() {
+  const StageTimes::Timer timer(times_, Stage::enclose);
+  loose_bounds_.enclose_ahead(signed_solve_);
+}
+
+void Check::enclose_as_estimated() {
+  const StageTimes::Timer timer(times_, Stage::enclose);
+  loose_bounds_.enclose(signed_solve_, full_solve_.problem().branch_open);
+}
+
+std::vector<BusState> Check::assess(bool test) {
+  return bus_states_.assess({full_solve_.problem(), full_solve_.solution(), signed_solve_.state(),
+                             signed_solve_.undisputed(selection_), intake_.sole_paths(), intake_.values_pu(),
+                             injection_test_.named()},
+                            test, selection_, team_);
+}
+
+std::vector<Finding> Check::findings_of(const Selection& used) const {
+  std::vector<Finding> findings = intake_.notes();
+  used.append_findings([&](RowIndex row) { return signed_solve_.uses(row); }, findings);
+  injection_test_.append_findings(findings);
+  branches_.append_findings(intake_.bits(), remembered_, used, findings);
+  return findings;
+}
+
+// The witnesses seldom flag anything, so the findings don't wait for them.
+void Check::grade_selection() {
+  flag_unread_last_words(layout_, remembered_.unread, full_solve_.solution(), signed_solve_.state(),
+                         selection_);
+  const Selection before = selection_;
+  team_.run(2, [&](int task) {
+    const Team::Urgency urgency(task == 0);
+    if (task == 0) state_.buses = assess(true);
+    if (task == 1) state_.findings = findings_of(before);
+    if (task == 1) state_.lone_copies = intake_.lone_copies();
+  });
+  if (selection_ != before) state_.findings = findings_of(selection_);
+}
+
+void Check::grade() {
+  const StageTimes::Timer timer(times_, Stage::grade);
+  selection_ = tested_;
+  team_.run(2, [&](int task) {
+    if (task == 0) return grade_selection();
+    trips_ = past_trips_;
+    if (history_.is_new(time_)) trips_.follow(time_, full_solve_.solution(), tested_, team_);
+  });
+}
+
+void Check::widen(std::vector<BusState>& buses) {
+  loose_bounds_.fill(buses);
+  if (layout_.revision >= Revision::v0_3 && model_error_ > 0) {
+    widen_beside_quarrels(layout_, analysis_.injections, last_solve(), selection_, intake_.values_pu(),
+                          model_error_, buses);
+  }
+  if (layout_.revision >= Revision::v0_3)
+    bus_states_.widen_untied(full_solve_.problem(), full_solve_.solution(), selection_, buses, team_);
+  if (layout_.revision >= Revision::v0_4) widen_bounds_on_frozen(layout_, selection_, buses);
+  bus_states_.widen_doubtful_sigmas(buses);
+}
+
+// These branches stay closed in the solve.
+void Check::name_suspect_branches() {
+  std::set<BranchIndex> suspects =
+      unmetered_suspects(layout_, selection_, full_solve_.solution().voltages_pu);
+  for (const BranchIndex branch : trips_.suspects_at(time_)) suspects.insert(branch);
+  suspects.insert(lost_flows_.idle_today().begin(), lost_flows_.idle_today().end());
+  for (const BranchIndex branch : suspects) {
+    if (selection_.closed(branch))
+      state_.findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::model_mismatch});
+  }
+}
+
+State Check::conclude() {
+  const StageTimes::Timer timer(times_, Stage::grade);
+  // The witnesses may have flagged a switched branch's only meter.
+  while (decide_branches()) {
+    was_solved_again_ = true;
+    solve_again();
+    grade_selection();
+  }
+  loose_bounds_.enclose(signed_solve_, full_solve_.problem().branch_open);
+  team_.run(2, [&](int task) {
+    if (task == 0) return widen(state_.buses);
+    name_suspect_branches();
+    state_.inner_voltages_pu = inner_voltages_of(layout_, last_solve(), selection_, state_.buses);
+  });
+  return std::move(state_);
+}
+
+bool Check::remember(const State& concluded) {
+  if (!history_.is_new(time_)) return false;
+  const StageTimes::Timer timer(times_, Stage::remember);
+  const std::span<const Complex> values_pu = intake_.values_pu();
+  team_.run(4, [&](int task) {
+    if (task == 0) usual_steps_.remember(time_, concluded, full_solve_.disturbed(), selection_);
+    if (task == 1) frozen_readings_.remember(time_, values_pu, delivered_, frozen_);
+    if (task == 1) history_.remember(time_, tested_, full_solve_.convictions(values_pu, tested_));
+    if (task == 2) lost_flows_.remember(time_, values_pu, delivered_);
+    if (task == 3) past_trips_ = trips_;
+    if (task == 3) inferred_flows_.remember(time_);
+    if (task == 3) fault_draws_.remember(time_);
+  });
+  return true;
+}
+
+State Check::recompute(const Readings& readings, const std::vector<Finding>& findings, bool all_steady) {
+  selection_ = untouched_;
+  intake_.take(readings, selection_);
+  std::vector<grid::BreakerIndex> silent_breakers;
+  for (const Finding& finding : findings) {
+    if (finding.subject == Subject::breaker && finding.reason == Reason::branch_in_doubt)
+      silent_breakers.push_back(finding.index);
+    if (is_about_delivery(finding)) intake_.withdraw(finding, selection_);
+    if (finding.reason == Reason::frozen_value && finding.verdict == Verdict::excluded)
+      selection_.apply(finding);
+  }
+
+  std::vector<Nearby> nearby(layout_.signed_channels.size());
+  for (std::size_t at = 0; at < nearby.size() && all_steady; ++at) {
+    const ChannelIndex channel = layout_.signed_channels[at];
+    if (selection_.in_use(channel)) nearby[at].value_pu = intake_.values_pu()[channel];
+  }
+
+  // The findings don't say which solve gave up a branch or a zero injection, and the signed solve may only go
+  // by its own verdicts. It reaches them again, as they follow from the signed readings alone.
+  signed_solve_
+      .run(signed_solve_.pick(intake_.values_pu(), intake_.bits(), silent_breakers, selection_,
+                              std::move(nearby)))
+      .apply_to(selection_);
+  // The currents of a branch that is not closed are named with it, though no test has demoted them.
+  const auto only_follows_branch = [&](const Finding& finding) {
+    return finding.subject == Subject::channel &&
+           static_cast<std::size_t>(finding.index) < layout_.meters.size() &&
+           layout_.meters[finding.index].is_current() &&
+           (finding.reason == Reason::branch_open || finding.reason == Reason::branch_in_doubt);
+  };
+  for (const Finding& finding : findings) {
+    if (!concerns_refused_copy(finding) && !only_follows_branch(finding)) selection_.apply(finding);
+  }
+  injection_test_.take_findings(findings);
+  signed_solve_.follow_exclusions(selection_);
+  full_solve_.solve(intake_.values_pu(), selection_);
+  State state{.buses = assess(false), .findings = findings};
+  enclose_as_signed();
+  enclose_as_estimated();
+  widen(state.buses);
+  state.inner_voltages_pu = inner_voltages_of(layout_, last_solve(), selection_, state.buses);
+  return state;
+}
+
+}  // namespace meridian::estimation

@@ -1,0 +1,111 @@
+#pragma once
+
+#include "estimation/analysis.hpp"
+#include "estimation/injections/injection_test.hpp"
+#include "estimation/injections/loose_bounds.hpp"
+#include "estimation/memory/frozen_readings.hpp"
+#include "estimation/memory/history.hpp"
+#include "estimation/pipeline/stages.hpp"
+#include "estimation/screening/intake.hpp"
+#include "estimation/status/bus_states.hpp"
+#include "estimation/topology/fault_draws.hpp"
+#include "estimation/topology/inferred_flows.hpp"
+#include "estimation/topology/lost_flows.hpp"
+#include "estimation/topology/unmetered_trips.hpp"
+
+namespace meridian::estimation {
+
+// The mathematics of one timestamp's check, stage by stage. Calling the stages in the order given here is a
+// whole check. Scheduler decides which of them run side by side or ahead of time, and that changes no result.
+class Check {
+ public:
+  // `analysis` and `team` must outlive it.
+  Check(const Analysis& analysis, double model_error, Team& team);
+
+  // Channels: one plausible value for each that has any, and the flows that have gone.
+  void read_channels(const Readings& readings, Remembered remembered);
+
+  // Anchor: the solve from signed data alone, and its circles.
+  [[nodiscard]] SignedSolve::Inputs signed_inputs() const;
+  const SignedSolve::Verdicts& anchor(const SignedSolve::Inputs& inputs);
+
+  // Solve: branch states as read, the sides, and the first solve from all readings. It may run beside
+  // `anchor` on a guess at its verdicts, and again. Once `is_anchored`, it may use the signed solve.
+  void solve(const SignedSolve::Verdicts& verdicts, const std::atomic<bool>& is_anchored);
+
+  // Test: residuals, injections and branches, with more solves until all pass.
+  void test();
+
+  // Enclose: the circles for the loose bounds. The first half needs only `anchor`, and may run beside `solve`
+  // and `test`. The second may run beside `grade`, or be left to `conclude`.
+  void enclose_as_signed();
+  void enclose_as_estimated();
+
+  // Grade: witnesses, statuses and findings, and then whatever widens a sigma or bound. Both may be called
+  // again after intake()'s paths have changed, unless was_solved_again().
+  void grade();
+  State conclude();
+  [[nodiscard]] bool was_solved_again() const { return was_solved_again_; }
+
+  // Remember: the only stage that changes what later timestamps go by. False for a correction, which doesn't.
+  bool remember(const State& concluded);
+
+  // In place of all the stages: see StateEstimator::recompute.
+  State recompute(const Readings& readings, const std::vector<Finding>& findings, bool all_steady);
+
+  [[nodiscard]] Intake& intake() { return intake_; }
+  [[nodiscard]] SignedSolve& signed_solve() { return signed_solve_; }
+  [[nodiscard]] const FullSolve& full_solve() const { return full_solve_; }
+  [[nodiscard]] UsualSteps& usual_steps() { return usual_steps_; }
+  [[nodiscard]] const Remembered& remembered() const { return remembered_; }
+  [[nodiscard]] const StageTimes& times() const { return times_; }
+
+ private:
+  [[nodiscard]] Solved last_solve() const {
+    return {full_solve_.problem(), full_solve_.solution(), full_solve_.solver()};
+  }
+  void solve_again();
+  bool doubt_branches();
+  bool decide_branches();
+  void grade_selection();
+  std::vector<BusState> assess(bool test);
+  void widen(std::vector<BusState>& buses);
+  [[nodiscard]] std::vector<Finding> findings_of(const Selection& used) const;
+  void name_suspect_branches();
+
+  const Analysis& analysis_;
+  const Layout& layout_;
+  double model_error_;
+  Team& team_;
+  StageTimes times_;
+
+  Intake intake_;
+  FrozenReadings frozen_readings_;
+  LostFlows lost_flows_;
+  SignedSolve signed_solve_;
+  BranchReader branches_;
+  History history_;
+  UsualSteps usual_steps_;
+  FullSolve full_solve_;
+  InjectionTest injection_test_;
+  InferredFlows inferred_flows_;
+  FaultDraws fault_draws_;
+  UnmeteredTrips past_trips_;
+  UnmeteredTrips trips_;  // The same, with this timestamp added if it is new.
+  LooseBounds loose_bounds_;
+  BusStates bus_states_;
+
+  // Of the timestamp in hand.
+  Instant time_;
+  Remembered remembered_;
+  std::vector<grid::BreakerIndex> silent_breakers_;
+  std::vector<FrozenChannel> frozen_;
+  const Selection untouched_;
+  Selection delivered_;  // After `read_channels`.
+  Selection tested_;     // After `test`.
+  Selection selection_;
+  bool was_solved_again_ = false;  // Since `test`.
+  State state_;
+};
+
+}  // namespace meridian::estimation
