@@ -187,7 +187,7 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, Estimato
     const Answer answer(state, world.model());
     Grade grade = grader.grade(world, slot, answer);
     if (std::is_same_v<Estimator, estimation::StateEstimator> &&
-        result.all.slots % options.recompute_every == 0)
+        options.recompute_every > 0 && result.all.slots % options.recompute_every == 0)
       recomputer.check(world, slot, answer, grade);
     result.all.add(grade);
     if (result.first.slots == 0) result.first = result.all;
@@ -276,8 +276,8 @@ int main(int argc, char** argv) {
   app.add_option("--late-concentrators", options.late_concentrators, "And for all that a concentrator sends")
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--recompute-every", options.recompute_every,
-                 "One estimate in so many is worked out again (12)")
-      ->check(CLI::PositiveNumber);
+                 "One estimate in so many is worked out again (12), or none")
+      ->check(CLI::NonNegativeNumber);
   app.add_flag("--weather", options.weather, "Add a swing, and 14% of the stations silent or late");
   app.add_flag("--baseline", options.baseline, "Also run largest-residual removal on the first timestamp");
   app.add_flag("--reasons", options.reasons, "Count the findings by reason");

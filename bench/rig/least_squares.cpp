@@ -170,7 +170,7 @@ class LeastSquares::Equations {
     Matrix normal(unknowns, unknowns);
     normal.setIdentity();
     normal = Precise(1e-9L) * normal + Matrix(rows.adjoint() * rows);
-    normal.diagonal() *= Precise(1 + 1e-18L);
+    normal.diagonal() *= Precise(1 + 1e-17L);
     factor_.compute(normal);
     MERIDIAN_CHECK(factor_.info() == Eigen::Success);
     const Eigen::Map<const Vector> sides(sides_.data(), rows.rows());
