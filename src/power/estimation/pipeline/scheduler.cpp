@@ -3,7 +3,11 @@
 namespace meridian::estimation {
 
 Scheduler::Scheduler(const Layout& layout, Check& check, Team& team)
-    : check_(check), team_(team), early_intake_(layout, team, std::nullopt), untouched_(layout) {}
+    : check_(check),
+      team_(team),
+      early_intake_(layout, team, std::nullopt),
+      untouched_(layout),
+      usual_paths_(layout.model->stations.size()) {}
 
 std::shared_ptr<State> Scheduler::run(const Readings& readings, Remembered remembered, bool is_final,
                                       const std::stop_token& stop) {
