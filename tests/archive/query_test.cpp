@@ -493,11 +493,10 @@ TEST_F(Queries, OnlyAStationsOwnSightingsJudgeItsFrames) {
   const auto offer = [&](Slot slot, std::optional<std::uint16_t> sighted_count, bool is_forged = false) {
     const auto configuration = frames::parse_configuration(
         signed_station, encode_configuration(stream, frames::stamp_for_sighted_stream(60)));
-    const Bytes frame = sighted_count ? frames::encode_sighting(
-                                            *configuration, {.time = rig.site->settings.rate.time_of(slot),
-                                                             .change_count = *sighted_count,
-                                                             .offset = c37118::header_bytes})
-                                      : rig.station(signed_station).frame(slot).frame;
+    const Bytes frame =
+        sighted_count
+            ? frames::encode_sighting(*configuration, {rig.site->settings.rate.time_of(slot), *sighted_count})
+            : rig.station(signed_station).frame(slot).frame;
     rig.offer(0, {signed_station, slot, configuration->tag, SharedBytes(configuration, &configuration->frame),
                   frame, is_forged ? Bytes{} : prover.prove(*configuration, frame)});
   };

@@ -9,6 +9,7 @@ namespace meridian::devices {
 StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const WantedStation> stations,
                            const std::function<void(const std::string& cause)>& on_trouble,
                            const std::optional<c37118::Configuration>& before, bool needs_pmu_ids) {
+  const std::size_t frame_bytes = c37118::data_frame_bytes(stream);
   const bool alone = stream.pmus.size() == 1;
   const bool is_lone_device =
       alone && !needs_pmu_ids && std::ranges::none_of(stations, [&](const WantedStation& other) {
@@ -31,6 +32,7 @@ StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const 
     auto pmu = stream.pmus.begin();
     for (; pmu->id != id; ++pmu) offset += c37118::block_bytes(*pmu);
     const bool untouched = alone && (stream.stream_id == station || id == station);
+    const std::uint16_t cut = frames::cut_of(c37118::header_bytes + offset, frame_bytes);
     try {
       // Never with the device's stamp, or the hash would depend on when the device was asked.
       const auto stamped = [&](c37118::Stamp stamp) {
@@ -42,13 +44,13 @@ StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const 
                                                    stream.data_rate},
                                                   stamp));
       };
-      parts_.push_back({stamped({}), stamped(frames::stamp_for_sighted_stream(stream.stream_id, offset)),
+      parts_.push_back({stamped({}), stamped(frames::stamp_for_sighted_stream(stream.stream_id, cut)),
                         static_cast<std::size_t>(pmu - stream.pmus.begin()), offset, untouched});
     } catch (const Error& error) {
       on_trouble(error.what());
     }
   }
-  if (!before || c37118::data_frame_bytes(*before) != c37118::data_frame_bytes(stream)) return;
+  if (!before || c37118::data_frame_bytes(*before) != frame_bytes) return;
   const StationSplit earlier(*before, stations, [](const std::string&) {}, {}, alone && needs_pmu_ids);
   for (Part& part : parts_) part.is_new = !earlier.has(part.configuration->station);
   std::ranges::copy_if(earlier.parts_, std::back_inserter(departed_),

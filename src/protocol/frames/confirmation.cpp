@@ -19,15 +19,18 @@ bool has_moved(const Sighting& from, const Sighting& until) {
 
 // One change can't have been undone, and some devices count each new position of their receiver.
 bool may_hide_a_change(const Sighting& from, const Sighting& until) {
-  const auto is_recounted = [&](std::uint16_t Sighting::* count) {
-    return static_cast<std::uint16_t>(until.*count - from.*count) > 1;
+  const auto rise = [&](std::uint16_t Sighting::* count) {
+    return static_cast<std::uint16_t>(until.*count - from.*count);
   };
-  // Two PMUs that change places shift those between them. A PDC may count one edit for all its PMUs alike.
-  const bool may_have_shifted = is_recounted(&Sighting::counts_ahead) &&
-                                is_recounted(&Sighting::counts_behind) &&
-                                from.count_pattern != until.count_pattern;
-  return is_recounted(&Sighting::change_count) || may_have_shifted || from.ids_ahead != until.ids_ahead ||
-         until.follows_two_signs;
+  // Others' changes can shift a block for a while in frames of the size that one of the sightings gives.
+  const int ahead = rise(&Sighting::counts_ahead), behind = rise(&Sighting::counts_behind);
+  const bool may_have_shifted = from.stream_frame_bytes == until.stream_frame_bytes
+                                    ? ahead > 1 && behind > 1
+                                    : ahead > 0 && ahead + behind > 2;
+  // A PDC may count one edit for all its PMUs alike.
+  return rise(&Sighting::change_count) > 1 ||
+         (may_have_shifted && from.count_pattern != until.count_pattern) ||
+         from.ids_ahead != until.ids_ahead || until.follows_two_signs;
 }
 
 // A device may give a new configuration first, and go over to it only as bit 10 falls. No announcement is
@@ -76,8 +79,10 @@ Confirmation judge_at(Instant time, std::span<const Seen> seen, const StationCon
   const Sighting& from = earlier.back().sighting;
   if (has_after && has_moved(from, next->sighting)) return contradicted;
   // A reader that missed a configuration may have cut the frames that it held by a later one.
-  const std::size_t offset = c37118::header_bytes + configuration.bytes_ahead;
-  if (offset != from.offset && !(has_after && offset == next->sighting.offset))
+  const auto is_cut_as = [&](const Sighting& one) {
+    return cut_of(one.offset, one.stream_frame_bytes) == configuration.cut;
+  };
+  if (!is_cut_as(from) && !(has_after && is_cut_as(next->sighting)))
     return has_after ? contradicted : unconfirmed;
   if (!is_in_force(earlier, configuration) || may_just_have_moved(earlier)) return unconfirmed;
   if (!has_after)

@@ -32,6 +32,11 @@ struct Sighting {
                   is_uneven, counts_ahead, counts_behind, count_pattern)
 };
 
+// A tag of a block's place. Two that are within 250 bytes in both numbers never share one.
+constexpr std::uint16_t cut_of(std::size_t offset, std::size_t stream_frame_bytes) {
+  return static_cast<std::uint16_t>(offset + 251 * stream_frame_bytes);
+}
+
 // As a C37.118 header frame.
 Bytes encode_sighting(const StationConfiguration& configuration, const Sighting& sighting);
 std::optional<Sighting> decode_sighting(ByteView frame);

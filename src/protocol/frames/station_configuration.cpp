@@ -35,10 +35,10 @@ ConfigurationPtr parse_configuration(StationId station, ByteView frame) {
       if (header->stamp == stamp_for(doubt)) configuration.doubt = doubt;
     }
     const auto id = static_cast<std::uint16_t>(header->stamp.fraction);
-    const auto bytes_ahead = static_cast<std::uint16_t>(header->stamp.second);
-    if (header->stamp == stamp_for_sighted_stream(id, bytes_ahead)) {
+    const auto cut = static_cast<std::uint16_t>(header->stamp.second);
+    if (header->stamp == stamp_for_sighted_stream(id, cut)) {
       configuration.sighted_stream = id;
-      configuration.bytes_ahead = bytes_ahead;
+      configuration.cut = cut;
     }
   }
   return std::make_shared<const StationConfiguration>(std::move(configuration));
@@ -49,8 +49,8 @@ ConfigurationPtr with_doubt(const StationConfiguration& configuration, Doubt dou
                              c37118::encode_configuration(configuration.parsed, stamp_for(doubt)));
 }
 
-c37118::Stamp stamp_for_sighted_stream(std::uint16_t stream_id, std::uint16_t bytes_ahead) {
-  return {0xFFFE'0000 + bytes_ahead, stream_id, 0};
+c37118::Stamp stamp_for_sighted_stream(std::uint16_t stream_id, std::uint16_t cut) {
+  return {0xFFFE'0000 + cut, stream_id, 0};
 }
 
 std::optional<Placement> place(FrameShape shape, ByteView frame, SlotRate rate) {

@@ -42,7 +42,7 @@ struct StationConfiguration {
   // confirm them. It is the id of the device's stream, which keeps two sources of one station apart. Like a
   // doubt, it stands in the stamp.
   std::optional<std::uint16_t> sighted_stream;
-  std::uint16_t bytes_ahead = 0;  // With it: of the other PMUs' blocks before the one that the reader took.
+  std::uint16_t cut = 0;  // With it: where the reader took the PMU's block from, as cut_of gives it.
   Bytes frame;
   Digest hash{};
   c37118::Configuration parsed;
@@ -56,7 +56,7 @@ using ConfigurationPtr = std::shared_ptr<const StationConfiguration>;
 // id or stream id is `station`.
 ConfigurationPtr parse_configuration(StationId station, ByteView frame);
 ConfigurationPtr with_doubt(const StationConfiguration& configuration, Doubt doubt);
-c37118::Stamp stamp_for_sighted_stream(std::uint16_t stream_id, std::uint16_t bytes_ahead = 0);
+c37118::Stamp stamp_for_sighted_stream(std::uint16_t stream_id, std::uint16_t cut = 0);
 
 // What a data frame's header says of its time.
 struct Placement {
