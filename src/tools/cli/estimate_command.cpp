@@ -1,5 +1,8 @@
 #include <thread>
 
+#include "analytics/detectors.hpp"
+#include "analytics/event_table.hpp"
+#include "base/disk.hpp"
 #include "cells/cut.hpp"
 #include "cli/readings_options.hpp"
 #include "estimation/disputes.hpp"
@@ -9,7 +12,7 @@ namespace meridian::cli::estimate_command {
 namespace {
 
 struct Options : ReadingsOptions {
-  std::filesystem::path out;
+  std::filesystem::path out, alarms;
   int cells = 1;
   bool is_steady = false;
   int threads = static_cast<int>(std::clamp(std::thread::hardware_concurrency() / 2, 1U, 4U));
@@ -22,11 +25,46 @@ grid::ModelPtr cut_model(const Options& options) {
   return grid::seal(std::move(model));
 }
 
+// The newest version of each event in a file.
+class FileEvents {
+ public:
+  FileEvents(grid::ModelPtr model, const std::filesystem::path& alarms) : model_(std::move(model)) {
+    if (!alarms.empty()) table_ = {read_file(alarms), alarms.string(), &model_->network};
+  }
+
+  void add(std::int64_t count, Instant time, std::span<const estimation::State> states) {
+    if (count == 0) {
+      detectors_.emplace(table_);
+      by_id_.clear();
+    }
+    for (CellId cell = 1; cell <= states.size(); ++cell) {
+      for (const analytics::Event& event : detectors_->add(model_, time, cell, states[cell - 1]))
+        by_id_[event.id] = event;
+    }
+  }
+
+  void write(const std::filesystem::path& path) const {
+    std::vector<analytics::Event> events;
+    for (const auto& [id, event] : by_id_) events.push_back(event);
+    write_file(path, analytics::event_table(events));
+    if (!events.empty())
+      fmt::print("{} has {} event{}.\n", path.string(), events.size(), events.size() == 1 ? "" : "s");
+  }
+
+ private:
+  grid::ModelPtr model_;
+  analytics::AlarmTable table_;
+  std::optional<analytics::Detectors> detectors_;
+  std::map<std::string, analytics::Event> by_id_;
+};
+
 int run(const Options& options) {
+  const grid::ModelPtr model = cut_model(options);
+  FileEvents events(model, options.alarms);
   const estimation::FileSummary summary = estimation::estimate_file(
-      cut_model(options), options.readings, options.units(),
+      model, options.readings, options.units(),
       {.model_error = options.model_error, .threads = options.threads, .is_steady = options.is_steady},
-      options.out);
+      options.out, std::bind_front(&FileEvents::add, &events));
   fmt::print("Estimated {} timestamp{}{} into {}.\nBuses, on average:", summary.timestamps,
              summary.timestamps == 1 ? "" : "s",
              summary.units == estimation::Units::si ? " of readings in volts and amperes" : "",
@@ -37,6 +75,7 @@ int run(const Options& options) {
                to_string(static_cast<estimation::BusStatus>(status)));
   }
   fmt::print(".\n");
+  events.write(options.out / "events.csv");
   if (const auto hint =
           estimation::hint_at_sigmas(summary.disputed_share_sum / std::max<double>(summary.timestamps, 1)))
     fmt::print(stderr, "{}.\n", *hint);
@@ -47,7 +86,10 @@ const Command estimate(
     "estimate", "Run the live estimator on a file of readings", [](CLI::App& app) -> Command::Run {
       auto options = std::make_shared<Options>();
       options->declare(app);
-      app.add_option("--out", options->out, "A folder for states.csv and measurements.csv")->required();
+      app.add_option("--out", options->out, "A folder for states.csv, measurements.csv and events.csv")
+          ->required();
+      app.add_option("--alarms", options->alarms,
+                     "alarms.csv: limits on voltages, angles, flows and frequency");
       app.add_option("--cells", options->cells,
                      "Cut the grid as `init` would, and estimate each cell by itself (1)")
           ->check(CLI::Range(1, grid::cells_max));

@@ -11,7 +11,8 @@ namespace meridian::estimation {
 // Reading, estimating and writing take about as long as one another, so each has a thread. They hand over
 // batches, since starting a thread costs more than a small grid's whole timestamp.
 FileSummary estimate_file(const grid::ModelPtr& model, const std::filesystem::path& readings, Units units,
-                          const EstimatorOptions& options, const std::filesystem::path& folder) {
+                          const EstimatorOptions& options, const std::filesystem::path& folder,
+                          const OnStates& on_states) {
   const std::size_t batch_size = 1 + 200'000 / (1 + model->channels.size() + model->network.buses.size());
   FileSummary summary;
   with_readings_file(model, readings, units, Corrections::of_the_row, [&](ReadingsFile& file) {
@@ -33,7 +34,9 @@ FileSummary estimate_file(const grid::ModelPtr& model, const std::filesystem::pa
       auto reading = std::async(std::launch::async, read_batch);
       std::vector<std::pair<Instant, JoinedState>> states;
       for (const Readings& timestamp : batch) {
-        states.emplace_back(timestamp.time, estimator.estimate(timestamp));
+        std::vector<State> each = estimator.estimate_each(timestamp);
+        if (on_states) on_states(summary.timestamps, timestamp.time, each);
+        states.emplace_back(timestamp.time, estimator.join(std::move(each)));
         ++summary.timestamps;
         for (const Finding& finding : states.back().second.state.findings)
           summary.disputed_share_sum +=

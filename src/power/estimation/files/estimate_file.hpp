@@ -14,9 +14,13 @@ struct FileSummary {
   Units units{};
 };
 
+// Is shown each timestamp's states, from cell 1 on. `count` starts from 0 again if the file has to be sorted.
+using OnStates = std::function<void(std::int64_t count, Instant time, std::span<const State> states)>;
+
 // Estimates every timestamp of a readings file into FOLDER/states.csv and FOLDER/measurements.csv, in the
 // cells that the model is cut into.
 FileSummary estimate_file(const grid::ModelPtr& model, const std::filesystem::path& readings, Units units,
-                          const EstimatorOptions& options, const std::filesystem::path& folder);
+                          const EstimatorOptions& options, const std::filesystem::path& folder,
+                          const OnStates& on_states = {});
 
 }  // namespace meridian::estimation

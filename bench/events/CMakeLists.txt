@@ -1,0 +1,3 @@
+add_executable(events_bench main.cpp)
+target_include_directories(events_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(events_bench PRIVATE meridian_analytics meridian_cells meridian_estimation meridian_simulation)

@@ -1,0 +1,168 @@
+#include "analytics/alarm_table.hpp"
+
+#include <array>
+#include <map>
+
+namespace meridian::analytics {
+namespace {
+
+struct QuantityTraits {
+  std::string_view name, unit;
+  double deadband;
+};
+constexpr std::array<QuantityTraits, 5> quantities{{{"voltage", "pu", 0.005},
+                                                    {"angle", "degrees", 0.5},
+                                                    {"flow", "MW", 5},
+                                                    {"frequency", "Hz", 0.01},
+                                                    {"rocof", "Hz/s", 0.02}}};
+
+class AlarmRows {
+ public:
+  AlarmRows(std::string_view text, const std::string& name, const grid::Network* network)
+      : table(tables::CsvReader::from_text(text, name, {"kind"})) {
+    if (network != nullptr) topology_.emplace(*network);
+  }
+
+  [[nodiscard]] std::string kind() const { return table.keyword(kind_); }
+
+  [[nodiscard]] double threshold_mw() const {
+    if (table.has(bus_)) table.fail("a threshold of {} holds for the whole grid, and takes no bus", kind());
+    if (!table.has(high_) || table.quantity(high_) <= 0)
+      table.fail("high should be the least size to tell of, in MW");
+    return table.quantity(high_);
+  }
+
+  [[nodiscard]] bool has_settings() const {
+    return std::ranges::any_of(std::array{low_, high_, deadband_, delay_, severity_},
+                               [&](auto column) { return table.has(column); });
+  }
+
+  [[nodiscard]] Limit limit() const {
+    const auto* traits = std::ranges::find(quantities, kind(), &QuantityTraits::name);
+    if (traits == quantities.end())
+      table.fail_cell(kind_, "voltage, angle, flow, frequency, rocof, loss or oscillation");
+    Limit limit{std::string(table.text(name_)), static_cast<Quantity>(traits - quantities.begin())};
+    const auto amount = [&](tables::Column column, double otherwise) {
+      return limit.quantity == Quantity::flow && table.has(column) ? table.quantity(column)
+                                                                   : table.number_or(column, otherwise);
+    };
+    limit.terms = terms(limit.quantity);
+    limit.low = amount(low_, limit.low);
+    limit.high = amount(high_, limit.high);
+    if (limit.low >= limit.high) table.fail("low should be less than high");
+    check_units(limit);
+    limit.deadband = amount(deadband_, std::min(traits->deadband, (limit.high - limit.low) / 4));
+    if (limit.deadband < 0 || 2 * limit.deadband >= limit.high - limit.low)
+      table.fail_cell(deadband_, "from 0 to under half the range, or the alarm could never clear");
+    const double delay_s = table.number_or(delay_, 1);
+    if (delay_s < 0 || delay_s > 86'400) table.fail_cell(delay_, "from 0 to 86400");
+    limit.delay = from_seconds(delay_s);
+    if (table.has(severity_)) limit.severity = severity();
+    if (limit.name.size() > grid::name_bytes_max)
+      table.fail("a name may have {} bytes", grid::name_bytes_max);
+    if (!limit.name.empty()) return limit;
+    limit.name = traits->name;
+    for (const tables::Column column : {bus_, to_bus_, circuit_}) {
+      if (table.has(column)) limit.name += fmt::format(" {}", table.text(column));
+    }
+    limit.name += fmt::format(" {}", to_string(limit.severity));
+    return limit;
+  }
+
+  tables::CsvReader table;
+
+ private:
+  [[nodiscard]] Severity severity() const {
+    for (const Severity one : {Severity::info, Severity::warning, Severity::alarm}) {
+      if (table.keyword(severity_) == to_string(one)) return one;
+    }
+    table.fail_cell(severity_, "info, warning or alarm");
+  }
+
+  void check_units(const Limit& limit) const {
+    for (const auto& [column, value] : {std::pair(low_, limit.low), {high_, limit.high}}) {
+      if (!table.has(column)) continue;
+      if (limit.quantity == Quantity::voltage && (value < 0 || value > 3))
+        table.fail_cell(column, "in per unit");
+      if (limit.quantity == Quantity::frequency && (value < 10 || value > 100))
+        table.fail_cell(column, "a whole frequency in Hz, such as 59.9");
+    }
+  }
+
+  [[nodiscard]] BusNumber bus_in(tables::Column column) const {
+    const auto number =
+        static_cast<BusNumber>(table.integer(column, 0, std::numeric_limits<BusNumber>::max()));
+    if (topology_ && topology_->find_bus(number) < 0) table.fail("the model has no bus {}", number);
+    return number;
+  }
+
+  [[nodiscard]] std::vector<Term> terms(Quantity quantity) const {
+    if (quantity != Quantity::angle && quantity != Quantity::flow) {
+      if (table.has(to_bus_)) table.fail("a limit of {} takes no to_bus", kind());
+      return table.has(bus_) ? std::vector{Term{bus_in(bus_)}} : std::vector<Term>{};
+    }
+    if (!table.has(bus_) || !table.has(to_bus_)) table.fail("a limit of {} needs a bus and a to_bus", kind());
+    const Term term{bus_in(bus_), bus_in(to_bus_), std::string(table.text(circuit_))};
+    if (quantity == Quantity::flow && topology_ &&
+        !topology_->find_end(topology_->find_bus(term.bus), topology_->find_bus(term.to_bus), term.circuit))
+      table.fail("no one branch joins buses {} and {} with circuit \"{}\"", term.bus, term.to_bus,
+                 term.circuit);
+    return {term};
+  }
+
+  std::optional<grid::Topology> topology_;
+  tables::Column name_ = table.column("name"), kind_ = table.column("kind"), bus_ = table.column("bus"),
+                 to_bus_ = table.column("to_bus"), circuit_ = table.column("circuit"),
+                 low_ = table.column("low"), high_ = table.column("high"),
+                 deadband_ = table.column("deadband"), delay_ = table.column("delay_s"),
+                 severity_ = table.column("severity");
+};
+
+}  // namespace
+
+std::string_view to_string(Quantity quantity) {
+  return quantities.at(static_cast<std::size_t>(quantity)).name;
+}
+std::string_view unit_of(Quantity quantity) { return quantities.at(static_cast<std::size_t>(quantity)).unit; }
+
+// The default for frequency is an offset from the model's nominal one.
+AlarmTable::AlarmTable()
+    : limits{{"default voltage", Quantity::voltage, {}, 0.9, 1.15, 0.01, 5s, Severity::warning, true},
+             {"default frequency", Quantity::frequency, {}, -0.2, 0.2, 0.02, 2s, Severity::alarm, true}} {}
+
+AlarmTable::AlarmTable(std::string_view text, const std::string& name, const grid::Network* network) {
+  AlarmRows rows(text, name, network);
+  std::map<std::string, std::size_t> by_name;
+  for (std::size_t count = 0; rows.table.next(); ++count) {
+    if (count == rows_max) rows.table.fail("the table may have {} rows", rows_max);
+    if (rows.kind() == "loss" || rows.kind() == "oscillation") {
+      (rows.kind() == "loss" ? loss_least_mw : oscillation_least_mw) = rows.threshold_mw();
+      continue;
+    }
+    Limit limit = rows.limit();
+    const auto [entry, is_new] = by_name.try_emplace(limit.name, limits.size());
+    if (is_new) {
+      if (std::isinf(limit.low) && std::isinf(limit.high)) rows.table.fail("a limit needs a low or a high");
+      limits.push_back(std::move(limit));
+      continue;
+    }
+    Limit& group = limits[entry->second];
+    if (group.quantity != Quantity::flow || limit.quantity != Quantity::flow)
+      rows.table.fail("\"{}\" is named twice, and only flows can be summed: give each its own name",
+                      limit.name);
+    const Term term = std::exchange(limit.terms, group.terms).front();
+    if (rows.has_settings() && limit != group)
+      rows.table.fail("the settings differ from the first row's of \"{}\"", limit.name);
+    if (std::ranges::count(group.terms, term) > 0)
+      rows.table.fail("\"{}\" has this branch already", limit.name);
+    group.terms.push_back(term);
+  }
+  for (const Limit& fallback : AlarmTable().limits) {
+    const auto replaces = [&](const Limit& limit) {
+      return limit.name == fallback.name || (limit.quantity == fallback.quantity && limit.terms.empty());
+    };
+    if (std::ranges::none_of(limits, replaces)) limits.push_back(fallback);
+  }
+}
+
+}  // namespace meridian::analytics

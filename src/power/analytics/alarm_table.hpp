@@ -1,0 +1,49 @@
+#pragma once
+
+// alarms.csv, which docs/events.md describes.
+
+#include "analytics/equipment.hpp"
+#include "tables/csv_reader.hpp"
+
+namespace meridian::analytics {
+
+enum class Quantity : std::uint8_t { voltage, angle, flow, frequency, rocof };
+
+std::string_view to_string(Quantity quantity);
+std::string_view unit_of(Quantity quantity);
+
+// A bus, a pair of them, or the end at `bus` of a branch.
+struct Term {
+  BusNumber bus = 0, to_bus = 0;
+  std::string circuit;
+
+  bool operator==(const Term&) const = default;
+};
+
+struct Limit {
+  std::string name;  // No two limits share one.
+  Quantity quantity{};
+  std::vector<Term> terms;  // None stands for each bus with no limit of its own. Several flows are summed.
+  double low = -INFINITY, high = INFINITY;
+  double deadband = 0;  // How far back inside the value must come.
+  Duration delay{};     // How long it must stay outside, and then inside.
+  Severity severity = Severity::warning;
+  bool is_default = false;  // A default for voltage widens for a bus that the case has near it or beyond.
+
+  bool operator==(const Limit&) const = default;
+};
+
+struct AlarmTable {
+  static constexpr std::size_t rows_max = 10'000;
+  static constexpr std::string_view file_name = "alarms.csv";
+
+  AlarmTable();  // The defaults.
+  // Throws Error, naming the line and cause, also for a bus or branch that the network lacks.
+  AlarmTable(std::string_view text, const std::string& name, const grid::Network* network);
+
+  std::vector<Limit> limits;
+  double loss_least_mw = 100;
+  double oscillation_least_mw = 20;  // Peak to peak, of MW or Mvar on any branch whose current is read.
+};
+
+}  // namespace meridian::analytics

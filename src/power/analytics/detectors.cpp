@@ -1,0 +1,100 @@
+#include "analytics/detectors.hpp"
+
+#include "analytics/faults.hpp"
+#include "analytics/islands.hpp"
+#include "analytics/limits.hpp"
+#include "analytics/losses.hpp"
+#include "analytics/oscillations.hpp"
+#include "analytics/trips.hpp"
+
+namespace meridian::analytics {
+
+struct Detectors::Parts {
+  void finish_tick(Bulletin& bulletin) {
+    history.add(std::move(*builder).finish());
+    builder.reset();
+    faults.on_tick(history, bulletin);
+    trips.on_tick(history, bulletin);
+    islands.on_tick(history, bulletin);
+    losses.follow_frequency(history, bulletin);
+    if (const StepWindow window(history); window.is_filled()) {
+      const FlowChanges changes(*equipment, window);
+      trips.search_unseen(changes, bulletin);
+      losses.search(changes, table.loss_least_mw, bulletin);
+    }
+    for (LimitWatch& limit : limits) limit.on_tick(history, bulletin);
+    oscillations.on_tick(history, table.oscillation_least_mw, bulletin);
+  }
+
+  void adopt(Event event, Bulletin& bulletin) {
+    switch (event.kind) {
+      case Kind::generation_loss:
+      case Kind::load_loss:
+        return losses.adopt(event);
+      case Kind::line_trip:
+        return trips.adopt(event);
+      case Kind::fault:
+        return;
+      case Kind::island:
+        return islands.adopt(event);
+      case Kind::oscillation:
+        return oscillations.adopt(event);
+      case Kind::limit:
+        if (const auto watch = std::ranges::find(limits, event.limit, &LimitWatch::name);
+            watch != limits.end())
+          return watch->adopt(event);
+        if (!std::exchange(event.ended, last)) bulletin.tell(event);
+    }
+  }
+
+  std::vector<Event> to_adopt;
+  AlarmTable table;
+  bool is_table_new = true;
+  EquipmentPtr equipment;
+  Instant last;
+  std::optional<TickBuilder> builder;
+  History history;
+
+  FaultDetector faults;
+  TripDetector trips;
+  IslandDetector islands;
+  LossDetector losses;
+  std::vector<LimitWatch> limits;
+  OscillationDetector oscillations;
+};
+
+Detectors::Detectors(AlarmTable table) : parts_(std::make_unique<Parts>()) { set_table(std::move(table)); }
+Detectors::~Detectors() = default;
+
+void Detectors::set_table(AlarmTable table) {
+  parts_->table = std::move(table);
+  parts_->is_table_new = true;
+}
+
+void Detectors::adopt(const Event& event) {
+  std::erase_if(parts_->to_adopt, [&](const Event& earlier) { return earlier.id == event.id; });
+  parts_->to_adopt.push_back(event);
+}
+
+std::vector<Event> Detectors::add(const grid::ModelPtr& model, Instant time, CellId cell,
+                                  const estimation::State& state) {
+  Parts& parts = *parts_;
+  if (time < parts.last) return {};
+  parts.last = time;
+  Bulletin bulletin(time);
+  if (std::exchange(parts.is_table_new, false)) fit_watches(parts.limits, parts.table, time, bulletin);
+  for (Event& event : std::exchange(parts.to_adopt, {})) parts.adopt(std::move(event), bulletin);
+  if (parts.builder && parts.builder->index() != tick_of(time)) parts.finish_tick(bulletin);
+  if (!parts.builder) {
+    if (!parts.equipment || parts.equipment->model->hash != model->hash) {
+      parts.equipment = std::make_shared<Equipment>(model);
+      parts.history.adopt(parts.equipment);
+    }
+    parts.builder.emplace(parts.equipment, time);
+  }
+  // A tick has one model.
+  if (parts.equipment->model->hash == model->hash) parts.builder->add(time, cell, state);
+  return bulletin.take();
+}
+
+}  // namespace meridian::analytics

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+
+#include "analytics/alarm_table.hpp"
+#include "estimation/state.hpp"
+
+namespace meridian::analytics {
+
+// Finds the grid's events in a stream of estimates. It has no clock, and does no I/O: the same estimates give
+// the same events.
+class Detectors {
+ public:
+  explicit Detectors(AlarmTable table = {});
+  ~Detectors();
+
+  // These two hold from the next estimate on.
+  void set_table(AlarmTable table);
+  // Goes on from an event that was told elsewhere or before a restart, in place of any that is the same.
+  void adopt(const Event& event);
+
+  // One cell's estimate, as estimation::published_state gives it, on the whole model. One whose time is
+  // before the last is passed over. The result has each event that is new or has changed.
+  std::vector<Event> add(const grid::ModelPtr& model, Instant time, CellId cell,
+                         const estimation::State& state);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace meridian::analytics

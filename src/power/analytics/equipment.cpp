@@ -1,0 +1,58 @@
+#include "analytics/equipment.hpp"
+
+#include <unordered_set>
+
+#include "estimation/finding_names.hpp"
+
+namespace meridian::analytics {
+
+Equipment::Equipment(grid::ModelPtr whole)
+    : model(std::move(whole)),
+      network(model->network),
+      topology(network),
+      capacity_pu(network.buses.size()),
+      has_generator(network.buses.size()),
+      cells(model->cells.count()) {
+  const auto cell_of = [this](BranchIndex branch) -> Cell& {
+    return cells[model->cells.cell_of_branch(branch) - 1];
+  };
+  for (BranchIndex branch = 0; branch < branch_count(); ++branch) {
+    admittances.push_back(grid::admittance_of(network.branches[branch]));
+    cell_of(branch).branches.push_back(branch);
+  }
+  for (const grid::TapChanger& changer : model->tap_changers)
+    cell_of(changer.branch).tap_changers.push_back(changer.branch);
+  for (grid::ChannelIndex channel = 0; channel < std::ssize(model->channels); ++channel) {
+    if (const BranchIndex branch = model->channels[channel].branch; branch >= 0)
+      cell_of(branch).currents.push_back(channel);
+  }
+  for (const grid::Generator& generator : network.generators) {
+    capacity_pu[generator.bus] += std::max({generator.power_max_pu, generator.power_pu.real(), 0.0});
+    has_generator[generator.bus] = true;
+  }
+}
+
+std::vector<BusNumber> Equipment::numbers_of(std::span<const BusIndex> buses) const {
+  std::vector<BusNumber> numbers;
+  for (const BusIndex bus : buses) numbers.push_back(number_of(bus));
+  std::ranges::sort(numbers);
+  return numbers;
+}
+
+std::string Equipment::name_of(BranchIndex branch) const {
+  return estimation::name_of(*model, {estimation::Subject::branch, branch}).channel;
+}
+
+std::vector<BusIndex> Equipment::around(std::vector<BusIndex> buses, int branches) const {
+  std::unordered_set<BusIndex> seen(buses.begin(), buses.end());
+  for (std::size_t next = 0; branches-- > 0;) {
+    for (const std::size_t ring_end = buses.size(); next < ring_end; ++next) {
+      for (const grid::BranchEnd& end : topology.ends_at(buses[next])) {
+        if (seen.insert(end.far_bus).second) buses.push_back(end.far_bus);
+      }
+    }
+  }
+  return buses;
+}
+
+}  // namespace meridian::analytics

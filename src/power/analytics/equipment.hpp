@@ -1,0 +1,42 @@
+#pragma once
+
+#include "analytics/event.hpp"
+#include "grid/model.hpp"
+#include "grid/topology.hpp"
+
+namespace meridian::analytics {
+
+using grid::BranchIndex;
+using grid::BusIndex;
+
+// A whole model, with the look-ups that detectors need.
+struct Equipment {
+  explicit Equipment(grid::ModelPtr whole);
+
+  [[nodiscard]] BusIndex bus_count() const { return static_cast<BusIndex>(network.buses.size()); }
+  [[nodiscard]] BranchIndex branch_count() const { return static_cast<BranchIndex>(network.branches.size()); }
+  [[nodiscard]] BusNumber number_of(BusIndex bus) const { return network.buses[bus].number; }
+  [[nodiscard]] std::vector<BusNumber> numbers_of(std::span<const BusIndex> buses) const;  // Ascending.
+  [[nodiscard]] std::string name_of(BranchIndex branch) const;                             // 7-9/1
+  // These buses first, and then those within so many branches of them.
+  [[nodiscard]] std::vector<BusIndex> around(std::vector<BusIndex> buses, int branches) const;
+
+  grid::ModelPtr model;
+  const grid::Network& network;
+  grid::Topology topology;
+  std::vector<grid::BranchAdmittance> admittances;
+  std::vector<double> capacity_pu;  // By bus: of its generators, in service or not.
+  std::vector<bool> has_generator;
+
+  // What one cell's estimates speak for.
+  struct Cell {
+    std::vector<BranchIndex> branches;
+    std::vector<BranchIndex> tap_changers;
+    std::vector<grid::ChannelIndex> currents;
+  };
+  std::vector<Cell> cells;  // From cell 1 on.
+};
+
+using EquipmentPtr = std::shared_ptr<const Equipment>;
+
+}  // namespace meridian::analytics

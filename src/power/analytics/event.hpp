@@ -1,0 +1,80 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/codec.hpp"
+#include "base/units.hpp"
+
+namespace meridian::analytics {
+
+using BusNumber = std::int32_t;
+
+// The numbers of these four enums are stored: append only.
+enum class Kind : std::uint8_t { generation_loss, load_loss, line_trip, fault, island, limit, oscillation };
+// What signed data says of it. Whoever forges unsigned readings can raise an event, but can't confirm one.
+enum class Evidence : std::uint8_t { unconfirmed, confirmed, contradicted };
+enum class Severity : std::uint8_t { info, warning, alarm };
+enum class Input : std::uint8_t { good, contested, dark };
+
+std::string_view to_string(Kind kind);
+std::string_view to_string(Evidence evidence);
+std::string_view to_string(Severity severity);
+std::string_view to_string(Input input);
+
+struct Source {
+  BusNumber bus = 0;
+  float share = 0;  // Of the energy that all sources put into the oscillation.
+  MERIDIAN_FIELDS(bus, share)
+};
+
+struct Swing {
+  BusNumber bus = 0;
+  float amplitude_deg = 0;  // Of its voltage's angle.
+  float phase_deg = 0;      // Ahead of the bus that swings most.
+  MERIDIAN_FIELDS(bus, amplitude_deg, phase_deg)
+};
+
+// Something that the grid did. It names equipment as users do, so it outlasts any model. All its times are
+// timestamps of estimates, so the same estimates give the same event anywhere. docs/events.md has the fields.
+struct Event {
+  Kind kind{};
+  Instant began, raised, updated;
+  std::optional<Instant> ended;
+  Severity severity = Severity::warning;
+  Evidence evidence{};
+  Input input{};
+  std::optional<BusNumber> bus;
+  std::string branch;
+  std::string limit;  // Its name in alarms.csv.
+  double mw = no_value, hz = no_value, damping = no_value;
+  double value = no_value;       // A fault's lowest voltage, or a limit's worst value.
+  std::vector<BusNumber> buses;  // Ascending.
+  std::vector<Source> sources;
+  std::vector<Swing> shape;
+  std::string text;
+  std::string id;
+  MERIDIAN_FIELDS(id, kind, began, raised, updated, ended, severity, evidence, input, bus, branch, limit, mw,
+                  hz, damping, value, buses, sources, shape, text)
+};
+
+constexpr double one_oscillation_within_hz = 0.03;
+
+// Whether they tell of one thing. Two gateways that missed different estimates may date or place it apart.
+bool is_same(const Event& one, const Event& other);
+
+// What the detectors have to tell after one estimate: new events, and new versions of earlier ones.
+class Bulletin {
+ public:
+  explicit Bulletin(Instant now) : now_(now) {}
+
+  // The first time, this gives the event its id.
+  void tell(Event& event);
+  std::vector<Event> take() { return std::move(events_); }
+
+ private:
+  Instant now_;
+  std::vector<Event> events_;
+};
+
+}  // namespace meridian::analytics

@@ -1,0 +1,103 @@
+#include "analytics/faults.hpp"
+
+namespace meridian::analytics {
+namespace {
+
+constexpr Slot clearing_ticks = 8;  // Backup protection takes up to half a second.
+// As shares of the voltage before.
+constexpr float dip_share = 0.85F, felt_share = 0.97F, deep_share = 0.5F;
+constexpr Duration one_fault_within = 300ms;
+
+struct Dip {
+  BusIndex bus = 0;
+  float before_pu = 0, least_pu = INFINITY;
+  const Tick* recovery = nullptr;
+  bool is_confirmed = false;
+
+  [[nodiscard]] float share() const { return least_pu / before_pu; }
+};
+
+Dip measure_dip(Ticks before, Ticks since, BusIndex bus) {
+  Dip dip{bus, median(series_of(before, [&](const Tick& tick) { return tick.vm_pu[bus]; }))};
+  const float floor_pu =
+      median(series_of(before, [&](const Tick& tick) { return tick.vm_pu[bus] - tick.bound_pu[bus]; }));
+  for (const Tick& tick : since) {
+    dip.least_pu = std::min(dip.least_pu, tick.vm_least_pu[bus]);
+    dip.is_confirmed |= tick.vm_ceiling_pu[bus] < felt_share * floor_pu;
+  }
+  // A breaker brings most of it back at once, where a regulator or a swing takes many ticks.
+  for (std::size_t at = 1; at < since.size() && dip.recovery == nullptr; ++at) {
+    const float low_pu =
+        std::min(since[at - 1].vm_least_pu[bus], since[at - std::min<std::size_t>(at, 2)].vm_least_pu[bus]);
+    if (since[at].vm_pu[bus] - low_pu > 0.6F * (dip.before_pu - dip.least_pu)) dip.recovery = &since[at];
+  }
+  return dip;
+}
+
+}  // namespace
+
+void FaultDetector::on_tick(const History& history, Bulletin& bulletin) {
+  const Equipment& equipment = history.equipment();
+  const Ticks since = history.aged(clearing_ticks),
+              before = history.aged(clearing_ticks + 5, clearing_ticks + 1);
+  const Tick& onset = since.front();
+  if (std::exchange(judged_until_, onset.index) == onset.index || before.size() < 2 || since.size() < 3)
+    return;
+
+  std::vector<Dip> dips;
+  for (BusIndex bus = 0; bus < equipment.bus_count(); ++bus) {
+    const float last_pu = before.back().vm_pu[bus];
+    if (!(onset.vm_least_pu[bus] < felt_share * last_pu)) continue;
+    const Dip dip = measure_dip(before, since, bus);
+    const bool was_steady = std::ranges::none_of(before, [&](const Tick& tick) {
+      return std::abs(tick.vm_pu[bus] / dip.before_pu - 1) > 1 - felt_share;
+    });
+    const bool is_sudden =
+        std::min(onset.vm_least_pu[bus], since[1].vm_least_pu[bus]) < dip_share * dip.before_pu;
+    if (was_steady && is_sudden && dip.before_pu > 0.7F &&
+        (dip.recovery != nullptr || dip.share() < deep_share))
+      dips.push_back(dip);
+  }
+  std::ranges::stable_sort(dips, {}, &Dip::share);
+
+  std::erase_if(recent_, [&](const Event& event) { return onset.first - event.began > one_fault_within; });
+  for (const Dip& dip : dips) {
+    const BusNumber number = equipment.number_of(dip.bus);
+    if (std::ranges::any_of(
+            recent_, [&](const Event& event) { return std::ranges::binary_search(event.buses, number); }))
+      continue;
+    // It is felt as far as buses sag. One with no value, as a fault often leaves, may lie on the way.
+    std::vector<BusIndex> reached{dip.bus}, felt;
+    std::vector<bool> seen(equipment.bus_count());
+    seen[dip.bus] = true;
+    bool is_confirmed = false, is_fed = false;
+    for (std::size_t next = 0; next < reached.size(); ++next) {
+      const Dip other = measure_dip(before, since, reached[next]);
+      if (std::isfinite(other.share()) && other.share() > felt_share) continue;
+      if (other.share() <= felt_share) felt.push_back(other.bus);
+      is_confirmed |= other.is_confirmed;
+      is_fed |= other.share() > 0.1F && other.share() < dip_share;
+      for (const grid::BranchEnd& end : equipment.topology.ends_at(other.bus)) {
+        if (!seen[end.far_bus]) reached.push_back(end.far_bus);
+        seen[end.far_bus] = true;
+      }
+    }
+    // One bus alone is a bad reading. Buses that go to nothing and stay there have been switched off.
+    if (felt.size() < 2 || (dip.recovery == nullptr && !is_fed)) continue;
+    Event& event = recent_.emplace_back(Event{
+        .kind = Kind::fault,
+        .began = onset.first,
+        .ended = (dip.recovery != nullptr ? *dip.recovery : since.back()).first,
+        .severity = Severity::alarm,
+        .evidence = weigh_evidence(is_confirmed, equipment, since.first(1), {dip.bus}),
+        .bus = number,
+        .value = dip.least_pu,
+        .buses = equipment.numbers_of(felt),
+        .text = fmt::format("A short circuit at or near bus {} pulled it down to {:.2f} pu{}.", number,
+                            dip.least_pu,
+                            dip.recovery != nullptr ? "" : ", and wasn't seen to clear in half a second")});
+    bulletin.tell(event);
+  }
+}
+
+}  // namespace meridian::analytics

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "analytics/places.hpp"
+#include "analytics/step.hpp"
+
+namespace meridian::analytics {
+
+// How every flow differs between the two sides of a StepWindow, which must be filled.
+class FlowChanges {
+ public:
+  FlowChanges(const Equipment& equipment, const StepWindow& window);
+
+  [[nodiscard]] const Equipment& equipment() const { return equipment_; }
+  [[nodiscard]] const StepWindow& window() const { return window_; }
+  [[nodiscard]] const Places& places() const { return places_; }
+
+  // NaN unless the flow is known for most of each side.
+  [[nodiscard]] float at(const grid::BranchEnd& end) const {
+    return (end.end == grid::End::from ? from_ : to_)[end.branch];
+  }
+  // Of what the bus's place injects.
+  [[nodiscard]] float of_place(BusIndex bus) const { return by_place_[places_.of(bus)]; }
+  [[nodiscard]] bool is_read(BranchIndex branch) const;
+  [[nodiscard]] bool has_opened(BranchIndex branch) const;
+
+  // The flow on a branch with no meter comes from the voltages at its ends, and steps whenever other readings
+  // begin to give those. Only a real step also shows in a current nearby that is read all the while.
+  struct Witnesses {
+    bool any = false, any_signed = false;
+  };
+  [[nodiscard]] Witnesses witnesses(const std::vector<BusIndex>& buses, const Tick& onset,
+                                    float least_pu) const;
+
+ private:
+  [[nodiscard]] Column changes_of(Column Tick::* column) const;
+
+  const Equipment& equipment_;
+  StepWindow window_;
+  Column from_, to_;
+  Places places_;
+  Column by_place_;
+};
+
+Series flow_into(std::span<const grid::BranchEnd> ends, Ticks ticks);
+
+}  // namespace meridian::analytics

@@ -1,0 +1,117 @@
+#include "analytics/history.hpp"
+
+namespace meridian::analytics {
+namespace {
+
+template <class T>
+void reorder(std::vector<T>& values, const std::vector<std::int32_t>& old_rows, T if_new) {
+  if (values.empty()) return;
+  std::vector<T> next;
+  next.reserve(old_rows.size());
+  for (const std::int32_t row : old_rows) next.push_back(row < 0 ? if_new : values[row]);
+  values = std::move(next);
+}
+
+}  // namespace
+
+void History::adopt(EquipmentPtr next) {
+  const EquipmentPtr old = std::exchange(equipment_, std::move(next));
+  if (ticks_.empty()) return;
+  if (old->network.base_mva != equipment_->network.base_mva || old->branch_count() == 0)
+    return ticks_.clear();
+  std::unordered_map<std::string, BranchIndex> by_name;
+  for (BranchIndex branch = 0; branch < old->branch_count(); ++branch) by_name[old->name_of(branch)] = branch;
+  std::vector<std::int32_t> buses, branches;
+  bool is_same =
+      old->bus_count() == equipment_->bus_count() && old->branch_count() == equipment_->branch_count();
+  for (BusIndex bus = 0; bus < equipment_->bus_count(); ++bus)
+    is_same &= buses.emplace_back(old->topology.find_bus(equipment_->number_of(bus))) == bus;
+  for (BranchIndex branch = 0; branch < equipment_->branch_count(); ++branch) {
+    const auto found = by_name.find(equipment_->name_of(branch));
+    is_same &= branches.emplace_back(found != by_name.end() ? found->second : -1) == branch;
+  }
+  if (is_same) return;
+  for (Tick& tick : ticks_) {
+    for (Column* column : {&tick.vm_pu, &tick.angle_rad}) reorder(*column, buses, NAN);
+    for (Column* column : {&tick.vm_least_pu, &tick.vm_ceiling_pu, &tick.bound_pu})
+      reorder(*column, buses, INFINITY);
+    for (Column* column : {&tick.p_from_pu, &tick.q_from_pu, &tick.p_to_pu}) reorder(*column, branches, NAN);
+    reorder(tick.bus_flags, buses, {});
+    reorder(tick.branch_flags, branches, {});
+  }
+}
+
+void History::add(Tick tick) {
+  const Slot now = tick.index;
+  std::erase_if(ticks_, [&](const Tick& old) { return now - old.index >= ticks_max; });
+  for (Tick& old : ticks_) {
+    if (now - old.index < whole_ticks_max) break;
+    for (Column* column : {&old.vm_least_pu, &old.vm_ceiling_pu, &old.bound_pu, &old.p_to_pu})
+      *column = Column();
+    old.bus_flags = std::vector<std::uint8_t>();
+  }
+  ticks_.push_back(std::move(tick));
+}
+
+Ticks History::aged(Slot oldest, Slot youngest) const {
+  const auto first = std::ranges::lower_bound(ticks_, newest().index - oldest, {}, &Tick::index);
+  return {first, std::ranges::upper_bound(first, ticks_.end(), newest().index - youngest, {}, &Tick::index)};
+}
+
+float median(Series values) {
+  std::erase_if(values, [](float value) { return std::isnan(value); });
+  if (values.empty()) return NAN;
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return values.size() % 2 == 1 ? *middle : (*middle + *std::max_element(values.begin(), middle)) / 2;
+}
+
+Column mean_of(Ticks ticks, Column Tick::* column) {
+  Column sums((ticks.front().*column).size()), counts = sums;
+  for (const Tick& tick : ticks) {
+    for (std::size_t row = 0; row < sums.size(); ++row) {
+      const float value = (tick.*column)[row];
+      if (std::isnan(value)) continue;
+      sums[row] += value;
+      ++counts[row];
+    }
+  }
+  for (std::size_t row = 0; row < sums.size(); ++row)
+    sums[row] = 2 * counts[row] >= static_cast<float>(ticks.size()) ? sums[row] / counts[row] : NAN;
+  return sums;
+}
+
+// The median leaves out the jump of the angle at a switching.
+double frequency_hz(const Equipment& equipment, Ticks ticks, BusIndex bus) {
+  Series rates;
+  rates.reserve(ticks.size());
+  for (std::size_t at = 1; at < ticks.size(); ++at) {
+    const Duration span = ticks[at].middle - ticks[at - 1].middle;
+    const float turn = wrapped(ticks[at].angle_rad[bus] - ticks[at - 1].angle_rad[bus]);
+    if (span < 150ms && !std::isnan(turn)) rates.push_back(static_cast<float>(turn / to_seconds(span)));
+  }
+  if (2 * rates.size() < ticks.size()) return no_value;
+  return equipment.network.nominal_hz + median(std::move(rates)) / (2 * std::numbers::pi);
+}
+
+float most_forgeable_pu(Ticks ticks, BranchIndex branch) {
+  float most = NAN;
+  for (const Tick& tick : ticks) {
+    if (!tick.has(branch, branch_flag::not_signed)) most = std::fmax(most, tick.forgeable_pu(branch));
+  }
+  return most;
+}
+
+Evidence weigh_evidence(bool is_confirmed, const Equipment& equipment, Ticks ticks,
+                        std::vector<BusIndex> buses) {
+  if (is_confirmed) return Evidence::confirmed;
+  const auto is_disputed = [&](BusIndex bus) {
+    return std::ranges::all_of(
+        ticks, [&](const Tick& tick) { return (tick.bus_flags[bus] & bus_flag::disputed) != 0; });
+  };
+  return !ticks.empty() && std::ranges::any_of(equipment.around(std::move(buses), 1), is_disputed)
+             ? Evidence::contradicted
+             : Evidence::unconfirmed;
+}
+
+}  // namespace meridian::analytics

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "analytics/tick.hpp"
+
+namespace meridian::analytics {
+
+using Ticks = std::span<const Tick>;
+using Series = std::vector<float>;  // A value for each of some ticks, or NaN.
+
+// The last ticks, in the rows of the newest model. A tick with no estimate is left out.
+class History {
+ public:
+  static constexpr Slot ticks_max = 384;  // Two and a half cycles of 0.1 Hz.
+  // Older ticks keep only what an oscillation needs: voltages, branch flags and the from ends' power.
+  static constexpr Slot whole_ticks_max = 48;
+
+  [[nodiscard]] const Equipment& equipment() const { return *equipment_; }
+  // Each bus and branch keeps its past, by its number or name.
+  void adopt(EquipmentPtr next);
+  void add(Tick tick);
+
+  [[nodiscard]] const Tick& newest() const { return ticks_.back(); }
+  // Those from `oldest` to `youngest` ticks before the newest, both included.
+  [[nodiscard]] Ticks aged(Slot oldest, Slot youngest = 0) const;
+
+ private:
+  EquipmentPtr equipment_;
+  std::vector<Tick> ticks_;
+};
+
+Series series_of(Ticks ticks, const auto& value_in) {
+  Series series;
+  series.reserve(ticks.size());
+  for (const Tick& tick : ticks) series.push_back(value_in(tick));
+  return series;
+}
+
+// It passes over NaN, and gives that if nothing is left.
+float median(Series values);
+// NaN for a row that most of the ticks lack.
+Column mean_of(Ticks ticks, Column Tick::* column);
+
+inline float wrapped(float angle_rad) {
+  constexpr float turn = 2 * std::numbers::pi_v<float>;
+  return angle_rad - turn * std::rint(angle_rad / turn);
+}
+
+// A bus's frequency over these ticks, from how its angle turns. NaN unless it is seen in most of them.
+double frequency_hz(const Equipment& equipment, Ticks ticks, BusIndex bus);
+
+// Of the ticks in which a signed current on the branch was used. NaN if there are none.
+float most_forgeable_pu(Ticks ticks, BranchIndex branch);
+
+// Unless signed data confirms an event, it contradicts one near readings that it has disputed all this while.
+Evidence weigh_evidence(bool is_confirmed, const Equipment& equipment, Ticks ticks,
+                        std::vector<BusIndex> buses);
+
+}  // namespace meridian::analytics

@@ -1,0 +1,234 @@
+#include "analytics/islands.hpp"
+
+#include <map>
+
+#include "grid/disjoint_sets.hpp"
+
+namespace meridian::analytics {
+namespace {
+
+constexpr Slot drift_ticks = History::whole_ticks_max - 1;
+constexpr double slipping_rad = to_radians(70);   // No branch in service has its ends so far apart.
+constexpr double drift_gap_rad = to_radians(90);  // Nor do buses swing so far with none in between.
+constexpr float live_pu = 0.5F;
+constexpr Duration island_lasts_least = 120ms;
+constexpr Duration rejoined_after = 10s;  // An island's frequency may pass through the grid's.
+
+struct Part {
+  std::vector<BusIndex> buses, live;
+  bool has_generator = false;
+};
+
+// The grid's parts at the newest tick.
+class Partition {
+ public:
+  explicit Partition(const History& history)
+      : history_(history),
+        equipment_(history.equipment()),
+        now_(history.newest()),
+        grids_(grid::find_islands(equipment_.network)),
+        drift_rad_(equipment_.bus_count()) {
+    const Ticks ticks = history.aged(drift_ticks);
+    for (std::size_t at = 1; at < ticks.size(); ++at) {
+      // Over a longer gap, some buses of one grid could have turned just under half a turn, and others just
+      // over.
+      if (ticks[at].index - ticks[at - 1].index > 2) continue;
+      for (std::size_t bus = 0; bus < drift_rad_.size(); ++bus)
+        drift_rad_[bus] += ticks[at].vm_pu[bus] > live_pu
+                               ? wrapped(ticks[at].angle_rad[bus] - ticks[at - 1].angle_rad[bus])
+                               : NAN;
+    }
+  }
+
+  [[nodiscard]] std::vector<Event> islands() const {
+    const std::vector<std::int32_t> flocks = flocks_by_drift();
+    grid::DisjointSets sets(equipment_.bus_count());
+    bool is_any_cut = false;
+    for (BranchIndex index = 0; index < equipment_.branch_count(); ++index) {
+      const grid::Branch& branch = equipment_.network.branches[index];
+      const bool is_cut = (now_.state_of(index) & ~branch_flag::closed) != 0 || is_slipping(index) ||
+                          flocks[branch.from] != flocks[branch.to];
+      is_any_cut |= is_cut && branch.in_service;
+      if (!is_cut) sets.join(branch.from, branch.to);
+    }
+    if (!is_any_cut) return {};
+    const std::vector<std::int32_t> labels = sets.labels();
+    std::vector<Part> parts(std::ranges::max(labels) + 1);
+    for (BusIndex bus = 0; bus < equipment_.bus_count(); ++bus) {
+      Part& part = parts[labels[bus]];
+      part.buses.push_back(bus);
+      if (is_live(bus)) part.live.push_back(bus);
+      part.has_generator |= equipment_.has_generator[bus];
+    }
+    std::ranges::stable_sort(parts, std::greater(), [](const Part& part) { return part.buses.size(); });
+    std::map<std::int32_t, const Part*> mainlands;
+    std::vector<Event> islands;
+    for (const Part& part : parts) {
+      const auto [mainland, is_first] = mainlands.try_emplace(grids_[part.buses.front()], &part);
+      if (is_first || part.live.size() < 2 || !part.has_generator) continue;
+      if (std::optional<Event> island = judge(part, *mainland->second, labels, flocks))
+        islands.push_back(std::move(*island));
+    }
+    return islands;
+  }
+
+ private:
+  [[nodiscard]] bool is_live(BusIndex bus) const { return now_.vm_pu[bus] > live_pu; }
+
+  [[nodiscard]] bool is_slipping(BranchIndex index) const {
+    const grid::Branch& branch = equipment_.network.branches[index];
+    const float apart =
+        now_.angle_rad[branch.from] - now_.angle_rad[branch.to] - static_cast<float>(branch.shift_rad);
+    return std::abs(wrapped(apart)) > slipping_rad && is_live(branch.from) && is_live(branch.to) &&
+           now_.has(index, branch_flag::unread);
+  }
+
+  // By bus: a number that those share whose angles have turned together. It finds an island whose border no
+  // station sees. A bus whose drift isn't known goes with the nearest one's.
+  [[nodiscard]] std::vector<std::int32_t> flocks_by_drift() const {
+    std::vector<std::int32_t> flocks(drift_rad_.size(), -1);
+    std::vector<BusIndex> known;
+    float least = INFINITY, most = -INFINITY;
+    for (BusIndex bus = 0; bus < std::ssize(drift_rad_); ++bus) {
+      if (std::isnan(drift_rad_[bus])) continue;
+      known.push_back(bus);
+      least = std::min(least, drift_rad_[bus]);
+      most = std::max(most, drift_rad_[bus]);
+    }
+    if (most - least < drift_gap_rad) return flocks;
+    std::ranges::stable_sort(known, {}, [&](BusIndex bus) { return drift_rad_[bus]; });
+    flocks[known.front()] = 0;
+    for (std::size_t at = 1; at < known.size(); ++at)
+      flocks[known[at]] =
+          flocks[known[at - 1]] + (drift_rad_[known[at]] - drift_rad_[known[at - 1]] > drift_gap_rad ? 1 : 0);
+    for (std::size_t next = 0; next < known.size(); ++next) {
+      for (const grid::BranchEnd& end : equipment_.topology.ends_at(known[next])) {
+        if (flocks[end.far_bus] >= 0 || now_.state_of(end.branch) == branch_flag::open ||
+            is_slipping(end.branch))
+          continue;
+        flocks[end.far_bus] = flocks[known[next]];
+        known.push_back(end.far_bus);
+      }
+    }
+    return flocks;
+  }
+
+  [[nodiscard]] double frequency_of(const Part& part) const {
+    const double nominal_hz = equipment_.network.nominal_hz;
+    Series offsets_hz;
+    for (std::size_t at = 0; at < part.live.size(); at += 1 + part.live.size() / 100)
+      offsets_hz.push_back(
+          static_cast<float>(frequency_hz(equipment_, history_.aged(3), part.live[at]) - nominal_hz));
+    return nominal_hz + median(offsets_hz);
+  }
+
+  [[nodiscard]] float anchored_drift_of(const Part& part) const {
+    Series drifts;
+    for (const BusIndex bus : part.live) {
+      if (std::ranges::all_of(history_.aged(drift_ticks),
+                              [&](const Tick& tick) { return std::isfinite(tick.bound_pu[bus]); }))
+        drifts.push_back(drift_rad_[bus]);
+    }
+    return median(drifts);
+  }
+
+  // Doubted branches alone don't make an island: they must all be open, or it must have its own frequency.
+  [[nodiscard]] std::optional<Event> judge(const Part& part, const Part& mainland,
+                                           const std::vector<std::int32_t>& labels,
+                                           const std::vector<std::int32_t>& flocks) const {
+    bool are_all_open = true, are_all_signed = true, is_any_parted = false;
+    Instant began = now_.first;
+    for (const BusIndex bus : part.buses) {
+      for (const grid::BranchEnd& end : equipment_.topology.ends_at(bus)) {
+        if (labels[end.far_bus] == labels[bus] || !equipment_.network.branches[end.branch].in_service)
+          continue;
+        const bool is_open = now_.state_of(end.branch) == branch_flag::open;
+        are_all_open &= is_open;
+        are_all_signed &= now_.has(end.branch, branch_flag::signed_open);
+        is_any_parted |= is_open || is_slipping(end.branch) || flocks[bus] != flocks[end.far_bus];
+        const Ticks ticks = history_.aged(drift_ticks);
+        const auto closed = std::find_if(ticks.rbegin(), ticks.rend(), [&](const Tick& tick) {
+          return tick.state_of(end.branch) == branch_flag::closed;
+        });
+        if (closed != ticks.rend() && closed != ticks.rbegin()) began = std::min(began, closed.base()->first);
+      }
+    }
+    const double hz = frequency_of(part);
+    const double slip_hz = std::abs(hz - frequency_of(mainland));
+    if (std::isnan(hz) || !(are_all_open || (is_any_parted && slip_hz > 0.05))) return std::nullopt;
+    const bool is_confirmed = (are_all_open && are_all_signed && slip_hz > 0.02) ||
+                              std::abs(anchored_drift_of(part) - anchored_drift_of(mainland)) > drift_gap_rad;
+    return Event{.kind = Kind::island,
+                 .began = began,
+                 .severity = Severity::alarm,
+                 .evidence = weigh_evidence(is_confirmed, equipment_, history_.aged(2), part.live),
+                 .bus = equipment_.number_of(std::ranges::max(
+                     part.buses, {}, [&](BusIndex bus) { return equipment_.capacity_pu[bus]; })),
+                 .hz = hz,
+                 .buses = equipment_.numbers_of(part.buses)};
+  }
+
+  const History& history_;
+  const Equipment& equipment_;
+  const Tick& now_;
+  std::vector<std::int32_t> grids_;  // As the model has them.
+  Column drift_rad_;                 // How far each bus's angle has turned of late.
+};
+
+bool is_mostly_dark(const History& history, const std::vector<BusNumber>& numbers) {
+  const Tick& now = history.newest();
+  return std::ranges::count_if(numbers, [&](BusNumber number) {
+           const BusIndex bus = history.equipment().topology.find_bus(number);
+           return bus < 0 || !std::isnan(now.vm_pu[bus]) || (now.bus_flags[bus] & bus_flag::dead) != 0;
+         }) < 2;
+}
+
+}  // namespace
+
+void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
+  const Instant now = history.newest().first;
+  const bool follows_a_gap = now - std::exchange(looked_at_, now) > 1s;
+  for (Event& found : Partition(history).islands()) {
+    auto known = std::ranges::find_if(watched_, [&](const Watched& one) {
+      return std::ranges::any_of(
+          found.buses, [&](BusNumber bus) { return std::ranges::binary_search(one.event.buses, bus); });
+    });
+    if (known == watched_.end()) known = watched_.insert(known, {found, now});
+    if (std::exchange(known->last_seen, now) == now) continue;  // A smaller piece of it.
+    Event& event = known->event;
+    const bool is_news = event.buses != found.buses || std::abs(event.hz - found.hz) > 0.02 ||
+                         (event.evidence != Evidence::confirmed && event.evidence != found.evidence);
+    if (event.id.empty() ? now - known->first_seen < island_lasts_least
+                         : !is_news || now - event.updated < 1s)
+      continue;
+    event.buses = std::move(found.buses);
+    event.hz = found.hz;
+    if (event.evidence != Evidence::confirmed) event.evidence = found.evidence;
+    event.text = fmt::format("{} buses around bus {} are an island, at {:.2f} Hz.", event.buses.size(),
+                             *event.bus, event.hz);
+    bulletin.tell(event);
+  }
+  std::erase_if(watched_, [&](const Watched& one) { return one.event.id.empty() && one.last_seen != now; });
+  for (auto& [event, first_seen, last_seen] : watched_) {
+    const Input input = is_mostly_dark(history, event.buses) ? Input::dark : Input::good;
+    if (input == Input::dark || follows_a_gap) last_seen = now;
+    if (now - last_seen > rejoined_after) event.ended = last_seen;
+    if ((std::exchange(event.input, input) != input || event.ended) && !event.id.empty())
+      bulletin.tell(event);
+  }
+  std::erase_if(watched_, [](const Watched& one) { return one.event.ended.has_value(); });
+}
+
+void IslandDetector::adopt(const Event& event) {
+  const auto own =
+      std::ranges::find_if(watched_, [&](const Watched& one) { return is_same(one.event, event); });
+  if (own == watched_.end()) {
+    if (!event.ended) watched_.push_back({event, event.began, std::max(event.updated, looked_at_)});
+  } else if (event.ended) {
+    watched_.erase(own);
+  } else {
+    own->event = event;
+  }
+}
+
+}  // namespace meridian::analytics

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "analytics/history.hpp"
+
+namespace meridian::analytics {
+
+// Finds groups of live buses that have parted from a grid which the model has in one piece.
+class IslandDetector {
+ public:
+  void on_tick(const History& history, Bulletin& bulletin);
+  void adopt(const Event& event);  // As Detectors::adopt.
+
+ private:
+  struct Watched {
+    Event event;  // It has no id until it has lasted a moment.
+    Instant first_seen, last_seen;
+  };
+
+  Instant looked_at_;
+  std::vector<Watched> watched_;
+};
+
+}  // namespace meridian::analytics

@@ -1,0 +1,216 @@
+#include "analytics/limits.hpp"
+
+#include <list>
+
+namespace meridian::analytics {
+namespace {
+
+constexpr Duration joining_span = 5s;
+constexpr Duration blind_after = 5s;
+constexpr Slot all_buses_every_ticks = 3;
+
+grid::Range range_at(const Limit& limit, const grid::Network& network, BusIndex bus) {
+  if (!limit.is_default) return {limit.low, limit.high};
+  if (limit.quantity == Quantity::frequency)
+    return {network.nominal_hz + limit.low, network.nominal_hz + limit.high};
+  const double usual_pu = std::sqrt(std::norm(network.buses[bus].voltage_pu));
+  return {std::min(limit.low, usual_pu - 0.05), std::max(limit.high, usual_pu + 0.05)};
+}
+
+}  // namespace
+
+void LimitWatch::on_tick(const History& history, Bulletin& bulletin) {
+  const Equipment& equipment = history.equipment();
+  const Instant now = history.newest().first;
+  if (limit_.terms.empty()) {
+    if (tick_of(looked_at_) / all_buses_every_ticks == tick_of(now) / all_buses_every_ticks) return;
+    for (BusIndex bus = 0; bus < equipment.bus_count(); ++bus) {
+      if (equipment.network.buses[bus].is_star() || exempt_.contains(equipment.number_of(bus))) continue;
+      look_at(history, equipment.number_of(bus), read_gauge(history, limit_.quantity, bus),
+              range_at(limit_, equipment.network, bus));
+    }
+    std::erase_if(breaches_, [&](const auto& entry) { return equipment.topology.find_bus(entry.first) < 0; });
+  } else {
+    const Gauge gauge = read_gauge(history, limit_);
+    look_at(history, limit_.terms.front().bus, gauge, {limit_.low, limit_.high});
+    // An adopted event may be of another limit that had this name.
+    std::erase_if(breaches_, [&](const auto& entry) { return entry.first != limit_.terms.front().bus; });
+    report_blindness(open_.empty() ? gauge.input() : Input::good, now, bulletin);
+  }
+  looked_at_ = now;
+  raise(now);
+  for (Event& event : open_) revise(history, event, bulletin);
+  std::erase_if(open_, [](const Event& event) { return event.ended.has_value(); });
+}
+
+void LimitWatch::look_at(const History& history, BusNumber number, const Gauge& gauge, grid::Range range) {
+  const Instant now = history.newest().first;
+  const double excess = std::max(gauge.value - range.most, range.least - gauge.value);
+  const auto found = excess > 0 ? breaches_.try_emplace(number, Breach{now}).first : breaches_.find(number);
+  if (found == breaches_.end()) return;
+  Breach& breach = found->second;
+  breach.gauge = gauge;
+  breach.excess = excess;
+  if (!breach.is_raised) {
+    // Noise around the limit doesn't start the delay afresh, and nor does a short gap.
+    if (excess < -limit_.deadband || (!(excess > 0) && now - breach.began > limit_.delay + 1s))
+      breaches_.erase(found);
+  } else if (gauge.input() != Input::good || excess > -limit_.deadband) {
+    breach.back_since.reset();
+  } else if (breach.back_since = breach.back_since.value_or(now); now - *breach.back_since >= limit_.delay) {
+    breaches_.erase(found);
+  }
+}
+
+void LimitWatch::raise(Instant now) {
+  for (auto& [number, breach] : breaches_) {
+    if (breach.is_raised || !(breach.excess > 0) || now - breach.began < limit_.delay) continue;
+    breach.is_raised = true;
+    if (open_.empty() || breach.began - open_.back().began > joining_span)
+      open_.push_back(new_event(breach.began));
+    breach.began = open_.back().began;  // Which is how its event knows it.
+    std::vector<BusNumber>& buses = open_.back().buses;
+    if (const auto place = std::ranges::lower_bound(buses, number); place == buses.end() || *place != number)
+      buses.insert(place, number);
+  }
+}
+
+void LimitWatch::revise(const History& history, Event& event, Bulletin& bulletin) const {
+  const Instant now = history.newest().first;
+  const std::pair<const BusNumber, Breach>* worst = nullptr;
+  Input input = Input::dark;
+  bool is_confirmed = false;
+  for (const auto& entry : breaches_) {
+    const Breach& breach = entry.second;
+    if (!breach.is_raised || breach.began != event.began) continue;
+    if (worst == nullptr || breach.excess > worst->second.excess || std::isnan(worst->second.excess))
+      worst = &entry;
+    input = std::min(input, breach.gauge.input());
+    is_confirmed |= breach.excess > breach.gauge.forgeable;
+  }
+  if (worst == nullptr) {
+    event.ended = now;
+    return bulletin.tell(event);
+  }
+  const bool is_new = event.id.empty();
+  if (!is_new && now - event.updated < 1s) return;
+  const auto& [number, breach] = *worst;
+  const Equipment& equipment = history.equipment();
+  const BusIndex bus = equipment.topology.find_bus(number);
+  bool is_news = std::exchange(event.input, input) != input;
+  if (breach.excess > 0) {
+    const grid::Range range = range_at(limit_, equipment.network, bus);
+    const bool is_high = breach.gauge.value > range.most;
+    if (is_new || (breach.gauge.value - event.value) * (is_high ? 1 : -1) > limit_.deadband) {
+      event.bus = number;
+      event.value = breach.gauge.value;
+      if (limit_.quantity == Quantity::flow) event.mw = event.value;
+      if (limit_.quantity == Quantity::frequency) event.hz = event.value;
+      const int decimals = limit_.quantity == Quantity::flow || limit_.quantity == Quantity::angle ? 1 : 3;
+      event.text = fmt::format("{} reached {:.{}f} {}, {} its limit of {:g}.", subject(number), event.value,
+                               decimals, unit_of(limit_.quantity), is_high ? "over" : "under",
+                               is_high ? range.most : range.least);
+      is_news = true;
+    }
+    if (is_new || (is_confirmed && event.evidence != Evidence::confirmed)) {
+      event.evidence = weigh_evidence(is_confirmed, equipment, history.aged(3), {bus});
+      is_news = true;
+    }
+  }
+  const bool may_have_grown = event.buses.size() > 1 && event.updated - event.raised <= joining_span + 1s;
+  if (is_news || may_have_grown) bulletin.tell(event);
+}
+
+void LimitWatch::report_blindness(Input input, Instant now, Bulletin& bulletin) {
+  if (input == Input::good) {
+    if (blindness_ && !blindness_->id.empty()) {
+      blindness_->ended = now;
+      bulletin.tell(*blindness_);
+    }
+    return blindness_.reset();
+  }
+  if (!blindness_) blindness_ = new_event(now);
+  Event& event = *blindness_;
+  if (now - std::max(event.began, event.updated) < blind_after || event.input == input) return;
+  event.input = input;
+  event.severity = Severity::info;
+  event.bus = limit_.terms.front().bus;
+  event.text = fmt::format("{} {}, so its limit can't be relied on.", subject(*event.bus),
+                           input == Input::dark ? "has no value" : "is contested");
+  bulletin.tell(event);
+}
+
+void LimitWatch::end_all(Instant now, Bulletin& bulletin) {
+  report_blindness(Input::good, now, bulletin);
+  for (Event& event : open_) {
+    event.ended = now;
+    event.text += " The limit was then changed.";
+    bulletin.tell(event);
+  }
+}
+
+void LimitWatch::adopt(const Event& event) {
+  if (event.buses.empty()) {
+    if (!event.ended) blindness_ = event;
+    if (event.ended && blindness_ && is_same(*blindness_, event)) blindness_.reset();
+    return;
+  }
+  const auto own = std::ranges::find_if(open_, [&](const Event& one) { return is_same(one, event); });
+  if (own != open_.end()) {
+    // A bus that is still outside, and isn't in an event that goes on, raises a new one.
+    std::erase_if(breaches_, [&](const auto& entry) {
+      return entry.second.began == own->began &&
+             (event.ended || !std::ranges::binary_search(event.buses, entry.first));
+    });
+    open_.erase(own);
+  }
+  if (event.ended) return;
+  open_.insert(std::ranges::upper_bound(open_, event.began, {}, &Event::began), event);
+  for (const BusNumber bus : event.buses) {
+    Breach& breach = breaches_[bus];
+    if (breach.is_raised && std::ranges::count(open_, breach.began, &Event::began) > 0) continue;
+    breach.began = event.began;
+    breach.is_raised = true;
+  }
+}
+
+Event LimitWatch::new_event(Instant began) const {
+  Event event{.kind = Kind::limit, .began = began, .severity = limit_.severity, .limit = limit_.name};
+  if (limit_.quantity == Quantity::flow && limit_.terms.size() == 1) {
+    const Term& term = limit_.terms.front();
+    event.branch =
+        fmt::format("{}-{}{}{}", term.bus, term.to_bus, term.circuit.empty() ? "" : "/", term.circuit);
+  }
+  return event;
+}
+
+std::string LimitWatch::subject(BusNumber bus) const {
+  if (limit_.terms.size() > 1) return fmt::format("The flow through {}", limit_.name);
+  if (limit_.quantity == Quantity::angle || limit_.quantity == Quantity::flow)
+    return fmt::format("The {} from bus {} to bus {}", to_string(limit_.quantity), bus,
+                       limit_.terms.front().to_bus);
+  return fmt::format(
+      "The {} at bus {}",
+      limit_.quantity == Quantity::rocof ? "frequency's rate of change" : to_string(limit_.quantity), bus);
+}
+
+void fit_watches(std::vector<LimitWatch>& watches, const AlarmTable& table, Instant now, Bulletin& bulletin) {
+  std::map<Quantity, std::set<BusNumber>> named;
+  for (const Limit& limit : table.limits) {
+    if (!limit.terms.empty()) named[limit.quantity].insert(limit.terms.front().bus);
+  }
+  std::list old(std::make_move_iterator(watches.begin()), std::make_move_iterator(watches.end()));
+  watches.clear();
+  for (const Limit& limit : table.limits) {
+    LimitWatch& watch =
+        watches.emplace_back(limit, limit.terms.empty() ? named[limit.quantity] : std::set<BusNumber>{});
+    const auto same =
+        std::ranges::find_if(old, [&](const LimitWatch& other) { return other.watches_as(watch); });
+    if (same == old.end()) continue;
+    watch = std::move(*same);
+    old.erase(same);
+  }
+  for (LimitWatch& watch : old) watch.end_all(now, bulletin);
+}
+
+}  // namespace meridian::analytics

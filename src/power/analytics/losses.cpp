@@ -1,0 +1,195 @@
+#include "analytics/losses.hpp"
+
+namespace meridian::analytics {
+namespace {
+
+constexpr Duration nadir_within = 30s;
+constexpr Duration same_instant = 600ms;
+constexpr double alarming_loss_mw = 300;
+constexpr std::size_t candidates_max = 200;  // In one tick, largest first.
+constexpr float injection_wander = 0.1F;
+
+struct InjectionStep {
+  std::vector<BusIndex> place;
+  Step step;
+};
+
+// Largest first.
+std::vector<InjectionStep> injection_steps(const FlowChanges& changes, double least_pu) {
+  const Places& places = changes.places();
+  std::vector<BusIndex> candidates;
+  for (BusIndex bus = 0; bus < changes.equipment().bus_count(); ++bus) {
+    if (places.of(bus) == bus && std::abs(changes.of_place(bus)) > 0.7 * least_pu) candidates.push_back(bus);
+  }
+  std::ranges::stable_sort(candidates, std::greater(),
+                           [&](BusIndex place) { return std::abs(changes.of_place(place)); });
+  candidates.resize(std::min(candidates.size(), candidates_max));
+  std::vector<InjectionStep> steps;
+  for (const BusIndex place : candidates) {
+    std::vector<BusIndex> buses = places.buses_of(place);
+    const auto step = find_step(changes.window(), flow_into(places.ends_leaving(buses), changes.window().all),
+                                injection_wander);
+    if (step && std::abs(step->size) >= least_pu) steps.push_back({std::move(buses), *step});
+  }
+  return steps;
+}
+
+// The flow of the branches that have opened elsewhere, which machines must make up for.
+float interrupted_pu(const FlowChanges& changes, BusIndex place) {
+  float sum = 0;
+  for (BranchIndex index = 0; index < changes.equipment().branch_count(); ++index) {
+    const grid::Branch& branch = changes.equipment().network.branches[index];
+    if (changes.has_opened(index) && changes.places().of(branch.from) != place &&
+        changes.places().of(branch.to) != place)
+      sum += std::fmax(std::abs(changes.at({index})), 0.0F);
+  }
+  return sum;
+}
+
+// How much less the place's own loads draw. For the first second they are taken to follow the square of the
+// voltage. One with no value is taken to sag as the bus that sags most.
+double load_relief_pu(const FlowChanges& changes, const std::vector<BusIndex>& place) {
+  double relief_pu = 0, dark_pu = 0, sag_most = 0;
+  for (const BusIndex bus : place) {
+    const auto vm_in = [&](Ticks ticks) {
+      return median(series_of(ticks, [&](const Tick& tick) { return tick.vm_pu[bus]; }));
+    };
+    const double before_pu = vm_in(changes.window().before),
+                 sag = 1 - std::pow(vm_in(changes.window().after) / before_pu, 2);
+    const double load_pu =
+        std::isnan(before_pu) ? 0 : std::max(changes.equipment().network.buses[bus].load_pu.real(), 0.0);
+    std::isnan(sag) ? dark_pu += load_pu : relief_pu += load_pu * sag;
+    sag_most = std::fmax(sag_most, sag);
+  }
+  return relief_pu + dark_pu * sag_most;
+}
+
+struct Loss {
+  BusIndex bus = 0;
+  double size_pu = 0;
+};
+
+// The bus of the place whose generation or load fits the step best, if any can have lost so much.
+std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep& found) {
+  const Equipment& equipment = changes.equipment();
+  const StepWindow& window = changes.window();
+  const bool is_generation = found.step.size < 0;
+  // A machine gives or takes a little at any switching nearby, and much if it is left in an island.
+  const double share_least =
+      interrupted_pu(changes, found.place.front()) > std::abs(found.step.size) / 2 ? 0.85 : 0.15;
+  const double size_pu = std::abs(found.step.size) +
+                         (is_generation ? 1 : -1) * std::max(load_relief_pu(changes, found.place), 0.0);
+  std::optional<Loss> best;
+  double misfit_least = INFINITY;
+  for (const BusIndex bus : found.place) {
+    const double listed_pu = equipment.network.buses[bus].load_pu.real(), load_pu = std::max(listed_pu, 0.0);
+    if (is_generation ? !equipment.has_generator[bus] && listed_pu >= 0 : listed_pu <= 0) continue;
+    const float injected_pu = median(flow_into(equipment.topology.ends_at(bus), window.before));
+    const bool was_seen = !std::isnan(injected_pu);
+    const double made_pu =
+        was_seen ? injected_pu + load_pu : equipment.capacity_pu[bus] + load_pu - listed_pu;
+    const double used_pu = was_seen && !equipment.has_generator[bus] ? -injected_pu : load_pu;
+    const double share = size_pu / (is_generation ? made_pu : used_pu);
+    if (size_pu < std::abs(found.step.size) / 2 || !(share > share_least && share < 2)) continue;
+    // An estimate can't tell an idle spur from an open one, so a bus that lost all it had may go dark.
+    const double misfit = std::abs(std::log(share)) - (was_seen ? 1 : 0);
+    if (misfit < std::exchange(misfit_least, std::min(misfit, misfit_least))) best = {bus, size_pu};
+  }
+  return best;
+}
+
+// When a branch with no meter opens, the flow that the model still gives it seems to be made at one end and
+// used at the other.
+bool is_mirrored(const FlowChanges& changes, const InjectionStep& found) {
+  return std::ranges::any_of(changes.places().ends_leaving(found.place), [&](const grid::BranchEnd& end) {
+    return !changes.is_read(end.branch) && !changes.has_opened(end.branch) &&
+           changes.of_place(end.far_bus) / found.step.size < -0.8F;
+  });
+}
+
+FlowChanges::Witnesses witnesses_of_loss(const FlowChanges& changes, const InjectionStep& found) {
+  const float size_pu = std::abs(found.step.size);
+  FlowChanges::Witnesses witnesses = changes.witnesses(found.place, *found.step.onset, 0.05F * size_pu);
+  for (const grid::BranchEnd& end : changes.places().ends_leaving(found.place)) {
+    if (!changes.has_opened(end.branch) || !(changes.at(end) / found.step.size > 0.3F)) continue;
+    witnesses.any = true;
+    witnesses.any_signed |= changes.window().after.back().has(end.branch, branch_flag::signed_open);
+  }
+  return witnesses;
+}
+
+void describe_loss(Event& event) {
+  const bool is_generation = event.kind == Kind::generation_loss;
+  event.text =
+      fmt::format("{:.0f} MW of {} was lost {} bus {}.", event.mw, is_generation ? "generation" : "load",
+                  event.buses.size() > 2 ? "at or near" : "at", *event.bus);
+  if (!std::isnan(event.hz))
+    event.text +=
+        fmt::format(" The {} frequency was {:.3f} Hz.", is_generation ? "lowest" : "highest", event.hz);
+}
+
+}  // namespace
+
+void LossDetector::search(const FlowChanges& changes, double least_mw, Bulletin& bulletin) {
+  const Equipment& equipment = changes.equipment();
+  const double base_mva = equipment.network.base_mva;
+  const std::vector<InjectionStep> steps = injection_steps(changes, least_mw / base_mva);
+  for (const InjectionStep& found : steps) {
+    if (found.step.onset->index > changes.window().middle || is_mirrored(changes, found)) continue;
+    const Instant began = found.step.onset->first;
+    const Kind kind = found.step.size < 0 ? Kind::generation_loss : Kind::load_loss;
+    const std::vector<BusNumber> buses = equipment.numbers_of(found.place);
+    // The other machines take up a loss at once, each by a smaller step the other way.
+    const bool is_answer = std::ranges::any_of(steps, [&](const InjectionStep& other) {
+      return other.step.size / found.step.size < -1 && abs(other.step.onset->first - began) < same_instant;
+    });
+    const bool is_told = std::ranges::any_of(open_, [&](const Event& told) {
+      return abs(told.began - began) < same_instant &&
+             (told.kind == kind ? std::ranges::find_first_of(buses, told.buses) != buses.end()
+                                : told.mw > std::abs(found.step.size) * base_mva);
+    });
+    if (is_answer || is_told) continue;
+    const std::optional<Loss> loss = locate_loss(changes, found);
+    const FlowChanges::Witnesses witnesses = witnesses_of_loss(changes, found);
+    if (!loss || !witnesses.any) continue;
+    const double mw = loss->size_pu * base_mva;
+    Event& event = open_.emplace_back(Event{
+        .kind = kind,
+        .began = began,
+        .severity = mw >= alarming_loss_mw ? Severity::alarm : Severity::warning,
+        .evidence = weigh_evidence(witnesses.any_signed, equipment, changes.window().after, {loss->bus}),
+        .bus = equipment.number_of(loss->bus),
+        .mw = mw,
+        .buses = buses});
+    describe_loss(event);
+    bulletin.tell(event);
+  }
+}
+
+void LossDetector::follow_frequency(const History& history, Bulletin& bulletin) {
+  const Equipment& equipment = history.equipment();
+  const Instant now = history.newest().first;
+  for (Event& event : open_) {
+    Series offsets_hz;
+    if (const BusIndex place = equipment.topology.find_bus(*event.bus); place >= 0) {
+      for (const BusIndex bus : equipment.around({place}, 6))
+        offsets_hz.push_back(
+            static_cast<float>(frequency_hz(equipment, history.aged(8), bus) - equipment.network.nominal_hz));
+    }
+    const double hz = equipment.network.nominal_hz + median(offsets_hz);
+    event.hz = event.kind == Kind::generation_loss ? std::fmin(event.hz, hz) : std::fmax(event.hz, hz);
+    if (now - event.began >= nadir_within) event.ended = now;
+    if (!event.ended && now - event.updated < 1s) continue;
+    const std::string told = event.text;
+    describe_loss(event);
+    if (event.ended || event.text != told) bulletin.tell(event);
+  }
+  std::erase_if(open_, [](const Event& event) { return event.ended.has_value(); });
+}
+
+void LossDetector::adopt(const Event& event) {
+  std::erase_if(open_, [&](const Event& own) { return is_same(own, event); });
+  if (!event.ended) open_.push_back(event);
+}
+
+}  // namespace meridian::analytics

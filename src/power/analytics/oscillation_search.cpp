@@ -1,0 +1,165 @@
+#include "analytics/oscillation_search.hpp"
+
+#include <numeric>
+
+#include "analytics/modes.hpp"
+
+namespace meridian::analytics {
+namespace {
+
+constexpr std::ptrdiff_t sample_count = History::ticks_max;
+constexpr double samples_per_second = tick_rate.per_second;
+constexpr double bin_hz = samples_per_second / sample_count;
+constexpr double lowest_hz = 0.097, highest_hz = 5.1;
+constexpr std::ptrdiff_t samples_least = 5L * tick_rate.per_second;
+constexpr std::size_t peaks_max = 4, signals_fitted = 5;
+
+// The flows that move enough to matter, on the grid of ticks. Gaps are bridged by straight lines.
+struct Flows {
+  Flows(const History& history, double amplitude_least_pu) : ticks(history.aged(sample_count - 1)) {
+    for (const Tick& tick : ticks)
+      places.push_back(static_cast<float>(
+          sample_count - 1 - to_seconds(ticks.back().middle - tick.middle) * samples_per_second));
+    first = std::max<std::ptrdiff_t>(0, std::lround(places.front()));
+    if (sample_count - first < samples_least || 2 * std::ssize(ticks) < sample_count - first) return;
+    const Ticks recent = ticks.last(ticks.size() / 3);
+    for (BranchIndex branch = 0; branch < history.equipment().branch_count(); ++branch) {
+      const auto is_unread = [&](const Tick& tick) { return tick.has(branch, branch_flag::unread); };
+      if (std::ranges::all_of(recent, is_unread)) continue;
+      for (const bool is_reactive : {false, true}) {
+        Samples samples = resampled(is_reactive ? &Tick::q_from_pu : &Tick::p_from_pu, branch);
+        if (samples.empty()) continue;
+        Samples level = samples;
+        detrend(std::span(level).subspan(first));
+        std::fill_n(level.begin(), first, 0.0F);
+        if (const auto [least, most] = std::ranges::minmax(level); most - least < 1.2 * amplitude_least_pu)
+          continue;
+        names.emplace_back(branch, is_reactive);
+        signals.push_back(std::move(samples));
+        levelled.push_back(std::move(level));
+      }
+    }
+  }
+
+  // Empty if a third of it is missing or unread.
+  [[nodiscard]] Samples resampled(Column Tick::* column, BranchIndex branch) const {
+    Samples samples(sample_count);
+    std::ptrdiff_t filled = 0;
+    std::size_t known = 0;
+    float last = NAN, last_place = -1;
+    for (std::size_t at = 0; at < ticks.size(); ++at) {
+      const float value = (ticks[at].*column)[branch];
+      if (std::isnan(value) || ticks[at].has(branch, branch_flag::unread)) continue;
+      const float slope = known++ == 0 ? 0 : (value - last) / (places[at] - last_place);
+      for (; filled < sample_count && static_cast<float>(filled) <= places[at] + 0.01F; ++filled)
+        samples[filled] = value + slope * (static_cast<float>(filled) - places[at]);
+      last = value;
+      last_place = places[at];
+    }
+    if (3 * known < 2 * ticks.size()) return {};
+    std::fill(samples.begin() + filled, samples.end(), last);
+    return samples;
+  }
+
+  Ticks ticks;
+  std::vector<float> places;  // Of each tick, among the samples.
+  std::ptrdiff_t first = 0;   // The history may be shorter than the samples.
+  std::vector<std::pair<BranchIndex, bool>> names;
+  std::vector<Samples> signals, levelled;
+};
+
+// The first sample from which the signal moves at this frequency. Against the mean of the samples half a
+// cycle before and after, a sinusoid doubles and a ramp vanishes.
+std::ptrdiff_t onset_in(const Samples& samples, std::ptrdiff_t first, double hz) {
+  const std::ptrdiff_t half = std::max(1L, std::lround(samples_per_second / hz / 2));
+  Samples motion(samples.size());
+  for (std::ptrdiff_t at = first; at < sample_count; ++at)
+    motion[at] = std::abs(samples[at] - 2 * samples[std::max(first, at - half)] +
+                          samples[std::max(first, at - 2 * half)]);
+  const float most = std::ranges::max(motion);
+  return std::ranges::find_if(motion, [&](float one) { return one >= 0.2F * most; }) - motion.begin();
+}
+
+// What a tick's mean leaves of a sinusoid.
+double gain_of_tick(double hz, int estimates) {
+  const double half_turn = std::numbers::pi * hz / samples_per_second;
+  return std::sin(half_turn) / (estimates * std::sin(half_turn / estimates));
+}
+
+std::optional<Oscillation> measure(const History& history, const Flows& flows,
+                                   std::span<const std::size_t> rows, double rough_hz) {
+  const std::ptrdiff_t onset = onset_in(flows.signals[rows.front()], flows.first, rough_hz);
+  // Whatever set it off has usually passed in a second.
+  const std::ptrdiff_t length = sample_count - onset - tick_rate.per_second;
+  const double span_s = static_cast<double>(length) / samples_per_second;
+  if (length < samples_least || (span_s * rough_hz < 5 && span_s < 20)) return std::nullopt;
+  std::vector<Samples> signals;
+  for (const std::size_t row : rows)
+    signals.emplace_back(flows.signals[row].end() - length, flows.signals[row].end());
+  ModeFit fit = fit_modes(signals, samples_per_second);
+  std::erase_if(fit.modes, [&](const Mode& mode) {
+    return std::abs(mode.hz - rough_hz) > std::max(bin_hz, 0.7 / span_s);
+  });
+  if (fit.modes.empty()) return std::nullopt;
+  const Mode mode = std::ranges::max(fit.modes, {}, &Mode::rms);
+  // Two waves that nearly cancel can each be larger than the signal.
+  const auto [least, most] = std::ranges::minmax(signals.front());
+  const double amplitude = std::max(mode.first_amplitude, mode.last_amplitude);
+  if (mode.hz < lowest_hz || mode.hz > highest_hz || mode.rms < 1.5 * fit.residual_rms ||
+      amplitude > most - least)
+    return std::nullopt;
+  const double gain = gain_of_tick(mode.hz, history.newest().estimates);
+  const auto [branch, is_reactive] = flows.names[rows.front()];
+  return Oscillation{branch,
+                     is_reactive,
+                     mode.hz,
+                     mode.damping,
+                     amplitude / gain,
+                     mode.last_amplitude / gain,
+                     history.aged(sample_count - 1 - onset).front().first,
+                     history.aged(length - 1)};
+}
+
+}  // namespace
+
+std::vector<Oscillation> find_oscillations(const History& history, double amplitude_least_pu) {
+  const Flows flows(history, amplitude_least_pu);
+  const std::vector<Samples> spectra = spectra_of(flows.levelled);
+  // By bin: the signals that peak there, well above their noise and the skirts of any step.
+  std::vector<std::vector<std::size_t>> peaks(static_cast<std::size_t>(highest_hz / bin_hz) + 2);
+  for (std::size_t row = 0; row < spectra.size(); ++row) {
+    const Samples& spectrum = spectra[row];
+    // The window leaves little of an oscillation that has only just begun.
+    float floor = std::max(static_cast<float>(amplitude_least_pu / 8),
+                           0.2F * *std::max_element(spectrum.begin() + 6, spectrum.end()));
+    bool knows_noise = false;
+    for (std::size_t bin = 2; bin < peaks.size(); ++bin) {
+      if (spectrum[bin] < floor || spectrum[bin] < spectrum[bin - 1] || spectrum[bin] <= spectrum[bin + 1])
+        continue;
+      if (!std::exchange(knows_noise, true)) floor = std::max(floor, 6 * median(spectrum));
+      if (spectrum[bin] >= floor) peaks[bin].push_back(row);
+    }
+  }
+  std::vector<std::size_t> bins;
+  for (std::size_t bin = 0; bin < peaks.size(); ++bin) {
+    std::ranges::stable_sort(peaks[bin], std::greater(), [&](std::size_t row) { return spectra[row][bin]; });
+    peaks[bin].resize(std::min(peaks[bin].size(), signals_fitted));
+    if (!peaks[bin].empty()) bins.push_back(bin);
+  }
+  std::ranges::stable_sort(bins, std::greater(),
+                           [&](std::size_t bin) { return spectra[peaks[bin].front()][bin]; });
+
+  std::vector<Oscillation> found;
+  std::vector<std::size_t> tried;
+  for (const std::size_t bin : bins) {
+    if (std::ranges::any_of(tried, [&](std::size_t other) { return other + 1 >= bin && bin + 1 >= other; }))
+      continue;
+    const auto one = measure(history, flows, peaks[bin], static_cast<double>(bin) * bin_hz);
+    if (one && one->amplitude_pu >= amplitude_least_pu) found.push_back(*one);
+    tried.push_back(bin);
+    if (tried.size() == peaks_max) break;
+  }
+  return found;
+}
+
+}  // namespace meridian::analytics

@@ -1,0 +1,100 @@
+#include "analytics/oscillations.hpp"
+
+#include "analytics/energy_flow.hpp"
+#include "analytics/oscillation_search.hpp"
+
+namespace meridian::analytics {
+namespace {
+
+constexpr double poor_damping = 0.05, alarming_damping = 0.03, driven_damping = 0.01;
+constexpr int looks_least = 3;
+constexpr Duration retold_every = 5s, gone_after = 5s;
+
+void describe_oscillation(const History& history, const Oscillation& found, Event& event) {
+  const Equipment& equipment = history.equipment();
+  Motion motion = trace_motion(equipment, found.ticks, found.hz, found.is_reactive);
+  const BusIndex seen_at = equipment.network.branches[found.branch].from;
+  event.severity =
+      std::max(event.severity, found.damping < alarming_damping ? Severity::alarm : Severity::warning);
+  if (event.evidence != Evidence::confirmed)
+    event.evidence = weigh_evidence(motion.is_confirmed, equipment, history.aged(15), {seen_at});
+  event.bus = motion.sources.empty() ? std::nullopt : std::optional(motion.sources.front().bus);
+  event.branch = equipment.name_of(found.branch);
+  event.buses = {equipment.number_of(seen_at)};
+  event.mw = 2 * found.amplitude_pu * equipment.network.base_mva;
+  event.sources = std::move(motion.sources);
+  event.shape = std::move(motion.shape);
+  event.hz = found.hz;
+  event.damping = found.damping;
+  event.text = fmt::format(
+      "An oscillation of {:.2f} Hz with {:.1f}% damping swings branch {} by {:.0f} {} peak to peak.",
+      event.hz, std::round(1000 * event.damping) / 10 + 0.0, event.branch, event.mw,
+      found.is_reactive ? "Mvar" : "MW");
+  if (event.bus && event.damping < driven_damping)
+    event.text += fmt::format(" Its likeliest source is at bus {}.", *event.bus);
+}
+
+}  // namespace
+
+void OscillationDetector::on_tick(const History& history, double least_mw, Bulletin& bulletin) {
+  const Slot second = history.newest().index / tick_rate.per_second;
+  if (std::exchange(looked_at_second_, second) == second) return;
+  const Equipment& equipment = history.equipment();
+  const Instant now = history.newest().first;
+  const double least_pu = least_mw / 2 / equipment.network.base_mva;
+
+  // One that has been told lasts until it is down to half the threshold, or has all but died away.
+  for (const Oscillation& found : find_oscillations(history, least_pu / 2)) {
+    auto known = std::ranges::find_if(watched_, [&](const Watched& one) {
+      return std::abs(one.hz - found.hz) < one_oscillation_within_hz;
+    });
+    if (known == watched_.end())
+      known = watched_.insert(known, {{.kind = Kind::oscillation, .began = found.began}});
+    if (known->last_seen == now) continue;
+    Event& event = known->event;
+    const bool agrees = std::abs(std::exchange(known->hz, found.hz) - found.hz) < 0.005;
+    const bool is_steady =
+        std::abs(std::exchange(known->damping, found.damping) - found.damping) < 0.005 && agrees;
+    const bool is_new = event.id.empty();
+    if (found.damping > poor_damping || (is_new && found.amplitude_pu < least_pu) ||
+        found.last_amplitude_pu < least_pu / 8)
+      continue;
+    known->looks = is_steady ? known->looks + 1 : 1;
+    known->last_seen = now;
+    // It is told as it was at its worst, so one that dies away keeps its size and its source.
+    const bool is_no_smaller = 2 * found.last_amplitude_pu * equipment.network.base_mva > 0.8 * event.mw;
+    if (known->looks < looks_least || !(is_new || (is_no_smaller && now - event.updated >= retold_every)))
+      continue;
+    describe_oscillation(history, found, event);
+    bulletin.tell(event);
+  }
+
+  std::erase_if(watched_, [&](const Watched& one) { return one.event.id.empty() && one.last_seen != now; });
+  for (Watched& one : watched_) {
+    if (one.event.id.empty()) continue;
+    const BusIndex bus = equipment.topology.find_bus(one.event.buses.front());
+    const bool is_dark = bus >= 0 && std::ranges::all_of(history.aged(15), [&](const Tick& tick) {
+                           return std::isnan(tick.vm_pu[bus]) && (tick.bus_flags[bus] & bus_flag::dead) == 0;
+                         });
+    // After a start or a gap it takes a while to find one again.
+    if (is_dark || history.aged(History::ticks_max).size() < History::ticks_max / 2 ||
+        history.aged(History::ticks_max, History::ticks_max * 3 / 4).empty())
+      one.last_seen = now;
+    if (now - one.last_seen > gone_after) one.event.ended = one.last_seen;
+    const Input input = is_dark ? Input::dark : Input::good;
+    if (std::exchange(one.event.input, input) != input || one.event.ended) bulletin.tell(one.event);
+  }
+  std::erase_if(watched_, [](const Watched& one) { return one.event.ended.has_value(); });
+}
+
+void OscillationDetector::adopt(const Event& event) {
+  std::erase_if(watched_, [&](const Watched& one) {
+    return std::abs(one.hz - event.hz) < one_oscillation_within_hz &&
+           (!event.ended || is_same(one.event, event));
+  });
+  const Instant last_look = tick_rate.time_of(looked_at_second_ * tick_rate.per_second);
+  if (!event.ended)
+    watched_.push_back({event, 1, event.hz, event.damping, std::max(event.updated, last_look)});
+}
+
+}  // namespace meridian::analytics

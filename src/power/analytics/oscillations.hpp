@@ -1,0 +1,25 @@
+#pragma once
+
+#include "analytics/history.hpp"
+
+namespace meridian::analytics {
+
+// Once a second, looks for oscillations of 0.1 to 5 Hz with under 5% damping in the flows that are read.
+class OscillationDetector {
+ public:
+  void on_tick(const History& history, double least_mw, Bulletin& bulletin);
+  void adopt(const Event& event);  // As Detectors::adopt.
+
+ private:
+  struct Watched {
+    Event event;  // It has no id until several looks in a row have agreed.
+    int looks = 0;
+    double hz = 0, damping = 0;  // At the last one.
+    Instant last_seen;
+  };
+
+  Slot looked_at_second_ = 0;
+  std::vector<Watched> watched_;
+};
+
+}  // namespace meridian::analytics

@@ -1,0 +1,65 @@
+#include "analytics/step.hpp"
+
+namespace meridian::analytics {
+namespace {
+
+constexpr float sigmas_per_median_deviation = 1.48F;
+constexpr std::size_t side_values_least = 4;
+
+// Second differences pass noise, and hardly any swing.
+float noise_of(const Series& values) {
+  Series bends;
+  for (std::size_t at = 2; at < values.size(); ++at)
+    bends.push_back(std::abs(values[at] - 2 * values[at - 1] + values[at - 2]));
+  return sigmas_per_median_deviation * median(bends) / std::sqrt(6.0F);
+}
+
+float spread_around(float level, Series values) {
+  for (float& value : values) value = std::abs(value - level);
+  return sigmas_per_median_deviation * median(values);
+}
+
+}  // namespace
+
+std::optional<Step> find_step(const StepWindow& window, const Series& series, float wander) {
+  Series values, early, late;
+  std::vector<std::size_t> places;
+  for (std::size_t at = 0; at < series.size(); ++at) {
+    if (std::isnan(series[at])) continue;
+    values.push_back(series[at]);
+    places.push_back(at);
+    if (at < window.before.size()) early.push_back(series[at]);
+    if (at >= series.size() - window.after.size()) late.push_back(series[at]);
+  }
+  if (std::min(early.size(), late.size()) < side_values_least) return std::nullopt;
+  const float before = median(early), after = median(late), size = after - before;
+  const float noise = noise_of(values);
+  // Each level is good to about a third of one tick's noise.
+  if (std::abs(size) <= 3 * noise || std::max(spread_around(before, early), spread_around(after, late)) >
+                                         wander * std::abs(size) + 2 * noise)
+    return std::nullopt;
+
+  // The division that leaves the values nearest to their levels.
+  std::size_t change = 1;
+  float gain = 0, gain_most = -INFINITY;
+  for (std::size_t at = 1; at < values.size(); ++at) {
+    gain += std::abs(values[at - 1] - after) - std::abs(values[at - 1] - before);
+    if (gain > std::exchange(gain_most, std::max(gain, gain_most))) change = at;
+  }
+  // Half a cycle of a slow swing also has two levels, but takes its time between them.
+  const auto median_from = [&](std::ptrdiff_t first) {
+    const auto place = [&](std::ptrdiff_t at) {
+      return values.begin() + std::clamp<std::ptrdiff_t>(at, 0, std::ssize(values));
+    };
+    return median({place(first), place(first + 3)});
+  };
+  const auto at = static_cast<std::ptrdiff_t>(change);
+  if ((median_from(at) - median_from(at - 3)) / size < 0.7F) return std::nullopt;
+  const Tick* onset = &window.all[places[change - 1] + 1];
+  // Across a longer gap, nothing shows that it was sudden.
+  if (window.all[places[change]].index - (onset - 1)->index > 2 * StepWindow::half_gap_ticks)
+    return std::nullopt;
+  return Step{before, size, noise, onset};
+}
+
+}  // namespace meridian::analytics

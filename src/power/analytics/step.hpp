@@ -1,0 +1,38 @@
+#pragma once
+
+#include "analytics/history.hpp"
+
+namespace meridian::analytics {
+
+// The last ticks, as a step a little over a second ago would divide them. Between `before` and `after` is
+// room for a meter's filter, or a short circuit that caused the step.
+struct StepWindow {
+  static constexpr Slot side_ticks = 12, half_gap_ticks = 3;
+  static constexpr Slot middle_age = side_ticks + half_gap_ticks;
+
+  explicit StepWindow(const History& history)
+      : all(history.aged(2 * middle_age)),
+        before(history.aged(2 * middle_age, middle_age + half_gap_ticks + 1)),
+        after(history.aged(side_ticks - 1)),
+        middle(history.newest().index - middle_age) {}
+
+  [[nodiscard]] bool is_filled() const {
+    return std::min(std::ssize(before), std::ssize(after)) >= side_ticks / 2;
+  }
+
+  Ticks all, before, after;
+  Slot middle;
+};
+
+// A sudden change from one steady level to another, well clear of the noise.
+struct Step {
+  float before = 0, size = 0;
+  float noise = 0;              // Of one tick.
+  const Tick* onset = nullptr;  // The first that isn't at the old level.
+};
+
+// `series` is of `window.all`. Nothing for a swing, a ramp or noise. `wander` is how far the levels may move,
+// as a share of the step.
+std::optional<Step> find_step(const StepWindow& window, const Series& series, float wander);
+
+}  // namespace meridian::analytics

@@ -1,0 +1,146 @@
+#include "analytics/tick.hpp"
+
+namespace meridian::analytics {
+
+TickBuilder::TickBuilder(EquipmentPtr equipment, Instant first)
+    : equipment_(std::move(equipment)), tick_{.index = tick_of(first), .first = first} {
+  const std::size_t buses = equipment_->bus_count(), branches = equipment_->branch_count();
+  tick_.vm_pu = tick_.angle_rad = Column(buses);
+  tick_.bound_pu = Column(buses);
+  tick_.vm_least_pu = tick_.vm_ceiling_pu = Column(buses, INFINITY);
+  tick_.bus_flags.resize(buses);
+  tick_.p_from_pu = tick_.q_from_pu = tick_.p_to_pu = Column(branches);
+  tick_.branch_flags.resize(branches);
+  voltage_sums_.resize(buses);
+  voltage_counts_.resize(buses);
+  flow_counts_.resize(branches);
+  voltages_pu_.resize(buses);
+  branch_flags_.resize(branches);
+}
+
+void TickBuilder::add(Instant time, CellId cell, const estimation::State& state) {
+  if (std::exchange(last_, time) != time || tick_.estimates == 0) {
+    ++tick_.estimates;
+    offsets_ += time - tick_.first;
+  }
+  add_buses(cell, state);
+  read_findings(cell, state);
+  add_flows(cell, state);
+}
+
+void TickBuilder::add_buses(CellId cell, const estimation::State& state) {
+  using enum estimation::BusStatus;
+  const grid::CellMap& cells = equipment_->model->cells;
+  const std::span<const BusIndex> rows = cells.buses_of(cell);
+  MERIDIAN_CHECK(rows.size() == state.buses.size());
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    const BusIndex bus = rows[row];
+    const estimation::BusState& one = state.buses[row];
+    voltages_pu_[bus] = one.dead ? 0 : one.voltage_pu;
+    if (cells.cell_of_bus(bus) != cell) continue;
+    if (one.dead) tick_.bus_flags[bus] |= bus_flag::dead;
+    if (one.status == unobservable) continue;
+    if (one.status == contested) tick_.bus_flags[bus] |= bus_flag::contested;
+    const std::complex<float> voltage(one.voltage_pu);
+    const float vm = std::sqrt(std::norm(voltage));
+    const float bound = one.status == anchored ? static_cast<float>(one.bound_pu) : INFINITY;
+    ++voltage_counts_[bus];
+    voltage_sums_[bus] += voltage;
+    tick_.vm_pu[bus] += vm;
+    tick_.vm_least_pu[bus] = std::min(tick_.vm_least_pu[bus], vm);
+    tick_.vm_ceiling_pu[bus] = std::min(tick_.vm_ceiling_pu[bus], vm + bound);
+    tick_.bound_pu[bus] = std::max(tick_.bound_pu[bus], bound);
+  }
+}
+
+void TickBuilder::read_findings(CellId cell, const estimation::State& state) {
+  using namespace estimation;
+  using namespace branch_flag;
+  const grid::Model& model = *equipment_->model;
+  const Equipment::Cell& own = equipment_->cells[cell - 1];
+  for (const BranchIndex branch : own.branches)
+    branch_flags_[branch] =
+        unread | not_signed | (model.network.branches[branch].in_service ? closed : branch_flag::open);
+
+  std::vector<std::uint8_t> lacks(model.channels.size());  // The flags that each channel can't lift.
+  const auto note_channel = [&](grid::ChannelIndex index, const Finding& finding) {
+    lacks[index] |= finding.verdict == Verdict::flagged ? not_signed : not_signed | unread;
+    if (finding.reason == Reason::contradicts_signed)
+      tick_.bus_flags[model.channels[index].bus] |= bus_flag::disputed;
+  };
+  const auto note_witness = [&](const auto& witness, const Finding& finding) {
+    if (finding.reason == Reason::branch_open && witness.branch >= 0 &&
+        model.stations[witness.station].is_signed())
+      branch_flags_[witness.branch] |= signed_open;
+  };
+  for (const Finding& finding : state.findings) {
+    if (concerns_refused_copy(finding)) continue;
+    if (finding.subject == Subject::station) {
+      const grid::Station& station = model.stations.at(finding.index);
+      for (int offset = 0; offset < station.channel_count; ++offset)
+        note_channel(station.first_channel + offset, finding);
+    } else if (finding.subject == Subject::channel) {
+      note_witness(model.channels.at(finding.index), finding);
+      note_channel(finding.index, finding);
+    } else if (finding.subject == Subject::breaker) {
+      note_witness(model.breakers.at(finding.index), finding);
+    } else if (finding.subject == Subject::branch && finding.reason != Reason::tap_moved) {
+      std::uint8_t& flags = branch_flags_.at(finding.index);
+      const bool is_open = finding.reason == Reason::branch_open;
+      if (is_open || finding.reason == Reason::branch_closed) {
+        flags = (flags & ~branch_flag::state) | (is_open ? branch_flag::open : closed);
+      } else {
+        flags = (flags & ~closed) | doubted;
+      }
+    }
+  }
+  for (const grid::ChannelIndex index : own.currents) {
+    const grid::Channel& channel = model.channels[index];
+    const int lifts = model.stations[channel.station].is_signed() ? unread | not_signed : unread;
+    branch_flags_[channel.branch] &= ~lifts | lacks[index];
+  }
+}
+
+void TickBuilder::add_flows(CellId cell, const estimation::State& state) {
+  const Equipment::Cell& own = equipment_->cells[cell - 1];
+  MERIDIAN_CHECK(state.inner_voltages_pu.empty() ||
+                 state.inner_voltages_pu.size() == own.tap_changers.size());
+  std::size_t changer = 0;
+  for (const BranchIndex index : own.branches) {
+    const grid::Branch& branch = equipment_->network.branches[index];
+    const bool has_tap = changer < state.inner_voltages_pu.size() && own.tap_changers[changer] == index;
+    const Complex from = has_tap ? state.inner_voltages_pu[changer++] : voltages_pu_[branch.from];
+    const Complex to = voltages_pu_[branch.to];
+    const std::uint8_t flags = branch_flags_[index];
+    tick_.branch_flags[index] |= flags;
+    if ((flags & branch_flag::open) != 0 || voltages_pu_[branch.from] == 0.0 || to == 0.0) {
+      ++flow_counts_[index];
+      continue;
+    }
+    const grid::BranchAdmittance& y = equipment_->admittances[index];
+    const Complex power = from * std::conj(y.ff * from + y.ft * to);
+    if ((flags & branch_flag::doubted) != 0 || std::isnan(power.real())) continue;
+    ++flow_counts_[index];
+    tick_.p_from_pu[index] += static_cast<float>(power.real());
+    tick_.q_from_pu[index] += static_cast<float>(power.imag());
+    tick_.p_to_pu[index] += static_cast<float>((to * std::conj(y.tf * from + y.tt * to)).real());
+  }
+}
+
+// Dividing nothing by a count of zero gives NaN.
+Tick TickBuilder::finish() && {
+  tick_.middle = tick_.first + offsets_ / tick_.estimates;
+  for (std::size_t bus = 0; bus < voltage_counts_.size(); ++bus) {
+    const bool is_seen = voltage_counts_[bus] > 0;
+    tick_.vm_pu[bus] /= static_cast<float>(voltage_counts_[bus]);
+    tick_.angle_rad[bus] = is_seen ? std::arg(voltage_sums_[bus]) : NAN;
+    if (!is_seen) tick_.bound_pu[bus] = INFINITY;
+  }
+  for (Column* column : {&tick_.p_from_pu, &tick_.q_from_pu, &tick_.p_to_pu}) {
+    for (std::size_t branch = 0; branch < column->size(); ++branch)
+      (*column)[branch] /= static_cast<float>(flow_counts_[branch]);
+  }
+  return std::move(tick_);
+}
+
+}  // namespace meridian::analytics
