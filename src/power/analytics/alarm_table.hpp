@@ -35,7 +35,6 @@ struct Limit {
 
 struct AlarmTable {
   static constexpr std::size_t rows_max = 10'000;
-  static constexpr std::string_view file_name = "alarms.csv";
 
   AlarmTable();  // The defaults.
   // Throws Error, naming the line and cause, also for a bus or branch that the network lacks.

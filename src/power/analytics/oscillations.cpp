@@ -49,7 +49,7 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Bulle
       return std::abs(one.hz - found.hz) < one_oscillation_within_hz;
     });
     if (known == watched_.end())
-      known = watched_.insert(known, {{.kind = Kind::oscillation, .began = found.began}});
+      known = watched_.insert(known, {{.kind = Kind::oscillation, .began = std::max(found.began, last_end_ + 100ms)}});
     if (known->last_seen == now) continue;
     Event& event = known->event;
     const bool agrees = std::abs(std::exchange(known->hz, found.hz) - found.hz) < 0.005;
@@ -80,7 +80,7 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Bulle
     if (is_dark || history.aged(History::ticks_max).size() < History::ticks_max / 2 ||
         history.aged(History::ticks_max, History::ticks_max * 3 / 4).empty())
       one.last_seen = now;
-    if (now - one.last_seen > gone_after) one.event.ended = one.last_seen;
+    if (now - one.last_seen > gone_after) one.event.ended = last_end_ = one.last_seen;
     const Input input = is_dark ? Input::dark : Input::good;
     if (std::exchange(one.event.input, input) != input || one.event.ended) bulletin.tell(one.event);
   }

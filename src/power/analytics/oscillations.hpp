@@ -19,6 +19,7 @@ class OscillationDetector {
   };
 
   Slot looked_at_second_ = 0;
+  Instant last_end_;  // The history may reach back into an event that has ended.
   std::vector<Watched> watched_;
 };
 

@@ -11,6 +11,7 @@ HttpPort::HttpPort(site::SitePtr site, const site::NodeSpec& self, const net::Tl
     server_.emplace(thread_.loop(), net::listening_address(self.host, self.http_port),
                     site_->trial ? nullptr : tls, [this](const auto& exchange) { serve(exchange); });
     if (make_frontend) frontend_ = make_frontend(thread_.loop(), site_, self, tls);
+    if (frontend_) frontend_->start(metrics_);
   }).get();
 }
 

@@ -9,6 +9,7 @@ namespace meridian::node {
 class Frontend {
  public:
   virtual ~Frontend() = default;
+  virtual void start(Metrics& /*metrics*/) {}  // Before any other call.
   // Every request except one for /metrics that the port has already allowed.
   virtual void on_request(const std::shared_ptr<net::HttpExchange>& exchange) = 0;
   virtual void on_site(site::SitePtr site) = 0;

@@ -4,6 +4,7 @@
 
 #include "agreement/spare_ledgers.hpp"
 #include "archive/last_estimates.hpp"
+#include "logbook/book_keeper.hpp"
 #include "store/intake.hpp"
 #include "store/loss_teller.hpp"
 #include "store/receipts/auditor.hpp"
@@ -66,6 +67,7 @@ class Store final : public node::Node {
   }
 
   void on_message(Instant now, node::Peer from, ByteView message) override {
+    if (logbook::BookKeeper::takes(message)) return logbook_.on_message(from, message);
     const bool from_store = from.role == Role::store;
     const bool may_read = from_store || from.role == Role::gateway || is_user(from.role);
     switch (kind_of(message)) {
@@ -168,6 +170,7 @@ class Store final : public node::Node {
       tell_of_slow_frames(now);
       keeper_.on_tick(now);
       writers_.on_tick();
+      logbook_.on_tick();
       loss_teller_.tell();
       repair_.note_lost_disks(origins_.still_behind());
       repair_.on_tick(now);
@@ -195,7 +198,8 @@ class Store final : public node::Node {
                           {"accepting", !problem},
                           {"caught_up", has_caught_up()},
                           {"three_copies", has_three_copies()},
-                          {"repair_done", repair_.is_done()},
+                          {"logbook_caught_up", logbook_.is_caught_up()},
+{"repair_done", repair_.is_done()},
                           {"repair_lacks_room", repair_.lacks_room()},
                           {"receipts_done", auditor_.is_done(now)},
                           {"damaged_blocks", shelf_.damage_standing()},
@@ -275,6 +279,7 @@ class Store final : public node::Node {
     intake_.on_link_down(peer);
     writers_.on_link_down(peer);
     reads_by_peer_.erase(peer);
+    logbook_.forget(peer);
     coverage_.on_link_down(peer);
     if (peer.role == Role::estimator) keeper_.accounts().linked.erase(static_cast<NodeId>(peer.id));
     if (peer.role != Role::store) return;
@@ -316,6 +321,7 @@ class Store final : public node::Node {
   Surplus surplus_;
   Repair repair_;
   agreement::SpareLedgers ledgers_;
+  logbook::BookKeeper logbook_{host_, site_};
   archive::Deadline next_tick_;
   std::map<node::Peer, std::shared_ptr<Reads>> reads_by_peer_;
   std::vector<std::pair<node::Metric*, std::function<double()>>> gauges_;

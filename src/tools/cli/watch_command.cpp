@@ -2,6 +2,7 @@
 
 #include <cstdio>
 
+#include "alarms/event_json.hpp"
 #include "changes/desk.hpp"
 #include "cli/bus_option.hpp"
 #include "client/json.hpp"
@@ -12,7 +13,7 @@ namespace {
 
 struct WatchArguments {
   std::string site;
-  bool json = false;
+  bool json = false, events = false;
   std::vector<std::string> buses;
   double seconds = 0;
   client::Options options;
@@ -66,9 +67,26 @@ int watch(WatchArguments& arguments) {
     print_line(arguments.json ? client::to_json(wire::MissedCorrections{count})
                               : fmt::format("{} corrections missed", count));
   };
-  const client::Subscription subscription(loop, site,
-                                          std::make_shared<net::Tls>(site::user_credential(*site)),
-                                          arguments.options, {print, print, print, print_missed});
+  const auto print_event = [&](const logbook::Entry& entry) {
+    if (const auto event = alarms::event_in(entry)) print_line(alarms::to_line(*event, *site, arguments.json));
+  };
+  const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
+  std::optional<client::Subscription> subscription;
+  std::optional<logbook::Mirror> logbook;
+  if (arguments.events) {
+    alarms::require_logbook(*site);
+    logbook.emplace(loop, site, tls, logbook::Span{wall_clock() - 2 * alarms::watch_note_interval}, print_event);
+  } else {
+    subscription.emplace(loop, site, tls, arguments.options, client::Handlers{print, print, print, print_missed});
+  }
+  // Silence must not pass for a calm grid.
+  bool is_watched = true;
+  net::Timer check(loop, [&] {
+    if (const bool now = alarms::is_being_watched(*logbook, wall_clock()); std::exchange(is_watched, now) != now)
+      fmt::print(stderr, "{}\n", now ? "The grid is watched again." : "No gateway is known to watch the whole grid, so events may be missed.");
+    check.start_in(1s);
+  });
+  if (logbook) check.start_in(3s);
   net::Timer end(loop, [&] { loop.stop(); });
   if (arguments.seconds > 0) end.start_in(from_seconds(arguments.seconds));
   set_precedence(Precedence::forwarding);
@@ -82,6 +100,7 @@ const Command command(
       wire::Filter& filter = arguments->options.filter;
       app.add_option("site", arguments->site, "The site's folder")->required();
       app.add_flag("--json", arguments->json, "One JSON record a line");
+      app.add_flag("--events", arguments->events, "The grid's events in place of estimates, as each begins, changes and ends");
       app.add_option("--buses", arguments->buses,
                      "all, none or numbers (default: all with --json, otherwise none)")
           ->delimiter(',')
@@ -99,6 +118,8 @@ const Command command(
       app.add_flag("--two-gateways", arguments->options.hold_two_gateways,
                    "Take each record from two, using the first copy");
       app.add_option("--seconds", arguments->seconds, "Stop after this long");
+      for (const char* name : {"--buses", "--areas", "--cells", "--every", "--corrections", "--gateway", "--two-gateways"})
+        app.get_option("--events")->excludes(name);
       return [arguments] { return watch(*arguments); };
     });
 

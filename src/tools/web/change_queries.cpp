@@ -1,5 +1,6 @@
 #include <ranges>
 
+#include "alarms/event_json.hpp"
 #include "changes/audit.hpp"
 #include "changes/desk.hpp"
 #include "tables/text.hpp"
@@ -51,7 +52,8 @@ site::Action action_of(const Json& body, const site::Site& site) {
   };
   const std::string action = body.at("action");
   if (action == "acknowledge") {
-    allow_only(body, {"incident"});
+    allow_only(body, {body.contains("event") ? "event" : "incident"});
+    if (body.contains("event")) return alarms::acknowledgement_of(body.at("event"));
     return site::AcknowledgeIncident{body.at("incident")};
   }
   if (action == "switch") {

@@ -1,9 +1,12 @@
 #include "web/frontend.hpp"
 
+#include "alarms/entries.hpp"
+#include "alarms/watch.hpp"
 #include "gateway/node_subscription.hpp"
 #include "gateway/sequencer.hpp"
 #include "operations/status.hpp"
 #include "site/history.hpp"
+#include "web/event_board.hpp"
 #include "web/incident_borrower.hpp"
 #include "web/incident_file.hpp"
 #include "web/live_streams.hpp"
@@ -59,6 +62,8 @@ class Frontend final : public node::Frontend {
     if (!self.relay) monitor();
   }
 
+  void start(node::Metrics& metrics) override { watch_.emplace(site_, name_, tls_, door_, metrics); }
+
   void on_request(const ExchangePtr& exchange) override {
     try {
       route(exchange);
@@ -75,6 +80,8 @@ class Frontend final : public node::Frontend {
     // its turn.
     for (QueryPool* pool : {&models_, &statuses_, &queries_, &exports_}) pool->drop_revoked(*site_);
     hand_over_streams();
+    if (watch_) watch_->set_site(site_);
+    if (board_) board_->set_site(site_);
     if (monitor_) monitor_->set_site(site_);
     for (Feed& feed : feeds_) feed.subscription.set_site(site_);
     close_streams_of_former_users();
@@ -212,13 +219,19 @@ class Frontend final : public node::Frontend {
     if (is_cut_off_)
       throw HttpError(503, "this gateway is in touch with too few nodes to know who may read this");
     if (call == "GET /api/v1/incidents") return respond_with_incidents(*exchange);
+    if (call == "GET /api/v1/events" && request.query.empty()) {
+      alarms::require_logbook(*site_);
+      if (!board_) board_.emplace(loop_, site_, tls_);
+      return board_->answer(exchange, request.asked_at.value_or(wall_clock()));
+    }
     if (call == "GET /api/v1/model") {
       QueryPool& pool = may_search_for_model(request) ? queries_ : models_;
       return pool.submit(exchange, std::move(request), get_model);
     }
     if (call == "GET /api/v1/readings") return exports_.submit(exchange, std::move(request), get_readings);
     static const std::map<std::string, Query> queries{{"GET /api/v1/estimates", get_estimates},
-                                                      {"GET /api/v1/trend", get_trend},
+                                                      {"GET /api/v1/events", get_events},
+{"GET /api/v1/trend", get_trend},
                                                       {"GET /api/v1/changes", get_changes},
                                                       {"GET /api/v1/completeness", get_completeness}};
     if (queries.contains(call)) return queries_.submit(exchange, std::move(request), queries.at(call));
@@ -314,6 +327,8 @@ class Frontend final : public node::Frontend {
   bool is_cut_off_ = false;
   net::TlsPtr tls_;
   std::shared_ptr<net::LocalDoor> door_;
+  std::optional<alarms::Watch> watch_;
+  std::optional<EventBoard> board_;
   SlowStations slow_stations_;
   Incidents incidents_;
   IncidentFile incident_file_;

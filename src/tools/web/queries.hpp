@@ -12,6 +12,7 @@ void get_status(const Request& request, Answer& answer);
 
 void get_estimates(const Request& request, Answer& answer);
 void get_readings(const Request& request, Answer& answer);
+void get_events(const Request& request, Answer& answer);
 void get_trend(const Request& request, Answer& answer);
 void get_completeness(const Request& request, Answer& answer);
 

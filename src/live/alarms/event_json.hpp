@@ -1,0 +1,20 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "alarms/entries.hpp"
+#include "site/actions.hpp"
+
+namespace meridian::alarms {
+
+// An acknowledgement is a change of the site, so it is the same everywhere and has an author.
+inline site::AcknowledgeIncident acknowledgement_of(const std::string& id) { return {"event " + id}; }
+
+// `site` has the acknowledgements.
+nlohmann::json describe(const Event& event, const site::Site& site);
+nlohmann::json describe(const Found& found, const site::Site& site);
+
+// One line, which is safe to print whatever a limit is named.
+std::string to_line(const Event& event, const site::Site& site, bool as_json);
+
+}  // namespace meridian::alarms

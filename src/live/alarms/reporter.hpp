@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "analytics/detectors.hpp"
+
+namespace meridian::alarms {
+
+using analytics::Event;
+
+// Runs one gateway's detectors so that all gateways give an event one id.
+//
+// With the same estimates they do anyway. But a gateway may have skipped some, or started later. So each holds
+// a new event back for longer than the gateway before it, and goes on with any in the logbook that is the same.
+class Reporter {
+ public:
+  static constexpr Duration turn = 500ms;
+
+  explicit Reporter(int rank) : delay_(rank * turn) {}
+
+  void set_table(analytics::AlarmTable table) { detectors_.set_table(std::move(table)); }
+  void on_logged(const Event& event);  // By another gateway, or before a restart.
+  // As Detectors::add. It gives what should be logged.
+  std::vector<Event> add(const grid::ModelPtr& model, Instant time, CellId cell, const estimation::State& state);
+
+  // Those that are open or have just ended, by id.
+  [[nodiscard]] const std::map<std::string, Event>& logged() const { return logged_; }
+
+ private:
+  Duration delay_;
+  analytics::Detectors detectors_;
+  std::map<std::string, Event> logged_, held_;
+  std::set<std::string> own_;  // The logged ones that it has written a version of.
+};
+
+}  // namespace meridian::alarms

@@ -1,0 +1,1 @@
+meridian_library(logbook meridian_archive meridian_node)

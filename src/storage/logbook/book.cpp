@@ -1,0 +1,59 @@
+#include "logbook/book.hpp"
+
+namespace meridian::logbook {
+
+bool Book::merge(const Entry& entry) {
+  if (const Entry* old = find(entry.key()); old != nullptr && !entry.supersedes(*old)) return false;
+  insert(entry);
+  if (bytes_ > bytes_max_) make_room();
+  return true;
+}
+
+const Entry* Book::find(const Entry::Key& key) const {
+  const auto found = places_.find(key);
+  return found != places_.end() ? &entries_.at(found->second) : nullptr;
+}
+
+Page Book::page(Span span, std::uint64_t after) const {
+  constexpr std::size_t page_bytes = 128 << 10, looks_max = 10'000;  // A store's own thread does this.
+  Page page{.end = {0, after}};
+  auto next = entries_.upper_bound(after);
+  for (std::size_t bytes = 0, looks = 0; next != entries_.end() && bytes < page_bytes && looks < looks_max; ++next, ++looks) {
+    page.end.place = next->first;
+    if (span.touches(next->second)) bytes += page.entries.emplace_back(next->second).bytes();
+  }
+  page.is_last = next == entries_.end();
+  return page;
+}
+
+void Book::insert(const Entry& entry) {
+  if (const auto old = places_.find(entry.key()); old != places_.end()) erase(old->second);
+  places_[entry.key()] = ++last_place_;
+  entries_[last_place_] = entry;
+  bytes_ += entry.bytes();
+}
+
+void Book::erase(std::uint64_t place) {
+  const auto node = entries_.extract(place);
+  places_.erase(node.mapped().key());
+  bytes_ -= node.mapped().bytes();
+}
+
+// Forged readings can raise any number of events, but none that is precious.
+void Book::make_room() {
+  std::vector<std::tuple<bool, Instant, std::uint64_t>> order;
+  for (const auto& [place, entry] : entries_) {
+    if (entry.until != Instant::max() && entry.topic != Topic::dropped) order.emplace_back(entry.is_precious, entry.until, place);
+  }
+  std::ranges::sort(order);
+  const Entry* earlier = find({Topic::dropped, ""});
+  Instant last = earlier != nullptr ? earlier->until : Instant{};
+  for (const auto& [is_precious, until, place] : order) {
+    if (bytes_ <= bytes_max_ / 10 * 9) break;
+    last = std::max(last, until);
+    erase(place);
+  }
+  insert({.topic = Topic::dropped, .until = last, .updated = last});
+}
+
+}  // namespace meridian::logbook

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "logbook/messages.hpp"
+
+namespace meridian::logbook {
+
+// The newest version of each entry, in the order in which they came.
+class Book {
+ public:
+  explicit Book(std::size_t bytes_max = 64 << 20) : bytes_max_(bytes_max) {}
+
+  // False if it is no news. A book that is full drops its oldest finished entries, and notes that.
+  bool merge(const Entry& entry);
+
+  [[nodiscard]] const Entry* find(const Entry::Key& key) const;
+  [[nodiscard]] const std::map<std::uint64_t, Entry>& by_place() const { return entries_; }
+  [[nodiscard]] std::uint64_t last_place() const { return last_place_; }
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
+  [[nodiscard]] Page page(Span span, std::uint64_t after) const;
+
+ private:
+  void insert(const Entry& entry);
+  void erase(std::uint64_t place);
+  void make_room();
+
+  std::size_t bytes_max_, bytes_ = 0;
+  std::uint64_t last_place_ = 0;
+  std::map<std::uint64_t, Entry> entries_;
+  std::map<Entry::Key, std::uint64_t> places_;
+};
+
+}  // namespace meridian::logbook

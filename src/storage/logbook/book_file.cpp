@@ -1,0 +1,61 @@
+#include "logbook/book_file.hpp"
+
+#include "archive/record_file.hpp"
+
+namespace meridian::logbook {
+namespace {
+
+constexpr const char* book_name = "logbook";
+constexpr std::uint8_t book_format = 1;
+constexpr std::string_view entry_mark = "MRDNNOTE";  // By which reading goes on after damage.
+
+Bytes encode_entries(std::span<const Entry> entries) {
+  Bytes bytes;
+  for (const Entry& entry : entries) {
+    Bytes record;
+    Writer{record}(entry);
+    Writer(bytes).raw(as_bytes(entry_mark));
+    Writer{bytes}(ByteView(archive::record_file_of(book_format, record)));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+BookFile read_book(Disk& disk) {
+  const std::optional<Bytes> bytes = disk.read_whole(book_name);
+  if (!bytes) return {};
+  BookFile file;
+  const std::string_view text = as_text(*bytes);
+  std::size_t sound_bytes = 0;
+  for (std::size_t at = text.find(entry_mark); at != std::string_view::npos; at = text.find(entry_mark, at)) {
+    const std::size_t start = std::exchange(at, at + entry_mark.size());
+    try {
+      Reader outer(ByteView(*bytes).subspan(at));
+      const auto record = outer.read<ByteView>();
+      Reader inner(record);
+      inner.read<std::uint64_t>();
+      const auto format = inner.read<std::uint8_t>();
+      if (!std::ranges::equal(record, archive::record_file_of(format, inner.rest()))) continue;
+      if (format > book_format) throw archive::NewerFormat("its logbook is in format {}, of a later release", format);
+      file.entries.push_back(inner.read<Entry>());
+      at = text.size() - outer.rest().size();
+      sound_bytes += at - start;
+    } catch (const Malformed&) {
+      continue;
+    }
+  }
+  file.is_sound = sound_bytes == text.size();
+  return file;
+}
+
+void replace_book(Disk& disk, std::span<const Entry> entries) { disk.replace_whole(book_name, encode_entries(entries)); }
+
+void append_to_book(Disk& disk, std::span<const Entry> entries) {
+  const std::shared_ptr<File> file = disk.open(book_name);
+  if (!file) throw DiskError("the file '{}' has gone", book_name);
+  file->write_at(file->size(), encode_entries(entries));
+  file->sync();
+}
+
+}  // namespace meridian::logbook

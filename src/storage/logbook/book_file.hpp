@@ -1,0 +1,20 @@
+#pragma once
+
+// A store's file `logbook`: each entry as an archive::record_file_of, after a mark and its size. All three calls block,
+// and throw DiskError.
+
+#include "base/disk.hpp"
+#include "logbook/entry.hpp"
+
+namespace meridian::logbook {
+
+struct BookFile {
+  std::vector<Entry> entries;  // All that can be read, superseded ones too.
+  bool is_sound = false;       // It is there and whole, so it can be appended to.
+};
+
+BookFile read_book(Disk& disk);  // Also throws archive::NewerFormat.
+void replace_book(Disk& disk, std::span<const Entry> entries);
+void append_to_book(Disk& disk, std::span<const Entry> entries);
+
+}  // namespace meridian::logbook

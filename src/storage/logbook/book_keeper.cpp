@@ -1,0 +1,168 @@
+#include "logbook/book_keeper.hpp"
+
+#include "base/log.hpp"
+#include "logbook/book_file.hpp"
+
+namespace meridian::logbook {
+namespace {
+
+constexpr Duration disk_retry_interval = 10s;
+
+}  // namespace
+
+bool BookKeeper::is_keeper() const {
+  return site_->allows(site::Release::v0_4) && std::ranges::count(keepers_of(*site_), host_.self()) > 0;
+}
+
+void BookKeeper::on_message(node::Peer from, ByteView message) {
+  const std::uint8_t kind = kind_of(message);
+  if (kind == Ask::kind && (from.role == Role::store || is_user(from.role))) {
+    waiting_[from] = {decode<Ask>(message), host_.steady_time()};
+  } else if (kind == Page::kind && from.role == Role::store) {
+    on_page(static_cast<NodeId>(from.id), decode<Page>(message));
+  } else {
+    on_put(from, decode<Put>(message));
+  }
+  on_tick();
+}
+
+void BookKeeper::on_put(node::Peer from, const Put& put) {
+  const Identity* writer = host_.identity_of(from);
+  const Role role = writer != nullptr ? writer->role : from.role;
+  const Topic topic = put.entry.topic;
+  const bool may = role == Role::gateway ? topic == Topic::event || topic == Topic::watch
+                                         : topic == Topic::limits && is_user(role) && role != Role::viewer;
+  if (!may || put.entry.bytes() > Entry::bytes_max) throw Malformed("a {} may not write that in the logbook", to_string(role));
+  book_.merge(put.entry);
+  unsaved_puts_[from] = put.number;
+}
+
+// An entry that was called saved was on three of the five keepers. This one's disk may have been one of them, and
+// be old. So it is on one of any three others that have caught up, or if one more disk is old, on one of all four.
+void BookKeeper::on_page(NodeId from, const Page& page) {
+  for (const Entry& entry : page.entries) book_.merge(entry);
+  Followed& peer = followed_[from];
+  peer = {page.end, false, peer.is_read || page.is_last, peer.was_caught_up || (page.is_last && page.is_caught_up)};
+}
+
+void BookKeeper::forget(node::Peer peer) {
+  waiting_.erase(peer);
+  unsaved_puts_.erase(peer);
+  saving_puts_.erase(peer);
+  if (peer.role == Role::store) followed_[static_cast<NodeId>(peer.id)].is_asked = false;
+}
+
+void BookKeeper::on_tick() {
+  if (!is_keeper()) {
+    is_caught_up_ = false;
+    return followed_.clear();
+  }
+  if (life_ == 0) return load();
+  follow();
+  answer();
+  save();
+}
+
+void BookKeeper::follow() {
+  std::size_t read = 0, caught_up = 0;
+  for (const NodeId keeper : keepers_of(*site_)) {
+    if (keeper == host_.self()) continue;
+    Followed& peer = followed_[keeper];
+    if (!peer.is_asked) peer.is_asked = host_.send({Role::store, keeper}, Ask{{}, peer.cursor});
+    read += peer.is_read ? 1 : 0;
+    caught_up += peer.was_caught_up ? 1 : 0;
+  }
+  if (is_caught_up_ || (caught_up < copies && read + 1 < keepers_of(*site_).size())) return;
+  is_caught_up_ = true;
+  answer(true);
+}
+
+void BookKeeper::answer(bool even_without_news) {
+  const Duration now = host_.steady_time();
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const auto one = next++;
+    auto& [ask, since] = one->second;
+    const bool is_first = ask.after.life != life_;
+    Page page = book_.page(ask.span, is_first ? 0 : ask.after.place);
+    page.end.life = life_;
+    page.is_caught_up = is_caught_up_;
+    ask.after = page.end;
+    const bool is_due = even_without_news || (is_user(one->first.role) && now - since >= Ask::heartbeat);
+    if (!is_first && !is_due && page.is_last && page.entries.empty()) continue;
+    // One who asks again without reading must not fill the store's memory.
+    if (is_user(one->first.role) && host_.queued_bytes(one->first) > Entry::bytes_max) host_.disconnect(one->first);
+    host_.send(one->first, page);
+    waiting_.erase(one);
+  }
+}
+
+void BookKeeper::load() {
+  if (host_.steady_time() < retry_at_ || std::exchange(is_busy_, true)) return;
+  if (worker_ == nullptr) worker_ = &host_.make_worker("logbook", 1, node::Priority::normal);
+  const auto file = std::make_shared<std::optional<BookFile>>();
+  worker_->submit(
+      [file, &disk = host_.disk()] {
+        try {
+          *file = read_book(disk);
+        } catch (const FileUnusable& error) {
+          log::warn("its logbook is lost, and will be copied from the others: {}", error.what());
+          file->emplace();
+        } catch (const Error& error) {
+          log::warn("can't read the logbook: {}", error.what());
+        }
+      },
+      [this, file](Instant) {
+        is_busy_ = false;
+        if (!*file) {
+          retry_at_ = host_.steady_time() + disk_retry_interval;
+          return;
+        }
+        const Book early = std::exchange(book_, Book());
+        std::size_t bytes = 0;
+        for (const Entry& entry : (*file)->entries) {
+          book_.merge(entry);
+          bytes += entry.bytes();
+        }
+        if ((*file)->is_sound) file_bytes_ = bytes;
+        saved_place_ = book_.last_place();
+        for (const auto& [place, entry] : early.by_place()) book_.merge(entry);
+        life_ = host_.random() | 1;
+        on_tick();
+      });
+}
+
+void BookKeeper::save() {
+  if (is_busy_ || host_.steady_time() < retry_at_ || (saved_place_ == book_.last_place() && unsaved_puts_.empty())) return;
+  is_busy_ = true;
+  for (const auto& [peer, number] : std::exchange(unsaved_puts_, {})) saving_puts_[peer] = number;
+  const bool appends = file_bytes_ && *file_bytes_ < 2 * book_.bytes() + (1 << 20);
+  std::size_t bytes = appends ? *file_bytes_ : 0;
+  std::vector<Entry> entries;
+  for (auto next = book_.by_place().upper_bound(appends ? saved_place_ : 0); next != book_.by_place().end(); ++next)
+    bytes += entries.emplace_back(next->second).bytes();
+  const auto is_saved = std::make_shared<bool>();
+  worker_->submit(
+      [is_saved, appends, entries = std::move(entries), &disk = host_.disk()] {
+        try {
+          appends ? append_to_book(disk, entries) : replace_book(disk, entries);
+          *is_saved = true;
+        } catch (const DiskError& error) {
+          log::warn("can't save the logbook: {}", error.what());
+        }
+      },
+      [this, is_saved, bytes, place = book_.last_place()](Instant) {
+        is_busy_ = false;
+        if (!*is_saved) {
+          file_bytes_.reset();  // After a failed sync, nothing in it can be relied on.
+          saved_place_ = 0;
+          retry_at_ = host_.steady_time() + disk_retry_interval;
+          return;
+        }
+        file_bytes_ = bytes;
+        saved_place_ = place;
+        for (const auto& [peer, number] : std::exchange(saving_puts_, {})) host_.send(peer, Synced{number});
+        save();
+      });
+}
+
+}  // namespace meridian::logbook

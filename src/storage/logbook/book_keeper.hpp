@@ -1,0 +1,55 @@
+#pragma once
+
+#include <set>
+
+#include "logbook/book.hpp"
+#include "node/node.hpp"
+
+namespace meridian::logbook {
+
+// A store's part: it saves what it is given, answers readers, and follows the other keepers.
+class BookKeeper {
+ public:
+  // `site` is the store's own, which it keeps up to date.
+  BookKeeper(node::Host& host, const site::SitePtr& site) : host_(host), site_(site) {}
+
+  static bool takes(ByteView message) { return kind_of(message) >= Ask::kind && kind_of(message) <= Synced::kind; }
+  void on_message(node::Peer from, ByteView message);
+  void forget(node::Peer peer);  // When its link comes or goes.
+  void on_tick();
+  [[nodiscard]] bool is_caught_up() const { return is_caught_up_ || !is_keeper(); }
+
+ private:
+  struct Followed {
+    Cursor cursor;
+    bool is_asked = false, is_read = false, was_caught_up = false;
+  };
+  struct Waiting {
+    Ask ask;
+    Duration since{};
+  };
+
+  [[nodiscard]] bool is_keeper() const;
+  void load();
+  void on_put(node::Peer from, const Put& put);
+  void on_page(NodeId from, const Page& page);
+  void follow();
+  void answer(bool even_without_news = false);
+  void save();
+
+  node::Host& host_;
+  const site::SitePtr& site_;
+  node::Worker* worker_ = nullptr;
+  Book book_;
+  std::uint64_t life_ = 0;  // Until the file is loaded.
+  bool is_busy_ = false, is_caught_up_ = false;
+  Duration retry_at_{};
+
+  std::uint64_t saved_place_ = 0;
+  std::optional<std::size_t> file_bytes_;  // As Entry::bytes counts. Nothing if it must be written anew.
+  std::map<node::Peer, std::uint64_t> unsaved_puts_, saving_puts_;
+  std::map<node::Peer, Waiting> waiting_;
+  std::map<NodeId, Followed> followed_;
+};
+
+}  // namespace meridian::logbook

@@ -1,0 +1,46 @@
+#pragma once
+
+// The logbook holds the grid's events, and what they were looked for with. It is small, and must be searched
+// over months, so it is kept beside the archive's blocks, whole, by each of the first shard's five stores.
+// Of two entries with one key everybody keeps the same one, so it needs no consensus.
+
+#include "base/codec.hpp"
+
+namespace meridian::logbook {
+
+// These numbers are stored: append only.
+enum class Topic : std::uint8_t {
+  event,
+  watch,    // A span in which a gateway looked for events.
+  limits,   // alarms.csv.
+  dropped,  // Entries up to its end may have gone for lack of room.
+};
+
+struct Entry {
+  static constexpr std::size_t bytes_max = 900 << 10;  // A user's message may have 1 MB.
+
+  Topic topic{};
+  std::string name;
+  Instant from, until = Instant::max();  // What it is about.
+  bool is_final = false;
+  Instant updated;
+  bool is_precious = false;  // It is the last to be dropped.
+  std::string body;
+  MERIDIAN_FIELDS(topic, name, from, until, is_final, updated, is_precious, body)
+
+  using Key = std::pair<Topic, std::string>;
+  [[nodiscard]] Key key() const { return {topic, name}; }
+  [[nodiscard]] std::size_t bytes() const { return 200 + name.size() + body.size(); }  // In memory, roughly.
+  [[nodiscard]] bool supersedes(const Entry& other) const {
+    return std::tie(is_final, updated, body) > std::tie(other.is_final, other.updated, other.body);
+  }
+};
+
+struct Span {
+  Instant from, until = Instant::max();
+  MERIDIAN_FIELDS(from, until)
+
+  [[nodiscard]] bool touches(const Entry& entry) const { return entry.from < until && entry.until >= from; }
+};
+
+}  // namespace meridian::logbook

@@ -1,0 +1,53 @@
+#pragma once
+
+// Only once the site's upgrade to release 0.4 is finished.
+
+#include "logbook/entry.hpp"
+#include "site/site.hpp"
+
+namespace meridian::logbook {
+
+constexpr int copies = 3;
+
+inline const std::vector<NodeId>& keepers_of(const site::Site& site) { return site.shards.at(0).stores; }
+
+// How far a reader has come in one start of one store.
+struct Cursor {
+  std::uint64_t life = 0, place = 0;
+  MERIDIAN_FIELDS(life, place)
+};
+
+// It gets one Page: at once if there is news or the cursor is of another life, and otherwise when there is.
+// A user gets an empty one after `heartbeat`.
+struct Ask {
+  static constexpr std::uint8_t kind = 0xB0;
+  static constexpr Duration heartbeat = 2s;
+  Span span;
+  Cursor after;
+  MERIDIAN_FIELDS(span, after)
+};
+
+struct Page {
+  static constexpr std::uint8_t kind = 0xB1;
+  std::vector<Entry> entries;
+  Cursor end;
+  bool is_last = false;
+  bool is_caught_up = false;  // The store has all that it said was saved before this start.
+  MERIDIAN_FIELDS(entries, end, is_last, is_caught_up)
+};
+
+struct Put {
+  static constexpr std::uint8_t kind = 0xB2;
+  std::uint64_t number = 0;  // Rising on each link.
+  Entry entry;
+  MERIDIAN_FIELDS(number, entry)
+};
+
+// Every Put of this link up to that one is synced.
+struct Synced {
+  static constexpr std::uint8_t kind = 0xB3;
+  std::uint64_t number = 0;
+  MERIDIAN_FIELDS(number)
+};
+
+}  // namespace meridian::logbook
