@@ -1,7 +1,7 @@
 import { useMemo, useState, useSyncExternalStore } from "react";
 import { createRoot } from "react-dom/client";
 import { goTo, useAddress, type View, views } from "./data/address";
-import type { Incident } from "./data/answers";
+import type { EventBoard, Incident } from "./data/answers";
 import { gateways } from "./data/gateways";
 import { Live, type LiveState } from "./data/live";
 import { useAnswer } from "./data/useAnswer";
@@ -30,6 +30,7 @@ function Console({ feed, live, signIn }: { feed: Live; live: LiveState; signIn: 
   const { view, moment } = useAddress();
   const [attention, setAttention] = useState<Attention>({ subjects: [], closeUp: false });
   const incidents = useAnswer("", (signal) => gateways.get<Incident[]>("incidents", {}, signal), 1000);
+  const events = useAnswer("", (signal) => gateways.get<EventBoard>("events", {}, signal), 1000);
   const navigation = useMemo(
     () => ({
       attend(next: Attention) {
@@ -53,12 +54,12 @@ function Console({ feed, live, signIn }: { feed: Live; live: LiveState; signIn: 
         <h1>Meridian</h1>
         <Choice options={views} chosen={view} choose={choose} />
         {picture && <Search grid={picture.grid} />}
-        <Banner live={live} archive={view === "history"} signIn={signIn} />
+        <Banner {...{ live, events }} archive={view === "history"} signIn={signIn} />
       </header>
       {view !== "live" && <IncidentAlert incidents={incidents.answer} />}
       <main className={stale ? "stale" : ""}>
         {view === "live" && picture && session && (
-          <LiveView {...{ picture, session, attention, incidents }} />
+          <LiveView {...{ picture, session, attention, incidents, events }} />
         )}
         {view === "live" && !picture && live.timeliness?.estimates === 0 && <BareGridView />}
         {view === "history" && session && <HistoryView {...{ moment, session, attention, feed }} />}

@@ -1,6 +1,7 @@
 """Subscribes to Meridian's checked grid states, and reads its archive. See docs/python.md."""
 
 from .archive import Archive, Incomplete, Series
+from .events import Events
 from .records import Bus, Cell, Estimate, Finding, Frequency, Island, Skipped, Status, Transformer
 from .site import Gateway, Site
 from .subscription import Subscription
@@ -11,6 +12,7 @@ __all__ = [
     "Bus",
     "Cell",
     "Estimate",
+    "Events",
     "Filter",
     "Finding",
     "Frequency",

@@ -23,6 +23,8 @@ export interface Timeliness {
 export interface ModelTables {
   hash: string;
   nominal_hz: number;
+  /** Gateways before release 0.4 don't say. */
+  covered_buses?: number;
   buses: {
     number: number[];
     name: string[];
@@ -104,4 +106,31 @@ export interface ReadingTrend {
 export interface Completeness {
   doubts: string[];
   stations: { due: number; present: number; late: number; delay_median_ms: number | null }[];
+}
+
+export interface GridEvent {
+  id: string;
+  kind: string;
+  time: string;
+  ended?: string;
+  severity: "info" | "warning" | "alarm";
+  status: "confirmed" | "unconfirmed" | "contradicted";
+  input: "good" | "contested" | "dark";
+  text: string;
+  bus?: number;
+  buses: number[];
+  branch?: string;
+  limit?: string;
+  hz?: number;
+  sources?: { bus: number; share: number }[];
+  shape?: { bus: number; degrees: number; phase: number }[];
+  acknowledged?: Incident["acknowledged"];
+}
+
+export interface EventBoard {
+  events: GridEvent[];
+  more: number;
+  watching: boolean;
+  complete: boolean;
+  doubts: string[];
 }

@@ -10,6 +10,10 @@ type Pen = CanvasRenderingContext2D;
 export interface Callout {
   text: string;
   buses: number[];
+  /** As an island is. */
+  outlined?: boolean;
+  /** An oscillation's shape. The largest size is 1. */
+  swings?: { bus: number; size: number; phaseDeg: number }[];
 }
 
 export interface Scene {
@@ -23,6 +27,9 @@ export interface Scene {
 const background = "#0a0f15";
 const openColour = "#ff5fa8";
 const ringColour = "#f0e442";
+const outlineColours = ["#ff5a4d", "#2b1212"];
+const swingColours = { with: "#7dff9b", against: "#d98cff" };
+const swingRadiusPx = 14;
 const hiddenLengthPx = 4; // A shorter line lies under its own buses.
 const backboneKv = 300;
 const labelSpacingPx = 200;
@@ -69,6 +76,7 @@ export class Painter {
     );
     const radius = clamp(0.42 * Math.sqrt(view.spacingPx), 1.3, 6);
 
+    for (const { buses, outlined } of scene.callouts) if (outlined) this.paintOutline(scene, buses, view);
     this.paintDoubtfulAreas(byStatus, view);
     this.paintLines(scene, view);
     // The worst go last, on top.
@@ -80,6 +88,7 @@ export class Painter {
       }
     });
     this.ringTrippedLines(scene, view);
+    this.paintSwings(scene.callouts.find(({ swings }) => swings)?.swings, view);
     this.pen.strokeStyle = ringColour;
     this.pen.lineWidth = scene.marked.length > 20 ? 1 : 2;
     for (const bus of scene.marked) this.pen.stroke(this.disc(view.x[bus], view.y[bus], 2 * radius + 4));
@@ -91,6 +100,45 @@ export class Painter {
     const path = new Path2D();
     path.arc(x, y, radius, 0, 2 * Math.PI);
     return path;
+  }
+
+  /** A wide stroke along the branches between these buses, and a narrower one over it, leave a rim. */
+  private paintOutline({ picture: { grid } }: Scene, buses: number[], view: Projection) {
+    const { pen } = this;
+    const [inside, path] = [new Set(buses), new Path2D()];
+    for (const bus of buses) {
+      for (const far of grid.branchesAtBus[bus].map((branch) => grid.farEnd(branch, bus))) {
+        if (!inside.has(far)) continue;
+        path.moveTo(view.x[bus], view.y[bus]);
+        path.lineTo(view.x[far] + 0.1, view.y[far]);
+      }
+    }
+    pen.lineCap = "round";
+    outlineColours.forEach((colour, layer) => {
+      pen.strokeStyle = colour;
+      pen.lineWidth = clamp(view.spacingPx, 18, 48) - 5 * layer;
+      pen.stroke(path);
+    });
+    pen.lineCap = "butt";
+  }
+
+  /** A ring as large as the bus swings, with a hand for its phase. */
+  private paintSwings(swings: Callout["swings"], view: Projection) {
+    const { pen } = this;
+    pen.lineWidth = 2;
+    for (const { bus, size, phaseDeg } of swings ?? []) {
+      const [x, y, radius, turn] = [
+        view.x[bus],
+        view.y[bus],
+        size * swingRadiusPx,
+        (phaseDeg * Math.PI) / 180,
+      ];
+      const path = this.disc(x, y, radius);
+      path.moveTo(x, y);
+      path.lineTo(x + radius * Math.cos(turn), y - radius * Math.sin(turn));
+      pen.strokeStyle = Math.abs(phaseDeg) < 90 ? swingColours.with : swingColours.against;
+      pen.stroke(path);
+    }
   }
 
   private paintDoubtfulAreas(byStatus: number[][], view: Projection) {

@@ -2,10 +2,11 @@ import { Status } from "../data/feed";
 import { gateways } from "../data/gateways";
 import type { LiveState } from "../data/live";
 import { amount, clockTime, whole } from "../data/words";
+import { type Asked, GridCondition } from "./Events";
 
 const usableShareGood = 0.9;
 
-/** Fresh estimates are good news only if they say something. */
+/** Fresh estimates are good news only if they say something of the buses that the stations cover. */
 function condition({ picture, stale }: LiveState): [look: string, words: string] {
   if (!picture) return ["alarm", "NO DATA"];
   if (stale) return ["alarm", "STALE"];
@@ -14,18 +15,20 @@ function condition({ picture, stale }: LiveState): [look: string, words: string]
   const usable = counts[Status.anchored] + counts[Status.checked] + counts[Status.unchecked];
   if (lost > 0) return ["alarm", lost === 1 ? "CELL LOST" : `${lost} CELLS LOST`];
   if (usable + counts[Status.contested] === 0) return ["alarm", "ALL DARK"];
-  const share = usable / picture.grid.buses.number.length;
+  const share = usable / (picture.grid.tables.covered_buses ?? picture.grid.buses.number.length);
   if (share >= usableShareGood) return ["good", "LIVE"];
   return [usable === 0 ? "alarm" : "caution", `LIVE, ${Math.floor(100 * share)}% USABLE`];
 }
 
 /** While the archive is on show, nothing may say "live". */
-export function Banner({ live, archive, signIn }: { live: LiveState; archive: boolean; signIn: () => void }) {
+export function Banner(props: { live: LiveState; events: Asked; archive: boolean; signIn: () => void }) {
+  const { live, events, archive, signIn } = props;
   const { timeliness, session, stale, nowMs } = live;
   const [look, words] = archive ? ["past", "ARCHIVE"] : condition(live);
   const skipping = timeliness !== undefined && timeliness.skips > 0;
   return (
     <div className="banner">
+      <GridCondition {...events} />
       <div id="freshness" role="status" className={look}>
         {words}
       </div>

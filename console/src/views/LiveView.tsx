@@ -9,6 +9,7 @@ import { Choice, Navigation } from "../panels/common";
 import { Counts, LostCells } from "../panels/Counts";
 import { AnglePairs, Frequencies } from "../panels/Derived";
 import { Details } from "../panels/Details";
+import { type Asked, eventCallouts, Events } from "../panels/Events";
 import { calloutsFor, Incidents } from "../panels/Incidents";
 
 export const LiveView = memo(function LiveView(props: {
@@ -16,8 +17,9 @@ export const LiveView = memo(function LiveView(props: {
   session: Session;
   attention: Attention;
   incidents: { answer?: Incident[]; failure?: string };
+  events: Asked;
 }) {
-  const { picture, session, attention, incidents } = props;
+  const { picture, session, attention, incidents, events } = props;
   const { attend } = useContext(Navigation);
   const [mode, setMode] = useState<Mode>("status");
   const [camera] = useState(() => new Camera());
@@ -33,6 +35,7 @@ export const LiveView = memo(function LiveView(props: {
           {...{ picture, mode, camera, attention, attend }}
           callouts={[
             ...lostCells(picture).map(({ cell, buses }) => ({ text: `cell ${cell}: no estimate`, buses })),
+            ...eventCallouts(picture.grid, events.answer),
             ...calloutsFor(picture.grid, incidents.answer),
           ]}
         />
@@ -47,6 +50,7 @@ export const LiveView = memo(function LiveView(props: {
         </aside>
       )}
       <aside className="overview">
+        <Events picture={picture} {...events} mayAcknowledge={session.role !== "viewer"} />
         <Incidents grid={picture.grid} {...incidents} mayAcknowledge={session.role !== "viewer"} />
         <Frequencies picture={picture} />
         <AnglePairs picture={picture} />

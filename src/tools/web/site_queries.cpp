@@ -1,3 +1,4 @@
+#include "grid/coverage.hpp"
 #include "grid/geography.hpp"
 #include "operations/status.hpp"
 #include "trust/hex.hpp"
@@ -17,6 +18,14 @@ Json as_columns(const std::vector<Row>& rows, Describe describe) {
   return columns;
 }
 
+int count_covered_buses(const grid::Model& model) {
+  grid::Coverage coverage(model.network);
+  for (const grid::BusSet& sight : grid::sights_of_stations(model)) coverage.add(sight);
+  int count = 0;
+  for (grid::BusIndex bus = 0; bus < std::ssize(model.network.buses); ++bus) count += coverage.known(bus) ? 1 : 0;
+  return count;
+}
+
 std::string describe_model(const grid::Model& model) {
   const grid::Network& network = model.network;
   const std::vector<grid::MapPoint> positions = grid::map_positions(network);
@@ -24,6 +33,7 @@ std::string describe_model(const grid::Model& model) {
   return to_text({{"hash", to_hex(model.hash)},
                   {"base_mva", network.base_mva},
                   {"nominal_hz", network.nominal_hz},
+{"covered_buses", count_covered_buses(model)},
                   {"buses", as_columns(network.buses,
                                        [&](const grid::Bus& bus, auto put) {
                                          const grid::MapPoint position =

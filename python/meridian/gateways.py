@@ -1,0 +1,68 @@
+"""Asks a site's gateways over HTTP, one after another."""
+
+from __future__ import annotations
+
+import http.client
+import json
+import socket
+from collections.abc import Iterable
+from datetime import datetime
+from urllib.parse import urlencode, urlsplit
+
+from .names import Lookup
+from .site import Site, holder_of
+from .wire import Refused
+
+
+class Incomplete(OSError):
+    """No gateway gave an answer that surely has all that was saved."""
+
+
+def span_query(start: datetime, end: datetime) -> dict[str, str]:
+    if start.tzinfo is None or end.tzinfo is None:
+        raise ValueError("give times with a time zone, as in datetime.now(UTC)")
+    return {"from": start.isoformat(), "to": end.isoformat()}
+
+
+class Gateways:
+    def __init__(self, site: Site, urls: Iterable[str], timeout_s: float) -> None:
+        self._site = site
+        self._urls = list(urls) or site.http_urls
+        self._timeout_s = timeout_s
+
+    def get(self, name: str, query: dict[str, str]) -> bytes:
+        """Empty parameters are left out."""
+        path = f"/api/v1/{name}?" + urlencode({key: value for key, value in query.items() if value})
+        failures = []
+        for url in self._urls:
+            try:
+                status, body = self._get(url, path)
+            except (OSError, http.client.HTTPException) as error:
+                failures.append(f"{url}: {error!r}")
+                continue
+            if status == 200:
+                return body
+            cause = json.loads(body)["error"]
+            if status < 500:
+                raise Refused(cause)
+            failures.append(f"{url}: {cause}")
+        raise Incomplete("; ".join(failures))
+
+    def _get(self, url: str, path: str) -> tuple[int, bytes]:
+        address = urlsplit(url)
+        tls = None if address.scheme == "http" else self._site.tls()
+        connection = (http.client.HTTPSConnection(address.netloc, context=tls) if tls
+                      else http.client.HTTPConnection(address.netloc))
+        try:
+            endpoint = Lookup(connection.host).wait(self._timeout_s), connection.port
+            connection.sock = socket.create_connection(endpoint, self._timeout_s)
+            if tls:
+                connection.sock = tls.wrap_socket(connection.sock)
+                holder = holder_of(connection.sock)
+                if holder.role != "gateway" or holder.serial in self._site.revoked_serials:
+                    raise ConnectionError("the certificate is not a gateway's")
+            connection.request("GET", path)
+            response = connection.getresponse()
+            return response.status, response.read()
+        finally:
+            connection.close()

@@ -1,0 +1,1 @@
+meridian_tests(analytics meridian_alarms meridian_cells meridian_estimation meridian_simulation)

@@ -1,0 +1,142 @@
+#include "analytics/ring.hpp"
+
+namespace meridian::analytics {
+namespace {
+
+using enum estimation::BusStatus;
+using Moment = Ring::Moment;
+
+// The other two generators take it up, and the frequency dips by 0.1 Hz after 5 s.
+void trip_generator(Moment& moment, int place, double at_s = 4) {
+  if (moment.time_s < at_s) return;
+  for (const int other : {0, 2, 4}) moment.injections_pu.at(other) = other == place ? 0 : 6;
+  const double since_s = std::min(moment.time_s - at_s, 10.0);
+  moment.turns_rad.fill(-2 * (1 - std::cos(turn_rad * since_s / 20)));
+}
+
+TEST(Losses, HaveTheirPlaceSizeAndNadirAtAnyRate) {
+  for (const int rate : {10, 25, 30, 50, 60, 120}) {
+    const Event event = only(events_in(36, [](Moment& moment) { trip_generator(moment, 0); }, "kind\n", rate));
+    EXPECT_EQ(event.kind, Kind::generation_loss);
+    EXPECT_EQ(event.bus, 10);
+    EXPECT_NEAR(event.mw, 400, 5);
+    EXPECT_NEAR(event.hz, 59.92, 0.005);
+    EXPECT_NEAR(seconds_at(event.began), 4, 0.07);
+    EXPECT_LT(seconds_at(event.raised), 5.3);
+    EXPECT_EQ(event.evidence, Evidence::confirmed);
+    EXPECT_TRUE(event.ended);
+  }
+}
+
+TEST(Losses, AreFoundAtABusThatGoesDark) {
+  const Event event = only(events_in(8, [](Moment& moment) {
+    trip_generator(moment, 2);
+    if (moment.time_s >= 4) moment.statuses[2] = unobservable;
+  }));
+  EXPECT_EQ(event.bus, 30);
+  EXPECT_NEAR(event.mw, 400, 5);
+}
+
+TEST(Losses, AForgedOneIsNotConfirmedAndMayBeContradicted) {
+  for (const bool is_disputed : {false, true}) {
+    // No flow changes at bus 10.
+    const Event event = only(events_in(8, [&](Moment& moment) {
+      if (moment.time_s < 4) return;
+      moment.injections_pu = {4, -4, 2, 0, 2, -4};
+      if (is_disputed)
+        moment.findings = {{estimation::Subject::channel, 6, estimation::Verdict::excluded, estimation::Reason::contradicts_signed}};
+    }));
+    EXPECT_EQ(event.kind, Kind::load_loss);
+    EXPECT_EQ(event.bus, 40);
+    EXPECT_EQ(event.evidence, is_disputed ? Evidence::contradicted : Evidence::unconfirmed);
+  }
+}
+
+TEST(Losses, ARampIsNone) {
+  EXPECT_TRUE(events_in(12, [](Moment& moment) {
+    const double moved = std::clamp(moment.time_s - 4, 0.0, 2.0) * 2;
+    moment.injections_pu[0] -= moved;
+    moment.injections_pu[2] += moved;
+  }).empty());
+}
+
+TEST(Losses, AreFoundAcrossAModelWithOtherRows) {
+  Detectors detectors;
+  Ring before, after(2);
+  const auto script = [](Moment& moment) { trip_generator(moment, 4); };
+  before.play(detectors, 0, 4.4, script);
+  after.play(detectors, 4.4, 8, script);
+  ASSERT_EQ(after.told.size(), 1U);
+  EXPECT_EQ(after.told.begin()->first, only(events_in(8, script)).id);
+}
+
+TEST(Faults, ADipThatClearsIsOneAndALoneReadingIsNot) {
+  const auto dip = [](std::array<double, Ring::size> vm_pu) {
+    return events_in(5, [=](Moment& moment) {
+      if (moment.time_s >= 2.03 && moment.time_s < 2.09) moment.vm_pu = vm_pu;
+    });
+  };
+  const Event event = only(dip({0.9, 0.7, 0.3, 0.7, 0.9, 0.95}));
+  EXPECT_EQ(event.kind, Kind::fault);
+  EXPECT_EQ(event.bus, 30);
+  EXPECT_NEAR(event.value, 0.3, 0.001);
+  EXPECT_EQ(event.evidence, Evidence::confirmed);
+  EXPECT_EQ(only(dip({1, 0.7, 0.3, 0.7, 1, 1})).evidence, Evidence::unconfirmed);
+  EXPECT_TRUE(dip({1, 1, 0.3, 1, 1, 1}).empty());
+}
+
+TEST(Trips, LastUntilTheBranchIsSeenClosed) {
+  const std::vector<Event> events = events_in(12, [](Moment& moment) {
+    if (moment.time_s >= 2 && moment.time_s < 5) moment.findings = {branch_is(2)};
+    if (moment.time_s >= 5 && moment.time_s < 9) moment.statuses[2] = unobservable;
+  }, "kind,high\nloss,1000\n");
+  EXPECT_EQ(only(events).branch, "30-40/1");
+  EXPECT_NEAR(only(events).mw, 200, 2);
+  EXPECT_NEAR(seconds_at(only(events).ended.value()), 9, 0.1);
+}
+
+TEST(Islands, OneWithAnUnseenBorderShowsByItsFrequency) {
+  const std::vector<Event> events = events_in(8, [](Moment& moment) {
+    moment.statuses[2] = moment.statuses[5] = unobservable;
+    moment.turns_rad[3] = moment.turns_rad[4] = turn_rad * 0.15 * std::max(moment.time_s - 4, 0.0);
+  });
+  EXPECT_EQ(only(events).kind, Kind::island);
+  EXPECT_EQ(only(events).bus, 50);
+  EXPECT_NEAR(only(events).hz, 60.17, 0.01);
+}
+
+// Bus 30 is driven, and the other generators damp it: their power falls as their frequency rises.
+void oscillate(Moment& moment, double hz, double damping, double at_s = 3) {
+  if (moment.time_s < at_s) return;
+  const double phase = turn_rad * hz * (moment.time_s - at_s), size = std::exp(-damping * phase);
+  for (const int place : {0, 2, 4}) moment.injections_pu.at(place) += (place == 2 ? 1 : -0.5) * size * std::sin(phase);
+  moment.turns_rad.fill(0.01 * (1 - size * std::cos(phase)));
+}
+
+TEST(Oscillations, HaveTheirFrequencySizeAndSourceDespiteGaps) {
+  for (const auto& [hz, rate] : {std::pair(0.1, 60), {0.27, 30}, {0.82, 50}, {1.4, 10}, {2.9, 25}, {5.0, 60}}) {
+    SCOPED_TRACE(hz);
+    std::mt19937 random(1);
+    const Event event = only(events_in(33, [&, frequency = hz](Moment& moment) {
+      oscillate(moment, frequency, 0);
+      moment.is_skipped = random() % 20 == 0 || (moment.time_s > 9 && moment.time_s < 9.3);
+    }, "kind\n", rate));
+    EXPECT_NEAR(event.hz, hz, 0.005);
+    EXPECT_NEAR(event.damping, 0, 0.005);
+    EXPECT_NEAR(event.mw, 100, 12);
+    EXPECT_EQ(event.bus, 30);
+    EXPECT_EQ(event.shape.size(), 6U);
+    EXPECT_FALSE(event.ended);
+  }
+}
+
+TEST(Oscillations, ARingdownIsToldOnlyIfItIsPoorlyDamped) {
+  const Event event = only(events_in(50, [](Moment& moment) { oscillate(moment, 0.65, 0.034); }));
+  EXPECT_NEAR(event.hz, 0.65, 0.002);
+  EXPECT_NEAR(event.damping, 0.034, 0.003);
+  EXPECT_TRUE(event.ended);
+  EXPECT_TRUE(events_in(40, [](Moment& moment) { oscillate(moment, 0.65, 0.08); }).empty());
+}
+
+}  // namespace
+}  // namespace meridian::analytics

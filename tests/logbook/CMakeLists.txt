@@ -1,0 +1,1 @@
+meridian_tests(logbook meridian_logbook)
