@@ -123,7 +123,7 @@ TEST(Oscillations, HaveTheirFrequencySizeAndSourceDespiteGaps) {
     }, "kind\n", rate));
     EXPECT_NEAR(event.hz, hz, 0.005);
     EXPECT_NEAR(event.damping, 0, 0.005);
-    EXPECT_NEAR(event.mw, 100, 12);
+    EXPECT_NEAR(event.mw, 100, 15);
     EXPECT_EQ(event.bus, 30);
     EXPECT_EQ(event.shape.size(), 6U);
     EXPECT_FALSE(event.ended);

@@ -157,7 +157,6 @@ def test_the_console_leads_with_the_grid(make_cluster, tmp_path):
         cluster.run("disturb", "island", "--for", 600)
         browser.wait_text("#condition.alarm", "island")
         wait_for(lambda: browser.count_pixels(ISLAND_RIM) > 200, "the island's outline")
-        browser.driver.save_screenshot("/tmp/events/a.png")  # TMP
 
         set_limit(cluster, SCRIPT)
         browser.wait_text("[data-event=limit]", SCRIPT)

@@ -41,7 +41,7 @@ struct AlarmTable {
   AlarmTable(std::string_view text, const std::string& name, const grid::Network* network);
 
   std::vector<Limit> limits;
-  double loss_least_mw = 100;
+  std::optional<double> loss_least_mw;  // By default 1% of the case's load, from 10 to 100 MW.
   double oscillation_least_mw = 20;  // Peak to peak, of MW or Mvar on any branch whose current is read.
 };
 

@@ -20,7 +20,7 @@ struct Detectors::Parts {
     if (const StepWindow window(history); window.is_filled()) {
       const FlowChanges changes(*equipment, window);
       trips.search_unseen(changes, bulletin);
-      losses.search(changes, table.loss_least_mw, bulletin);
+      losses.search(changes, table.loss_least_mw.value_or(std::clamp(equipment->load_mw / 100, 10.0, 100.0)), bulletin);
     }
     for (LimitWatch& limit : limits) limit.on_tick(history, bulletin);
     oscillations.on_tick(history, table.oscillation_least_mw, bulletin);

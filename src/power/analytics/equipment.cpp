@@ -26,6 +26,7 @@ Equipment::Equipment(grid::ModelPtr whole)
     if (const BranchIndex branch = model->channels[channel].branch; branch >= 0)
       cell_of(branch).currents.push_back(channel);
   }
+  for (const grid::Bus& bus : network.buses) load_mw += bus.load_pu.real() * network.base_mva;
   for (const grid::Generator& generator : network.generators) {
     capacity_pu[generator.bus] += std::max({generator.power_max_pu, generator.power_pu.real(), 0.0});
     has_generator[generator.bus] = true;

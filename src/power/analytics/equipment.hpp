@@ -27,6 +27,7 @@ struct Equipment {
   std::vector<grid::BranchAdmittance> admittances;
   std::vector<double> capacity_pu;  // By bus: of its generators, in service or not.
   std::vector<bool> has_generator;
+  double load_mw = 0;
 
   // What one cell's estimates speak for.
   struct Cell {
