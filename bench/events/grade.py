@@ -29,7 +29,8 @@ def read_table(path: Path) -> list[Row]:
 
 
 def read_branches(case: Path) -> Any:
-    return np.loadtxt(re.findall(r"mpc.branch = \[(.*?)\]", case.read_text(), re.S)[0].replace(";", "").splitlines())
+    rows = re.findall(r"mpc.branch = \[(.*?)\]", case.read_text(), re.S)[0]
+    return np.loadtxt(rows.replace(";", "").splitlines())
 
 
 def true_reading(channel: Row, branches: Any, voltages: Any, truth: Row) -> Any:
@@ -61,7 +62,8 @@ def write_readings(path: Path, channels: list[Row], values: Any, options: argpar
     def error(*shape: int) -> Any:
         return (random.normal(size=shape) + 1j * random.normal(size=shape)) / 2 ** 0.5
 
-    values = values * (1 + 0.002 * error(len(channels)) + 0.001 * error(*values.shape)) + 0.0005 * error(*values.shape)
+    values = values * (1 + 0.002 * error(len(channels)) + 0.001 * error(*values.shape))
+    values += 0.0005 * error(*values.shape)
     stations = sorted({channel["station"] for channel in channels})
     silent: set[str] = set()
     with path.open("w") as file:
@@ -76,8 +78,12 @@ def write_readings(path: Path, channels: list[Row], values: Any, options: argpar
                             if channel["station"] not in silent)
 
 
+def delay_of(event: Row, truth: Row) -> float:
+    return float(event["raised"][17:-1]) - float(truth["at"])
+
+
 def is_right(event: Row, truth: Row, branches: Any) -> bool:
-    kind, delay = truth["kind"], float(event["raised"][17:-1]) - truth["at"]
+    kind, delay = truth["kind"], delay_of(event, truth)
     if event["kind"] != ("oscillation" if kind == "ringdown" else kind):
         return False
     buses, is_there = set(map(int, event["buses"].split())), event["bus"] == str(truth.get("bus"))
@@ -89,7 +95,8 @@ def is_right(event: Row, truth: Row, branches: Any) -> bool:
         return bool(delay <= 1 and len(buses & set(truth["buses"])) >= 0.8 * len(buses | set(truth["buses"])))
     if kind == "line trip":
         return buses >= set(branches[truth["opened"][0], :2])
-    return bool(is_there and delay <= 2 and (kind == "fault" or abs(float(event["mw"]) / truth["mw"] - 1) <= 0.15))
+    has_its_size = kind == "fault" or abs(float(event["mw"]) / truth["mw"] - 1) <= 0.15
+    return bool(is_there and delay <= 2 and has_its_size)
 
 
 def grade(options: argparse.Namespace, path: Path) -> tuple[str, bool, list[Row], str]:
@@ -100,29 +107,30 @@ def grade(options: argparse.Namespace, path: Path) -> tuple[str, bool, list[Row]
         return "not simulated", False, [], f"{path.stem}: ANDES stopped early"
     with tempfile.TemporaryDirectory() as name:
         site = Path(name) / "site"
-        count = ["--station-count", str(round(options.density * voltages.shape[1]))] if options.density else []
-        subprocess.run([options.meridian, "init", site, "--grid", case, "--seed", str(options.seed), *count],
+        count = [f"--station-count={round(options.density * voltages.shape[1])}"] if options.density else []
+        subprocess.run([options.meridian, "init", site, "--grid", case, f"--seed={options.seed}", *count],
                        check=True, capture_output=True)
         channels, branches = read_table(site / "channels.csv"), read_branches(case)
         values = np.array([true_reading(channel, branches, voltages, truth) for channel in channels]).T
         if truth["kind"] == "oscillation" and largest_swing_mw(channels, values, voltages) < LEAST_SWING_MW:
             return "too small", False, [], f"{path.stem}: under the default threshold"
         write_readings(site / "readings.csv", channels, values, options)
-        tables = [part for table in ("stations", "channels", "readings") for part in (f"--{table}", site / f"{table}.csv")]
+        tables = [f"--{table}={site}/{table}.csv" for table in ("stations", "channels", "readings")]
         out = options.out or site
-        subprocess.run([options.meridian, "estimate", "--grid", case, *map(str, tables), "--out", out, "--threads", "1"],
+        subprocess.run([options.meridian, "estimate", "--grid", case, *tables, "--out", out, "--threads=1"],
                        check=True, capture_output=True)
         events = read_table(out / "events.csv")
         signed = {row["station"] for row in read_table(site / "stations.csv") if row["signed"] != "no"}
     beside = {row[end] for row in channels if row["station"] in signed for end in ("bus", "to_bus")}
     right = [event for event in events if is_right(event, truth, branches)]
     # A disturbance can really pass limits and set machines swinging, and an island's branches do open.
-    others = [event for event in events if event not in right[:1] and event["kind"] not in ("limit", "oscillation")
+    others = [event for event in events if event not in right[:1]
+              and event["kind"] not in ("limit", "oscillation")
               and (truth["kind"], event["kind"]) not in (("island", "line trip"), ("ringdown", "fault"))]
     facts = {key: truth[key] for key in ("bus", "mw", "hz", "through", "buses") if key in truth}
     lines = [f"{path.stem}: {'right' if right else 'MISSED'} {facts}"
              + (", beside a signed station" if str(truth.get("bus")) in beside else "")]
-    lines += [f"    after {float(event['raised'][17:-1]) - truth['at']:.2f} s, {event['status']}: {event['text']}"
+    lines += [f"    after {delay_of(event, truth):.2f} s, {event['status']}: {event['text']}"
               for event in (right[:1] + others if right else events)]
     return truth["kind"], bool(right), others, "\n".join(lines)
 

@@ -34,9 +34,14 @@ double thread_seconds() {
 
 void print_truth(const grid::ModelPtr& model, const simulation::World& world) {
   const analytics::Equipment equipment(model);
+  const simulation::FlowPtr flow = world.at(testing::trial_start).flow;
   for (const auto& plot : world.plots()) {
     if (!plot->buses.empty())
       fmt::print("  true: {} buses from {}\n", plot->buses.size(), equipment.number_of(plot->buses.front()));
+    for (const grid::Generator& unit : flow->network.generators) {
+      if (plot->event.what == simulation::What::generator_trip && unit.bus == plot->buses.front())
+        fmt::print("  true: about {:.0f} MW\n", unit.power_pu.real() * model->network.base_mva);
+    }
     if (plot->event.what != simulation::What::line_trip) continue;
     for (const grid::BranchIndex branch : plot->branches)
       fmt::print("  true: {} opens\n", equipment.name_of(branch));

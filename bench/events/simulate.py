@@ -77,8 +77,10 @@ def disturbances(grid: str, system: Any, random: Any, count: int) -> Iterator[Tr
     loads = [{"kind": "load loss", "device": device, "bus": bus, "mw": 100 * p}
              for device, bus, p in zip(system.PQ.idx.v, system.PQ.bus.v, system.PQ.p0.v) if 3 < p < 30]
     yield from random.permutation(loads)[:count]
-    yield from ({"kind": "line trip", "opened": [int(row)]} for row in random.permutation(system.Line.n)[:count])
-    yield from ({"kind": "fault", "bus": int(bus), "x": 0.005} for bus in random.choice(system.Bus.idx.v, count))
+    yield from ({"kind": "line trip", "opened": [int(row)]}
+                for row in random.permutation(system.Line.n)[:count])
+    yield from ({"kind": "fault", "bus": int(bus), "x": 0.005}
+                for bus in random.choice(system.Bus.idx.v, count))
     yield from list(islands(system, machines, random))[:count]
     governed = {machine for model in system.TurbineGov.models.values() for machine in model.syn.v}
     excited = {machine for model in system.Exciter.models.values() for machine in model.syn.v}
@@ -101,9 +103,9 @@ def run(grid: str, truth: Truth) -> Any:
     system.TDS.config.update(tf=truth.get("seconds", 10), tstep=1 / RATE, no_tqdm=1, criteria=0)
     system.TDS.init()
     if truth["kind"] == "oscillation":
-        group = system.groups[truth["through"]]
-        device = group.find_idx("syn", [truth["device"]])[0]
-        model = group.idx2model(device)
+        controls = system.groups[truth["through"]]
+        device = controls.find_idx("syn", [truth["device"]])[0]
+        model = controls.idx2model(device)
         values, size = ((model.vref0.v, 0.03) if truth["through"] == "Exciter" else
                         (model.paux0.v, truth["mw"] / 400))
         row = model.idx2uid(device)

@@ -26,8 +26,8 @@ class Events:
     def between(self, start: datetime, end: datetime, kinds: Iterable[str] = (), buses: Iterable[int] = (),
                 allow_incomplete: bool = False) -> list[Event]:
         """Those that went on at some time in the span, in the order in which they began."""
-        answer = self._ask(**span_query(start, end), kinds=kinds if isinstance(kinds, str) else ",".join(kinds),
-                           buses=",".join(map(str, buses)))
+        answer = self._ask(**span_query(start, end), buses=",".join(map(str, buses)),
+                           kinds=kinds if isinstance(kinds, str) else ",".join(kinds))
         if not answer["complete"] and not allow_incomplete:
             raise Incomplete("; ".join(answer["doubts"]))
         return list(answer["events"])
@@ -46,7 +46,7 @@ class Events:
                 answer = self._ask(**span_query(since, now + LATE_NEWS))
             events = [event for event in answer["events"] if not _ended_before(event, since)]
             yield from sorted((event for event in events if _is_news(event, seen.get(event["id"]))),
-                              key=lambda event: event["raised"])
+                              key=lambda event: str(event["raised"]))
             seen |= {event["id"]: event for event in events if _is_news(event, seen.get(event["id"]))}
             seen = {name: event for name, event in seen.items() if not _ended_before(event, since)}
             if answer["complete"]:

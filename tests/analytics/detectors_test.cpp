@@ -16,7 +16,8 @@ void trip_generator(Moment& moment, int place, double at_s = 4) {
 
 TEST(Losses, HaveTheirPlaceSizeAndNadirAtAnyRate) {
   for (const int rate : {10, 25, 30, 50, 60, 120}) {
-    const Event event = only(events_in(36, [](Moment& moment) { trip_generator(moment, 0); }, "kind\n", rate));
+    const Event event =
+        only(events_in(36, [](Moment& moment) { trip_generator(moment, 0); }, "kind\n", rate));
     EXPECT_EQ(event.kind, Kind::generation_loss);
     EXPECT_EQ(event.bus, 10);
     EXPECT_NEAR(event.mw, 400, 5);
@@ -44,7 +45,8 @@ TEST(Losses, AForgedOneIsNotConfirmedAndMayBeContradicted) {
       if (moment.time_s < 4) return;
       moment.injections_pu = {4, -4, 2, 0, 2, -4};
       if (is_disputed)
-        moment.findings = {{estimation::Subject::channel, 6, estimation::Verdict::excluded, estimation::Reason::contradicts_signed}};
+        moment.findings = {{estimation::Subject::channel, 6, estimation::Verdict::excluded,
+                            estimation::Reason::contradicts_signed}};
     }));
     EXPECT_EQ(event.kind, Kind::load_loss);
     EXPECT_EQ(event.bus, 40);
@@ -54,10 +56,10 @@ TEST(Losses, AForgedOneIsNotConfirmedAndMayBeContradicted) {
 
 TEST(Losses, ARampIsNone) {
   EXPECT_TRUE(events_in(12, [](Moment& moment) {
-    const double moved = std::clamp(moment.time_s - 4, 0.0, 2.0) * 2;
-    moment.injections_pu[0] -= moved;
-    moment.injections_pu[2] += moved;
-  }).empty());
+                const double moved = std::clamp(moment.time_s - 4, 0.0, 2.0) * 2;
+                moment.injections_pu[0] -= moved;
+                moment.injections_pu[2] += moved;
+              }).empty());
 }
 
 TEST(Losses, AreFoundAcrossAModelWithOtherRows) {
@@ -86,10 +88,13 @@ TEST(Faults, ADipThatClearsIsOneAndALoneReadingIsNot) {
 }
 
 TEST(Trips, LastUntilTheBranchIsSeenClosed) {
-  const std::vector<Event> events = events_in(12, [](Moment& moment) {
-    if (moment.time_s >= 2 && moment.time_s < 5) moment.findings = {branch_is(2)};
-    if (moment.time_s >= 5 && moment.time_s < 9) moment.statuses[2] = unobservable;
-  }, "kind,high\nloss,1000\n");
+  const std::vector<Event> events = events_in(
+      12,
+      [](Moment& moment) {
+        if (moment.time_s >= 2 && moment.time_s < 5) moment.findings = {branch_is(2)};
+        if (moment.time_s >= 5 && moment.time_s < 9) moment.statuses[2] = unobservable;
+      },
+      "kind,high\nloss,1000\n");
   EXPECT_EQ(only(events).branch, "30-40/1");
   EXPECT_NEAR(only(events).mw, 200, 2);
   EXPECT_NEAR(seconds_at(only(events).ended.value()), 9, 0.1);
@@ -109,18 +114,23 @@ TEST(Islands, OneWithAnUnseenBorderShowsByItsFrequency) {
 void oscillate(Moment& moment, double hz, double damping, double at_s = 3) {
   if (moment.time_s < at_s) return;
   const double phase = turn_rad * hz * (moment.time_s - at_s), size = std::exp(-damping * phase);
-  for (const int place : {0, 2, 4}) moment.injections_pu.at(place) += (place == 2 ? 1 : -0.5) * size * std::sin(phase);
+  for (const int place : {0, 2, 4})
+    moment.injections_pu.at(place) += (place == 2 ? 1 : -0.5) * size * std::sin(phase);
   moment.turns_rad.fill(0.01 * (1 - size * std::cos(phase)));
 }
 
 TEST(Oscillations, HaveTheirFrequencySizeAndSourceDespiteGaps) {
-  for (const auto& [hz, rate] : {std::pair(0.1, 60), {0.27, 30}, {0.82, 50}, {1.4, 10}, {2.9, 25}, {5.0, 60}}) {
+  for (const auto& [hz, rate] :
+       {std::pair(0.1, 60), {0.27, 30}, {0.82, 50}, {1.4, 10}, {2.9, 25}, {5.0, 60}}) {
     SCOPED_TRACE(hz);
     std::mt19937 random(1);
-    const Event event = only(events_in(33, [&, frequency = hz](Moment& moment) {
-      oscillate(moment, frequency, 0);
-      moment.is_skipped = random() % 20 == 0 || (moment.time_s > 9 && moment.time_s < 9.3);
-    }, "kind\n", rate));
+    const Event event = only(events_in(
+        33,
+        [&, frequency = hz](Moment& moment) {
+          oscillate(moment, frequency, 0);
+          moment.is_skipped = random() % 20 == 0 || (moment.time_s > 9 && moment.time_s < 9.3);
+        },
+        "kind\n", rate));
     EXPECT_NEAR(event.hz, hz, 0.005);
     EXPECT_NEAR(event.damping, 0, 0.005);
     EXPECT_NEAR(event.mw, 100, 15);

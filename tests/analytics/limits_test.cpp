@@ -21,28 +21,41 @@ TEST(Limits, TheDefaultsTellOfALastingLowVoltage) {
 
 TEST(Limits, NeitherTheDeadbandNorABadInputClearsAnAlarm) {
   using enum estimation::BusStatus;
-  for (const auto& [status, vm_pu, input] : {std::tuple(checked, 0.96, Input::good), {contested, 1, Input::contested}, {unobservable, 1, Input::dark}}) {
-    const Event event = only(events_in(15, [later = std::pair(status, vm_pu)](Ring::Moment& moment) {
-      moment.vm_pu[1] = 0.94;
-      if (moment.time_s > 3) std::tie(moment.statuses[1], moment.vm_pu[1]) = later;
-    }, "kind,bus,low,deadband\nvoltage,20,0.95,0.02\n"));
+  for (const auto& [status, vm_pu, input] : {std::tuple(checked, 0.96, Input::good),
+                                             {contested, 1, Input::contested},
+                                             {unobservable, 1, Input::dark}}) {
+    const Event event = only(events_in(
+        15,
+        [later = std::pair(status, vm_pu)](Ring::Moment& moment) {
+          moment.vm_pu[1] = 0.94;
+          if (moment.time_s > 3) std::tie(moment.statuses[1], moment.vm_pu[1]) = later;
+        },
+        "kind,bus,low,deadband\nvoltage,20,0.95,0.02\n"));
     EXPECT_FALSE(event.ended);
     EXPECT_EQ(event.input, input);
   }
 }
 
 TEST(Limits, OneThatCantBeWatchedSaysSo) {
-  const Event event = only(events_in(12, [](Ring::Moment& moment) {
-    if (moment.time_s < 8) moment.statuses[2] = estimation::BusStatus::unobservable;
-  }, "kind,bus,to_bus,high\nangle,10,30,20\n"));
+  const Event event = only(events_in(
+      12,
+      [](Ring::Moment& moment) {
+        if (moment.time_s < 8) moment.statuses[2] = estimation::BusStatus::unobservable;
+      },
+      "kind,bus,to_bus,high\nangle,10,30,20\n"));
   EXPECT_EQ(event.input, Input::dark);
   EXPECT_NEAR(seconds_at(event.ended.value()), 8, 0.1);
 }
 
 TEST(Limits, EachQuantityIsMeasured) {
   const auto value_of = [](const std::string& rows) {
-    return only(events_in(2, [](Ring::Moment& moment) { moment.turns_rad.fill(-turn_rad * 0.05 * moment.time_s * moment.time_s); },
-                          "name,kind,bus,to_bus,low,high,delay_s\n" + rows)).value;
+    return only(events_in(
+                    2,
+                    [](Ring::Moment& moment) {
+                      moment.turns_rad.fill(-turn_rad * 0.05 * moment.time_s * moment.time_s);
+                    },
+                    "name,kind,bus,to_bus,low,high,delay_s\n" + rows))
+        .value;
   };
   EXPECT_NEAR(value_of(",angle,10,20,,2,0\n"), 2.29, 0.03);
   EXPECT_NEAR(value_of(",flow,20,10,-150,,0\n"), -200, 3);
@@ -64,12 +77,19 @@ TEST(Limits, ANewTableKeepsTheAlarmsOfUnchangedLimits) {
 
 TEST(AlarmTable, NamesTheLineAndTheMistake) {
   const Ring ring;
-  for (const auto& [row, cause] : {std::pair("volts,10,,0.9,,", "kind is"), {"voltage,11,,0.9,,", "no bus 11"}, {"voltage,10,,218,,", "in per unit"},
-                                   {"frequency,,,-0.1,0.1,", "whole frequency"}, {"flow,10,30,,5,", "no one branch"}, {"angle,10,,,5,", "needs a bus and a to_bus"},
-                                   {"voltage,10,,,,", "needs a low or a high"}, {"voltage,10,,1.1,0.9,", "less than high"},
-                                   {"voltage,10,,0.9,1.1,0.2", "could never clear"}, {"loss,10,,,50,", "takes no bus"}}) {
+  for (const auto& [row, cause] : {std::pair("volts,10,,0.9,,", "kind is"),
+                                   {"voltage,11,,0.9,,", "no bus 11"},
+                                   {"voltage,10,,218,,", "in per unit"},
+                                   {"frequency,,,-0.1,0.1,", "whole frequency"},
+                                   {"flow,10,30,,5,", "no one branch"},
+                                   {"angle,10,,,5,", "needs a bus and a to_bus"},
+                                   {"voltage,10,,,,", "needs a low or a high"},
+                                   {"voltage,10,,1.1,0.9,", "less than high"},
+                                   {"voltage,10,,0.9,1.1,0.2", "could never clear"},
+                                   {"loss,10,,,50,", "takes no bus"}}) {
     try {
-      const AlarmTable table(fmt::format("kind,bus,to_bus,low,high,deadband\n{}\n", row), "alarms.csv", &ring.model->network);
+      const AlarmTable table(fmt::format("kind,bus,to_bus,low,high,deadband\n{}\n", row), "alarms.csv",
+                             &ring.model->network);
       ADD_FAILURE() << row;
     } catch (const Error& error) {
       const std::string text = error.what();
@@ -79,7 +99,8 @@ TEST(AlarmTable, NamesTheLineAndTheMistake) {
 }
 
 TEST(EventTable, KeepsALimitsNameFromBeingRun) {
-  const std::string table = event_table(events_in(3, sagging(0.9, 0, 9), "name,kind,bus,low\n=1+1,voltage,20,0.95\n"));
+  const std::string table =
+      event_table(events_in(3, sagging(0.9, 0, 9), "name,kind,bus,low\n=1+1,voltage,20,0.95\n"));
   EXPECT_NE(table.find(",'=1+1,"), std::string::npos) << table;
 }
 

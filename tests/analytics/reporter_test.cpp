@@ -23,8 +23,10 @@ TEST(Reporter, GatewaysThatSkipDifferentEstimatesLogEachEventOnce) {
     Ring ring;
     for (int step = 0; step < 400; ++step) {
       for (const int own : {0, 1}) {
-        ring.play(gateways.at(own), step / 10.0, (step + 1) / 10.0, own == skipper ? Ring::Script(with_skips) : sag_and_trip);
-        for (const auto& [id, event] : std::exchange(ring.told, {})) gateways.at(1 - own).on_logged(logbook[id] = event);
+        ring.play(gateways.at(own), step / 10.0, (step + 1) / 10.0,
+                  own == skipper ? Ring::Script(with_skips) : sag_and_trip);
+        for (const auto& [id, event] : std::exchange(ring.told, {}))
+          gateways.at(1 - own).on_logged(logbook[id] = event);
       }
     }
     EXPECT_EQ(logbook.size(), 2U);
@@ -38,7 +40,8 @@ TEST(Reporter, AnAlarmOutlastsARestartIntoTheDark) {
   ring.play(first, 0, 10, sag_and_trip);
   const std::string id = ring.told.begin()->first;
   second.on_logged(ring.told.at(id));
-  ring.play(second, 60, 80, [](Ring::Moment& moment) { moment.statuses[1] = estimation::BusStatus::unobservable; });
+  ring.play(second, 60, 80,
+            [](Ring::Moment& moment) { moment.statuses[1] = estimation::BusStatus::unobservable; });
   EXPECT_FALSE(ring.told.at(id).ended);
   EXPECT_EQ(ring.told.at(id).input, Input::dark);
   ring.play(second, 80, 90, [](Ring::Moment&) {});

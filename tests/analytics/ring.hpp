@@ -34,12 +34,15 @@ struct Ring {
     for (int row = 0; row < size; ++row) {
       const int place = (row + shift) % size;
       draft.network.buses.push_back({.number = 10 * (place + 1), .base_kv = 230, .load_pu = place % 2 * 4.0});
-      draft.network.branches.push_back({.from = row, .to = (row + 1) % size, .impedance_pu = {0, reactance_pu}});
+      draft.network.branches.push_back(
+          {.from = row, .to = (row + 1) % size, .impedance_pu = {0, reactance_pu}});
       if (place % 2 == 0) draft.network.generators.push_back({.bus = row, .power_pu = 4, .power_max_pu = 8});
-      draft.stations.push_back({.id = static_cast<StationId>(row + 1), .signing = place == 0 ? grid::Signing::ed25519 : grid::Signing::none});
+      draft.stations.push_back({.id = static_cast<StationId>(row + 1),
+                                .signing = place == 0 ? grid::Signing::ed25519 : grid::Signing::none});
       draft.channels.push_back({row, "V", grid::ChannelKind::voltage, row});
       draft.channels.push_back({row, "A", grid::ChannelKind::current, row, row});
-      draft.channels.push_back({row, "B", grid::ChannelKind::current, row, (row + size - 1) % size, grid::End::to});
+      draft.channels.push_back(
+          {row, "B", grid::ChannelKind::current, row, (row + size - 1) % size, grid::End::to});
     }
     model = grid::seal(std::move(draft));
   }
@@ -56,8 +59,9 @@ struct Ring {
       const estimation::BusStatus status = moment.statuses.at(place);
       if (status == estimation::BusStatus::unobservable) continue;
       const double noise = std::normal_distribution(0.0, 2e-4)(random);
-      state.buses[(place + size - shift) % size] = {status, false, std::polar(moment.vm_pu.at(place), angle + moment.turns_rad.at(place) + noise),
-                                                    0.001, status == estimation::BusStatus::anchored ? 0.005 : no_value};
+      state.buses[(place + size - shift) % size] = {
+          status, false, std::polar(moment.vm_pu.at(place), angle + moment.turns_rad.at(place) + noise),
+          0.001, status == estimation::BusStatus::anchored ? 0.005 : no_value};
     }
     return state;
   }
@@ -69,7 +73,9 @@ struct Ring {
       std::fill(moment.statuses.begin() + 1, moment.statuses.end(), estimation::BusStatus::checked);
       script(moment);
       if (moment.is_skipped) continue;
-      for (const Event& event : detectors.add(model, ring_start + from_seconds(moment.time_s), 1, state_of(moment))) told[event.id] = event;
+      for (const Event& event :
+           detectors.add(model, ring_start + from_seconds(moment.time_s), 1, state_of(moment)))
+        told[event.id] = event;
     }
   }
 
@@ -80,7 +86,8 @@ struct Ring {
 
 inline double seconds_at(Instant time) { return to_seconds(time - ring_start); }
 
-inline std::vector<Event> events_in(double seconds, const Ring::Script& script, std::string_view alarms = "kind\n", int rate = 60) {
+inline std::vector<Event> events_in(double seconds, const Ring::Script& script,
+                                    std::string_view alarms = "kind\n", int rate = 60) {
   Ring ring;
   Detectors detectors({alarms, "alarms.csv", &ring.model->network});
   ring.play(detectors, 0, seconds, script, rate);
@@ -96,7 +103,8 @@ inline Event only(const std::vector<Event>& events) {
   return events.at(0);
 }
 
-inline estimation::Finding branch_is(grid::BranchIndex branch, estimation::Reason reason = estimation::Reason::branch_open) {
+inline estimation::Finding branch_is(grid::BranchIndex branch,
+                                     estimation::Reason reason = estimation::Reason::branch_open) {
   return {estimation::Subject::branch, branch, estimation::Verdict::flagged, reason};
 }
 

@@ -61,8 +61,8 @@ def test_a_trip_reaches_every_interface(make_cluster, cells):
     now = datetime.now(UTC)
     assert wait_for(lambda: ids(events(cluster, "--buses", told["bus"])), "a whole list") == [told["id"]]
     assert ids(events(cluster, "--kinds", "island,line-trip")) == []
-    assert ids(meridian.Events(meridian.Site.load(cluster.folder)).between(now - timedelta(hours=1), now)) == [
-        told["id"]]
+    client = meridian.Events(meridian.Site.load(cluster.folder))
+    assert ids(client.between(now - timedelta(hours=1), now)) == [told["id"]]
     earlier = cluster.run("events", "--from", "-2h", "--to", "-1h")
     assert earlier.stdout == "" and "No gateway watched" in earlier.stderr
 

@@ -10,7 +10,8 @@ namespace {
 
 Entry event_at(int second, bool is_final = true) {
   const Instant time{1s * second};
-  return {Topic::event, std::to_string(second), time, is_final ? time : Instant::max(), is_final, time, false, "text"};
+  return {Topic::event, std::to_string(second), time, is_final ? time : Instant::max(), is_final, time, false,
+          "text"};
 }
 
 TEST(Book, KeepsTheSameVersionInAnyOrder) {
@@ -29,7 +30,8 @@ TEST(Book, PagesHaveEachEntryOfTheSpanOnce) {
   Book book;
   for (int second = 0; second < 30'000; ++second) book.merge(event_at(second, second != 5));
   std::size_t count = 0;
-  for (Page page; !page.is_last; count += page.entries.size()) page = book.page({Instant{20'000s}, Instant{22'000s}}, page.end.place);
+  for (Page page; !page.is_last; count += page.entries.size())
+    page = book.page({Instant{20'000s}, Instant{22'000s}}, page.end.place);
   EXPECT_EQ(count, 2001U);
 }
 
@@ -43,7 +45,9 @@ TEST(Book, AFloodDropsNeitherOpenNorPreciousEntriesAndIsNoted) {
   EXPECT_LE(book.bytes(), 20'000U);
   const Instant dropped_until = book.find({Topic::dropped, ""})->until;
   for (int second = 1; second < 1000; ++second)
-    EXPECT_EQ(book.find(event_at(second).key()) != nullptr, second < 3 || Instant{1s * second} > dropped_until) << second;
+    EXPECT_EQ(book.find(event_at(second).key()) != nullptr,
+              second < 3 || Instant{1s * second} > dropped_until)
+        << second;
 }
 
 TEST(BookFile, DamageAnywhereCostsOneEntry) {

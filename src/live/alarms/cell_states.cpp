@@ -9,8 +9,10 @@ namespace meridian::alarms {
 using estimation::Subject;
 
 CellStates::CellStates(grid::ModelPtr model) : model_(std::move(model)) {
-  for (const auto& [subject, count] : {std::pair(Subject::station, std::ssize(model_->stations)), {Subject::channel, std::ssize(model_->channels)},
-                                       {Subject::breaker, std::ssize(model_->breakers)}, {Subject::branch, std::ssize(model_->network.branches)}}) {
+  for (const auto& [subject, count] : {std::pair(Subject::station, std::ssize(model_->stations)),
+                                       {Subject::channel, std::ssize(model_->channels)},
+                                       {Subject::breaker, std::ssize(model_->breakers)},
+                                       {Subject::branch, std::ssize(model_->network.branches)}}) {
     for (std::int32_t index = 0; index < count; ++index) {
       const estimation::FindingName name = estimation::name_of(*model_, {subject, index});
       indices_[{subject, name.station < 0 ? 0 : model_->stations[name.station].id, name.channel}] = index;
@@ -18,18 +20,22 @@ CellStates::CellStates(grid::ModelPtr model) : model_(std::move(model)) {
   }
 }
 
-void CellStates::for_each(const client::Estimate& estimate, const std::function<void(CellId, const estimation::State&)>& visit) const {
+void CellStates::for_each(const client::Estimate& estimate,
+                          const std::function<void(CellId, const estimation::State&)>& visit) const {
   if (model_->cells.count() == 1) {
-    if (estimate.buses.size() == model_->network.buses.size()) visit(1, state_of(estimate, estimate.buses, {}));
+    if (estimate.buses.size() == model_->network.buses.size())
+      visit(1, state_of(estimate, estimate.buses, {}));
     return;
   }
   const wire::BusColumns buses = client::in_model_order(estimate, *model_);
   for (const client::CellOutcome& cell : estimate.cells) {
-    if (cell.version > 0 && cell.cell <= model_->cells.count()) visit(cell.cell, state_of(estimate, buses, cell));
+    if (cell.version > 0 && cell.cell <= model_->cells.count())
+      visit(cell.cell, state_of(estimate, buses, cell));
   }
 }
 
-estimation::State CellStates::state_of(const client::Estimate& estimate, const wire::BusColumns& buses, const client::CellOutcome& cell) const {
+estimation::State CellStates::state_of(const client::Estimate& estimate, const wire::BusColumns& buses,
+                                       const client::CellOutcome& cell) const {
   const grid::CellMap& map = model_->cells;
   const std::span<const grid::BusIndex> rows = map.buses_of(cell.cell);
   estimation::State state;
@@ -45,17 +51,22 @@ estimation::State CellStates::state_of(const client::Estimate& estimate, const w
   for (const wire::NamedFinding& finding : estimate.findings) {
     if (finding.cell != 0 && finding.cell != cell.cell) continue;
     const auto index = indices_.find(std::tie(finding.subject, finding.station, finding.name));
-    if (index != indices_.end()) state.findings.push_back({finding.subject, index->second, finding.verdict, finding.reason});
+    if (index != indices_.end())
+      state.findings.push_back({finding.subject, index->second, finding.verdict, finding.reason});
   }
   if (estimate.taps.settings.empty()) return state;
-  const std::vector<const wire::TapSetting*> settings = estimate.taps.by_branch(model_->network.branches.size());
+  const std::vector<const wire::TapSetting*> settings =
+      estimate.taps.by_branch(model_->network.branches.size());
   for (const grid::TapChanger& changer : model_->tap_changers) {
     if (map.cell_of_branch(changer.branch) != cell.cell) continue;
     const grid::Branch& branch = model_->network.branches[changer.branch];
-    const wire::TapSetting setting = settings[changer.branch] != nullptr ? *settings[changer.branch] : wire::TapSetting{};
+    const wire::TapSetting setting =
+        settings[changer.branch] != nullptr ? *settings[changer.branch] : wire::TapSetting{};
     const double turn_rad = branch.shift_rad - setting.shift_rad;
-    const Complex from_pu = state.buses[std::ranges::lower_bound(rows, branch.from) - rows.begin()].voltage_pu;
-    state.inner_voltages_pu.push_back(from_pu * (branch.tap / setting.ratio) * Complex{std::cos(turn_rad), std::sin(turn_rad)});
+    const Complex from_pu =
+        state.buses[std::ranges::lower_bound(rows, branch.from) - rows.begin()].voltage_pu;
+    state.inner_voltages_pu.push_back(from_pu * (branch.tap / setting.ratio) *
+                                      Complex{std::cos(turn_rad), std::sin(turn_rad)});
   }
   return state;
 }

@@ -35,7 +35,10 @@ std::bitset<kind_count> kinds_named(const std::vector<std::string>& names) {
     int kind = 0;
     while (kind < kind_count && to_string(static_cast<analytics::Kind>(kind)) != name) ++kind;
     if (kind == kind_count)
-      throw Error("{} is no kind of event: give generation-loss, load-loss, line-trip, fault, island, limit or oscillation", tables::excerpt(name));
+      throw Error(
+          "{} is no kind of event: give generation-loss, load-loss, line-trip, fault, island, limit or "
+          "oscillation",
+          tables::excerpt(name));
     kinds.set(kind);
   }
   return names.empty() ? ~kinds : kinds;
@@ -49,15 +52,22 @@ std::vector<logbook::Span> gaps_between(std::vector<logbook::Span> watched, logb
     if (one.from > reached) gaps.push_back({reached, one.from});
     reached = std::max(reached, one.until);
   }
-  if (reached < span.until && now - reached > 2 * watch_note_interval) gaps.push_back({reached, std::min(span.until, now)});
+  if (reached < span.until && now - reached > 2 * watch_note_interval)
+    gaps.push_back({reached, std::min(span.until, now)});
   return gaps;
 }
 
 }  // namespace
 
 logbook::Entry entry_of(const Event& event) {
-  return {Topic::event, event.id, event.began, event.ended.value_or(Instant::max()), event.ended.has_value(), event.updated,
-          event.evidence == analytics::Evidence::confirmed, body_of(event)};
+  return {Topic::event,
+          event.id,
+          event.began,
+          event.ended.value_or(Instant::max()),
+          event.ended.has_value(),
+          event.updated,
+          event.evidence == analytics::Evidence::confirmed,
+          body_of(event)};
 }
 
 std::optional<Event> event_in(const logbook::Entry& entry) {
@@ -67,7 +77,9 @@ std::optional<Event> event_in(const logbook::Entry& entry) {
 
 logbook::Entry entry_of(const StoredLimits& limits, const logbook::Book& book, Instant now) {
   const logbook::Entry* old = book.find({Topic::limits, ""});
-  return {.topic = Topic::limits, .updated = old != nullptr ? std::max(now, old->updated + 1us) : now, .body = body_of(limits)};
+  return {.topic = Topic::limits,
+          .updated = old != nullptr ? std::max(now, old->updated + 1us) : now,
+          .body = body_of(limits)};
 }
 
 std::optional<StoredLimits> limits_in(const logbook::Book& book) {
@@ -78,23 +90,29 @@ std::optional<StoredLimits> limits_in(const logbook::Book& book) {
 Found find_events(const logbook::Mirror& mirror, const Search& search, Instant now) {
   const std::bitset<kind_count> kinds = kinds_named(search.kinds);
   Found found;
-  if (!mirror.is_whole()) found.doubts.emplace_back("fewer than three of the logbook's stores have answered and caught up");
+  if (!mirror.is_whole())
+    found.doubts.emplace_back("fewer than three of the logbook's stores have answered and caught up");
   std::vector<logbook::Span> watched;
   for (const auto& [place, entry] : mirror.book().by_place()) {
     if (!search.span.touches(entry)) continue;
     if (entry.topic == Topic::watch) watched.push_back({entry.from, entry.until});
-    if (entry.topic == Topic::dropped) found.doubts.push_back("the logbook was full, and dropped events up to " + format_time(entry.until));
+    if (entry.topic == Topic::dropped)
+      found.doubts.push_back("the logbook was full, and dropped events up to " + format_time(entry.until));
     std::optional<Event> event = event_in(entry);
     if (!event || !kinds[static_cast<int>(event->kind)]) continue;
-    const auto concerns = [&](analytics::BusNumber bus) { return event->bus == bus || std::ranges::binary_search(event->buses, bus); };
-    if (search.buses.empty() || std::ranges::any_of(search.buses, concerns)) found.events.push_back(std::move(*event));
+    const auto concerns = [&](analytics::BusNumber bus) {
+      return event->bus == bus || std::ranges::binary_search(event->buses, bus);
+    };
+    if (search.buses.empty() || std::ranges::any_of(search.buses, concerns))
+      found.events.push_back(std::move(*event));
   }
   std::ranges::sort(found.events, {}, [](const Event& event) { return std::tie(event.began, event.id); });
   found.unwatched = gaps_between(std::move(watched), search.span, now);
   return found;
 }
 
-Found read_events(const site::SitePtr& site, const Credential& credential, const Search& search, Instant now) {
+Found read_events(const site::SitePtr& site, const Credential& credential, const Search& search,
+                  Instant now) {
   require_logbook(*site);
   if (search.span.until <= search.span.from) throw Error("the span must end after it begins");
   net::Loop loop;
@@ -110,7 +128,8 @@ bool is_being_watched(const logbook::Mirror& mirror, Instant now) {
 }
 
 void require_logbook(const site::Site& site) {
-  if (!site.allows(site::Release::v0_4)) throw Error("events are told once the site's upgrade is finished: run `meridian upgrade`");
+  if (!site.allows(site::Release::v0_4))
+    throw Error("events are told once the site's upgrade is finished: run `meridian upgrade`");
 }
 
 }  // namespace meridian::alarms

@@ -7,7 +7,8 @@ void Reporter::on_logged(const Event& event) {
   detectors_.adopt(event);
 }
 
-std::vector<Event> Reporter::add(const grid::ModelPtr& model, Instant time, CellId cell, const estimation::State& state) {
+std::vector<Event> Reporter::add(const grid::ModelPtr& model, Instant time, CellId cell,
+                                 const estimation::State& state) {
   for (Event& event : detectors_.add(model, time, cell, state)) held_[event.id] = std::move(event);
   std::vector<Event> due;
   for (auto next = held_.begin(); next != held_.end();) {
@@ -19,7 +20,9 @@ std::vector<Event> Reporter::add(const grid::ModelPtr& model, Instant time, Cell
     }
     // Its own detectors have told apart whatever they have in hand.
     if (known == logged_.end())
-      known = std::ranges::find_if(logged_, [&](const auto& entry) { return !own_.contains(entry.first) && is_same(entry.second, event); });
+      known = std::ranges::find_if(logged_, [&](const auto& entry) {
+        return !own_.contains(entry.first) && is_same(entry.second, event);
+      });
     if (known != logged_.end() && (known->first != event.id || known->second.ended)) {
       detectors_.adopt(known->second);
     } else {
@@ -28,7 +31,8 @@ std::vector<Event> Reporter::add(const grid::ModelPtr& model, Instant time, Cell
     }
     next = held_.erase(next);
   }
-  std::erase_if(logged_, [&](const auto& entry) { return entry.second.ended && time - entry.second.updated > 1min; });
+  std::erase_if(logged_,
+                [&](const auto& entry) { return entry.second.ended && time - entry.second.updated > 1min; });
   std::erase_if(own_, [&](const std::string& id) { return !logged_.contains(id); });
   return due;
 }

@@ -11,8 +11,9 @@ using analytics::Event;
 
 // Runs one gateway's detectors so that all gateways give an event one id.
 //
-// With the same estimates they do anyway. But a gateway may have skipped some, or started later. So each holds
-// a new event back for longer than the gateway before it, and goes on with any in the logbook that is the same.
+// With the same estimates they do anyway. But a gateway may have skipped some, or started later. So each
+// holds a new event back for longer than the gateway before it, and goes on with any in the logbook that is
+// the same.
 class Reporter {
  public:
   static constexpr Duration turn = 500ms;
@@ -22,7 +23,8 @@ class Reporter {
   void set_table(analytics::AlarmTable table) { detectors_.set_table(std::move(table)); }
   void on_logged(const Event& event);  // By another gateway, or before a restart.
   // As Detectors::add. It gives what should be logged.
-  std::vector<Event> add(const grid::ModelPtr& model, Instant time, CellId cell, const estimation::State& state);
+  std::vector<Event> add(const grid::ModelPtr& model, Instant time, CellId cell,
+                         const estimation::State& state);
 
   // Those that are open or have just ended, by id.
   [[nodiscard]] const std::map<std::string, Event>& logged() const { return logged_; }

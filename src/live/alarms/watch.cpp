@@ -27,9 +27,14 @@ std::optional<int> rank_among_gateways(const site::Site& site, const std::string
 class Watch::Duty {
  public:
   Duty(Watch& watch, site::SitePtr site, int rank)
-      : watch_(watch), site_(std::move(site)), rank_(rank), reporter_(rank),
-        mirror_(watch.thread_.loop(), site_, watch.tls_, {wall_clock() - 1h}, [this](const logbook::Entry& entry) { on_entry(entry); }),
-        subscription_(watch.thread_.loop(), site_, watch.tls_, {.first_gateway = watch.gateway_, .local_door = watch.door_},
+      : watch_(watch),
+        site_(std::move(site)),
+        rank_(rank),
+        reporter_(rank),
+        mirror_(watch.thread_.loop(), site_, watch.tls_, {wall_clock() - 1h},
+                [this](const logbook::Entry& entry) { on_entry(entry); }),
+        subscription_(watch.thread_.loop(), site_, watch.tls_,
+                      {.first_gateway = watch.gateway_, .local_door = watch.door_},
                       {.on_estimate = [this](const client::Estimate& estimate) { on_estimate(estimate); },
                        .on_skip = [](const client::Skipped&) {},
                        .on_local_restart = [this] { restart_.start_in(0ms); }}) {}
@@ -78,10 +83,14 @@ class Watch::Duty {
     watched_until_ = to_seconds(time.time_since_epoch());
     if (time - watched_.until > break_least) {
       if (watched_.until > watched_.updated) write_watched();
-      watched_ = {.topic = logbook::Topic::watch, .name = watch_.gateway_ + " " + format_time(time), .from = time + warm_up, .updated = time + warm_up};
+      watched_ = {.topic = logbook::Topic::watch,
+                  .name = watch_.gateway_ + " " + format_time(time),
+                  .from = time + warm_up,
+                  .updated = time + warm_up};
     }
     watched_.until = time;
-    if (time - watched_.updated >= (watched_.updated == watched_.from ? 1ms : watch_note_interval)) write_watched();
+    if (time - watched_.updated >= (watched_.updated == watched_.from ? 1ms : watch_note_interval))
+      write_watched();
   }
 
   void write_watched() {
@@ -93,15 +102,17 @@ class Watch::Duty {
     for (auto& [metric, count] : open_counts_) count = 0;
     for (const auto& [id, event] : reporter_.logged()) {
       if (event.ended) continue;
-      node::Metric& metric = watch_.metrics_.series(
-          node::MetricType::gauge, "meridian_events_open", "Events that haven't ended",
-          fmt::format(R"(kind="{}",severity="{}",status="{}")", to_string(event.kind), to_string(event.severity), to_string(event.evidence)));
+      node::Metric& metric =
+          watch_.metrics_.series(node::MetricType::gauge, "meridian_events_open", "Events that haven't ended",
+                                 fmt::format(R"(kind="{}",severity="{}",status="{}")", to_string(event.kind),
+                                             to_string(event.severity), to_string(event.evidence)));
       ++open_counts_[&metric];
     }
     for (const auto& [metric, count] : open_counts_) *metric = count;
     for (const auto& [id, event] : reporter_.logged()) {
-      node::Metric& metric = watch_.metrics_.series(node::MetricType::gauge, "meridian_events_last_raised_seconds",
-                                                    "When an event was last raised, since 1970", fmt::format(R"(kind="{}")", to_string(event.kind)));
+      node::Metric& metric = watch_.metrics_.series(
+          node::MetricType::gauge, "meridian_events_last_raised_seconds",
+          "When an event was last raised, since 1970", fmt::format(R"(kind="{}")", to_string(event.kind)));
       metric = std::max(metric.load(), to_seconds(event.raised.time_since_epoch()));
     }
   }
@@ -114,17 +125,21 @@ class Watch::Duty {
   std::optional<CellStates> states_;
   logbook::Entry watched_{.until = {}};
   std::map<node::Metric*, int> open_counts_;
-  node::Metric& watched_until_ = watch_.metrics_.series(node::MetricType::gauge, "meridian_events_watched_seconds",
-                                                        "The last timestamp in which it looked for events, since 1970");
-  node::Metric& unsaved_ = watch_.metrics_.series(node::MetricType::gauge, "meridian_events_unsaved",
-                                                  "Entries of the logbook that three stores have yet to save");
+  node::Metric& watched_until_ =
+      watch_.metrics_.series(node::MetricType::gauge, "meridian_events_watched_seconds",
+                             "The last timestamp in which it looked for events, since 1970");
+  node::Metric& unsaved_ =
+      watch_.metrics_.series(node::MetricType::gauge, "meridian_events_unsaved",
+                             "Entries of the logbook that three stores have yet to save");
   logbook::Mirror mirror_;
   // The gateway's time has stepped back, and detectors only go forward.
-  net::Timer restart_{watch_.thread_.loop(), [this] { watch_.duty_ = std::make_unique<Duty>(watch_, site_, rank_); }};
+  net::Timer restart_{watch_.thread_.loop(),
+                      [this] { watch_.duty_ = std::make_unique<Duty>(watch_, site_, rank_); }};
   gateway::NodeSubscription subscription_;
 };
 
-Watch::Watch(site::SitePtr site, std::string gateway, net::TlsPtr tls, std::shared_ptr<net::LocalDoor> door, node::Metrics& metrics)
+Watch::Watch(site::SitePtr site, std::string gateway, net::TlsPtr tls, std::shared_ptr<net::LocalDoor> door,
+             node::Metrics& metrics)
     : gateway_(std::move(gateway)), tls_(std::move(tls)), door_(std::move(door)), metrics_(metrics) {
   set_site(std::move(site));
 }

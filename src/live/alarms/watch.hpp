@@ -6,11 +6,13 @@
 
 namespace meridian::alarms {
 
-// Looks for events in a gateway's estimates, and writes them in the logbook. It is an ordinary subscriber on a
-// thread of its own, so it delays no estimate. Only the first three gateways that aren't relays do anything.
+// Looks for events in a gateway's estimates, and writes them in the logbook. It is an ordinary subscriber on
+// a thread of its own, so it delays no estimate. Only the first three gateways that aren't relays do
+// anything.
 class Watch {
  public:
-  Watch(site::SitePtr site, std::string gateway, net::TlsPtr tls, std::shared_ptr<net::LocalDoor> door, node::Metrics& metrics);
+  Watch(site::SitePtr site, std::string gateway, net::TlsPtr tls, std::shared_ptr<net::LocalDoor> door,
+        node::Metrics& metrics);
   ~Watch();
 
   void set_site(site::SitePtr site);

@@ -136,7 +136,7 @@ AlarmTable::AlarmTable(std::string_view text, const std::string& name, const gri
   for (std::size_t count = 0; rows.table.next(); ++count) {
     if (count == rows_max) rows.table.fail("the table may have {} rows", rows_max);
     if (rows.kind() == "loss" || rows.kind() == "oscillation") {
-      (rows.kind() == "loss" ? loss_least_mw : oscillation_least_mw) = rows.threshold_mw();
+      (rows.kind() == "loss" ? loss_least_mw.emplace() : oscillation_least_mw) = rows.threshold_mw();
       continue;
     }
     Limit limit = rows.limit();

@@ -42,7 +42,7 @@ struct AlarmTable {
 
   std::vector<Limit> limits;
   std::optional<double> loss_least_mw;  // By default 1% of the case's load, from 10 to 100 MW.
-  double oscillation_least_mw = 20;  // Peak to peak, of MW or Mvar on any branch whose current is read.
+  double oscillation_least_mw = 20;     // Peak to peak, of MW or Mvar on any branch whose current is read.
 };
 
 }  // namespace meridian::analytics

@@ -20,7 +20,8 @@ struct Detectors::Parts {
     if (const StepWindow window(history); window.is_filled()) {
       const FlowChanges changes(*equipment, window);
       trips.search_unseen(changes, bulletin);
-      losses.search(changes, table.loss_least_mw.value_or(std::clamp(equipment->load_mw / 100, 10.0, 100.0)), bulletin);
+      losses.search(changes, table.loss_least_mw.value_or(std::clamp(equipment->load_mw / 100, 10.0, 100.0)),
+                    bulletin);
     }
     for (LimitWatch& limit : limits) limit.on_tick(history, bulletin);
     oscillations.on_tick(history, table.oscillation_least_mw, bulletin);
@@ -85,7 +86,8 @@ std::vector<Event> Detectors::add(const grid::ModelPtr& model, Instant time, Cel
   if (std::exchange(parts.is_table_new, false)) fit_watches(parts.limits, parts.table, time, bulletin);
   for (Event& event : std::exchange(parts.to_adopt, {})) {
     // Whoever told it may be ahead.
-    event.updated < time ? parts.adopt(std::move(event), bulletin) : parts.to_adopt.push_back(std::move(event));
+    event.updated < time ? parts.adopt(std::move(event), bulletin)
+                         : parts.to_adopt.push_back(std::move(event));
   }
   if (parts.builder && parts.builder->index() != tick_of(time)) parts.finish_tick(bulletin);
   if (!parts.builder) {

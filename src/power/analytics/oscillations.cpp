@@ -49,7 +49,8 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Bulle
       return std::abs(one.hz - found.hz) < one_oscillation_within_hz;
     });
     if (known == watched_.end())
-      known = watched_.insert(known, {{.kind = Kind::oscillation, .began = std::max(found.began, last_end_ + 100ms)}});
+      known = watched_.insert(
+          known, {{.kind = Kind::oscillation, .began = std::max(found.began, last_end_ + 100ms)}});
     if (known->last_seen == now) continue;
     Event& event = known->event;
     const bool agrees = std::abs(std::exchange(known->hz, found.hz) - found.hz) < 0.005;

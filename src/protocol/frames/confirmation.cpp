@@ -23,10 +23,11 @@ bool may_hide_a_change(const Sighting& from, const Sighting& until) {
     return static_cast<std::uint16_t>(until.*count - from.*count);
   };
   // Others' changes can shift a block for a while in frames of the size that one of the sightings gives.
+  // The first may have counted one that was still to come.
   const int ahead = rise(&Sighting::counts_ahead), behind = rise(&Sighting::counts_behind);
   const bool may_have_shifted = from.stream_frame_bytes == until.stream_frame_bytes
                                     ? ahead > 1 && behind > 1
-                                    : ahead > 0 && ahead + behind > 2;
+                                    : ahead > 0 && (ahead + behind > 2 || from.announces);
   // A PDC may count one edit for all its PMUs alike.
   return rise(&Sighting::change_count) > 1 ||
          (may_have_shifted && from.count_pattern != until.count_pattern) ||

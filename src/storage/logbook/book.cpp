@@ -18,7 +18,8 @@ Page Book::page(Span span, std::uint64_t after) const {
   constexpr std::size_t page_bytes = 128 << 10, looks_max = 10'000;  // A store's own thread does this.
   Page page{.end = {0, after}};
   auto next = entries_.upper_bound(after);
-  for (std::size_t bytes = 0, looks = 0; next != entries_.end() && bytes < page_bytes && looks < looks_max; ++next, ++looks) {
+  for (std::size_t bytes = 0, looks = 0; next != entries_.end() && bytes < page_bytes && looks < looks_max;
+       ++next, ++looks) {
     page.end.place = next->first;
     if (span.touches(next->second)) bytes += page.entries.emplace_back(next->second).bytes();
   }
@@ -43,7 +44,8 @@ void Book::erase(std::uint64_t place) {
 void Book::make_room() {
   std::vector<std::tuple<bool, Instant, std::uint64_t>> order;
   for (const auto& [place, entry] : entries_) {
-    if (entry.until != Instant::max() && entry.topic != Topic::dropped) order.emplace_back(entry.is_precious, entry.until, place);
+    if (entry.until != Instant::max() && entry.topic != Topic::dropped)
+      order.emplace_back(entry.is_precious, entry.until, place);
   }
   std::ranges::sort(order);
   const Entry* earlier = find({Topic::dropped, ""});

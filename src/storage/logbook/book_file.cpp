@@ -37,7 +37,8 @@ BookFile read_book(Disk& disk) {
       inner.read<std::uint64_t>();
       const auto format = inner.read<std::uint8_t>();
       if (!std::ranges::equal(record, archive::record_file_of(format, inner.rest()))) continue;
-      if (format > book_format) throw archive::NewerFormat("its logbook is in format {}, of a later release", format);
+      if (format > book_format)
+        throw archive::NewerFormat("its logbook is in format {}, of a later release", format);
       file.entries.push_back(inner.read<Entry>());
       at = text.size() - outer.rest().size();
       sound_bytes += at - start;
@@ -49,7 +50,9 @@ BookFile read_book(Disk& disk) {
   return file;
 }
 
-void replace_book(Disk& disk, std::span<const Entry> entries) { disk.replace_whole(book_name, encode_entries(entries)); }
+void replace_book(Disk& disk, std::span<const Entry> entries) {
+  disk.replace_whole(book_name, encode_entries(entries));
+}
 
 void append_to_book(Disk& disk, std::span<const Entry> entries) {
   const std::shared_ptr<File> file = disk.open(book_name);

@@ -1,7 +1,7 @@
 #pragma once
 
-// A store's file `logbook`: each entry as an archive::record_file_of, after a mark and its size. All three calls block,
-// and throw DiskError.
+// A store's file `logbook`: each entry as an archive::record_file_of, after a mark and its size. All three
+// calls block, and throw DiskError.
 
 #include "base/disk.hpp"
 #include "logbook/entry.hpp"

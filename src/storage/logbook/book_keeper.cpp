@@ -32,17 +32,20 @@ void BookKeeper::on_put(node::Peer from, const Put& put) {
   const Topic topic = put.entry.topic;
   const bool may = role == Role::gateway ? topic == Topic::event || topic == Topic::watch
                                          : topic == Topic::limits && is_user(role) && role != Role::viewer;
-  if (!may || put.entry.bytes() > Entry::bytes_max) throw Malformed("a {} may not write that in the logbook", to_string(role));
+  if (!may || put.entry.bytes() > Entry::bytes_max)
+    throw Malformed("a {} may not write that in the logbook", to_string(role));
   book_.merge(put.entry);
   unsaved_puts_[from] = put.number;
 }
 
-// An entry that was called saved was on three of the five keepers. This one's disk may have been one of them, and
-// be old. So it is on one of any three others that have caught up, or if one more disk is old, on one of all four.
+// An entry that was called saved was on three of the five keepers. This one's disk may have been one of them,
+// and be old. So it is on one of any three others that have caught up, or if one more disk is old, on one of
+// all four.
 void BookKeeper::on_page(NodeId from, const Page& page) {
   for (const Entry& entry : page.entries) book_.merge(entry);
   Followed& peer = followed_[from];
-  peer = {page.end, false, peer.is_read || page.is_last, peer.was_caught_up || (page.is_last && page.is_caught_up)};
+  peer = {page.end, false, peer.is_read || page.is_last,
+          peer.was_caught_up || (page.is_last && page.is_caught_up)};
 }
 
 void BookKeeper::forget(node::Peer peer) {
@@ -90,7 +93,8 @@ void BookKeeper::answer(bool even_without_news) {
     const bool is_due = even_without_news || (is_user(one->first.role) && now - since >= Ask::heartbeat);
     if (!is_first && !is_due && page.is_last && page.entries.empty()) continue;
     // One who asks again without reading must not fill the store's memory.
-    if (is_user(one->first.role) && host_.queued_bytes(one->first) > Entry::bytes_max) host_.disconnect(one->first);
+    if (is_user(one->first.role) && host_.queued_bytes(one->first) > Entry::bytes_max)
+      host_.disconnect(one->first);
     host_.send(one->first, page);
     waiting_.erase(one);
   }
@@ -132,13 +136,16 @@ void BookKeeper::load() {
 }
 
 void BookKeeper::save() {
-  if (is_busy_ || host_.steady_time() < retry_at_ || (saved_place_ == book_.last_place() && unsaved_puts_.empty())) return;
+  if (is_busy_ || host_.steady_time() < retry_at_ ||
+      (saved_place_ == book_.last_place() && unsaved_puts_.empty()))
+    return;
   is_busy_ = true;
   for (const auto& [peer, number] : std::exchange(unsaved_puts_, {})) saving_puts_[peer] = number;
   const bool appends = file_bytes_ && *file_bytes_ < 2 * book_.bytes() + (1 << 20);
   std::size_t bytes = appends ? *file_bytes_ : 0;
   std::vector<Entry> entries;
-  for (auto next = book_.by_place().upper_bound(appends ? saved_place_ : 0); next != book_.by_place().end(); ++next)
+  for (auto next = book_.by_place().upper_bound(appends ? saved_place_ : 0); next != book_.by_place().end();
+       ++next)
     bytes += entries.emplace_back(next->second).bytes();
   const auto is_saved = std::make_shared<bool>();
   worker_->submit(

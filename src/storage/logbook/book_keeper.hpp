@@ -13,7 +13,9 @@ class BookKeeper {
   // `site` is the store's own, which it keeps up to date.
   BookKeeper(node::Host& host, const site::SitePtr& site) : host_(host), site_(site) {}
 
-  static bool takes(ByteView message) { return kind_of(message) >= Ask::kind && kind_of(message) <= Synced::kind; }
+  static bool takes(ByteView message) {
+    return kind_of(message) >= Ask::kind && kind_of(message) <= Synced::kind;
+  }
   void on_message(node::Peer from, ByteView message);
   void forget(node::Peer peer);  // When its link comes or goes.
   void on_tick();

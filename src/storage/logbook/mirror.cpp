@@ -11,7 +11,8 @@ constexpr std::size_t outbox_max = 20'000;
 
 }  // namespace
 
-Mirror::Mirror(net::Loop& loop, site::SitePtr site, net::TlsPtr tls, Span span, std::function<void(const Entry&)> on_news)
+Mirror::Mirror(net::Loop& loop, site::SitePtr site, net::TlsPtr tls, Span span,
+               std::function<void(const Entry&)> on_news)
     : loop_(loop), site_(std::move(site)), tls_(std::move(tls)), span_(span), on_news_(std::move(on_news)) {
   tend();
 }
@@ -19,9 +20,11 @@ Mirror::Mirror(net::Loop& loop, site::SitePtr site, net::TlsPtr tls, Span span, 
 void Mirror::tend() {
   timer_.start_in(redial_interval);
   if (!site_->allows(site::Release::v0_4)) return;
-  std::erase_if(links_, [&](const auto& entry) { return std::ranges::count(keepers_of(*site_), entry.first) == 0; });
+  std::erase_if(links_,
+                [&](const auto& entry) { return std::ranges::count(keepers_of(*site_), entry.first) == 0; });
   for (const NodeId keeper : keepers_of(*site_)) {
-    if (Link& link = links_[keeper]; net::steady_clock() >= link.next_dial) dial(*site_->find_node(keeper), link);
+    if (Link& link = links_[keeper]; net::steady_clock() >= link.next_dial)
+      dial(*site_->find_node(keeper), link);
   }
 }
 
@@ -36,9 +39,10 @@ void Mirror::dial(const site::NodeSpec& store, Link& link) {
   link.next_dial = net::steady_clock() + keeper_silence_max;
   link.stream = std::make_unique<net::Stream>(
       loop_, net::Address{store.host, store.link_port}, tls_,
-      net::Stream::Handlers{.on_open = on_open,
-                            .on_message = [this, &link, id = store.id](ByteView message) { on_message(id, link, message); },
-                            .on_close = [&link](const std::string&) { drop(link); }},
+      net::Stream::Handlers{
+          .on_open = on_open,
+          .on_message = [this, &link, id = store.id](ByteView message) { on_message(id, link, message); },
+          .on_close = [&link](const std::string&) { drop(link); }},
       net::Stream::Limits{});
 }
 
@@ -46,7 +50,8 @@ void Mirror::drop(Link& link) { link = {.cursor = link.cursor, .has_failed = tru
 
 void Mirror::on_message(NodeId store, Link& link, ByteView message) {
   if (kind_of(message) == Synced::kind) {
-    for (auto next = outbox_.begin(), end = outbox_.upper_bound(decode<Synced>(message).number); next != end;) {
+    for (auto next = outbox_.begin(), end = outbox_.upper_bound(decode<Synced>(message).number);
+         next != end;) {
       next->second.synced_at.insert(store);
       next = next->second.synced_at.size() >= copies ? outbox_.erase(next) : std::next(next);
     }
@@ -66,9 +71,12 @@ void Mirror::on_message(NodeId store, Link& link, ByteView message) {
 void Mirror::put(const Entry& entry) {
   if (entry.bytes() > Entry::bytes_max) return log::warn("'{}' is too large for the logbook", entry.name);
   if (!book_.merge(entry)) return;
-  std::erase_if(outbox_, [&](const auto& old) { return old.second.entry.topic == entry.topic && old.second.entry.name == entry.name; });
+  std::erase_if(outbox_, [&](const auto& old) {
+    return old.second.entry.topic == entry.topic && old.second.entry.name == entry.name;
+  });
   if (outbox_.size() == outbox_max) {
-    log::warn("the stores haven't saved '{}' in the logbook, and it is given up", outbox_.begin()->second.entry.name);
+    log::warn("the stores haven't saved '{}' in the logbook, and it is given up",
+              outbox_.begin()->second.entry.name);
     outbox_.erase(outbox_.begin());
   }
   outbox_[++last_number_] = {entry};
@@ -86,11 +94,14 @@ bool Mirror::is_whole() const {
 }
 
 bool Mirror::is_settled() const {
-  return is_whole() || std::ranges::all_of(links_, [](const auto& entry) { return entry.second.is_read || entry.second.has_failed; });
+  return is_whole() || std::ranges::all_of(links_, [](const auto& entry) {
+           return entry.second.is_read || entry.second.has_failed;
+         });
 }
 
 bool Mirror::run_until(Duration patience, const std::function<bool()>& condition) {
-  for (const Duration end = net::steady_clock() + patience; !condition() && net::steady_clock() < end;) loop_.run_turn();
+  for (const Duration end = net::steady_clock() + patience; !condition() && net::steady_clock() < end;)
+    loop_.run_turn();
   return condition();
 }
 

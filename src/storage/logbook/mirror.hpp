@@ -11,7 +11,8 @@ namespace meridian::logbook {
 class Mirror {
  public:
   // `on_news` is called on the loop for each entry that another has written, and may be empty.
-  Mirror(net::Loop& loop, site::SitePtr site, net::TlsPtr tls, Span span, std::function<void(const Entry&)> on_news = {});
+  Mirror(net::Loop& loop, site::SitePtr site, net::TlsPtr tls, Span span,
+         std::function<void(const Entry&)> on_news = {});
 
   void set_site(site::SitePtr site) { site_ = std::move(site); }
   [[nodiscard]] const Book& book() const { return book_; }
@@ -20,8 +21,8 @@ class Mirror {
   void put(const Entry& entry);
   [[nodiscard]] std::size_t unsaved() const { return outbox_.size(); }
 
-  [[nodiscard]] bool has_heard() const;  // All that some keeper has.
-  [[nodiscard]] bool is_whole() const;   // It has every entry that is saved.
+  [[nodiscard]] bool has_heard() const;   // All that some keeper has.
+  [[nodiscard]] bool is_whole() const;    // It has every entry that is saved.
   [[nodiscard]] bool is_settled() const;  // It is whole, or every keeper has answered or failed.
 
   // For a loop that nothing else runs. False if the time ran out.

@@ -199,7 +199,7 @@ class Store final : public node::Node {
                           {"caught_up", has_caught_up()},
                           {"three_copies", has_three_copies()},
                           {"logbook_caught_up", logbook_.is_caught_up()},
-{"repair_done", repair_.is_done()},
+                          {"repair_done", repair_.is_done()},
                           {"repair_lacks_room", repair_.lacks_room()},
                           {"receipts_done", auditor_.is_done(now)},
                           {"damaged_blocks", shelf_.damage_standing()},

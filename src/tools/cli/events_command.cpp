@@ -16,7 +16,8 @@ struct Options {
 
 int acknowledge(const Options& options) {
   changes::Desk desk = changes::open_desk(options.site);
-  const alarms::Found all = alarms::read_events(desk.site(), site::user_credential(*desk.site()), {}, wall_clock());
+  const alarms::Found all =
+      alarms::read_events(desk.site(), site::user_credential(*desk.site()), {}, wall_clock());
   if (std::ranges::count(all.events, options.acknowledge, &analytics::Event::id) == 0)
     throw Error("no store that answers has the event {}", tables::excerpt(options.acknowledge));
   desk.commit({{alarms::acknowledgement_of(options.acknowledge)}, options.note});
@@ -26,34 +27,45 @@ int acknowledge(const Options& options) {
 
 int list(Options& options) {
   const Instant now = wall_clock();
-  options.search.span = {parse_time_option("--from", options.from, now), parse_time_option("--to", options.to, now)};
+  options.search.span = {parse_time_option("--from", options.from, now),
+                         parse_time_option("--to", options.to, now)};
   const site::SitePtr site = changes::open_current_site(options.site);
   const alarms::Found found = alarms::read_events(site, site::user_credential(*site), options.search, now);
   if (options.csv) {
     fmt::print("{}", analytics::event_table(found.events));
   } else {
-    for (const analytics::Event& event : found.events) fmt::print("{}\n", alarms::to_line(event, *site, options.json));
+    for (const analytics::Event& event : found.events)
+      fmt::print("{}\n", alarms::to_line(event, *site, options.json));
   }
   constexpr std::size_t gaps_shown = 10;
-  for (const logbook::Span& gap : std::span(found.unwatched).last(std::min(found.unwatched.size(), gaps_shown)))
-    fmt::print(stderr, "No gateway watched the whole grid from {} to {}.\n", format_time(gap.from), format_time(gap.until));
-  if (found.unwatched.size() > gaps_shown) fmt::print(stderr, "Nor in {} earlier spans.\n", found.unwatched.size() - gaps_shown);
+  for (const logbook::Span& gap :
+       std::span(found.unwatched).last(std::min(found.unwatched.size(), gaps_shown)))
+    fmt::print(stderr, "No gateway watched the whole grid from {} to {}.\n", format_time(gap.from),
+               format_time(gap.until));
+  if (found.unwatched.size() > gaps_shown)
+    fmt::print(stderr, "Nor in {} earlier spans.\n", found.unwatched.size() - gaps_shown);
   return report(archive::Completeness{{found.doubts.begin(), found.doubts.end()}});
 }
 
-const Command events("events", "List the grid's events and alarms, or acknowledge one", [](CLI::App& app) -> Command::Run {
-  const auto options = std::make_shared<Options>();
-  app.add_option("site", options->site, "A site, or a user's bundle")->required();
-  app.add_option("--from", options->from, "A UTC time, or a time before now such as -10m")->capture_default_str();
-  app.add_option("--to", options->to)->capture_default_str();
-  app.add_option("--kinds", options->search.kinds, "Such as generation-loss,island")->delimiter(',')->allow_extra_args(false);
-  app.add_option("--buses", options->search.buses, "Only events that concern one of these")->delimiter(',')->allow_extra_args(false);
-  CLI::Option* json = app.add_flag("--json", options->json, "One JSON record a line");
-  app.add_flag("--csv", options->csv, "As events.csv")->excludes(json);
-  CLI::Option* id = app.add_option("--acknowledge", options->acknowledge, "An event's id");
-  app.add_option("--note", options->note, "Kept with the acknowledgement")->needs(id);
-  return [options, id] { return id->count() > 0 ? acknowledge(*options) : list(*options); };
-});
+const Command events(
+    "events", "List the grid's events and alarms, or acknowledge one", [](CLI::App& app) -> Command::Run {
+      const auto options = std::make_shared<Options>();
+      app.add_option("site", options->site, "A site, or a user's bundle")->required();
+      app.add_option("--from", options->from, "A UTC time, or a time before now such as -10m")
+          ->capture_default_str();
+      app.add_option("--to", options->to)->capture_default_str();
+      app.add_option("--kinds", options->search.kinds, "Such as generation-loss,island")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+      app.add_option("--buses", options->search.buses, "Only events that concern one of these")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+      CLI::Option* json = app.add_flag("--json", options->json, "One JSON record a line");
+      app.add_flag("--csv", options->csv, "As events.csv")->excludes(json);
+      CLI::Option* id = app.add_option("--acknowledge", options->acknowledge, "An event's id");
+      app.add_option("--note", options->note, "Kept with the acknowledgement")->needs(id);
+      return [options, id] { return id->count() > 0 ? acknowledge(*options) : list(*options); };
+    });
 
 int show_or_set_limits(const std::string& folder, const std::filesystem::path& file) {
   const changes::Desk desk = changes::open_desk(folder);
@@ -61,17 +73,21 @@ int show_or_set_limits(const std::string& folder, const std::filesystem::path& f
   alarms::require_logbook(site);
   net::Loop loop;
   logbook::Mirror mirror(loop, desk.site(), desk.tls(), {Instant::max() - 1us});
-  if (!mirror.run_until(10s, [&] { return mirror.is_whole(); })) throw Error("fewer than three of the logbook's stores have answered and caught up");
+  if (!mirror.run_until(10s, [&] { return mirror.is_whole(); }))
+    throw Error("fewer than three of the logbook's stores have answered and caught up");
   if (file.empty()) {
     const std::optional<alarms::StoredLimits> limits = alarms::limits_in(mirror.book());
     if (limits) fmt::print("{}", limits->table);
-    fmt::print(stderr, "{}\n", limits ? fmt::format("Set by {}.", tables::excerpt(limits->author)) : "Only the default limits apply.");
+    fmt::print(stderr, "{}\n",
+               limits ? fmt::format("Set by {}.", tables::excerpt(limits->author))
+                      : "Only the default limits apply.");
     return 0;
   }
   if (desk.identity().role == Role::viewer) throw Error("a viewer can't change anything");
   const alarms::StoredLimits limits{desk.identity().name, read_file(file)};
   const logbook::Entry entry = alarms::entry_of(limits, mirror.book(), wall_clock());
-  if (entry.bytes() > logbook::Entry::bytes_max) throw Error("{}: it may have {} KB", file.string(), (logbook::Entry::bytes_max >> 10) - 1);
+  if (entry.bytes() > logbook::Entry::bytes_max)
+    throw Error("{}: it may have {} KB", file.string(), (logbook::Entry::bytes_max >> 10) - 1);
   const grid::ModelPtr model = site.model_at(site.settings.rate.nearest(wall_clock()));
   const analytics::AlarmTable table(limits.table, file.string(), &model->network);
   mirror.put(entry);

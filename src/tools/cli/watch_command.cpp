@@ -68,22 +68,28 @@ int watch(WatchArguments& arguments) {
                               : fmt::format("{} corrections missed", count));
   };
   const auto print_event = [&](const logbook::Entry& entry) {
-    if (const auto event = alarms::event_in(entry)) print_line(alarms::to_line(*event, *site, arguments.json));
+    if (const auto event = alarms::event_in(entry))
+      print_line(alarms::to_line(*event, *site, arguments.json));
   };
   const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
   std::optional<client::Subscription> subscription;
   std::optional<logbook::Mirror> logbook;
   if (arguments.events) {
     alarms::require_logbook(*site);
-    logbook.emplace(loop, site, tls, logbook::Span{wall_clock() - 2 * alarms::watch_note_interval}, print_event);
+    logbook.emplace(loop, site, tls, logbook::Span{wall_clock() - 2 * alarms::watch_note_interval},
+                    print_event);
   } else {
-    subscription.emplace(loop, site, tls, arguments.options, client::Handlers{print, print, print, print_missed});
+    subscription.emplace(loop, site, tls, arguments.options,
+                         client::Handlers{print, print, print, print_missed});
   }
   // Silence must not pass for a calm grid.
   bool is_watched = true;
   net::Timer check(loop, [&] {
-    if (const bool now = alarms::is_being_watched(*logbook, wall_clock()); std::exchange(is_watched, now) != now)
-      fmt::print(stderr, "{}\n", now ? "The grid is watched again." : "No gateway is known to watch the whole grid, so events may be missed.");
+    if (const bool now = alarms::is_being_watched(*logbook, wall_clock());
+        std::exchange(is_watched, now) != now)
+      fmt::print(stderr, "{}\n",
+                 now ? "The grid is watched again."
+                     : "No gateway is known to watch the whole grid, so events may be missed.");
     check.start_in(1s);
   });
   if (logbook) check.start_in(3s);
@@ -100,7 +106,8 @@ const Command command(
       wire::Filter& filter = arguments->options.filter;
       app.add_option("site", arguments->site, "The site's folder")->required();
       app.add_flag("--json", arguments->json, "One JSON record a line");
-      app.add_flag("--events", arguments->events, "The grid's events in place of estimates, as each begins, changes and ends");
+      app.add_flag("--events", arguments->events,
+                   "The grid's events in place of estimates, as each begins, changes and ends");
       app.add_option("--buses", arguments->buses,
                      "all, none or numbers (default: all with --json, otherwise none)")
           ->delimiter(',')
@@ -118,7 +125,8 @@ const Command command(
       app.add_flag("--two-gateways", arguments->options.hold_two_gateways,
                    "Take each record from two, using the first copy");
       app.add_option("--seconds", arguments->seconds, "Stop after this long");
-      for (const char* name : {"--buses", "--areas", "--cells", "--every", "--corrections", "--gateway", "--two-gateways"})
+      for (const char* name :
+           {"--buses", "--areas", "--cells", "--every", "--corrections", "--gateway", "--two-gateways"})
         app.get_option("--events")->excludes(name);
       return [arguments] { return watch(*arguments); };
     });

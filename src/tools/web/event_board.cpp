@@ -12,7 +12,9 @@ constexpr std::size_t board_events_max = 500;
 }  // namespace
 
 EventBoard::EventBoard(net::Loop& loop, site::SitePtr site, net::TlsPtr tls)
-    : site_(std::move(site)), mirror_(loop, site_, std::move(tls), {wall_clock() - board_span}), retry_(loop, [this] { answer_all(); }) {}
+    : site_(std::move(site)),
+      mirror_(loop, site_, std::move(tls), {wall_clock() - board_span}),
+      retry_(loop, [this] { answer_all(); }) {}
 
 void EventBoard::set_site(site::SitePtr site) {
   mirror_.set_site(site_ = std::move(site));
@@ -42,15 +44,19 @@ void EventBoard::answer_all() {
     text_ = net::share(to_text(answer) + "\n");
     described_at_ = steady;
   }
-  for (const ExchangePtr& exchange : std::exchange(waiting_, {})) exchange->respond(200, headers_for("application/json"), text_);
+  for (const ExchangePtr& exchange : std::exchange(waiting_, {}))
+    exchange->respond(200, headers_for("application/json"), text_);
 }
 
 void get_events(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "kinds", "buses"});
-  const alarms::Search search{{request.time("from"), request.time("to")}, request.list("kinds"),
+  const alarms::Search search{{request.time("from"), request.time("to")},
+                              request.list("kinds"),
                               request.numbers("buses", 0, std::numeric_limits<std::int32_t>::max())};
   const site::SitePtr site = answer.desk().site();
-  answer.write(alarms::describe(alarms::read_events(site, answer.credential(), search, request.asked_at.value_or(wall_clock())), *site));
+  answer.write(alarms::describe(
+      alarms::read_events(site, answer.credential(), search, request.asked_at.value_or(wall_clock())),
+      *site));
 }
 
 }  // namespace meridian::web

@@ -231,7 +231,7 @@ class Frontend final : public node::Frontend {
     if (call == "GET /api/v1/readings") return exports_.submit(exchange, std::move(request), get_readings);
     static const std::map<std::string, Query> queries{{"GET /api/v1/estimates", get_estimates},
                                                       {"GET /api/v1/events", get_events},
-{"GET /api/v1/trend", get_trend},
+                                                      {"GET /api/v1/trend", get_trend},
                                                       {"GET /api/v1/changes", get_changes},
                                                       {"GET /api/v1/completeness", get_completeness}};
     if (queries.contains(call)) return queries_.submit(exchange, std::move(request), queries.at(call));

@@ -22,7 +22,8 @@ int count_covered_buses(const grid::Model& model) {
   grid::Coverage coverage(model.network);
   for (const grid::BusSet& sight : grid::sights_of_stations(model)) coverage.add(sight);
   int count = 0;
-  for (grid::BusIndex bus = 0; bus < std::ssize(model.network.buses); ++bus) count += coverage.known(bus) ? 1 : 0;
+  for (grid::BusIndex bus = 0; bus < std::ssize(model.network.buses); ++bus)
+    count += coverage.known(bus) ? 1 : 0;
   return count;
 }
 
@@ -33,7 +34,7 @@ std::string describe_model(const grid::Model& model) {
   return to_text({{"hash", to_hex(model.hash)},
                   {"base_mva", network.base_mva},
                   {"nominal_hz", network.nominal_hz},
-{"covered_buses", count_covered_buses(model)},
+                  {"covered_buses", count_covered_buses(model)},
                   {"buses", as_columns(network.buses,
                                        [&](const grid::Bus& bus, auto put) {
                                          const grid::MapPoint position =
