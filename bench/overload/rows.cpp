@@ -124,6 +124,7 @@ void make_regions_uneven(grid::Model& model, const site::Site& site) {
   std::vector<std::string> names;
   for (const NodeId id : site.nodes_with(Role::concentrator)) names.push_back(site.find_node(id)->name);
   std::vector<grid::Station*> stations;
+  stations.reserve(model.stations.size());
   for (grid::Station& station : model.stations) stations.push_back(&station);
   std::ranges::stable_sort(stations, {}, [&](const grid::Station* station) {
     return std::ranges::find(names, station->concentrators.front());
