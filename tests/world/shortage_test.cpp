@@ -107,8 +107,14 @@ TEST_F(Shortage, DISABLED_AsAllEstimatorsPause) { pause(Role::estimator); }
 
 using MessageBudget = Shortage;
 
-TEST_F(MessageBudget, DISABLED_HoldsInCalm) {
-  Rates budgets{};
+// For each timestamp, with 12 stations, 4 concentrators, 5 estimators, 5 stores, and 2 gateways with a
+// subscriber each. Each budget is about a tenth over what was counted.
+TEST_F(MessageBudget, HoldsInCalm) {
+  Rates budgets{
+      {"station to concentrator", 24.5},  {"concentrator to station", 9}, {"concentrator to estimator", 35},
+      {"estimator to concentrator", 2.7}, {"concentrator to store", 7.4}, {"store to concentrator", 7.4},
+      {"estimator to estimator", 43},     {"estimator to gateway", 25},   {"estimator to store", 6.2},
+      {"store to estimator", 6.2},        {"store to store", 1.6},        {"gateway to viewer", 2.4}};
   for (const auto& [route, rate] : calm_) EXPECT_LE(rate, budgets[route]) << route;
 }
 
