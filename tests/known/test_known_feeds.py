@@ -24,15 +24,6 @@ def reasons(records):
     return dict(Counter(one["reason"] for one in records if one["type"] == "skipped"))
 
 
-def test_a_majority_that_is_cut_off_with_few_concentrators_publishes_no_thin_estimates(lab):
-    site = lab.wired(chain(9), pushing=range(4, 10), **USUAL_TIMES).begin()
-    site.cut(site.role("estimator")[:3], [*site.role("estimator")[3:], "concentrator-1", "concentrator-2"])
-    time.sleep(2)
-    records = estimates(firsts(following(site.feed, 3)))
-    thin = sum(one["counts"]["unobservable"] > 3 for one in records)
-    promise(thin < 5, f"{thin} of {len(records)} estimates lack most stations, which the other two hear")
-
-
 def test_estimates_go_on_while_all_disks_stall(lab):
     site = lab.wired().begin()
     start = time.time()

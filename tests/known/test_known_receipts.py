@@ -55,19 +55,3 @@ def test_a_power_cut_that_takes_the_network_first_leaves_no_doubt_of_the_disks(l
     time.sleep(6)
     done = site.query("export", first, last)
     promise(done.returncode == 0, done.stderr.splitlines()[-1])
-
-
-def test_history_is_whole_after_two_estimators_are_restarted_in_a_long_cut(lab):
-    site = lab.wired(apart=[2]).begin()
-    site.meters[2].behind = 7  # So that each timestamp gets a second version.
-    two, others = site.role("estimator")[:2], site.role("estimator")[2:]
-    time.sleep(4)
-    cut_at = next_second()
-    site.cut([*two, "concentrator-1", "concentrator-2"], others)
-    time.sleep(22)
-    site.kill(*two)
-    lab.heal()
-    site.start(*two)
-    time.sleep(8)
-    done = site.query("history", cut_at - 2, cut_at + 4)
-    promise(done.returncode == 0, done.stderr.splitlines()[-1])

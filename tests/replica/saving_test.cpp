@@ -87,6 +87,34 @@ class History : public ::testing::Test {
     return cluster_->present() + 1;
   }
 
+  // The cut outlasts the voting, so the two never learn what became of their last proposals.
+  Slot cut_two_off_for_long() {
+    cluster_->with(Role::station)[2]->lag = 700ms;
+    run_for(3s);
+    const std::vector<SimulatedHost*> replicas = cluster_->with(Role::estimator);
+    World& world = cluster_->world;
+    const auto usual = world.on_send;
+    bool is_cut = false;
+    world.on_send = [&](const SimulatedHost& from, node::Peer to, ByteView message) {
+      usual(from, to, message);
+      if (is_cut || &from != replicas[0] || kind_of(message) != agreement::Propose::kind ||
+          decode<agreement::Propose>(message).key.version == 1)
+        return;
+      is_cut = true;
+      for (SimulatedHost* apart : std::span(replicas).first(2)) {
+        for (SimulatedHost* other : std::span(replicas).last(3)) {
+          world.cut(*apart, *other);
+          world.cut(*other, *apart);
+        }
+      }
+    };
+    EXPECT_TRUE(world.run_until([&] { return is_cut; }, 2s));
+    world.on_send = usual;
+    const Slot until = cluster_->present() + 60;
+    run_for(24s);
+    return until;
+  }
+
   Read read(Slot from, Slot until) {
     Read read;
     for (const auto& [key, estimate] : cluster_->audit.estimates) {
@@ -411,35 +439,26 @@ TEST_F(History, TakesAStopInGoodOrderOnlyForTheNextStart) {
   EXPECT_FALSE(read(until - 30, until - 29).doubts.empty());
 }
 
-// The cut outlasts the voting, so the two never learn what became of their last proposals.
 TEST_F(History, IsWholeAfterALongCutOfTwoReplicas) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     start(seed);
-    cluster_->with(Role::station)[2]->lag = 700ms;
-    run_for(3s);
-    const std::vector<SimulatedHost*> replicas = cluster_->with(Role::estimator);
-    World& world = cluster_->world;
-    const auto usual = world.on_send;
-    bool is_cut = false;
-    world.on_send = [&](const SimulatedHost& from, node::Peer to, ByteView message) {
-      usual(from, to, message);
-      if (is_cut || &from != replicas[0] || kind_of(message) != agreement::Propose::kind ||
-          decode<agreement::Propose>(message).key.version == 1)
-        return;
-      is_cut = true;
-      for (SimulatedHost* apart : std::span(replicas).first(2)) {
-        for (SimulatedHost* other : std::span(replicas).last(3)) {
-          world.cut(*apart, *other);
-          world.cut(*other, *apart);
-        }
-      }
-    };
-    ASSERT_TRUE(world.run_until([&] { return is_cut; }, 2s));
-    world.on_send = usual;
-    const Slot until = cluster_->present() + 60;
-    run_for(24s);
-    world.mend_all();
+    const Slot until = cut_two_off_for_long();
+    cluster_->world.mend_all();
     recover();
+    expect_whole(from_, until);
+  }
+}
+
+TEST_F(History, IsWholeThoughTheTwoThatWereCutOffAreDestroyed) {
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    start(seed);
+    const Slot until = cut_two_off_for_long();
+    for (SimulatedHost* replica : {cluster_->with(Role::estimator)[0], cluster_->with(Role::estimator)[1]}) {
+      replica->cut_power();
+      replica->disk().restore({});
+    }
+    cluster_->world.mend_all();
+    seed == 1 ? recover() : run_for(4s);
     expect_whole(from_, until);
   }
 }

@@ -83,8 +83,10 @@ class Store final : public node::Node {
           return;
         }
         break;
-      case archive::ListBlocks::kind:
       case archive::ListEstimates::kind:
+        if (may_read || from.role == Role::estimator) return serve(now, from, message);
+        break;
+      case archive::ListBlocks::kind:
       case archive::FetchBlocks::kind:
       case archive::AskReceipts::kind:
         if (may_read) return serve(now, from, message);

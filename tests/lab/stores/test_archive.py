@@ -295,3 +295,19 @@ def test_a_buss_history_is_read_over_the_time_when_it_was_added(lab):
     for read in lambda: site.history(start, end, "--buses", "1,9"), by_http:
         wait_for(lambda: {len(one.get("buses", [])) for one in read()} == {1, 2}, "both models' estimates")
     assert "no bus 8" in site.query("history", start, end, "--buses", "1,8").stderr
+
+
+def test_history_is_whole_after_two_estimators_are_restarted_in_a_long_cut(lab):
+    site = lab.wired(apart=[2]).begin()
+    site.meters[2].behind = 7  # So that each timestamp gets a second version.
+    two, others = site.role("estimator")[:2], site.role("estimator")[2:]
+    time.sleep(4)
+    cut_at = next_second()
+    site.cut([*two, "concentrator-1", "concentrator-2"], others)
+    time.sleep(22)
+    site.kill(*two)
+    lab.heal()
+    site.start(*two)
+    time.sleep(8)
+    done = site.query("history", cut_at - 2, cut_at + 4)
+    promise(done.returncode == 0, done.stderr.splitlines()[-1])

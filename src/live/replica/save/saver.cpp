@@ -43,7 +43,7 @@ Saver::Saver(node::Host& host, site::SitePtr site, agreement::Member& member)
       member_(member),
       replicator_(host, site_, [this](Instant, auto receipts) { on_receipts(receipts); }),
       spool_(host, [this](const auto& sheet, const auto& entries) { on_loaded(sheet, entries); }),
-      inquiry_(host, member),
+      inquiry_(host, member, site_->find_node(host.self())->cell),
       saved_(host.metric(node::MetricType::counter, "meridian_estimator_saved_total",
                          "Decided estimates that this replica had saved on three stores")),
       abandoned_(host.metric(node::MetricType::counter, "meridian_estimator_unsaved_total",
@@ -93,6 +93,8 @@ bool Saver::on_message(Instant now, node::Peer from, ByteView message) {
   } else if (kind == agreement::DeniedVotes::kind) {
     for (const Key key : inquiry_.on_answer(from, decode<agreement::DeniedVotes>(message)))
       keep_gap({.is_gap = true, .slot = key.slot, .version = key.version, .until = key.slot});
+  } else if (from.role == Role::store && kind == archive::EstimateListing::kind) {
+    inquiry_.on_listing(from, decode<archive::EstimateListing>(message));
   } else {
     return replicator_.on_message(now, from, message);
   }
@@ -212,7 +214,7 @@ void Saver::on_tick() {
   if (member_.watch().steady() < next_review_at_) return;
   next_review_at_ = member_.watch().steady() + between_reviews;
   note_undecided_votes();
-  if (site_->allows(site::Release::v0_4)) inquiry_.ask();
+  if (site_->allows(site::Release::v0_4)) inquiry_.ask(*site_);
   note_unkept();
   give_account();
 }
