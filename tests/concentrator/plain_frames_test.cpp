@@ -286,7 +286,7 @@ TEST(PlainFrames, ThoseThatWaitForAClockOutliveTheirConcentrator) {
     // A stop also keeps the other two stations' last frames, which were still on their way.
     EXPECT_NEAR(site.count("saved"), slots.size() + 2, 2);
     for (const Slot slot : slots)
-      ASSERT_EQ(site.last_offered[slot + rate.slots_in(30s)], wire::delay_of_wrong_clock);
+      ASSERT_EQ(site.last_offered[slot + rate.slots_in(30s)], wire::code_of_early_stamp);
     EXPECT_TRUE(site.host().disk().list("").empty());
   }
 }

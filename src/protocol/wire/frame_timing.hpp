@@ -5,8 +5,8 @@
 //
 //   up to 0xBFFF      A delay in milliseconds, with no verdict. That says "good" up to `prompt_delay_max`.
 //   0xC000 to 0xDFFF  Good, with a delay.
-//   0xE000 to 0xFFFA  Late, with a delay.
-//   0xFFFB to 0xFFFE  The four codes below.
+//   0xE000 to 0xFFF9  Late, with a delay.
+//   0xFFFA to 0xFFFE  The five codes below.
 //   0xFFFF            A delay of 65.5 s or more, with nothing against the frame.
 //
 // Before release 0.4 every value up to 0xFFFC was a plain delay. So the newer codes are written and read only
@@ -30,6 +30,7 @@ struct FrameTiming {
   TimeQuality quality{};
   std::uint16_t delay_ms = 0;  // A frame whose stamp is disputed has its code here.
   bool is_moved = false;       // No archive takes its stamp, so its slot is that of about when it was made.
+  bool is_early = false;       // It was read before the time of its stamp.
 
   [[nodiscard]] constexpr bool is_disputed() const { return quality >= TimeQuality::unconfirmed; }
 };
@@ -38,6 +39,7 @@ constexpr std::uint16_t delay_of_wrong_clock = 0xFFFE;
 constexpr std::uint16_t delay_of_moved_frame = 0xFFFD;
 constexpr std::uint16_t delay_of_unconfirmed_time = 0xFFFC;
 constexpr std::uint16_t delay_of_unconfirmed_move = 0xFFFB;
+constexpr std::uint16_t code_of_early_stamp = 0xFFFA;  // Its delay reads as `delay_of_wrong_clock`.
 constexpr std::uint16_t delay_past_measure = 0xFFFF;
 
 // A frame is late if it was read this long after the site's wait.
@@ -65,6 +67,7 @@ constexpr std::uint16_t code_of(FrameTiming timing, bool is_upgraded) {
   using namespace timing_code;
   if (timing.quality == TimeQuality::unconfirmed && is_upgraded)
     return timing.is_moved ? delay_of_unconfirmed_move : delay_of_unconfirmed_time;
+  if (timing.is_disputed() && timing.is_early && !timing.is_moved && is_upgraded) return code_of_early_stamp;
   if (timing.is_disputed()) return timing.is_moved ? delay_of_moved_frame : delay_of_wrong_clock;
   if (timing.quality == TimeQuality::late)
     return is_upgraded ? with_delay(first_late, timing.delay_ms) : timing.delay_ms;
@@ -81,6 +84,7 @@ constexpr std::optional<FrameTiming> verdict_in(std::uint16_t code, bool is_upgr
   if (code < first_good || !is_upgraded) return std::nullopt;
   if (code >= delay_of_unconfirmed_move)
     return {{TimeQuality::unconfirmed, code, code == delay_of_unconfirmed_move}};
+  if (code == code_of_early_stamp) return {{TimeQuality::wrong, delay_of_wrong_clock, false, true}};
   if (code >= first_late) return {{TimeQuality::late, delay_in(code - first_late)}};
   return {{TimeQuality::good, delay_in(code - first_good)}};
 }
@@ -88,6 +92,31 @@ constexpr std::optional<FrameTiming> verdict_in(std::uint16_t code, bool is_upgr
 // For a frame that is on its way, and so was judged by this release.
 constexpr FrameTiming timing_in(std::uint16_t code) {
   return verdict_in(code, true).value_or(FrameTiming{TimeQuality::good, code});
+}
+
+// Two paths can judge one frame differently. The verdict that comes first here holds, whichever is saved
+// first. A path can only add to a frame's lateness, so the earliest reading says most about its clock. A
+// frame that waited is good partly by presumption, and gives way to a verdict that its delay can't refute.
+enum class Standing : std::int8_t {
+  early = -1,
+  prompt,  // And every item that has no verdict.
+  late,
+  waited,
+  far_behind,
+  waited_long,
+  unconfirmed,
+};
+
+constexpr Standing standing_of(std::uint16_t code) {
+  constexpr int prompt_max_ms = 330;  // No site's wait lets a frame be read later than this, and be good.
+  constexpr int late_max_ms = 10'000;
+  const FrameTiming timing = timing_in(code);
+  if (timing.quality == TimeQuality::good) {
+    if (timing.delay_ms <= prompt_max_ms) return Standing::prompt;
+    return timing.delay_ms <= late_max_ms ? Standing::waited : Standing::waited_long;
+  }
+  if (timing.quality == TimeQuality::wrong) return timing.is_early ? Standing::early : Standing::far_behind;
+  return timing.quality == TimeQuality::late ? Standing::late : Standing::unconfirmed;
 }
 
 }  // namespace meridian::wire

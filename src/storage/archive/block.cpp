@@ -11,11 +11,16 @@ std::strong_ordering compare_bytes(ByteView left, ByteView right) {
   return std::memcmp(left.data(), right.data(), left.size()) <=> 0;
 }
 
-std::strong_ordering compare_identities(const Item& left, const Item& right) {
+std::strong_ordering compare_contents(const Item& left, const Item& right) {
   if (const auto order = std::tie(left.slot, left.tag) <=> std::tie(right.slot, right.tag); order != 0)
     return order;
   if (const auto order = compare_bytes(left.body, right.body); order != 0) return order;
   return compare_bytes(left.proof, right.proof);
+}
+
+std::strong_ordering compare_identities(const Item& left, const Item& right) {
+  const auto order = compare_contents(left, right);
+  return order != 0 ? order : left.standing <=> right.standing;
 }
 
 }  // namespace
@@ -45,6 +50,22 @@ std::pair<std::size_t, bool> Block::locate(const Item& item) const {
   return {index, false};
 }
 
+std::optional<wire::Standing> Block::best_standing(const Item& item) const {
+  for (std::size_t index = lower_bound(item.slot); index < size() && slot_at(index) == item.slot; ++index) {
+    if (compare_contents((*this)[index], item) == 0) return entries_[index].standing;
+  }
+  return std::nullopt;
+}
+
+void Block::keep_best_standings() {
+  std::size_t kept = 0;
+  for (std::size_t index = 0; index < size(); ++index) {
+    if (kept == 0 || compare_contents((*this)[kept - 1], (*this)[index]) != 0)
+      entries_[kept++] = entries_[index];
+  }
+  entries_.resize(kept);
+}
+
 bool Block::insert(const Item& item) {
   MERIDIAN_CHECK(item.slot >= 0 && window_of(item.slot) == key_.window && item.proof.size() <= 255);
   const auto [index, present] = locate(item);
@@ -53,7 +74,7 @@ bool Block::insert(const Item& item) {
       entries_.begin() + static_cast<std::ptrdiff_t>(index),
       {item.tag, static_cast<std::uint32_t>(data_.size()), static_cast<std::uint32_t>(item.body.size()),
        static_cast<std::uint16_t>(item.slot % window_slots), item.via, item.delay_ms,
-       static_cast<std::uint8_t>(item.proof.size())});
+       static_cast<std::uint8_t>(item.proof.size()), item.standing});
   data_.insert(data_.end(), item.body.begin(), item.body.end());
   data_.insert(data_.end(), item.proof.begin(), item.proof.end());
   return true;
@@ -93,7 +114,10 @@ Fingerprint Block::fingerprint() const {
   Writer writer(identities);
   for (std::size_t index = 0; index < size(); ++index) {
     const Item item = (*this)[index];
-    writer(entries_[index].place, item.tag, item.body, item.proof);
+    // A place has bits to spare, so blocks from before there were standings keep their fingerprints.
+    const auto place =
+        static_cast<std::uint16_t>(entries_[index].place + window_slots * static_cast<int>(item.standing));
+    writer(place, item.tag, item.body, item.proof);
   }
   return fingerprint_of(identities);
 }

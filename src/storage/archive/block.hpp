@@ -72,7 +72,9 @@ struct Fingerprint {
 };
 Fingerprint fingerprint_of(ByteView bytes);
 
-// Its identity is its slot, tag, body and proof.
+// Its content is its slot, tag, body and proof, and its identity is that and its standing. So a better
+// verdict on a frame's time is one more item, which repair and reads treat like any other, and the set only
+// grows.
 struct Item {
   Slot slot = 0;
   std::uint64_t tag = 0;  // A frame's ConfigTag, or an estimate's version.
@@ -80,6 +82,7 @@ struct Item {
   ByteView proof;
   NodeId via = 0;  // The node that delivered it first.
   std::uint16_t delay_ms = 0;
+  wire::Standing standing{};  // Only a store sets it, so it is in no message.
   MERIDIAN_FIELDS(slot, tag, body, proof, via, delay_ms)
 };
 
@@ -100,8 +103,8 @@ class Block {
     const Entry& entry = entries_[index];
     const std::uint8_t* body = data_.data() + entry.at;
     return {
-        slot_at(index), entry.tag,     {body, entry.body_size}, {body + entry.body_size, entry.proof_size},
-        entry.via,      entry.delay_ms};
+        slot_at(index), entry.tag,      {body, entry.body_size}, {body + entry.body_size, entry.proof_size},
+        entry.via,      entry.delay_ms, entry.standing};
   }
   [[nodiscard]] Slot slot_at(std::size_t index) const {
     return first_slot_of(key_.window) + entries_[index].place;
@@ -113,11 +116,15 @@ class Block {
   // The index of the first item at or after `slot`.
   [[nodiscard]] std::size_t lower_bound(Slot slot) const;
   [[nodiscard]] bool contains(const Item& item) const { return locate(item).second; }
+  // Among the items with this one's content.
+  [[nodiscard]] std::optional<wire::Standing> best_standing(const Item& item) const;
 
   // False if it was here already. Its slot must lie in the window.
   bool insert(const Item& item);
   // The number of items that were new.
   std::size_t merge(const Block& other);
+  // For readers: leaves one item for each content.
+  void keep_best_standings();
   void reserve(std::size_t items, std::size_t bytes);
   [[nodiscard]] Block copy_with_room() const;  // A plain copy has none to spare.
   // Starts loading what adding an item of this size, or finding it among the last three, will touch. GCC
@@ -150,6 +157,7 @@ class Block {
     NodeId via;
     std::uint16_t delay_ms;
     std::uint8_t proof_size;
+    wire::Standing standing;
     bool proved = false;
   };
 

@@ -212,7 +212,7 @@ Bytes decompress(ByteView compressed, std::size_t size) {
 
 struct Labels {
   explicit Labels(std::size_t count) : place(count), shape(count), via(count), delay_ms(count) {}
-  std::vector<std::int32_t> place, shape, via, delay_ms;
+  std::vector<std::int32_t> place, shape, via, delay_ms;  // A delay has its item's standing above it.
 
   auto columns() { return std::array{&place, &shape, &via, &delay_ms}; }
 };
@@ -250,7 +250,7 @@ Bytes encode_block(const Block& block) {
     labels.place[index] = static_cast<std::int32_t>(item.slot % window_slots);
     labels.shape[index] = known->second;
     labels.via[index] = item.via;
-    labels.delay_ms[index] = item.delay_ms;
+    labels.delay_ms[index] = item.delay_ms | static_cast<int>(item.standing) << 16;
   }
 
   ColumnWriter columns;
@@ -361,7 +361,8 @@ Block decode_block(ByteView bytes) {
                   {row, shape.body_size},
                   {row + shape.body_size, shape.proof_size},
                   static_cast<NodeId>(labels.via[index]),
-                  static_cast<std::uint16_t>(labels.delay_ms[index])});
+                  static_cast<std::uint16_t>(labels.delay_ms[index]),
+                  static_cast<wire::Standing>(labels.delay_ms[index] >> 16)});
     row += shape.row_size();
   }
   return block;

@@ -96,9 +96,10 @@ struct Holding {
   MERIDIAN_FIELDS(id, had, digest)
 };
 
-// A Holding's digest is the SHA-256 of these, end to end.
+// A Holding's digest is the SHA-256 of these, end to end. Stores vouch only for prompt copies, and
+// those must not pass for one with the only verdict that outranks them.
 inline void append_identity(Bytes& out, wire::FrameRecord record) {
-  record.delay_ms = 0;
+  if (record.delay_ms != wire::code_of_early_stamp) record.delay_ms = 0;
   wire::append(out, record);
 }
 

@@ -6,6 +6,7 @@
 #include "archive/messages.hpp"
 #include "base/log.hpp"
 #include "frames/sighting.hpp"
+#include "site/history.hpp"
 
 namespace meridian::store {
 namespace {
@@ -69,6 +70,7 @@ Admission::Admission(site::SitePtr site, std::uint64_t seed) : verifier_(site, s
 
 void Admission::on_site(site::SitePtr site) {
   site_ = std::move(site);
+  upgraded_from_ = site::first_slot_under(*site_, site::Release::v0_4);
   verifier_ = {site_, site::mac_secrets(*site_, Role::store), Role::store};
   for (auto route = routes_.begin(); route != routes_.end(); ++route) route.value().allowed = false;
   std::unordered_map<std::string_view, NodeId> concentrators;

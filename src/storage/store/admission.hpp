@@ -33,6 +33,7 @@ class Admission {
   // No concentrator may know the `seed`, by which frames are picked to be checked.
   explicit Admission(site::SitePtr site, std::uint64_t seed = 0);
   void on_site(site::SitePtr site);
+  [[nodiscard]] Slot upgraded_from() const { return upgraded_from_; }  // To release 0.4.
 
   // The rules for one station's frames from one concentrator.
   struct Route {
@@ -76,6 +77,7 @@ class Admission {
                                 const archive::Configuration& configuration) const;
 
   site::SitePtr site_;
+  Slot upgraded_from_ = 0;
   frames::Verifier verifier_;
   tsl::robin_map<std::uint32_t, Route, archive::IdHash> routes_;
   std::unordered_map<NodeId, Sender> senders_;

@@ -291,15 +291,18 @@ archive::Holding Intake::admit(Instant now, node::Peer from, std::uint64_t id, s
   archive::ParcelAnswer answer{id, Answer::synced};
   archive::Holding holding{id, std::vector<std::uint8_t>(frames.size())};
   std::size_t duplicates = 0;
+  const Slot upgraded_from = admission_.upgraded_from();
   for (std::uint32_t index = 0; index < frames.size(); ++index) {
     auto& [record, configuration, outcome] = frames[index];
     if (outcome == Outcome::saved) {
       const auto via = static_cast<NodeId>(from.id);
-      const archive::Item item{record.slot, record.config, record.frame, record.proof, via, record.delay_ms};
+      archive::Item item{record.slot, record.config, record.frame, record.proof, via, record.delay_ms};
+      if (record.slot >= upgraded_from) item.standing = wire::standing_of(record.delay_ms);
       const archive::Block* block = open_.find(key_of(record));
-      if (block != nullptr && block->contains(item)) {
+      const auto held = block != nullptr ? block->best_standing(item) : std::nullopt;
+      if (held && *held <= item.standing) {
         ++duplicates;
-        holding.had[index] = 1;
+        holding.had[index] = *held == wire::Standing::prompt ? 1 : 0;  // As a query would be answered.
         continue;
       }
       Admission::Route* route = admission_.find_route(via, record.station);
@@ -309,6 +312,7 @@ archive::Holding Intake::admit(Instant now, node::Peer from, std::uint64_t id, s
                     : Outcome::try_later;
       if (outcome == Outcome::saved) insert(now, key_of(record).stream, item, configuration);
       if (outcome == Outcome::saved && came_live(record)) keeper_.clock().on_live_frame(record.slot);
+      if (outcome == Outcome::over_cap && held) outcome = Outcome::saved;  // Only its verdict is turned away.
     }
     if (outcome != Outcome::saved) answer.refusals.push_back({index, outcome});
   }

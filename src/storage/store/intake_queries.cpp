@@ -33,7 +33,7 @@ void Intake::answer_queries(Instant now) {
   if (!queries_.empty()) host_.wake_by(queries_.front().patience.time());
 }
 
-// It vouches for just what `admit` would call a duplicate, and like that only once the next commit is done.
+// It vouches only for what `admit` would call a duplicate, and like that only once the next commit is done.
 bool Intake::answer_if_ready(Instant now, const Query& query) {
   if (keeper_.why_not_accepting()) {
     answer_now(query.from, query.id, Answer::unavailable);
@@ -51,7 +51,7 @@ bool Intake::answer_if_ready(Instant now, const Query& query) {
         credit.bytes > 0 ? open_.find({archive::window_of(slot), station}) : nullptr;
     const std::size_t index = block != nullptr ? block->lower_bound(slot) : 0;
     const bool had = block != nullptr && index < block->size() && block->slot_at(index) == slot &&
-                     !keeper_.is_restoring(slot) &&
+                     (*block)[index].standing == wire::Standing::prompt && !keeper_.is_restoring(slot) &&
                      admission_.find_route(static_cast<NodeId>(query.from.id), station) != nullptr;
     if (!had && !query.patience.passed(now)) return false;
     holding.had.push_back(had ? 1 : 0);

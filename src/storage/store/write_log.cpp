@@ -19,7 +19,7 @@ constexpr Duration hung_after = 10s;
 constexpr LogNumber spare_number = 0;
 constexpr Duration spare_for = 12s;  // Files come free a window at a time.
 
-enum class EntryType : std::uint8_t { item, configuration };
+enum class EntryType : std::uint8_t { item, configuration, item_with_standing };
 
 std::optional<LogFile> parse_name(const std::string& name) {
   const std::size_t dash = name.find('-');
@@ -46,14 +46,16 @@ void replay(ByteView entries, std::map<BlockKey, archive::Block>& blocks) {
     return blocks.try_emplace(key, key).first->second;
   };
   for (Reader reader(entries); !reader.done();) {
-    if (reader.read<EntryType>() == EntryType::configuration) {
+    const auto type = reader.read<EntryType>();
+    if (type == EntryType::configuration) {
       const auto key = reader.read<BlockKey>();
       const auto tag = reader.read<wire::ConfigTag>();
       block_at(key).add_configuration({tag, std::make_shared<const Bytes>(reader.read<Bytes>())});
       continue;
     }
     const auto stream = reader.read<Stream>();
-    const auto item = reader.read<archive::Item>();
+    auto item = reader.read<archive::Item>();
+    if (type == EntryType::item_with_standing) reader(item.standing);
     if (item.slot < 0 || item.proof.size() > 255) throw Malformed("the log holds an impossible item");
     archive::Block& block = block_at({archive::window_of(item.slot), stream});
     // Without its configuration, a frame is either sealed already or came after damage.
@@ -129,7 +131,10 @@ Writer WriteLog::begin_entry() {
 }
 
 void WriteLog::append(Stream stream, const archive::Item& item) {
-  begin_entry()(EntryType::item, stream, item);
+  const bool is_prompt = item.standing == wire::Standing::prompt;
+  Writer entry = begin_entry();
+  entry(is_prompt ? EntryType::item : EntryType::item_with_standing, stream, item);
+  if (!is_prompt) entry(item.standing);
 }
 
 void WriteLog::append(BlockKey key, const archive::Configuration& configuration) {

@@ -219,8 +219,8 @@ std::optional<Outcome> Saver::file_by_birth(Instant now, const archive::Receipt&
   const std::optional<Slot> slot = slot_of_birth(now, rate_, record.slot, *std::exchange(held.lead, {}));
   if (!slot) return Outcome::too_old;
   record.slot = *slot;
-  record.delay_ms = record.delay_ms == wire::delay_of_wrong_clock ? wire::delay_of_moved_frame
-                                                                  : wire::delay_of_unconfirmed_move;
+  record.delay_ms = record.delay_ms == wire::delay_of_unconfirmed_time ? wire::delay_of_unconfirmed_move
+                                                                       : wire::delay_of_moved_frame;
   const std::optional<archive::Ticket> ticket =
       replicate(now, record, receipt.configuration, Urgency::backfill, held);
   if (held.copy != nullptr) held.copy->ticket = ticket;

@@ -63,9 +63,10 @@ TimeVerdict judge_time(const TimeEvidence& frame, const OwnClock& clock, Duratio
 
   verdict.timing.quality =
       age.by_proven_time.value_or(clock.is_proven) ? TimeQuality::wrong : TimeQuality::unconfirmed;
+  verdict.timing.is_early = verdict.seems_ahead;
   verdict.lead = age.most ? age.least + age.in_link - delay : -lateness;
   const bool is_out_of_reach = delay < -early_resent_max || delay > stamp_age_max;
-  // Stores keep the first copy's verdict, so a concentrator whose clock may be wrong must not be first.
+  // This verdict can overrule the other path's, so a concentrator whose clock may be wrong must not give it.
   const bool may_judge = clock.is_sure && (verdict.seems_far || clock.is_exact);
   verdict.timing.is_moved = may_judge && is_out_of_reach && (clock.is_confirmed || !frame.can_be_resent);
   if (verdict.timing.is_moved) {

@@ -69,7 +69,7 @@ std::tuple<Window, Slot, Stream> visiting_order(BlockKey key) {
 
 }  // namespace
 
-Block FetchedBlock::decode() const {
+Block FetchedBlock::unite() const {
   const auto read = [&](const Bytes& version) {
     Block block = decode_block(version);
     if (block.key() != key) throw Malformed("a store sent another block than the one asked for");
@@ -77,6 +77,12 @@ Block FetchedBlock::decode() const {
   };
   Block block = read(versions.front());
   for (const Bytes& version : std::span(versions).subspan(1)) block.merge(read(version));
+  return block;
+}
+
+Block FetchedBlock::decode() const {
+  Block block = unite();
+  block.keep_best_standings();
   return block;
 }
 

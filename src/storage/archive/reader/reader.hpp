@@ -50,7 +50,8 @@ struct FetchedBlock {
   BlockKey key;
   std::vector<Bytes> versions;
 
-  [[nodiscard]] Block decode() const;  // Their union.
+  [[nodiscard]] Block unite() const;   // Every item, as receipts count them.
+  [[nodiscard]] Block decode() const;  // Each frame once, with the verdict on its time that holds.
 };
 
 enum class Batches : std::uint8_t { whole_windows, small };

@@ -76,7 +76,7 @@ void ReceiptCheck::on_block(const FetchedBlock& block, std::span<const std::uint
   seen_.insert(key);
   if (const auto listed = expected_.extract(key);
       listed && (listed.mapped().print == 0 || std::ranges::count(prints, listed.mapped().print) == 0))
-    compare(key, listed.mapped().counts(), counts_of(block.decode()));
+    compare(key, listed.mapped().counts(), counts_of(block.unite()));
   // Once a station has missed something in a span, the rest of it needn't be decoded.
   const auto is_in_question = [&](const auto& cause) {
     return cause.second.contains(key.window) &&
