@@ -45,7 +45,7 @@ TEST(Trails, NameEveryWindowWrittenSinceAnyEarlierStateInBoundedSpace) {
   for (auto earlier = before_each_write.rbegin(); earlier != before_each_write.rend(); ++earlier) {
     since.add(WindowSet::of(earlier->second));
     EXPECT_TRUE(since.without(trails.news_for(earlier->first)).empty());
-    EXPECT_TRUE(earlier->first.of(1).is_behind(trails.of(1), 2));
+    EXPECT_TRUE(earlier->first.of(1).first_lacked(trails.of(1), 2));
   }
   EXPECT_TRUE(trails.news_for(trails).empty());
 }

@@ -24,10 +24,6 @@ def test_a_third_store_restarts_while_two_are_gone(lab):
     unit(lab, "store", "AThirdStoreRestartsWhileTwoAreGone")
 
 
-def test_a_power_cut_just_after_a_disk_has_caught_up_is_no_loss(lab):
-    unit(lab, "store", "AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk")
-
-
 def test_a_store_on_a_full_disk_catches_up(lab):
     unit(lab, "store", "WhoseDiskOtherFilesHaveFilledCatchesUpAfterARestart")
 

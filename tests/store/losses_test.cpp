@@ -1015,7 +1015,7 @@ TEST(Losses, AreNotSeenInOldDisksByAnEstimatorThatComesAndGoes) {
 
 // Only an estimator has heard more of the third store than its backup has, and it is away while that catches
 // up.
-TEST(Losses, DISABLED_AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk) {
+TEST(Losses, AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk) {
   Rig rig;
   SimulatedHost* third = rig.stores[2];
   rig.estimators[0]->start();
@@ -1035,7 +1035,6 @@ TEST(Losses, DISABLED_AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk)
   for (SimulatedHost* store : rig.stores) store->start();
   ASSERT_TRUE(rig.wait_for("caught_up"));
   ASSERT_EQ(rig.read_all().frames, rig.saved());
-  PROMISE();
   EXPECT_TRUE(rig.wait_for("three_copies"));
   rig.expect_exactly_the_saved();
 }

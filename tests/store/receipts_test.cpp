@@ -167,6 +167,46 @@ TEST(Receipts, HideNoLossWhenAllFiveDisksGoBack) {
   }
 }
 
+TEST(Receipts, LeaveNoDoubtWhenTheNetworkFailsLongBeforeThePower) {
+  ReceiptRig rig;
+  rig.save_for(12s);
+  for (const SimulatedHost* store : rig.stores) {
+    for (const SimulatedHost* other : rig.machines) rig.world.cut(*store, *other);
+  }
+  rig.world.run_for(60s);
+  std::ranges::for_each(rig.machines, &SimulatedHost::cut_power);
+  rig.world.mend_all();
+  rig.start_all();
+  rig.expect_exactly_the_saved();
+}
+
+TEST(Receipts, HideNoLossThatOnlyTheLastEstimatorsToStartKnowOf) {
+  for (const auto& [old_stores, restarts] : {std::pair{5, 0}, {5, 2}, {3, 0}, {3, 1}}) {
+    SCOPED_TRACE(fmt::format("{} stores, {} restarts", old_stores, restarts));
+    ReceiptRig rig;
+    rig.save_for(30s);
+    std::ranges::for_each(rig.machines, &SimulatedHost::shut_down);
+    const auto early = std::span(rig.machines).first(8);
+    std::vector<std::function<void()>> backups;
+    for (SimulatedHost* host : early) backups.push_back(backup_of(host, false));
+    std::ranges::for_each(std::span(rig.machines).last(5 + old_stores), ReceiptRig::start);
+    rig.offer(0, rig.station(1).frame(rig.first_slot - 5000), archive::Urgency::backfill);
+    rig.save_for(20s);
+    std::ranges::for_each(rig.machines, &SimulatedHost::cut_power);
+    for (const auto& put_back : backups) put_back();
+    for (int start = 0; start <= restarts; ++start) {
+      std::ranges::for_each(early, &SimulatedHost::cut_power);
+      std::ranges::for_each(early, ReceiptRig::start);
+      rig.save_for(30s);
+    }
+    rig.start_all();
+    rig.save_for(20s);
+    EXPECT_GT(rig.expect_no_loss_hidden(), 0U);
+    EXPECT_TRUE(rig.doubts({rig.first_slot, rig.first_slot + 300}).empty());
+    EXPECT_TRUE(rig.doubts({rig.slot_now() - 1800, rig.slot_now()}).empty());
+  }
+}
+
 TEST(Receipts, DoubtOnlyStationsOfWhichADueFrameIsMissing) {
   ReceiptRig rig;
   std::ranges::for_each(rig.stores, Rig::destroy);

@@ -478,12 +478,11 @@ bool Origins::awaits_others() const {
              std::ssize(site_->nodes_with(Role::store));
 }
 
-WindowSet Origins::wiped(const WindowSet& left_out) const {
+WindowSet Origins::wiped(const std::optional<WindowSet>& doubted) const {
   WindowSet windows;
   for (const Wipe& wipe : own_.wipes) {
-    if (left_out.overlaps({wipe.until - 2, wipe.until})) continue;
-    if (const archive::Window from = wipe.lost_from(site_->shards.size()); from < wipe.until)
-      windows.add({from, wipe.until});
+    const archive::WindowSpan span{wipe.lost_from(site_->shards.size()), wipe.until};
+    if (span.from < span.until && (!doubted || doubted->overlaps(span))) windows.add(span);
   }
   return windows;
 }

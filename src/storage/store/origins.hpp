@@ -117,8 +117,9 @@ class Origins {
   // Until then, another start would still take an old or empty disk for that, even one that nobody has named
   // yet.
   [[nodiscard]] bool has_saved_catch_up() const { return has_saved_catch_up_; }
-  // But for the wipes that end in or just after those windows.
-  [[nodiscard]] WindowSet wiped(const WindowSet& left_out = {}) const;
+  // Counts can't tell when a disk was old, and trails can. So if the windows that those leave in doubt are
+  // known, a wipe that reaches none of them is left out.
+  [[nodiscard]] WindowSet wiped(const std::optional<WindowSet>& doubted) const;
   // The stores that are known to have started on an empty or old disk, and haven't caught up.
   [[nodiscard]] std::set<NodeId> still_behind() const;
 

@@ -172,8 +172,8 @@ void ReadService::list(const archive::ListBlocks& request, bool with_gaps, Reply
     unsealed = open_.list(archive::window_of(from), archive::window_of(until - 1) + 1, streams);
   run(
       request.id,
-      [this, request, streams, unsealed = std::move(unsealed), listing, wiped = origins_.wiped(),
-       names_damage = request.sealed_only && streams.empty(),
+      [this, request, streams, unsealed = std::move(unsealed), listing,
+       wiped = origins_.wiped(coverage_.doubted()), names_damage = request.sealed_only && streams.empty(),
        add_gaps = with_gaps ? find_gaps(request.range, *site_, keeper_.accounts(), open_, shelf_) : nullptr] {
         archive::Listing listed =
             list_blocks(shelf_, request, streams, unsealed, wiped, names_damage, listing);
@@ -183,7 +183,7 @@ void ReadService::list(const archive::ListBlocks& request, bool with_gaps, Reply
 }
 
 WindowSet ReadService::lost_windows() const {
-  WindowSet lost = origins_.wiped();
+  WindowSet lost = origins_.wiped(coverage_.doubted());
   for (const Window window : shelf_.losses().windows(0, archive::window_end)) lost.add({window, window + 1});
   return lost;
 }
@@ -197,10 +197,6 @@ void ReadService::on_tick(Instant now) {
 void ReadService::receipts(const archive::AskReceipts& request, Reply reply) {
   const archive::WindowSpan span{archive::window_of(request.range.from),
                                  archive::window_of(request.range.until - 1) + 1};
-  // Receipts may overrule a loss of disks only if they were kept in the knowledge of it.
-  WindowSet doubted;
-  for (const ShardStatement& shard : coverage_.statements().own().shards)
-    doubted.add(WindowSet(shard.doubted));
   // Once the estimators have said that no earlier estimate waits, none can come any more.
   const bool is_closed =
       !request.frames && std::ranges::all_of(keeper_.accounts().by_cell(*site_), [&](const auto& cell) {
@@ -214,14 +210,11 @@ void ReadService::receipts(const archive::AskReceipts& request, Reply reply) {
   run(
       worker_, request.id,
       [lost = lost_windows().shared_with(WindowSet(span)).spans(),
-       unnoticed = (request.sealed_only ? WindowSet{} : origins_.wiped(doubted)).spans(),
        shards = coverage_.of_shards(span, is_closed),
        job = receipts_.receipts(request.id, span, is_asked_for)] {
         archive::Receipts answer = job();
         answer.lost = lost;
         answer.shards = shards;
-        for (archive::ShardCoverage& shard : answer.shards)
-          shard.owed.insert(shard.owed.end(), unnoticed.begin(), unnoticed.end());
         return answer;
       },
       std::move(reply));

@@ -251,7 +251,7 @@ class Store final : public node::Node {
   // The end of what three empty disks may have cost, unless retention has deleted that far and no hold keeps
   // any.
   [[nodiscard]] std::optional<Window> wiped_until() const {
-    const WindowSet wiped = origins_.wiped();
+    const WindowSet wiped = origins_.wiped(coverage_.doubted());
     const auto last = wiped.before(archive::window_end);
     if (!last || (shelf_.expired().overlaps({last->until - 1, last->until}) &&
                   wiped.shared_with(keeper_.retention().held()).without(shelf_.expired().windows()).empty()))

@@ -38,9 +38,10 @@ bool Trail::includes(const LateWrite& write) const {
   return includes(write.mark) || std::ranges::count(late, write) > 0;
 }
 
-bool Trail::is_behind(const Trail& other, std::uint64_t present_run) const {
-  return std::ranges::any_of(other.runs,
-                             [&](Mark mark) { return mark.run != present_run && !includes(mark); });
+std::optional<Instant> Trail::first_lacked(const Trail& other, std::uint64_t present_run) const {
+  const auto first =
+      std::ranges::find_if(other.runs, [&](Mark mark) { return mark.run != present_run && !includes(mark); });
+  return first != other.runs.end() ? std::optional(first->beat) : std::nullopt;
 }
 
 void Trail::add(const Trail& other) {

@@ -26,15 +26,15 @@ struct LateWrite {
 
 struct Trail {
   NodeId store = 0;
-  Instant floor{};           // The store was sure of all its shards at this beat, so no earlier run matters.
+  Instant floor{};           // It was sure at this beat, with nothing at risk, so no earlier run matters.
   std::vector<Mark> runs{};  // The last mark of each since. A store tells one only once its disk has it.
   std::vector<LateWrite> late{};  // By beat. Old ones are joined, which only names more windows.
   MERIDIAN_FIELDS(store, floor, runs, late)
 
   [[nodiscard]] bool includes(Mark mark) const;
   [[nodiscard]] bool includes(const LateWrite& write) const;
-  // Whether the other knows of a run that this doesn't, or more of one, leaving aside the present run.
-  [[nodiscard]] bool is_behind(const Trail& other, std::uint64_t present_run) const;
+  // The beat of the earliest mark that only the other knows of, leaving aside the present run.
+  [[nodiscard]] std::optional<Instant> first_lacked(const Trail& other, std::uint64_t present_run) const;
   void add(const Trail& other);
 };
 

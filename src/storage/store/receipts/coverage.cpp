@@ -43,6 +43,7 @@ void Coverage::load() {
         const Statement heard_meanwhile =
             std::exchange(statements_.own(), std::move(result.value->statement));
         statements_.own().run = host_.random();
+        trails_at_start_ = statements_.own().trails;
         receipts_ = WindowSet(result.value->receipts);
         beat_ = now;
         is_loaded_ = true;
@@ -67,7 +68,7 @@ void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> stan
   Statement& own = statements_.own();
   own.began_before = archive::window_of(site_->slot_at(now - (steady - started_at_) + frames_ahead_max)) + 1;
   if (!is_in_use()) in_use_from_ = steady;
-  if (!is_in_use() || are_three(estimators_listening_)) last_listened_to_ = steady;
+  if (!is_in_use() || are_three(estimators_listening_) || is_cut_off()) last_listened_to_ = steady;
 
   bool has_caught_up = true;
   for (std::size_t shard = 0; shard < standing.size(); ++shard) {
@@ -82,6 +83,12 @@ void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> stan
   const auto is_judged = [this](std::size_t shard) { return statements_.doubts_of(shard).has_value(); };
   const std::vector<std::size_t> unsure = unsure_shards();
   has_saved_as_sure_ &= unsure.empty();
+  if (unsure.empty() && std::ranges::all_of(site_->nodes_with(Role::estimator), [this](NodeId estimator) {
+        return estimators_heard_.contains(estimator);
+      })) {
+    for (ShardStatement& shard : own.shards) shard.at_risk.clear();
+    own.risked_at = {};
+  }
   is_ready_ = has_caught_up &&
               (is_ready_ || !is_in_use() || has_saved_as_sure_ ||
                (!unsure.empty() && !expects_to_judge_soon() && std::ranges::none_of(unsure, is_judged)));
@@ -112,9 +119,47 @@ void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
   // What is left after a loss from before the first receipts mustn't pass for all that was saved.
   if (!own.was_sure && own.owed == ShardStatement{}.owed) doubts->add(recorded_losses_());
   own.doubted = doubts->spans();
+  Statement& statement = statements_.own();
+  if (statements_.is_own_disk_lost(shard)) statement.lost_before = statement.began_before;
+  if (!have_three_run_throughout(shard)) {
+    own.at_risk = statements_.at_stake_in(shard).spans();
+    statement.risked_at = next_mark().beat;
+  }
   own.is_sure = own.was_sure = true;
-  if (unsure_shards().empty()) statements_.own().is_intact = true;
+  if (unsure_shards().empty()) {
+    statement.is_intact = true;
+    statement.was_mistaken = false;
+  }
   next_saving_ = {};
+}
+
+// Since this store's disk was written. Then it doesn't matter how old that is.
+bool Coverage::have_three_run_throughout(std::size_t shard) const {
+  std::set<NodeId> stores;
+  for (const NodeId store : statements_.sure_members_of(shard)) {
+    if (std::ranges::count(trails_at_start_.of(store).runs, statements_.all().at(store).run,
+                           &archive::Mark::run) > 0)
+      stores.insert(store);
+  }
+  return are_three(stores);
+}
+
+// With no two others of any shard it is as good as stopped, and the estimators hear of it when it is back.
+bool Coverage::is_cut_off() const {
+  return std::ranges::none_of(site_->shards, [this](const site::Shard& shard) {
+    std::set<NodeId> reached;
+    for (const NodeId store : shard.stores) {
+      if (store == host_.self() || linked_.contains({Role::store, store})) reached.insert(store);
+    }
+    return reached.contains(host_.self()) && are_three(reached);
+  });
+}
+
+std::optional<WindowSet> Coverage::doubted() const {
+  if (!is_in_use() || !unsure_shards().empty()) return std::nullopt;
+  WindowSet windows;
+  for (const ShardStatement& shard : statements_.own().shards) windows.add(WindowSet(shard.doubted));
+  return windows;
 }
 
 std::vector<std::size_t> Coverage::unsure_shards() const {
@@ -132,10 +177,9 @@ bool Coverage::expects_to_judge_soon() const {
              unsure_shards(), [this](std::size_t shard) { return !statements_.doubts_of(shard); });
 }
 
-bool Coverage::are_three(const std::set<NodeId>& estimators) const {
+bool Coverage::are_three(const std::set<NodeId>& nodes) const {
   archive::MachineCount machines(*site_);
-  return std::ranges::any_of(estimators,
-                             [&](NodeId estimator) { return machines.add(estimator) && machines.enough(); });
+  return std::ranges::any_of(nodes, [&](NodeId node) { return machines.add(node) && machines.enough(); });
 }
 
 archive::Mark Coverage::next_mark() {
@@ -149,7 +193,8 @@ archive::Mark Coverage::next_mark() {
 
 archive::Trails Coverage::next_step() {
   const archive::Mark mark = next_mark();
-  return {{{host_.self(), unsure_shards().empty() ? mark.beat : Instant{}, {mark}}}};
+  const bool is_final = unsure_shards().empty() && statements_.own().risked_at == Instant{};
+  return {{{host_.self(), is_final ? mark.beat : Instant{}, {mark}}}};
 }
 
 CoverageFile Coverage::file_with(const archive::Trails& step, Vouching vouching) const {
@@ -238,9 +283,20 @@ void Coverage::hear(const Statement& statement) {
 
 void Coverage::hear(const archive::Trails& trails) {
   Statement& own = statements_.own();
-  if (!unsure_shards().empty() && own.trails.of(host_.self()).is_behind(trails.of(host_.self()), own.run))
-    own.is_intact = false;
-  owe(trails.news_for(own.trails));
+  const WindowSet news = trails.news_for(own.trails);
+  const auto lacked = own.trails.of(host_.self()).first_lacked(trails.of(host_.self()), own.run);
+  if (lacked && *lacked < own.risked_at) {
+    own.was_mistaken = true;
+    for (ShardStatement& shard : own.shards) {
+      if (shard.at_risk.empty()) continue;
+      WindowSet at_risk(shard.at_risk);
+      at_risk.add(news);
+      shard.at_risk = at_risk.spans();
+      shard.is_sure = false;
+    }
+  }
+  if (lacked && !unsure_shards().empty()) own.is_intact = false;
+  owe(news);
   own.trails.add(trails);
 }
 

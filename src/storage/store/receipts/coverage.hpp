@@ -40,6 +40,9 @@ class Coverage {
   // The store has caught up, and its disk says that it is sure, unless that waits for nodes that are away.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
 
+  // In all its shards. Nothing until it is sure of them.
+  [[nodiscard]] std::optional<WindowSet> doubted() const;
+
   // An audit settles only those windows that haven't been written to since it began.
   void begin_audit() { reopened_ = {}; }
   void end_audit(const WindowSet& written, const std::vector<WindowSet>& settled_by_shard);
@@ -53,7 +56,9 @@ class Coverage {
   [[nodiscard]] archive::Mark next_mark();
   [[nodiscard]] bool is_in_use() const { return is_open_ && site_->allows(site::Release::v0_4); }
   [[nodiscard]] std::vector<std::size_t> unsure_shards() const;
-  [[nodiscard]] bool are_three(const std::set<NodeId>& estimators) const;
+  [[nodiscard]] bool are_three(const std::set<NodeId>& nodes) const;
+  [[nodiscard]] bool is_cut_off() const;
+  [[nodiscard]] bool have_three_run_throughout(std::size_t shard) const;
   void hear(const archive::Trails& trails);
   void hear(const Statement& statement);
   void owe(const WindowSet& windows);
@@ -71,6 +76,7 @@ class Coverage {
   std::set<node::Peer> linked_;  // Stores and estimators.
   std::set<NodeId> estimators_heard_;
   std::set<NodeId> estimators_listening_;  // Those of them that still have that link.
+  archive::Trails trails_at_start_;
   Instant beat_;
   // By steady time.
   Duration started_at_;

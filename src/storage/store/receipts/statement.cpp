@@ -23,12 +23,48 @@ std::vector<NodeId> Statements::sure_members_of(std::size_t shard) const {
   return members;
 }
 
+WindowSet Statements::at_stake_in(std::size_t shard) const {
+  WindowSet owed_by_all(own().shards[shard].owed);
+  archive::Window until = 0;
+  for (const NodeId store : site_->shards[shard].stores) {
+    if (!all_.contains(store)) continue;
+    owed_by_all = owed_by_all.shared_with(owed_by(all_.at(store), shard));
+    until = std::max(until, all_.at(store).began_before);
+  }
+  owed_by_all.remove({until, archive::window_end});
+  // Those that were sure sooner may have settled some since.
+  for (const auto& [store, statement] : all_) owed_by_all.add(WindowSet(statement.shards[shard].at_risk));
+  return owed_by_all;
+}
+
+bool Statements::is_behind(NodeId store) const {
+  const Statement& statement = all_.at(store);
+  return !statement.is_intact ||
+         statement.trails.of(store).first_lacked(own().trails.of(store), statement.run);
+}
+
+std::optional<WindowSet> Statements::doubts_in_hindsight(std::size_t shard) const {
+  const std::vector<archive::WindowSpan>& at_risk = own().shards[shard].at_risk;
+  if (!own().was_mistaken || at_risk.empty()) return WindowSet{};
+  archive::MachineCount lost(*site_);
+  archive::MachineCount perhaps_lost(*site_);
+  for (const NodeId store : site_->shards[shard].stores) {
+    const DiskState disk = disk_of(store, shard);
+    const bool was_lost =
+        disk == DiskState::lost ||
+        (all_.contains(store) && (is_behind(store) || all_.at(store).lost_before > at_risk.front().from));
+    if (was_lost) lost.add(store);
+    if (was_lost || disk == DiskState::unknown) perhaps_lost.add(store);
+  }
+  if (lost.enough()) return WindowSet(at_risk);
+  return perhaps_lost.enough() ? std::nullopt : std::optional(WindowSet{});
+}
+
 Statements::DiskState Statements::disk_of(NodeId store, std::size_t shard) const {
   if (!all_.contains(store)) return DiskState::unknown;
   const Statement& statement = all_.at(store);
   if (statement.shards[shard].is_sure) return DiskState::intact;
-  if (!statement.is_intact || statement.trails.of(store).is_behind(own().trails.of(store), statement.run))
-    return DiskState::lost;
+  if (is_behind(store)) return DiskState::lost;
   // A newcomer stands for the disk of the store before it, once that has left the site.
   const std::optional<site::Handover>& handover = site_->shards[shard].handover;
   const bool is_in_use = std::ranges::any_of(
@@ -66,7 +102,10 @@ std::optional<WindowSet> Statements::doubts_of(std::size_t shard) const {
     until = std::max(until, all_.at(store).began_before);
   }
   owed_by_all.remove({until, archive::window_end});
+  const std::optional<WindowSet> in_hindsight = doubts_in_hindsight(shard);
+  if (!in_hindsight) return std::nullopt;
   WindowSet doubts(own().shards[shard].doubted);
+  doubts.add(*in_hindsight);
   // A sure store may not know that three others have gone. But a reader asks three, and so one of those.
   if ((own().shards[shard].is_sure ? lost : perhaps_lost).enough()) {
     // With every disk old, only the estimators know which old windows have been written to since.

@@ -6,6 +6,10 @@
 // three copies, so it can be gone only if three of its shard's disks were lost at once. Whenever that can't
 // be ruled out, the windows that all owe become doubted, for good. In its own window, damage counts as a lost
 // disk.
+//
+// After a stop of most stores, three estimators' word is enough to go on. But those may have old disks too.
+// So the windows stay at risk until every estimator has been heard, and the start is judged again if one
+// knows of a run that came before it.
 
 #include <map>
 
@@ -21,7 +25,8 @@ struct ShardStatement {
   bool was_sure = false;  // At some time, on this disk and since it joined the shard.
   std::vector<archive::WindowSpan> owed{{0, archive::window_end}};
   std::vector<archive::WindowSpan> doubted{};
-  MERIDIAN_FIELDS(is_sure, was_sure, owed, doubted)
+  std::vector<archive::WindowSpan> at_risk{};  // Doubted too, if three disks turn out to have been old.
+  MERIDIAN_FIELDS(is_sure, was_sure, owed, doubted, at_risk)
 };
 
 // Between stores: first on every link, and then with each mark or other news. Only from release 0.4.
@@ -35,7 +40,11 @@ struct Statement {
   archive::Trails trails;  // The windows of all their late writes have been owed since.
   std::vector<archive::WindowSpan> damaged;
   std::vector<ShardStatement> shards;
-  MERIDIAN_FIELDS(run, began_before, has_heard_estimators, is_intact, trails, damaged, shards)
+  Instant risked_at{};              // Its beat when it last put windows at risk.
+  bool was_mistaken = false;        // It has since heard of an earlier mark that its disk lacked.
+  archive::Window lost_before = 0;  // The `began_before` of the last run that made up for a lost disk.
+  MERIDIAN_FIELDS(run, began_before, has_heard_estimators, is_intact, trails, damaged, shards, risked_at,
+                  was_mistaken, lost_before)
 };
 
 // One store's view: its own statement, and those of the stores that it has a link to.
@@ -54,10 +63,17 @@ class Statements {
   // The windows that this store owes, and whose receipts it can take from that one.
   [[nodiscard]] WindowSet to_take_from(NodeId store, std::size_t shard) const;
   [[nodiscard]] std::vector<NodeId> sure_members_of(std::size_t shard) const;
+  // What would be doubted if the disks of all that have been heard were old.
+  [[nodiscard]] WindowSet at_stake_in(std::size_t shard) const;
+  [[nodiscard]] bool is_own_disk_lost(std::size_t shard) const {
+    return disk_of(self_, shard) == DiskState::lost;
+  }
 
  private:
   enum class DiskState : std::uint8_t { unknown, intact, lost };
 
+  [[nodiscard]] bool is_behind(NodeId store) const;
+  [[nodiscard]] std::optional<WindowSet> doubts_in_hindsight(std::size_t shard) const;
   [[nodiscard]] WindowSet owed_by(const Statement& statement, std::size_t shard) const;
   [[nodiscard]] DiskState disk_of(NodeId store, std::size_t shard) const;
 

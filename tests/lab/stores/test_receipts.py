@@ -1,4 +1,4 @@
-"""Reads that hide a loss, or doubt what is whole."""
+"""Reads hide no loss, and doubt nothing that is whole."""
 
 import shutil
 import time
