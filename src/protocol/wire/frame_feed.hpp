@@ -7,6 +7,7 @@
 
 #include "estimation/state.hpp"
 #include "wire/packed_records.hpp"
+#include "wire/pressure.hpp"
 
 namespace meridian::wire {
 
@@ -35,15 +36,19 @@ constexpr std::size_t feed_configurations_kept = 4;
 // repeated about every 160 ms while the estimator hears the concentrator, which so learns when it is cut off.
 struct FeedWanted {
   static constexpr std::uint8_t kind = 0x30;
-  std::uint8_t turns = 0;  // Bit i: the slots with slot % feed_turns == i.
-  std::uint8_t unused = 0;
+  // Bit i of the low five: the slots with slot % feed_turns == i. The high three are a Shed, whose slots
+  // aren't wanted. A concentrator of release 0.3 sends those all the same, and ignores the pressure.
+  std::uint8_t turns = 0;
+  Pressure pressure = Pressure::calm;
   // A message costs a replica as much as twenty frames. So until a slot is complete, batches are at least
   // this far apart, and this long after its time.
   Duration batch_gap{};
-  bool resend = true;  // The recent frames of newly wanted turns.
-  MERIDIAN_FIELDS(turns, unused, batch_gap, resend)
+  bool resend = true;  // The recent frames of newly wanted slots.
+  MERIDIAN_FIELDS(turns, pressure, batch_gap, resend)
 
-  [[nodiscard]] bool wants(Slot slot) const { return (turns >> slot % feed_turns & 1) != 0; }
+  [[nodiscard]] Shed shed() const { return {static_cast<std::uint8_t>(turns >> feed_turns)}; }
+  [[nodiscard]] bool has_turn(Slot slot) const { return (turns >> slot % feed_turns & 1) != 0; }
+  [[nodiscard]] bool wants(Slot slot) const { return has_turn(slot) && !shed().includes(slot); }
   bool operator==(const FeedWanted&) const = default;
 };
 

@@ -46,19 +46,20 @@ void Feed::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted) {
   Replica& replica = found->second;
   replica.last_heard = now;
   const wire::FeedWanted before = std::exchange(replica.wanted, wanted);
-  if (before == wanted) return;
+  if (before.turns == wanted.turns) return;
   for (int turn = 0; turn < wire::feed_turns; ++turn) {
-    if (before.wants(turn)) replica.wanted_through[turn] = rate_.at_or_before(now);
+    if (before.has_turn(turn)) replica.wanted_through[turn] = rate_.at_or_before(now);
   }
-  if (wanted.resend) add_recent(now, replica, wanted.turns & ~before.turns);
+  if (wanted.resend) add_recent(now, replica, before);
   if (!replica.backed_up) send(now, estimator, replica, replica.live);
 }
 
-void Feed::add_recent(Instant now, Replica& replica, std::uint8_t turns) {
+void Feed::add_recent(Instant now, Replica& replica, const wire::FeedWanted& before) {
   const Slot newest = rate_.at_or_after(now + wire::feed_early_max);
   for (Slot slot = rate_.at_or_after(now - resend_span_); slot <= newest; ++slot) {
     const RecentSlot& recent = recent_[slot % recent_.size()];
-    if (recent.slot == slot && wire::FeedWanted{turns}.wants(slot)) Writer(replica.live).raw(recent.records);
+    if (recent.slot == slot && replica.wanted.wants(slot) && !before.wants(slot))
+      Writer(replica.live).raw(recent.records);
   }
 }
 
@@ -104,7 +105,8 @@ void Feed::add(Instant now, const wire::FrameRecord& record, bool on_time) {
   if (rate_.time_of(record.slot) < now - resend_span_) {
     for (auto& [estimator, replica] : replicas_) {
       const bool wanted = replica.wanted.wants(record.slot) ||
-                          record.slot <= replica.wanted_through[record.slot % wire::feed_turns];
+                          (record.slot <= replica.wanted_through[record.slot % wire::feed_turns] &&
+                           !replica.wanted.shed().includes(record.slot));
       if (wanted && replica.late.size() < late_bytes_max) wire::append(replica.late, record);
     }
     return;

@@ -49,7 +49,7 @@ class Feed {
     Bytes records;
   };
 
-  void add_recent(Instant now, Replica& replica, std::uint8_t turns);
+  void add_recent(Instant now, Replica& replica, const wire::FeedWanted& before);
   void drop_stale(Instant now, Replica& replica) const;
   bool has_room(Instant now, NodeId estimator, Replica& replica);
   void send(Instant now, NodeId estimator, Replica& replica, Bytes& records);
