@@ -36,3 +36,10 @@ had been silent for 50 ms, and gathered promises only after that.
 | Promises are also gathered during the solve | 2.5, 2.3, 2.0, 1.2, 0.9 |
 
 The test allows 3 ms, and is unchanged.
+
+## A voter that stops before it can ask
+
+The questions lived in the voter's memory. Two replicas that recorded their votes during a cut, and were killed before it healed, left those
+versions unknown for good. Keeping the questions on the voter's disk would have passed that test, and failed again with new disks. So the
+replicas that can answer now also ask: when a peer has been away, each lists the stores' marks around the time that it left, once when voting
+on them has closed and once when the peer returns. That works if the two never come back.

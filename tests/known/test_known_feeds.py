@@ -14,7 +14,7 @@ import meridian as client
 from circuit import chain, iso
 from harness import BINARY, Watch, wait_for
 from http_client import Api
-from lab import USUAL_TIMES, estimates, firsts, following, promise, soon, time_of
+from lab import estimates, firsts, promise, soon, time_of
 from link import Link
 
 WELCOME, SUBSCRIBE, BUS_LIST, REFUSAL = 0x80, 0x81, 0x84, 0x87

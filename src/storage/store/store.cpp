@@ -10,6 +10,7 @@
 #include "store/receipts/auditor.hpp"
 #include "store/repair.hpp"
 #include "store/writers.hpp"
+#include "wire/pressure.hpp"
 
 namespace meridian::store {
 namespace {
@@ -81,6 +82,12 @@ class Store final : public node::Node {
             from.role == Role::estimator && account.overdue.size() <= archive::account_gaps_max) {
           keeper_.accounts().linked[static_cast<NodeId>(from.id)] = std::move(account);
           return;
+        }
+        break;
+      case wire::PressureReport::kind:
+        if (const site::NodeSpec* node = from.role == Role::estimator ? site_->find_node(from.id) : nullptr) {
+          return pressure_.note(host_.steady_time(), node->cell, node->id,
+                                decode<wire::PressureReport>(message).pressure);
         }
         break;
       case archive::ListEstimates::kind:
@@ -308,6 +315,7 @@ class Store final : public node::Node {
 
   node::Host& host_;
   site::SitePtr site_;
+  wire::PressureGauge pressure_;
   Standing standing_;
   Shelf shelf_;
   OpenBlocks open_;
