@@ -67,6 +67,19 @@ TEST(Precedence, OnASharedMachineNoRoleStarvesThoseThatFeedIt) {
   }
 }
 
+TEST(Precedence, BackgroundWorkIsIdleButForItsFloor) {
+  bool may_raise = false;
+  std::jthread([&] { may_raise = setpriority(PRIO_PROCESS, gettid(), -20) == 0; }).join();
+  if (!may_raise || sched_getscheduler(0) != SCHED_OTHER) GTEST_SKIP() << "priorities can't be raised";
+  std::jthread([] {
+    set_precedence(Precedence::background);
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);
+    for (const int policy : {SCHED_IDLE, SCHED_BATCH, SCHED_IDLE}) {
+      while (sched_getscheduler(0) != policy) ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    }
+  }).join();
+}
+
 TEST(Saturation, BeginsAfterTwoFullSecondsAndEndsOnlyAfterThreeSecondsWithRoom) {
   cpu_set_t cores{};
   CPU_SET(1, &cores);

@@ -1,5 +1,6 @@
 #include "base/precedence.hpp"
 
+#include <linux/ioprio.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
@@ -49,9 +50,9 @@ constexpr std::array<Level, 9> levels{{{0, 10, 0, 10},
                                        {0, 5, 0, 5},
                                        {0, 0, 0, 0},
                                        {0, 0, 0, -15},
-                                       {1, 0, 1000, -13},
-                                       {2, 0, 0, -13},
-                                       {3, -18, 400, -13},
+                                       {1, -18, 400, -13},
+                                       {2, -18, 1000, -13},
+                                       {3, -18, 0, -13},
                                        {4, -18, 400, -13},
                                        {5, -5, 400, -15}}};
 
@@ -83,6 +84,7 @@ struct Threads {
   std::map<pid_t, Precedence> precedences;
   bool machine_is_shared = false;
   bool real_time = false;
+  bool has_background = false;
 
   void apply(pid_t thread, Precedence precedence) const {
     const Level& level = levels.at(static_cast<std::size_t>(precedence));
@@ -110,14 +112,18 @@ struct Entry {
 };
 thread_local Entry own_entry;
 
+// Signals are for the program's own threads.
+void block_signals() {
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
 // Real-time threads that want more cores than there are leave the last of them none at all. Its frames are
 // then late, resent and dialled elsewhere, which is more work for all, and the site never recovers.
 void watch_saturation() {
   name_thread("saturation");
-  // Signals are for the program's own threads.
-  sigset_t signals;
-  sigfillset(&signals);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  block_signals();
   if (!Scheduling{.policy = SCHED_RR, .priority = levels.back().real_time_priority + 1}.apply(0)) return;
   for (Saturation saturation(real_time_cores());;) {
     std::this_thread::sleep_until(std::chrono::ceil<std::chrono::seconds>(std::chrono::steady_clock::now()));
@@ -126,6 +132,30 @@ void watch_saturation() {
     const std::scoped_lock lock(threads.mutex);
     if (std::exchange(threads.real_time, !saturation.is_saturated()) == !saturation.is_saturated()) continue;
     for (const auto& [thread, precedence] : threads.precedences) threads.apply(thread, precedence);
+  }
+}
+
+// It takes a privilege to lift a thread out of SCHED_IDLE. Without it, background threads only have their
+// niceness.
+void ration_background() {
+  constexpr std::chrono::milliseconds lifted_for{5};
+  constexpr std::chrono::milliseconds idle_for{95};
+  name_thread("ration");
+  block_signals();
+  const int live_niceness = levels[static_cast<std::size_t>(Precedence::saving)].shared_niceness;
+  const Scheduling lifted{.policy = SCHED_BATCH, .niceness = starting_niceness + live_niceness};
+  const Scheduling idle{.policy = SCHED_IDLE};
+  if (!Scheduling{.niceness = lifted.niceness}.apply(0)) return;
+  while (true) {
+    for (const auto& [scheduling, span] : {std::pair(idle, idle_for), std::pair(lifted, lifted_for)}) {
+      {
+        const std::scoped_lock lock(threads.mutex);
+        for (const auto& [thread, precedence] : threads.precedences) {
+          if (precedence == Precedence::background) std::ignore = scheduling.apply(thread);
+        }
+      }
+      std::this_thread::sleep_for(span);
+    }
   }
 }
 
@@ -150,6 +180,11 @@ void set_precedence(Precedence precedence) {
   own_entry.precedence = precedence;
   const std::scoped_lock lock(threads.mutex);
   threads.precedences[gettid()] = precedence;
+  if (precedence == Precedence::background) {
+    // The disk's idle class has no floor.
+    syscall(SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0, IOPRIO_PRIO_VALUE(IOPRIO_CLASS_BE, IOPRIO_BE_NR - 1));
+    if (!std::exchange(threads.has_background, true)) std::thread(ration_background).detach();
+  }
   threads.apply(gettid(), precedence);
 }
 

@@ -9,13 +9,17 @@ namespace meridian {
 //
 // The levels above `ordinary` have a lower niceness and short time slices, or are real-time ones.
 enum class Precedence {
-  background,  // Bulk reads and late corrections.
-  low,         // HTTP.
+  // Bulk reads, scrubbing and late corrections: last at the disk, and on idle cores only. But for a twentieth
+  // of
+  // the time they rank with live work, so they finish on a full machine, and let go of any lock that they
+  // hold.
+  background,
+  low,  // HTTP.
   ordinary,
   connecting,  // Handshakes. One that starves times out and is begun again, so its work is wasted.
+  solving,     // A replica's solves and signatures, which can fill every core, and so starve their sources.
   forwarding,  // A concentrator, an agent, or a command that passes estimates on.
   saving,      // A store. Behind the concentrators it would starve in a backlog, and resends add to that.
-  solving,     // A replica's solves and signatures, which can fill every core.
   delivering,  // A replica's or a gateway's own thread, and those that send for it.
   simulating,  // Stands in for machines that have processors of their own.
 };

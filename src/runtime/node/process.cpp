@@ -117,7 +117,8 @@ class ProcessHost final : public Host {
 
   Worker& make_worker(const std::string& name, int threads, Priority priority) override {
     Precedence precedence = priority == Priority::normal ? Precedence::ordinary : Precedence::background;
-    if (priority == Priority::live) precedence = std::min(precedence_, Precedence::solving);
+    if (priority == Priority::live)
+      precedence = precedence_ == Precedence::delivering ? Precedence::solving : precedence_;
     return workers_.emplace_back(loop_, [this] { return mesh_.now(); }, name, threads, precedence);
   }
 

@@ -5,6 +5,8 @@
 #include <future>
 #include <vector>
 
+#include "base/precedence.hpp"
+
 namespace meridian::archive {
 
 // Calls `work(index, thread)` for every index below `count`, on up to `threads` threads that are numbered
@@ -17,7 +19,10 @@ void for_each_index(std::size_t count, int threads, const Work& work) {
   };
   std::vector<std::future<void>> helpers;
   for (int thread = 1; thread < threads && std::cmp_less(thread, count); ++thread) {
-    helpers.push_back(std::async(std::launch::async, run, thread));
+    helpers.push_back(std::async(std::launch::async, [&run, thread, precedence = own_precedence()] {
+      if (precedence) set_precedence(*precedence);
+      run(thread);
+    }));
   }
   run(0);
   for (auto& helper : helpers) helper.get();
