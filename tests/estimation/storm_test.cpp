@@ -82,6 +82,23 @@ TEST(Storm, ASolverWhoseTurnsAreFarApartStillKeepsAQuarantine) {
   EXPECT_GT(std::ranges::count(state.findings, Reason::quarantined, &Finding::reason), 0);
 }
 
+TEST(Storm, StationsAreBackAtTheFirstTimestampAfterAForgery) {
+  for (const std::string forgery :
+       {"what='scramble'\nstations='5%'", "what='bend'\nstations='10%'\nnear='any'",
+        "what='bend'\nstations='10%'\nnear='any'\nconsistent_with='unsigned'"}) {
+    const simulation::World world =
+        testing::world_of(trial_grid(), "[[event]]\nat_s=1\nfor_s=0.5\n" + forgery);
+    StateEstimator estimator(trial_grid(), testing::steady);
+    for (Slot slot = 40; slot <= 100; slot += 5) {
+      const simulation::Snapshot snapshot = take_snapshot(world, trial_start + slot);
+      Score score;
+      score.add(world.model(), snapshot, estimator.estimate(snapshot.readings));
+      EXPECT_EQ(score.bad_named > 100, slot >= 60 && slot < 90) << forgery << slot;
+      EXPECT_LT(score.honest_excluded, score.honest_channels / 100) << forgery << slot;
+    }
+  }
+}
+
 TEST(Storm, ANewSolverAllowsForTheLevelOfLoad) {
   int excluded = 0;
   for (std::uint64_t seed = 1; seed <= 8; ++seed)

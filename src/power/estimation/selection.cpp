@@ -150,8 +150,11 @@ void Selection::append_findings(const std::function<bool(RowIndex)>& in_signed_s
     findings.push_back({Subject::branch, branch, Verdict::flagged, reason});
     for (const ChannelIndex channel : layout_->currents_on[branch]) {
       if (standings_[channel] != Standing::used) continue;
-      // Unsigned data may have opened the branch, and then the signed solve still has a signed current.
-      const Verdict verdict = layout_->meters[channel].is_signed ? Verdict::flagged : Verdict::excluded;
+      // An open branch's currents are used, as they show it open. Unsigned data may have put a branch in
+      // doubt, and then the signed solve still has a signed current.
+      const bool is_used = layout_->meters[channel].is_signed ||
+                           (reason == Reason::branch_open && layout_->revision >= Revision::v0_4);
+      const Verdict verdict = is_used ? Verdict::flagged : Verdict::excluded;
       findings.push_back({Subject::channel, channel, verdict, reason});
     }
   });

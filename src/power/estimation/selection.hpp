@@ -19,6 +19,10 @@ enum class Standing : std::uint8_t {
 // Nothing is assumed of a branch in doubt, so the zero injections at its ends say nothing either.
 enum class BranchState : std::uint8_t { closed, open, in_doubt };
 
+// What the sides make of the stations that are in quarantine for their injections. No retrial can fail those,
+// so a bend is only seen to have ended if it stood apart from the trusted side, and no longer does.
+enum class HeldBends : std::uint8_t { unseen, apart, ended };
+
 // What a timestamp's tests found at fault, or what is held against a later one for that.
 struct Culprits {
   std::vector<RowIndex> rows;          // Never a signed channel.
@@ -26,6 +30,8 @@ struct Culprits {
   std::vector<RowIndex> fitting_rows;  // In quarantine, and on the trusted side with no other test to be had.
   std::vector<BranchIndex> open_branches;
   std::vector<BranchIndex> doubtful_branches;
+  std::vector<Reason> grounds;  // As `rows`, if those are held: what each was last convicted for.
+  HeldBends bends = HeldBends::unseen;
 };
 
 // What a solve may use. Every check speaks by changing one of these, and the findings are read off it.

@@ -278,7 +278,7 @@ std::vector<BusIndex> NormalEquations::solve(const Inputs& inputs, Solution& sol
 
 Complex NormalEquations::inverse_across(BranchIndex branch) const {
   const auto [entry, imaginary_sign] = crossings_[branch];
-  if (entry < 0) return factor_.inverse_entry(rows_->ends_of(branch).first, rows_->ends_of(branch).second);
+  if (entry < 0) return factor_.inverse_entry(rows_->from_node(branch), rows_->ends_of(branch).second);
   return to_complex(factor_.inverse()[entry] * Pair{1, imaginary_sign});
 }
 

@@ -134,7 +134,7 @@ void NormalEquations::list_crossings() {
   const Pattern& pattern = factor_.pattern();
   crossings_.resize(rows_->branch_count());
   for (BranchIndex branch = 0; branch < rows_->branch_count(); ++branch) {
-    const Slot from = pattern.slot_of[rows_->ends_of(branch).first];
+    const Slot from = pattern.slot_of[rows_->from_node(branch)];
     const Slot to = pattern.slot_of[rows_->ends_of(branch).second];
     crossings_[branch] = {pattern.find(std::max(from, to), std::min(from, to)), from > to ? 1.0F : -1.0F};
   }

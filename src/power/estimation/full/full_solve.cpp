@@ -88,6 +88,8 @@ FullSolve::Retrial FullSolve::retry(ChannelIndex channel, Complex value_pu) cons
 Culprits FullSolve::convictions(std::span<const Complex> values_pu, const Selection& selection) const {
   using enum Reason;
   Culprits found = convicted_;
+  found.fitting_rows = neighbour_test_.acquitted();
+  found.bends = neighbour_test_.held_bends();
   selection.for_each_demoted([&](RowIndex row) {
     if (selection.standing(row) != Standing::excluded ||
         (layout_.is_channel(row) && layout_.meters[row].is_signed))
@@ -338,7 +340,7 @@ void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quaran
     if (task == 0 && beside) {
       solution_ = &solver_.solve(problem_);
     } else {
-      neighbour_test_.among_all(problem_, usual, quarantined.rows, selection);
+      neighbour_test_.among_all(problem_, usual, quarantined, selection);
     }
   });
   for (const BranchIndex branch : quarantined.open_branches) {

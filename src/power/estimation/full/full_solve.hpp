@@ -27,6 +27,8 @@ class FullSolve {
   [[nodiscard]] const solver::Problem& problem() const { return problem_; }
   [[nodiscard]] const solver::Solution& solution() const { return *solution_; }
   [[nodiscard]] const solver::Solver& solver() const { return solver_; }
+  // After begin: the stations in quarantine for their injections tell the truth again, and are in use.
+  [[nodiscard]] bool bends_have_ended() const { return neighbour_test_.held_bends() == HeldBends::ended; }
   // By the last begin().
   [[nodiscard]] bool took_nothing_out() const { return nothing_taken_out_; }
   // After begin: finish will have to solve again.

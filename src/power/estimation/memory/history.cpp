@@ -17,7 +17,10 @@ void History::flag_fringes(Selection& selection) const {
 }
 
 Culprits History::quarantined(Instant time) const {
-  return {rows_.held_at(time), {}, {}, open_branches_.held_at(time), doubtful_branches_.held_at(time)};
+  Culprits held{rows_.held_at(time), {}, {}, open_branches_.held_at(time), doubtful_branches_.held_at(time)};
+  for (const RowIndex row : held.rows) held.grounds.push_back(grounds_[row]);
+  held.bends = bends_;
+  return held;
 }
 
 // With a bend's stations in quarantine its absurd injections are gone, and with them the evidence against
@@ -39,6 +42,10 @@ void History::keep_fringe(const Selection& judged, std::span<const RowIndex> hel
 
 void History::remember(Instant time, const Selection& judged, const Culprits& convicted) {
   latest_ = time;
+  bends_ = convicted.bends;
+  for (const RowIndex row : bends_ == HeldBends::ended ? rows_.held_at(time) : std::vector<RowIndex>{}) {
+    if (grounds_[row] == Reason::impossible_injection) rows_.pardon(row, time);
+  }
   for (Quarantine* quarantine : {&rows_, &open_branches_, &doubtful_branches_}) quarantine->release_due(time);
   for (const RowIndex row : convicted.rows) {
     rows_.convict(row, time);

@@ -25,6 +25,7 @@ class History {
   void keep_fringe(const Selection& judged, std::span<const RowIndex> held);
 
   const Layout& layout_;
+  HeldBends bends_ = HeldBends::unseen;
   Instant latest_ = Instant::min();
 
   std::vector<Reason> grounds_;  // By row: why it was last excluded, other than for its quarantine.

@@ -16,6 +16,8 @@ class Quarantine {
   void convict(std::int32_t index, Instant now);
   // It has passed a test. After the convictions of the same timestamp.
   void clear(std::int32_t index, Instant now);
+  // Before release_due, which then lets it go.
+  void pardon(std::int32_t index, Instant now) { records_[index].release = now; }
 
   [[nodiscard]] std::vector<std::int32_t> held_at(Instant time) const;
 

@@ -73,7 +73,7 @@ void Check::solve(const SignedSolve::Verdicts& verdicts, const std::atomic<bool>
       intake_.values_pu(), history_.quarantined(time_), usual_steps_,
       [&] { return is_anchored.load() ? &signed_solve_ : nullptr; }, selection_);
   flag_frozen(frozen_, selection_);
-  history_.flag_fringes(selection_);
+  if (!full_solve_.bends_have_ended()) history_.flag_fringes(selection_);
 }
 
 void Check::solve_again() { full_solve_.solve(intake_.values_pu(), selection_); }

@@ -191,6 +191,48 @@ void NeighbourTest::flag_sides(Selection& selection) const {
   }
 }
 
+bool NeighbourTest::is_acquitted(StationIndex station, const Selection& selection) const {
+  const auto [first, last] = layout_.channels_of(station);
+  for (ChannelIndex channel = first; channel < last; ++channel) {
+    if (!sides_.view(channel).exists()) continue;
+    if ((selection.is_accused(channel) && selection.reason(channel) != Reason::quarantined) ||
+        !sides_.is_trusted(channel) ||
+        (layout_.meters[channel].is_current() && sides_.fit_of_step(channel) < doubtful_fit))
+      return false;
+  }
+  return true;
+}
+
+HeldBends NeighbourTest::judge_held_bends(const Culprits& quarantined) const {
+  int held = 0;
+  int apart = 0;
+  for (std::size_t at = 0; at < quarantined.rows.size(); ++at) {
+    const RowIndex row = quarantined.rows[at];
+    if (quarantined.grounds[at] != Reason::impossible_injection || !sides_.view(row).exists()) continue;
+    ++held;
+    apart += sides_.is_trusted(row) ? 0 : 1;
+  }
+  if (quarantined.bends != HeldBends::apart) return 3 * apart > held ? HeldBends::apart : HeldBends::unseen;
+  return 20 * apart < held ? HeldBends::ended : held > 0 ? HeldBends::apart : HeldBends::unseen;
+}
+
+// If honest stations had to serve out their term, a forger could keep them out by lying now and then.
+void NeighbourTest::take_out_quarantined(const Culprits& quarantined, Selection& selection) {
+  held_bends_ = judge_held_bends(quarantined);
+  for (std::size_t at = 0; at < quarantined.rows.size(); ++at) {
+    const RowIndex row = quarantined.rows[at];
+    const Reason ground = quarantined.grounds[at];
+    if (!selection.in_use(row) || (ground == Reason::impossible_injection && held_bends_ == HeldBends::ended))
+      continue;
+    if (ground == Reason::contradicts_neighbours && layout_.is_channel(row) && is_trusted(row) &&
+        is_acquitted(station_of(row), selection)) {
+      acquitted_.push_back(row);
+    } else {
+      selection.demote(row, Standing::excluded, Reason::quarantined);
+    }
+  }
+}
+
 // By station.
 std::vector<Stations> NeighbourTest::list_opponents() const {
   std::vector<Stations> opponents(layout_.model->stations.size());
@@ -306,18 +348,20 @@ void NeighbourTest::among_signed(const solver::Problem& problem, Selection& sele
 }
 
 void NeighbourTest::among_all(const solver::Problem& problem, const UsualSteps& usual,
-                              std::span<const RowIndex> quarantined, Selection& selection) {
+                              const Culprits& quarantined, Selection& selection) {
   const std::vector<ViewPair>& conflicts = sides_.compare(problem);
   team_.run(2, [&](int task) {
     if (task == 0) return sort_conflicts(conflicts, problem, selection);
     suspected_.assign(layout_.rows->size(), 0);
-    for (const RowIndex row : quarantined) suspected_[row] = 1;
-    sides_.handicap(quarantined, suspected_);
+    for (const RowIndex row : quarantined.rows) suspected_[row] = 1;
+    sides_.handicap(quarantined.rows, suspected_);
   });
   const auto& jumps = sides_.link(usual, selection);
   mark_disturbed(jumps, usual, selection);
   // One jump alone is a plant or a sensor, and cuts off too little to be flagged.
-  divided_ = !conflicts.empty() || jumps.size() > 1 || !quarantined.empty();
+  divided_ = !conflicts.empty() || jumps.size() > 1 || !quarantined.rows.empty();
+  acquitted_.clear();
+  held_bends_ = HeldBends::unseen;
   if (!divided_) return;
 
   sides_.divide_by_fit(conflicts_, selection);
@@ -331,7 +375,7 @@ void NeighbourTest::among_all(const solver::Problem& problem, const UsualSteps& 
   });
   take_out_plotters(plotters, selection);
   flag_sides(selection);
-  for (const RowIndex row : quarantined) selection.demote(row, Standing::excluded, Reason::quarantined);
+  take_out_quarantined(quarantined, selection);
   blame_taps(selection);
   name_accusers(opponents, selection);
   blame_branches(problem, selection);

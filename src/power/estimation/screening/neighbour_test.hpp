@@ -16,9 +16,10 @@ class NeighbourTest {
   void among_signed(const solver::Problem& problem, Selection& selection);
 
   // On all rows: a side that contradicts the signed stations' side loses. The quarantined rows are heard, as
-  // a liar shows who agrees with it, and are then taken out too.
-  void among_all(const solver::Problem& problem, const UsualSteps& usual,
-                 std::span<const RowIndex> quarantined, Selection& selection);
+  // a liar shows who agrees with it, and are then taken out too, unless the sides that convicted them now
+  // acquit them.
+  void among_all(const solver::Problem& problem, const UsualSteps& usual, const Culprits& quarantined,
+                 Selection& selection);
 
   // The rest are for after among_all.
 
@@ -34,6 +35,9 @@ class NeighbourTest {
   [[nodiscard]] bool is_trusted(ChannelIndex channel) const {
     return divided_ && sides_.view(channel).exists() && sides_.is_trusted(channel);
   }
+  // The rows in quarantine that were left in.
+  [[nodiscard]] const std::vector<RowIndex>& acquitted() const { return acquitted_; }
+  [[nodiscard]] HeldBends held_bends() const { return held_bends_; }
   // By bus: near a real event.
   [[nodiscard]] const Flags& disturbed() const { return disturbed_; }
 
@@ -50,6 +54,9 @@ class NeighbourTest {
                               Selection& selection) const;
   [[nodiscard]] Flags find_plotters() const;
   void take_out_plotters(const Flags& plotters, Selection& selection) const;
+  [[nodiscard]] bool is_acquitted(StationIndex station, const Selection& selection) const;
+  void take_out_quarantined(const Culprits& quarantined, Selection& selection);
+  [[nodiscard]] HeldBends judge_held_bends(const Culprits& quarantined) const;
   void flag_sides(Selection& selection) const;
   [[nodiscard]] std::vector<Stations> list_opponents() const;
   void name_accusers(std::span<const Stations> opponents, Selection& selection) const;
@@ -68,6 +75,8 @@ class NeighbourTest {
   std::vector<ViewPair> open_conflicts_;  // The first view crosses a branch that looks open.
   SideVerdicts verdicts_;
   Flags suspected_;  // By row: in quarantine.
+  std::vector<RowIndex> acquitted_;
+  HeldBends held_bends_ = HeldBends::unseen;
   bool divided_ = false;
   Flags disturbed_;
 };

@@ -131,6 +131,9 @@ void SideVerdicts::judge_by_accusers(const Flags& suspected) {
   std::vector<Side*> misfits;
   for_each_conflict([&](ChannelIndex own, ChannelIndex other) {
     Side& side = side_of(own);
+    // If a lone opponent fits no better, it is the likelier liar, and what both are held against may be
+    // false.
+    if (side.stations > 1 && of(other).stations <= 1 && fit_of_side(other) < doubtful_fit) return;
     if (!of(other).lost && suspected[other] == 0 && !sides_.is_trusted(own) && !side.accusers.any() &&
         !side.disturbed && fit_of_side(own) < doubtful_fit)
       misfits.push_back(&side);
