@@ -12,19 +12,21 @@ Equipment::Equipment(grid::ModelPtr whole)
       topology(network),
       capacity_pu(network.buses.size()),
       has_generator(network.buses.size()),
+      grids(grid::find_islands(network)),
       cells(model->cells.count()) {
   const auto cell_of = [this](BranchIndex branch) -> Cell& {
     return cells[model->cells.cell_of_branch(branch) - 1];
   };
   for (BranchIndex branch = 0; branch < branch_count(); ++branch) {
-    admittances.push_back(grid::admittance_of(network.branches[branch]));
-    cell_of(branch).branches.push_back(branch);
+    const grid::Branch& one = network.branches[branch];
+    cell_of(branch).lines.push_back({branch, one.from, one.to, one.in_service, grid::admittance_of(one)});
   }
   for (const grid::TapChanger& changer : model->tap_changers)
     cell_of(changer.branch).tap_changers.push_back(changer.branch);
   for (grid::ChannelIndex channel = 0; channel < std::ssize(model->channels); ++channel) {
     if (const BranchIndex branch = model->channels[channel].branch; branch >= 0)
-      cell_of(branch).currents.push_back(channel);
+      cell_of(branch).currents.push_back(
+          {channel, branch, model->stations[model->channels[channel].station].is_signed()});
   }
   for (const grid::Bus& bus : network.buses) load_mw += bus.load_pu.real() * network.base_mva;
   for (const grid::Generator& generator : network.generators) {

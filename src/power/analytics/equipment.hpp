@@ -24,16 +24,27 @@ struct Equipment {
   grid::ModelPtr model;
   const grid::Network& network;
   grid::Topology topology;
-  std::vector<grid::BranchAdmittance> admittances;
   std::vector<double> capacity_pu;  // By bus: of its generators, in service or not.
   std::vector<bool> has_generator;
   double load_mw = 0;
+  std::vector<std::int32_t> grids;  // By bus: as grid::find_islands numbers them.
 
-  // What one cell's estimates speak for.
+  // What one cell's estimates speak for. Every estimate is taken through these, so they are packed.
+  struct Line {
+    BranchIndex branch = 0;
+    BusIndex from = 0, to = 0;
+    bool in_service = false;
+    grid::BranchAdmittance y;
+  };
+  struct Current {
+    grid::ChannelIndex channel = 0;
+    BranchIndex branch = 0;
+    bool is_signed = false;
+  };
   struct Cell {
-    std::vector<BranchIndex> branches;
+    std::vector<Line> lines;
     std::vector<BranchIndex> tap_changers;
-    std::vector<grid::ChannelIndex> currents;
+    std::vector<Current> currents;
   };
   std::vector<Cell> cells;  // From cell 1 on.
 };

@@ -29,24 +29,21 @@ bool FlowChanges::has_opened(BranchIndex branch) const {
 
 FlowChanges::Witnesses FlowChanges::witnesses(const std::vector<BusIndex>& buses, const Tick& onset,
                                               float least_pu) const {
-  constexpr float wander = 0.6F;  // Machines swing after a trip, and so do the flows between them.
   Witnesses found;
   for (const BusIndex bus : equipment_.around(buses, 2)) {
     for (const grid::BranchEnd& end : equipment_.topology.ends_at(bus)) {
       if (!(std::abs(at(end)) > least_pu)) continue;
-      const auto step_without = [&](std::uint8_t flag) {
+      const auto jump_without = [&](std::uint8_t flag) {
         const auto flow_in = [&](const Tick& tick) {
           return tick.has(end.branch, flag) ? NAN : tick.p_pu(end);
         };
-        const std::optional<Step> step = find_step(window_, series_of(window_.all, flow_in), wander);
-        return step && std::abs(step->onset->index - onset.index) <= StepWindow::half_gap_ticks ? *step
-                                                                                                : Step{};
+        return jump_at(window_, series_of(window_.all, flow_in), onset);
       };
       // The meters at its two ends may differ by a few percent.
-      const Step step = step_without(branch_flag::unread);
-      found.any |= std::abs(step.size) > 0.03F * std::abs(step.before);
-      found.any_signed |=
-          std::abs(step_without(branch_flag::not_signed).size) > most_forgeable_pu(window_.all, end.branch);
+      const Step jump = jump_without(branch_flag::unread);
+      found.any |= std::abs(jump.size) > std::max(least_pu / 2, 0.03F * std::abs(jump.before));
+      const float signed_pu = std::abs(jump_without(branch_flag::not_signed).size);
+      found.any_signed |= signed_pu > least_pu / 2 && signed_pu > most_forgeable_pu(window_.all, end.branch);
     }
   }
   return found;

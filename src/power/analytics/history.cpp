@@ -71,9 +71,8 @@ Column mean_of(Ticks ticks, Column Tick::* column) {
   for (const Tick& tick : ticks) {
     for (std::size_t row = 0; row < sums.size(); ++row) {
       const float value = (tick.*column)[row];
-      if (std::isnan(value)) continue;
-      sums[row] += value;
-      ++counts[row];
+      sums[row] += std::isnan(value) ? 0 : value;
+      counts[row] += std::isnan(value) ? 0.0F : 1.0F;
     }
   }
   for (std::size_t row = 0; row < sums.size(); ++row)

@@ -42,7 +42,8 @@ Column mean_of(Ticks ticks, Column Tick::* column);
 
 inline float wrapped(float angle_rad) {
   constexpr float turn = 2 * std::numbers::pi_v<float>;
-  return angle_rad - turn * std::rint(angle_rad / turn);
+  constexpr float whole = 0x1.8p23F;  // Adding it rounds, and unlike std::rint can be done for four at once.
+  return angle_rad - turn * ((angle_rad / turn + whole) - whole);
 }
 
 // A bus's frequency over these ticks, from how its angle turns. NaN unless it is seen in most of them.

@@ -26,17 +26,18 @@ class Partition {
       : history_(history),
         equipment_(history.equipment()),
         now_(history.newest()),
-        grids_(grid::find_islands(equipment_.network)),
         drift_rad_(equipment_.bus_count()) {
     const Ticks ticks = history.aged(drift_ticks);
     for (std::size_t at = 1; at < ticks.size(); ++at) {
       // Over a longer gap, some buses of one grid could have turned just under half a turn, and others just
       // over.
       if (ticks[at].index - ticks[at - 1].index > 2) continue;
-      for (std::size_t bus = 0; bus < drift_rad_.size(); ++bus)
-        drift_rad_[bus] += ticks[at].vm_pu[bus] > live_pu
-                               ? wrapped(ticks[at].angle_rad[bus] - ticks[at - 1].angle_rad[bus])
-                               : NAN;
+      const Column &vm_pu = ticks[at].vm_pu, &angles_rad = ticks[at].angle_rad,
+                   &last_rad = ticks[at - 1].angle_rad;
+      for (std::size_t bus = 0; bus < drift_rad_.size(); ++bus) {
+        const float step = wrapped(angles_rad[bus] - last_rad[bus]);
+        drift_rad_[bus] += vm_pu[bus] > live_pu ? step : NAN;
+      }
     }
   }
 
@@ -64,7 +65,7 @@ class Partition {
     std::map<std::int32_t, const Part*> mainlands;
     std::vector<Event> islands;
     for (const Part& part : parts) {
-      const auto [mainland, is_first] = mainlands.try_emplace(grids_[part.buses.front()], &part);
+      const auto [mainland, is_first] = mainlands.try_emplace(equipment_.grids[part.buses.front()], &part);
       if (is_first || part.live.size() < 2 || !part.has_generator) continue;
       if (std::optional<Event> island = judge(part, *mainland->second, labels, flocks))
         islands.push_back(std::move(*island));
@@ -171,8 +172,7 @@ class Partition {
   const History& history_;
   const Equipment& equipment_;
   const Tick& now_;
-  std::vector<std::int32_t> grids_;  // As the model has them.
-  Column drift_rad_;                 // How far each bus's angle has turned of late.
+  Column drift_rad_;  // How far each bus's angle has turned of late.
 };
 
 bool is_mostly_dark(const History& history, const std::vector<BusNumber>& numbers) {

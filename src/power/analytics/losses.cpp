@@ -7,7 +7,6 @@ constexpr Duration nadir_within = 30s;
 constexpr Duration same_instant = 600ms;
 constexpr double alarming_loss_mw = 300;
 constexpr std::size_t candidates_max = 200;  // In one tick, largest first.
-constexpr float injection_wander = 0.1F;
 
 struct InjectionStep {
   std::vector<BusIndex> place;
@@ -27,8 +26,8 @@ std::vector<InjectionStep> injection_steps(const FlowChanges& changes, double le
   std::vector<InjectionStep> steps;
   for (const BusIndex place : candidates) {
     std::vector<BusIndex> buses = places.buses_of(place);
-    const auto step = find_step(changes.window(), flow_into(places.ends_leaving(buses), changes.window().all),
-                                injection_wander);
+    const auto step =
+        find_step(changes.window(), flow_into(places.ends_leaving(buses), changes.window().all));
     if (step && std::abs(step->size) >= least_pu) steps.push_back({std::move(buses), *step});
   }
   return steps;

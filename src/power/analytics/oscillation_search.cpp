@@ -14,6 +14,29 @@ constexpr double lowest_hz = 0.097, highest_hz = 5.1;
 constexpr std::ptrdiff_t samples_least = 5L * tick_rate.per_second;
 constexpr std::size_t peaks_max = 4, signals_fitted = 5;
 
+// By row: how far its values lie from the straight line that fits them, as a root mean square. It reads each
+// tick in order, which is many times quicker than following every row through the ticks.
+Column unrest_of(Ticks ticks, Column Tick::* column) {
+  const Column centre = mean_of(ticks.last(std::min<std::size_t>(ticks.size(), 10)), column);
+  Column sums(centre.size()), slopes = sums, squares = sums;
+  const auto count = static_cast<float>(ticks.size());
+  for (std::size_t at = 0; at < ticks.size(); ++at) {
+    const Column& values = ticks[at].*column;
+    const float ramp = (2 * static_cast<float>(at) + 1) / count - 1;
+    for (std::size_t row = 0; row < centre.size(); ++row) {
+      const float offset = values[row] - centre[row], value = std::isnan(offset) ? 0 : offset;
+      sums[row] += value;
+      slopes[row] += ramp * value;
+      squares[row] += value * value;
+    }
+  }
+  for (std::size_t row = 0; row < centre.size(); ++row) {
+    const float rest = squares[row] - (sums[row] * sums[row] + 3 * slopes[row] * slopes[row]) / count;
+    squares[row] = std::isnan(centre[row]) ? INFINITY : std::sqrt(std::max(rest, 0.0F) / count);
+  }
+  return squares;
+}
+
 // The flows that move enough to matter, on the grid of ticks. Gaps are bridged by straight lines.
 struct Flows {
   Flows(const History& history, double amplitude_least_pu) : ticks(history.aged(sample_count - 1)) {
@@ -22,11 +45,14 @@ struct Flows {
           sample_count - 1 - to_seconds(ticks.back().middle - tick.middle) * samples_per_second));
     first = std::max<std::ptrdiff_t>(0, std::lround(places.front()));
     if (sample_count - first < samples_least || 2 * std::ssize(ticks) < sample_count - first) return;
+    const std::array unrest{unrest_of(ticks, &Tick::p_from_pu), unrest_of(ticks, &Tick::q_from_pu)};
     const Ticks recent = ticks.last(ticks.size() / 3);
     for (BranchIndex branch = 0; branch < history.equipment().branch_count(); ++branch) {
       const auto is_unread = [&](const Tick& tick) { return tick.has(branch, branch_flag::unread); };
-      if (std::ranges::all_of(recent, is_unread)) continue;
       for (const bool is_reactive : {false, true}) {
+        if (unrest.at(is_reactive ? 1 : 0)[branch] < amplitude_least_pu / 4 ||
+            std::ranges::all_of(recent, is_unread))
+          continue;
         Samples samples = resampled(is_reactive ? &Tick::q_from_pu : &Tick::p_from_pu, branch);
         if (samples.empty()) continue;
         Samples level = samples;

@@ -4,6 +4,7 @@ namespace meridian::analytics {
 namespace {
 
 constexpr float sigmas_per_median_deviation = 1.48F;
+constexpr float wander = 0.1F;  // How far the levels may move, as a share of the step.
 constexpr std::size_t side_values_least = 4;
 
 // Second differences pass noise, and hardly any swing.
@@ -21,7 +22,7 @@ float spread_around(float level, Series values) {
 
 }  // namespace
 
-std::optional<Step> find_step(const StepWindow& window, const Series& series, float wander) {
+std::optional<Step> find_step(const StepWindow& window, const Series& series) {
   Series values, early, late;
   std::vector<std::size_t> places;
   for (std::size_t at = 0; at < series.size(); ++at) {
@@ -59,7 +60,27 @@ std::optional<Step> find_step(const StepWindow& window, const Series& series, fl
   // Across a longer gap, nothing shows that it was sudden.
   if (window.all[places[change]].index - (onset - 1)->index > 2 * StepWindow::half_gap_ticks)
     return std::nullopt;
-  return Step{before, size, noise, onset};
+  return Step{before, size, onset};
+}
+
+Step jump_at(const StepWindow& window, const Series& series, const Tick& onset) {
+  const auto level_at = [&](Slot offset, Slot count) {
+    Series values;
+    for (std::size_t at = 0; at < series.size(); ++at) {
+      if (const Slot past = window.all[at].index - onset.index - offset; past >= 0 && past < count)
+        values.push_back(series[at]);
+    }
+    return median(values);
+  };
+  float least = NAN, most = NAN;
+  for (const Slot offset : {-13, -10, -7, -4}) {
+    least = std::fmin(least, level_at(offset, 3));
+    most = std::fmax(most, level_at(offset, 3));
+  }
+  const float before = level_at(-5, 4), size = level_at(1, 4) - before;
+  return std::abs(size) > 3 * (most - least) && std::abs(size) > 4 * noise_of(series)
+             ? Step{before, size, &onset}
+             : Step{};
 }
 
 }  // namespace meridian::analytics

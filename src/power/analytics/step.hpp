@@ -27,12 +27,13 @@ struct StepWindow {
 // A sudden change from one steady level to another, well clear of the noise.
 struct Step {
   float before = 0, size = 0;
-  float noise = 0;              // Of one tick.
   const Tick* onset = nullptr;  // The first that isn't at the old level.
 };
 
-// `series` is of `window.all`. Nothing for a swing, a ramp or noise. `wander` is how far the levels may move,
-// as a share of the step.
-std::optional<Step> find_step(const StepWindow& window, const Series& series, float wander);
+// `series` is of `window.all`. Nothing for a swing, a ramp or noise.
+std::optional<Step> find_step(const StepWindow& window, const Series& series);
+
+// How far a series that was steady leaps at that tick, whatever it does next. Its size is 0 if it doesn't.
+Step jump_at(const StepWindow& window, const Series& series, const Tick& onset);
 
 }  // namespace meridian::analytics

@@ -58,9 +58,8 @@ void TickBuilder::read_findings(CellId cell, const estimation::State& state) {
   using namespace branch_flag;
   const grid::Model& model = *equipment_->model;
   const Equipment::Cell& own = equipment_->cells[cell - 1];
-  for (const BranchIndex branch : own.branches)
-    branch_flags_[branch] =
-        unread | not_signed | (model.network.branches[branch].in_service ? closed : branch_flag::open);
+  for (const Equipment::Line& line : own.lines)
+    branch_flags_[line.branch] = unread | not_signed | (line.in_service ? closed : branch_flag::open);
 
   std::vector<std::uint8_t> lacks(model.channels.size());  // The flags that each channel can't lift.
   const auto note_channel = [&](grid::ChannelIndex index, const Finding& finding) {
@@ -94,10 +93,9 @@ void TickBuilder::read_findings(CellId cell, const estimation::State& state) {
       }
     }
   }
-  for (const grid::ChannelIndex index : own.currents) {
-    const grid::Channel& channel = model.channels[index];
-    const int lifts = model.stations[channel.station].is_signed() ? unread | not_signed : unread;
-    branch_flags_[channel.branch] &= ~lifts | lacks[index];
+  for (const Equipment::Current& current : own.currents) {
+    const int lifts = current.is_signed ? unread | not_signed : unread;
+    branch_flags_[current.branch] &= ~lifts | lacks[current.channel];
   }
 }
 
@@ -106,18 +104,18 @@ void TickBuilder::add_flows(CellId cell, const estimation::State& state) {
   MERIDIAN_CHECK(state.inner_voltages_pu.empty() ||
                  state.inner_voltages_pu.size() == own.tap_changers.size());
   std::size_t changer = 0;
-  for (const BranchIndex index : own.branches) {
-    const grid::Branch& branch = equipment_->network.branches[index];
+  for (const Equipment::Line& line : own.lines) {
+    const BranchIndex index = line.branch;
     const bool has_tap = changer < state.inner_voltages_pu.size() && own.tap_changers[changer] == index;
-    const Complex from = has_tap ? state.inner_voltages_pu[changer++] : voltages_pu_[branch.from];
-    const Complex to = voltages_pu_[branch.to];
+    const Complex from = has_tap ? state.inner_voltages_pu[changer++] : voltages_pu_[line.from];
+    const Complex to = voltages_pu_[line.to];
     const std::uint8_t flags = branch_flags_[index];
     tick_.branch_flags[index] |= flags;
-    if ((flags & branch_flag::open) != 0 || voltages_pu_[branch.from] == 0.0 || to == 0.0) {
+    if ((flags & branch_flag::open) != 0 || voltages_pu_[line.from] == 0.0 || to == 0.0) {
       ++flow_counts_[index];
       continue;
     }
-    const grid::BranchAdmittance& y = equipment_->admittances[index];
+    const grid::BranchAdmittance& y = line.y;
     const Complex power = from * std::conj(y.ff * from + y.ft * to);
     if ((flags & branch_flag::doubted) != 0 || std::isnan(power.real())) continue;
     ++flow_counts_[index];
