@@ -181,6 +181,9 @@ void describe_channels(Layout& layout) {
     table.reserve(layout.channel_count);
     for (const Meter& meter : layout.meters) table.push_back(entry_of(layout, meter));
   };
+  tabulate(layout.places, [](const Layout& of, const Meter& meter) {
+    return meter.is_current() ? meter.branch : of.rows->branch_count() + meter.bus;
+  });
   tabulate(layout.sights, sight_of);
   tabulate(layout.idle_limits, idle_limit_of);
   tabulate(layout.idle_models, idle_model_of);
@@ -238,6 +241,13 @@ Layout::Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, Revisio
   for (BusIndex bus = 0; bus < bus_count; ++bus) {
     if (model->network.buses[bus].load_pu.real() < 0) may_have_source[bus] = 1;
   }
+}
+
+void mark_places(const Layout& layout, solver::FlagsView channels, Flags& marks) {
+  marks.assign(layout.branches.size() + layout.bus_count, 0);
+  std::uint8_t* const marked = marks.data();
+  const std::uint8_t* channel = channels.data();
+  for (const std::int32_t place : layout.places) marked[place] |= *channel++;
 }
 
 void mark_around(const Layout& layout, const std::vector<BusIndex>& centres, int hops, Flags& marks) {

@@ -135,6 +135,8 @@ struct Layout {
 
   std::vector<Complex> usual_voltages_pu;  // By bus: the case's. Empty unless they solve its power flow.
   Stream<Meter> meters;                    // By channel.
+  // By channel: a current's branch, or for a voltage the count of branches plus its bus.
+  Stream<std::int32_t> places;
   std::vector<ChannelIndex> signed_channels;
   Stream<std::pair<ChannelIndex, ChannelIndex>> line_end_pairs;  // The currents at the two ends of a line.
   Stream<Sight> sights;                                          // By channel.
@@ -178,6 +180,9 @@ struct Layout {
     return {first_channels[station], first_channels[station + 1]};
   }
 };
+
+// Marks each branch and bus, as in Layout::places, that has one of these channels.
+void mark_places(const Layout& layout, solver::FlagsView channels, Flags& marks);
 
 // Marks these buses, and those up to so many branches away.
 void mark_around(const Layout& layout, const std::vector<BusIndex>& centres, int hops, Flags& marks);

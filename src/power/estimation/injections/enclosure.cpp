@@ -11,8 +11,8 @@ namespace {
 // Every round's radii are true, and the next round's start from them. A fourth gains under 1%.
 constexpr int rounds = 3;
 constexpr double pin_radius_max_pu =
-    0.15;                      // A wider circle seldom confines a bus better than its neighbours do.
-constexpr int shares_max = 6;  // Each takes 100 bytes for every bus of the grid.
+    0.15;                        // A wider circle seldom confines a bus better than its neighbours do.
+constexpr int share_count = 48;  // A pin that changes has only its own factored again.
 
 // How far a point's direction can be from a voltage's, as a chord of the unit circle, if the point is within
 // this share of the voltage's size from it. The chord is sqrt(2 - 2·sqrt(1 - share²)), and this is no less.
@@ -25,33 +25,29 @@ Enclosure::Enclosure(const Layout& layout, const InjectionModel& model, Team& te
       model_(model),
       rows_(*layout.rows),
       team_(team),
-      shares_(std::min(team.threads(), shares_max)),
+      shares_(share_count),
       share_of_(layout.bus_count),
       pinned_(layout.bus_count),
       centres_pu_(layout.bus_count),
-      radii_pu_(layout.bus_count) {
-  for (Share& share : shares_) {
-    share.guesses_pu = share.centres_pu = centres_pu_;
-    share.radii_pu = share.by_controls_pu = radii_pu_;
-  }
-}
+      radii_pu_(layout.bus_count),
+      places_(layout.bus_count) {}
 
 // Returns the buses that were pinned last time and aren't now, or the other way round.
-std::vector<BusIndex> Enclosure::pin() {
+std::vector<BusIndex> Enclosure::pin(const SignedState& signed_state) {
   const Flags before = pinned_;
   team_.run_ranges(static_cast<int>(pinned_.size()), 1024, [&](BusIndex begin, BusIndex end) {
     for (BusIndex bus = begin; bus < end; ++bus) {
-      const double variance = signed_state_.variances[bus];
+      const double variance = signed_state.variances[bus];
       double radius_pu = alarm_sigmas * std::sqrt(variance);
       // The signed solve takes its branches as sound, and only a circle holds if one isn't.
-      if (!signed_state_.circles.empty()) {
-        const Circle& circle = signed_state_.circles[bus];
-        radius_pu = std::max(radius_pu,
-                             size_of(signed_state_.voltages_pu[bus] - circle.centre_pu) + circle.radius_pu);
+      if (!signed_state.circles.empty()) {
+        const Circle& circle = signed_state.circles[bus];
+        radius_pu =
+            std::max(radius_pu, size_of(signed_state.voltages_pu[bus] - circle.centre_pu) + circle.radius_pu);
       }
       const bool anchored = variance <= square(anchored_sigma_max_pu) && radius_pu < pin_radius_max_pu;
       pinned_[bus] = anchored || std::isinf(model_.radii_pu[bus]) ? 1 : 0;
-      centres_pu_[bus] = anchored ? signed_state_.voltages_pu[bus] : Complex{};
+      centres_pu_[bus] = anchored ? signed_state.voltages_pu[bus] : Complex{};
       radii_pu_[bus] = anchored ? radius_pu : voltage_max_pu;
     }
   });
@@ -74,7 +70,7 @@ std::ptrdiff_t Enclosure::largest_share() const {
 
 void Enclosure::share_out() {
   Sieve<grid::DisjointSets::Pair> links;
-  for (BranchIndex branch = 0; branch < rows_.branch_count() && shares_.size() > 1; ++branch) {
+  for (BranchIndex branch = 0; branch < rows_.branch_count(); ++branch) {
     const auto [from, to] = rows_.ends_of(branch);
     links.offer({from, to}, (pinned_[from] | pinned_[to] | branch_open_[branch]) == 0);
   }
@@ -126,29 +122,30 @@ void Enclosure::mend_shares(std::span<const BusIndex> changed) {
 
 void Enclosure::factor(int index) {
   Share& share = shares_[index];
-  share.network.start(static_cast<BusIndex>(pinned_.size()));
   share.free.clear();
   share.rim.clear();
-  Sieve<std::int32_t> nodes;
-  for (std::int32_t node = 0; node < std::ssize(share_of_); ++node)
-    nodes.offer(node, share_of_[node] == index);
-  // They lie scattered through the model.
-  for (const std::int32_t node : nodes.kept()) solver::prefetch(legs_of(node).data(), 0, 2);
-  for (const std::int32_t node : nodes.kept()) {
-    const auto& [bus, last_leg, shunt_pu] = model_.nodes[node];
-    share.free.push_back({bus, 0});
+  std::vector<std::int32_t> nodes;
+  solver::for_each_flag(share_of_, index, [&](std::int32_t node) { nodes.push_back(node); });
+  const auto count = static_cast<std::int32_t>(nodes.size());
+  share.network.start(count);
+  for (std::int32_t place = 0; place < count; ++place) {
+    // They lie scattered through the model.
+    solver::prefetch(legs_of(nodes[std::min(place + 12, count - 1)]).data(), 0, 3);
+    const auto& [bus, last_leg, shunt_pu] = model_.nodes[nodes[place]];
+    places_[bus] = place;
+    share.free.push_back({bus, model_.centres_pu[bus], model_.radii_pu[bus], model_.centre_sizes_pu[bus]});
     Complex own = shunt_pu;
-    for (const InjectionModel::Leg& leg : legs_of(node)) {
+    for (const InjectionModel::Leg& leg : legs_of(nodes[place])) {
       if (branch_open_[leg.branch] != 0) continue;
       own += leg.own;
       if (pinned_[leg.far_bus] != 0) {
-        share.network.add_known(bus, leg.far_bus, leg.mutual);
+        share.network.add_known(place, count + static_cast<std::int32_t>(share.rim.size()), leg.mutual);
         share.rim.push_back(leg.far_bus);
-      } else if (model_.ranks[leg.far_bus] < model_.ranks[bus]) {
-        share.network.add_earlier(bus, leg.far_bus, leg.mutual, leg.far_mutual);
+      } else if (model_.ranks[leg.far_bus] < nodes[place]) {
+        share.network.add_earlier(place, places_[leg.far_bus], leg.mutual, leg.far_mutual);
       }
     }
-    share.network.finish_row(bus, own);
+    share.network.finish_row(place, own);
   }
   share.network.take_moduli();
   if (layout_.controls_move) allow_for_controls(share);
@@ -159,28 +156,26 @@ void Enclosure::factor(int index) {
 // most twice the case's, as a load is.
 void Enclosure::allow_for_controls(Share& share) const {
   std::vector<SparseFactor::Couple> couples;
-  for (const BusIndex bus : share.rim) share.by_controls_pu[bus] = 0;
-  for (const Free& free : share.free)
-    share.by_controls_pu[free.bus] = credible_voltage_max_pu * layout_.shunt_reaches_pu[free.bus];
-  const auto is_own = [&](BusIndex bus) { return share_of_[model_.ranks[bus]] == &share - shares_.data(); };
-  for (const solver::InnerNode& inner : rows_.inner_nodes()) {
-    const auto [from, to] = rows_.ends_of(inner.branch);
-    if (branch_open_[inner.branch] != 0 || (!is_own(from) && !is_own(to))) continue;
-    const BranchModel& branch = layout_.branches[inner.branch];
-    const double move_pu = credible_voltage_max_pu * branch.tap_reach;
-    const Complex at_from = move_pu * layout_.end_model(inner.branch, grid::End::from).own;
-    const Complex at_to = move_pu * layout_.end_model(inner.branch, grid::End::to).mutual;
-    if (is_own(from))
-      share.by_controls_pu[from] +=
-          branch.tap_reach * (2 * std::sqrt(branch.usual_flow_squared) + small_flow_pu);
-    if (!is_own(to)) {
-      share.by_controls_pu[from] += size_of(at_from);
-    } else if (!is_own(from)) {
-      share.by_controls_pu[to] += size_of(at_to);
-    } else if (model_.ranks[from] < model_.ranks[to]) {
-      couples.push_back({from, to, at_from, at_to});
-    } else {
-      couples.push_back({to, from, at_to, at_from});
+  share.by_controls_pu.assign(share.free.size() + share.rim.size(), 0);
+  for (std::int32_t place = 0; place < std::ssize(share.free); ++place) {
+    const BusIndex bus = share.free[place].bus;
+    double& sum_pu = share.by_controls_pu[place];
+    sum_pu = credible_voltage_max_pu * layout_.shunt_reaches_pu[bus];
+    for (const InjectionModel::Leg& leg : legs_of(model_.ranks[bus])) {
+      const bool is_from_end = leg.node != bus;
+      if ((!is_from_end && leg.far_node == leg.far_bus) || branch_open_[leg.branch] != 0) continue;
+      const BranchModel& changer = layout_.branches[leg.branch];
+      const double move_pu = credible_voltage_max_pu * changer.tap_reach;
+      const Complex here = move_pu * (is_from_end ? leg.own : leg.mutual);
+      if (is_from_end)
+        sum_pu += changer.tap_reach * (2 * std::sqrt(changer.usual_flow_squared) + small_flow_pu);
+      if (pinned_[leg.far_bus] != 0) {
+        sum_pu += size_of(here);
+      } else if (const std::int32_t far = places_[leg.far_bus]; is_from_end) {
+        const Complex there = move_pu * leg.far_mutual;
+        couples.push_back(place < far ? SparseFactor::Couple{place, far, here, there}
+                                      : SparseFactor::Couple{far, place, there, here});
+      }
     }
   }
   share.network.spread(share.by_controls_pu, couples);
@@ -189,44 +184,46 @@ void Enclosure::allow_for_controls(Share& share) const {
 // A bus's current turns with its own voltage, which isn't known yet. The voltages at no load serve as a
 // guess, and find_radii() allows for its being wrong.
 void Enclosure::find_centres(Share& share) const {
+  const std::size_t count = share.free.size();
+  share.guesses_pu.assign(count, 0);
+  share.centres_pu.resize(count);
+  share.radii_pu.resize(count);
   for (const BusIndex bus : share.rim) {
-    share.guesses_pu[bus] = share.centres_pu[bus] = centres_pu_[bus];
-    share.radii_pu[bus] = radii_pu_[bus];
+    share.guesses_pu.push_back(centres_pu_[bus]);
+    share.centres_pu.push_back(centres_pu_[bus]);
+    share.radii_pu.push_back(radii_pu_[bus]);
   }
-  for (const Free& free : share.free) share.guesses_pu[free.bus] = 0;
   share.network.solve(share.guesses_pu);
-  for (Free& free : share.free) {
-    const Complex guess = share.guesses_pu[free.bus];
-    free.per_guess = 1 / std::sqrt(std::norm(guess));
-    share.centres_pu[free.bus] = guess * free.per_guess * std::conj(model_.centres_pu[free.bus]);
+  for (std::size_t at = 0; at < count; ++at) {
+    Free& free = share.free[at];
+    free.per_guess = 1 / size_of(share.guesses_pu[at]);
+    share.centres_pu[at] = share.guesses_pu[at] * free.per_guess * std::conj(free.centre_pu);
   }
   share.network.solve(share.centres_pu);
-  for (Free& free : share.free)
-    free.miss_pu = std::sqrt(std::norm(share.centres_pu[free.bus] - share.guesses_pu[free.bus]));
+  for (std::size_t at = 0; at < count; ++at)
+    share.free[at].miss_pu = size_of(share.centres_pu[at] - share.guesses_pu[at]);
 }
 
 // The true current is off the one that was assumed by at most the limits' radius, plus the assumed one times
 // the error in its direction. The first round takes that error to be anything.
 void Enclosure::find_radii(Share& share) const {
   for (int round = 0; round < rounds; ++round) {
-    for (const Free& free : share.free) {
-      double& radius = share.radii_pu[free.bus];
+    for (double* next = share.radii_pu.data(); const Free& free : share.free) {
+      double& radius = *next++;
       const double turn = round == 0 ? 2 : turn_max((radius + free.miss_pu) * free.per_guess);
-      radius = model_.radii_pu[free.bus] + turn * model_.centre_sizes_pu[free.bus];
+      radius = free.radius_pu + turn * free.centre_size_pu;
     }
     share.network.spread(share.radii_pu);
-    for (const Free& free : share.free) share.radii_pu[free.bus] += share.by_controls_pu[free.bus];
+    for (std::size_t at = 0; at < share.by_controls_pu.size(); ++at)
+      share.radii_pu[at] += share.by_controls_pu[at];
   }
 }
 
-void Enclosure::enclose(const SignedState& signed_state, const Flags& branch_open) {
-  if (branch_open == branch_open_ && same_bits(signed_state.voltages_pu, signed_state_.voltages_pu) &&
-      signed_state.variances == signed_state_.variances)
-    return;
-  signed_state_ = signed_state;
+void Enclosure::enclose(const SignedState& signed_state, const Flags& branch_open,
+                        solver::FlagsView other_open) {
   const Flags open_before = branch_open_;
   branch_open_ = branch_open;
-  std::vector<BusIndex> changed = pin();
+  std::vector<BusIndex> changed = pin(signed_state);
   if (!open_before.empty()) {
     solver::for_each_difference(open_before, branch_open, [&](BranchIndex branch) {
       changed.insert(changed.end(), {rows_.ends_of(branch).first, rows_.ends_of(branch).second});
@@ -234,16 +231,24 @@ void Enclosure::enclose(const SignedState& signed_state, const Flags& branch_ope
     mend_shares(changed);
   }
   if (open_before.empty() || largest_share() > share_size_max_) share_out();
+  for (Share& share : shares_) share.is_wanted = other_open.empty();
+  solver::for_each_difference(other_open, branch_open, [&](BranchIndex branch) {
+    for (const BusIndex bus : {rows_.ends_of(branch).first, rows_.ends_of(branch).second}) {
+      if (pinned_[bus] == 0) shares_[share_of_[model_.ranks[bus]]].is_wanted = true;
+    }
+  });
   team_.run(static_cast<int>(shares_.size()), [&](int index) {
     Share& share = shares_[index];
+    if (!share.is_wanted) return;
     if (std::exchange(share.is_stale, false)) factor(index);
     find_centres(share);
     find_radii(share);
-    for (const Free& free : share.free) {
+    for (std::size_t at = 0; at < share.free.size(); ++at) {
+      const Free& free = share.free[at];
       // NaN, from an island with no anchor, fails. The bus then keeps the widest circle, from pin().
-      if (!(share.radii_pu[free.bus] + free.miss_pu < voltage_max_pu)) continue;
-      centres_pu_[free.bus] = share.centres_pu[free.bus];
-      radii_pu_[free.bus] = share.radii_pu[free.bus];
+      if (!(share.radii_pu[at] + free.miss_pu < voltage_max_pu)) continue;
+      centres_pu_[free.bus] = share.centres_pu[at];
+      radii_pu_[free.bus] = share.radii_pu[at];
     }
   });
 }

@@ -14,8 +14,13 @@ class Enclosure {
  public:
   Enclosure(const Layout& layout, const InjectionModel& model, Team& team);
 
-  // Does nothing if both are as last time.
-  void enclose(const SignedState& signed_state, const Flags& branch_open);
+  // Given `other_open`, it leaves out pockets that would come out the same with the branches like that.
+  void enclose(const SignedState& signed_state, const Flags& branch_open, solver::FlagsView other_open = {});
+  // False for a pinned bus too.
+  [[nodiscard]] bool has_enclosed(BusIndex bus) const {
+    const std::uint8_t share = share_of_[model_.ranks[bus]];
+    return share != no_share && shares_[share].is_wanted;
+  }
 
   [[nodiscard]] const Flags& branch_open() const { return branch_open_; }
   [[nodiscard]] double radius_pu(BusIndex bus) const { return radii_pu_[bus]; }
@@ -28,24 +33,27 @@ class Enclosure {
   // A bus that isn't pinned.
   struct Free {
     BusIndex bus;
-    double per_guess;    // 1 / |guess|, for the guess at its voltage that its current was turned by.
-    double miss_pu = 0;  // From that guess to the centre.
+    Complex centre_pu;  // These three are of its limits.
+    double radius_pu, centre_size_pu;
+    double per_guess = 0;  // 1 / |guess|, for the guess at its voltage that its current was turned by.
+    double miss_pu = 0;    // From that guess to the centre.
   };
 
   // Pinned buses cut the network into pockets that have no bearing on each other. A share is some whole
   // pockets, for one thread. How they are shared out changes no result.
   struct alignas(64) Share {
     bool is_stale = true;  // Its buses have changed since it was factored.
+    bool is_wanted = true;
     std::vector<Free> free;
     SparseFactor network;  // Y·V = I, with the pinned buses' voltages known.
-    // By bus. Each has its own, as neighbours in memory are often in different shares.
+    // As `free`, and then as `rim`.
     std::vector<Complex> guesses_pu, centres_pu;
     std::vector<double> radii_pu;
     std::vector<double> by_controls_pu;  // The part of the radius that is for taps and shunts.
     std::vector<BusIndex> rim;           // The pinned buses that it touches.
   };
 
-  std::vector<BusIndex> pin();
+  std::vector<BusIndex> pin(const SignedState& signed_state);
   [[nodiscard]] std::span<const InjectionModel::Leg> legs_of(std::int32_t node) const;
   [[nodiscard]] std::ptrdiff_t largest_share() const;
   void share_out();
@@ -59,7 +67,6 @@ class Enclosure {
   const InjectionModel& model_;
   const solver::Rows& rows_;
   Team& team_;
-  SignedState signed_state_;
   Flags branch_open_;
   std::vector<Share> shares_;
   static constexpr std::uint8_t no_share = 255;
@@ -70,6 +77,7 @@ class Enclosure {
   Flags pinned_;
   std::vector<Complex> centres_pu_;
   std::vector<double> radii_pu_;
+  std::vector<std::int32_t> places_;  // Among its share's free buses.
 };
 
 }  // namespace meridian::estimation

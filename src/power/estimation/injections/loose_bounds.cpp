@@ -14,23 +14,16 @@ Flags LooseBounds::open_as_signed(const SignedSolve& signed_solve) const {
   return branch_open;
 }
 
-// The estimate seldom has other branches open than the last one had.
-void LooseBounds::enclose_ahead(const SignedSolve& signed_solve) {
-  team_.run(branches_differ_ && team_.threads() > 1 ? 2 : 1, [&](int task) {
-    if (task == 0) as_signed_.enclose(signed_solve.state(), open_as_signed(signed_solve));
-    if (task == 1) as_estimated_.enclose(signed_solve.state(), as_estimated_.branch_open());
-  });
+void LooseBounds::enclose_as_signed(const SignedSolve& signed_solve) {
+  as_signed_.enclose(signed_solve.state(), open_as_signed(signed_solve));
+  is_estimated_stale_ = true;
 }
 
-void LooseBounds::enclose(const SignedSolve& signed_solve, const Flags& branch_open) {
-  const Flags signed_open = open_as_signed(signed_solve);
-  branches_differ_ = branch_open != signed_open;
-  // A first use takes several times as long as any other, so it doesn't wait until it is needed.
-  const bool is_first = team_.threads() > 1 && as_estimated_.branch_open().empty();
-  team_.run(branches_differ_ || is_first ? 2 : 1, [&](int task) {
-    (task == 0 ? as_signed_ : as_estimated_)
-        .enclose(signed_solve.state(), task == 0 ? signed_open : branch_open);
-  });
+void LooseBounds::enclose_as_estimated(const SignedSolve& signed_solve, const Flags& branch_open) {
+  branches_differ_ = branch_open != as_signed_.branch_open();
+  if (branches_differ_ &&
+      (std::exchange(is_estimated_stale_, false) || branch_open != as_estimated_.branch_open()))
+    as_estimated_.enclose(signed_solve.state(), branch_open, as_signed_.branch_open());
 }
 
 void LooseBounds::fill(std::span<BusState> states) const {
@@ -39,7 +32,7 @@ void LooseBounds::fill(std::span<BusState> states) const {
       BusState& state = states[bus];
       if (state.status == BusStatus::unobservable || !std::isnan(state.bound_pu)) continue;
       state.loose_bound_pu = as_signed_.distance_max_pu(bus, state.voltage_pu);
-      if (branches_differ_)
+      if (branches_differ_ && as_estimated_.has_enclosed(bus))
         state.loose_bound_pu =
             std::max(state.loose_bound_pu, as_estimated_.distance_max_pu(bus, state.voltage_pu));
     }

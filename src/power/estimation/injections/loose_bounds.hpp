@@ -13,11 +13,11 @@ class LooseBounds {
  public:
   LooseBounds(const Layout& layout, const InjectionModel& model, Team& team);
 
-  // A head start that needs only the signed solve, after its run().
-  void enclose_ahead(const SignedSolve& signed_solve);
-  // `branch_open` is the full solve's.
-  void enclose(const SignedSolve& signed_solve, const Flags& branch_open);
-  // After enclose: for every bus that has a value and no bound.
+  // After the signed solve's run().
+  void enclose_as_signed(const SignedSolve& signed_solve);
+  // After that. `branch_open` is the full solve's. It does nothing if that is as last time.
+  void enclose_as_estimated(const SignedSolve& signed_solve, const Flags& branch_open);
+  // After both: for every bus that has a value and no bound.
   void fill(std::span<BusState> states) const;
 
  private:
@@ -27,6 +27,7 @@ class LooseBounds {
   Team& team_;
   Enclosure as_signed_, as_estimated_;
   bool branches_differ_ = false;
+  bool is_estimated_stale_ = true;
 };
 
 }  // namespace meridian::estimation

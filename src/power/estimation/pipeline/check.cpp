@@ -18,20 +18,22 @@ Check::Check(const Analysis& analysis, double model_error, Team& team)
       team_(team),
       intake_(layout_, team, model_error),
       frozen_readings_(layout_),
-      lost_flows_(layout_, analysis.spurs, team),
+      lost_flows_(layout_, analysis.spurs),
       signed_solve_(layout_, analysis.signed_part, model_error,
                     model_error > 0 && layout_.revision >= Revision::v0_3, team),
       branches_(layout_),
       history_(layout_),
       usual_steps_(layout_),
       full_solve_(layout_, analysis.taps, model_error, team),
+      injections_(layout_, analysis.injections),
       injection_test_(layout_, analysis.injections, model_error, team),
       inferred_flows_(layout_, analysis.injections),
-      fault_draws_(layout_, analysis.injections, analysis.spurs, model_error, team),
+      fault_draws_(layout_, analysis.injections, injections_, analysis.spurs, model_error, team),
       past_trips_(layout_),
       trips_(past_trips_),
       loose_bounds_(layout_, analysis.injections, team),
-      bus_states_(analysis, model_error, layout_.revision >= Revision::v0_3),
+      ties_(layout_),
+      bus_states_(analysis, ties_, model_error, layout_.revision >= Revision::v0_3),
       untouched_(layout_),
       delivered_(layout_),
       tested_(layout_),
@@ -43,12 +45,12 @@ void Check::read_channels(const Readings& readings, Remembered remembered) {
   remembered_ = std::move(remembered);
   delivered_ = untouched_;
   intake_.take(readings, delivered_);
-  exclude_mute_stations(layout_, intake_.values_pu(), delivered_);
+  exclude_mute_stations(layout_, intake_.values_pu(), intake_.small_currents(), delivered_);
   frozen_ = frozen_readings_.find(readings, intake_.values_pu(), delivered_, remembered_.frozen);
   exclude_frozen(frozen_, delivered_);
   usual_steps_.scale_case_to(intake_.values_pu(), delivered_);
   silent_breakers_ = silent_among(remembered_.breakers, intake_.bits());
-  lost_flows_.find(time_, intake_.values_pu(), delivered_, remembered_.opened);
+  lost_flows_.find(time_, intake_, delivered_, remembered_.opened);
 }
 
 SignedSolve::Inputs Check::signed_inputs() const {
@@ -76,7 +78,10 @@ void Check::solve(const SignedSolve::Verdicts& verdicts, const std::atomic<bool>
   if (!full_solve_.bends_have_ended()) history_.flag_fringes(selection_);
 }
 
-void Check::solve_again() { full_solve_.solve(intake_.values_pu(), selection_); }
+void Check::solve_again() {
+  full_solve_.solve(intake_.values_pu(), selection_);
+  injections_.forget();
+}
 
 bool Check::decide_branches() {
   return branches_.decide(intake_.bits(), silent_breakers_, intake_.values_pu(), lost_flows_, last_solve(),
@@ -87,6 +92,7 @@ bool Check::decide_branches() {
 bool Check::doubt_branches() {
   const int changes = selection_.changes();
   const Solved solved = last_solve();
+  injections_.update(solved.solution, selection_);
   const std::vector<BranchIndex> faulted =
       fault_draws_.find(time_, solved, selection_, injection_test_.limits_fit());
   decide_branches();
@@ -101,6 +107,7 @@ bool Check::doubt_branches() {
 void Check::test() {
   const StageTimes::Timer timer(times_, Stage::test);
   full_solve_.finish(intake_.values_pu(), signed_solve_, selection_);
+  injections_.forget();
   if (injection_test_.exclude_liars(
           {full_solve_.problem(), full_solve_.solution(), full_solve_.solver(), signed_solve_.state()},
           selection_))
@@ -121,15 +128,16 @@ void Check::test() {
 
 void Check::enclose_as_signed() {
   const StageTimes::Timer timer(times_, Stage::enclose);
-  loose_bounds_.enclose_ahead(signed_solve_);
+  loose_bounds_.enclose_as_signed(signed_solve_);
 }
 
 void Check::enclose_as_estimated() {
   const StageTimes::Timer timer(times_, Stage::enclose);
-  loose_bounds_.enclose(signed_solve_, full_solve_.problem().branch_open);
+  loose_bounds_.enclose_as_estimated(signed_solve_, full_solve_.problem().branch_open);
 }
 
 std::vector<BusState> Check::assess(bool test) {
+  ties_.update(selection_, intake_.values_pu(), intake_.small_currents());
   return bus_states_.assess({full_solve_.problem(), full_solve_.solution(), signed_solve_.state(),
                              signed_solve_.undisputed(selection_), intake_.sole_paths(), intake_.values_pu(),
                              injection_test_.named()},
@@ -163,16 +171,18 @@ void Check::grade() {
   selection_ = tested_;
   team_.run(2, [&](int task) {
     if (task == 0) return grade_selection();
+    injections_.update(full_solve_.solution(), tested_);
     trips_ = past_trips_;
-    if (history_.is_new(time_)) trips_.follow(time_, full_solve_.solution(), tested_, team_);
+    if (history_.is_new(time_)) trips_.follow(time_, full_solve_.solution(), injections_, tested_, team_);
   });
 }
 
 void Check::widen(std::vector<BusState>& buses) {
   loose_bounds_.fill(buses);
   if (layout_.revision >= Revision::v0_3 && model_error_ > 0) {
-    widen_beside_quarrels(layout_, analysis_.injections, last_solve(), selection_, intake_.values_pu(),
-                          model_error_, buses);
+    injections_.update(full_solve_.solution(), selection_);
+    widen_beside_quarrels(layout_, analysis_.injections, last_solve(), injections_, ties_, selection_,
+                          intake_.values_pu(), model_error_, buses);
   }
   if (layout_.revision >= Revision::v0_3)
     bus_states_.widen_untied(full_solve_.problem(), full_solve_.solution(), selection_, buses, team_);
@@ -200,7 +210,7 @@ State Check::conclude() {
     solve_again();
     grade_selection();
   }
-  loose_bounds_.enclose(signed_solve_, full_solve_.problem().branch_open);
+  loose_bounds_.enclose_as_estimated(signed_solve_, full_solve_.problem().branch_open);
   team_.run(2, [&](int task) {
     if (task == 0) return widen(state_.buses);
     name_suspect_branches();
@@ -217,8 +227,8 @@ bool Check::remember(const State& concluded) {
     if (task == 0) usual_steps_.remember(time_, concluded, full_solve_.disturbed(), selection_);
     if (task == 1) frozen_readings_.remember(time_, values_pu, delivered_, frozen_);
     if (task == 1) history_.remember(time_, tested_, full_solve_.convictions(values_pu, tested_));
-    if (task == 2) lost_flows_.remember(time_, values_pu, delivered_);
-    if (task == 3) past_trips_ = trips_;
+    if (task == 2) lost_flows_.remember(time_, intake_, delivered_);
+    if (task == 3) std::swap(past_trips_, trips_);
     if (task == 3) inferred_flows_.remember(time_);
     if (task == 3) fault_draws_.remember(time_);
   });
@@ -261,7 +271,7 @@ State Check::recompute(const Readings& readings, const std::vector<Finding>& fin
   }
   injection_test_.take_findings(findings);
   signed_solve_.follow_exclusions(selection_);
-  full_solve_.solve(intake_.values_pu(), selection_);
+  solve_again();
   State state{.buses = assess(false), .findings = findings};
   enclose_as_signed();
   enclose_as_estimated();

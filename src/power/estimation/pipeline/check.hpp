@@ -87,12 +87,14 @@ class Check {
   History history_;
   UsualSteps usual_steps_;
   FullSolve full_solve_;
+  BusInjections injections_;
   InjectionTest injection_test_;
   InferredFlows inferred_flows_;
   FaultDraws fault_draws_;
   UnmeteredTrips past_trips_;
   UnmeteredTrips trips_;  // The same, with this timestamp added if it is new.
   LooseBounds loose_bounds_;
+  ShownTies ties_;
   BusStates bus_states_;
 
   // Of the timestamp in hand.

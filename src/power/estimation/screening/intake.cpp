@@ -40,6 +40,7 @@ Intake::Intake(const Layout& layout, Team& team, std::optional<double> model_err
       team_(team),
       model_error_(model_error.value_or(0)),
       values_pu_(layout.channel_count),
+      squares_(layout.channel_count),
       sole_paths_(layout.model->stations.size()) {
   if (model_error) {
     weights_.emplace(layout, ModelErrors{.flow = *model_error}, &team);
@@ -55,17 +56,24 @@ Intake::Intake(const Layout& layout, Team& team, std::optional<double> model_err
         static_cast<float>(square(meter.is_current() ? current_max_pu : reading_voltage_max_pu)));
 }
 
-void Intake::screen(const Readings& readings, Selection& selection) const {
-  std::vector<ChannelIndex> unfit;
-  gather(team_, static_cast<int>(sole_paths_.size()), 400, unfit,
-         [&](StationIndex station, std::vector<ChannelIndex>& found) {
-           if (readings.stations[station].unusable) return;
-           const auto [first, last] = layout_.channels_of(station);
-           for (ChannelIndex channel = first; channel < last; ++channel) {
-             if (!(std::norm(values_pu_[channel]) <= limits_squared_[channel])) found.push_back(channel);
-           }
+void Intake::screen(const Readings& readings, Selection& selection) {
+  std::vector<ChannelIndex> odd;
+  gather(team_, layout_.channel_count, 4096, odd,
+         [&](ChannelIndex channel, std::vector<ChannelIndex>& found) {
+           const double squared = std::norm(values_pu_[channel]);
+           const bool is_fit = squared <= limits_squared_[channel];
+           squares_[channel] = is_fit ? static_cast<float>(squared) : 0;
+           if (is_fit ? squares_[channel] <= 4 * layout_.idle_limits[channel]
+                      : selection.standing(channel) != Standing::missing)
+             found.push_back(channel);
          });
-  for (const ChannelIndex channel : unfit) {
+  small_currents_.clear();
+  for (const ChannelIndex channel : odd) {
+    if (std::norm(values_pu_[channel]) <= limits_squared_[channel]) {
+      small_currents_.push_back(channel);
+      continue;
+    }
+    if (readings.stations[layout_.meters[channel].station].unusable) continue;
     const Complex value = values_pu_[channel];
     if (std::isnan(value.real()) || std::isnan(value.imag())) {
       selection.demote(channel, Standing::missing, Reason::no_value);

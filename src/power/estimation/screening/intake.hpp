@@ -25,6 +25,9 @@ class Intake {
   void withdraw(const Finding& finding, Selection& selection);
 
   [[nodiscard]] std::span<const Complex> values_pu() const { return values_pu_; }
+  [[nodiscard]] std::span<const float> squares() const { return squares_; }  // Of their sizes.
+  // In increasing order. Every other current is over twice as large as an open line's could be.
+  [[nodiscard]] std::span<const ChannelIndex> small_currents() const { return small_currents_; }
   [[nodiscard]] std::span<const BreakerReading> bits() const { return bits_; }
   // By station: the concentrator that alone vouches for its values, or 0 if none could have changed them
   // alone.
@@ -39,7 +42,7 @@ class Intake {
   void note_delivery(const Readings& readings, Selection& selection);
   void apply_or_note(const Finding& finding, Selection& selection);
   void note_paths(const Readings& readings);
-  void screen(const Readings& readings, Selection& selection) const;
+  void screen(const Readings& readings, Selection& selection);
   void settle(const Readings& readings, Selection& selection);
   void name_concentrators(const std::vector<Dispute>& disputes, const std::set<NodeId>& suspects);
   void ask_neighbours(std::vector<Dispute>& disputes, const Readings& readings, const Selection& selection);
@@ -53,6 +56,8 @@ class Intake {
   std::optional<solver::Problem> problem_;
 
   Stream<Complex> values_pu_;
+  Stream<float> squares_;
+  std::vector<ChannelIndex> small_currents_;
   std::vector<BreakerReading> bits_;
   std::vector<NodeId> sole_paths_;
   std::vector<Finding> notes_;

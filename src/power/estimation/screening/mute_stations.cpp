@@ -7,13 +7,15 @@
 
 namespace meridian::estimation {
 
-void exclude_mute_stations(const Layout& layout, std::span<const Complex> values_pu, Selection& selection) {
+void exclude_mute_stations(const Layout& layout, std::span<const Complex> values_pu,
+                           std::span<const ChannelIndex> small_currents, Selection& selection) {
   constexpr int contradicted_min = 3;
   const auto is_mute = [&](ChannelIndex channel) {
     if (!selection.in_use(channel)) return true;
-    return layout.meters[channel].is_current()
-               ? layout.idle_models[channel].score_from_nothing(values_pu[channel]) <= alarm_score
-               : std::norm(values_pu[channel]) > square(live_voltage_min_pu);
+    const double squared = std::norm(values_pu[channel]);
+    if (layout.idle_limits[channel] < 0) return squared > square(live_voltage_min_pu);  // A voltage.
+    return squared <= layout.idle_limits[channel] &&
+           layout.idle_models[channel].score_from_nothing(values_pu[channel]) <= alarm_score;
   };
   const auto should_flow = [&](ChannelIndex channel) {
     const Meter& meter = layout.meters[channel];
@@ -26,7 +28,10 @@ void exclude_mute_stations(const Layout& layout, std::span<const Complex> values
   };
   std::vector<StationIndex> mute;
   int contradicted = 0;
-  for (StationIndex station = 0; station + 1 < std::ssize(layout.first_channels); ++station) {
+  StationIndex station = -1;
+  for (const ChannelIndex small : small_currents) {
+    if (small < layout.first_channels[station + 1]) continue;
+    while (layout.first_channels[station + 1] <= small) ++station;
     const auto [first, last] = layout.channels_of(station);
     const auto channels = std::views::iota(first, last);
     if (!std::ranges::all_of(channels, is_mute) || std::ranges::none_of(channels, should_flow) ||
@@ -36,8 +41,7 @@ void exclude_mute_stations(const Layout& layout, std::span<const Complex> values
     contradicted += std::ranges::any_of(channels, is_contradicted) ? 1 : 0;
   }
   if (contradicted < contradicted_min) return;
-  for (const StationIndex station : mute)
-    selection.demote_station(station, Standing::excluded, Reason::residual);
+  for (const StationIndex one : mute) selection.demote_station(one, Standing::excluded, Reason::residual);
 }
 
 }  // namespace meridian::estimation

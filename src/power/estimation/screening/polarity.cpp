@@ -53,11 +53,11 @@ std::vector<ChannelIndex> find_unchecked_reversals(const Layout& layout, const s
                                                    const solver::Solution& solution, Team& team) {
   if (layout.usual_voltages_pu.empty()) return {};
   const auto examine = [&](ChannelIndex channel, std::vector<ChannelIndex>& found) {
-    if (!mirrors_case(layout, problem, channel)) return;
     const double squared = std::norm(problem.values_pu[channel]);
     if (4 * squared * solution.redundancies[channel] > checked_score * problem.variances[channel]) return;
+    if (solution.used[channel] == 0 || !mirrors_case(layout, problem, channel)) return;
     const Meter& meter = layout.meters[channel];
-    if (solution.used[channel] == 0 || !meter.is_current() || meter.voltage < 0) return;
+    if (!meter.is_current() || meter.voltage < 0) return;
     if (squared > alarm_score * meter.variance_fixed) found.push_back(channel);
   };
   std::vector<ChannelIndex> reversed;

@@ -51,12 +51,34 @@ double bound_from(const SignedState& signed_solution, BusIndex bus, Complex valu
   return std::max(bound_pu, std::sqrt(std::norm(value_pu - circle.centre_pu)) + circle.radius_pu);
 }
 
+// The ends of each closed branch that is in a row which has passed a test.
+void list_tested_branches(const Layout& layout, const solver::Solution& full, const Selection& selection,
+                          Sieve<grid::DisjointSets::Pair>& ends) {
+  Flags passed(layout.rows->size());
+  std::ranges::transform(std::span(full.redundancies).first(passed.size()), passed.begin(),
+                         [](double redundancy) { return redundancy >= tying_redundancy_min; });
+  selection.for_each_demoted([&](RowIndex row) { passed[row] = 0; });
+  Flags metered;
+  mark_places(layout, passed, metered);
+  Flags balanced(layout.bus_count);
+  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
+    const RowIndex row = layout.rows->zero_injection_row(bus);
+    balanced[bus] = row >= 0 ? passed[row] : 0;
+  }
+  for (BranchIndex branch = 0; branch < layout.rows->branch_count(); ++branch) {
+    const auto [from, to] = layout.rows->ends_of(branch);
+    ends.offer({from, to},
+               selection.closed(branch) && (metered[branch] | balanced[from] | balanced[to]) != 0);
+  }
+}
+
 }  // namespace
 
-BusStates::BusStates(const Analysis& analysis, double model_error, bool asks_for_ties)
+BusStates::BusStates(const Analysis& analysis, const ShownTies& ties, double model_error, bool asks_for_ties)
     : layout_(analysis.layout),
+      ties_(ties),
       spurs_(analysis.spurs),
-      witnesses_(layout_, asks_for_ties ? spurs_ : spurs_.first(0), model_error),
+      witnesses_(layout_, ties, asks_for_ties ? spurs_ : spurs_.first(0), model_error),
       taps_(analysis.taps),
       observability_(analysis.series_rows),
       sharp_(analysis.series_rows, {}, solver::Observability::WeakRows::left_out),
@@ -78,7 +100,7 @@ BusStates::BusStates(const Analysis& analysis, double model_error, bool asks_for
       std::ranges::any_of(layout.island, [&](std::int32_t i) { return sourced[i] == 0; });
 }
 
-void BusStates::mark_flagged(const Evidence& evidence, const Selection& selection) {
+void BusStates::mark_flagged(const Evidence& evidence, const Selection& selection, Team& team) {
   keeps_signed_value_.assign(layout_.bus_count, 0);
   std::vector<BusIndex> unfinished;
   bool any_flagged = false;
@@ -86,6 +108,7 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
     const Standing standing = selection.standing(row);
     if (standing != Standing::flagged && standing != Standing::disputed) return;
     any_flagged = any_flagged || standing == Standing::flagged;
+    if (standing == Standing::flagged && selection.reason(row) != Reason::checks_unfinished) return;
     for (const solver::Term& term : layout_.rows->terms(row)) {
       if (selection.reason(row) == Reason::checks_unfinished) unfinished.push_back(term.bus);
       if (standing == Standing::disputed) keeps_signed_value_[term.bus] = 1;
@@ -96,29 +119,28 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
   rests_on_flagged_.assign(layout_.bus_count, 0);
   if (!any_flagged) return;
   Flags present(layout_.rows->size());
-  for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
-    present[row] =
-        selection.standing(row) == Standing::used && evidence.problem.variances[row] != solver::absent ? 1
-                                                                                                       : 0;
-  }
+  std::ranges::transform(std::span(evidence.problem.variances).first(present.size()), present.begin(),
+                         [](double variance) { return variance != solver::absent; });
+  Flags unflagged = present;
+  selection.for_each_demoted([&](RowIndex row) { unflagged[row] = 0; });
   const Flags& open = evidence.problem.branch_open;
-  const Flags& observable = observability_.analyse(present, open);
-  std::ranges::transform(observable, rests_on_flagged_.begin(), std::logical_not{});
-  if (layout_.rows->inner_nodes().empty()) return;
-
   // So does a bus of which, without them, only a tap changer's range would be known.
-  const Flags& sharp_unflagged = sharp_unflagged_.analyse(present, open);
-  for (RowIndex row = 0; row < layout_.rows->size(); ++row)
-    present[row] = evidence.problem.variances[row] != solver::absent ? 1 : 0;
-  const Flags& sharp = sharp_.analyse(present, open);
+  const bool has_taps = !layout_.rows->inner_nodes().empty();
+  std::array<solver::FlagsView, 3> known;
+  team.run(has_taps ? 3 : 1, [&](int task) {
+    known.at(task) = task == 0   ? observability_.analyse(unflagged, open)
+                     : task == 1 ? sharp_unflagged_.analyse(unflagged, open)
+                                 : sharp_.analyse(present, open);
+  });
+  const auto [observable, sharp_unflagged, sharp] = known;
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
-    rests_on_flagged_[bus] |= sharp[bus] > sharp_unflagged[bus] ? 1 : 0;
+    rests_on_flagged_[bus] = observable[bus] == 0 || (has_taps && sharp[bus] > sharp_unflagged[bus]) ? 1 : 0;
 }
 
-void BusStates::mark_unsteady(const Evidence& evidence, const Selection& selection) {
+void BusStates::mark_unsteady(const Evidence& evidence) {
   unsteady_.assign(layout_.bus_count, 0);
   for (BusIndex bus = 0; bus < std::ssize(evidence.signed_only.circles); ++bus) {
-    if (!evidence.signed_only.circles[bus].is_steady && !is_read(layout_, selection, bus)) unsteady_[bus] = 1;
+    if (!evidence.signed_only.circles[bus].is_steady && !ties_.is_read(bus)) unsteady_[bus] = 1;
   }
 }
 
@@ -126,13 +148,14 @@ void BusStates::mark_unsteady(const Evidence& evidence, const Selection& selecti
 void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) {
   dead_.assign(layout_.bus_count, 0);
   bool switched = has_dead_buses_as_modelled_;
-  selection.for_each_switched([&](BranchIndex) { switched = true; });
+  selection.for_each_switched(
+      [&](BranchIndex branch) { switched = switched || has_opened(selection, branch); });
   if (!switched) return;
 
   grid::DisjointSets islands(layout_.bus_count);
   for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
     if (selection.branch(branch) != BranchState::open)
-      islands.join(layout_.branches[branch].from, layout_.branches[branch].to);
+      islands.join(layout_.rows->ends_of(branch).first, layout_.rows->ends_of(branch).second);
   }
   const auto shows_life = [](const auto& solution, BusIndex bus) {
     return determines(solution, bus) && std::norm(solution.voltages_pu[bus]) > square(live_voltage_min_pu);
@@ -271,25 +294,14 @@ void BusStates::mark_adrift(const Evidence& evidence, const Selection& selection
     return mark_beside_liars(evidence, selection);
   }
 
-  const auto ties = [&](RowIndex row) {
-    return row >= 0 && selection.standing(row) == Standing::used &&
-           evidence.full.redundancies[row] >= tying_redundancy_min;
-  };
-  using Ends = std::pair<BusIndex, BusIndex>;
-  std::vector<Ends> links;
-  const auto link = [&](BranchIndex branch, std::vector<Ends>& found) {
-    const auto [from, to] = layout_.rows->ends_of(branch);
-    if (selection.closed(branch) &&
-        (std::ranges::any_of(layout_.currents_on[branch], ties) ||
-         ties(layout_.rows->zero_injection_row(from)) || ties(layout_.rows->zero_injection_row(to))))
-      found.emplace_back(from, to);
-  };
+  Sieve<grid::DisjointSets::Pair> tested;
   team.run(4, [&](int task) {
     if (task == 0) mark_beside_liars(evidence, selection);
     if (task == 1) mark_near_crowds(evidence, selection);
     if (task == 2) find_seen_only_by_liars(selection);
-    if (task == 3) gather(team, layout_.rows->branch_count(), 1024, links, link);
+    if (task == 3) list_tested_branches(layout_, evidence.full, selection, tested);
   });
+  const auto links = tested.kept();
   for (auto& [from, to] : links) to = (beside_liars_[from] | beside_liars_[to]) == 0 ? to : from;
   grid::DisjointSets pockets(layout_.bus_count, links);
   Flags tied(layout_.bus_count);
@@ -399,13 +411,13 @@ std::vector<BusState> BusStates::assess(const Evidence& evidence, bool test, Sel
       examine_unanchored(evidence.problem, evidence.full, selection, team);
     }
     if (task == 0) mark_adrift(evidence, selection, team);
-    if (task == 2) mark_flagged(evidence, selection);
-    if (task == 2) mark_unsteady(evidence, selection);
+    if (task == 2) mark_flagged(evidence, selection, team);
+    if (task == 2) mark_unsteady(evidence);
     if (task == 3) mark_dead(evidence, selection);
   });
   if (test && witnesses_.flag_contradicted(selection)) {
     team.run(2, [&](int task) {
-      task == 0 ? mark_adrift(evidence, selection, team) : mark_flagged(evidence, selection);
+      task == 0 ? mark_adrift(evidence, selection, team) : mark_flagged(evidence, selection, team);
     });
   }
 
@@ -458,10 +470,11 @@ void BusStates::widen_untied(const solver::Problem& problem, const solver::Solut
     for (BusIndex bus = begin; bus < end; ++bus) {
       BusState& state = states[bus];
       if (std::isnan(state.loose_bound_pu)) continue;
-      const bool is_untied = contests_untied_
-                                 ? !is_shown_connected(layout_, selection, problem, full, bus)
-                                 : state.status != BusStatus::checked &&
-                                       tie_of(layout_, spurs_, selection, problem, full, bus) == Tie::none;
+      const bool is_untied =
+          contests_untied_
+              ? !ties_.is_connected(bus) && !is_shown_connected(layout_, selection, problem, full, bus)
+              : state.status != BusStatus::checked &&
+                    tie_of(layout_, spurs_, selection, problem, full, bus) == Tie::none;
       if (!is_untied && unsteady_[bus] == 0) continue;
       if (is_untied && contests_untied_) state.status = BusStatus::contested;
       const double furthest_pu = size_of(state.voltage_pu) +

@@ -22,7 +22,8 @@ class BusStates {
     std::span<const BusIndex> absurd;       // Named for their injections.
   };
 
-  BusStates(const Analysis& analysis, double model_error, bool asks_for_ties);
+  // The caller keeps `ties` up to date.
+  BusStates(const Analysis& analysis, const ShownTies& ties, double model_error, bool asks_for_ties);
 
   // With `test`, stations whose buses contradict their witnesses are flagged in `selection`.
   std::vector<BusState> assess(const Evidence& evidence, bool test, Selection& selection, Team& team);
@@ -38,8 +39,8 @@ class BusStates {
  private:
   void examine_unanchored(const solver::Problem& problem, const solver::Solution& full,
                           const Selection& selection, Team& team);
-  void mark_flagged(const Evidence& evidence, const Selection& selection);
-  void mark_unsteady(const Evidence& evidence, const Selection& selection);
+  void mark_flagged(const Evidence& evidence, const Selection& selection, Team& team);
+  void mark_unsteady(const Evidence& evidence);
   void mark_dead(const Evidence& evidence, const Selection& selection);
   void mark_adrift(const Evidence& evidence, const Selection& selection, Team& team);
   void mark_beside_liars(const Evidence& evidence, const Selection& selection);
@@ -56,6 +57,7 @@ class BusStates {
   [[nodiscard]] BusState bounded_state(const Evidence& evidence, BusIndex bus) const;
 
   const Layout& layout_;
+  const ShownTies& ties_;
   std::span<const std::int32_t> spurs_;
   Witnesses witnesses_;
   const Taps& taps_;

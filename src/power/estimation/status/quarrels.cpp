@@ -44,37 +44,22 @@ double miss_of(const Layout& layout, std::span<const Complex> voltages_pu, const
 // How far off the bus is if what it seems to draw beyond its limits goes into a short circuit on a line
 // there.
 double shift_by_excess(const Layout& layout, const InjectionModel& injections, const Solved& solved,
-                       const Selection& selection, double model_error, BusIndex bus) {
-  const std::span<const Complex> voltages_pu = solved.solution.voltages_pu;
+                       const Selection& selection, double model_error, BusIndex bus, Complex injection_pu) {
   const InjectionModel::Bus& limits = injections.buses[bus];
   if (!limits.is_balanced) return 0;
-  Complex current = layout.model->network.buses[bus].shunt_pu * voltages_pu[bus];
   double impedance_squared = 0;
   for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
     if (!selection.closed(end.branch)) continue;
     const EndModel& here = layout.end_model(end.branch, end.end);
-    current += here.current_at(voltages_pu);
     if (!layout.branches[end.branch].transformer)
       impedance_squared = std::max(impedance_squared, std::norm(here.per_current));
   }
-  const Complex injection_pu = direction_of(voltages_pu[bus]) * std::conj(current);
   const double excess_pu = size_of(injection_pu - limits.range.nearest_to(injection_pu));
   if (!(excess_pu > quarrel_excess_min_pu)) return 0;
   const Balance balance = balance_at(layout, solved, selection, model_error, bus);
   return balance.is_whole && excess_pu > balance.sum.allowance_pu.real()
              ? std::min(excess_pu * std::sqrt(impedance_squared), weak_shift_max_pu)
              : 0;
-}
-
-// The closed branches whose meters read as they would if they were open, in increasing order.
-std::vector<BranchIndex> idle_branches(const Layout& layout, const Selection& selection,
-                                       std::span<const Complex> values_pu) {
-  std::vector<BranchIndex> idle;
-  for (BranchIndex branch = 0; branch < std::ssize(layout.branches); ++branch) {
-    if (selection.closed(branch) && may_be_open(flow_on(layout, selection, values_pu, branch)))
-      idle.push_back(branch);
-  }
-  return idle;
 }
 
 // The solve holds an idle branch's ends together. If it is really open, they are wrong by a gap that may
@@ -107,17 +92,20 @@ void find_gaps_across(const Layout& layout, const Solved& solved, std::span<cons
 }  // namespace
 
 void widen_beside_quarrels(const Layout& layout, const InjectionModel& injections, const Solved& solved,
+                           const BusInjections& solved_injections, const ShownTies& ties,
                            const Selection& selection, std::span<const Complex> delivered_pu,
                            double model_error, std::span<BusState> states) {
-  const std::vector<BranchIndex> idle = layout.revision >= Revision::v0_4
-                                            ? idle_branches(layout, selection, delivered_pu)
-                                            : std::vector<BranchIndex>{};
+  const auto idle =
+      ties.idle_branches().first(layout.revision >= Revision::v0_4 ? ties.idle_branches().size() : 0);
+  constexpr double well_seen = solver::absent;  // In place of a shift, so that none is greater.
   std::vector<double> shifts_pu(layout.bus_count);
   std::vector<std::pair<BusIndex, double>> ring;
   const auto reach = [&](BusIndex bus, double shift_pu) {
-    if (!(shift_pu > shifts_pu[bus]) || solved.solution.variances[bus] == solver::absent ||
-        is_seen_by_two_stations(layout, selection, idle, bus))
+    if (!(shift_pu > shifts_pu[bus]) || solved.solution.variances[bus] == solver::absent) return;
+    if (shifts_pu[bus] == 0 && is_seen_by_two_stations(layout, selection, idle, bus)) {
+      shifts_pu[bus] = well_seen;
       return;
+    }
     shifts_pu[bus] = shift_pu;
     ring.emplace_back(bus, shift_pu);
   };
@@ -132,8 +120,10 @@ void widen_beside_quarrels(const Layout& layout, const InjectionModel& injection
       miss_pu = std::min(miss_pu, weak_shift_max_pu);
     for (const BusIndex bus : {meter.bus, meter.seen_bus}) reach(bus, miss_pu);
   });
-  for (BusIndex bus = 0; bus < layout.bus_count; ++bus)
-    reach(bus, shift_by_excess(layout, injections, solved, selection, model_error, bus));
+  static_assert(BusInjections::listed_excess_pu < quarrel_excess_min_pu);
+  for (const BusIndex bus : solved_injections.in_excess())
+    reach(bus, shift_by_excess(layout, injections, solved, selection, model_error, bus,
+                               solved_injections[bus].injection_pu));
   find_gaps_across(layout, solved, idle, reach);
   for (int hop = 0; hop < reach_hops; ++hop) {
     for (const auto& [bus, shift_pu] : std::exchange(ring, {})) {
@@ -142,6 +132,7 @@ void widen_beside_quarrels(const Layout& layout, const InjectionModel& injection
   }
 
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
+    if (shifts_pu[bus] == 0 || shifts_pu[bus] == well_seen) continue;
     BusState& state = states[bus];
     const double sigma_pu = std::min(shifts_pu[bus] / alarm_sigmas, observable_sigma_max_pu);
     if ((state.status != BusStatus::checked && state.status != BusStatus::unchecked) ||

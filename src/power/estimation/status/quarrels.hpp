@@ -1,5 +1,7 @@
 #pragma once
 
+#include "estimation/facts/bus_injections.hpp"
+#include "estimation/facts/shown_ties.hpp"
 #include "estimation/injections/balance.hpp"
 #include "estimation/injections/injection_model.hpp"
 
@@ -11,6 +13,7 @@ namespace meridian::estimation {
 // beside it, and it isn't `checked`. This goes by the readings and the selection alone, so that it can be
 // replayed.
 void widen_beside_quarrels(const Layout& layout, const InjectionModel& injections, const Solved& solved,
+                           const BusInjections& solved_injections, const ShownTies& ties,
                            const Selection& selection, std::span<const Complex> delivered_pu,
                            double model_error, std::span<BusState> states);
 

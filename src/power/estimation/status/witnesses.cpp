@@ -168,8 +168,10 @@ class Witnesses::Hearing {
   std::span<const Summand> last_sum_;
 };
 
-Witnesses::Witnesses(const Layout& layout, std::span<const std::int32_t> spurs, double model_error)
+Witnesses::Witnesses(const Layout& layout, const ShownTies& ties, std::span<const std::int32_t> spurs,
+                     double model_error)
     : layout_(layout),
+      ties_(ties),
       spurs_(spurs),
       speakers_(layout.rows->size_with_weak_rows(), the_model),
       views_(layout.channel_count),
@@ -265,14 +267,12 @@ void Witnesses::grade_fleet(const solver::Problem& problem, const solver::Soluti
   });
 }
 
-[[gnu::always_inline]] inline void Witnesses::prefetch_for(BusIndex bus, const solver::Problem& problem,
+[[gnu::always_inline]] inline void Witnesses::prefetch_for(BusIndex bus,
                                                            const solver::Solution& solution) const {
   solver::prefetch(&solution.voltages_pu[bus]);
   solver::prefetch(&solution.variances[bus]);
   for (std::int32_t at = first_viewer_[bus]; at < first_viewer_[bus + 1]; ++at) {
     solver::prefetch(&views_[viewers_[at].channel]);
-    solver::prefetch(&problem.values_pu[viewers_[at].channel]);
-    solver::prefetch(&layout_.idle_limits[viewers_[at].channel]);
   }
 }
 
@@ -290,7 +290,7 @@ void Witnesses::examine(const solver::Problem& problem, const solver::Solution& 
   team.run_ranges(due_count, std::clamp(due_count / 64, 8, 256), [&](int begin, int end) {
     const auto buses = std::span(due_).subspan(begin, end - begin);
     // Other cores wrote these, so they are all fetched at once.
-    for (const BusIndex bus : buses) prefetch_for(bus, problem, solution);
+    for (const BusIndex bus : buses) prefetch_for(bus, solution);
     Hearing hearing(*this, problem, solution, false);
     Hearing sharp_hearing(*this, problem, solution, true);
     for (const BusIndex bus : buses) {
@@ -300,7 +300,7 @@ void Witnesses::examine(const solver::Problem& problem, const solver::Solution& 
         const Outcome sharp = sharp_hearing.examine(bus);
         if (sharp == Outcome::contradicted || grade_ == Fleet::Grade::good) outcome = sharp;
       }
-      const bool guessed = outcome == Outcome::checked && !spurs_.empty() &&
+      const bool guessed = outcome == Outcome::checked && !spurs_.empty() && !ties_.is_sound(bus) &&
                            tie_of(layout_, spurs_, selection, problem, solution, bus) != Tie::sound;
       outcomes_[bus] = guessed ? Outcome::unchecked : outcome;
     }

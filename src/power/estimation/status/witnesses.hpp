@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/identity.hpp"
+#include "estimation/facts/shown_ties.hpp"
 #include "estimation/full/fleet.hpp"
 #include "estimation/selection.hpp"
 #include "estimation/status/witness_search.hpp"
@@ -18,7 +19,8 @@ namespace meridian::estimation {
 class Witnesses {
  public:
   // `spurs` are spur_widths(). With none it asks for no tie to the grid, like release 0.2.
-  Witnesses(const Layout& layout, std::span<const std::int32_t> spurs, double model_error);
+  Witnesses(const Layout& layout, const ShownTies& ties, std::span<const std::int32_t> spurs,
+            double model_error);
 
   // Begins anew, with no bus examined.
   void summon(const solver::Problem& problem, const Selection& selection,
@@ -40,11 +42,12 @@ class Witnesses {
     StationIndex station;
   };
 
-  void prefetch_for(BusIndex bus, const solver::Problem& problem, const solver::Solution& solution) const;
+  void prefetch_for(BusIndex bus, const solver::Solution& solution) const;
   void grade_fleet(const solver::Problem& problem, const solver::Solution& solution, Team& team);
   void prepare_sums(double model_error);
 
   const Layout& layout_;
+  const ShownTies& ties_;
   std::span<const std::int32_t> spurs_;
   Stream<Viewer> viewers_;                // As in Layout::viewers_of.
   Stream<std::int32_t> first_viewer_{0};  // By bus.

@@ -12,8 +12,8 @@ namespace {
 // Protection clears any short circuit sooner. A step that lasts is a load's or a generator's.
 constexpr Duration fault_length_max = 2s;
 // The usual injection follows a swing, but not the few frames over which a meter's filter spreads a fault.
-constexpr double draw_memory_s = 0.06;
-constexpr double draw_unrest_memory_s = 0.5;
+constexpr float draw_memory_s = 0.06F;
+constexpr float draw_unrest_memory_s = 0.5;
 constexpr double sagged_share = 0.9;  // Of the case's voltage, or of 1 pu if that is less.
 constexpr int exposed_hops = 4;
 constexpr grid::InjectionRange anything{{-solver::absent, -solver::absent}, {solver::absent, solver::absent}};
@@ -31,32 +31,16 @@ bool is_within(const Balance::Part& part, const grid::InjectionRange& usual, dou
 }  // namespace
 
 FaultDraws::FaultDraws(const Layout& layout, const InjectionModel& injections,
-                       std::span<const std::int32_t> spurs, double model_error, Team& team)
+                       const BusInjections& solved_injections, std::span<const std::int32_t> spurs,
+                       double model_error, Team& team)
     : layout_(layout),
       injections_(injections),
+      solved_injections_(solved_injections),
       spurs_(spurs),
       model_error_(model_error),
       team_(team),
       memories_(layout.bus_count),
       seen_(layout.bus_count) {}
-
-FaultDraws::Injection FaultDraws::injection_at(BusIndex bus, const Solved& solved,
-                                               const Selection& selection) const {
-  const std::span<const Complex> voltages_pu = solved.solution.voltages_pu;
-  const std::int32_t rank = injections_.ranks[bus];
-  const InjectionModel::Node& node = injections_.nodes[rank];
-  Complex current = node.shunt_pu * voltages_pu[bus];
-  std::int64_t gaps = 0;
-  for (auto at = rank == 0 ? 0 : injections_.nodes[rank - 1].last_leg; at < node.last_leg; ++at) {
-    const InjectionModel::Leg& leg = injections_.legs[at];
-    if (has_unknown_flow(solved.solution, selection, leg.branch, leg.far_bus)) {
-      gaps = (31 * gaps + leg.branch) % 1'000'000'007 + 1;
-    } else if (selection.closed(leg.branch)) {
-      current += leg.own * voltages_pu[leg.node] + leg.mutual * voltages_pu[leg.far_node];
-    }
-  }
-  return {direction_of(voltages_pu[bus]) * std::conj(current), gaps};
-}
 
 grid::InjectionRange FaultDraws::limits_of(BusIndex bus, const Solved& solved,
                                            const Selection& selection) const {
@@ -83,24 +67,24 @@ grid::InjectionRange FaultDraws::limits_of(BusIndex bus, const Solved& solved,
                  {unknown_pu, unknown_pu});
 }
 
-FaultDraws::Memory FaultDraws::recall(BusIndex bus, std::int64_t gaps) const {
+FaultDraws::Memory FaultDraws::recall(BusIndex bus, std::uint32_t gaps) const {
   const Memory& memory = memories_[bus];
   if (memory.seen < time_ - fault_length_max || memory.seen > time_ + fault_length_max)
     return {.gaps = gaps, .seen = time_};
   return memory.gaps == gaps ? memory
-                             : Memory{.gaps = gaps, .seen = memory.seen, .stepped_s = memory.stepped_s};
+                             : Memory{.gaps = gaps, .stepped_s = memory.stepped_s, .seen = memory.seen};
 }
 
 grid::InjectionRange FaultDraws::usual_of(BusIndex bus, const Memory& memory, const Solved& solved,
                                           const Selection& selection) const {
-  return memory.usual_pu ? widened({*memory.usual_pu, *memory.usual_pu}, {memory.error_pu, memory.error_pu})
-                         : limits_of(bus, solved, selection);
+  return memory.has_usual() ? widened({memory.usual_pu, memory.usual_pu}, {memory.error_pu, memory.error_pu})
+                            : limits_of(bus, solved, selection);
 }
 
 // Branches with no meter that have tripped leave the buses at both their ends as they were.
 bool FaultDraws::is_put_down_to_trips(BusIndex bus, const Solved& solved, const Selection& selection) const {
   const auto fits_at = [&](BusIndex at) {
-    const Memory memory = recall(at, injection_at(at, solved, selection).gaps);
+    const Memory memory = recall(at, solved_injections_[at].gaps);
     const grid::InjectionRange usual = usual_of(at, memory, solved, selection);
     return balance_at(layout_, solved, selection, model_error_, at)
         .fits_after_trips([&](const Balance::Part& rest) { return is_within(rest, usual, small_flow_pu); });
@@ -114,31 +98,37 @@ bool FaultDraws::is_put_down_to_trips(BusIndex bus, const Solved& solved, const 
 }
 
 bool FaultDraws::has_stepped(BusIndex bus, const Solved& solved, const Selection& selection) {
+  solver::fetch_ahead(&memories_[bus], 1);
+  solver::fetch_ahead(&seen_[bus], 1);
   if (solved.solution.variances[bus] == solver::absent) {
     // It keeps its memory while it has no value, as its line may be closed onto the fault again.
     seen_[bus] = recall(bus, memories_[bus].gaps);
     seen_[bus].seen = time_;
     return false;
   }
-  const Injection now = injection_at(bus, solved, selection);
+  const BusInjections::Entry& now = solved_injections_[bus];
   Memory& memory = seen_[bus] = recall(bus, now.gaps);
-  const double gap_s = std::max(0.0, to_seconds(time_ - std::exchange(memory.seen, time_)));
+  const float gap_s =
+      std::max(0.0F, static_cast<float>(to_seconds(time_ - std::exchange(memory.seen, time_))));
   const double step_min_pu = fault_current_min_pu + 2 * memory.unrest_pu;
-  if (memory.usual_pu && std::norm(now.known_pu - *memory.usual_pu) <= square(step_min_pu)) {
-    const Complex miss_pu = now.known_pu - *memory.usual_pu;
-    const double share = std::min(gap_s / draw_memory_s, 1.0);
-    *memory.usual_pu += share * miss_pu;
-    memory.error_pu *= 1 - share;
-    memory.unrest_pu += std::min(gap_s / draw_unrest_memory_s, 1.0) * (size_of(miss_pu) - memory.unrest_pu);
+  if (const std::complex<float> miss_pu = now.injection_pu - memory.usual_pu;
+      std::norm(miss_pu) <= square(step_min_pu)) {
+    const float share = std::min(gap_s / draw_memory_s, 1.0F);
+    memory.usual_pu += share * miss_pu;
+    // It would otherwise shrink into the subnormal numbers, which are slow.
+    memory.error_pu = std::max(memory.error_pu * (1 - share), 1e-9F);
+    memory.unrest_pu +=
+        std::min(gap_s / draw_unrest_memory_s, 1.0F) * (std::sqrt(std::norm(miss_pu)) - memory.unrest_pu);
     memory.stepped_s = 0;
     return false;
   }
   const Balance::Part sum = balance_at(layout_, solved, selection, model_error_, bus).sum;
   const bool fits = is_within(sum, usual_of(bus, memory, solved, selection), step_min_pu);
   memory.stepped_s += gap_s;
-  if (from_seconds(memory.stepped_s) <= fault_length_max + 1ms && (memory.usual_pu || !fits))
+  if (from_seconds(memory.stepped_s) <= fault_length_max + 1ms && (memory.has_usual() || !fits))
     return !fits && !is_put_down_to_trips(bus, solved, selection);
-  memory = {now.known_pu, sum.allowance_pu.real(), memory.unrest_pu, now.gaps, time_};
+  memory = {
+      now.injection_pu, static_cast<float>(sum.allowance_pu.real()), memory.unrest_pu, now.gaps, 0, time_};
   return false;
 }
 

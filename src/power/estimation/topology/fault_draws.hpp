@@ -2,6 +2,7 @@
 
 #include "base/team.hpp"
 #include "base/time.hpp"
+#include "estimation/facts/bus_injections.hpp"
 #include "estimation/injections/balance.hpp"
 #include "estimation/injections/injection_model.hpp"
 
@@ -14,9 +15,9 @@ namespace meridian::estimation {
 // its limits, and looks for a step of a fault's size.
 class FaultDraws {
  public:
-  // `spurs` are spur_widths().
-  FaultDraws(const Layout& layout, const InjectionModel& injections, std::span<const std::int32_t> spurs,
-             double model_error, Team& team);
+  // `spurs` are spur_widths(). The caller keeps `solved_injections` up to date.
+  FaultDraws(const Layout& layout, const InjectionModel& injections, const BusInjections& solved_injections,
+             std::span<const std::int32_t> spurs, double model_error, Team& team);
 
   // The lines near such a step on which a bus's value hangs. Without `limits_fit`, the case's loads are
   // nothing like today's.
@@ -28,23 +29,20 @@ class FaultDraws {
   void remember(Instant time);
 
  private:
-  struct Injection {
-    Complex known_pu;
-    std::int64_t gaps = 0;  // Tells apart the sets of branches whose flows aren't known. 0 if there are none.
-  };
   struct Memory {
-    std::optional<Complex> usual_pu;  // Until the bus has been seen steady, its limits stand in.
-    double error_pu = 0;              // Of that.
-    double unrest_pu = 0;             // How far it has lately been from that on average, as in a swing.
-    std::int64_t gaps = 0;
+    std::complex<float> usual_pu{NAN, NAN};  // Until the bus has been seen steady, its limits stand in.
+    float error_pu = 0;                      // Of that.
+    float unrest_pu = 0;  // How far it has lately been from that on average, as in a swing.
+    std::uint32_t gaps = 0;
+    float stepped_s = 0;  // For how long it has been seen away from the usual.
     Instant seen = Instant::min();
-    double stepped_s = 0;  // For how long it has been seen away from the usual.
+
+    [[nodiscard]] bool has_usual() const { return !std::isnan(usual_pu.real()); }
   };
 
-  [[nodiscard]] Injection injection_at(BusIndex bus, const Solved& solved, const Selection& selection) const;
   [[nodiscard]] grid::InjectionRange limits_of(BusIndex bus, const Solved& solved,
                                                const Selection& selection) const;
-  [[nodiscard]] Memory recall(BusIndex bus, std::int64_t gaps) const;
+  [[nodiscard]] Memory recall(BusIndex bus, std::uint32_t gaps) const;
   [[nodiscard]] grid::InjectionRange usual_of(BusIndex bus, const Memory& memory, const Solved& solved,
                                               const Selection& selection) const;
   [[nodiscard]] bool is_put_down_to_trips(BusIndex bus, const Solved& solved,
@@ -55,11 +53,12 @@ class FaultDraws {
 
   const Layout& layout_;
   const InjectionModel& injections_;
+  const BusInjections& solved_injections_;
   std::span<const std::int32_t> spurs_;
   double model_error_;
   Team& team_;
-  std::vector<Memory> memories_;  // By bus.
-  std::vector<Memory> seen_;      // What the last `find` would make of those.
+  Stream<Memory> memories_;  // By bus.
+  Stream<Memory> seen_;      // What the last `find` would make of those.
   bool limits_fit_ = true;
   Instant time_ = Instant::min();
 };

@@ -3,37 +3,14 @@
 #include <algorithm>
 
 #include "estimation/full/error_sizes.hpp"
-#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 #include "estimation/status/ties.hpp"
 #include "estimation/topology/branch_states.hpp"
 
 namespace meridian::estimation {
-namespace {
 
-constexpr double flow_memory_s = 0.3;
-constexpr float recent_s = 0.06F;
-constexpr float unrest_memory_s = 0.5;
-// A meter's filter spreads a trip over this long. A swing takes longer to bring a steady flow to nothing.
-constexpr float fall_max_s = 0.1F;
-constexpr double fall_seen_min_pu = 0.03;  // Noise doesn't take such a flow anywhere near nothing.
-constexpr float falling_share_squared = 0.8;
-// Every replica that works has a turn in this time, at any rate.
-constexpr float turn_max_s = 6;
-constexpr float surge_max_s = 1;  // A flow that lasts no longer may be a short circuit's.
-
-// A flow that swings through zero is small just before, and still falling. A short circuit may lower one too,
-// or raise its average, but in one step.
-bool is_fading(float squared, float last_squared, float usual_squared) {
-  constexpr float steady_share_squared = 0.5;
-  return squared <= square(small_flow_pu) && squared <= steady_share_squared * last_squared &&
-         last_squared <= falling_share_squared * usual_squared;
-}
-
-}  // namespace
-
-LostFlows::LostFlows(const Layout& layout, std::span<const std::int32_t> spurs, Team& team)
-    : layout_(layout), team_(team), flows_(layout.channel_count) {
+LostFlows::LostFlows(const Layout& layout, std::span<const std::int32_t> spurs)
+    : layout_(layout), flows_(layout.channel_count) {
   for (ChannelIndex channel = 0; channel < layout.channel_count; ++channel) {
     const Meter& meter = layout.meters[channel];
     if (meter.is_current() && spurs[2 * meter.branch + static_cast<int>(meter.end)] == 1)
@@ -43,11 +20,10 @@ LostFlows::LostFlows(const Layout& layout, std::span<const std::int32_t> spurs, 
     const bool flows = clearly_flows(layout, channel, current, layout.usual_voltages_pu[meter.bus]);
     const bool in_service = layout.rows->out_of_service()[meter.branch] == 0;
     const bool slight = std::norm(current) <= square(small_flow_pu);
-    flows_[channel] = {.usual_squared = static_cast<float>(std::norm(current)),
-                       .last_squared = static_cast<float>(std::norm(current)),
-                       .carried = in_service && flows && !slight,
-                       .usually_idle = in_service && !flows,
-                       .slight = slight};
+    flows_.begin_with(channel, static_cast<float>(std::norm(current)),
+                      (in_service && flows && !slight ? FlowMemories::carried : 0) |
+                          (in_service && !flows ? FlowMemories::usually_idle : 0) |
+                          (slight ? FlowMemories::slight : 0));
   }
 }
 
@@ -58,14 +34,16 @@ bool LostFlows::is_stepping(ChannelIndex channel, std::span<const Complex> value
                             const Selection& delivered) const {
   constexpr double fallen_share = 0.55;
   constexpr double risen_share = 1.5;
-  const Memory& flow = flows_[channel];
-  const ChannelIndex voltage = layout_.meters[channel].voltage;
-  if (!flow.watched || voltage < 0 || !delivered.in_use(channel) || !delivered.in_use(voltage)) return false;
+  const FlowMemories::Memory flow = flows_[channel];
+  if (!flow.is(FlowMemories::watched) || !delivered.in_use(channel)) return false;
   const double squared = std::norm(values_pu[channel]);
   const double swing_pu = 2 * flow.unrest_pu;
-  if (std::sqrt(squared) > risen_share * flow.recent_pu + small_flow_pu + swing_pu) return true;
-  return flow.carried && squared < falling_share_squared * flow.last_squared &&
-         flow.usual_squared > square(fall_seen_min_pu) &&
+  const bool has_risen = std::sqrt(squared) > risen_share * flow.recent_pu + small_flow_pu + swing_pu;
+  if (!has_risen && squared >= falling_share_squared * flow.last_squared) return false;
+  const ChannelIndex voltage = layout_.meters[channel].voltage;
+  if (voltage < 0 || !delivered.in_use(voltage)) return false;
+  if (has_risen) return true;
+  return flow.is(FlowMemories::carried) && flow.usual_squared > square(fall_seen_min_pu) &&
          std::sqrt(squared) + swing_pu <
              fallen_share * flow.recent_pu * std::min(1.0, size_of(values_pu[voltage])) &&
          flow_at(layout_, delivered, values_pu, channel) == Flow::flowing;
@@ -99,15 +77,16 @@ bool LostFlows::is_at_dead_bus(ChannelIndex channel, std::span<const Complex> va
                               });
 }
 
-void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
+void LostFlows::find(Instant time, const Intake& intake, const Selection& delivered,
                      std::span<const BranchIndex> opened) {
+  const std::span<const Complex> values_pu = intake.values_pu();
   const auto reads_open = [&](BranchIndex branch) {
     return flow_on(layout_, delivered, values_pu, branch) == Flow::like_open;
   };
   const bool follows_on = time > last_ && time - from_seconds(flow_memory_s) < last_;
   const auto was_watched = [&](BranchIndex branch) {
     return follows_on && std::ranges::any_of(layout_.currents_on[branch], [&](ChannelIndex channel) {
-             return flows_[channel].watched && delivered.in_use(channel);
+             return flows_[channel].is(FlowMemories::watched) && delivered.in_use(channel);
            });
   };
   stepping_.clear();
@@ -115,12 +94,10 @@ void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Sel
     return follows_on && is_stepping(channel, values_pu, delivered);
   });
   std::vector<ChannelIndex> idle;
-  gather(
-      team_, layout_.channel_count, 2048, idle, [&](ChannelIndex channel, std::vector<ChannelIndex>& found) {
-        if ((flows_[channel].carried || is_at_dead_bus(channel, values_pu, delivered)) &&
-            delivered.in_use(channel) && flow_at(layout_, delivered, values_pu, channel) == Flow::like_open)
-          found.push_back(channel);
-      });
+  std::ranges::copy_if(intake.small_currents(), std::back_inserter(idle), [&](ChannelIndex channel) {
+    return delivered.in_use(channel) && flow_at(layout_, delivered, values_pu, channel) == Flow::like_open &&
+           (flows_[channel].is(FlowMemories::carried) || is_at_dead_bus(channel, values_pu, delivered));
+  });
   std::set<BranchIndex> lost;
   std::set<BranchIndex> surely_lost;
   std::set<BranchIndex> fallen(opened.begin(), opened.end());
@@ -130,11 +107,12 @@ void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Sel
     const BranchIndex branch = layout_.meters[channel].branch;
     if (!reads_open(branch)) continue;
     lost.insert(branch);
-    if (flows_[channel].lost ? flows_[channel].fell : flows_[channel].unread_s + gap_s <= turn_max_s)
+    if (flows_[channel].is(FlowMemories::lost) ? flows_[channel].is(FlowMemories::fell)
+                                               : flows_[channel].unread_s + gap_s <= turn_max_s)
       fallen.insert(branch);
-    if (!flows_[channel].lost && is_incidental(channel, values_pu, delivered)) {
+    if (!flows_[channel].is(FlowMemories::lost) && is_incidental(channel, values_pu, delivered)) {
       incidental_.push_back(channel);
-    } else if (!flows_[channel].slight) {
+    } else if (!flows_[channel].is(FlowMemories::slight)) {
       surely_lost.insert(branch);
     }
   }
@@ -152,62 +130,34 @@ void LostFlows::find(Instant time, std::span<const Complex> values_pu, const Sel
   std::ranges::set_difference(lost, surely_lost, std::back_inserter(slight_));
 }
 
-void LostFlows::remember(Instant time, std::span<const Complex> values_pu, const Selection& delivered) {
-  const double gap_s = last_ == Instant::min() ? flow_memory_s : to_seconds(time - last_);
-  last_ = time;
-  for (const ChannelIndex channel : incidental_) flows_[channel].slight = true;
-  team_.run_ranges(layout_.channel_count, 2048, [&](ChannelIndex begin, ChannelIndex end) {
-    follow(values_pu, delivered, static_cast<float>(gap_s), begin, end);
-  });
+FlowMemories::Seen LostFlows::classify(ChannelIndex small, std::span<const Complex> values_pu,
+                                       const Selection& delivered) const {
+  using enum FlowMemories::Seen;
+  const Flow seen =
+      delivered.in_use(small) ? flow_at(layout_, delivered, values_pu, small) : Flow::unmeasured;
+  if (seen != Flow::flowing && seen != Flow::like_open) return unread;
+  const BranchIndex branch = layout_.places[small];
+  if (seen == Flow::like_open && flow_on(layout_, delivered, values_pu, branch) == Flow::like_open)
+    return flows_[small].is(FlowMemories::carried) || std::ranges::binary_search(hearsay_, branch) ? cut
+                                                                                                   : idle;
+  const ChannelIndex voltage = layout_.idle_models[small].voltage;
+  return voltage >= 0 && delivered.in_use(voltage) &&
+                 clearly_flows(layout_, small, values_pu[small], values_pu[voltage])
+             ? flowing
+             : faint;
 }
 
-void LostFlows::follow(std::span<const Complex> values_pu, const Selection& delivered, float gap_s,
-                       ChannelIndex begin, ChannelIndex end) {
-  const float share = std::min(gap_s / static_cast<float>(flow_memory_s), 1.0F);
-  for (ChannelIndex channel = begin; channel < end; ++channel) {
-    Memory& flow = flows_[channel];
-    const Flow seen =
-        delivered.in_use(channel) ? flow_at(layout_, delivered, values_pu, channel) : Flow::unmeasured;
-    const bool is_read = seen == Flow::flowing || seen == Flow::like_open;
-    if ((!is_read || share == 1) && !(flow.lost && flow.carried)) {
-      flow.slight = flow.usual_squared <= square(small_flow_pu);
-      flow.watched = false;
-    }
-    flow.unread_s += gap_s;
-    if (!is_read) continue;
-    if (!flow.lost) flow.fell = flow.unread_s <= turn_max_s;
-    flow.unread_s = 0;
-    const auto squared = static_cast<float>(std::norm(values_pu[channel]));
-    bool flows = true;
-    flow.lost = false;
-    if (squared <= 4 * layout_.idle_limits[channel]) {
-      const BranchIndex branch = layout_.meters[channel].branch;
-      flow.lost =
-          seen == Flow::like_open && flow_on(layout_, delivered, values_pu, branch) == Flow::like_open;
-      if (flow.lost && (flow.carried || std::ranges::binary_search(hearsay_, branch))) continue;
-      const ChannelIndex voltage = layout_.idle_models[channel].voltage;
-      flows = !flow.lost && voltage >= 0 && delivered.in_use(voltage) &&
-              clearly_flows(layout_, channel, values_pu[channel], values_pu[voltage]);
-    }
-    const float miss_pu = std::sqrt(squared) - flow.recent_pu;
-    flow.recent_pu += (flow.watched ? std::min(gap_s / recent_s, 1.0F) : 1) * miss_pu;
-    flow.unrest_pu =
-        flow.watched ? std::lerp(flow.unrest_pu, std::abs(miss_pu), std::min(gap_s / unrest_memory_s, 1.0F))
-                     : 0;
-    flow.watched = true;
-    flow.busy_s = flow.lost ? 0 : flow.busy_s + gap_s;
-    flow.slight = flow.usually_idle && flow.busy_s < surge_max_s;
-    const bool keeps_its_size =
-        2 * squared >= flow.usual_squared || std::abs(squared - flow.last_squared) < squared / 10;
-    flow.unsteady_s = keeps_its_size ? 0 : flow.unsteady_s + gap_s;
-    const bool may_be_tripping = flow.carried && !keeps_its_size && flow.unsteady_s <= fall_max_s &&
-                                 flow.usual_squared > square(fall_seen_min_pu);
-    flow.usual_squared += share * (squared - flow.usual_squared);
-    const bool is_telling = !flow.usually_idle || flow.usual_squared > square(small_flow_pu);
-    flow.carried = may_be_tripping ||
-                   (flows && is_telling && !is_fading(squared, flow.last_squared, flow.usual_squared));
-    flow.last_squared = squared;
-  }
+void LostFlows::remember(Instant time, const Intake& intake, const Selection& delivered) {
+  const double gap_s = last_ == Instant::min() ? flow_memory_s : to_seconds(time - last_);
+  last_ = time;
+  for (const ChannelIndex channel : incidental_) flows_.add(channel, FlowMemories::slight);
+  std::vector seen(layout_.channel_count, FlowMemories::Seen::flowing);
+  delivered.for_each_demoted([&](RowIndex row) {
+    if (layout_.is_channel(row) && !delivered.in_use(row)) seen[row] = FlowMemories::Seen::unread;
+  });
+  for (const ChannelIndex small : intake.small_currents())
+    seen[small] = classify(small, intake.values_pu(), delivered);
+  flows_.follow(seen, intake.squares(), static_cast<float>(gap_s));
 }
 
 // Between two live sides, only a flow that has surely gone opens a branch without a test that fails.

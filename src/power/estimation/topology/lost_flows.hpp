@@ -4,8 +4,10 @@
 
 #include "base/time.hpp"
 #include "estimation/injections/balance.hpp"
+#include "estimation/screening/intake.hpp"
 #include "estimation/selection.hpp"
 #include "estimation/topology/branch_verdict.hpp"
+#include "estimation/topology/flow_memories.hpp"
 #include "estimation/topology/inquest.hpp"
 #include "solver/solver.hpp"
 
@@ -19,13 +21,13 @@ namespace meridian::estimation {
 class LostFlows {
  public:
   // `spurs` are spur_widths().
-  LostFlows(const Layout& layout, std::span<const std::int32_t> spurs, Team& team);
+  LostFlows(const Layout& layout, std::span<const std::int32_t> spurs);
 
   // Before `remember`, with the readings as delivered. `opened` is Remembered's.
-  void find(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
+  void find(Instant time, const Intake& intake, const Selection& delivered,
             std::span<const BranchIndex> opened);
   // Only for a timestamp later than all before it. It may run beside `blame`.
-  void remember(Instant time, std::span<const Complex> values_pu, const Selection& delivered);
+  void remember(Instant time, const Intake& intake, const Selection& delivered);
   // Opens, doubts or flags what `find` found, as far as the buses that it cuts off let one tell.
   void blame(std::span<const Complex> values_pu, Selection& selection);
   // After `blame`: what is known of how this branch came to read like an open one.
@@ -38,24 +40,8 @@ class LostFlows {
   void doubt_beside_misfits(const Solved& solved, Selection& selection) const;
 
  private:
-  struct Memory {
-    float usual_squared = 0;  // |I|², averaged over the last moments.
-    float last_squared = 0;
-    float recent_pu = 0;      // |I|, over so short a time that it follows a swing,
-    float unrest_pu = 0;      // and by how much that has lately missed.
-    float unsteady_s = 0;     // Since it last kept its size.
-    float busy_s = INFINITY;  // Since it was last seen idle.
-    float unread_s = INFINITY;
-    bool carried = false;
-    bool lost = false;
-    bool fell = false;          // It was read just before it was lost.
-    bool usually_idle = false;  // Then it is no surprise if a small flow comes and goes.
-    bool slight = false;        // It was small, and may have gone in an event nearby or while nobody looked.
-    bool watched = false;       // It has been read with no gap that would hide how it fell.
-  };
-
-  void follow(std::span<const Complex> values_pu, const Selection& delivered, float gap_s, ChannelIndex begin,
-              ChannelIndex end);
+  [[nodiscard]] FlowMemories::Seen classify(ChannelIndex small, std::span<const Complex> values_pu,
+                                            const Selection& delivered) const;
   [[nodiscard]] BranchState outcome_for(BranchIndex branch, const Inquest& inquest,
                                         std::span<const Complex> values_pu) const;
   [[nodiscard]] bool is_at_dead_bus(ChannelIndex channel, std::span<const Complex> values_pu,
@@ -67,8 +53,7 @@ class LostFlows {
 
   const Layout& layout_;
   std::vector<ChannelIndex> spur_feeds_;  // The currents that enter a spur.
-  Team& team_;
-  Stream<Memory> flows_;  // By channel.
+  FlowMemories flows_;
   Instant last_ = Instant::min();
   // These five are in increasing order.
   std::vector<BranchIndex> lost_;

@@ -24,7 +24,6 @@ constexpr double back_share = 0.4;  // Of the step.
 }  // namespace
 
 UnmeteredTrips::UnmeteredTrips(const Layout& layout) : layout_(&layout) {
-  std::set<BusIndex> buses;
   std::vector<Complex> usual;
   if (!layout.usual_voltages_pu.empty())
     usual = grid::injections_at(layout.model->network, layout.usual_voltages_pu);
@@ -33,36 +32,22 @@ UnmeteredTrips::UnmeteredTrips(const Layout& layout) : layout_(&layout) {
     const auto [from, to] = layout.rows->ends_of(branch);
     memories_.push_back({branch});
     if (!usual.empty()) memories_.back().usual_injections = {usual[from], usual[to]};
-    buses.insert({from, to});
   }
-  buses_.assign(buses.begin(), buses.end());
-}
-
-// Into all of its branches. NaN if one of them is in doubt, or leads to a bus with no value.
-Complex UnmeteredTrips::power_from(BusIndex bus, const solver::Solution& solution,
-                                   const Selection& selection) const {
-  Complex current;
-  for (const grid::BranchEnd& end : layout_->topology.ends_at(bus)) {
-    if (selection.branch(end.branch) == BranchState::open) continue;
-    if (!selection.closed(end.branch)) return no_value;
-    current += layout_->end_model(end.branch, end.end).current_at(solution.voltages_pu);
-  }
-  return solution.voltages_pu[bus] * std::conj(current);
 }
 
 std::optional<UnmeteredTrips::Powers> UnmeteredTrips::powers_at(BranchIndex branch,
                                                                 const solver::Solution& solution,
                                                                 const Selection& selection,
-                                                                std::span<const Complex> by_bus) const {
+                                                                const BusInjections& injections) const {
   const BranchModel& model = layout_->branches[branch];
   const double variance = solution.variances[model.from] + solution.variances[model.to];
   if (!selection.closed(branch) || variance > square(anchored_sigma_max_pu)) return std::nullopt;
   Powers powers{.variance = model.series_squared * variance};
   const std::array ends{model.from, model.to};
   for (const int side : {0, 1}) {
-    const Complex total = by_bus[ends.at(side)];
-    if (std::isnan(total.real())) return std::nullopt;
+    if (injections[ends.at(side)].gaps != 0) return std::nullopt;
     const Complex voltage = solution.voltages_pu[ends.at(side)];
+    const Complex total = voltage * std::conj(Complex(injections[ends.at(side)].current_pu));
     const EndModel& at = layout_->end_model(branch, static_cast<grid::End>(side));
     powers.into_branch.at(side) = voltage * std::conj(at.current_at(solution.voltages_pu));
     powers.into_others.at(side) = total - powers.into_branch.at(side);
@@ -132,13 +117,8 @@ void UnmeteredTrips::update(Memory& memory, Instant time, Powers now) {
   if (std::exchange(memory.tripped, tripped) != tripped) memory.since = time;
 }
 
-void UnmeteredTrips::follow(Instant time, const solver::Solution& solution, const Selection& selection,
-                            Team& team) {
-  std::vector<Complex> by_bus(layout_->bus_count);
-  team.run_ranges(static_cast<int>(buses_.size()), 512, [&](int begin, int end) {
-    for (const BusIndex bus : std::span(buses_).subspan(begin, end - begin))
-      by_bus[bus] = power_from(bus, solution, selection);
-  });
+void UnmeteredTrips::follow(Instant time, const solver::Solution& solution, const BusInjections& injections,
+                            const Selection& selection, Team& team) {
   gather(team, static_cast<int>(memories_.size()), 256, suspects_, [&](int index, auto& found) {
     Memory& memory = memories_[index];
     if (selection.closed(memory.branch) && ends_have_parted(memory.branch, solution)) {
@@ -146,7 +126,7 @@ void UnmeteredTrips::follow(Instant time, const solver::Solution& solution, cons
       memory.parted_until = time + parted_for;
     }
     if (time < memory.parted_until) found.emplace_back(memory.branch, memory.parted_since);
-    const std::optional<Powers> now = powers_at(memory.branch, solution, selection, by_bus);
+    const std::optional<Powers> now = powers_at(memory.branch, solution, selection, injections);
     if (!now) return;
     update(memory, time, *now);
     if (memory.tripped) found.emplace_back(memory.branch, memory.since);

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/time.hpp"
+#include "estimation/facts/bus_injections.hpp"
 #include "estimation/selection.hpp"
 #include "solver/solver.hpp"
 
@@ -19,7 +20,8 @@ class UnmeteredTrips {
   explicit UnmeteredTrips(const Layout& layout);
 
   // Only for a timestamp later than all before it.
-  void follow(Instant time, const solver::Solution& solution, const Selection& selection, Team& team);
+  void follow(Instant time, const solver::Solution& solution, const BusInjections& injections,
+              const Selection& selection, Team& team);
   [[nodiscard]] std::vector<BranchIndex> suspects_at(Instant time) const;
 
  private:
@@ -42,14 +44,11 @@ class UnmeteredTrips {
 
   [[nodiscard]] std::optional<Powers> powers_at(BranchIndex branch, const solver::Solution& solution,
                                                 const Selection& selection,
-                                                std::span<const Complex> by_bus) const;
-  [[nodiscard]] Complex power_from(BusIndex bus, const solver::Solution& solution,
-                                   const Selection& selection) const;
+                                                const BusInjections& injections) const;
   [[nodiscard]] bool ends_have_parted(BranchIndex branch, const solver::Solution& solution) const;
   static void update(Memory& memory, Instant time, Powers now);
 
   const Layout* layout_;
-  std::vector<BusIndex> buses_;  // At the ends of such branches.
   Stream<Memory> memories_;
   std::vector<std::pair<BranchIndex, Instant>> suspects_;
 };

@@ -1,0 +1,65 @@
+#include "estimation/facts/bus_injections.hpp"
+
+#include "estimation/limits.hpp"
+
+namespace meridian::estimation {
+
+BusInjections::BusInjections(const Layout& layout, const InjectionModel& model)
+    : layout_(layout), entries_(layout.bus_count) {
+  branches_.reserve(layout.branches.size());
+  for (BranchIndex branch = 0; branch < std::ssize(layout.branches); ++branch) {
+    const EndModel& from = layout.end_model(branch, grid::End::from);
+    const EndModel& to = layout.end_model(branch, grid::End::to);
+    branches_.push_back({layout.branches[branch].from, to.node, from.node, Narrow(from.mutual),
+                         Narrow(from.own + from.mutual), Narrow(to.mutual), Narrow(to.own + to.mutual)});
+  }
+  buses_.reserve(layout.bus_count);
+  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
+    const auto& [least_pu, most_pu] = model.buses[bus].range;
+    buses_.push_back({Narrow(layout.model->network.buses[bus].shunt_pu), Narrow(least_pu), Narrow(most_pu)});
+  }
+}
+
+void BusInjections::update(const solver::Solution& solution, const Selection& selection) {
+  std::vector<std::pair<BranchIndex, BranchState>> switched;
+  selection.for_each_switched(
+      [&](BranchIndex branch) { switched.emplace_back(branch, selection.branch(branch)); });
+  if (switched == switched_) return;
+  switched_ = std::move(switched);
+
+  const std::span<const Complex> voltages_pu = solution.voltages_pu;
+  std::ranges::fill(entries_, Entry{});
+  for (BranchIndex index = 0; index < std::ssize(branches_); ++index) {
+    const Branch& branch = branches_[index];
+    solver::fetch_ahead(&branch, 1);
+    if (selection.branch(index) == BranchState::open) continue;
+    const Complex from_pu = voltages_pu[branch.from_node];
+    const Complex to_pu = voltages_pu[branch.to];
+    const Narrow rise_pu(to_pu - from_pu);
+    if (std::isnan(rise_pu.real()) || !selection.closed(index)) {
+      const std::uint32_t mixed = static_cast<std::uint32_t>(index + 1) * 0x9E3779B1U;
+      const std::uint32_t mark = (mixed * mixed >> 10) + 1;
+      entries_[branch.from].gaps += mark;
+      entries_[branch.to].gaps += mark;
+      continue;
+    }
+    entries_[branch.from].current_pu += branch.from_shunt * Narrow(from_pu) + branch.from_mutual * rise_pu;
+    entries_[branch.to].current_pu += branch.to_shunt * Narrow(to_pu) - branch.to_mutual * rise_pu;
+  }
+
+  in_excess_.clear();
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    solver::fetch_ahead(&buses_[bus], 1);
+    const auto& [shunt_pu, least_pu, most_pu] = buses_[bus];
+    Entry& entry = entries_[bus];
+    entry.injection_pu = Narrow(direction_of(voltages_pu[bus])) *
+                         std::conj(entry.current_pu + shunt_pu * Narrow(voltages_pu[bus]));
+    const Complex injection_pu(entry.injection_pu);
+    const grid::InjectionRange range{least_pu, most_pu};
+    if (std::norm(injection_pu - range.nearest_to(injection_pu)) > square(listed_excess_pu) &&
+        entry.gaps == 0)
+      in_excess_.push_back(bus);
+  }
+}
+
+}  // namespace meridian::estimation
