@@ -7,7 +7,7 @@
 
 #include <random>
 
-#include "trust/curve25519.hpp"
+#include "trust/curve25519_lanes.hpp"
 
 namespace meridian::trust {
 namespace {
@@ -32,6 +32,19 @@ class VerifyingKeys : public ::testing::Test {
                           bool good) {
     EXPECT_EQ(verify_signature(public_key, message, signature), good);
     EXPECT_EQ(key.verify(message, signature), good);
+    // And in each place among others, of which every third is forged.
+    static const SigningKey other(Secret{9});
+    static const VerifyingKey others_key(other.public_key());
+    static const std::array others{other.sign(as_bytes("forged")), other.sign({}), other.sign({})};
+    static std::size_t calls = 0;
+    if (!others_key.has_table()) warm_up(others_key);
+    std::vector<VerifyingKey::Check> checks(2 + ++calls % 19);
+    const std::size_t place = calls / 19 % checks.size();
+    for (std::size_t i = 0; i < checks.size(); ++i)
+      checks[i] =
+          i == place ? key.begin_check(message, signature) : others_key.begin_check({}, others[i % 3]);
+    VerifyingKey::finish_checks(checks);
+    for (std::size_t i = 0; i < checks.size(); ++i) EXPECT_EQ(checks[i].good, i == place ? good : i % 3 != 0);
   }
 
   std::mt19937_64 random_{1};
@@ -85,6 +98,16 @@ TEST_F(VerifyingKeys, RefuseAnUnreducedScalarAndANeutralPoint) {
   sodium_add(&signature[32], order.data(), order.size());
   expect_same(key, public_key, {}, signature, false);
   expect_same(key, public_key, {}, sign({}, {1}), false);
+  // The neutral point with its y unreduced, and with a sign on its x of 0.
+  Encoded unreduced, signed_zero{1};
+  unreduced.fill(0xFF);
+  unreduced.front() = 0xEE, unreduced.back() = 0x7F, signed_zero.back() = 0x80;
+  for (const Encoded& r : {unreduced, signed_zero}) expect_same(key, public_key, {}, sign({}, r), false);
+  // A check that multiplies by the cofactor would take these.
+  Encoded mixed{}, order_four{};
+  ASSERT_EQ(crypto_core_ed25519_add(mixed.data(), public_key.data(), order_four.data()), 0);
+  expect_same(key, public_key, {}, sign(secret, mixed), false);
+  expect_same(key, public_key, {}, sign({}, order_four), false);
 }
 
 TEST_F(VerifyingKeys, LeaveOddKeysToLibsodium) {
@@ -97,6 +120,38 @@ TEST_F(VerifyingKeys, LeaveOddKeysToLibsodium) {
     warm_up(key);
     EXPECT_FALSE(key.has_table());
     expect_same(key, public_key, {}, Signature{1}, false);
+  }
+}
+
+// The formulas are polynomials, so the two must agree on any numbers, on the curve or off it.
+TEST_F(VerifyingKeys, LanesAddAsTheScalarCodeDoesAtTheLimbsExtremes) {
+  namespace lanes = curve::lanes;
+  if (!lanes::are_supported()) GTEST_SKIP() << "it takes AVX-512 IFMA";
+  const auto field = [&] {
+    const std::array<std::uint64_t, 6> edges{
+        0, 1, Field::mask - 18, Field::mask, Field::mask + 1, 2 * Field::mask + 1};
+    const std::size_t kind = random_() % 8;
+    Field number;
+    for (std::uint64_t& limb : number.limb)
+      limb = kind < 6 ? edges[kind] : kind == 6 ? edges[random_() % 6] : random_() >> 12;
+    return number;
+  };
+  for (int round = 0; round < 500; ++round) {
+    std::array<std::array<curve::Addend, lanes::count>, 4> addends;
+    std::vector<lanes::Terms> terms(1 + round % addends.size());
+    std::array<curve::Point, lanes::count> sums, expected;
+    for (std::size_t term = 0; term < terms.size(); ++term) {
+      terms[term].negated = static_cast<std::uint8_t>(random_());
+      for (int lane = 0; lane < lanes::count; ++lane) {
+        terms[term].addends[lane] = &(addends[term][lane] = {field(), field(), field()});
+        expected[lane].add(addends[term][lane], (terms[term].negated >> lane & 1) != 0);
+      }
+    }
+    lanes::add_up(terms, sums);
+    for (int lane = 0; lane < lanes::count; ++lane) {
+      for (const auto part : {&curve::Point::x, &curve::Point::y, &curve::Point::z, &curve::Point::t})
+        ASSERT_EQ((sums[lane].*part).encode(), (expected[lane].*part).encode());
+    }
   }
 }
 

@@ -15,7 +15,9 @@ using estimation::Reason;
 // before the deadline. Slow solves vary, and may follow one another, so they need longer.
 constexpr Duration overtime_max = 140ms;
 constexpr Duration last_chance_lead = 50ms;
-constexpr Duration proof_batch_delay = 2ms;
+// The node's own thread checks a slot's signatures if they take no longer, and otherwise only the last few.
+constexpr Duration own_proofs_time_max = 4ms;
+constexpr std::size_t last_proofs_max = 16;
 // Of the stations. An estimate is usable with 99% of the channels that came in time.
 constexpr double unusual_absence_max = 0.002;
 constexpr double message_cost = 10;  // In records.
@@ -30,13 +32,14 @@ std::size_t unread_bytes_max(const grid::Model& model) {
   return 400 * model.stations.size() + 32 * model.channels.size();
 }
 
-// A thread verifies about sixty signatures a millisecond. Mostly one is enough; the rest serve a replica
-// that must do a whole slot at once. One core is left for the node's thread and the network.
+std::size_t signatures_in_a_slot(const site::Site& site) {
+  return std::ranges::count(site.models.largest().stations, grid::Signing::ed25519, &grid::Station::signing);
+}
+
+// Mostly one is enough; the rest serve a replica that must do a whole slot at once. One core is left for the
+// node's thread and the network.
 int proof_threads(const site::Site& site) {
-  const auto& stations = site.models.largest().stations;
-  const auto count = std::ranges::count(stations, grid::Signing::ed25519, &grid::Station::signing);
-  const int cores = usable_cores();
-  return std::clamp(std::min(static_cast<int>(count / 100), cores - 1), 1, 16);
+  return std::clamp(std::min(static_cast<int>(signatures_in_a_slot(site) / 100), usable_cores() - 1), 1, 16);
 }
 
 node::Metric& frame_counter(node::Host& host, const std::string& fate) {
@@ -56,7 +59,6 @@ Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& me
       feeds_(feeds),
       slots_(slots),
       model_for_(std::move(model_for)),
-      last_proofs_max_(std::min(8 * (proof_threads(*site) - 1), 16)),
       usual_(site->settings.rate),
       fingerprinter_{host.random(), host.random()},
       live_proofs_(host.make_worker("proofs", proof_threads(*site), node::Priority::live),
@@ -81,6 +83,7 @@ Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& me
 void Intake::on_site(site::SitePtr site) {
   site_ = std::move(site);
   verifier_ = std::make_shared<const frames::Verifier>(site_, site::estimators_secret(*site_));
+  signatures_ = signatures_in_a_slot(*site_);
   live_proofs_.set_verifier(verifier_);
   late_proofs_.set_verifier(verifier_);
 }
@@ -149,8 +152,6 @@ bool Intake::afford_late_frames(Feed& feed, int count) {
 bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
   const Slot last_late = member_.slot_at(-site_->settings.deadline);
   const Duration steady = member_.watch().steady();
-  // A part of a job doesn't wait long for the rest, or it would still be unchecked when the slot closes.
-  bool hurry = steady >= proofs_hurried_at_ + proof_batch_delay;
   bool can_solve_ahead = false;
   for (Reader reader(batch.records); !reader.done();) {
     // A run of records of one slot.
@@ -179,14 +180,13 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
       read(slot, *open);
     if (open->readings) {
       take_frames(via, feed, records, *open);
-      hurry |= awaits_last_signed(*open);
+      if (has_all_signed(*open)) check_proofs(true);
       can_solve_ahead |= !open->closed_at && attendance(*open) > open->solved_ahead;
     } else {
       open->keep_unread(via, records);
     }
   }
-  if (hurry) proofs_hurried_at_ = steady;
-  live_proofs_.dispatch(hurry);
+  check_proofs(false);
   late_proofs_.dispatch(true);
   return feed.on_batch(batch, steady) || can_solve_ahead;
 }
@@ -234,11 +234,18 @@ void Intake::take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& ope
   }
 }
 
-// Handing a signature to another thread and back takes ten times as long as checking it. So the few that a
-// solve is waiting for are checked here, as MACs always are.
-bool Intake::awaits_last_signed(const OpenSlot& open) const {
-  const int to_come = open.readings->signed_absent() - open.proofs.pending() - usual_.signed_absent();
-  return !open.closed_at && to_come <= last_proofs_max_;
+bool Intake::has_all_signed(const OpenSlot& open) const {
+  return !open.closed_at && open.proofs.pending() > 0 &&
+         open.readings->signed_absent() - open.proofs.pending() <= usual_.signed_absent();
+}
+
+// Handing a job to another thread and back costs as much as checking it, and takes longer.
+void Intake::check_proofs(bool hurry) {
+  using trust::VerifyingKey;
+  const bool have_tables = live_proofs_.ever_taken() >= VerifyingKey::slow_uses_max * signatures_;
+  const bool are_few = static_cast<int>(signatures_) * VerifyingKey::usual_cost() <= own_proofs_time_max ||
+                       (hurry && live_proofs_.queued() <= last_proofs_max);
+  have_tables&& are_few ? on_checked(live_proofs_.check_here(hurry)) : live_proofs_.dispatch(hurry);
 }
 
 void Intake::take_signed(NodeId via, const Route& route, const wire::FrameRecord& record, OpenSlot& open) {
@@ -255,7 +262,7 @@ void Intake::take_signed(NodeId via, const Route& route, const wire::FrameRecord
   } else if (!placement->on_grid) {
     // Nor may one from between two slots, which a device faster than the site signs too.
     open.readings->explain_absence(route.station, Reason::stamp_off_grid);
-  } else if (!has_mac && !(awaits_last_signed(open) && ++open.proofs.checked_at_once <= last_proofs_max_)) {
+  } else if (!has_mac) {
     ProofChecker& checker = open.closed_at || open.decided.version > 0 ? late_proofs_ : live_proofs_;
     if (checker.add({open.number, route, record, fingerprint, via})) open.proofs.note_queued(route.station);
   } else if (const std::optional<Reason> refusal = verifier_->verify(configuration, record)) {
@@ -330,9 +337,10 @@ void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
   if (open.closed_at) return note_absences(slot, open, latest);
   // By then a concentrator calls a slot complete though it has held frames back, or never resent them.
   if (!open.frames_in_at && is_past_resending(slot) && !has_usual_attendance(open)) return;
+  const bool all_came = feeds_.have_finished(slot) && has_usual_attendance(open);
+  if ((all_came || now >= latest) && open.proofs.may_add_a_station(*open.readings)) check_proofs(true);
   // A concentrator takes a forgery for the station's frame, but the genuine one follows.
-  const bool complete =
-      feeds_.have_finished(slot) && has_usual_attendance(open) && open.readings->stations_refused() == 0;
+  const bool complete = all_came && open.readings->stations_refused() == 0;
   if (now < latest && !complete) return member_.wake_by(latest);
   if (!open.overtime_ends) {
     const Duration lead = std::max(last_chance_lead, solve * 5 / 2);
@@ -341,7 +349,6 @@ void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
                                                     settings.wait - settings.hop);
   }
   const bool checking = open.proofs.may_add_a_station(*open.readings);
-  if (checking) live_proofs_.dispatch(true);
   if (steady < *open.overtime_ends && feeds_.is_thin(slot, *open.readings)) {
     if (now >= latest) feeds_.note_thin_slot();
     return member_.watch().wake_at(*open.overtime_ends);

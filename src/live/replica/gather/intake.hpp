@@ -43,7 +43,8 @@ class Intake {
   bool afford_late_frames(Feed& feed, int count);
   void take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& open);
   void take_signed(NodeId via, const Route& route, const wire::FrameRecord& record, OpenSlot& open);
-  [[nodiscard]] bool awaits_last_signed(const OpenSlot& open) const;
+  [[nodiscard]] bool has_all_signed(const OpenSlot& open) const;  // And some are still to be checked.
+  void check_proofs(bool hurry);
   void note_absences(Slot slot, OpenSlot& open, Instant latest);
   [[nodiscard]] bool has_usual_attendance(const OpenSlot& open) const;
   void on_checked(std::span<const Unproven> frames);
@@ -56,8 +57,7 @@ class Intake {
   ModelFor model_for_;
   std::uint64_t openings_ = 0;
   Allowance late_frames_{2s};
-  Duration proofs_hurried_at_{};
-  int last_proofs_max_;  // Of one slot.
+  std::size_t signatures_ = 0;  // In one slot.
   UsualAbsence usual_;
   std::vector<wire::FrameRecord> run_;  // Scratch space for take_frames.
   Fingerprinter fingerprinter_;

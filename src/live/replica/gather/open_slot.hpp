@@ -35,8 +35,6 @@ class ProofsTried {
                                 [&](grid::StationIndex station) { return readings.has_frame(station); });
   }
 
-  int checked_at_once = 0;  // On the node's own thread.
-
  private:
   struct Copy {
     std::uint64_t fingerprint;

@@ -24,7 +24,7 @@ struct Unproven {
   std::optional<estimation::Reason> refusal;
 };
 
-// Verifies Ed25519 signatures on a worker, a handful to a job: a wake-up costs a third of a verification.
+// Verifies Ed25519 signatures many at a time, on a worker or on the caller's thread.
 class ProofChecker {
  public:
   using OnChecked = std::function<void(Instant now, std::span<const Unproven>)>;
@@ -39,14 +39,20 @@ class ProofChecker {
   // Starts jobs on idle threads: only full ones, unless a slot is waiting.
   void dispatch(bool hurry);
   [[nodiscard]] bool has_full_job() const;
+  // Likewise, but it checks them now, and returns them.
+  [[nodiscard]] std::vector<Unproven> check_here(bool hurry);
+  [[nodiscard]] std::size_t queued() const { return queue_.size(); }
+  [[nodiscard]] std::size_t ever_taken() const { return taken_; }
 
  private:
+  std::vector<Unproven> take(std::size_t count);
+
   node::Worker& worker_;
   int threads_;
   OnChecked on_checked_;
   std::shared_ptr<const frames::Verifier> verifier_;
   std::deque<Unproven> queue_;
-  std::size_t queued_bytes_ = 0;
+  std::size_t queued_bytes_ = 0, taken_ = 0;
   int jobs_ = 0;
   bool hurried_ = false;  // Until the queue is empty.
 };

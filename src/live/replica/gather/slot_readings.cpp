@@ -189,9 +189,8 @@ void SlotReadings::add_rival(grid::StationIndex station, const frames::Decoder& 
     decode_as_main(station, decoder, record, via);
     std::ranges::fill(rival.values_pu, Complex{no_value, no_value});
   } else if (usable) {
-    for (std::size_t i = 0; i < breakers.size(); ++i) {
-      if (breakers[i] != readings.breakers[i])
-        rival.breakers.emplace_back(static_cast<grid::BreakerIndex>(i), breakers[i]);
+    for (const grid::BreakerIndex i : input_->model->breakers_of(station)) {
+      if (breakers[i] != readings.breakers[i]) rival.breakers.emplace_back(i, breakers[i]);
     }
     input_->frequencies[station] = {};
   } else {
