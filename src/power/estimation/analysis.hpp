@@ -4,6 +4,7 @@
 
 #include "estimation/injections/injection_model.hpp"
 #include "estimation/signed/signed_part.hpp"
+#include "estimation/status/witness_sums.hpp"
 #include "estimation/topology/fault_feeds.hpp"
 #include "estimation/topology/hidden_faults.hpp"
 #include "estimation/topology/taps.hpp"
@@ -23,7 +24,8 @@ struct Analysis {
         signed_part(layout, spurs),
         taps(layout, model_error),
         series_rows(series_rows_of(*model, layout.rows->inner_nodes())),
-        injections(layout) {}
+        injections(layout),
+        witnesses(layout, model_error) {}
 
   Layout layout;
   std::vector<double> feeds;
@@ -32,6 +34,7 @@ struct Analysis {
   Taps taps;
   solver::RowsPtr series_rows;
   InjectionModel injections;
+  UsualWitnesses witnesses;
 };
 
 // The one that is in use already, or else a new one. From any thread.

@@ -184,6 +184,7 @@ void describe_channels(Layout& layout) {
   tabulate(layout.places, [](const Layout& of, const Meter& meter) {
     return meter.is_current() ? meter.branch : of.rows->branch_count() + meter.bus;
   });
+  tabulate(layout.owners, [](const Layout&, const Meter& meter) { return meter.station; });
   tabulate(layout.sights, sight_of);
   tabulate(layout.idle_limits, idle_limit_of);
   tabulate(layout.idle_models, idle_model_of);

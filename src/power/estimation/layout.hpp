@@ -137,6 +137,7 @@ struct Layout {
   Stream<Meter> meters;                    // By channel.
   // By channel: a current's branch, or for a voltage the count of branches plus its bus.
   Stream<std::int32_t> places;
+  Stream<StationIndex> owners;  // By channel.
   std::vector<ChannelIndex> signed_channels;
   Stream<std::pair<ChannelIndex, ChannelIndex>> line_end_pairs;  // The currents at the two ends of a line.
   Stream<Sight> sights;                                          // By channel.
@@ -180,6 +181,13 @@ struct Layout {
     return {first_channels[station], first_channels[station + 1]};
   }
 };
+
+// Starts to fetch these entries of each table. A rule's short list lies scattered through tables that are in
+// no cache, and would otherwise wait for one entry after another.
+[[gnu::always_inline]] inline void prefetch_entries(std::span<const std::int32_t> indices,
+                                                    const auto&... tables) {
+  for (const std::int32_t index : indices) (solver::prefetch(tables.data(), index), ...);
+}
 
 // Marks each branch and bus, as in Layout::places, that has one of these channels.
 void mark_places(const Layout& layout, solver::FlagsView channels, Flags& marks);

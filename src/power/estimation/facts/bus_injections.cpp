@@ -28,6 +28,7 @@ void BusInjections::update(const solver::Solution& solution, const Selection& se
   switched_ = std::move(switched);
 
   const std::span<const Complex> voltages_pu = solution.voltages_pu;
+  solver::prefetch(voltages_pu.data(), 0, static_cast<int>(voltages_pu.size()));
   std::ranges::fill(entries_, Entry{});
   for (BranchIndex index = 0; index < std::ssize(branches_); ++index) {
     const Branch& branch = branches_[index];

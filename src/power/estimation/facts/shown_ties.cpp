@@ -10,6 +10,7 @@ ShownTies::ShownTies(const Layout& layout) : layout_(layout), ways_(layout.bus_c
 
 void ShownTies::update(const Selection& selection, std::span<const Complex> values_pu,
                        std::span<const ChannelIndex> small_currents) {
+  prefetch_entries(small_currents, values_pu, layout_.idle_models);
   selection.mark_in_use(telling_);
   idle_.clear();
   for (const ChannelIndex channel : small_currents) {

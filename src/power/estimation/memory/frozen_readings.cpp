@@ -49,6 +49,7 @@ std::vector<FrozenChannel> FrozenReadings::find(const Readings& readings, std::s
     Motion own;
     for (auto [channel, last] = layout_.channels_of(station); channel < last; ++channel) {
       const Watch& watch = watches_[channel];
+      solver::fetch_ahead(&watch, 1);
       if (!delivered.in_use(channel) || watch.changed >= readings.time) continue;
       if (values_pu[channel] != watch.value_pu) {
         own.changed += !watch.has_repeated ? 1 : 0;
@@ -97,6 +98,8 @@ void FrozenReadings::note_change(ChannelIndex channel, Instant time, Complex val
 void FrozenReadings::remember(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
                               std::span<const FrozenChannel> found) {
   for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+    solver::fetch_ahead(&watches_[channel], 1);
+    solver::fetch_ahead(&values_pu[channel], 1);
     if (!delivered.in_use(channel) && delivered.reason(channel) != Reason::frozen_value) continue;
     if (values_pu[channel] == watches_[channel].value_pu) {
       watches_[channel].has_repeated = true;

@@ -4,7 +4,6 @@
 #include "estimation/screening/polarity.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/status/inner_voltages.hpp"
-#include "estimation/status/quarrels.hpp"
 #include "estimation/topology/last_words.hpp"
 #include "estimation/topology/line_faults.hpp"
 #include "estimation/topology/rival_branches.hpp"
@@ -136,58 +135,62 @@ void Check::enclose_as_estimated() {
   loose_bounds_.enclose_as_estimated(signed_solve_, full_solve_.problem().branch_open);
 }
 
-std::vector<BusState> Check::assess(bool test) {
-  ties_.update(selection_, intake_.values_pu(), intake_.small_currents());
-  return bus_states_.assess({full_solve_.problem(), full_solve_.solution(), signed_solve_.state(),
-                             signed_solve_.undisputed(selection_), intake_.sole_paths(), intake_.values_pu(),
-                             injection_test_.named()},
-                            test, selection_, team_);
+// Nothing here changes the selection.
+BusStates::Evidence Check::examine_buses() {
+  const SignedState* undisputed = nullptr;
+  team_.run(3, [&](int task) {
+    if (task == 0) undisputed = &signed_solve_.undisputed(selection_);
+    if (task == 1) ties_.update(selection_, intake_.values_pu(), intake_.small_currents());
+    if (task == 2) injections_.update(full_solve_.solution(), selection_);
+  });
+  const BusStates::Evidence evidence{
+      full_solve_.problem(), full_solve_.solution(), signed_solve_.state(),  *undisputed,
+      intake_.sole_paths(),  intake_.values_pu(),    injection_test_.named()};
+  team_.run(layout_.revision >= Revision::v0_3 && model_error_ > 0 ? 2 : 1, [&](int task) {
+    if (task == 0) return bus_states_.examine(evidence, selection_, team_);
+    quarrels_ = find_quarrels(layout_, analysis_.injections, last_solve(), injections_, ties_, selection_,
+                              intake_.values_pu(), model_error_);
+  });
+  return evidence;
 }
 
-std::vector<Finding> Check::findings_of(const Selection& used) const {
-  std::vector<Finding> findings = intake_.notes();
-  used.append_findings([&](RowIndex row) { return signed_solve_.uses(row); }, findings);
-  injection_test_.append_findings(findings);
-  branches_.append_findings(intake_.bits(), remembered_, used, findings);
-  return findings;
+void Check::list_findings() {
+  state_.findings = intake_.notes();
+  selection_.append_findings([&](RowIndex row) { return signed_solve_.uses(row); }, state_.findings);
+  injection_test_.append_findings(state_.findings);
+  branches_.append_findings(intake_.bits(), remembered_, selection_, state_.findings);
+  state_.lone_copies = intake_.lone_copies();
 }
 
-// The witnesses seldom flag anything, so the findings don't wait for them.
 void Check::grade_selection() {
   flag_unread_last_words(layout_, remembered_.unread, full_solve_.solution(), signed_solve_.state(),
                          selection_);
-  const Selection before = selection_;
-  team_.run(2, [&](int task) {
-    const Team::Urgency urgency(task == 0);
-    if (task == 0) state_.buses = assess(true);
-    if (task == 1) state_.findings = findings_of(before);
-    if (task == 1) state_.lone_copies = intake_.lone_copies();
+  const BusStates::Evidence evidence = examine_buses();
+  bus_states_.flag_contradicted(selection_);
+  team_.run(was_solved_again_ ? 2 : 3, [&](int task) {
+    if (task == 0) state_.buses = bus_states_.assess(evidence, selection_, team_);
+    if (task == 1) list_findings();
+    if (task == 2) trips_ = past_trips_;
+    if (task == 2 && history_.is_new(time_))
+      trips_.follow(time_, full_solve_.solution(), injections_, selection_, team_);
   });
-  if (selection_ != before) state_.findings = findings_of(selection_);
 }
 
 void Check::grade() {
   const StageTimes::Timer timer(times_, Stage::grade);
   selection_ = tested_;
-  team_.run(2, [&](int task) {
-    if (task == 0) return grade_selection();
-    injections_.update(full_solve_.solution(), tested_);
-    trips_ = past_trips_;
-    if (history_.is_new(time_)) trips_.follow(time_, full_solve_.solution(), injections_, tested_, team_);
-  });
+  grade_selection();
 }
 
-void Check::widen(std::vector<BusState>& buses) {
-  loose_bounds_.fill(buses);
-  if (layout_.revision >= Revision::v0_3 && model_error_ > 0) {
-    injections_.update(full_solve_.solution(), selection_);
-    widen_beside_quarrels(layout_, analysis_.injections, last_solve(), injections_, ties_, selection_,
-                          intake_.values_pu(), model_error_, buses);
-  }
+void Check::complete(State& state) {
+  loose_bounds_.fill(state.buses);
+  widen_beside(quarrels_, state.buses);
   if (layout_.revision >= Revision::v0_3)
-    bus_states_.widen_untied(full_solve_.problem(), full_solve_.solution(), selection_, buses, team_);
-  if (layout_.revision >= Revision::v0_4) widen_bounds_on_frozen(layout_, selection_, buses);
-  bus_states_.widen_doubtful_sigmas(buses);
+    bus_states_.widen_untied(full_solve_.problem(), full_solve_.solution(), selection_, state.buses, team_);
+  if (layout_.revision >= Revision::v0_4) widen_bounds_on_frozen(layout_, selection_, state.buses);
+  bus_states_.widen_doubtful_sigmas(state.buses);
+  // These go by the final sigmas.
+  state.inner_voltages_pu = inner_voltages_of(layout_, last_solve(), selection_, state.buses, team_);
 }
 
 // These branches stay closed in the solve.
@@ -211,11 +214,7 @@ State Check::conclude() {
     grade_selection();
   }
   loose_bounds_.enclose_as_estimated(signed_solve_, full_solve_.problem().branch_open);
-  team_.run(2, [&](int task) {
-    if (task == 0) return widen(state_.buses);
-    name_suspect_branches();
-    state_.inner_voltages_pu = inner_voltages_of(layout_, last_solve(), selection_, state_.buses);
-  });
+  team_.run(2, [&](int task) { task == 0 ? complete(state_) : name_suspect_branches(); });
   return std::move(state_);
 }
 
@@ -272,11 +271,10 @@ State Check::recompute(const Readings& readings, const std::vector<Finding>& fin
   injection_test_.take_findings(findings);
   signed_solve_.follow_exclusions(selection_);
   solve_again();
-  State state{.buses = assess(false), .findings = findings};
+  State state{.buses = bus_states_.assess(examine_buses(), selection_, team_), .findings = findings};
   enclose_as_signed();
   enclose_as_estimated();
-  widen(state.buses);
-  state.inner_voltages_pu = inner_voltages_of(layout_, last_solve(), selection_, state.buses);
+  complete(state);
   return state;
 }
 

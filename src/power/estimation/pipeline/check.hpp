@@ -8,6 +8,7 @@
 #include "estimation/pipeline/stages.hpp"
 #include "estimation/screening/intake.hpp"
 #include "estimation/status/bus_states.hpp"
+#include "estimation/status/quarrels.hpp"
 #include "estimation/topology/fault_draws.hpp"
 #include "estimation/topology/inferred_flows.hpp"
 #include "estimation/topology/lost_flows.hpp"
@@ -68,9 +69,9 @@ class Check {
   bool doubt_branches();
   bool decide_branches();
   void grade_selection();
-  std::vector<BusState> assess(bool test);
-  void widen(std::vector<BusState>& buses);
-  [[nodiscard]] std::vector<Finding> findings_of(const Selection& used) const;
+  BusStates::Evidence examine_buses();
+  void complete(State& state);
+  void list_findings();
   void name_suspect_branches();
 
   const Analysis& analysis_;
@@ -107,6 +108,7 @@ class Check {
   Selection tested_;     // After `test`.
   Selection selection_;
   bool was_solved_again_ = false;  // Since `test`.
+  std::vector<Quarrel> quarrels_;
   State state_;
 };
 

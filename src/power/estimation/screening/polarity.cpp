@@ -53,6 +53,8 @@ std::vector<ChannelIndex> find_unchecked_reversals(const Layout& layout, const s
                                                    const solver::Solution& solution, Team& team) {
   if (layout.usual_voltages_pu.empty()) return {};
   const auto examine = [&](ChannelIndex channel, std::vector<ChannelIndex>& found) {
+    solver::fetch_ahead(&layout.sights[channel], 1);
+    solver::fetch_ahead(&layout.usual_powers_pu[channel], 1);
     const double squared = std::norm(problem.values_pu[channel]);
     if (4 * squared * solution.redundancies[channel] > checked_score * problem.variances[channel]) return;
     if (solution.used[channel] == 0 || !mirrors_case(layout, problem, channel)) return;

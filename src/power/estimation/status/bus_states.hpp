@@ -2,8 +2,8 @@
 
 #include "estimation/analysis.hpp"
 #include "estimation/full/full_solve.hpp"
-#include "estimation/screening/fringe.hpp"
 #include "estimation/signed/signed_state.hpp"
+#include "estimation/status/crowds.hpp"
 #include "estimation/status/witnesses.hpp"
 #include "solver/observability.hpp"
 
@@ -20,13 +20,18 @@ class BusStates {
     const std::vector<NodeId>& sole_paths;
     std::span<const Complex> delivered_pu;  // By channel, whether used or not.
     std::span<const BusIndex> absurd;       // Named for their injections.
+
+    [[nodiscard]] Crowds::Evidence for_crowds() const { return {full, signed_only, undisputed, absurd}; }
   };
 
   // The caller keeps `ties` up to date.
   BusStates(const Analysis& analysis, const ShownTies& ties, double model_error, bool asks_for_ties);
 
-  // With `test`, stations whose buses contradict their witnesses are flagged in `selection`.
-  std::vector<BusState> assess(const Evidence& evidence, bool test, Selection& selection, Team& team);
+  // All that needn't wait for the witnesses' flags, and the witnesses themselves.
+  void examine(const Evidence& evidence, const Selection& selection, Team& team);
+  // Flags the stations whose buses contradict their witnesses.
+  void flag_contradicted(Selection& selection) const { witnesses_.flag_contradicted(selection); }
+  std::vector<BusState> assess(const Evidence& evidence, const Selection& selection, Team& team);
   // After that, once the states have their loose bounds. A bus that no reading ties to the grid may have
   // been cut off unseen. So it is contested, and its loose bound reaches to nothing or, if it may have a
   // generator, to any voltage.
@@ -37,20 +42,9 @@ class BusStates {
   void widen_doubtful_sigmas(std::span<BusState> states) const;
 
  private:
-  void examine_unanchored(const solver::Problem& problem, const solver::Solution& full,
-                          const Selection& selection, Team& team);
   void mark_flagged(const Evidence& evidence, const Selection& selection, Team& team);
   void mark_unsteady(const Evidence& evidence);
   void mark_dead(const Evidence& evidence, const Selection& selection);
-  void mark_adrift(const Evidence& evidence, const Selection& selection, Team& team);
-  void mark_beside_liars(const Evidence& evidence, const Selection& selection);
-  void find_seen_only_by_liars(const Selection& selection);
-  void allow_for_bends(std::span<const BusIndex> plotted, int lines, const Evidence& evidence,
-                       const Selection& selection);
-  void mark_near_crowds(const Evidence& evidence, const Selection& selection);
-  [[nodiscard]] bool is_accused_unsigned(ChannelIndex channel, const Selection& selection) const {
-    return selection.is_accused(channel) && !layout_.meters[channel].is_signed;
-  }
   void widen_contested(const Evidence& evidence, const Selection& selection,
                        std::vector<BusState>& states) const;
   [[nodiscard]] BusState state_of(const Evidence& evidence, BusIndex bus) const;
@@ -65,25 +59,16 @@ class BusStates {
   solver::Observability sharp_, sharp_unflagged_;  // Without the weak rows.
   double stray_max_pu_;
   bool contests_untied_;  // Not in a network that is declared exact.
+  Crowds crowds_;
   bool has_dead_buses_as_modelled_ = true;
 
-  Flags signed_islands_;
-  std::vector<BusIndex> seen_only_by_liars_;
-  const UsualSteps case_steps_;
-  Fringe fringe_;
-  std::vector<std::pair<BusIndex, double>> least_sigmas_pu_;  // If they are unchecked.
-
   // By bus.
-  Flags unanchored_;  // At the last assess().
   Flags empty_stubs_;
   Flags wanted_;
   Flags withheld_;
   Flags keeps_signed_value_;
   Flags unsteady_;  // Nobody reads it, and the current that shows it may be in the middle of a step.
   Flags dead_;
-  Flags adrift_;
-  Flags beside_liars_;
-  Flags near_crowds_;
   Flags rests_on_flagged_;
 };
 

@@ -95,11 +95,20 @@ Complex inner_voltage_of(const Layout& layout, const Solved& solved, const Selec
 }  // namespace
 
 std::vector<Complex> inner_voltages_of(const Layout& layout, const Solved& solved, const Selection& selection,
-                                       std::span<const BusState> buses) {
-  std::vector<Complex> voltages_pu;
-  voltages_pu.reserve(layout.rows->inner_nodes().size());
-  for (const solver::InnerNode& inner : layout.rows->inner_nodes())
-    voltages_pu.push_back(inner_voltage_of(layout, solved, selection, buses, inner.branch));
+                                       std::span<const BusState> buses, Team& team) {
+  const auto inners = std::span(layout.rows->inner_nodes());
+  std::vector<Complex> voltages_pu(inners.size());
+  team.run_ranges(static_cast<int>(inners.size()), 128, [&](int begin, int end) {
+    for (const solver::InnerNode& inner : inners.subspan(begin, end - begin)) {
+      const auto [from, to] = layout.rows->ends_of(inner.branch);
+      prefetch_entries(std::array{from, to}, buses, solved.solution.voltages_pu);
+      prefetch_entries(layout.currents_on[inner.branch], layout.meters, solved.problem.values_pu,
+                       solved.problem.variances);
+      solver::prefetch(&layout.end_model(inner.branch, grid::End::from), 0, 2);
+    }
+    for (int at = begin; at < end; ++at)
+      voltages_pu[at] = inner_voltage_of(layout, solved, selection, buses, inners[at].branch);
+  });
   return voltages_pu;
 }
 

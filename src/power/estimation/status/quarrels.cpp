@@ -21,11 +21,11 @@ bool is_seen_by_two_stations(const Layout& layout, const Selection& selection,
                              std::span<const BranchIndex> idle, BusIndex bus) {
   StationIndex first = -1;
   return std::ranges::any_of(layout.viewers_of[bus], [&](ChannelIndex viewer) {
+    if (!selection.in_use(viewer) || layout.owners[viewer] == first) return false;
     const Meter& meter = layout.meters[viewer];
-    if (!selection.in_use(viewer) || meter.voltage < 0 || !selection.in_use(meter.voltage) ||
-        (meter.is_current() &&
-         (!selection.closed(meter.branch) || layout.branches[meter.branch].is_tap_changer() ||
-          std::ranges::binary_search(idle, meter.branch))))
+    if (meter.voltage < 0 || !selection.in_use(meter.voltage) ||
+        (meter.is_current() && (!selection.closed(meter.branch) || layout.rows->weak_row(meter.branch) >= 0 ||
+                                std::ranges::binary_search(idle, meter.branch))))
       return false;
     if (first < 0) first = meter.station;
     return meter.station != first;
@@ -71,12 +71,17 @@ void find_gaps_across(const Layout& layout, const Solved& solved, std::span<cons
   constexpr double noise_factor = 1.5;  // Noise may hide a third of a gap.
   const auto ask_voltages_at = [&](BusIndex bus) {
     for (const ChannelIndex viewer : layout.viewers_of[bus]) {
-      if (layout.meters[viewer].is_current()) break;
+      if (layout.places[viewer] < layout.rows->branch_count()) break;
       const double miss_pu = size_of(solved.solution.residuals_pu[viewer]);
       if (miss_pu > telling_gap_pu && residual_score(solved.problem, solved.solution, viewer) > telling_score)
         reach(bus, noise_factor * miss_pu);
     }
   };
+  for (const BranchIndex branch : idle) {
+    prefetch_entries(layout.currents_on[branch], layout.meters, solved.problem.variances,
+                     solved.solution.residuals_pu, solved.solution.redundancies);
+    solver::prefetch(&layout.end_model(branch, grid::End::from), 0, 2);
+  }
   for (const BranchIndex branch : idle) {
     const FlowMisfit misfit = flow_misfit(layout, solved.problem, solved.solution, branch);
     for (const BusIndex bus : {layout.branches[branch].from, layout.branches[branch].to}) {
@@ -91,10 +96,10 @@ void find_gaps_across(const Layout& layout, const Solved& solved, std::span<cons
 
 }  // namespace
 
-void widen_beside_quarrels(const Layout& layout, const InjectionModel& injections, const Solved& solved,
-                           const BusInjections& solved_injections, const ShownTies& ties,
-                           const Selection& selection, std::span<const Complex> delivered_pu,
-                           double model_error, std::span<BusState> states) {
+std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& injections,
+                                   const Solved& solved, const BusInjections& solved_injections,
+                                   const ShownTies& ties, const Selection& selection,
+                                   std::span<const Complex> delivered_pu, double model_error) {
   const auto idle =
       ties.idle_branches().first(layout.revision >= Revision::v0_4 ? ties.idle_branches().size() : 0);
   constexpr double well_seen = solver::absent;  // In place of a shift, so that none is greater.
@@ -109,17 +114,25 @@ void widen_beside_quarrels(const Layout& layout, const InjectionModel& injection
     shifts_pu[bus] = shift_pu;
     ring.emplace_back(bus, shift_pu);
   };
+  std::vector<ChannelIndex> rejected;
   selection.for_each_demoted([&](RowIndex row) {
-    if (!layout.is_channel(row) || selection.in_use(row) || !selection.was_delivered(row)) return;
+    if (layout.is_channel(row) && !selection.in_use(row) && selection.was_delivered(row))
+      rejected.push_back(row);
+  });
+  prefetch_entries(rejected, layout.meters, delivered_pu);
+  for (const ChannelIndex row : rejected) {
+    if (layout.meters[row].is_current()) solver::prefetch(&layout.end_model(layout.meters[row]));
+  }
+  for (const ChannelIndex row : rejected) {
     const Meter& meter = layout.meters[row];
-    if (meter.is_current() && !selection.closed(meter.branch)) return;
+    if (meter.is_current() && !selection.closed(meter.branch)) continue;
     double miss_pu = miss_of(layout, solved.solution.voltages_pu, meter, delivered_pu[row]);
     const auto [first, last] = layout.channels_of(meter.station);
     if (std::ranges::none_of(std::views::iota(first, last),
                              [&](RowIndex own) { return selection.in_use(own); }))
       miss_pu = std::min(miss_pu, weak_shift_max_pu);
     for (const BusIndex bus : {meter.bus, meter.seen_bus}) reach(bus, miss_pu);
-  });
+  }
   static_assert(BusInjections::listed_excess_pu < quarrel_excess_min_pu);
   for (const BusIndex bus : solved_injections.in_excess())
     reach(bus, shift_by_excess(layout, injections, solved, selection, model_error, bus,
@@ -131,16 +144,23 @@ void widen_beside_quarrels(const Layout& layout, const InjectionModel& injection
     }
   }
 
+  std::vector<Quarrel> quarrels;
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
-    if (shifts_pu[bus] == 0 || shifts_pu[bus] == well_seen) continue;
+    if (shifts_pu[bus] > 0 && shifts_pu[bus] != well_seen) quarrels.push_back({bus, shifts_pu[bus]});
+  }
+  return quarrels;
+}
+
+void widen_beside(std::span<const Quarrel> quarrels, std::span<BusState> states) {
+  for (const auto& [bus, shift_pu] : quarrels) {
     BusState& state = states[bus];
-    const double sigma_pu = std::min(shifts_pu[bus] / alarm_sigmas, observable_sigma_max_pu);
+    const double sigma_pu = std::min(shift_pu / alarm_sigmas, observable_sigma_max_pu);
     if ((state.status != BusStatus::checked && state.status != BusStatus::unchecked) ||
         sigma_pu <= state.sigma_pu)
       continue;
     state.status = sigma_pu < observable_sigma_max_pu ? BusStatus::unchecked : BusStatus::contested;
     state.sigma_pu = sigma_pu;
-    state.loose_bound_pu += shifts_pu[bus];
+    state.loose_bound_pu += shift_pu;
   }
 }
 

@@ -7,14 +7,20 @@
 
 namespace meridian::estimation {
 
+struct Quarrel {
+  BusIndex bus = 0;
+  double shift_pu = 0;  // By which it may have moved the bus.
+};
+
 // A test that fails shows that something is wrong, but only a third witness shows what. A short circuit or a
 // forgery can get the honest reading left out, or pass for a load, and then the value is off by the size of
 // the quarrel. So where fewer than two stations see a bus, its sigma and loose bound cover the quarrels
 // beside it, and it isn't `checked`. This goes by the readings and the selection alone, so that it can be
 // replayed.
-void widen_beside_quarrels(const Layout& layout, const InjectionModel& injections, const Solved& solved,
-                           const BusInjections& solved_injections, const ShownTies& ties,
-                           const Selection& selection, std::span<const Complex> delivered_pu,
-                           double model_error, std::span<BusState> states);
+std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& injections,
+                                   const Solved& solved, const BusInjections& solved_injections,
+                                   const ShownTies& ties, const Selection& selection,
+                                   std::span<const Complex> delivered_pu, double model_error);
+void widen_beside(std::span<const Quarrel> quarrels, std::span<BusState> states);
 
 }  // namespace meridian::estimation

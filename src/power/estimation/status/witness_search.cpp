@@ -6,11 +6,12 @@
 
 namespace meridian::estimation {
 
-ChannelIndex WitnessSearch::best_viewer(BusIndex bus) const {
+ChannelIndex WitnessSearch::best_viewer(BusIndex bus) {
   ChannelIndex best = -1;
   for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
-    if (!views_[viewer].exists() || speakers_[viewer] == suspect_) continue;
-    if (best < 0 || views_[viewer].variance < views_[best].variance) best = viewer;
+    if (views_[viewer].variance < (best < 0 ? View{} : views_[best]).variance && ask(viewer) &&
+        ask(layout_.sights[viewer].voltage))
+      best = viewer;
   }
   return best;
 }
@@ -26,7 +27,7 @@ void WitnessSearch::add_balance(BusIndex bus) {
   equation.rows.add(row, 1);
   equation.buses.add(bus, layout_.rows->terms(row).front().coefficient);
   for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
-    if (problem_.branch_open[end.branch] != 0) continue;
+    if (!ask(layout_.rows->size() + end.branch)) continue;
     const EndModel& near = layout_.end_model(end.branch, end.end);
     const auto currents = layout_.currents_on[end.branch];
     const auto measured =
@@ -60,7 +61,7 @@ bool WitnessSearch::gather_equations(BusIndex target) {
       if (balanced_.size() < equations_max) add_balance(neighbour);
     }
     for (; scanned < equations_.size(); ++scanned) {
-      for (const Summand& term : equations_[scanned].buses.terms) {
+      for (const Part& term : equations_[scanned].buses.terms) {
         if (std::ranges::find(unknowns_, term.index) != unknowns_.end() || best_viewer(term.index) >= 0)
           continue;
         if (unknowns_.size() == unknowns_max) {
@@ -75,7 +76,7 @@ bool WitnessSearch::gather_equations(BusIndex target) {
   return !equations_.empty();
 }
 
-void WitnessSearch::add_view(ChannelIndex viewer, Complex factor, Sum<terms_max>& sum) const {
+void WitnessSearch::add_view(ChannelIndex viewer, Complex factor, Sum<terms_max>& sum) {
   const Meter& meter = layout_.meters[viewer];
   if (!meter.is_current()) return sum.add(viewer, factor);
   sum.add(viewer, factor * layout_.end_model(meter).per_current);
@@ -88,6 +89,7 @@ void WitnessSearch::add_view(ChannelIndex viewer, Complex factor, Sum<terms_max>
 // target's column off the others. The mix is then written out in rows, which gives its variance exactly.
 std::span<const Summand> WitnessSearch::derive(BusIndex target, Speaker suspect) {
   suspect_ = suspect;
+  asked_.clear();
   if (!gather_equations(target)) return {};
   const std::size_t count = equations_.size();
   using Column = std::array<Complex, equations_max>;
@@ -96,9 +98,9 @@ std::span<const Summand> WitnessSearch::derive(BusIndex target, Speaker suspect)
   for (std::size_t e = 0; e < count; ++e) {
     double variance = 1e-12;
     for (std::size_t u = 0; u < unknowns_.size(); ++u) columns[u][e] = 0;
-    for (const Summand& term : equations_[e].rows.terms)
-      variance += std::norm(term.factor) * problem_.variances[term.index];
-    for (const Summand& term : equations_[e].buses.terms) {
+    for (const Part& term : equations_[e].rows.terms)
+      variance += std::norm(term.factor) * variances_[term.index];
+    for (const Part& term : equations_[e].buses.terms) {
       const std::size_t u = std::ranges::find(unknowns_, term.index) - unknowns_.begin();
       if (u < unknowns_.size()) {
         columns[u][e] = term.factor;
@@ -133,15 +135,27 @@ std::span<const Summand> WitnessSearch::derive(BusIndex target, Speaker suspect)
   for (std::size_t e = 0; e < count; ++e) {
     const Complex mix = std::conj(columns[0][e]) * (scales[e] / weight);
     if (std::norm(columns[0][e]) < 1e-16 * weight) continue;
-    for (const Summand& term : equations_[e].rows.terms) sum_.add(term.index, mix * term.factor);
-    for (const Summand& term : equations_[e].buses.terms) {
+    for (const Part& term : equations_[e].rows.terms) sum_.add(term.index, mix * term.factor);
+    for (const Part& term : equations_[e].buses.terms) {
       if (std::ranges::find(unknowns_, term.index) != unknowns_.end()) continue;
       add_view(best_viewer(term.index), -mix * term.factor, sum_);
     }
   }
   if (sum_.overflowed) return {};
 
-  return {sum_.terms.data(), sum_.terms.size()};
+  result_.clear();
+  for (const Part& term : sum_.terms) result_.push_back({term.index, std::complex<float>(term.factor)});
+  return {result_.data(), result_.size()};
+}
+
+std::vector<WitnessSearch::Premise> WitnessSearch::premises() {
+  std::ranges::sort(asked_);
+  return {asked_.begin(), std::unique(asked_.begin(), asked_.end())};
+}
+
+bool WitnessSearch::holds(std::span<const Premise> premises, Speaker suspect) const {
+  return std::ranges::all_of(
+      premises, [&](Premise premise) { return is_usable(premise >> 1, suspect) == ((premise & 1) != 0); });
 }
 
 }  // namespace meridian::estimation

@@ -16,34 +16,50 @@ template <class T, std::size_t Capacity>
 using Few = boost::container::static_vector<T, Capacity>;
 
 struct Summand {
-  std::int32_t index;  // A row or a bus.
-  Complex factor;
+  RowIndex row;
+  std::complex<float> factor;
 };
 
 // Works out a bus's voltage through the zero injections near it, without one suspect's rows.
 class WitnessSearch {
  public:
-  WitnessSearch(const Layout& layout, const Stream<Speaker>& speakers, const Stream<View>& views,
-                const solver::Problem& problem)
-      : layout_(layout), speakers_(speakers), views_(views), problem_(problem) {}
+  // What a search asked of one row or branch: twice its number, plus 1 if it could be used. Branches are
+  // numbered after the rows.
+  using Premise = std::int32_t;
+
+  // `views` and `variances` are only for the sizes of errors.
+  WitnessSearch(const Layout& layout, const Stream<Speaker>& speakers, const Flags& branch_open,
+                const Stream<View>& views, const Stream<double>& variances)
+      : layout_(layout),
+        speakers_(speakers),
+        branch_open_(branch_open),
+        views_(views),
+        variances_(variances) {}
 
   // The voltage as a sum over rows, which lasts until the next call; empty if none is found. The sum is
   // right whatever the rows' values and variances. Those only steer it towards a small error.
   std::span<const Summand> derive(BusIndex target, Speaker suspect);
+  // Of the last call. While they hold, it gives the same sum for that target, unless the variances change.
+  [[nodiscard]] std::vector<Premise> premises();
+  [[nodiscard]] bool holds(std::span<const Premise> premises, Speaker suspect) const;
 
  private:
   static constexpr std::size_t equations_max = 8;
   static constexpr std::size_t unknowns_max = 8;
   static constexpr std::size_t terms_max = 64;
 
+  struct Part {
+    std::int32_t index;  // A row or a bus.
+    Complex factor;
+  };
   // A short sparse sum. Once it overflows it is of no use, and says so.
   template <std::size_t Capacity>
   struct Sum {
-    Few<Summand, Capacity> terms;
+    Few<Part, Capacity> terms;
     bool overflowed = false;
 
     void add(std::int32_t index, Complex factor) {
-      for (Summand& term : terms) {
+      for (Part& term : terms) {
         if (term.index != index) continue;
         term.factor += factor;
         return;
@@ -59,24 +75,35 @@ class WitnessSearch {
     Sum<16> rows;
   };
 
-  [[nodiscard]] bool allowed(RowIndex row) const {
-    return speakers_[row] != unusable && speakers_[row] != suspect_;
+  [[nodiscard]] bool is_usable(std::int32_t row_or_branch, Speaker suspect) const {
+    const BranchIndex branch = row_or_branch - layout_.rows->size();
+    return branch >= 0 ? branch_open_[branch] == 0
+                       : speakers_[row_or_branch] != unusable && speakers_[row_or_branch] != suspect;
   }
-  [[nodiscard]] ChannelIndex best_viewer(BusIndex bus) const;
+  bool ask(std::int32_t row_or_branch) {
+    const bool answer = is_usable(row_or_branch, suspect_);
+    asked_.push_back(2 * row_or_branch + (answer ? 1 : 0));
+    return answer;
+  }
+  bool allowed(RowIndex row) { return variances_[row] != solver::absent && ask(row); }
+  ChannelIndex best_viewer(BusIndex bus);
   void add_balance(BusIndex bus);
   bool gather_equations(BusIndex target);
-  void add_view(ChannelIndex viewer, Complex factor, Sum<terms_max>& sum) const;
+  void add_view(ChannelIndex viewer, Complex factor, Sum<terms_max>& sum);
 
   const Layout& layout_;
   const Stream<Speaker>& speakers_;
+  const Flags& branch_open_;
   const Stream<View>& views_;
-  const solver::Problem& problem_;
+  const Stream<double>& variances_;
 
   Speaker suspect_ = nobody;
   Few<Equation, equations_max> equations_;
   Few<BusIndex, equations_max> balanced_;
   Few<BusIndex, unknowns_max> unknowns_;  // The target first.
   Sum<terms_max> sum_;
+  Few<Summand, terms_max> result_;
+  std::vector<Premise> asked_;
 };
 
 }  // namespace meridian::estimation

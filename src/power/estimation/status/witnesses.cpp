@@ -8,23 +8,6 @@
 #include "solver/memory.hpp"
 
 namespace meridian::estimation {
-namespace {
-
-constexpr std::size_t speakers_max = 16;
-using Speakers = Few<Speaker, speakers_max>;
-
-// False if there are too many.
-bool list_speakers(std::span<const Summand> sum, const Stream<Speaker>& speakers, Speakers& list) {
-  for (const Summand& summand : sum) {
-    const Speaker speaker = speakers[summand.index];
-    if (speaker == the_model || std::ranges::find(list, speaker) != list.end()) continue;
-    if (list.size() == speakers_max) return false;
-    list.push_back(speaker);
-  }
-  return true;
-}
-
-}  // namespace
 
 // One bus at a time, for one thread.
 class Witnesses::Hearing {
@@ -37,7 +20,10 @@ class Witnesses::Hearing {
         views_(sharp ? owner.sharp_views_ : owner.views_),
         solution_(solution),
         sharp_(sharp),
-        search_(owner.layout_, owner.speakers_, views_, problem_) {}
+        keeps_searches_(owner.layout_.revision >= Revision::v0_4),
+        search_(owner.layout_, owner.speakers_, problem.branch_open,
+                keeps_searches_ ? owner.usual_.views : views_,
+                keeps_searches_ ? owner.usual_.variances : problem_.variances) {}
 
   // One witness serves against everyone that it doesn't rely on, and each of the others needs its own.
   Outcome examine(BusIndex bus) {
@@ -72,8 +58,9 @@ class Witnesses::Hearing {
   // Each station's best view. Those of different stations are independent, so they can be averaged.
   void gather_views() {
     heard_.clear();
-    for (std::int32_t at = owner_.first_viewer_[bus_]; at < owner_.first_viewer_[bus_ + 1]; ++at) {
-      const auto [channel, station] = owner_.viewers_[at];
+    for (std::int32_t at = owner_.usual_.first_viewer[bus_]; at < owner_.usual_.first_viewer[bus_ + 1];
+         ++at) {
+      const auto [channel, station] = owner_.usual_.viewers[at];
       const View& view = views_[channel];
       if (!view.exists()) continue;
       const Heard heard{station, owner_.station_speakers_[station], 1 / view.variance, view.voltage_pu};
@@ -135,7 +122,7 @@ class Witnesses::Hearing {
     double variance = 0;
     for (const auto& [row, factor] : sum) {
       if (owner_.speakers_[row] == unusable || owner_.speakers_[row] == suspect) return {};
-      voltage += factor * problem_.values_pu[row];
+      voltage += Complex(factor) * problem_.values_pu[row];
       variance += std::norm(factor) * problem_.variances[row];
     }
     return {std::complex<float>(voltage), static_cast<float>(variance)};
@@ -143,16 +130,18 @@ class Witnesses::Hearing {
 
   Outcome judge_sums(Speaker suspect) {
     bool any_whole = false;
-    for (std::int32_t index = owner_.first_sum_[bus_]; index < owner_.first_sum_[bus_ + 1]; ++index) {
-      last_sum_ = {owner_.summands_.data() + owner_.first_summand_[index],
-                   owner_.summands_.data() + owner_.first_summand_[index + 1]};
+    for (std::int32_t index = owner_.usual_.first_sum[bus_]; index < owner_.usual_.first_sum[bus_ + 1];
+         ++index) {
+      last_sum_ = {owner_.usual_.summands.data() + owner_.usual_.first_summand[index],
+                   owner_.usual_.summands.data() + owner_.usual_.first_summand[index + 1]};
       const View witness = evaluate(last_sum_, suspect);
       any_whole = any_whole || witness.exists();
       if (const Outcome outcome = judge(witness); outcome != Outcome::unchecked) return outcome;
     }
     // Searching round so many gaps would take longer than the solve, and failing only withholds the status.
     if (any_whole || owner_.lies_are_widespread_) return Outcome::unchecked;
-    last_sum_ = search_.derive(bus_, suspect);
+    last_sum_ = keeps_searches_ ? owner_.searches_[bus_].derive(search_, bus_, suspect)
+                                : search_.derive(bus_, suspect);
     return judge(evaluate(last_sum_, suspect));
   }
 
@@ -161,6 +150,7 @@ class Witnesses::Hearing {
   const Stream<View>& views_;
   const solver::Solution& solution_;
   bool sharp_;
+  bool keeps_searches_;  // Earlier revisions steered them by each timestamp's own variances.
   WitnessSearch search_;
   BusIndex bus_ = 0;
   bool leaves_room_ = false;  // For a move of 0.02 pu, in some sharp test of this bus.
@@ -168,57 +158,19 @@ class Witnesses::Hearing {
   std::span<const Summand> last_sum_;
 };
 
-Witnesses::Witnesses(const Layout& layout, const ShownTies& ties, std::span<const std::int32_t> spurs,
-                     double model_error)
+Witnesses::Witnesses(const Layout& layout, const UsualWitnesses& usual, const ShownTies& ties,
+                     std::span<const std::int32_t> spurs)
     : layout_(layout),
+      usual_(usual),
       ties_(ties),
       spurs_(spurs),
+      station_speakers_(layout.model->stations.size()),
       speakers_(layout.rows->size_with_weak_rows(), the_model),
       views_(layout.channel_count),
       outcomes_(layout.bus_count),
-      hopeless_(layout.bus_count),
+      searches_(layout.bus_count),
       fleet_(layout),
-      sharp_problem_(*layout.rows) {
-  station_speakers_.resize(layout.model->stations.size());
-  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
-    for (const ChannelIndex viewer : layout.viewers_of[bus])
-      viewers_.push_back({viewer, layout.meters[viewer].station});
-    first_viewer_.push_back(static_cast<std::int32_t>(viewers_.size()));
-  }
-  prepare_sums(model_error);
-}
-
-void Witnesses::prepare_sums(double model_error) {
-  const Selection everything(layout_);
-  const solver::Problem problem = usual_problem(layout_, model_error);
-  Team alone(1);
-  summon(problem, everything, std::vector<NodeId>(layout_.model->stations.size()), alone);
-
-  WitnessSearch search(layout_, speakers_, views_, problem);
-  const auto keep = [&](std::span<const Summand> sum) {
-    if (sum.empty()) return false;
-    summands_.insert(summands_.end(), sum.begin(), sum.end());
-    first_summand_.push_back(static_cast<std::int32_t>(summands_.size()));
-    return true;
-  };
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    Speakers suspects;
-    for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
-      const Summand view{viewer, 1};
-      if (views_[viewer].exists()) list_speakers({&view, 1}, speakers_, suspects);
-    }
-    const std::size_t viewing = suspects.size();
-    if (viewing == 0) {
-      const auto sum = search.derive(bus, nobody);
-      hopeless_[bus] = keep(sum) && list_speakers(sum, speakers_, suspects) ? 0 : 1;
-    }
-    constexpr std::size_t views_enough = 3;
-    for (std::size_t i = 0; i < suspects.size() && viewing <= views_enough && hopeless_[bus] == 0; ++i) {
-      if (!keep(search.derive(bus, suspects[i])) && viewing <= 1) hopeless_[bus] = 1;
-    }
-    first_sum_.push_back(static_cast<std::int32_t>(first_summand_.size()) - 1);
-  }
-}
+      sharp_problem_(*layout.rows) {}
 
 void Witnesses::summon(const solver::Problem& problem, const Selection& selection,
                        const std::vector<NodeId>& sole_paths, Team& team) {
@@ -236,6 +188,9 @@ void Witnesses::summon(const solver::Problem& problem, const Selection& selectio
       station_speakers_[station] = speaker;
       const auto [first, last] = layout_.channels_of(station);
       for (ChannelIndex channel = first; channel < last; ++channel) {
+        solver::fetch_ahead(&layout_.sights[channel], 1);
+        solver::fetch_ahead(&problem.values_pu[channel], 1);
+        solver::fetch_ahead(&views_[channel], 1);
         speakers_[channel] = trusted(channel) ? speaker : unusable;
         views_[channel] = trusted(channel) && trusted(layout_.sights[channel].voltage)
                               ? view_from(layout_, problem, channel)
@@ -253,7 +208,6 @@ void Witnesses::summon(const solver::Problem& problem, const Selection& selectio
   });
   lies_are_widespread_ = selection.accused_stations() >= widespread_liars(station_count);
   std::ranges::fill(outcomes_, Outcome::unheard);
-  grade_.reset();
 }
 
 void Witnesses::grade_fleet(const solver::Problem& problem, const solver::Solution& solution, Team& team) {
@@ -271,21 +225,20 @@ void Witnesses::grade_fleet(const solver::Problem& problem, const solver::Soluti
                                                            const solver::Solution& solution) const {
   solver::prefetch(&solution.voltages_pu[bus]);
   solver::prefetch(&solution.variances[bus]);
-  for (std::int32_t at = first_viewer_[bus]; at < first_viewer_[bus + 1]; ++at) {
-    solver::prefetch(&views_[viewers_[at].channel]);
+  solver::prefetch(usual_.summands.data(), usual_.first_summand[usual_.first_sum[bus]], 8);
+  for (std::int32_t at = usual_.first_viewer[bus]; at < usual_.first_viewer[bus + 1]; ++at) {
+    solver::prefetch(&views_[usual_.viewers[at].channel]);
   }
 }
 
 void Witnesses::examine(const solver::Problem& problem, const solver::Solution& solution,
                         const Selection& selection, const Flags& wanted, Team& team) {
-  if (!grade_) grade_fleet(problem, solution, team);
+  grade_fleet(problem, solution, team);
   due_.resize(layout_.bus_count);
   int due_count = 0;
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    const int counts = wanted[bus] > hopeless_[bus] ? 1 : 0;
-    outcomes_[bus] = static_cast<Outcome>(static_cast<int>(outcomes_[bus]) * counts);
     due_[due_count] = bus;
-    due_count += counts & static_cast<int>(outcomes_[bus] == Outcome::unheard);
+    due_count += wanted[bus] > usual_.hopeless[bus] ? 1 : 0;
   }
   team.run_ranges(due_count, std::clamp(due_count / 64, 8, 256), [&](int begin, int end) {
     const auto buses = std::span(due_).subspan(begin, end - begin);
@@ -307,15 +260,13 @@ void Witnesses::examine(const solver::Problem& problem, const solver::Solution& 
   });
 }
 
-bool Witnesses::flag_contradicted(Selection& selection) const {
-  if (std::ranges::find(outcomes_, Outcome::contradicted) == outcomes_.end()) return false;
+void Witnesses::flag_contradicted(Selection& selection) const {
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     if (outcomes_[bus] != Outcome::contradicted) continue;
     for (const StationIndex station : unsigned_stations_near(layout_, selection, bus)) {
       selection.demote_station(station, Standing::flagged, Reason::residual);
     }
   }
-  return true;
 }
 
 }  // namespace meridian::estimation

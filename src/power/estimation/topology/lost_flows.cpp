@@ -89,6 +89,7 @@ void LostFlows::find(Instant time, const Intake& intake, const Selection& delive
              return flows_[channel].is(FlowMemories::watched) && delivered.in_use(channel);
            });
   };
+  prefetch_entries(intake.small_currents(), layout_.idle_models);
   stepping_.clear();
   std::ranges::copy_if(spur_feeds_, std::back_inserter(stepping_), [&](ChannelIndex channel) {
     return follows_on && is_stepping(channel, values_pu, delivered);
@@ -151,6 +152,7 @@ void LostFlows::remember(Instant time, const Intake& intake, const Selection& de
   const double gap_s = last_ == Instant::min() ? flow_memory_s : to_seconds(time - last_);
   last_ = time;
   for (const ChannelIndex channel : incidental_) flows_.add(channel, FlowMemories::slight);
+  prefetch_entries(intake.small_currents(), intake.values_pu(), layout_.idle_models);
   std::vector seen(layout_.channel_count, FlowMemories::Seen::flowing);
   delivered.for_each_demoted([&](RowIndex row) {
     if (layout_.is_channel(row) && !delivered.in_use(row)) seen[row] = FlowMemories::Seen::unread;

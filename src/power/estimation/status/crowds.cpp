@@ -1,0 +1,207 @@
+#include "estimation/status/crowds.hpp"
+
+#include <algorithm>
+
+#include "estimation/gather.hpp"
+#include "estimation/limits.hpp"
+#include "estimation/screening/side_verdicts.hpp"
+#include "grid/disjoint_sets.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+constexpr int beside_liars_hops = 3;
+constexpr int near_crowd_hops = 6;
+constexpr int crowd_fringe_lines = 3;  // See journal/fringes.md.
+constexpr double tying_redundancy_min = 0.01;
+
+// The ends of each closed branch that is in a row which has passed a test.
+void list_tested_branches(const Layout& layout, const solver::Solution& full, const Selection& selection,
+                          Sieve<grid::DisjointSets::Pair>& ends) {
+  Flags passed(layout.rows->size());
+  std::ranges::transform(std::span(full.redundancies).first(passed.size()), passed.begin(),
+                         [](double redundancy) { return redundancy >= tying_redundancy_min; });
+  selection.for_each_demoted([&](RowIndex row) { passed[row] = 0; });
+  Flags metered;
+  mark_places(layout, passed, metered);
+  Flags balanced(layout.bus_count);
+  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
+    const RowIndex row = layout.rows->zero_injection_row(bus);
+    balanced[bus] = row >= 0 ? passed[row] : 0;
+  }
+  for (BranchIndex branch = 0; branch < layout.rows->branch_count(); ++branch) {
+    const auto [from, to] = layout.rows->ends_of(branch);
+    ends.offer({from, to},
+               selection.closed(branch) && (metered[branch] | balanced[from] | balanced[to]) != 0);
+  }
+}
+
+}  // namespace
+
+Crowds::Crowds(const Layout& layout, bool widens_sigmas)
+    : layout_(layout),
+      widens_sigmas_(widens_sigmas),
+      case_steps_(layout),
+      signed_islands_(layout.bus_count),
+      signed_channels_(layout.channel_count),
+      rims_{Rim{Fringe(layout), crowd_fringe_lines}, Rim{Fringe(layout), crowd_fringe_lines - 1}} {
+  for (const ChannelIndex channel : layout.signed_channels)
+    signed_channels_[channel] = signed_islands_[layout.island[layout.meters[channel].bus]] = 1;
+}
+
+// A forgery by several stations has no sharp edge, and the stations next to it may be in it too. The same
+// goes for liars that are still in the solve, or that only signed data gave away.
+void Crowds::mark_beside_liars(const Evidence& evidence, const Selection& selection) {
+  constexpr StationIndex nobody = -1;
+  constexpr StationIndex several = -2;
+  std::vector<StationIndex> liars(layout_.bus_count, nobody);
+  std::vector<std::pair<BusIndex, StationIndex>> ring;
+  std::vector<std::pair<BusIndex, StationIndex>> next_ring;
+  const auto reach = [&](BusIndex bus, StationIndex liar) {
+    if (liars[bus] == liar || liars[bus] == several) return;
+    liars[bus] = liars[bus] == nobody ? liar : several;
+    next_ring.emplace_back(bus, liars[bus]);
+  };
+  for (const ChannelIndex channel : accused_) {
+    const Meter& meter = layout_.meters[channel];
+    const bool blurred = selection.in_use(channel) || selection.reason(channel) == Reason::contradicts_signed;
+    reach(meter.bus, blurred ? several : meter.station);
+  }
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    if (std::norm(evidence.full.voltages_pu[bus] - evidence.signed_only.voltages_pu[bus]) >
+        alarm_score * evidence.signed_only.variances[bus])
+      reach(bus, several);
+  }
+  for (int hop = 0; hop < beside_liars_hops; ++hop) {
+    ring = std::exchange(next_ring, {});
+    for (const auto& [bus, liar] : ring) {
+      for (const BusIndex neighbour : layout_.neighbours_of[bus]) reach(neighbour, liar);
+    }
+  }
+  std::ranges::transform(liars, beside_liars_.begin(), [](StationIndex liar) { return liar == several; });
+}
+
+// The solve's sigma takes every station in use to be honest, which beside a plot is a poor bet. There it must
+// also cover whatever bend the nearest signed values and the case's flows leave room for. This goes by no
+// history, so a solver that has just started claims no more than it knows.
+void Crowds::allow_for_bends(Rim& rim, const Evidence& evidence, const Selection& selection) const {
+  for (const auto& [bus, lines_away, is_ringed, value, expected] : rim.fringe.find(
+           rim.centres, rim.lines, {evidence.full, evidence.undisputed, case_steps_, selection})) {
+    const View miss = expected.exists() ? miss_without_taps(value, expected) : View{{}, lie_variance};
+    const double room_pu = size_of(miss.voltage_pu) + std::sqrt(std::min(miss.variance, 4 * lie_variance));
+    rim.least_sigmas_pu.emplace_back(bus, room_pu / alarm_sigmas);
+  }
+}
+
+// Neighbours that lie together reach further than the tests can follow: at their rim they tell the truth of
+// their own buses, and only small lies of the next. Three accused stations in a row give them away. So may an
+// impossible injection, or a signed station that all its neighbours contradict.
+void Crowds::mark_near_crowds(const Evidence& evidence, const Selection& selection, Team& team) {
+  std::vector<BusIndex>& plotted = rims_[0].centres = {};
+  std::vector<BusIndex>& unsettled = rims_[1].centres = {};
+  std::vector<BusIndex> crowded(evidence.absurd.begin(), evidence.absurd.end());
+  StationIndex station = -1;
+  Stations partners;
+  for (const ChannelIndex channel : layout_.signed_channels) {
+    if (selection.standing(channel) == Standing::disputed) crowded.push_back(layout_.meters[channel].bus);
+  }
+  for (const ChannelIndex channel : accused_) {
+    const Meter& meter = layout_.meters[channel];
+    if (selection.in_use(channel)) unsettled.push_back(meter.seen_bus);
+    if (std::exchange(station, meter.station) != meter.station) partners = {};
+    if (partners.several) continue;
+    for (const ChannelIndex viewer : layout_.viewers_of[meter.seen_bus]) {
+      if (is_accused_[viewer] != 0 && layout_.owners[viewer] != station) partners.add(layout_.owners[viewer]);
+    }
+    if (partners.any()) unsettled.push_back(meter.bus);
+    if (partners.several) plotted.push_back(meter.bus);
+  }
+  // A branch that is not as modelled gives the same readings as a liar at one of its ends.
+  selection.for_each_switched([&](BranchIndex branch) {
+    if (selection.branch(branch) == BranchState::in_doubt)
+      unsettled.insert(unsettled.end(), {layout_.branches[branch].from, layout_.branches[branch].to});
+  });
+  crowded.insert(crowded.end(), plotted.begin(), plotted.end());
+  team.run(3, [&](int task) {
+    if (task == 2) return mark_around(layout_, crowded, near_crowd_hops, near_crowds_);
+    if (widens_sigmas_) allow_for_bends(rims_.at(task), evidence, selection);
+  });
+}
+
+// What is left of such a bus's value is a liar's other readings, or zero injections that magnify any lie
+// nearby.
+void Crowds::find_seen_only_by_liars(const Selection& selection) {
+  Flags accused(layout_.model->stations.size());
+  std::vector<StationIndex> stations;
+  for (const ChannelIndex channel : accused_) {
+    if (std::exchange(accused[layout_.owners[channel]], 1) == 0) stations.push_back(layout_.owners[channel]);
+  }
+  const auto is_sound = [&](ChannelIndex viewer) {
+    return selection.in_use(viewer) && accused[layout_.owners[viewer]] == 0;
+  };
+  for (const StationIndex station : stations) {
+    const auto [first, last] = layout_.channels_of(station);
+    for (ChannelIndex channel = first; channel < last; ++channel) {
+      const BusIndex bus = layout_.meters[channel].seen_bus;
+      if (std::ranges::none_of(layout_.viewers_of[bus], is_sound)) seen_only_by_liars_.push_back(bus);
+    }
+  }
+}
+
+void Crowds::find(const Evidence& evidence, const Selection& selection, Team& team) {
+  adrift_.assign(layout_.bus_count, 0);
+  beside_liars_.assign(layout_.bus_count, 0);
+  seen_only_by_liars_.clear();
+  for (Rim& rim : rims_) rim.least_sigmas_pu.clear();
+  has_pockets_ = false;
+  if (selection.accused_stations() < 2) return;
+  accused_.clear();
+  is_accused_.assign(layout_.channel_count, 0);
+  selection.for_each_demoted([&](RowIndex row) {
+    if (!layout_.is_channel(row) || signed_channels_[row] != 0 || !selection.is_accused(row)) return;
+    solver::prefetch(&layout_.meters[row]);
+    accused_.push_back(row);
+    is_accused_[row] = 1;
+  });
+  // With so many gaps, a bend can agree with its rim and meet no signed station that would object.
+  const auto absent = [&](ChannelIndex channel) { return !selection.was_delivered(channel); };
+  if (3 * std::ranges::count_if(layout_.signed_channels, absent) > std::ssize(layout_.signed_channels)) {
+    std::ranges::fill(adrift_, 1);
+    find_seen_only_by_liars(selection);
+    return mark_beside_liars(evidence, selection);
+  }
+
+  has_pockets_ = true;
+  team.run(3, [&](int task) {
+    if (task == 0) mark_near_crowds(evidence, selection, team);
+    if (task == 1) mark_beside_liars(evidence, selection);
+    if (task == 2) find_seen_only_by_liars(selection);
+  });
+}
+
+// While several stations lie, a pocket that no test ties to a signed station may be all liars: gaps, or the
+// exclusions themselves, have left nobody to contradict them. Its stations then vouch only for each other.
+void Crowds::mark_adrift(const Evidence& evidence, const Selection& selection) {
+  if (!has_pockets_) return;
+  Sieve<grid::DisjointSets::Pair> tested;
+  list_tested_branches(layout_, evidence.full, selection, tested);
+  const auto links = tested.kept();
+  for (auto& [from, to] : links) to = (beside_liars_[from] | beside_liars_[to]) == 0 ? to : from;
+  grid::DisjointSets pockets(layout_.bus_count, links);
+  Flags tied(layout_.bus_count);
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
+    tied[pockets.known_set_of(bus)] |=
+        evidence.undisputed.variances[bus] <= square(anchored_sigma_max_pu) ? 1 : 0;
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
+    adrift_[bus] = signed_islands_[layout_.island[bus]] > tied[pockets.find(bus)] ? 1 : near_crowds_[bus];
+}
+
+void Crowds::for_each_least_sigma(const std::function<void(BusIndex, double)>& visit) const {
+  for (const Rim& rim : rims_) {
+    for (const auto& [bus, sigma_pu] : rim.least_sigmas_pu)
+      visit(bus, std::min(sigma_pu, observable_sigma_max_pu));
+  }
+  for (const BusIndex bus : seen_only_by_liars_) visit(bus, observable_sigma_max_pu);
+}
+
+}  // namespace meridian::estimation
