@@ -77,6 +77,35 @@ paths:
                       by: {type: string}
                       reason: {type: string}
         default: {$ref: "#/components/responses/error"}
+  /events:
+    get:
+      summary: The grid's events. With no parameter, up to 500 that are open or of the last day, the gravest first.
+      parameters:
+        - {name: from, in: query, schema: {type: string}, description: "A search needs this and `to`."}
+        - {name: to, in: query, schema: {type: string}}
+        - {name: kinds, in: query, schema: {type: string}, description: "Such as generation-loss,island."}
+        - {name: buses, in: query, schema: {type: string}, description: "Numbers, separated by commas."}
+      responses:
+        "200":
+          description: The events, whose fields docs/events.md describes.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, complete, doubts, unwatched]
+                properties:
+                  events:
+                    type: array
+                    items: {type: object, required: [id, kind, time, raised, updated, severity, status, input, buses, text]}
+                  complete: {type: boolean, description: Whether it surely has every saved event.}
+                  doubts: {type: array, items: {type: string}}
+                  unwatched:
+                    type: array
+                    description: Spans in which no gateway watched the whole grid.
+                    items: {type: object, required: [from, to]}
+                  watching: {type: boolean, description: "With no parameter: whether one does now."}
+                  more: {type: integer, description: "With no parameter: how many are left out."}
+        default: {$ref: "#/components/responses/error"}
   /incidents:
     get:
       summary: The incidents that are going on, and those that this gateway has seen end, newest first and at most 200
@@ -105,6 +134,7 @@ paths:
                   hash: {type: string}
                   base_mva: {type: number}
                   nominal_hz: {type: number}
+                  covered_buses: {type: integer, description: About how many its stations determine when all report.}
                   buses: {type: object, required: [number, name, kv, area, cell, zero_injection, x, "y"]}
                   branches: {type: object, required: [from, to, circuit, transformer, ratio, shift, in_service, rating_mva]}
                   stations: {type: object, required: [id, name, signed, concentrators]}
@@ -255,6 +285,7 @@ paths:
                 action: {type: string, enum: [acknowledge, switch, tap, drain, ban]}
                 note: {type: string}
                 incident: {type: string, description: "acknowledge: the incident's id."}
+                event: {type: string, description: "acknowledge: an event's id, in place of that."}
                 bus: {type: integer, description: "switch and tap: one end of the branch."}
                 to_bus: {type: integer}
                 circuit: {type: string}

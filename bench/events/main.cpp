@@ -68,7 +68,7 @@ void run(const Options& options, const grid::ModelPtr& model, const std::string&
     const std::vector<estimation::State> states =
         estimators.estimate_each(take_snapshot(world, slot).readings);
     busy_s -= thread_seconds();
-    for (CellId cell = 1; cell <= states.size(); ++cell) {
+    for (CellId cell = 1; cell <= static_cast<CellId>(states.size()); ++cell) {
       for (const analytics::Event& event : detectors.add(model, rate.time_of(slot), cell, states[cell - 1]))
         events[event.id] = event;
     }

@@ -92,6 +92,7 @@ inline std::vector<Event> events_in(double seconds, const Ring::Script& script,
   Detectors detectors({alarms, "alarms.csv", &ring.model->network});
   ring.play(detectors, 0, seconds, script, rate);
   std::vector<Event> events;
+  events.reserve(ring.told.size());
   for (const auto& [id, event] : ring.told) events.push_back(event);
   return events;
 }

@@ -37,7 +37,7 @@ class FileEvents {
       detectors_.emplace(table_);
       by_id_.clear();
     }
-    for (CellId cell = 1; cell <= states.size(); ++cell) {
+    for (CellId cell = 1; cell <= static_cast<CellId>(states.size()); ++cell) {
       for (const analytics::Event& event : detectors_->add(model_, time, cell, states[cell - 1]))
         by_id_[event.id] = event;
     }
@@ -45,6 +45,7 @@ class FileEvents {
 
   void write(const std::filesystem::path& path) const {
     std::vector<analytics::Event> events;
+    events.reserve(by_id_.size());
     for (const auto& [id, event] : by_id_) events.push_back(event);
     write_file(path, analytics::event_table(events));
     if (!events.empty())
