@@ -64,7 +64,7 @@ def test_a_trip_reaches_every_interface(make_cluster, cells):
     client = meridian.Events(meridian.Site.load(cluster.folder))
     assert ids(client.between(now - timedelta(hours=1), now)) == [told["id"]]
     earlier = cluster.run("events", "--from", "-2h", "--to", "-1h")
-    assert earlier.stdout == "" and "No gateway watched" in earlier.stderr
+    assert earlier.stdout == "" and "no record that a gateway watched" in earlier.stderr
 
     cluster.run("events", "--acknowledge", told["id"], "--note", "Unit 2")
     for api in (Api(cluster, name) for name in cluster.names("gateway")):
@@ -99,6 +99,24 @@ def test_an_alarm_keeps_its_id_through_lost_disks_and_gateways(make_cluster):
     set_limit(cluster, "South", high=2)
     ended = wait_for(lambda: [one for one in events(cluster) if "ended" in one], "the alarm's end")
     assert [one["id"] for one in events(cluster)] == [ended[0]["id"]] == [alarm["id"]]
+
+
+def test_a_search_says_that_every_disk_was_lost(make_cluster):
+    cluster = start(make_cluster)
+    set_limit(cluster, "North")
+    wait_for(lambda: events(cluster), "the alarm")
+    stores = cluster.names("store")
+    cluster.kill(*stores)
+    for name in stores:
+        shutil.rmtree(cluster.data_folder(name))
+    cluster.start(*stores)
+
+    def names_the_loss():
+        done = cluster.run("events", check=False)
+        assert done.returncode != 0
+        return "disks were lost" in done.stderr
+
+    wait_for(names_the_loss, "word of the loss")
 
 
 def test_only_an_operator_sets_limits_and_only_sound_ones(make_cluster):

@@ -97,7 +97,9 @@ Found find_events(const logbook::Mirror& mirror, const Search& search, Instant n
     if (!search.span.touches(entry)) continue;
     if (entry.topic == Topic::watch) watched.push_back({entry.from, entry.until});
     if (entry.topic == Topic::dropped)
-      found.doubts.push_back("the logbook was full, and dropped events up to " + format_time(entry.until));
+      found.doubts.push_back(
+          fmt::format("events up to {} may be gone, as disks were lost or the logbook was full",
+                      format_time(entry.until)));
     std::optional<Event> event = event_in(entry);
     if (!event || !kinds[static_cast<int>(event->kind)]) continue;
     const auto concerns = [&](analytics::BusNumber bus) {

@@ -66,6 +66,11 @@ void BookKeeper::on_tick() {
   save();
 }
 
+void BookKeeper::on_store_caught_up(std::optional<Instant> lost_until) {
+  knows_losses_ = true;
+  if (lost_until) book_.merge({.topic = Topic::dropped, .until = *lost_until, .updated = *lost_until});
+}
+
 void BookKeeper::follow() {
   std::size_t read = 0, caught_up = 0;
   for (const NodeId keeper : keepers_of(*site_)) {
@@ -75,7 +80,7 @@ void BookKeeper::follow() {
     read += peer.is_read ? 1 : 0;
     caught_up += peer.was_caught_up ? 1 : 0;
   }
-  if (is_caught_up_ || (caught_up < copies && read + 1 < keepers_of(*site_).size())) return;
+  if (is_caught_up_ || !knows_losses_ || (caught_up < copies && read + 1 < keepers_of(*site_).size())) return;
   is_caught_up_ = true;
   answer(true);
 }

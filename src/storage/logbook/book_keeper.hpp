@@ -19,6 +19,9 @@ class BookKeeper {
   void on_message(node::Peer from, ByteView message);
   void forget(node::Peer peer);  // When its link comes or goes.
   void on_tick();
+  // Until the store has caught up, it may not know that three disks were lost, and with them what came
+  // before.
+  void on_store_caught_up(std::optional<Instant> lost_until);
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_ || !is_keeper(); }
 
  private:
@@ -44,7 +47,7 @@ class BookKeeper {
   node::Worker* worker_ = nullptr;
   Book book_;
   std::uint64_t life_ = 0;  // Until the file is loaded.
-  bool is_busy_ = false, is_caught_up_ = false;
+  bool is_busy_ = false, is_caught_up_ = false, knows_losses_ = false;
   Duration retry_at_{};
 
   std::uint64_t saved_place_ = 0;

@@ -13,7 +13,7 @@ enum class Topic : std::uint8_t {
   event,
   watch,    // A span in which a gateway looked for events.
   limits,   // alarms.csv.
-  dropped,  // Entries up to its end may have gone for lack of room.
+  dropped,  // Entries up to its end may have gone for lack of room, or with three disks.
 };
 
 struct Entry {

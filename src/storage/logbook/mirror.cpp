@@ -29,9 +29,9 @@ void Mirror::tend() {
 }
 
 void Mirror::dial(const site::NodeSpec& store, Link& link) {
-  if (link.stream) drop(link);
-  const auto on_open = [this, &link, name = store.name] {
-    if (!site::identifies(link.stream->peer(), Role::store, name, site_->revoked_serials)) return drop(link);
+  if (link.stream) drop(store.id);
+  const auto on_open = [this, &link, name = store.name, id = store.id] {
+    if (!site::identifies(link.stream->peer(), Role::store, name, site_->revoked_serials)) return drop(id);
     link.is_ready = true;
     link.stream->send(encode(Ask{span_, link.cursor}));
     for (const auto& [number, unsaved] : outbox_) link.stream->send(encode(Put{number, unsaved.entry}));
@@ -42,11 +42,16 @@ void Mirror::dial(const site::NodeSpec& store, Link& link) {
       net::Stream::Handlers{
           .on_open = on_open,
           .on_message = [this, &link, id = store.id](ByteView message) { on_message(id, link, message); },
-          .on_close = [&link](const std::string&) { drop(link); }},
+          .on_close = [this, id = store.id](const std::string&) { drop(id); }},
       net::Stream::Limits{});
 }
 
-void Mirror::drop(Link& link) { link = {.cursor = link.cursor, .has_failed = true}; }
+void Mirror::drop(NodeId store) {
+  for (auto& [number, unsaved] : outbox_)
+    unsaved.synced_at.erase(store);  // It may come back with another disk.
+  Link& link = links_.at(store);
+  link = {.cursor = link.cursor, .has_failed = true};
+}
 
 void Mirror::on_message(NodeId store, Link& link, ByteView message) {
   if (kind_of(message) == Synced::kind) {

@@ -43,7 +43,7 @@ class Mirror {
   void tend();
   void dial(const site::NodeSpec& store, Link& link);
   void on_message(NodeId store, Link& link, ByteView message);
-  static void drop(Link& link);
+  void drop(NodeId store);
 
   net::Loop& loop_;
   site::SitePtr site_;

@@ -179,6 +179,12 @@ class Store final : public node::Node {
       tell_of_slow_frames(now);
       keeper_.on_tick(now);
       writers_.on_tick();
+      if (has_caught_up()) {
+        const std::optional<Window> wiped = wiped_until();
+        logbook_.on_store_caught_up(
+            wiped ? std::optional(site_->settings.rate.time_of(archive::first_slot_of(*wiped)))
+                  : std::nullopt);
+      }
       logbook_.on_tick();
       loss_teller_.tell();
       repair_.note_lost_disks(origins_.still_behind());

@@ -40,8 +40,8 @@ int list(Options& options) {
   constexpr std::size_t gaps_shown = 10;
   for (const logbook::Span& gap :
        std::span(found.unwatched).last(std::min(found.unwatched.size(), gaps_shown)))
-    fmt::print(stderr, "No gateway watched the whole grid from {} to {}.\n", format_time(gap.from),
-               format_time(gap.until));
+    fmt::print(stderr, "There is no record that a gateway watched the whole grid from {} to {}.\n",
+               format_time(gap.from), format_time(gap.until));
   if (found.unwatched.size() > gaps_shown)
     fmt::print(stderr, "Nor in {} earlier spans.\n", found.unwatched.size() - gaps_shown);
   return report(archive::Completeness{{found.doubts.begin(), found.doubts.end()}});
