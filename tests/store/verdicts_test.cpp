@@ -1,0 +1,85 @@
+// Two paths that judge a frame's time differently.
+
+#include "store/rig.hpp"
+
+namespace meridian::testing {
+namespace {
+
+using wire::TimeQuality;
+
+// The earlier of any two holds.
+constexpr std::array verdicts{wire::code_of_early_stamp,
+                              wire::code_of({TimeQuality::good, 20}, true),
+                              wire::code_of({TimeQuality::late, 1000}, true),
+                              wire::code_of({TimeQuality::good, 3000}, true),
+                              wire::delay_of_wrong_clock,
+                              wire::delay_past_measure,
+                              wire::delay_of_unconfirmed_time};
+
+void save_with_verdict(Rig& rig, int path, Slot slot, std::uint16_t code) {
+  SampleFrame frame = rig.station(1).frame(slot);
+  frame.delay_ms = code;
+  ASSERT_EQ(rig.save(path, frame), Outcome::saved);
+}
+
+std::map<Slot, std::uint16_t> read_verdicts(Rig& rig) {
+  std::map<Slot, std::uint16_t> codes;
+  rig.reader().read_frames({0, rig.slot_now() + 1}, {}, [&](std::span<const archive::Block> blocks) {
+    for (const archive::Block& block : blocks) {
+      for (std::size_t index = 0; index < block.size(); ++index)
+        codes[block.slot_at(index)] = block[index].delay_ms;
+    }
+  });
+  return codes;
+}
+
+TEST(Verdicts, TheSameOneHoldsInEitherOrderThroughALogASealAndTheLossOfTwoStores) {
+  Rig rig;
+  std::map<Slot, std::uint16_t> expected;
+  std::map<Slot, std::uint16_t> after_sealing;
+  for (const bool at_once : {true, false}) {
+    for (std::size_t first = 0; first < verdicts.size(); ++first) {
+      for (std::size_t second = 0; second < verdicts.size(); ++second) {
+        rig.world.run_for(20ms);
+        const Slot slot = rig.slot_now();
+        expected[slot] = verdicts[std::min(first, second)];
+        save_with_verdict(rig, 0, slot, verdicts[first]);
+        if (at_once) save_with_verdict(rig, 1, slot, verdicts[second]);
+        if (!at_once) after_sealing[slot] = verdicts[second];
+      }
+    }
+  }
+  for (SimulatedHost* store : rig.stores) store->cut_power();
+  for (SimulatedHost* store : rig.stores) store->start();
+  ASSERT_TRUE(rig.wait_for("three_copies"));
+  rig.world.run_for(30s);
+  for (const auto& [slot, code] : after_sealing) save_with_verdict(rig, 1, slot, code);
+  EXPECT_EQ(read_verdicts(rig), expected);
+  rig.expect_exactly_the_saved();
+  rig.world.run_for(30s);
+  for (SimulatedHost* store : std::span(rig.stores).first(2)) {
+    Rig::destroy(store);
+    store->start();
+  }
+  ASSERT_TRUE(rig.wait_for("three_copies"));
+  EXPECT_EQ(read_verdicts(rig), expected);
+  rig.expect_exactly_the_saved();
+}
+
+TEST(Verdicts, APathThatOnlyAsksForItsFramesStillBringsTheOneThatHolds) {
+  for (const std::size_t better : {0, 1}) {
+    Rig rig;
+    for (int round = 0; round < 20; ++round) {
+      const Slot slot = rig.slot_now();
+      for (const int path : {0, 1}) save_with_verdict(rig, path, slot, verdicts[1]);
+      rig.world.run_for(20ms);
+    }
+    const Slot slot = rig.slot_now();
+    save_with_verdict(rig, 0, slot, verdicts[better + 1]);
+    save_with_verdict(rig, 1, slot, verdicts[better]);
+    EXPECT_EQ(read_verdicts(rig)[slot], verdicts[better]);
+  }
+}
+
+}  // namespace
+}  // namespace meridian::testing
