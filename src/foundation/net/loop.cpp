@@ -3,6 +3,7 @@
 #include <event2/event.h>
 #include <pthread.h>
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -18,8 +19,7 @@ thread_local Loop* running_loop = nullptr;
 
 event_base* make_base() {
   event_config* config = event_config_new();
-  event_config_set_flag(
-      config, EVENT_BASE_FLAG_NOLOCK | EVENT_BASE_FLAG_PRECISE_TIMER | EVENT_BASE_FLAG_NO_CACHE_TIME);
+  event_config_set_flag(config, EVENT_BASE_FLAG_NOLOCK | EVENT_BASE_FLAG_NO_CACHE_TIME);
   event_base* base = event_base_new_with_config(config);
   event_config_free(config);
   if (base == nullptr) throw Error("can't make an event loop: too many open files");
@@ -27,7 +27,7 @@ event_base* make_base() {
 }
 
 short flags_of(Event::On on) {
-  if (on == Event::On::timer) return 0;
+  if (on == Event::On::rung) return EV_READ | EV_ET | EV_PERSIST;
   if (on == Event::On::signal) return EV_SIGNAL | EV_PERSIST;
   return (on == Event::On::readable ? EV_READ : EV_WRITE) | EV_PERSIST;
 }
@@ -52,23 +52,41 @@ Event::~Event() { event_free(event_); }
 
 void Event::start() { event_add(event_, nullptr); }
 
-void Event::start_in(Duration delay) {
-  const auto microseconds = std::max(delay, Duration{0}).count();
-  const timeval timeout{microseconds / 1'000'000, microseconds % 1'000'000};
-  event_add(event_, &timeout);
-}
-
 void Event::stop() { event_del(event_); }
 
-Loop::Loop() : base_(make_base(), event_base_free), doorbell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
-  if (doorbell_ < 0) throw Error("can't make an event loop: too many open files");
-  doorbell_event_ = std::make_unique<Event>(*this, Event::On::readable, doorbell_, [this] { run_posted(); });
+Timer::Timer(Loop& loop, std::function<void()> callback)
+    : loop_(loop), callback_(std::make_shared<std::function<void()>>(std::move(callback))) {}
+
+void Timer::start_in(Duration delay) {
+  stop();
+  constexpr Duration delay_max = std::chrono::years{100};
+  entry_ = loop_.timers_.emplace(steady_clock() + std::clamp(delay, Duration{0}, delay_max), this);
+  started_in_round_ = loop_.timer_round_;
+}
+
+void Timer::stop() {
+  if (entry_) loop_.timers_.erase(*std::exchange(entry_, std::nullopt));
+}
+
+Loop::Loop()
+    : base_(make_base(), event_base_free),
+      doorbell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
+      alarm_(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)) {
+  if (doorbell_ < 0 || alarm_ < 0) {
+    close(std::max(doorbell_, alarm_));
+    throw Error("can't make an event loop: too many open files");
+  }
+  doorbell_event_ = std::make_unique<Event>(*this, Event::On::rung, doorbell_, [this] { run_posted(); });
   doorbell_event_->start();
+  alarm_event_ = std::make_unique<Event>(*this, Event::On::rung, alarm_, [this] { alarm_at_.reset(); });
+  alarm_event_->start();
 }
 
 Loop::~Loop() {
   helper_.reset();  // It posts here.
   doorbell_event_.reset();
+  alarm_event_.reset();
+  close(alarm_);
   close(doorbell_);
 }
 
@@ -83,10 +101,35 @@ void Loop::run_turn() {
   const bool had_work = !deferred_.empty() || !outputs_.empty();
   run_deferred();
   Loop* outer = std::exchange(running_loop, this);
-  event_base_loop(base(), had_work ? EVLOOP_ONCE | EVLOOP_NONBLOCK : EVLOOP_ONCE);
+  event_base_loop(base(), had_work || !set_alarm() ? EVLOOP_ONCE | EVLOOP_NONBLOCK : EVLOOP_ONCE);
   running_loop = outer;
   if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
+  run_timers();
   run_deferred();
+}
+
+// False if a timer is due already. libevent's own precise timers would cost a system call in every turn.
+bool Loop::set_alarm() {
+  if (timers_.empty()) return true;
+  const Duration due = timers_.begin()->first;
+  const Duration delay = due - steady_clock();
+  if (delay <= 0us) return false;
+  const itimerspec setting{.it_value = {delay / 1s, delay % 1s / 1ns}};
+  if (std::exchange(alarm_at_, due) != due) timerfd_settime(alarm_, 0, &setting, nullptr);
+  return true;
+}
+
+// One that is started meanwhile waits for the next turn, so that sockets are never starved.
+void Loop::run_timers() {
+  const Duration now = steady_clock();
+  ++timer_round_;
+  while (!timers_.empty()) {
+    const auto [due, timer] = *timers_.begin();
+    if (due > now || timer->started_in_round_ == timer_round_) return;
+    timer->stop();
+    const auto held = timer->callback_;
+    (*held)();
+  }
 }
 
 void Loop::stop() {
@@ -115,8 +158,6 @@ Loop& Loop::helper() {
 }
 
 void Loop::run_posted() {
-  eventfd_t rings = 0;
-  eventfd_read(doorbell_, &rings);
   std::unique_lock lock(posted_mutex_);
   const auto tasks = std::exchange(posted_, {});
   lock.unlock();

@@ -2,8 +2,10 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
@@ -20,18 +22,17 @@ namespace meridian::net {
 class Loop;
 class LoopThread;
 
-// A callback on a loop: a timer, a ready socket or a signal. It may be destroyed from its own callback.
+// A callback on a loop: a ready socket or a signal. It may be destroyed from its own callback.
 class Event {
  public:
-  enum class On { timer, readable, writable, signal };
+  enum class On { readable, writable, signal, rung };  // The last is for a descriptor that is never read.
 
   Event(Loop& loop, On on, int descriptor, std::function<void()> callback);
   Event(const Event&) = delete;
   Event& operator=(const Event&) = delete;
   ~Event();
 
-  void start();                   // Sockets and signals: fires again and again until stopped.
-  void start_in(Duration delay);  // Timers: fires once, replacing any earlier request.
+  void start();  // Fires again and again until stopped.
   void stop();
 
  private:
@@ -39,9 +40,25 @@ class Event {
   event* event_;
 };
 
-class Timer : public Event {
+// It too may be destroyed from its own callback.
+class Timer {
  public:
-  Timer(Loop& loop, std::function<void()> callback) : Event(loop, On::timer, -1, std::move(callback)) {}
+  Timer(Loop& loop, std::function<void()> callback);
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { stop(); }
+
+  void start_in(Duration delay);  // Fires once, replacing any earlier request.
+  void stop();
+
+ private:
+  friend class Loop;
+  using Agenda = std::multimap<Duration, Timer*>;  // By the steady clock.
+
+  Loop& loop_;
+  std::shared_ptr<std::function<void()>> callback_;
+  std::optional<Agenda::iterator> entry_;
+  std::uint64_t started_in_round_ = 0;
 };
 
 // One thread's event loop. Everything made on a loop belongs to that thread, and must go before the loop
@@ -87,12 +104,18 @@ class Loop {
 
  private:
   friend class Event;
+  friend class Timer;
+  bool set_alarm();
+  void run_timers();
   void run_posted();
   void run_deferred();
 
   std::unique_ptr<event_base, void (*)(event_base*)> base_;
-  int doorbell_;
-  std::unique_ptr<Event> doorbell_event_;
+  int doorbell_, alarm_;
+  std::unique_ptr<Event> doorbell_event_, alarm_event_;
+  Timer::Agenda timers_;
+  std::optional<Duration> alarm_at_;
+  std::uint64_t timer_round_ = 0;
   std::vector<std::unique_ptr<Event>> signal_events_;
   std::mutex posted_mutex_;
   std::vector<std::function<void()>> posted_;
