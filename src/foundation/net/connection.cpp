@@ -17,6 +17,8 @@ constexpr Duration connect_timeout = 1500ms;
 // Long, because thousands of stations may shake hands at once.
 constexpr Duration handshake_timeout = 10s;
 constexpr int listener_threads_max = 4;
+constexpr int ration_divisor = 10;
+constexpr Duration ration_pause_max = 200ms;
 
 }  // namespace
 
@@ -128,9 +130,9 @@ class Listener::Doorman {
   using Handshakes = std::list<std::unique_ptr<Handshake>>;
 
   // The socket stays readable, and would spin.
-  void pause() {
+  void pause(Duration span = 20ms) {
     readable_.stop();
-    pause_.start_in(20ms);
+    pause_.start_in(span);
   }
 
   void drop(Handshakes::iterator entry) {
@@ -139,6 +141,13 @@ class Listener::Doorman {
   }
 
   void accept_one() {
+    const Duration now = steady_clock();
+    const Duration worked = thread_cpu_time() - cpu_counted_;
+    cpu_counted_ += worked;
+    if (now < owner_.rationed_until_.load() && !std::exchange(has_paid_, false)) {
+      has_paid_ = true;
+      return pause(std::min(worked * ration_divisor * owner_.threads_, ration_pause_max));
+    }
     if (owner_.handshake_count_ >= handshakes_max) {
       const auto idle = std::ranges::find_if(
           handshakes_, [](const auto& one) { return !one->is_under_way(handshake_grace); });
@@ -166,6 +175,8 @@ class Listener::Doorman {
   Event readable_;
   Timer pause_;
   Handshakes handshakes_;
+  Duration cpu_counted_{};
+  bool has_paid_ = false;  // By a pause, for the work since it last accepted one.
 };
 
 Listener::Listener(Loop& loop, const Address& address, TlsPtr tls,
@@ -173,10 +184,10 @@ Listener::Listener(Loop& loop, const Address& address, TlsPtr tls,
     : loop_(loop),
       tls_(std::move(tls)),
       accepted_(std::make_shared<std::function<void(ConnectionPtr)>>(std::move(accepted))),
-      socket_(Socket::listen_tcp(address)) {
-  // Half the cores are left to those who are being served already.
-  const int threads = std::clamp(usable_cores() / 2, 1, listener_threads_max);
-  while (std::ssize(doormen_) < threads) doormen_.push_back(std::make_unique<Doorman>(*this));
+      socket_(Socket::listen_tcp(address)),
+      // Half the cores are left to those who are being served already.
+      threads_(std::clamp(usable_cores() / 2, 1, listener_threads_max)) {
+  while (std::ssize(doormen_) < threads_) doormen_.push_back(std::make_unique<Doorman>(*this));
 }
 
 Listener::~Listener() = default;

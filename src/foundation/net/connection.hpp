@@ -36,6 +36,8 @@ class Listener {
   ~Listener();
 
   [[nodiscard]] std::uint16_t port() const { return socket_.local_port(); }
+  // For so long, handshakes get a tenth of a core. The others wait in the kernel's queue, at no cost.
+  void ration_for(Duration span) { rationed_until_ = steady_clock() + span; }
 
  private:
   class Doorman;
@@ -47,6 +49,8 @@ class Listener {
   std::shared_ptr<std::function<void(ConnectionPtr)>> accepted_;
   Socket socket_;
   std::atomic<std::size_t> handshake_count_ = 0;
+  std::atomic<Duration> rationed_until_{};
+  int threads_;
   std::vector<std::unique_ptr<Doorman>> doormen_;
 };
 

@@ -121,6 +121,13 @@ std::size_t Socket::unsent_bytes() const {
   return bytes;
 }
 
+bool Socket::is_unanswered_for(Duration span) const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return (info.tcpi_unacked > 0 || info.tcpi_probes > 0) && info.tcpi_last_ack_recv * 1ms > span;
+}
+
 void Socket::resend_promptly() const {
   // From Linux 6.15, which this C library doesn't know. Earlier ones refuse it.
   constexpr int tcp_rto_min_us = 45;

@@ -26,6 +26,15 @@ struct JoinControl {
   MERIDIAN_FIELDS(link)
 };
 
+// From release 0.4, on both of a link's connections. It does what hanging up and dialling again would,
+// without the handshake: the sender's Node has lost the link, and what follows is of the link's next life. A
+// node that is still in the former life loses the link too, and says the same.
+struct Relink {
+  static constexpr std::uint8_t kind = 0x08;
+  std::uint32_t life = 0;
+  MERIDIAN_FIELDS(life)
+};
+
 struct Ping {
   static constexpr std::uint8_t kind = 0x02;
   Duration sent{};  // On the sender's steady clock.

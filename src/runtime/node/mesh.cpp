@@ -14,6 +14,10 @@ namespace {
 
 constexpr Duration tick_interval = 250ms;
 constexpr Duration node_silence_max = 1s;
+constexpr Duration suspect_max = 9s;
+// If its own thread is this late, new connections get only a ration for a while.
+constexpr Duration lateness_max = 50ms;
+constexpr Duration rationed_for = 1s;
 constexpr Duration station_silence_max = 60s;
 
 net::Stream::Limits limits_for(Role self, Role peer) {
@@ -77,7 +81,7 @@ void Mesh::start(Node& node) {
 std::vector<std::string> Mesh::linked_nodes() const {
   std::vector<std::string> names;
   for (const auto& [peer, link] : up_) {
-    if (is_node(peer.role)) names.push_back(link->stream->peer().name);
+    if (is_node(peer.role) && !link->suspect_since) names.push_back(link->stream->peer().name);
   }
   std::ranges::sort(names);
   return names;
@@ -85,7 +89,8 @@ std::vector<std::string> Mesh::linked_nodes() const {
 
 Mesh::Link* Mesh::find(Peer peer) const {
   const auto found = up_.find(peer);
-  return found != up_.end() && !found->second->closing ? found->second : nullptr;
+  return found != up_.end() && !found->second->closing && !found->second->suspect_since ? found->second
+                                                                                        : nullptr;
 }
 
 bool Mesh::send(Peer to, ByteView message) {
@@ -128,7 +133,7 @@ std::size_t Mesh::unsent_bytes(Peer to) const {
 
 const Identity* Mesh::identity_of(Peer peer) const {
   const auto found = up_.find(peer);
-  return found != up_.end() ? &found->second->stream->peer() : nullptr;
+  return found != up_.end() && !found->second->suspect_since ? &found->second->stream->peer() : nullptr;
 }
 
 void Mesh::disconnect(Peer peer) {
@@ -161,9 +166,9 @@ void Mesh::answer_ping(Link& link, const Ping& ping) {
   if (asks_all_for_time() && link.peer.role != Role::estimator && is_node(link.peer.role) && !link.told_time)
     return;
   const Pong pong{ping.sent, clock_.to_tell(wall_clock(), unslewed_.now())};
-  link.stream->send(is_node(link.peer.role)
-                        ? encode(GradedPong{pong, static_cast<std::uint8_t>(clock_.standing()), wall_clock()})
-                        : encode(pong));
+  link.send(is_node(link.peer.role)
+                ? encode(GradedPong{pong, static_cast<std::uint8_t>(clock_.standing()), wall_clock()})
+                : encode(pong));
 }
 
 void Mesh::on_pong(Link& link, const Pong& pong, ClusterClock::Standing standing) {
@@ -336,9 +341,12 @@ void Mesh::serve_user(LinkId id, ByteView request) {
 void Mesh::serve(Link& link, ByteView message) {
   const std::uint8_t kind = kind_of(message);
   if (kind > link_kind_max) {
+    if (link.life_heard != link.main().life) return;
     pass_on(link, message);
     // Votes and deliveries can't wait while the turn's other sockets are read.
     if (link.peer.role == Role::estimator) loop_.flush();
+  } else if (kind == Relink::kind && is_node(link.peer.role)) {
+    on_relink(link, decode<Relink>(message));
   } else if (kind == Ping::kind) {
     answer_ping(link, decode<Ping>(message));
   } else if (kind == Pong::kind && is_node(link.peer.role)) {
@@ -384,6 +392,7 @@ void Mesh::on_datagram(ByteView datagram, const net::Endpoint& from) {
 
 void Mesh::bring_up(Link& link) {
   if (carries_first_versions(self_.role, link.peer.role)) link.stream->socket().resend_promptly();
+  if (link.is_control && link.main().life > 0) link.send(encode(Relink{link.main().life}));
   if (link.is_control) return void(link.up = true);
   // What the kernel holds can't be dropped when it goes stale.
   if (self_.role != Role::store && link.peer.role != Role::store && is_node(link.peer.role))
@@ -396,6 +405,44 @@ void Mesh::bring_up(Link& link) {
   if (link.peer.role == Role::station) {
     by_session_[link.seal.emplace(*link.stream, net::DatagramSeal::Side::listener).session()] = &link;
   }
+  node_->on_link_up(now(), link.peer);
+}
+
+// A peer whose machine still takes our bytes is only slow or stopped, and a handshake would add to its work.
+// A connection that loses them is given up, as TCP would try again ever more seldom.
+void Mesh::on_silence(Link& connection, Duration steady) {
+  Link& link = connection.main();
+  if (!link.up || !connection.up || !site_->allows(site::Release::v0_4) ||
+      connection.stream->socket().is_unanswered_for(node_silence_max - tick_interval) ||
+      steady - link.suspect_since.value_or(steady) > suspect_max) {
+    connection.close("silent for too long");
+  } else if (!link.suspect_since && !link.closing) {
+    log::info("lost {}: silent for too long", link.stream->peer().name);
+    suspend(link);
+  }
+}
+
+void Mesh::suspend(Link& link) {
+  link.suspect_since = net::steady_clock();
+  const Bytes word = encode(Relink{++link.life});
+  link.send(word);
+  if (link.partner != nullptr && link.partner->up) link.partner->send(word);
+  node_->on_link_down(now(), link.peer);
+}
+
+void Mesh::on_relink(Link& connection, const Relink& relink) {
+  Link& link = connection.main();
+  if (relink.life < connection.life_heard) throw Malformed("a link has gone back to a former life");
+  connection.life_heard = relink.life;
+  if (link.closing || relink.life < link.life) return;
+  if (relink.life > link.life) {
+    if (relink.life != link.life + 1 || link.suspect_since) throw Malformed("a link has skipped a life");
+    suspend(link);
+  }
+  if (!std::exchange(link.suspect_since, std::nullopt)) return;
+  // The other connection may be read a moment later.
+  link.last_heard = connection.last_heard;
+  if (link.partner != nullptr) link.partner->last_heard = connection.last_heard;
   node_->on_link_up(now(), link.peer);
 }
 
@@ -419,14 +466,17 @@ void Mesh::drop(LinkId id, const std::string& cause) {
         link.stream->peer().name, version());
   }
   if (!link.up) return;
-  if (is_node(link.peer.role)) log::info("lost {}: {}", link.stream->peer().name, cause);
   up_.erase(link.peer);
+  if (link.suspect_since) return;
+  if (is_node(link.peer.role)) log::info("lost {}: {}", link.stream->peer().name, cause);
   users_ -= is_user(link.peer.role) ? 1 : 0;
   node_->on_link_down(now(), link.peer);
 }
 
 void Mesh::tick() {
   const Duration steady = net::steady_clock();
+  if (last_tick_ != 0us && steady - last_tick_ > tick_interval + lateness_max)
+    listener_.ration_for(rationed_for);
   // After a pause of our own, the silence says nothing about the others.
   const bool paused = steady - std::exchange(last_tick_, steady) > 2 * tick_interval;
   unslewed_.compare(UnslewedClock::raw(), net::steady_clock());
@@ -443,11 +493,11 @@ void Mesh::tick() {
     if (!link.stream->is_open() || is_user(link.peer.role)) continue;
     if (paused) link.last_heard = steady;
     const bool to_node = is_node(link.peer.role);
-    if (steady - link.last_heard > (to_node ? node_silence_max : station_silence_max)) {
-      link.close("silent for too long");
-    } else if (to_node && link.up &&
-               (!std::exchange(link.written, false) || takes_time_from(link.peer.role) ||
-                asks_all_for_time())) {
+    if (!to_node && steady - link.last_heard > station_silence_max) link.close("silent for too long");
+    if (to_node && (link.suspect_since || steady - link.last_heard > node_silence_max))
+      on_silence(link, steady);
+    if (to_node && link.up &&
+        (!std::exchange(link.written, false) || takes_time_from(link.peer.role) || asks_all_for_time())) {
       // Any message shows that we are alive, but only an answer tells the time.
       link.stream->send(encode(Ping{unslewed_.now()}));
     }

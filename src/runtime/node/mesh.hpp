@@ -60,7 +60,7 @@ class Mesh {
     Peer peer;
     bool dialled = false;
     bool up = false;
-    bool written = false;  // By the Node, since the last tick.
+    bool written = false;  // Since the last tick.
     bool closing =
         false;  // Until the stream reports it. Asking the stream would cost a frame two cache misses.
     bool is_control = false;
@@ -68,6 +68,9 @@ class Mesh {
     bool may_be_old = false;  // It greeted as a release does that the site has left behind.
     Link* partner = nullptr;  // A link's control connection, and the other way round.
     Duration last_heard{};
+    std::uint32_t life = 0;                 // See Relink. A control connection goes by its link's.
+    std::uint32_t life_heard = 0;           // Of what arrives on this connection now.
+    std::optional<Duration> suspect_since;  // The Node takes it to be down.
     std::optional<net::Endpoint> datagram_source;
     std::optional<net::DatagramSeal> seal;
     std::unique_ptr<net::Stream> stream;
@@ -77,6 +80,8 @@ class Mesh {
       written = true;
       stream->send(message);
     }
+
+    Link& main() { return is_control && partner != nullptr ? *partner : *this; }
 
     void close(const std::string& cause) {
       closing = true;
@@ -114,6 +119,9 @@ class Mesh {
   void preview(std::span<const ByteView> datagrams);
   void on_datagram(ByteView datagram, const net::Endpoint& from);
   void bring_up(Link& link);
+  void on_silence(Link& connection, Duration steady);
+  void suspend(Link& link);
+  void on_relink(Link& connection, const Relink& relink);
   void drop(LinkId id, const std::string& cause);
   void close_links_no_longer_admitted();
   void tick();
