@@ -33,6 +33,7 @@ class DiskSpool final : public station::Spool {
   [[nodiscard]] wire::Sequence next_kept(wire::Sequence sequence) const override;
   void release_before(wire::Sequence sequence) override;
   [[nodiscard]] wire::Sequence first_that_fits() const override;
+  [[nodiscard]] bool is_over_half_full() const override { return bytes_ > bytes_max_ / 2; }
   void add_configuration(wire::ConfigTag tag, ByteView frame) override;
   [[nodiscard]] ByteView configuration(wire::ConfigTag tag) const override { return configurations_.at(tag); }
 

@@ -9,6 +9,7 @@ namespace {
 // Stations take turns, so that thousands never tick at once.
 constexpr std::size_t tick_phases = 5;
 constexpr std::size_t ticks_a_credential_check = 2s / Sender::tick_interval;
+constexpr Duration unreachable_after = 500ms;
 constexpr double busy_share_max = 0.8;
 // A live frame waits for one portion of backfill at most, which takes a few tenths of a millisecond.
 constexpr int backfill_portion = 100;
@@ -170,6 +171,12 @@ void NetLinks::hang_up(NodeId concentrator) {
 void NetLinks::send(NodeId concentrator, ByteView message) {
   Hub::Connection* connection = find(concentrator);
   if (connection != nullptr && connection->seal) connection->stream->send(message);
+}
+
+bool NetLinks::is_unreachable(NodeId concentrator) {
+  const Hub::Connection* connection = find(concentrator);
+  return connection == nullptr || !connection->seal ||
+         connection->stream->socket().is_unanswered_for(unreachable_after);
 }
 
 void NetLinks::send_datagram(NodeId concentrator, ByteView message) {

@@ -71,6 +71,7 @@ class NetLinks final : public Links {
   // Both drop the message if the connection isn't open.
   void send(NodeId concentrator, ByteView message) override;
   void send_datagram(NodeId concentrator, ByteView message) override;
+  bool is_unreachable(NodeId concentrator) override;
 
   // Called when a connection ends or can't be made.
   std::function<void(NodeId concentrator, const std::string& cause)> on_failure;

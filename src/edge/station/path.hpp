@@ -25,8 +25,9 @@ struct Path {
   };
 
   // The stream costs more than datagrams do, so a concentrator that is merely overloaded must not be sent
-  // back to it.
+  // back to it. After each such silence a few frames take the stream, to see whether that is answered.
   static constexpr Duration datagram_silence_max = 2s;
+  static constexpr Duration stream_trial = 200ms;  // Longer than receipts are apart.
   static constexpr Duration silence_max = 500ms;
   static constexpr Duration unanswered_max = 1500ms;
   static constexpr Duration unanswered_forgiven = 10s;
@@ -51,6 +52,7 @@ struct Path {
 
   Duration round_trip{};
   Duration last_heard{};
+  Duration heard_since{};  // With no silence.
   Duration last_good{};
   Duration last_bad{};
   wire::ConcentratorState state{};

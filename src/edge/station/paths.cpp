@@ -1,6 +1,7 @@
 #include "station/paths.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace meridian::station {
 namespace {
@@ -17,6 +18,7 @@ constexpr Duration hang_up_silence = 10s;
 // When all of a station's paths go bad together the cause is probably shared, and a fleet that dials its
 // spares then makes an overload worse. Each station first waits one to three times this long.
 constexpr Duration shared_silence_patience = 1s;
+constexpr Duration shared_slowness_patience = 3s;  // In its place, for a machine that still answers.
 constexpr Duration shared_forwarding_patience = 2s;
 constexpr Duration shared_saving_patience = 10s;
 // Concentrators report such a trouble at slightly different moments. Its end they report further apart, as
@@ -136,7 +138,10 @@ std::vector<NodeId> Paths::live_paths() const {
 }
 
 void Paths::on_receipt(Path& path, wire::ConcentratorState state) {
-  path.last_heard = clock_;
+  const Duration silence = clock_ - std::exchange(path.last_heard, clock_) - path.round_trip;
+  if (silence > Path::silence_max) path.heard_since = clock_;
+  // Perhaps only the stream is answered. If not, the probe is back before the next frame.
+  if (silence > Path::datagram_silence_max && std::exchange(path.datagrams_work, false)) probe(path);
   path.state = state;
   if (path.phase != Phase::greeting) return;
   path.round_trip = std::min<Duration>(clock_ - path.phase_since, 500ms);
@@ -177,6 +182,11 @@ void Paths::back_off(Path& path) {
   }
 }
 
+void Paths::probe(Path& path) {
+  links_.send_datagram(path.concentrator, encode(wire::LinkProbe{}));
+  path.probe_at = clock_ + probe_interval;
+}
+
 void Paths::watch(Path& path) {
   if (path.phase == Phase::idle) return;
   const bool open = path.phase == Phase::open;
@@ -187,13 +197,14 @@ void Paths::watch(Path& path) {
     back_off(path);
   } else if (open) {
     if (clock_ - path.phase_since > dial_timeout) path.failures = 0;
-    if (clock_ - path.last_heard > Path::datagram_silence_max + path.round_trip && path.datagrams_work) {
-      path.fall_back_on_stream(clock_);
+    if (path.datagrams_work && clock_ - std::max(path.last_heard, path.stream_until) >
+                                   Path::datagram_silence_max + path.round_trip) {
+      path.stream_until = clock_ + Path::stream_trial;
     }
-    if (datagrams_ && !path.datagrams_work && clock_ >= path.probe_at) {
-      links_.send_datagram(path.concentrator, encode(wire::LinkProbe{}));
-      path.probe_at = clock_ + probe_interval;
-    }
+    // One tick's frames on the stream show whether a silent concentrator's machine still answers.
+    if (path.datagrams_work && path.health(clock_) == Health::silent && path.stream_until <= path.last_heard)
+      path.stream_until = clock_ + 1us;
+    if (datagrams_ && !path.datagrams_work && clock_ >= path.probe_at) probe(path);
     if (path.unanswered_since && clock_ - *path.unanswered_since > Path::unanswered_forgiven) {
       path.unanswered_since.reset();
     }
@@ -212,7 +223,8 @@ void Paths::shun_slow_path() {
     if (worst == nullptr || path.slow_share > worst->slow_share) worst = &path;
     best_share = std::min(best_share, path.slow_share);
   }
-  if (worst != nullptr && worst->slow_share >= std::max(slow_share_max, slow_share_ratio * best_share))
+  if (worst != nullptr && best_share < slow_share_max &&
+      worst->slow_share >= std::max(slow_share_max, slow_share_ratio * best_share))
     shun(*worst);
 }
 
@@ -294,15 +306,16 @@ void Paths::dial_wanted_paths() {
   const auto is_excused = [&](const Path& path, Health health) {
     if (required_ == 1 || health == Health::closed) return false;
     if (!shared_trouble) {
-      if (health == Health::silent) return false;
+      if (health == Health::silent) return clock_ - shared_trouble_at_ < report_spread;
       return clock_ - std::max(path.last_good, path.phase_since) < report_spread ||
              (path.last_good <= shared_trouble_at_ &&
               clock_ - shared_trouble_at_ < recovery_spread * patience_factor_);
     }
     return clock_ - std::max(thrived_at_, path.phase_since) <
-           (health == Health::not_saving       ? shared_saving_patience
-            : health == Health::not_forwarding ? shared_forwarding_patience
-                                               : shared_silence_patience) *
+           (health == Health::not_saving               ? shared_saving_patience
+            : health == Health::not_forwarding         ? shared_forwarding_patience
+            : links_.is_unreachable(path.concentrator) ? shared_silence_patience
+                                                       : shared_slowness_patience) *
                patience_factor_;
   };
   int found = 0;

@@ -54,6 +54,7 @@ class Paths {
   void forget_connection(Path& path);
   void hang_up(Path& path);
   void back_off(Path& path);
+  void probe(Path& path);
   void watch(Path& path);
   void shun_slow_path();
   void note_failure(Path& path);

@@ -293,8 +293,10 @@ class Sender::State final : Paths::Owner {
       }
       if (!path.is_lost(frame, clock)) return false;
       if (frame.live && judged) path.note_live_answer(std::nullopt);
-      // Without credit the concentrator may have turned it away, which says nothing of datagrams.
-      if (frame.as_datagram && receipt_.resend_credit > 0) ++path.datagrams_lost;
+      // Without credit the concentrator may have turned it away, which says nothing of datagrams. Nor does
+      // one that overflowed its socket while it was silent.
+      if (frame.as_datagram && receipt_.resend_credit > 0 && frame.sent >= path.heard_since)
+        ++path.datagrams_lost;
       if (frame.as_datagram && clock - frame.sent <= fresh_loss_age_max &&
           fresh_losses.size() < fresh_losses_max) {
         fresh_losses.push_back(frame.sequence);
@@ -362,8 +364,11 @@ class Sender::State final : Paths::Owner {
     if (path.wished > 0 && paths_.clock() < path.wish_expires) return;
     path.wished = count_to_resend(path);
     path.wish_expires = paths_.clock() + wish_patience;
-    if (path.wished > 0)
-      links_.send(path.concentrator, encode(wire::LinkWish{static_cast<std::uint16_t>(path.wished)}));
+    if (path.wished <= 0) return;
+    const bool is_urgent = path.wished == wire::link_wish_max && spool_.is_over_half_full();
+    links_.send(
+        path.concentrator,
+        encode(wire::LinkWish{is_urgent ? wire::link_urgent_wish : static_cast<std::uint16_t>(path.wished)}));
   }
 
   int resend(Instant now, Path& path, int credit) {

@@ -21,6 +21,8 @@ class Links {
   virtual void send(NodeId concentrator, ByteView message) = 0;
   // May lose, double or reorder.
   virtual void send_datagram(NodeId concentrator, ByteView message) { send(concentrator, message); }
+  // Whether its machine leaves what was sent on the stream unacknowledged.
+  virtual bool is_unreachable(NodeId /*concentrator*/) { return false; }
 };
 
 struct Route {

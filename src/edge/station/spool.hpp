@@ -57,6 +57,7 @@ class Spool {
   virtual void release_before(Sequence sequence) = 0;
   // Above first() when the spool is over its limit: the frames before this one must then go.
   [[nodiscard]] virtual Sequence first_that_fits() const = 0;
+  [[nodiscard]] virtual bool is_over_half_full() const = 0;
 
   // Frames appended from now on may refer to it. It is kept for as long as any does.
   virtual void add_configuration(wire::ConfigTag tag, ByteView frame) = 0;
@@ -75,6 +76,7 @@ class MemorySpool final : public Spool {
   void release(Sequence sequence) override;
   void release_before(Sequence sequence) override;
   [[nodiscard]] Sequence first_that_fits() const override;
+  [[nodiscard]] bool is_over_half_full() const override { return frames_.size() > frames_max_ / 2; }
   void add_configuration(wire::ConfigTag tag, ByteView frame) override;
   [[nodiscard]] ByteView configuration(wire::ConfigTag tag) const override { return configurations_.at(tag); }
 

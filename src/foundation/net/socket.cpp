@@ -125,7 +125,7 @@ bool Socket::is_unanswered_for(Duration span) const {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return (info.tcpi_unacked > 0 || info.tcpi_probes > 0) && info.tcpi_last_ack_recv * 1ms > span;
+  return (info.tcpi_retransmits > 0 || info.tcpi_probes > 0) && info.tcpi_last_ack_recv * 1ms > span;
 }
 
 void Socket::resend_promptly() const {

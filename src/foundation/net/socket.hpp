@@ -54,7 +54,7 @@ class Socket {
   // sent, so the sender sees a backlog in time to choose what goes next.
   void hold_little_unsent() const;
   [[nodiscard]] std::size_t unsent_bytes() const;  // That wait in the kernel for the network to have room.
-  // Whether the other machine owes an acknowledgement, and has given none for this long.
+  // Whether the other machine is overdue with an acknowledgement, and has given none for this long.
   [[nodiscard]] bool is_unanswered_for(Duration span) const;
   void resend_promptly() const;
   // Joins on the interface that faces `sender`. Left to itself the kernel takes that of the default route,

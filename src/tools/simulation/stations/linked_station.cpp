@@ -181,6 +181,8 @@ class LinkedStation final : public Device, private station::Links {
                         [&] { sockets_.send_datagram(concentrator, message); });
   }
 
+  bool is_unreachable(NodeId concentrator) override { return sockets_.is_unreachable(concentrator); }
+
   // The greeting tells the Sender how slow the path is. Resent frames only keep their place in line: a delay
   // of their own would hold up the next live one.
   Instant take_place_in_line(Link& link, ByteView message) {
