@@ -5,6 +5,7 @@
 #include <optional>
 #include <ranges>
 
+#include "base/prefetch.hpp"
 #include "wire/station_link.hpp"
 
 namespace meridian::station {
@@ -41,6 +42,13 @@ class Ledger {
   // In order, with some that are erased. `erase` leaves the range valid.
   auto from(wire::Sequence sequence) { return std::ranges::subrange(place_of(sequence), entries_.end()); }
   [[nodiscard]] const std::deque<Entry>& all() const { return entries_; }
+
+  // Starts loading the oldest and newest few, which in calm are all.
+  void prefetch() const {
+    if (entries_.empty()) return;
+    prefetch_object(entries_.front());
+    prefetch_object(entries_.back());
+  }
 
   // Gives back the memory of erased values.
   void tidy() {

@@ -41,10 +41,23 @@ Hub::Hub(net::Loop& loop, site::SitePtr site)
           net::DatagramSeal::message_bytes_max + net::DatagramSeal::overhead_bytes),
       timer_(loop, [this] { tick(); }),
       backfill_timer_(loop, [this] { send_backfill(); }) {
+  socket_.preview = [this](std::span<const ByteView> datagrams) { preview(datagrams); };
   timer_.start_in(0ms);
 }
 
 Hub::~Hub() = default;
+
+void Hub::preview(std::span<const ByteView> datagrams) {
+  previewed_.clear();
+  for (const ByteView datagram : datagrams) {
+    const auto found = sessions_.find(net::DatagramSeal::session_of(datagram).value_or(0));
+    if (found != sessions_.end()) prefetch_object(*previewed_.emplace_back(found->second));
+  }
+  for (const Connection* connection : previewed_) prefetch_object(connection->owner);
+  for (const Depth depth : {Depth::object, Depth::parts, Depth::details}) {
+    for (const Connection* connection : previewed_) connection->owner.sender_->prefetch(depth);
+  }
+}
 
 void Hub::on_datagram(ByteView datagram) {
   const auto session = net::DatagramSeal::session_of(datagram);
@@ -91,6 +104,11 @@ void Hub::tick() {
   tick_phase_ = (tick_phase_ + 1) % tick_phases;
   const Instant now = wall_clock();
   for (std::size_t i = tick_phase_; i < stations_.size(); i += tick_phases) {
+    prefetch_ahead(0, (stations_.size() - i) / tick_phases, [&](std::size_t ahead, Depth depth) {
+      if (const Sender* sender = stations_[i + ahead * tick_phases]->sender_;
+          sender != nullptr && depth < Depth::details)
+        sender->prefetch(depth);
+    });
     if (stations_[i]->sender_ != nullptr) stations_[i]->tick(now);
   }
 }
@@ -107,6 +125,12 @@ NetLinks::~NetLinks() {
   while (!connections_.empty()) hang_up(connections_.back()->concentrator);
   std::erase(hub_.stations_, this);
   std::erase(hub_.with_credit_, this);
+}
+
+void NetLinks::prefetch(Depth depth) const {
+  if (depth == Depth::object) prefetch_bytes(connections_.data(), connections_.size() * sizeof(void*));
+  if (depth != Depth::parts) return;
+  for (const auto& connection : connections_) prefetch_object(*connection);
 }
 
 void NetLinks::tick(Instant now) {

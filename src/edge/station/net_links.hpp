@@ -31,6 +31,7 @@ class Hub {
   friend class NetLinks;
   struct Connection;
 
+  void preview(std::span<const ByteView> datagrams);
   void on_datagram(ByteView datagram);
   void end_dial(Connection& connection, bool got_through);
   void send_backfill();
@@ -50,6 +51,7 @@ class Hub {
   double busy_share_ = 0;
   Duration last_tick_{}, cpu_at_last_tick_{};
   tsl::robin_map<std::uint64_t, Connection*> sessions_;
+  std::vector<const Connection*> previewed_;
   Bytes opened_, sealed_;
 };
 
@@ -72,6 +74,8 @@ class NetLinks final : public Links {
   void send(NodeId concentrator, ByteView message) override;
   void send_datagram(NodeId concentrator, ByteView message) override;
   bool is_unreachable(NodeId concentrator) override;
+
+  void prefetch(Depth depth) const;  // For sending.
 
   // Called when a connection ends or can't be made.
   std::function<void(NodeId concentrator, const std::string& cause)> on_failure;

@@ -149,6 +149,18 @@ void Paths::on_receipt(Path& path, wire::ConcentratorState state) {
   choose_live_paths();
 }
 
+void Paths::prefetch(Depth depth) const {
+  if (depth == Depth::parts) {
+    prefetch_bytes(paths_.data(), paths_.size() * sizeof(Path));
+    return prefetch_bytes(order_.data(), order_.size() * sizeof(std::size_t));
+  }
+  for (const Path& path : paths_) {
+    if (path.live)
+      prefetch_bytes(path.in_flight.data(),
+                     std::min<std::size_t>(path.in_flight.capacity(), 8) * sizeof(Path::InFlight));
+  }
+}
+
 Path* Paths::find(NodeId concentrator) {
   const auto path = std::ranges::find(paths_, concentrator, &Path::concentrator);
   return path == paths_.end() ? nullptr : &*path;

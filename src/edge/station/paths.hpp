@@ -35,6 +35,7 @@ class Paths {
   void on_disconnected(NodeId concentrator);
   void on_receipt(Path& path, wire::ConcentratorState state);
 
+  void prefetch(Depth depth) const;
   Path* find(NodeId concentrator);
   std::vector<Path>& all() { return paths_; }
   [[nodiscard]] std::vector<NodeId> live_paths() const;

@@ -164,6 +164,12 @@ class Sender::State final : Paths::Owner {
     return sent;
   }
 
+  void prefetch(Depth depth) {
+    if (depth == Depth::object) return prefetch_object(*this);
+    if (depth == Depth::parts) progress_.prefetch();
+    paths_.prefetch(depth);
+  }
+
   bool defers_backfill = false;
 
   Paths& paths() { return paths_; }
@@ -506,6 +512,7 @@ void Sender::on_disconnected(Instant /*now*/, NodeId concentrator) {
 void Sender::on_message(Instant now, NodeId concentrator, ByteView message) {
   state_->on_message(now, concentrator, message);
 }
+void Sender::prefetch(Depth depth) const { state_->prefetch(depth); }
 std::vector<NodeId> Sender::live_paths() const { return state_->paths().live_paths(); }
 std::size_t Sender::unsettled() const { return state_->unsettled(); }
 

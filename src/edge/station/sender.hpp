@@ -113,6 +113,8 @@ class Sender {
   // Hangs up on a malformed message.
   void on_message(Instant now, NodeId concentrator, ByteView message);
 
+  void prefetch(Depth depth) const;
+
   // Those that get live frames now.
   [[nodiscard]] std::vector<NodeId> live_paths() const;
   // Frames with no outcome yet.

@@ -22,6 +22,14 @@ void MemorySpool::append(Slot slot, wire::ConfigTag config, ByteView frame, Byte
   place.proof.assign(proof.begin(), proof.end());
 }
 
+void MemorySpool::prefetch(Depth depth) const {
+  if (depth == Depth::object) frames_.prefetch();
+  if (spares_.empty()) return;
+  if (depth == Depth::object) prefetch_object(spares_.back());
+  if (depth == Depth::parts) prefetch_object(*spares_.back());
+  if (depth == Depth::details) prefetch_bytes(spares_.back()->frame.data(), spares_.back()->frame.size());
+}
+
 const SpooledFrame* MemorySpool::read(Sequence sequence) {
   const auto* frame = frames_.find(sequence);
   return frame != nullptr ? frame->get() : nullptr;

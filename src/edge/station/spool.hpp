@@ -34,6 +34,17 @@ struct SpooledFrame {
   MERIDIAN_FIELDS(slot, config, frame, proof)  // A spool on disk writes the birth apart.
 };
 
+// A thread of many stations finds each one's state gone from the cache, and misses are most of what a frame
+// costs. So that state is loaded a few stations ahead, one pointer deeper in each step.
+enum class Depth : std::uint8_t { object, parts, details };
+
+// Calls `prefetch` for the stations after the one at `index`, of `count`.
+void prefetch_ahead(std::size_t index, std::size_t count, const auto& prefetch) {
+  if (index + 3 < count) prefetch(index + 3, Depth::object);
+  if (index + 2 < count) prefetch(index + 2, Depth::parts);
+  if (index + 1 < count) prefetch(index + 1, Depth::details);
+}
+
 // The frames that a station has not let go of, numbered from first() up to but not including end().
 //
 // Only frames that it still holds count against its limit. Otherwise the live frames that are saved after an
@@ -79,6 +90,7 @@ class MemorySpool final : public Spool {
   [[nodiscard]] bool is_over_half_full() const override { return frames_.size() > frames_max_ / 2; }
   void add_configuration(wire::ConfigTag tag, ByteView frame) override;
   [[nodiscard]] ByteView configuration(wire::ConfigTag tag) const override { return configurations_.at(tag); }
+  void prefetch(Depth depth) const;  // For the next append.
 
  private:
   std::size_t frames_max_;

@@ -15,6 +15,7 @@ constexpr int ticks_per_slot = 16;
 // made in the middle of the slot before, where a frame that they hold up is still well within W.
 constexpr int first_batch_tick = -10;
 constexpr int batches = 4;
+constexpr std::size_t device_bytes_in_use = 640;  // Of a LinkedStation, by every frame.
 
 // Frames that would be later than this are never made. Catching up would only keep the next ones late.
 constexpr Duration catch_up_max = 200ms;
@@ -124,8 +125,12 @@ void Crew::begin_slot(Instant now, Slot slot) {
   for (int batch = 0; batch < batches; ++batch) {
     schedule(rate.time_of(slot) + (first_batch_tick + batch) * tick, [this, moment, batch](Instant time) {
       const std::size_t end = devices_.size() * (batch + 1) / batches;
-      for (std::size_t i = devices_.size() * batch / batches; i < end; ++i)
+      for (std::size_t i = devices_.size() * batch / batches; i < end; ++i) {
+        if (i + 4 < end) prefetch_bytes(devices_[i + 4].get(), device_bytes_in_use);
+        station::prefetch_ahead(
+            i, end, [&](std::size_t ahead, station::Depth depth) { devices_[ahead]->prefetch(depth); });
         devices_[i]->on_slot(time, *moment);
+      }
     });
   }
   schedule(rate.time_of(slot + 1) + (first_batch_tick - 1) * tick,

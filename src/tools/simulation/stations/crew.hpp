@@ -32,6 +32,7 @@ class Device {
   virtual ~Device() = default;
   // Every slot, in order, and a little before its time.
   virtual void on_slot(Instant now, const Moment& moment) = 0;
+  virtual void prefetch(station::Depth /*depth*/) const {}  // For on_slot.
   virtual void on_site(Instant now, const site::Site& site) = 0;
   [[nodiscard]] virtual bool heard() const = 0;
   [[nodiscard]] virtual std::size_t unsettled() const = 0;

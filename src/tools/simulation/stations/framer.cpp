@@ -59,6 +59,15 @@ ByteView Framer::frame(const Report& report) const {
   return frame;
 }
 
+void Framer::prefetch(station::Depth depth) const {
+  if (depth == station::Depth::object) {
+    prefetch_object(*configuration_);
+    prefetch_bytes(from_per_unit_.data(), from_per_unit_.size() * sizeof(Complex));
+  } else if (depth == station::Depth::parts) {
+    prefetch_object(configuration_->parsed.pmus.front());
+  }
+}
+
 Slot Framer::slot_of(ByteView frame) const {
   return rate_.nearest(c37118::time_of(c37118::read_header(frame)->stamp, time_base));
 }

@@ -3,6 +3,7 @@
 #include "c37118/data.hpp"
 #include "frames/station_configuration.hpp"
 #include "simulation/world/world.hpp"
+#include "station/spool.hpp"
 
 namespace meridian::simulation {
 
@@ -15,6 +16,7 @@ class Framer {
   [[nodiscard]] const frames::StationConfiguration& configuration() const { return *configuration_; }
   // The view lasts until this thread makes its next frame, for any station.
   [[nodiscard]] ByteView frame(const Report& report) const;
+  void prefetch(station::Depth depth) const;
   // The stamp of one of its own frames.
   [[nodiscard]] Slot slot_of(ByteView frame) const;
 

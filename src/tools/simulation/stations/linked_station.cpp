@@ -64,6 +64,14 @@ class LinkedStation final : public Device, private station::Links {
     last_proof_ = std::move(proof);
   }
 
+  void prefetch(station::Depth depth) const override {
+    if (depth == station::Depth::object) prefetch_bytes(links_.data(), links_.size() * sizeof(Link));
+    framer_.prefetch(depth);
+    sockets_.prefetch(depth);
+    spool_.prefetch(depth);
+    sender_.prefetch(depth);
+  }
+
   void on_site(Instant now, const site::Site& site) override {
     if (station::Route route = station::route_of(site, id_, now); route != route_) {
       route_ = std::move(route);
