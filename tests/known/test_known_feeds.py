@@ -33,20 +33,6 @@ def test_estimates_go_on_while_all_disks_stall(lab):
     promise(sum(skips.values()) < 10, f"skips: {skips}")
 
 
-def test_an_http_subscriber_goes_on_at_another_gateway_with_no_gap(lab):
-    site = lab.wired().begin()
-    other, first = Api(site, "gateway-2"), site.stream(Api(site).open("live"))
-    wait_for(lambda: estimates(first), "estimates")
-    site.kill("gateway-1")
-    wait_for(lambda: {"type": "ended"} in first, "the stream's end")
-    due = time_of(firsts(first)[-1]) + 1 / site.rate
-    time.sleep(0.5)
-    answer = other.open("live", **{"from": iso(due)})
-    promise(answer.status == 200, "it can't say where to go on")
-    gap = time_of(json.loads(answer.readline())) - due
-    promise(abs(gap) < 0.01, f"it lacks {gap:.1f} s")
-
-
 def test_protocol_1_has_corrections_over_several_cells(lab):
     site = lab.wired(chain(40), "--cells", 2).begin()
     with Link(site, "gateway-1", "viewer") as link:

@@ -21,6 +21,7 @@ namespace {
 
 constexpr Duration incident_sample_interval = 50ms;
 constexpr Duration sweep_interval = 2s;
+constexpr Duration resumed_within = 60s;  // What the gateways no longer hold comes as skips.
 constexpr std::size_t feeds_max = 64;
 constexpr Duration incident_text_life = 250ms;
 
@@ -152,11 +153,19 @@ class Frontend final : public node::Frontend {
     }
   }
 
-  void drop_idle_feeds() {
-    close_streams_of_former_users();  // A token expires with no change of the site.
+  // A stream that resumes has a feed of its own only until it has caught up.
+  void join_feeds() {
+    for (auto feed = feeds_.begin(); feed != feeds_.end(); ++feed) {
+      for (auto later = std::next(feed); later != feeds_.end(); ++later) feed->streams.absorb(later->streams);
+    }
     std::erase_if(feeds_, [](const Feed& feed) {
       return feed.streams.size() == 0 && net::steady_clock() >= feed.streams.needed_until();
     });
+  }
+
+  void drop_idle_feeds() {
+    close_streams_of_former_users();  // A token expires with no change of the site.
+    join_feeds();
     if (!feeds_.empty()) sweep_.start_in(sweep_interval);
   }
 
@@ -173,19 +182,28 @@ class Frontend final : public node::Frontend {
   }
 
   void open_stream(const ExchangePtr& exchange, const Request& request) {
-    request.allow_only(
-        {"buses", "areas", "cells", "every", "measurements", "corrections", "flows", "angles", "format"});
+    request.allow_only({"buses", "areas", "cells", "every", "measurements", "corrections", "flows", "angles",
+                        "format", "from"});
+    const Slot present = site_->settings.rate.at_or_before(request.asked_at.value_or(wall_clock()));
+    const Slot from_slot = request.has("from") ? site_->settings.rate.nearest(request.time("from")) : 0;
+    if (request.has("from") && std::abs(present - from_slot) > site_->settings.rate.slots_in(resumed_within))
+      throw Error("`from` must be within {} s of the present: /api/v1/history has older estimates",
+                  resumed_within / 1s);
+    join_feeds();
     std::size_t count = 0;
     for (const Feed& feed : feeds_) count += feed.streams.size();
     if (count >= LiveStreams::streams_max) throw HttpError(503, "this gateway has too many live streams");
     const std::vector<CellId> cells =
         site_->cell_count() > 1 ? Rendering(request).cells() : std::vector<CellId>{};
-    const auto found =
-        std::ranges::find_if(feeds_, [&](const Feed& feed) { return feed.streams.cells() == cells; });
+    const auto found = std::ranges::find_if(feeds_, [&](const Feed& feed) {
+      const Slot next = feed.streams.next_slot();
+      return feed.streams.cells() == cells && (from_slot == 0 || (next != 0 && next <= from_slot));
+    });
     if (found == feeds_.end() && feeds_.size() >= feeds_max)
       throw HttpError(503, "this gateway has live streams of too many different sets of cells");
     if (feeds_.empty()) sweep_.start_in(sweep_interval);
-    (found != feeds_.end() ? *found : feeds_.emplace_back(*this, cells, 0)).streams.open(exchange, request);
+    (found != feeds_.end() ? *found : feeds_.emplace_back(*this, cells, std::min(from_slot, present)))
+        .streams.open(exchange, request, from_slot);
   }
 
   void route(const ExchangePtr& exchange) {

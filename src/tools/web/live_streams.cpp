@@ -37,17 +37,34 @@ std::size_t LiveStreams::size() const {
   return count;
 }
 
-void LiveStreams::open(const ExchangePtr& exchange, const Request& request) {
-  auto found = audiences_.find(request.query);
+void LiveStreams::open(const ExchangePtr& exchange, const Request& request, Slot from_slot) {
+  net::HttpFields query = request.query;
+  query.erase("from");
+  auto found = audiences_.find(query);
   if (found == audiences_.end()) {
     const Slot lulls =
         std::min<Slot>(request.filter().every / 2, request.site->settings.rate.slots_in(spread_max));
-    found = audiences_.emplace(request.query, Audience{Rendering(request), std::max<Slot>(lulls, 1)});
+    found = audiences_.emplace(query, Audience{Rendering(request), std::max<Slot>(lulls, 1)});
   }
   Audience& audience = found->second;
   exchange->begin(200, headers_for(audience.rendering.content_type()));
   exchange->write(net::share(audience.rendering.preamble(request.site->settings)));
-  audience.streams.push_back({exchange});
+  audience.streams.push_back({exchange, from_slot});
+}
+
+void LiveStreams::absorb(LiveStreams& other) {
+  if (other.cells_ != cells_ || other.next_slot_ != next_slot_ || next_slot_ == 0) return;
+  for (auto next = other.audiences_.begin(); next != other.audiences_.end();) {
+    const auto entry = next++;
+    if (entry->second.rendering.filter().corrections) continue;
+    auto audience = other.audiences_.extract(entry);
+    send_held(audience.mapped(), everything);
+    if (const auto alike = audiences_.find(audience.key()); alike != audiences_.end()) {
+      alike->second.streams.splice(alike->second.streams.end(), audience.mapped().streams);
+    } else {
+      audiences_.insert(std::move(audience));
+    }
+  }
 }
 
 void LiveStreams::hand_over(const std::function<LiveStreams&(const std::vector<CellId>&, Slot)>& find) {
@@ -75,6 +92,7 @@ void LiveStreams::publish(const client::Estimate& whole, const grid::ModelPtr& m
     }
     return;
   }
+  next_slot_ = whole.slot + 1;
   await_lull();
   for (auto next = audiences_.begin(); next != audiences_.end();) {
     const auto entry = next++;
@@ -144,6 +162,7 @@ void LiveStreams::leave(Audiences::iterator entry, Slot slot) {
 
 void LiveStreams::publish(const client::Skipped& skipped, const grid::ModelPtr& model) {
   close_if(is_closed);
+  next_slot_ = skipped.slot + 1;
   await_lull();
   for (auto next = audiences_.begin(); next != audiences_.end();) {
     const auto entry = next++;
@@ -214,6 +233,7 @@ void LiveStreams::close_if(const std::function<bool(const net::HttpExchange&)>& 
 }
 
 bool LiveStreams::has_room(Stream& stream, const Rendering& rendering, Slot slot, bool first_record) {
+  if (first_record && slot < stream.from_slot) return false;
   if (first_record && !stream.first_slot) stream.first_slot = slot;
   if (stream.exchange->queued_bytes() + bytes_of(stream.held) > queued_bytes_max) {
     // Nothing can stand in for a missed correction, so the stream ends, which its client will notice.

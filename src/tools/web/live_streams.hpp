@@ -30,7 +30,13 @@ class LiveStreams {
   void hand_over(const std::function<LiveStreams&(const std::vector<CellId>&, Slot)>& find);
 
   [[nodiscard]] std::size_t size() const;
-  void open(const ExchangePtr& exchange, const Request& request);
+  // It is sent nothing of the slots before `from_slot`.
+  void open(const ExchangePtr& exchange, const Request& request, Slot from_slot = 0);
+  // Of the next first record, or 0 if that isn't known yet.
+  [[nodiscard]] Slot next_slot() const { return next_slot_; }
+  // Takes over the streams of a feed that has caught up with this one. Those that take corrections stay, as
+  // two feeds don't get those in step.
+  void absorb(LiveStreams& other);
   // Until then, streams that have left still take its corrections of the timestamps that they had here.
   [[nodiscard]] Duration needed_until() const { return needed_until_; }
   // For when one of its cells is out of reach. True once, if those streams will so never hear what they
@@ -47,6 +53,7 @@ class LiveStreams {
  private:
   struct Stream {
     ExchangePtr exchange;
+    Slot from_slot = 0;
     Digest model{};                   // The one whose buses it has been told.
     std::optional<Slot> missed_from;  // While its queue is full.
     std::vector<net::SharedText> held;
@@ -80,6 +87,7 @@ class LiveStreams {
 
   std::vector<CellId> cells_;
   Slot from_slot_;
+  Slot next_slot_ = from_slot_;
   std::function<void()> on_leaving_;
   Audiences audiences_;
   std::vector<Leaver> leavers_;

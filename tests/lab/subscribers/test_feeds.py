@@ -341,3 +341,31 @@ def test_only_a_gateway_that_has_the_latest_model_can_refuse_a_bus(lab):
     with client.Subscription(client.Site.load(site.folder), client.Filter(buses=[5])) as feed:
         with pytest.raises(client.Refused, match="no bus 5"):
             list(islice(feed, 300))
+
+
+def test_an_http_subscriber_goes_on_at_another_gateway_with_no_gap(lab):
+    site = lab.wired().begin()
+    other, first = Api(site, "gateway-2"), site.stream(Api(site).open("live"))
+    wait_for(lambda: estimates(first), "estimates")
+    site.kill("gateway-1")
+    wait_for(lambda: {"type": "ended"} in first, "the stream's end")
+    due = time_of(firsts(first)[-1]) + 1 / site.rate
+    time.sleep(0.5)
+    answer = other.open("live", **{"from": iso(due)})
+    promise(answer.status == 200, "it can't say where to go on")
+    gap = time_of(json.loads(answer.readline())) - due
+    promise(abs(gap) < 0.01, f"it lacks {gap:.1f} s")
+
+
+def test_more_http_streams_than_feeds_resume_and_get_each_timestamp_once(lab):
+    site = lab.wired().begin()
+    api, streams = Api(site), []
+    for _ in range(70):
+        due = round((time.time() - 0.5) * site.rate)
+        streams.append((due, site.stream(api.open("live", **{"from": iso(due / site.rate)}))))
+        wait_for(lambda: firsts(streams[-1][1]), "its first record")
+    time.sleep(3)
+    for due, records in streams:
+        slots = [round(time_of(record) * site.rate) for record in firsts(records)]
+        assert len(slots) > 2 * site.rate and slots == list(range(due, due + len(slots)))
+    assert api.open("live", **{"from": iso(time.time() - 100)}).status == 400
