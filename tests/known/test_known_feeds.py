@@ -1,6 +1,5 @@
 """Open bugs in the order, timeliness and completeness of what subscribers get."""
 
-import json
 import os
 import shutil
 import signal
@@ -11,10 +10,9 @@ import time
 from collections import Counter
 
 import meridian as client
-from circuit import chain, iso
+from circuit import chain
 from harness import BINARY, Watch, wait_for
-from http_client import Api
-from lab import estimates, firsts, promise, soon, time_of
+from lab import firsts, promise, soon, time_of
 from link import Link
 
 WELCOME, SUBSCRIBE, BUS_LIST, REFUSAL = 0x80, 0x81, 0x84, 0x87

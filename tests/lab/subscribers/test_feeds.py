@@ -1,5 +1,6 @@
 """What subscribers get, or are told, when clocks are wrong and gateways are lost, cut off or replaced."""
 
+import json
 import shutil
 import signal
 import socket
@@ -13,7 +14,7 @@ import pytest
 from circuit import chain, iso
 from harness import wait_for
 from http_client import Api
-from lab import USUAL_TIMES, edit_rows, estimates, firsts, is_whole, let_pass, time_of
+from lab import USUAL_TIMES, edit_rows, estimates, firsts, is_whole, let_pass, promise, time_of
 
 
 def gateway_feed(site, gateway, **query):
