@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/best_instructions.hpp"
 #include "base/prefetch.hpp"
 #include "wire/golomb.hpp"
 
@@ -291,18 +292,6 @@ void decode_buses(const ChunkLayout& layout, ByteView bytes, BusColumns& columns
   }
 
   add_up(layout, work, columns);
-}
-
-#ifdef __x86_64__
-[[gnu::flatten, gnu::target("avx2,bmi,bmi2,lzcnt")]] void with_avx2(const auto& work) { work(); }
-#endif
-
-// Wide vectors and one-cycle shifts save about a seventh of the time, and change no result.
-void with_best_instructions(const auto& work) {
-#ifdef __x86_64__
-  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2")) return with_avx2(work);
-#endif
-  work();
 }
 
 // Findings that differ only in their index. Each index is coded as its gap from the one before.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "archive/write_at_once.hpp"
+
 namespace meridian::archive {
 namespace {
 
@@ -32,13 +34,14 @@ Fingerprint fingerprint_of(ByteView bytes) {
 
 std::size_t Block::lower_bound(Slot slot) const {
   // Live frames and their second copies are at the end or just before it, which is still in the cache.
-  constexpr int steps_max = 4;
+  constexpr int steps_max = 8;
   std::size_t end = size();
   for (int step = 0; step < steps_max; ++step, --end) {
     if (end == 0 || slot_at(end - 1) < slot) return end;
   }
   const std::span earlier(entries_.data(), end);
-  return std::ranges::lower_bound(earlier, slot - first_slot_of(key_.window), {}, &Entry::place) -
+  return std::ranges::lower_bound(earlier, slot - first_slot_of(key_.window), {},
+                                  [](const Entry& entry) -> Slot { return entry.place; }) -
          earlier.begin();
 }
 
@@ -68,15 +71,17 @@ void Block::keep_best_standings() {
 
 bool Block::insert(const Item& item) {
   MERIDIAN_CHECK(item.slot >= 0 && window_of(item.slot) == key_.window && item.proof.size() <= 255);
-  const auto [index, present] = locate(item);
+  const bool is_newest = size() == 0 || slot_at(size() - 1) < item.slot;
+  const auto [index, present] = is_newest ? std::pair(size(), false) : locate(item);
   if (present) return false;
-  entries_.insert(
-      entries_.begin() + static_cast<std::ptrdiff_t>(index),
-      {item.tag, static_cast<std::uint32_t>(data_.size()), static_cast<std::uint32_t>(item.body.size()),
-       static_cast<std::uint16_t>(item.slot % window_slots), item.via, item.delay_ms,
-       static_cast<std::uint8_t>(item.proof.size()), item.standing});
-  data_.insert(data_.end(), item.body.begin(), item.body.end());
-  data_.insert(data_.end(), item.proof.begin(), item.proof.end());
+  const std::size_t at = data_.size();
+  entries_.insert(entries_.begin() + static_cast<std::ptrdiff_t>(index),
+                  {item.tag, static_cast<std::uint32_t>(at), static_cast<std::uint32_t>(item.body.size()),
+                   static_cast<std::uint16_t>(item.slot % window_slots), false, item.via, item.delay_ms,
+                   static_cast<std::uint8_t>(item.proof.size()), item.standing});
+  data_.resize(at + item.body.size() + item.proof.size());
+  auto* body = reinterpret_cast<std::uint8_t*>(data_.data()) + at;
+  std::ranges::copy(item.proof, std::ranges::copy(item.body, body).out);
   return true;
 }
 
@@ -111,13 +116,12 @@ void Block::add_configuration(const Configuration& configuration) {
 Fingerprint Block::fingerprint() const {
   Bytes identities;
   identities.reserve(data_.size() + size() * sizeof(Entry));
-  Writer writer(identities);
   for (std::size_t index = 0; index < size(); ++index) {
     const Item item = (*this)[index];
     // A place has bits to spare, so blocks from before there were standings keep their fingerprints.
     const auto place =
         static_cast<std::uint16_t>(entries_[index].place + window_slots * static_cast<int>(item.standing));
-    writer(place, item.tag, item.body, item.proof);
+    write_at_once(identities, place, item.tag, item.body, item.proof);
   }
   return fingerprint_of(identities);
 }

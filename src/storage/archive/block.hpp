@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <compare>
+#include <memory_resource>
 
 #include "grid/cell_map.hpp"
 #include "wire/frame_record.hpp"
@@ -95,13 +96,15 @@ struct Configuration {
 class Block {
  public:
   explicit Block(BlockKey key = {}) : key_(key) {}
+  // Its copies use the heap.
+  Block(BlockKey key, std::pmr::memory_resource& memory) : key_(key), entries_(&memory), data_(&memory) {}
 
   [[nodiscard]] BlockKey key() const { return key_; }
   [[nodiscard]] std::size_t size() const { return entries_.size(); }
   // The views last until the block changes. The proof lies straight after the body.
   [[nodiscard]] Item operator[](std::size_t index) const {
     const Entry& entry = entries_[index];
-    const std::uint8_t* body = data_.data() + entry.at;
+    const auto* body = reinterpret_cast<const std::uint8_t*>(data_.data()) + entry.at;
     return {
         slot_at(index), entry.tag,      {body, entry.body_size}, {body + entry.body_size, entry.proof_size},
         entry.via,      entry.delay_ms, entry.standing};
@@ -127,13 +130,19 @@ class Block {
   void keep_best_standings();
   void reserve(std::size_t items, std::size_t bytes);
   [[nodiscard]] Block copy_with_room() const;  // A plain copy has none to spare.
-  // Starts loading what adding an item of this size, or finding it among the last three, will touch. GCC
-  // drops a call that only prefetches, unless it is inlined.
-  [[gnu::always_inline]] void prefetch_end(std::size_t item_bytes) const {
+  // These start loading what finding one of the last few items will touch, what adding one of this size will,
+  // and an item's content. GCC drops a call that only prefetches, unless it is inlined.
+  [[gnu::always_inline]] void prefetch_last_entries() const {
+    const std::size_t last = std::min<std::size_t>(size(), 5);
+    prefetch(entries_.data() + size() - last, (last + 1) * sizeof(Entry));
+  }
+  [[gnu::always_inline]] void prefetch_room(std::size_t item_bytes) const {
     __builtin_prefetch(configurations_.data());
-    prefetch_around_end(entries_, 4, 2);
-    prefetch_around_end(data_, 3 * std::min<std::size_t>(item_bytes, 256),
-                        2 * std::min<std::size_t>(item_bytes, 256));
+    prefetch(data_.data() + data_.size(), item_bytes);
+  }
+  [[gnu::always_inline]] void prefetch_item(std::size_t index) const {
+    const Entry& entry = entries_[index];
+    prefetch(data_.data() + entry.at, entry.body_size + entry.proof_size);
   }
 
   [[nodiscard]] const std::vector<Configuration>& configurations() const { return configurations_; }
@@ -144,6 +153,7 @@ class Block {
   void mark_proved(std::size_t index) { entries_[index].proved = true; }
   [[nodiscard]] bool is_proved(std::size_t index) const { return entries_[index].proved; }
 
+  [[nodiscard]] bool is_on_heap() const { return data_.get_allocator() == decltype(data_)::allocator_type(); }
   [[nodiscard]] std::size_t content_bytes() const { return data_.size(); }
   // Equal for blocks with the same items, whoever delivered them and when.
   [[nodiscard]] Fingerprint fingerprint() const;
@@ -153,22 +163,23 @@ class Block {
     std::uint64_t tag;
     std::uint32_t at;  // In data_: the body, then the proof.
     std::uint32_t body_size;
-    std::uint16_t place;  // In the window.
+    std::uint16_t place : 15;  // In the window.
+    bool proved : 1;
     NodeId via;
     std::uint16_t delay_ms;
     std::uint8_t proof_size;
     wire::Standing standing;
-    bool proved = false;
+  };
+  // Unlike a plain byte, it isn't cleared when a vector grows.
+  struct Byte {
+    Byte() {}  // NOLINT(modernize-use-equals-default, cppcoreguidelines-pro-type-member-init)
+    std::uint8_t value;
   };
 
-  template <class T>
-  [[gnu::always_inline]] static void prefetch_around_end(const std::vector<T>& values, std::size_t before,
-                                                         std::size_t after) {
-    constexpr std::size_t step = 64 / sizeof(T);
-    const std::size_t end = std::min(values.size() + after, values.capacity());
-    for (std::size_t at = values.size() - std::min(values.size(), before); at < end; at += step)
-      __builtin_prefetch(values.data() + at);
-    if (end > 0) __builtin_prefetch(values.data() + end - 1);
+  [[gnu::always_inline]] static void prefetch(const void* from, std::size_t bytes) {
+    constexpr std::size_t line_bytes = 64;
+    for (std::size_t at = 0; at < std::min(bytes, 8 * line_bytes) + line_bytes; at += line_bytes)
+      __builtin_prefetch(static_cast<const char*>(from) + at);
   }
 
   // Where the item is or belongs, and whether it is there.
@@ -176,8 +187,8 @@ class Block {
 
   BlockKey key_;
   std::vector<Configuration> configurations_;
-  std::vector<Entry> entries_;
-  Bytes data_;
+  std::pmr::vector<Entry> entries_;
+  std::pmr::vector<Byte> data_;
 };
 
 }  // namespace meridian::archive

@@ -92,34 +92,38 @@ std::int32_t crc_of_row(const std::uint8_t* row, const Shape& shape) {
 using Rows = std::vector<const std::uint8_t*>;
 
 void write_frames(const Shape& shape, const Rows& rows, ColumnWriter& columns, Bytes& verbatim) {
-  const auto gather = [&](Field field, std::vector<std::int32_t>& column) {
-    column.resize(rows.size());
-    for (std::size_t row = 0; row < rows.size(); ++row)
-      column[row] = load(rows[row] + field.offset, field.width);
+  const auto gather = [&](Field field, std::vector<std::int32_t>& column, std::size_t count_max = items_max) {
+    column.resize(std::min(rows.size(), count_max));
+    const auto of_width = [&](auto width) {
+      std::ranges::transform(std::span(rows).first(column.size()), column.begin(),
+                             [&](const std::uint8_t* row) { return load(row + field.offset, width); });
+    };
+    field.width == 4 ? of_width(std::integral_constant<std::size_t, 4>{}) : of_width(field.width);
+    return Column(column);
   };
   std::vector<std::int32_t> whole;
-  std::vector<std::int32_t> upper;
-  std::vector<std::int32_t> lower;
+  std::vector<std::int32_t> half;
+  const auto bits_of = [&](Field field) {
+    return ColumnWriter::choose(gather(field, half, ColumnWriter::sample_size)).bits_a_value();
+  };
   for (const Field field : fields_of(shape)) {
-    gather(field, whole);
+    const ColumnWriter::Choice choice = ColumnWriter::choose(gather(field, whole));
     if (field.width == 4) {
       // A word may be two 16-bit integers. Only then do its lower bits follow a course of their own.
-      gather({field.offset + 2, 2}, lower);
-      const double lower_bits = ColumnWriter::estimate_bits(lower);
+      const Field upper{field.offset, 2};
+      const Field lower{field.offset + 2, 2};
+      const double lower_bits = bits_of(lower);
       constexpr double random_bits = 12;
-      bool split = lower_bits < random_bits && lower_bits < ColumnWriter::estimate_bits(whole) - 4;
-      if (split) {
-        gather({field.offset, 2}, upper);
-        split = ColumnWriter::estimate_bits(upper) + lower_bits < ColumnWriter::estimate_bits(whole);
-      }
+      const bool split = lower_bits < std::min(random_bits, choice.bits_a_value() - 4) &&
+                         bits_of(upper) + lower_bits < choice.bits_a_value();
       columns.symbols().push_back(split ? 1 : 0);
       if (split) {
-        columns.write(upper);
-        columns.write(lower);
+        columns.write(gather(upper, half));
+        columns.write(gather(lower, half));
         continue;
       }
     }
-    columns.write(whole);
+    columns.write(whole, choice);
   }
   if (shape.body_size >= crc_size) {
     gather({shape.body_size - crc_size, crc_size}, whole);
@@ -184,6 +188,8 @@ Bytes compress(ByteView symbols, std::size_t flush_every) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+  // Symbols are mostly noise, in which shorter matches come by chance, take time and save nothing.
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, 7);
   ZSTD_CCtx_setPledgedSrcSize(context.get(), symbols.size());
   Bytes out(ZSTD_compressBound(symbols.size()) + symbols.size() / flush_every * 8);
   ZSTD_outBuffer output{out.data(), out.size(), 0};
@@ -236,13 +242,14 @@ Bytes encode_block(const Block& block) {
   std::vector<Shape> shapes;
   std::vector<Rows> rows;
   std::map<Shape, std::int32_t> shape_numbers;
+  auto known = shape_numbers.end();
   Labels labels(block.size());
   for (std::size_t index = 0; index < block.size(); ++index) {
     const Item item = block[index];
     const Shape shape{item.tag, static_cast<std::uint32_t>(item.body.size()),
                       static_cast<std::uint8_t>(item.proof.size())};
-    const auto [known, is_new] = shape_numbers.try_emplace(shape, shapes.size());
-    if (is_new) {
+    if (index == 0 || known->first != shape) known = shape_numbers.try_emplace(shape, shapes.size()).first;
+    if (shape_numbers.size() > shapes.size()) {
       shapes.push_back(shape);
       rows.emplace_back();
     }

@@ -4,6 +4,8 @@
 #include <array>
 #include <cmath>
 
+#include "base/best_instructions.hpp"
+
 namespace meridian::archive {
 namespace {
 
@@ -69,47 +71,65 @@ class Model {
 std::uint32_t fold(std::uint32_t error) { return (error << 1) ^ (0 - (error >> 31)); }
 std::uint32_t unfold(std::uint32_t folded) { return (folded >> 1) ^ (0 - (folded & 1)); }
 
-struct Choice {
-  std::uint8_t predictor = constant_column;
-  double bits = 0;
-};
+// Compiles `work(Gains)` once for each predictor, whose shifts then are constants.
+template <std::size_t candidate = 0>
+void with_gains(std::size_t predictor, const auto& work) {
+  if (predictor == candidate) return with_best_instructions([&] { work(predictors[candidate]); });
+  if constexpr (candidate + 1 < predictors.size()) with_gains<candidate + 1>(predictor, work);
+}
 
-// Tries each predictor on the start of the column.
-Choice choose_predictor(Column column) {
-  if (std::ranges::adjacent_find(column, std::not_equal_to{}) == column.end()) return {};
-  constexpr std::size_t sample_size = 48;
-  const Column sample = column.first(std::min(column.size(), sample_size));
-  const std::size_t settled = std::max<std::size_t>(1, sample.size() / 3);
-  Choice best{0, 64};
-  for (std::size_t predictor = 0; predictor < predictors.size(); ++predictor) {
-    Model model(predictors[predictor], sample[0], 0);
-    // A float's bits, read as an integer, are close to its logarithm. Summing logarithms keeps one jump
-    // from deciding the choice.
-    std::uint64_t logarithms = 0;
-    for (std::size_t i = 1; i < sample.size(); ++i) {
-      const std::uint32_t error = fold(static_cast<std::uint32_t>(sample[i]) - model.prediction());
-      if (i >= settled) logarithms += std::bit_cast<std::uint32_t>(static_cast<float>(error) + 1);
-      model.learn(sample[i], error);
-    }
-    const double bits =
-        static_cast<double>(logarithms) / static_cast<double>(sample.size() - settled) / (1 << 23) - 127;
-    if (bits < best.bits) best = {static_cast<std::uint8_t>(predictor), bits};
+// One lane for each predictor.
+using Lanes [[gnu::vector_size(32)]] = float;
+using WholeLanes [[gnu::vector_size(32)]] = std::int32_t;
+
+// Tries all predictors at once, in floats. That is close enough, as any choice gives the values back exactly.
+ColumnWriter::Choice try_predictors(Column sample) {
+  Lanes kept{}, trend_gain{};
+  for (std::size_t lane = 0; lane < predictors.size(); ++lane) {
+    const Gains gains = predictors[lane];
+    kept[lane] = 1 - 1 / static_cast<float>(1 << gains.level_shift);
+    trend_gain[lane] = gains.has_trend ? 1 / static_cast<float>(1 << gains.trend_shift) : 0;
   }
-  return best;
+  const std::size_t settled = std::max<std::size_t>(1, sample.size() / 3);
+  Lanes lag{}, trend{};  // The level is so far behind the last value.
+  // A float's bits, read as an integer, are close to its logarithm. Summing logarithms keeps one jump
+  // from deciding the choice.
+  constexpr int dropped_bits = 8;
+  WholeLanes logarithms{};
+  for (std::size_t i = 1; i < sample.size(); ++i) {
+    const Lanes error = static_cast<float>(std::int64_t{sample[i]} - sample[i - 1]) + lag - trend;
+    lag = error * kept;
+    trend += error * trend_gain;
+    const Lanes folded = 2 * (error < 0 ? -error : error) + 1;
+    if (i >= settled) logarithms += reinterpret_cast<WholeLanes>(folded) >> dropped_bits;
+  }
+  std::uint8_t best = 0;
+  for (std::uint8_t lane = 1; lane < std::uint8_t{predictors.size()}; ++lane) {
+    if (logarithms[lane] < logarithms[best]) best = lane;
+  }
+  return {best,
+          logarithms[best] / static_cast<double>(sample.size() - settled) / (1 << (23 - dropped_bits)) - 127};
 }
 
 }  // namespace
 
-double ColumnWriter::estimate_bits(Column column) {
-  const Choice choice = choose_predictor(column);
-  // For Gaussian noise the entropy lies about this far above the mean logarithm of the folded error.
-  constexpr double spread_bits = 2;
-  return choice.predictor == constant_column ? 0 : choice.bits + spread_bits;
+ColumnWriter::Choice ColumnWriter::choose(Column column) {
+  if (column.empty() || std::equal(column.begin() + 1, column.end(), column.begin()))
+    return {constant_column};
+  Choice choice;
+  with_best_instructions(
+      [&] { choice = try_predictors(column.first(std::min(column.size(), sample_size))); });
+  return choice;
 }
 
-void ColumnWriter::write(Column column) {
+double ColumnWriter::Choice::bits_a_value() const {
+  // For Gaussian noise the entropy lies about this far above the mean logarithm of the folded error.
+  constexpr double spread_bits = 2;
+  return predictor == constant_column ? 0 : bits + spread_bits;
+}
+
+void ColumnWriter::write(Column column, Choice choice) {
   if (column.empty()) return;
-  const Choice choice = choose_predictor(column);
   Writer header(symbols_);
   header(choice.predictor, column[0]);
   if (choice.predictor == constant_column) return;
@@ -120,33 +140,35 @@ void ColumnWriter::write(Column column) {
   const std::size_t noise_before = noise_.size();
   symbols_.resize(symbols_before + column.size() - 1);
   noise_.resize(noise_before + column.size() * sizeof(std::uint32_t) + sizeof waiting_);
-  std::uint8_t* symbol = symbols_.data() + symbols_before;
-  std::uint8_t* noise = noise_.data() + noise_before;
-  std::uint64_t waiting = waiting_;
-  unsigned waiting_count = waiting_count_;
+  with_gains(choice.predictor, [&](Gains gains) {
+    std::uint8_t* symbol = symbols_.data() + symbols_before;
+    std::uint8_t* noise = noise_.data() + noise_before;
+    std::uint64_t waiting = waiting_;
+    unsigned waiting_count = waiting_count_;
 
-  Model model(predictors[choice.predictor], column[0], typical_error_bits);
-  for (const std::int32_t value : column.subspan(1)) {
-    const std::uint32_t error = fold(static_cast<std::uint32_t>(value) - model.prediction());
-    unsigned bits = model.noise_bits();
-    const std::uint32_t high = std::min(error >> bits, escape);
-    *symbol++ = static_cast<std::uint8_t>(high);
-    if (high == escape) {
-      bits = 32;
-      model.learn_jump(value);
-    } else {
-      model.learn(value, error);
+    Model model(gains, column[0], typical_error_bits);
+    for (const std::int32_t value : column.subspan(1)) {
+      const std::uint32_t error = fold(static_cast<std::uint32_t>(value) - model.prediction());
+      unsigned bits = model.noise_bits();
+      const std::uint32_t high = std::min(error >> bits, escape);
+      *symbol++ = static_cast<std::uint8_t>(high);
+      if (high == escape) [[unlikely]] {
+        bits = 32;
+        model.learn_jump(value);
+      } else {
+        model.learn(value, error);
+      }
+      waiting |= (error & ((std::uint64_t{1} << bits) - 1)) << waiting_count;
+      waiting_count += bits;
+      std::memcpy(noise, &waiting, sizeof waiting);
+      noise += waiting_count / 8;
+      waiting >>= waiting_count & ~7U;
+      waiting_count %= 8;
     }
-    waiting |= (error & ((std::uint64_t{1} << bits) - 1)) << waiting_count;
-    waiting_count += bits;
-    std::memcpy(noise, &waiting, sizeof waiting);
-    noise += waiting_count / 8;
-    waiting >>= waiting_count & ~7U;
-    waiting_count %= 8;
-  }
-  noise_.resize(noise - noise_.data());
-  waiting_ = waiting;
-  waiting_count_ = waiting_count;
+    noise_.resize(noise - noise_.data());
+    waiting_ = waiting;
+    waiting_count_ = waiting_count;
+  });
 }
 
 Bytes ColumnWriter::finish_noise() {
@@ -168,29 +190,36 @@ void ColumnReader::read(std::span<std::int32_t> column) {
   if (predictor >= predictors.size() || typical_error_bits > 32)
     throw Malformed("a column's header is damaged");
 
-  const std::uint8_t* symbol = symbols_.raw(column.size() - 1).data();
-  const ByteView noise = noise_;
-  std::size_t bits_read = bits_read_;
-  Model model(predictors[predictor], column[0], typical_error_bits);
-  for (std::int32_t& value : column.subspan(1)) {
-    std::uint64_t word = 0;
-    if (bits_read / 8 + sizeof word > noise.size()) throw Malformed("a column is cut short");
-    std::memcpy(&word, noise.data() + bits_read / 8, sizeof word);
-    word >>= bits_read % 8;
-    const std::uint32_t high = *symbol++;
-    if (high == escape) {
-      value = static_cast<std::int32_t>(model.prediction() + unfold(static_cast<std::uint32_t>(word)));
-      bits_read += 32;
-      model.learn_jump(value);
-    } else {
-      const unsigned bits = model.noise_bits();
-      const auto error = static_cast<std::uint32_t>(high << bits | (word & ((std::uint64_t{1} << bits) - 1)));
-      value = static_cast<std::int32_t>(model.prediction() + unfold(error));
-      bits_read += bits;
-      model.learn(value, error);
+  const ByteView symbols = symbols_.raw(column.size() - 1);
+  bool is_whole = false;
+  with_gains(predictor, [&](Gains gains) {
+    const std::uint8_t* symbol = symbols.data();
+    const ByteView noise = noise_;
+    std::size_t bits_read = bits_read_;
+    Model model(gains, column[0], typical_error_bits);
+    for (std::int32_t& value : column.subspan(1)) {
+      std::uint64_t word = 0;
+      if (bits_read / 8 + sizeof word > noise.size()) return;
+      std::memcpy(&word, noise.data() + bits_read / 8, sizeof word);
+      word >>= bits_read % 8;
+      const std::uint32_t high = *symbol++;
+      if (high == escape) {
+        value = static_cast<std::int32_t>(model.prediction() + unfold(static_cast<std::uint32_t>(word)));
+        bits_read += 32;
+        model.learn_jump(value);
+      } else {
+        const unsigned bits = model.noise_bits();
+        const auto error =
+            static_cast<std::uint32_t>(high << bits | (word & ((std::uint64_t{1} << bits) - 1)));
+        value = static_cast<std::int32_t>(model.prediction() + unfold(error));
+        bits_read += bits;
+        model.learn(value, error);
+      }
     }
-  }
-  bits_read_ = bits_read;
+    bits_read_ = bits_read;
+    is_whole = true;
+  });
+  if (!is_whole) throw Malformed("a column is cut short");
 }
 
 }  // namespace meridian::archive

@@ -12,10 +12,18 @@ using Column = std::span<const std::int32_t>;
 
 class ColumnWriter {
  public:
-  // Roughly how many bits a value of this column will take.
-  static double estimate_bits(Column column);
+  struct Choice {
+    std::uint8_t predictor = 0;
+    double bits = 0;  // Of its typical error.
 
-  void write(Column column);
+    [[nodiscard]] double bits_a_value() const;  // Roughly what the column will take.
+  };
+  // Unless the column is constant, only so many of its first values count.
+  static constexpr std::size_t sample_size = 48;
+  static Choice choose(Column column);
+
+  void write(Column column, Choice choice);  // The choice must be for this whole column.
+  void write(Column column) { write(column, choose(column)); }
 
   Bytes& symbols() { return symbols_; }
   Bytes finish_noise();

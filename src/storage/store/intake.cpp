@@ -3,6 +3,7 @@
 #include "archive/gaps.hpp"
 #include "archive/quorum.hpp"
 #include "frames/sighting.hpp"
+#include "net/loop.hpp"
 #include "store/jobs.hpp"
 #include "wire/packed_records.hpp"
 
@@ -60,7 +61,16 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBl
       frames_duplicate_(frame_counter(host, "duplicate")),
       frames_refused_(frame_counter(host, "refused")),
       estimates_new_(
-          host.metric(node::MetricType::counter, "meridian_store_estimates_total", "Estimates stored")) {}
+          host.metric(node::MetricType::counter, "meridian_store_estimates_total", "Estimates stored")) {
+  // Waking for each writer costs more than its parcels do, and none is answered before the next commit.
+  if (net::Loop* loop = host.loop()) {
+    loop->nap = [this] {
+      if (!gathering_ || log_.is_committing()) return Duration{0};
+      return std::clamp(std::max(gathering_->time(), commit_pause_.time()) - host_.loop_time(), Duration{0},
+                        gather_for);
+    };
+  }
+}
 
 void Intake::on_write(Instant now, node::Peer from, const archive::Write& write) {
   const bool working = !keeper_.why_not_accepting();
@@ -195,17 +205,26 @@ void Intake::parse_frames(Instant now, NodeId concentrator, const archive::Parce
 
 // Each frame goes to a different block, which has left the cache since its last one. Short loops let the
 // processor wait for many of those at once.
-void Intake::warm_up(std::span<const Frame> frames) {
-  warming_.clear();
-  for (const Frame& frame : frames) warming_.push_back(open_.find(key_of(frame.record)));
+void Intake::warm_up_blocks() const {
   for (const archive::Block* block : warming_) {
     if (block == nullptr) continue;
     __builtin_prefetch(block);
     __builtin_prefetch(reinterpret_cast<const char*>(block + 1) - 1);
   }
+  for (const archive::Block* block : warming_) {
+    if (block != nullptr) block->prefetch_last_entries();
+  }
+}
+
+void Intake::warm_up(std::span<const Frame> frames) {
+  constexpr std::size_t usual_slots_a_parcel = 3;
+  warming_.clear();
+  for (const Frame& frame : frames) warming_.push_back(open_.find(key_of(frame.record)));
+  warm_up_blocks();
   for (std::size_t i = 0; i < frames.size(); ++i) {
+    const wire::FrameRecord& record = frames[i].record;
     if (warming_[i] != nullptr)
-      warming_[i]->prefetch_end(frames[i].record.frame.size() + frames[i].record.proof.size());
+      warming_[i]->prefetch_room(usual_slots_a_parcel * (record.frame.size() + record.proof.size()));
   }
 }
 

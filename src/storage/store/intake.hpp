@@ -53,6 +53,7 @@ class Intake {
                     std::vector<Frame>& frames);
   [[nodiscard]] bool meets_unsynced_memory(std::span<const Frame> frames) const;
   [[nodiscard]] bool needs_sealed_block(Instant now, const Frame& frame) const;
+  void warm_up_blocks() const;  // Those in `warming_`.
   void warm_up(std::span<const Frame> frames);
   archive::Holding admit(Instant now, node::Peer from, std::uint64_t id, std::span<Frame> frames);
   void insert(Instant now, Stream stream, const archive::Item& item,
@@ -77,6 +78,7 @@ class Intake {
   std::vector<Frame> frames_;  // Reused for each parcel.
   Bytes unpacked_, identities_;
   std::vector<const archive::Block*> warming_;
+  std::vector<std::pair<const archive::Block*, std::size_t>> queried_;  // Items, by their index.
   std::deque<std::shared_ptr<LateParcel>> late_;
   std::size_t loading_ = 0;  // So many at its front.
   std::vector<Query> queries_;

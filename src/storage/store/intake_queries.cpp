@@ -44,11 +44,16 @@ bool Intake::answer_if_ready(Instant now, const Query& query) {
   credit.earn(now, queried_bytes_per_second, 250ms);
   archive::Holding holding{query.id};
   holding.had.reserve(entries.size());
-  identities_.clear();
+  warming_.clear();
+  for (const auto [station, offset] : entries)
+    warming_.push_back(credit.bytes > 0 ? open_.find({archive::window_of(base_slot + offset), station})
+                                        : nullptr);
+  warm_up_blocks();
+  queried_.clear();
+  double left_bytes = credit.bytes;
   for (const auto [station, offset] : entries) {
     const Slot slot = base_slot + offset;
-    const archive::Block* block =
-        credit.bytes > 0 ? open_.find({archive::window_of(slot), station}) : nullptr;
+    const archive::Block* block = left_bytes > 0 ? warming_[holding.had.size()] : nullptr;
     const std::size_t index = block != nullptr ? block->lower_bound(slot) : 0;
     const bool had = block != nullptr && index < block->size() && block->slot_at(index) == slot &&
                      (*block)[index].standing == wire::Standing::prompt && !keeper_.is_restoring(slot) &&
@@ -56,10 +61,14 @@ bool Intake::answer_if_ready(Instant now, const Query& query) {
     if (!had && !query.patience.passed(now)) return false;
     holding.had.push_back(had ? 1 : 0);
     if (!had) continue;
-    const std::size_t before = identities_.size();
-    archive::append_identity(identities_, block->frame(index));
-    credit.bytes -= static_cast<double>(identities_.size() - before);
+    block->prefetch_item(index);
+    queried_.emplace_back(block, index);
+    const archive::Item item = (*block)[index];
+    left_bytes -= static_cast<double>(wire::record_head_bytes + item.body.size() + item.proof.size());
   }
+  credit.bytes = left_bytes;
+  identities_.clear();
+  for (const auto& [block, index] : queried_) archive::append_identity(identities_, block->frame(index));
   holding.digest = sha256(identities_);
   frames_duplicate_ += static_cast<double>(std::ranges::count(holding.had, 1));
   archive::WrittenWithHoldings& answers = next_commit_[query.from];

@@ -17,6 +17,7 @@ constexpr Duration live_before_start = 60s;
 constexpr Duration late_items_gather =
     3s;                              // So that a backfill makes a few segments, not one for each parcel.
 constexpr Duration dirty_max = 30s;  // Bounds the log at slow frame rates, whose windows are long.
+constexpr Duration sealing_delay_max = 2s;  // A window is sealed before its receipt is due.
 constexpr Duration kept_after_use = 1s;
 constexpr std::size_t late_bytes_max = 192 << 20;
 constexpr std::size_t late_windows_max = 256;
@@ -63,7 +64,22 @@ void OpenBlocks::mark_dirty(Instant now, Window window, OpenWindow& open, LogNum
   open.dirty.first_log = log;
   open.dirty.since = now;
   const Duration until_over = end_of(window) + live_after_end - now;
-  open.seal_by = {now, until_over > Duration{0} ? std::min(until_over, dirty_max) : late_items_gather};
+  open.seal_by = {
+      now, until_over > Duration{0} ? std::min(until_over + sealing_delay_, dirty_max) : late_items_gather};
+}
+
+std::shared_ptr<Block> OpenBlocks::make_live_block(OpenWindow& open, BlockKey key, std::size_t item_bytes) {
+  if (!open.memory) open.memory = std::make_shared<WindowMemory>(spare_memory_);
+  std::shared_ptr<Block> block(
+      std::pmr::polymorphic_allocator<>(open.memory.get()).new_object<Block>(key, *open.memory),
+      [memory = open.memory](Block* gone) { std::destroy_at(gone); });
+  // Every station's block would otherwise double at the same slot, and stall that slot's acknowledgements.
+  block->reserve(archive::window_slots, archive::window_slots * item_bytes);
+  return block;
+}
+
+void OpenBlocks::stagger(double turn) {
+  sealing_delay_ = from_seconds(turn * to_seconds(std::min((end_of(1) - end_of(0)) / 4, sealing_delay_max)));
 }
 
 bool OpenBlocks::insert(Instant now, Stream stream, const archive::Item& item,
@@ -73,11 +89,10 @@ bool OpenBlocks::insert(Instant now, Stream stream, const archive::Item& item,
   Held& held = open.blocks[stream];
   const std::size_t item_bytes = item.body.size() + item.proof.size();
   if (!held.block) {
-    held.block = std::make_shared<Block>(BlockKey{window, stream});
-    // Every station's block would otherwise double at the same slot, and stall that slot's acknowledgements.
     const bool fills =
-        configuration != nullptr && item_bytes <= reserved_item_bytes_max && is_live(now, window);
-    if (fills) held.block->reserve(archive::window_slots, archive::window_slots * item_bytes);
+        stream < archive::estimate_streams && item_bytes <= reserved_item_bytes_max && is_live(now, window);
+    const BlockKey key{window, stream};
+    held.block = fills ? make_live_block(open, key, item_bytes) : std::make_shared<Block>(key);
   } else if (std::exchange(held.shared, false)) {
     held.block = std::make_shared<Block>(held.block->copy_with_room());
   }
@@ -215,13 +230,17 @@ void OpenBlocks::end_sealing(Instant now, Window window, bool sealed) {
     open.bytes = 0;
     for (const auto& [stream, held] : std::exchange(open.blocks, decltype(open.blocks){})) {
       if (!held.dirty) {
-        retired_.push_back(held.block);
+        // The next window's estimates take the place of this one's.
+        if (held.block->is_on_heap() && (open.late || !archive::holds_estimates(stream)))
+          retired_.push_back(held.block);
         continue;
       }
-      open.blocks[stream] = held;
+      Held& kept = open.blocks[stream] = held;
+      if (!kept.block->is_on_heap()) kept.block = std::make_shared<Block>(*kept.block);
       open.bytes += memory_of(*held.block);
     }
     open.late = true;
+    open.memory.reset();
     if (open.blocks.empty()) windows_.erase(window);
     free_retired();
   }

@@ -6,6 +6,7 @@
 
 #include "archive/deadline.hpp"
 #include "store/shelf.hpp"
+#include "store/window_memory.hpp"
 
 namespace meridian::store {
 
@@ -48,6 +49,8 @@ class OpenBlocks {
   [[nodiscard]] Duration unsealed_for(Instant now) const;  // Of the item that has waited longest.
 
   // Sealing. A window is sealed by one job at a time.
+  // So that the stores don't all seal at once. `turn` is from 0 to 1.
+  void stagger(double turn);
   using Hurry = std::uint64_t;                      // They are numbered in order.
   Hurry hurry();                                    // Makes all that is unsealed now due at once.
   [[nodiscard]] bool is_sealed(Hurry hurry) const;  // All that it found.
@@ -83,6 +86,7 @@ class OpenBlocks {
   };
   struct OpenWindow {
     tsl::robin_map<Stream, Held, archive::IdHash> blocks;
+    std::shared_ptr<WindowMemory> memory;  // Its blocks keep it too, as readers may outlast the window.
     Debt dirty;
     Debt sealing;
     archive::Deadline seal_by;
@@ -92,6 +96,7 @@ class OpenBlocks {
   };
 
   OpenWindow& open_window(Instant now, Window window);
+  std::shared_ptr<archive::Block> make_live_block(OpenWindow& open, BlockKey key, std::size_t item_bytes);
   void free_retired();
   void mark_dirty(Instant now, Window window, OpenWindow& open, LogNumber log);
   [[nodiscard]] Instant end_of(Window window) const {
@@ -104,8 +109,10 @@ class OpenBlocks {
   Hurry hurries_ = 0;
   std::size_t live_bytes_max_;
   std::map<Window, OpenWindow> windows_;
+  std::shared_ptr<WindowMemory::Spare> spare_memory_ = std::make_shared<WindowMemory::Spare>();
+  Duration sealing_delay_{};
   WindowSet newly_written_;
-  std::vector<BlockPtr> retired_;  // Sealed, and freed a share at a time.
+  std::vector<BlockPtr> retired_;  // Sealed ones on the heap, which are freed a share at a time.
 };
 
 }  // namespace meridian::store

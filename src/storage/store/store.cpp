@@ -39,6 +39,8 @@ class Store final : public node::Node {
         surplus_(host, site_, keeper_, reads_),
         repair_(host, site_, shelf_, open_, keeper_, reads_, surplus_, standing_),
         ledgers_(host) {
+    constexpr int turns = 5;
+    open_.stagger(static_cast<double>(host.self() % turns) / turns);
     add_gauge("accepting", "1 if it takes writes", [this] { return !keeper_.why_not_accepting(); });
     add_gauge("caught_up", "1 if it has caught up since it started", [this] { return has_caught_up(); });
     add_gauge("three_copies", "1 if its shards have three copies", [this] { return has_three_copies(); });

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "archive/write_at_once.hpp"
 #include "base/log.hpp"
 #include "store/checksum.hpp"
 #include "store/unusable_files.hpp"
@@ -133,7 +134,9 @@ Writer WriteLog::begin_entry() {
 void WriteLog::append(Stream stream, const archive::Item& item) {
   const bool is_prompt = item.standing == wire::Standing::prompt;
   Writer entry = begin_entry();
-  entry(is_prompt ? EntryType::item : EntryType::item_with_standing, stream, item);
+  const EntryType type = is_prompt ? EntryType::item : EntryType::item_with_standing;
+  std::apply([&](const auto&... fields) { archive::write_at_once(group_, type, stream, fields...); },
+             item.fields());
   if (!is_prompt) entry(item.standing);
 }
 

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <memory_resource>
+#include <mutex>
+#include <vector>
+
+namespace meridian::store {
+
+// Room for one live window's blocks. Each frame goes to another block, so on ordinary pages it would cost a
+// walk of the page tables, and every thirtieth a page fault. These are huge pages, which a later window uses
+// again.
+//
+// One thread allocates, and any may destroy it. Nothing is reused before that.
+class WindowMemory final : public std::pmr::memory_resource {
+  struct Unmap {
+    void operator()(std::byte* page) const;
+  };
+  using Page = std::unique_ptr<std::byte, Unmap>;
+
+ public:
+  // The pages of the window that went last.
+  class Spare {
+    friend WindowMemory;
+    std::mutex mutex_;
+    std::vector<Page> pages_;
+  };
+
+  explicit WindowMemory(std::shared_ptr<Spare> spare) : spare_(std::move(spare)) {}
+  ~WindowMemory() override;
+  WindowMemory(const WindowMemory&) = delete;
+  WindowMemory& operator=(const WindowMemory&) = delete;
+
+ private:
+  void* do_allocate(std::size_t bytes, std::size_t alignment) override;
+  void do_deallocate(void* memory, std::size_t bytes, std::size_t alignment) override;
+  [[nodiscard]] bool do_is_equal(const memory_resource& other) const noexcept override {
+    return this == &other;
+  }
+  Page take_page();
+
+  std::shared_ptr<Spare> spare_;
+  std::vector<Page> pages_;
+  std::size_t left_bytes_ = 0;  // In the last.
+};
+
+}  // namespace meridian::store
