@@ -2,6 +2,7 @@
 
 #include "archive/messages.hpp"
 #include "concentrator/region.hpp"
+#include "concentrator/save/resend_budget.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -11,7 +12,7 @@ using concentrator::Tempo;
 void run(Tempo& tempo, Duration span, Duration answer, Duration latest_wake) {
   for (auto left = span / wire::link_receipt_interval; left > 0; --left) {
     tempo.note_save(Tempo::stores_tick + answer);
-    tempo.end_interval(latest_wake, false);
+    tempo.end_interval(latest_wake, false, wire::Pressure::calm);
   }
 }
 
@@ -77,6 +78,63 @@ TEST(Tempo, LiveFramesThatAreAllLateAreSavedAsFastAsTheyCome) {
   for (StationId id = 1; id <= stations; ++id) region.station(id).delay = 500ms;
   region.run(8s);
   for (StationId id = 1; id <= stations; ++id) ASSERT_LT(region.station(id).sender.unsettled(), 10U);
+}
+
+TEST(Tempo, BackfillFollowsTheReplicasPressureDownToAFloorAndSparesThem) {
+  constexpr StationId stations = 60;
+  Region region(std::vector(stations, grid::Signing::none));
+  const auto report = [&](wire::Pressure pressure) {
+    for (const int replica : {0, 1}) region.estimator(replica).wanted.pressure = pressure;
+  };
+  const auto resent_share_of_live = [&] {
+    const auto resent = [&] {
+      return region.concentrator(0).metric_value("meridian_concentrator_frames_total", R"(arrival="resent")");
+    };
+    const double before = resent();
+    region.world.run_for(1s);
+    return (resent() - before) / (stations * rate.per_second);
+  };
+  for (world::SimulatedHost* station : region.hosts[Role::station]) {
+    for (int i = 0; i < 3; ++i) region.world.cut(*station, region.concentrator(i));
+  }
+  region.run(30s);
+  report(wire::Pressure::shedding);
+  region.world.mend_all();
+  region.run(5s);
+  EXPECT_NEAR(resent_share_of_live(), 0.05, 0.01);
+  for (const int path : {0, 1})
+    EXPECT_EQ(region.concentrator(path).metric_value("meridian_concentrator_shedding"), 1);
+  report(wire::Pressure::calm);
+  region.run(3s);
+  EXPECT_GT(resent_share_of_live(), 2);
+}
+
+TEST(Tempo, ACellThatIsShortOfTimeIsSentNoLateFrames) {
+  Region region({grid::Signing::none});
+  region.station(1).delay = 600ms;
+  region.run(1s);
+  EXPECT_FALSE((region.estimator().copies[{1, region.run(100ms)[0]}].empty()));
+  for (const int replica : {0, 1}) region.estimator(replica).wanted.pressure = wire::Pressure::strained;
+  EXPECT_TRUE((region.estimator().copies[{1, region.run(100ms)[0]}].empty()));
+  region.expect_all_acknowledged(1);
+}
+
+TEST(ResendBudget, ASpoolThatIsOverHalfFullGoesFirstAndFasterUnderAnyPressure) {
+  Region region({grid::Signing::none});
+  concentrator::Stations stations;
+  concentrator::ResendBudget budget(rate, 80ms);
+  for (const StationId id : {1, 2})
+    stations.emplace_back(std::make_unique<concentrator::Station>(id, rate))
+        ->link.emplace(region.concentrator(3), id, id);
+  for (int interval = 0; interval < 20; ++interval) {
+    budget.note_wanted(*stations[0]->link, wire::link_wish_max);
+    budget.note_wanted(*stations[1]->link, wire::link_urgent_wish);
+    budget.begin_interval({.pressure = wire::Pressure::shedding}, stations, true);
+    for (int frame = 0; frame < stations[1]->link->resends.credit; ++frame)
+      stations[1]->link->pace.note_resent();
+  }
+  EXPECT_EQ(stations[0]->link->resends.credit, 0);
+  EXPECT_GT(stations[1]->link->resends.credit, 60);
 }
 
 // All concentrators and stores get the processor only now and then.

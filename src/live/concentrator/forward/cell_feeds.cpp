@@ -107,6 +107,12 @@ void CellFeeds::send_due(Instant now, Slot complete_through, bool flush) {
   for (auto& [cell, feed] : feeds_) feed.send_due(now, complete_through, flush);
 }
 
+wire::Pressure CellFeeds::review_pressure() {
+  wire::Pressure highest = wire::Pressure::calm;
+  for (auto& [cell, feed] : feeds_) highest = std::max(highest, feed.review_pressure());
+  return highest;
+}
+
 std::size_t CellFeeds::replicas_reached(Instant now) const {
   std::size_t count = 0;
   for (const auto& [cell, feed] : feeds_) count += feed.replicas_reached(now);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "concentrator/forward/feed.hpp"
+#include "wire/pressure.hpp"
 
 namespace meridian::concentrator {
 
@@ -22,6 +23,8 @@ class CellFeeds {
   // The leads of the stations that are heard. See wire::FeedLead.
   void tell_lead(std::vector<Duration> leads);
   void send_due(Instant now, Slot complete_through, bool flush);
+  // Every 50 ms or so. The highest of its cells.
+  wire::Pressure review_pressure();
 
   [[nodiscard]] std::size_t replicas_reached(Instant now) const;
   // Whether a majority of some cell's replicas hears this concentrator; or of some cell that uses the

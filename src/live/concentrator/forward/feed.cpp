@@ -8,7 +8,8 @@
 namespace meridian::concentrator {
 namespace {
 
-// Frames older than the resend span can only make a late correction, so they yield to all else.
+// Frames older than the resend span can only make a late correction, so they yield to all else. A cell
+// that is short of time gets only those that it recalls.
 constexpr Duration late_batch_delay = 50ms;
 constexpr std::size_t late_bytes_max = 1 << 20;  // For each replica. Beyond that they only go to the stores.
 constexpr std::size_t idle_link_bytes = 128 << 10;
@@ -45,6 +46,7 @@ void Feed::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted) {
   if (found == replicas_.end()) return;
   Replica& replica = found->second;
   replica.last_heard = now;
+  gauge_.note(host_.steady_time(), {}, estimator, wanted.pressure);
   const wire::FeedWanted before = std::exchange(replica.wanted, wanted);
   if (before.turns == wanted.turns) return;
   for (int turn = 0; turn < wire::feed_turns; ++turn) {
@@ -103,6 +105,7 @@ void Feed::add(Instant now, const wire::FrameRecord& record, bool on_time) {
   prefetch_room(recent.records);
 
   if (rate_.time_of(record.slot) < now - resend_span_) {
+    if (pressure_ != wire::Pressure::calm) return;
     for (auto& [estimator, replica] : replicas_) {
       const bool wanted = replica.wanted.wants(record.slot) ||
                           (record.slot <= replica.wanted_through[record.slot % wire::feed_turns] &&

@@ -27,6 +27,8 @@ class Feed {
   // Sends to the replicas whose slot has become complete, and with `flush` to all that would read the frames
   // so far. Call it every few milliseconds.
   void send_due(Instant now, Slot complete_through, bool flush);
+  // Every 50 ms or so.
+  wire::Pressure review_pressure() { return pressure_ = gauge_.read(host_.steady_time()); }
 
   [[nodiscard]] std::size_t replicas_reached(Instant now) const;
 
@@ -64,6 +66,8 @@ class Feed {
   std::vector<RecentSlot> recent_;  // As far back as frames can make corrections.
   wire::FeedStations stations_;
   Slot complete_through_ = 0;
+  wire::PressureGauge gauge_;
+  wire::Pressure pressure_ = wire::Pressure::calm;
   Bytes message_;
 };
 

@@ -10,6 +10,7 @@ constexpr int budget_idle = 100;  // A failover's resends are quick at this, and
 // As shares of the live frames that its stations send in an interval.
 constexpr double budget_max_share = 3;
 constexpr double budget_lagging_share = 0.05;
+constexpr double budget_strained_share = 0.25;
 constexpr double budget_pressed_share = 0.5;
 constexpr double growth_share = 0.05;
 constexpr int live_frames_least = 135;  // A small concentrator has as much to spare as one with this many.
@@ -57,10 +58,15 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
   const int grown = std::min(budget_ + share(growth_share), used ? share(budget_max_share) : budget_idle);
   // While nothing is saved, every station builds up a backlog. They must not all begin on it at once. And on
   // a busy machine live frames lag whatever backfill does, so lag alone never stops it.
-  budget_ = !saving   ? std::max(budget_ / 2, budget_min)
-            : lagging ? std::min(grown, std::max(budget_ * 3 / 4, share(is_pressed ? budget_pressed_share
-                                                                                   : budget_lagging_share)))
-                      : grown;
+  const auto fallen = [&](int to, double least_share) {
+    return std::min(grown, std::max(to, share(is_pressed ? budget_pressed_share : least_share)));
+  };
+  using enum wire::Pressure;
+  budget_ = !saving                     ? std::max(budget_ / 2, budget_min)
+            : load.pressure == shedding ? fallen(0, budget_lagging_share)
+            : lagging                   ? fallen(budget_ * 3 / 4, budget_lagging_share)
+            : load.pressure == strained ? fallen(budget_ * 7 / 8, budget_strained_share)
+                                        : grown;
   spool_credit_ = 0;
   if (!saving || std::cmp_greater(load.backfill_waiting, budget_)) return;
   if (load.spool_wants_credit) spool_credit_ = waiting_.empty() ? budget_ : budget_ / 2;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "concentrator/forward/watermark.hpp"
+#include "wire/pressure.hpp"
 
 namespace meridian::concentrator {
 
@@ -22,6 +23,7 @@ class ResendBudget {
     std::size_t backfill_waiting = 0;  // Frames that are here, and not yet sent to the stores.
     bool spool_wants_credit = false;
     bool is_spool_pressed = false;  // It is over half full.
+    wire::Pressure pressure{};
   };
 
   ResendBudget(SlotRate rate, Duration wait)

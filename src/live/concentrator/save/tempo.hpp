@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/writer/replicator.hpp"
+#include "wire/pressure.hpp"
 #include "wire/station_link.hpp"
 
 namespace meridian::concentrator {
@@ -18,9 +19,11 @@ class Tempo {
   void note_save(Duration took) { slowest_save_ = std::max(slowest_save_, took); }
   [[nodiscard]] Duration slowest_save() const { return slowest_save_; }  // In this receipt interval.
 
-  void end_interval(Duration latest_wake, bool live_frames_late) {
+  void end_interval(Duration latest_wake, bool live_frames_late, wire::Pressure pressure) {
     // Slow stores or slow links alone are no reason: holding receipts back wouldn't relieve them.
-    const bool starved = latest_wake > starved_wake && (live_frames_late || slowest_save_ > missed_save);
+    // Stations leave a path that alone is slow, so all that feed an overloaded cell shed together.
+    const bool starved = pressure == wire::Pressure::shedding ||
+                         (latest_wake > starved_wake && (live_frames_late || slowest_save_ > missed_save));
     starved_share_ += ((starved ? 1 : 0) - starved_share_) / 32;
     sheds_ = starved_share_ > (sheds_ ? 0.1 : 0.5);
     slowest_save_ = {};
