@@ -1,4 +1,4 @@
-#include "concentrator/sources/stand_in_votes.hpp"
+#include "concentrator/plain/stand_in_votes.hpp"
 
 #include <gtest/gtest.h>
 

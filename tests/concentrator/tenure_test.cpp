@@ -1,4 +1,4 @@
-#include "concentrator/sources/tenure.hpp"
+#include "concentrator/plain/tenure.hpp"
 
 #include <gtest/gtest.h>
 

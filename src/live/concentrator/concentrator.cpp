@@ -8,7 +8,7 @@
 #include "concentrator/forward/pacer.hpp"
 #include "concentrator/forward/watermark.hpp"
 #include "concentrator/intake.hpp"
-#include "concentrator/plain_devices.hpp"
+#include "concentrator/plain/plain_devices.hpp"
 #include "concentrator/save/resend_budget.hpp"
 #include "site/history.hpp"
 

@@ -1,4 +1,4 @@
-#include "concentrator/plain_devices.hpp"
+#include "concentrator/plain/plain_devices.hpp"
 
 #include <nlohmann/json.hpp>
 

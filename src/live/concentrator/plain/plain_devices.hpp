@@ -3,8 +3,8 @@
 #include <map>
 
 #include "concentrator/plain/device_memories.hpp"
-#include "concentrator/sources/stand_in_votes.hpp"
-#include "concentrator/sources/tenure.hpp"
+#include "concentrator/plain/stand_in_votes.hpp"
+#include "concentrator/plain/tenure.hpp"
 #include "devices/reader.hpp"
 #include "devices/station_split.hpp"
 #include "devices/watchdog.hpp"
