@@ -119,22 +119,25 @@ TEST(Tempo, ACellThatIsShortOfTimeIsSentNoLateFrames) {
   region.expect_all_acknowledged(1);
 }
 
-TEST(ResendBudget, ASpoolThatIsOverHalfFullGoesFirstAndFasterUnderAnyPressure) {
+TEST(ResendBudget, ASpoolThatIsOverHalfFullGoesFasterUnderAnyPressureAndShutsNobodyOut) {
   Region region({grid::Signing::none});
   concentrator::Stations stations;
   concentrator::ResendBudget budget(rate, 80ms);
   for (const StationId id : {1, 2})
     stations.emplace_back(std::make_unique<concentrator::Station>(id, rate))
         ->link.emplace(region.concentrator(3), id, id);
-  for (int interval = 0; interval < 20; ++interval) {
+  std::map<StationId, int> credit;
+  for (int interval = 0; interval < 40; ++interval) {
     budget.note_wanted(*stations[0]->link, wire::link_wish_max);
     budget.note_wanted(*stations[1]->link, wire::link_urgent_wish);
     budget.begin_interval({.pressure = wire::Pressure::shedding}, stations, true);
-    for (int frame = 0; frame < stations[1]->link->resends.credit; ++frame)
-      stations[1]->link->pace.note_resent();
+    for (const auto& station : stations) {
+      credit[station->id] += station->link->resends.credit;
+      for (int frame = 0; frame < station->link->resends.credit; ++frame) station->link->pace.note_resent();
+    }
   }
-  EXPECT_EQ(stations[0]->link->resends.credit, 0);
-  EXPECT_GT(stations[1]->link->resends.credit, 60);
+  EXPECT_GT(credit[1], 500);
+  EXPECT_GT(credit[2], 1800);
 }
 
 // All concentrators and stores get the processor only now and then.

@@ -71,8 +71,10 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
   if (!saving || std::cmp_greater(load.backfill_waiting, budget_)) return;
   if (load.spool_wants_credit) spool_credit_ = waiting_.empty() ? budget_ : budget_ / 2;
 
-  std::ranges::stable_sort(waiting_, {}, [](const Station* station) {
-    return std::pair(!station->link->resends.is_pressed, station->link->resends.place);
+  // A station is pressed on its own word, so the others go first in every fourth interval.
+  const bool others_first = intervals_ % 4 == 0;
+  std::ranges::stable_sort(waiting_, {}, [&](const Station* station) {
+    return std::pair(station->link->resends.is_pressed == others_first, station->link->resends.place);
   });
   int left = budget_ - spool_credit_;
   for (Station* station : waiting_) {
