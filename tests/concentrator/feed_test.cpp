@@ -28,10 +28,10 @@ TEST(Feed, SendsALateFrameByTheCutoffOfItsPromptCorrection) {
   const Instant time = SlotRate{}.time_of(6000);
   feed.on_link_up(1);
   feed.on_wanted(time, 1, {.turns = 1});
-  feed.send_due(time + 160ms, 6005, false);
+  feed.send_due(time + 160ms, 6005, Flush::none);
   feed.add(time + 165ms, {1, 6000}, false);
   EXPECT_EQ(host.wake, time + 170ms);
-  feed.send_due(time + 170ms, 6005, false);
+  feed.send_due(time + 170ms, 6005, Flush::none);
   EXPECT_FALSE(wire::read_feed_batch(host.sent.back()).records.empty());
 }
 

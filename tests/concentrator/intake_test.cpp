@@ -374,7 +374,7 @@ TEST(RangeSet, AgreesWithAPlainSet) {
       ASSERT_EQ(ranges.contains(each), plain.contains(each));
       runs += plain.contains(each) && !plain.contains(each + 1) ? 1 : 0;
     }
-    ASSERT_EQ(ranges.ranges().size(), runs);
+    ASSERT_EQ(ranges.range_count(), runs);
   }
 }
 

@@ -39,7 +39,7 @@ struct PlainReader : QuietNode {
   }
   void on_wake(Instant now) override {
     intake.note_sockets_read(now);
-    feed.send_due(now, rate.at_or_before(now), true);
+    feed.send_due(now, rate.at_or_before(now), concentrator::Flush::all);
     intake.replicator().send_due(now);
     intake.saver().tick(now, 1000);
     intake.review_clock(now, stations);

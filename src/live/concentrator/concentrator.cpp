@@ -20,7 +20,9 @@ using wire::ConcentratorState;
 constexpr int frames_a_look_max = 200;
 constexpr int intervals_a_loss_report = 10s / wire::link_receipt_interval;
 constexpr Duration look_under_attack = 500us;
-constexpr Duration look_gap_max = 10ms;
+constexpr Duration look_for_stand_in =
+    4ms;  // Its answer is the last thing that an acknowledgement has time for.
+constexpr int intervals_a_metrics_update = 10;
 // Stations or estimators usually bear its clock out sooner. To read an earlier model's devices at every start
 // would evict their present readers.
 constexpr Duration clock_patience = 2s;
@@ -106,6 +108,7 @@ class Concentrator final : public node::Node {
   void expect(std::span<const node::Peer> senders) override {
     for (const node::Peer sender : senders) {
       if (const Station* station = find(sender.id)) prefetch_object(*station);
+      intake_.replicator().expect(static_cast<StationId>(sender.id));
     }
     for (const node::Peer sender : senders) {
       if (const Station* station = find(sender.id)) station->prefetch();
@@ -119,17 +122,19 @@ class Concentrator final : public node::Node {
     const bool completed = complete_through_ > before;
     if (completed) pacer_.note_completion(now - rate().time_of(complete_through_));
     const Instant next_slot_time = rate().time_of(complete_through_ + 1);
-    feed_.send_due(now, complete_through_, !completed && pacer_.should_flush(now, next_slot_time));
+    feed_.send_due(now, complete_through_, completed ? Flush::none : pacer_.flush_at(now, next_slot_time));
     intake_.note_sockets_read(now);
     intake_.replicator().send_due(now);
-    if (pacer_.is_lull(now, next_slot_time, completed)) do_chores(now);
+    const bool was_hurried = std::exchange(awaits_stand_in_, intake_.replicator().is_in_a_hurry(now));
+    if (pacer_.is_lull(now, next_slot_time, completed) || (was_hurried && !completed)) do_chores(now);
     // A burst must not overflow the sockets.
     const bool busy = std::exchange(frames_since_wake_, 0) > frames_a_look_max;
     wake_asked_ = std::min(pacer_.next_look(now, next_slot_time),
-                           now + (busy                           ? 0ms
-                                  : intake_.is_under_attack(now) ? look_under_attack
-                                                                 : look_gap_max));
-    wake_asked_ = std::min(wake_asked_, intake_.replicator().next_tick());
+                           now + (busy                              ? 0ms
+                                  : intake_.is_under_attack(now)    ? look_under_attack
+                                  : awaits_stand_in_ || was_hurried ? look_for_stand_in
+                                                                    : Pacer::gap_max));
+    wake_asked_ = std::min(wake_asked_, intake_.replicator().next_due());
     host_.wake_by(wake_asked_);
   }
 
@@ -356,10 +361,11 @@ class Concentrator final : public node::Node {
     std::vector<wire::FeedStation> heard;
     heard.reserve(stations_.size());
     std::vector<Duration> leads;
+    leads.reserve(stations_.size());
     const Instant steady_zero = now - host_.steady_time();
     for (const auto& station : stations_) {
       begin_interval(*station, now);
-      station->publish_metrics(host_);
+      if ((interval_ + station->id) % intervals_a_metrics_update == 0) station->publish_metrics(host_);
       if (!station->is_heard(current)) continue;
       heard.push_back(station->describe(current));
       if (station->clock) leads.push_back(-station->clock->last_lateness(steady_zero));
@@ -409,6 +415,7 @@ class Concentrator final : public node::Node {
   Slot complete_through_ = 0;  // As last given to the feed.
 
   int frames_since_wake_ = 0;
+  bool awaits_stand_in_ = false;
   std::uint64_t links_made_ = 0;
   std::int64_t interval_ = 0;  // Of the last tick.
   // A new link is sent configurations and recent slots. As a partition heals, every concentrator sends those

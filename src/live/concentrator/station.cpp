@@ -60,6 +60,7 @@ bool Station::is_troubled(Slot current) const {
 }
 
 bool Station::is_due(Slot slot) const {
+  if (data_rate_ == rate_.per_second) return true;
   return data_rate_ < 0 ? slot % (-data_rate_ * rate_.per_second) == 0
                         : slot * data_rate_ % rate_.per_second == 0;
 }

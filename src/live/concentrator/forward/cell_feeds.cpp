@@ -103,7 +103,7 @@ void CellFeeds::tell_lead(std::vector<Duration> leads) {
     host_.send({Role::estimator, estimator}, wire::FeedLead{lead});
 }
 
-void CellFeeds::send_due(Instant now, Slot complete_through, bool flush) {
+void CellFeeds::send_due(Instant now, Slot complete_through, Flush flush) {
   for (auto& [cell, feed] : feeds_) feed.send_due(now, complete_through, flush);
 }
 

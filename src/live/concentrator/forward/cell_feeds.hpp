@@ -22,7 +22,7 @@ class CellFeeds {
   void set_stations(const std::vector<wire::FeedStation>& stations);
   // The leads of the stations that are heard. See wire::FeedLead.
   void tell_lead(std::vector<Duration> leads);
-  void send_due(Instant now, Slot complete_through, bool flush);
+  void send_due(Instant now, Slot complete_through, Flush flush);
   // Every 50 ms or so. The highest of its cells.
   wire::Pressure review_pressure();
 

@@ -11,9 +11,10 @@ namespace {
 // Frames older than the resend span can only make a late correction, so they yield to all else. A cell
 // that is short of time gets only those that it recalls.
 constexpr Duration late_batch_delay = 50ms;
-constexpr std::size_t late_bytes_max = 1 << 20;  // For each replica. Beyond that they only go to the stores.
+constexpr std::size_t late_bytes_max = 1 << 20;  // In one batch.
 constexpr std::size_t idle_link_bytes = 128 << 10;
 
+constexpr std::size_t few_stations = 16;  // A replica checks their frames in less time than a batch costs.
 // Only the next slot to close is in a hurry.
 constexpr Duration later_slots_gap = 14ms;
 
@@ -49,6 +50,7 @@ void Feed::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted) {
   gauge_.note(host_.steady_time(), {}, estimator, wanted.pressure);
   const wire::FeedWanted before = std::exchange(replica.wanted, wanted);
   if (before.turns == wanted.turns) return;
+  ++run_;
   for (int turn = 0; turn < wire::feed_turns; ++turn) {
     if (before.has_turn(turn)) replica.wanted_through[turn] = rate_.at_or_before(now);
   }
@@ -61,7 +63,7 @@ void Feed::add_recent(Instant now, Replica& replica, const wire::FeedWanted& bef
   for (Slot slot = rate_.at_or_after(now - resend_span_); slot <= newest; ++slot) {
     const RecentSlot& recent = recent_[slot % recent_.size()];
     if (recent.slot == slot && replica.wanted.wants(slot) && !before.wants(slot))
-      Writer(replica.live).raw(recent.records);
+      owe(replica.live, recent, 0);
   }
 }
 
@@ -69,18 +71,17 @@ void Feed::on_recall(NodeId estimator, wire::FeedRecall recall) {
   check_plausible(recall.slot);
   const auto found = replicas_.find(estimator);
   const RecentSlot& recent = recent_[recall.slot % recent_.size()];
-  if (found != replicas_.end() && recent.slot == recall.slot && found->second.late.size() < late_bytes_max)
-    Writer(found->second.late).raw(recent.records);
+  if (found != replicas_.end() && recent.slot == recall.slot) owe(found->second.late, recent, 0);
 }
 
-void Feed::drop_stale(Instant now, Replica& replica) const {
-  const Slot oldest = rate_.at_or_after(now - resend_span_);
-  const Bytes held = std::exchange(replica.live, {});
-  for (Reader reader(held); !reader.done();) {
-    if (const wire::FrameRecord record = wire::read_frame_record(reader); record.slot >= oldest)
-      wire::append(replica.live, record);
+void Feed::owe(Tails& tails, const RecentSlot& recent, std::size_t offset) {
+  const Tail owed{recent.slot, recent.first_run, offset};
+  const auto tail = std::ranges::lower_bound(tails, recent.slot, {}, &Tail::slot);
+  if (tail == tails.end() || tail->slot != recent.slot) {
+    tails.insert(tail, owed);
+  } else if (tail->first_run != owed.first_run || offset < tail->offset) {
+    *tail = owed;
   }
-  replica.sifted = now;
 }
 
 // Once its link has room again, a replica is sent what was held back and can still make an estimate. It is
@@ -88,8 +89,11 @@ void Feed::drop_stale(Instant now, Replica& replica) const {
 bool Feed::has_room(Instant now, NodeId estimator, Replica& replica) {
   if (host_.queued_bytes(peer_of(estimator)) == 0 || now < replica.drained) replica.drained = now;
   const bool was_backed_up = std::exchange(replica.backed_up, now - replica.drained > backed_up_after);
-  if (was_backed_up && (!replica.backed_up || std::chrono::abs(now - replica.sifted) > backed_up_after))
-    drop_stale(now, replica);
+  if (was_backed_up)
+    std::erase_if(replica.live,
+                  [&](const Tail& tail) { return rate_.time_of(tail.slot) < now - resend_span_; });
+  if (replica.late.size() > recent_.size())
+    replica.late.erase(replica.late.begin(), replica.late.end() - std::ssize(recent_));
   replica.urgent |= was_backed_up && !replica.backed_up;
   return !replica.backed_up;
 }
@@ -99,31 +103,34 @@ void Feed::add(Instant now, const wire::FrameRecord& record, bool on_time) {
   if (recent.slot != record.slot) {
     recent.slot = record.slot;
     recent.records.clear();
+    recent.first_run = ++run_;
   }
-  const std::size_t start = recent.records.size();
-  wire::append(recent.records, record);
+  if (recent.last_run != run_) begin_run(now, recent, on_time);
+  wire::pack_record(record, wire::Tags::kept, recent.place, recent.records);
   prefetch_room(recent.records);
+}
 
-  if (rate_.time_of(record.slot) < now - resend_span_) {
+void Feed::begin_run(Instant now, RecentSlot& recent, bool on_time) {
+  recent.last_run = run_;
+  recent.place = {};
+  const Slot slot = recent.slot;
+  if (rate_.time_of(slot) < now - resend_span_) {
     if (pressure_ != wire::Pressure::calm) return;
     for (auto& [estimator, replica] : replicas_) {
-      const bool wanted = replica.wanted.wants(record.slot) ||
-                          (record.slot <= replica.wanted_through[record.slot % wire::feed_turns] &&
-                           !replica.wanted.shed().includes(record.slot));
-      if (wanted && replica.late.size() < late_bytes_max) wire::append(replica.late, record);
+      const bool had_turn = slot <= replica.wanted_through[slot % wire::feed_turns];
+      if (replica.wanted.wants(slot) || (had_turn && !replica.wanted.shed().includes(slot)))
+        owe(replica.late, recent, recent.records.size());
     }
     return;
   }
   for (auto& [estimator, replica] : replicas_) {
-    if (!replica.wanted.wants(record.slot)) continue;
-    Writer(replica.live).raw(ByteView(recent.records).subspan(start));
-    replica.first_awaited = std::min(replica.first_awaited.value_or(record.slot), record.slot);
-    if (const Instant cutoff = rate_.time_of(record.slot) + prompt_cutoff_; now <= cutoff)
+    if (!replica.wanted.wants(slot)) continue;
+    owe(replica.live, recent, recent.records.size());
+    if (const Instant cutoff = rate_.time_of(slot) + prompt_cutoff_; now <= cutoff)
       replica.due = std::min(replica.due, cutoff);
     if (replica.due - now < wire::feed_heartbeat) host_.wake_by(replica.due);
     // The replica has been told not to wait for this slot, and closes it any moment now.
-    if (on_time && record.slot <= replica.told_complete && !std::exchange(replica.urgent, true))
-      host_.wake_by(now);
+    if (on_time && slot <= replica.told_complete && !std::exchange(replica.urgent, true)) host_.wake_by(now);
   }
 }
 
@@ -149,11 +156,13 @@ void Feed::set_stations(std::vector<wire::FeedStation> stations) {
   for (const auto& [estimator, replica] : replicas_) host_.send(peer_of(estimator), ByteView(message));
 }
 
-void Feed::send_due(Instant now, Slot complete_through, bool flush) {
+void Feed::send_due(Instant now, Slot complete_through, Flush flush) {
   complete_through_ = complete_through;
   // The clock can step back, and nothing may wait for it to catch up.
   const auto waited = [&](Instant since, Duration span) { return now < since || now - since >= span; };
   const Instant open_since = rate_.time_of(complete_through + 1);
+  const bool may_flush =
+      flush == Flush::all || (flush == Flush::many && stations_.stations.size() > few_stations);
   for (auto& [estimator, replica] : replicas_) {
     if (!has_room(now, estimator, replica)) continue;
     bool completes_a_turn = false;
@@ -161,10 +170,10 @@ void Feed::send_due(Instant now, Slot complete_through, bool flush) {
          slot < complete_through;) {
       completes_a_turn |= replica.wanted.wants(++slot);
     }
-    const bool pressing = replica.first_awaited && (*replica.first_awaited <= complete_through + 1 ||
+    const bool pressing = !replica.live.empty() && (replica.live.front().slot <= complete_through + 1 ||
                                                     waited(replica.last_sent, later_slots_gap));
     const bool flushes =
-        flush && pressing &&
+        may_flush && pressing &&
         waited(std::max(replica.flushed, std::min(now, open_since)), replica.wanted.batch_gap);
     if (flushes) replica.flushed = now;
     if (std::exchange(replica.urgent, false) || completes_a_turn || flushes || now >= replica.due ||
@@ -180,11 +189,20 @@ void Feed::send_due(Instant now, Slot complete_through, bool flush) {
   }
 }
 
-void Feed::send(Instant now, NodeId estimator, Replica& replica, Bytes& records) {
-  wire::write_feed_batch({complete_through_, replica.wanted.turns, records}, message_);
+void Feed::send(Instant now, NodeId estimator, Replica& replica, Tails& tails) {
+  run_ += tails.empty() ? 0 : 1;
+  records_.clear();
+  auto tail = tails.begin();
+  for (; tail != tails.end() && (&tails == &replica.live || records_.size() < late_bytes_max); ++tail) {
+    const RecentSlot& recent = recent_[tail->slot % recent_.size()];
+    if (recent.first_run == tail->first_run)
+      Writer(records_).raw(ByteView(recent.records).subspan(tail->offset));
+  }
+  tails.erase(tails.begin(), tail);
+  message_.clear();
+  Writer{message_}(wire::packed_feed_batch_kind,
+                   wire::FeedBatch{complete_through_, replica.wanted.turns, records_});
   host_.send(peer_of(estimator), ByteView(message_));
-  records.clear();
-  replica.first_awaited.reset();
   replica.due = Instant::max();
   replica.last_sent = now;
   replica.told_complete = complete_through_;

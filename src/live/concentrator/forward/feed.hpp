@@ -8,7 +8,15 @@
 
 namespace meridian::concentrator {
 
-// Batches frames for the estimators whose turn it is.
+// Which frames go up although their slot isn't complete.
+enum class Flush : std::uint8_t {
+  none,
+  many,  // Those of a feed so large that a replica needs the time to check them.
+  all,
+};
+
+// Batches frames for the estimators whose turn it is. Each is packed once, beside the others of its slot, and
+// what a replica is owed is the tails of some slots.
 class Feed {
  public:
   Feed(node::Host& host, const site::Settings& settings);
@@ -24,37 +32,48 @@ class Feed {
   // `on_time`: it may have come by t + W.
   void add(Instant now, const wire::FrameRecord& record, bool on_time);
   void set_stations(std::vector<wire::FeedStation> stations);
-  // Sends to the replicas whose slot has become complete, and with `flush` to all that would read the frames
-  // so far. Call it every few milliseconds.
-  void send_due(Instant now, Slot complete_through, bool flush);
+  // Sends to the replicas whose slot has become complete, and as `flush` says to all that would read the
+  // frames so far. Call it every few milliseconds.
+  void send_due(Instant now, Slot complete_through, Flush flush);
   // Every 50 ms or so.
   wire::Pressure review_pressure() { return pressure_ = gauge_.read(host_.steady_time()); }
 
   [[nodiscard]] std::size_t replicas_reached(Instant now) const;
 
  private:
+  struct Tail {
+    Slot slot = 0;
+    std::uint64_t first_run = 0;  // As in RecentSlot.
+    std::size_t offset = 0;       // A run begins there.
+  };
+  using Tails = std::vector<Tail>;  // By slot, and one for each at most.
+
   struct Replica {
     wire::FeedWanted wanted;
     // By turn. Only an estimate's author corrects it, so it needs late frames after it has given up the turn.
     std::array<Slot, wire::feed_turns> wanted_through{};
-    Bytes live, late;                   // Records that wait to be sent.
-    std::optional<Slot> first_awaited;  // The earliest in `live`.
-    Instant due = Instant::max();       // Of the first in `live` that a prompt correction is waiting for.
+    Tails live, late;
+    Instant due = Instant::max();  // Of the first in `live` that a prompt correction is waiting for.
     bool urgent = false;
     bool backed_up = false;
-    Instant drained, sifted, flushed, late_sent, last_sent, last_heard;
+    Instant drained, flushed, late_sent, last_sent, last_heard;
     Slot told_complete = 0;
   };
 
   struct RecentSlot {
     Slot slot = -1;
-    Bytes records;
+    Bytes records;  // Packed, in runs.
+    // The first tells this use from an earlier one for the same slot, before a step of the clock.
+    std::uint64_t first_run = 0, last_run = 0;
+    wire::PackedPlace place;
   };
 
+  void begin_run(Instant now, RecentSlot& recent, bool on_time);
+  static void owe(Tails& tails, const RecentSlot& recent, std::size_t offset);
+
   void add_recent(Instant now, Replica& replica, const wire::FeedWanted& before);
-  void drop_stale(Instant now, Replica& replica) const;
   bool has_room(Instant now, NodeId estimator, Replica& replica);
-  void send(Instant now, NodeId estimator, Replica& replica, Bytes& records);
+  void send(Instant now, NodeId estimator, Replica& replica, Tails& tails);
 
   node::Host& host_;
   SlotRate rate_;
@@ -68,7 +87,9 @@ class Feed {
   Slot complete_through_ = 0;
   wire::PressureGauge gauge_;
   wire::Pressure pressure_ = wire::Pressure::calm;
-  Bytes message_;
+  // It rises whenever what a replica wants or is owed changes. Only a run's first frame need look at that.
+  std::uint64_t run_ = 1;
+  Bytes records_, message_;  // Reused.
 };
 
 }  // namespace meridian::concentrator

@@ -2,78 +2,74 @@
 
 #include <algorithm>
 
-#include "base/time.hpp"
+#include "concentrator/forward/feed.hpp"
 
 namespace meridian::concentrator {
 
-// Chooses when a concentrator looks at its sockets, which in a process it does only when it is woken. Waking
-// up costs as much as ten frames, and only a slot's last frame is urgent. So it learns when that one usually
-// comes, looks every millisecond from then on, and before that only often enough for estimators to get the
-// earlier frames in time to check their signatures.
-//
-// Where the last frame often comes several milliseconds later than usual, a slot closes with the unluckiest
-// of all concentrators, long after this one's usual time. Fine looks would then buy nothing, and are left
-// out.
+// Chooses when a concentrator looks at its sockets, which in a process it does only when it is woken. A look
+// and its batches cost as much as forty frames, and only a slot's last frame is urgent. So it learns by when
+// that one has usually come, and looks then. Before that it looks just soon enough for estimators to check
+// the bulk of the frames meanwhile, and after that ever less often. See journal/short-path.md.
 class Pacer {
  public:
-  static constexpr Duration coarse_step = 6500us;
-
   explicit Pacer(Duration wait) : wait_(wait), usual_(wait) {}
 
-  // A slot was seen to be complete this long after its time. Tracks the median, and drops fast if that is far
-  // off.
+  // A slot was seen to be complete this long after its time. About one in six is to need a further look.
   void note_completion(Duration offset) {
-    const bool overdue = std::min(offset, wait_) > usual_ + unsteady_step + fine_step / 2;
-    overdue_share_ += ((overdue ? 1 : 0) - overdue_share_) / 128;
-    constexpr Duration step = 100us;
-    const Duration change = offset < usual_                   ? (offset - usual_) / 8
-                            : offset < usual_ + fine_step / 2 ? -step
-                                                              : 2 * step;
+    constexpr Duration step = 40us;
+    hits_in_a_row_ = std::exchange(has_missed_, false) ? 0 : std::min(hits_in_a_row_ + 1, 100);
+    const Duration change = hits_in_a_row_ == 0 ? 5 * step
+                            : offset < usual_   ? (offset - usual_) / 8
+                                                : -step * std::max(hits_in_a_row_ - 12, 1);
     usual_ = std::clamp<Duration>(usual_ + change, 0ms, wait_);
   }
 
   // `slot_time` is that of the first slot that isn't complete.
-  [[nodiscard]] Instant next_look(Instant now, Instant slot_time) const {
+  [[nodiscard]] Instant next_look(Instant now, Instant slot_time) {
     const Instant usual = slot_time + usual_;
-    const bool steady = overdue_share_ < overdue_share_max;
-    if (now >= usual) return std::min(now + (steady ? fine_step : unsteady_step), slot_time + wait_);
-    const Instant last_coarse = usual - last_stretch;
-    if (now + fine_step / 2 >= last_coarse)
-      return steady ? usual - (usual - now - fine_step / 2) / stretch_step * stretch_step : usual;
-    return last_coarse - (last_coarse - now - fine_step / 2) / coarse_step * coarse_step;
+    has_missed_ = now >= usual;
+    if (has_missed_)
+      return std::min(now + std::clamp(now - usual, retry_least, retry_most), slot_time + wait_);
+    const Duration to_bulk = usual - bulk_lead - now - slack;
+    return to_bulk <= 0us ? usual : usual - bulk_lead - to_bulk / gap_max * gap_max;
   }
 
-  // Whether the frames so far should go now although their slot is not complete.
-  [[nodiscard]] bool should_flush(Instant now, Instant slot_time) {
-    const Duration step = now >= slot_time + usual_ - last_stretch ? fine_step / 2 : coarse_step - fine_step;
-    if (now >= flushed_at_ && now < flushed_at_ + step) return false;
+  // For a look that has not completed a slot.
+  [[nodiscard]] Flush flush_at(Instant now, Instant slot_time) {
+    const Duration left = slot_time + usual_ - now;
+    if (left <= 0us) return Flush::all;
+    // Looks for other reasons add no batches.
+    const Duration off_plan = (left - bulk_lead + late_look_max) % gap_max - late_look_max;
+    if (left < bulk_lead - late_look_max || off_plan > slack ||
+        std::chrono::abs(now - flushed_at_) < bulk_lead)
+      return Flush::none;
     flushed_at_ = now;
-    return true;
+    return Flush::many;
   }
 
-  // Whether work that can wait should be done at this look. None is done while a slot's last frames come,
-  // unless that is nearly always.
+  // Whether work that can wait should be done at this look. A slot's last frames leave only after it, so none
+  // is done while they come, unless that is nearly always.
   [[nodiscard]] bool is_lull(Instant now, Instant slot_time, bool completed) {
-    const Duration since = std::chrono::abs(now - lull_at_);
-    const bool early = now < slot_time + usual_ - last_stretch + fine_step;
-    if (since < lull_gap_max + (completed ? coarse_step : 0us) && (completed || !early)) return false;
+    const bool early = !completed && now < slot_time + usual_ - slack;
+    if (!early && std::chrono::abs(now - lull_at_) < lull_gap_max + (completed ? bulk_lead : 0us))
+      return false;
     lull_at_ = now;
     return true;
   }
 
+  static constexpr Duration gap_max = 11ms;  // With the lead, it covers a slot at 60 a second.
+
  private:
-  static constexpr Duration fine_step = 1ms;
-  // Estimators begin to solve when they have checked one copy of every frame, which can be sooner than the
-  // last copy comes. So in this stretch before the usual end, frames go up at every look.
-  static constexpr Duration last_stretch = 4500us;
-  static constexpr Duration stretch_step = 1500us;
-  static constexpr Duration unsteady_step = 3ms;
-  static constexpr double overdue_share_max = 0.1;
+  static constexpr Duration bulk_lead = 6ms;
+  static constexpr Duration slack = 1500us;  // A look for another reason stands for one that is so near.
+  static constexpr Duration late_look_max = 4ms;
+  static constexpr Duration retry_least = 600us, retry_most = 3ms;
   static constexpr Duration lull_gap_max = 15ms;
 
   Duration wait_;
   Duration usual_;
-  double overdue_share_ = 0;  // Of the last 2 s or so of slots.
+  bool has_missed_ = false;  // The open slot was incomplete at its usual time.
+  int hits_in_a_row_ = 0;
   Instant flushed_at_, lull_at_;
 };
 

@@ -127,6 +127,7 @@ std::optional<archive::Ticket> Saver::replicate(Instant now, const wire::FrameRe
   if (!replicator_.add_frame(now, record, configuration, urgency, ticket)) return std::nullopt;
   free_tickets_.pop_back();
   tickets_[ticket] = held;
+  if (!free_tickets_.empty()) prefetch_object(tickets_[free_tickets_.back()]);
   return ticket;
 }
 
@@ -190,14 +191,10 @@ Spool::Answer Saver::take_from_spool(Instant now, const SpoolRecord& record, Spo
 
 void Saver::on_receipts(Instant now, std::span<const archive::Receipt> receipts) {
   has_news_ = true;
-  answered_.clear();
-  for (const archive::Receipt& receipt : receipts) {
-    if (const Station* station = find_(tickets_[receipt.ticket].origin.station)) {
-      prefetch_object(*answered_.emplace_back(station));
-    }
-  }
-  for (const Station* station : answered_) {
-    if (station->link) station->link->prefetch_for_answer();
+  for (const archive::Receipt& receipt : receipts) prefetch_object(tickets_[receipt.ticket]);
+  // A parcel has each of its stations about three times over.
+  for (const archive::Receipt& receipt : receipts.first(receipts.size() / 3)) {
+    if (const Station* station = find_(tickets_[receipt.ticket].origin.station)) prefetch_object(*station);
   }
   for (const archive::Receipt& receipt : receipts) {
     const Held held = tickets_[receipt.ticket];

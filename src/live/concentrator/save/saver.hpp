@@ -121,7 +121,6 @@ class Saver {
 
   std::vector<Held> tickets_;  // The frames that the replicator holds; it bounds their number.
   std::vector<archive::Ticket> free_tickets_;
-  std::vector<const Station*> answered_;  // Reused.
 
   node::Metric &saved_, &refused_, &over_limit_, &turned_away_;
 };

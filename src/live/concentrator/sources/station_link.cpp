@@ -15,15 +15,7 @@ const frames::ConfigurationPtr* StationLink::find_configuration(wire::ConfigTag 
   return found == configurations_.end() || !found->configuration ? nullptr : &found->configuration;
 }
 
-void StationLink::prefetch_for_frame() const {
-  prefetch_bytes(configurations_[0].configuration.get(), 1);
-  prefetch_bytes(held_.ranges().data(), 1);
-}
-
-void StationLink::prefetch_for_answer() const {
-  prefetch_bytes(saved_.ranges().data(), 1);
-  prefetch_bytes(held_.ranges().data(), 1);
-}
+void StationLink::prefetch_for_frame() const { prefetch_bytes(configurations_[0].configuration.get(), 1); }
 
 bool StationLink::receive(const wire::LinkFrame& frame) {
   if (frame.proof.size() > std::numeric_limits<std::uint8_t>::max() || frame.way > wire::FrameWay::resent ||
@@ -48,10 +40,10 @@ void StationLink::refuse(wire::Sequence sequence) {
 void StationLink::answer(RangeSet& answers, wire::Sequence sequence) {
   answered_ = true;
   held_.erase(sequence);
-  const std::size_t before = answers.ranges().size();
+  const std::size_t before = answers.range_count();
   answers.insert(sequence);
   // Scattered answers would push each other out of the next receipt before the station has seen them.
-  if (answers.ranges().size() > before && ++new_ranges_ >= wire::link_ranges_max / 2) send_receipt();
+  if (answers.range_count() > before && ++new_ranges_ >= wire::link_ranges_max / 2) send_receipt();
 }
 
 void StationLink::begin_interval(wire::ConcentratorState state) {
@@ -75,9 +67,9 @@ void StationLink::send_receipt() {
   thread_local Bytes message;
   receipt.state = state_;
   receipt.resend_credit = static_cast<std::uint16_t>(resend_credit);
-  receipt.saved = saved_.ranges();
-  receipt.refused = refused_.ranges();
-  receipt.held = held_.ranges();
+  saved_.copy_to(receipt.saved);
+  refused_.copy_to(receipt.refused);
+  held_.copy_to(receipt.held);
   receipt.held.resize(std::min(receipt.held.size(), wire::link_ranges_max));
   message.clear();
   Writer{message}(wire::LinkReceipt::kind, receipt);

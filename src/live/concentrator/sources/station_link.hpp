@@ -21,7 +21,6 @@ class StationLink {
   [[nodiscard]] std::uint64_t number() const { return number_; }
 
   void prefetch_for_frame() const;
-  void prefetch_for_answer() const;
 
   // Throws Malformed.
   void add_configuration(ByteView frame);

@@ -1,18 +1,28 @@
 #include "archive/writer/pending_parcel.hpp"
 
+#include "base/prefetch.hpp"
+
 namespace meridian::archive {
 
 // A slot too far from the first is asked for wrongly, which only makes the digests differ.
-void PendingParcel::make_frame_query() {
-  FrameQuery frames;
-  frames.entries.reserve(tickets.size());
-  for (Reader reader(items); !reader.done();) {
-    const wire::FrameRecord record = wire::read_frame_record(reader);
-    if (frames.entries.empty()) frames.base_slot = record.slot;
-    frames.entries.push_back({record.station, static_cast<std::int16_t>(record.slot - frames.base_slot)});
+void PendingParcel::add_frame(const wire::FrameRecord& record, wire::PackedPlaces& places) {
+  asks ? wire::append(items, record) : wire::pack_record(record, wire::Tags::left_out, places, packed);
+  prefetch_room(asks ? items : packed);
+  item_bytes += wire::record_head_bytes + record.frame.size() + record.proof.size();
+  if (frames.entries.empty()) frames.base_slot = record.slot;
+  frames.entries.push_back({record.station, static_cast<std::int16_t>(record.slot - frames.base_slot)});
+}
+
+std::vector<wire::FrameRecord> PendingParcel::records() const {
+  thread_local Bytes unpacked;
+  std::vector<wire::FrameRecord> records;
+  Reader reader(asks ? ByteView(items)
+                     : wire::unpack_records(packed, wire::Tags::left_out, item_bytes, unpacked));
+  while (!reader.done()) {
+    wire::FrameRecord& record = records.emplace_back(wire::read_frame_record(reader));
+    record.config = configurations->at(record.station).tag;
   }
-  query.reserve(sizeof frames + frames.entries.size() * sizeof(FrameQuery::Entry));
-  Writer{query}(frames);
+  return records;
 }
 
 Digest PendingParcel::digest_of(const std::vector<std::uint8_t>& chosen) {

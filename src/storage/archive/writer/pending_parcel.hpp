@@ -6,6 +6,7 @@
 
 #include "archive/deadline.hpp"
 #include "archive/messages.hpp"
+#include "wire/packed_records.hpp"
 
 namespace meridian::archive {
 
@@ -31,10 +32,12 @@ struct PendingParcel {
   Urgency urgency{};
   Deadline held_back;
   Deadline fresh;
-  Bytes items;
-  bool asks = false;  // The stores probably have these frames from their other path.
-  Bytes packed;       // Frames travel so, once the site is upgraded.
-  Bytes query;        // Sent in place of `items` until a store says that it wants them.
+  Bytes items;                 // Frames are here only if it asks.
+  std::size_t item_bytes = 0;  // In that form, either way.
+  bool asks = false;           // The stores probably have these frames from their other path.
+  Bytes packed;                // Frames travel so.
+  FrameQuery frames;           // Their names.
+  Bytes query;                 // Sent in place of `items` until a store says that it wants them.
   std::vector<Ticket> tickets;
   SharedConfigurations configurations;  // Set when it stops filling.
   std::vector<Attempt> attempts;
@@ -42,7 +45,7 @@ struct PendingParcel {
   std::uint64_t round_needed = 0;  // An answer counts only if its store has echoed this round.
   std::vector<NodeId> dissenters;  // They refused items that others took, so they are now asked last.
 
-  [[nodiscard]] std::size_t cost_bytes() const { return items.size() + tickets.size() * sizeof(Ticket); }
+  [[nodiscard]] std::size_t cost_bytes() const { return item_bytes + tickets.size() * sizeof(Ticket); }
 
   [[nodiscard]] Urgency urgency_at(Instant now) const {
     return fresh.passed(now) ? Urgency::backfill : urgency;
@@ -52,7 +55,9 @@ struct PendingParcel {
     std::erase_if(attempts, [&](const Attempt& attempt) { return attempt.store == store; });
   }
 
-  void make_frame_query();
+  void add_frame(const wire::FrameRecord& record, wire::PackedPlaces& places);
+  // They last until this thread's next call.
+  [[nodiscard]] std::vector<wire::FrameRecord> records() const;
   // `holding` may be null. Throws Malformed.
   void record_answer(NodeId store, const ParcelAnswer& answer, const Holding* holding);
 
@@ -63,8 +68,9 @@ struct PendingParcel {
 enum class Lane : std::uint8_t { live, backfill, asking };
 
 struct ShardQueue {
-  std::array<PendingParcel*, 3> filling{};  // By lane: not yet sent anywhere.
-  std::size_t last_frame_count = 0;         // A guess at the next parcel's size.
+  std::array<PendingParcel*, 3> filling{};   // By lane: not yet sent anywhere.
+  std::array<wire::PackedPlaces, 3> places;  // Of those.
+  std::size_t last_frame_count = 0;          // A guess at the next parcel's size.
   std::size_t last_bytes = 0;
   Configurations latest;
   SharedConfigurations snapshot;  // Of `latest`; null if that has changed since.
@@ -79,8 +85,8 @@ struct ShardQueue {
     *lane = nullptr;
     if (!snapshot) snapshot = std::make_shared<const Configurations>(latest);
     parcel->configurations = snapshot;
-    last_frame_count = parcel->tickets.size();
-    last_bytes = parcel->items.size();
+    last_frame_count = std::max(parcel->tickets.size(), last_frame_count * 7 / 8);
+    last_bytes = std::max(parcel->item_bytes, last_bytes * 7 / 8);
   }
 
   PendingParcel*& filling_in(Lane lane) { return filling[static_cast<std::size_t>(lane)]; }

@@ -11,8 +11,8 @@
 #include "archive/quorum.hpp"
 #include "archive/receipts/trail_keeper.hpp"
 #include "archive/shards.hpp"
-#include "archive/writer/second_copies.hpp"
 #include "archive/writer/shard_health.hpp"
+#include "archive/writer/station_route.hpp"
 #include "archive/writer/store_witness.hpp"
 #include "archive/writer/writer_link.hpp"
 #include "base/prefetch.hpp"
@@ -67,7 +67,8 @@ class Replicator::State {
   bool add_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
                  Urgency urgency, Ticket ticket) {
     if (is_full(urgency)) return false;
-    const bool asks = second_copies_.expected(record.station) && !frames::is_sighting(record.frame);
+    const bool asks = record.station < routes_.size() && routes_[record.station].only_asks() &&
+                      !frames::is_sighting(record.frame);
     enqueue_frame(now, record, configuration,
                   urgency == Urgency::backfill ? Lane::backfill
                   : asks                       ? Lane::asking
@@ -76,33 +77,47 @@ class Replicator::State {
     return true;
   }
 
+  void expect(StationId station) const {
+    if (station < routes_.size()) prefetch_object(routes_[station]);
+  }
+
+  const StationRoute& route_for(const wire::FrameRecord& record, const SharedBytes& configuration) {
+    if (record.station >= routes_.size()) routes_.resize(record.station + 1);
+    StationRoute& route = routes_[record.station];
+    if (std::exchange(route.is_known, true) && route.config == record.config) return route;
+    route.config = record.config;
+    route.shard = site_->shard_of(record.station);
+    route.is_faster_than_site = frames::frames_a_slot(*configuration, site_->settings.rate) > 1;
+    ShardQueue& queue = queues_[route.shard];
+    if (const auto known = queue.latest.find(record.station); known != queue.latest.end()) {
+      if (known->second.tag == record.config) return route;
+      // A parcel has one configuration for each station.
+      for (PendingParcel* parcel : queue.filling) queue.stop_filling(parcel);
+    }
+    queue.latest[record.station] = {record.config, configuration};
+    queue.snapshot.reset();
+    return route;
+  }
+
   void enqueue_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
                      Lane lane, Ticket ticket) {
     const Urgency urgency = lane == Lane::backfill ? Urgency::backfill : Urgency::live;
-    const std::size_t shard = site_->shard_of(record.station);
+    const std::size_t shard = route_for(record, configuration).shard;
     ShardQueue& queue = queues_[shard];
-    if (const auto known = queue.latest.find(record.station);
-        known == queue.latest.end() || known->second.tag != record.config) {
-      // A parcel has one configuration for each station.
-      if (known != queue.latest.end()) {
-        for (PendingParcel* parcel : queue.filling) queue.stop_filling(parcel);
-      }
-      queue.latest[record.station] = {record.config, configuration};
-      queue.snapshot.reset();
-      second_copies_.note_rate(record.station,
-                               frames::frames_a_slot(*configuration, site_->settings.rate) > 1);
-    }
+    wire::PackedPlaces& places = queue.places[static_cast<std::size_t>(lane)];
     PendingParcel*& parcel = queue.filling_in(lane);
-    if (parcel != nullptr && parcel->items.size() >= parcel_bytes_max) queue.stop_filling(parcel);
+    if (parcel != nullptr && parcel->item_bytes >= parcel_bytes_max) queue.stop_filling(parcel);
     if (parcel == nullptr) {
       parcel = &new_parcel(now, shard, urgency);
       parcel->asks = lane == Lane::asking;
-      parcel->items.reserve(std::min(queue.last_bytes, parcel_bytes_max / 4) * 3 / 2);
+      places = {};
+      (parcel->asks ? parcel->items : parcel->packed)
+          .reserve(std::min(queue.last_bytes, parcel_bytes_max / 4) * 3 / 2);
       parcel->tickets.reserve(std::min(queue.last_frame_count, parcel_bytes_max / 512) * 3 / 2);
+      parcel->frames.entries.reserve(parcel->tickets.capacity());
     }
     const std::size_t cost_before = parcel->cost_bytes();
-    wire::append(parcel->items, record);
-    prefetch_room(parcel->items);
+    parcel->add_frame(record, places);
     parcel->tickets.push_back(ticket);
     backlog_bytes_[index_of(urgency)] += parcel->cost_bytes() - cost_before;
   }
@@ -115,6 +130,7 @@ class Replicator::State {
     PendingParcel& parcel = new_parcel(now, shard_of(stream, *site_), urgency);
     parcel.content = content;
     parcel.items = encode(item);
+    parcel.item_bytes = parcel.items.size();
     parcel.tickets.push_back(ticket);
     if (offer != Offer::send) {
       parcel.query = encode(Item{item.slot, item.tag});
@@ -194,20 +210,24 @@ class Replicator::State {
     } else if (hurried || now >= next_overdue()) {
       judge_stores(now);
       dispatch_live(now);
+      if (!std::ranges::all_of(healths_, &ShardHealth::is_strained)) hurry_ = {now, usual_patience};
     }
   }
 
+  [[nodiscard]] bool is_in_a_hurry(Instant now) const { return !hurry_.passed(now); }
+  [[nodiscard]] Instant next_due() const { return std::min(next_tick(), next_overdue()); }
   void set_patience(Duration least) { patience_least_ = least; }
   [[nodiscard]] Instant next_tick() const { return next_tick_ ? next_tick_->time() : Instant::max(); }
 
   void on_wake(Instant now) {
     if (trails) trails->on_wake(now);
     send_due(now);
-    if (next_tick_) host_.wake_by(std::min(next_tick(), next_overdue()));
+    if (next_tick_) host_.wake_by(next_due());
   }
 
   void on_site(site::SitePtr site) {
     site_ = std::move(site);
+    for (StationRoute& route : routes_) route.is_known = false;
     for (auto& [id, parcel] : parcels_) {
       std::erase_if(parcel.attempts, [&, shard = parcel.shard](const Attempt& attempt) {
         return !is_member(site_->shards[shard], attempt.store);
@@ -363,7 +383,7 @@ class Replicator::State {
       if (due && link.has_room(now, id, urgency)) {
         if (!tried && urgency == Urgency::live) healths_[parcel.shard].note_copy(parcel.attempts.size());
         (tried ? *attempt : parcel.attempts.emplace_back()) = {.store = store, .only_asked = may_ask};
-        if (may_ask && parcel.query.empty()) parcel.make_frame_query();
+        if (may_ask && parcel.query.empty()) parcel.query = encode(parcel.frames);
         if (!may_ask && parcel.content == Content::frames && parcel.packed.empty())
           wire::pack_records(parcel.items, wire::Tags::left_out, parcel.packed);
         link.enqueue(now, id, parcel, urgency, patience_,
@@ -404,16 +424,25 @@ class Replicator::State {
     if (!refusals.empty() && appeal(now, parcel, refusals)) return settle(now, parcel, receipts);
     const std::span answers(counted.data(), count);
     const std::size_t receipts_before = receipts.size();
-    Reader frames(parcel.items);
+    const bool is_frame = parcel.content == Content::frames;
+    std::vector<wire::FrameRecord> records;  // The usual parcel is never read again.
+    const auto record_at = [&](std::size_t index) {
+      if (records.empty()) records = parcel.records();
+      return records[index];
+    };
     for (std::uint32_t index = 0; index < parcel.tickets.size(); ++index) {
-      const bool is_frame = parcel.content == Content::frames;
-      const wire::FrameRecord record = is_frame ? wire::read_frame_record(frames) : wire::FrameRecord{};
-      if (is_frame && send_if_lacking(now, parcel, index, record, answers)) continue;
+      if (is_frame && learn_if_lacking(parcel, index, answers)) {
+        const wire::FrameRecord record = record_at(index);
+        enqueue_frame(now, record, parcel.configurations->at(record.station).bytes, Lane::live,
+                      parcel.tickets[index]);
+        continue;
+      }
       Receipt& receipt = receipts.emplace_back(Receipt{parcel.tickets[index], Outcome::saved});
       const auto refused = refusals.find(index);
       if (refused == refusals.end()) continue;
       receipt.outcome = outcome_of(refused->second);
       if (!is_frame) continue;
+      const wire::FrameRecord record = record_at(index);
       wire::append(receipt.record, record);
       receipt.configuration = parcel.configurations->at(record.station).bytes;
     }
@@ -429,19 +458,18 @@ class Replicator::State {
   }
 
   // True if a store that was only asked lacks the frame. It then goes whole, in another parcel.
-  bool send_if_lacking(Instant now, const PendingParcel& parcel, std::size_t index,
-                       const wire::FrameRecord& record, std::span<const Attempt* const> answers) {
+  bool learn_if_lacking(const PendingParcel& parcel, std::size_t index,
+                        std::span<const Attempt* const> answers) {
+    StationRoute& route = routes_[parcel.frames.entries[index].station];
     const auto had = [&](const Attempt* attempt) { return attempt->already_had(index); };
     if (std::ranges::all_of(answers, had)) {
-      if (!parcel.asks && parcel.urgency == Urgency::live) second_copies_.note_needless(record.station);
+      if (!parcel.asks && parcel.urgency == Urgency::live) route.note_needless();
       return false;
     }
     if (std::ranges::all_of(answers,
                             [&](const Attempt* attempt) { return !attempt->only_asked || had(attempt); }))
       return false;
-    second_copies_.note_lacking(record.station);
-    enqueue_frame(now, record, parcel.configurations->at(record.station).bytes, Lane::live,
-                  parcel.tickets[index]);
+    route.note_lacking();
     return true;
   }
 
@@ -476,8 +504,9 @@ class Replicator::State {
   Parcels parcels_;
   std::vector<ShardQueue> queues_;
   std::vector<ShardHealth> healths_;
-  SecondCopies second_copies_;
-  bool hurried_ = false;  // A parcel is to go before the next tick.
+  std::vector<StationRoute> routes_;  // By station.
+  bool hurried_ = false;              // A parcel is to go before the next tick.
+  Deadline hurry_;                    // Until those that went between ticks should have been answered.
   std::uint64_t round_ = 0;
   double backfill_credit_ = 0;  // In items, for each store that they are sent to.
   std::array<std::size_t, 2> backlog_bytes_{};
@@ -543,7 +572,9 @@ bool Replicator::on_message(Instant now, node::Peer from, ByteView message) {
 void Replicator::on_wake(Instant now) { state_->on_wake(now); }
 void Replicator::send_due(Instant now) { state_->send_due(now); }
 void Replicator::set_patience(Duration least) { state_->set_patience(least); }
-Instant Replicator::next_tick() const { return state_->next_tick(); }
+Instant Replicator::next_due() const { return state_->next_due(); }
+bool Replicator::is_in_a_hurry(Instant now) const { return state_->is_in_a_hurry(now); }
+void Replicator::expect(StationId station) const { state_->expect(station); }
 void Replicator::on_site(Instant /*now*/, site::SitePtr site) { state_->on_site(std::move(site)); }
 bool Replicator::can_save() const { return state_->can_save(); }
 bool Replicator::can_save(StationId station) const { return state_->can_save(station); }

@@ -56,6 +56,7 @@ class Replicator {
   // and is stored beside the frames, so a saved frame can always be decoded. The record is copied.
   [[nodiscard]] bool add_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
                                Urgency urgency, Ticket ticket);
+  void expect(StationId station) const;  // A hint that its frame is about to be added.
   // `estimate` is an encoded wire::EstimateRecord, and `model_error` the setting when it was decided.
   [[nodiscard]] bool add_estimate(Instant now, Slot slot, std::uint32_t version, const SharedBytes& estimate,
                                   double model_error, Offer offer, Ticket ticket);
@@ -69,9 +70,11 @@ class Replicator {
   bool on_message(Instant now, node::Peer from, ByteView message);
   // Call it on every wake: it is cheap when nothing is due, and renews its request to be woken.
   void on_wake(Instant now);
-  // In place of that, for a node that wakes every few milliseconds, and also at `next_tick`.
+  // In place of that, for a node that wakes every few milliseconds, and also at `next_due`.
   void send_due(Instant now);
-  [[nodiscard]] Instant next_tick() const;
+  [[nodiscard]] Instant next_due() const;
+  // Whether it has just had to work round a store, so that answers should be read without delay.
+  [[nodiscard]] bool is_in_a_hurry(Instant now) const;
   // The least that a store is given to answer for a live parcel before another is sent it too.
   void set_patience(Duration least);
   void on_site(Instant now, site::SitePtr site);
