@@ -80,7 +80,7 @@ TEST(Tempo, LiveFramesThatAreAllLateAreSavedAsFastAsTheyCome) {
   for (StationId id = 1; id <= stations; ++id) ASSERT_LT(region.station(id).sender.unsettled(), 10U);
 }
 
-TEST(Tempo, BackfillFollowsTheReplicasPressureDownToAFloorAndSparesThem) {
+TEST(Tempo, BackfillFollowsTheReplicasPressureDownToAFloor) {
   constexpr StationId stations = 60;
   Region region(std::vector(stations, grid::Signing::none));
   const auto report = [&](wire::Pressure pressure) {
@@ -100,7 +100,7 @@ TEST(Tempo, BackfillFollowsTheReplicasPressureDownToAFloorAndSparesThem) {
   region.run(30s);
   report(wire::Pressure::shedding);
   region.world.mend_all();
-  region.run(5s);
+  region.run(14s);  // What was on its way at the cut comes first, without credit.
   EXPECT_NEAR(resent_share_of_live(), 0.05, 0.01);
   for (const int path : {0, 1})
     EXPECT_EQ(region.concentrator(path).metric_value("meridian_concentrator_shedding"), 1);

@@ -102,11 +102,13 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
     const Duration made_at = steady - age.least - age.in_link;
     station.clock ? station.clock->note(stamp, made_at) : void(station.clock.emplace(stamp, made_at));
   }
-  if (age.most) *age.most += own_wait(now, steady);
+  StationLink* link = station.link_of(origin);
+  // A station sends nothing until it is greeted, so no frame has waited for longer than its link has lasted.
+  if (age.most)
+    *age.most += std::min(own_wait(now, steady), link != nullptr ? steady - link->began() : Duration::max());
   const Arrival arrival{station, configuration, frame, proof, *placement, age, origin, live};
   const TimeVerdict verdict = judge(now, steady, arrival);
 
-  StationLink* link = station.link_of(origin);
   if (live && link != nullptr) {
     const Duration period = from_seconds(1 / std::max(configuration->parsed.frames_per_second(), 1e-5));
     link->pace.note_live(now - stamp, period);

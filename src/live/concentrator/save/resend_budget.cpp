@@ -39,12 +39,13 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
     station->link->pace.begin_interval(wait_, load.latest_wake <= wake_lateness_max);
     StationLink::Resends& resends = station->link->resends;
     resends.wished = resends.wanted > 0;
-    if (resends.wished) waiting_.push_back(station.get());
+    const bool is_ready = station->link->is_ready_for_backfill();
+    if (resends.wished && is_ready) waiting_.push_back(station.get());
     is_pressed |= resends.wished && resends.is_pressed;
     // One lost frame may be resent without asking. Under strain only a few stations are offered that.
     const bool offered =
         resends.wanted == 0 && (budget_ >= budget_idle || (intervals_ + station->id) % 8 == 0);
-    resends.last_credit = std::exchange(resends.credit, saving && offered ? 1 : 0);
+    resends.last_credit = std::exchange(resends.credit, saving && offered && is_ready ? 1 : 0);
   }
 
   // Distant or slow stores are no lag. What is usual is learnt only while backfill can't be its cause.

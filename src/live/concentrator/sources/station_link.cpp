@@ -17,12 +17,19 @@ const frames::ConfigurationPtr* StationLink::find_configuration(wire::ConfigTag 
 
 void StationLink::prefetch_for_frame() const { prefetch_bytes(configurations_[0].configuration.get(), 1); }
 
+// If its device is off, the concentrators that did see that clock have the first few seconds.
+bool StationLink::is_ready_for_backfill() const {
+  constexpr Duration live_frame_patience = 5s;
+  return has_had_live_frame_ || asked_for_clock || host_.steady_time() - began_ > live_frame_patience;
+}
+
 bool StationLink::receive(const wire::LinkFrame& frame) {
   if (frame.proof.size() > std::numeric_limits<std::uint8_t>::max() || frame.way > wire::FrameWay::resent ||
       frame.sequence == std::numeric_limits<wire::Sequence>::max()) {
     throw Malformed("station {} sent a frame outside the link's limits", station_);
   }
   if (frame.way != wire::FrameWay::resent) by_datagram_ = frame.way == wire::FrameWay::live_datagram;
+  has_had_live_frame_ |= frame.way != wire::FrameWay::resent;
   return !held_.contains(frame.sequence);
 }
 

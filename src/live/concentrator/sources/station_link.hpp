@@ -16,9 +16,12 @@ class StationLink {
   // `number` tells this connection from the station's earlier ones, whose sequence numbers meant other
   // frames.
   StationLink(node::Host& host, StationId station, std::uint64_t number)
-      : host_(host), station_(station), number_(number) {}
+      : host_(host), station_(station), number_(number), began_(host.steady_time()) {}
 
   [[nodiscard]] std::uint64_t number() const { return number_; }
+  [[nodiscard]] Duration began() const { return began_; }  // By the steady clock.
+  // Not while it still waits to see the station's clock, by which frames without an age are judged.
+  [[nodiscard]] bool is_ready_for_backfill() const;
 
   void prefetch_for_frame() const;
 
@@ -62,6 +65,7 @@ class StationLink {
   node::Host& host_;
   StationId station_;
   std::uint64_t number_;
+  Duration began_;
   struct Known {
     wire::ConfigTag tag = 0;
     frames::ConfigurationPtr configuration;
@@ -74,6 +78,7 @@ class StationLink {
   wire::ConcentratorState state_{};
   int credit_to_send_ = 0;
   bool by_datagram_ = false;
+  bool has_had_live_frame_ = false;
   bool answered_ = false;  // In this interval.
   bool owes_receipt_ = false;
 };
