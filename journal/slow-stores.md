@@ -17,7 +17,7 @@ One cause is in the code. A live frame that was read over 300 ms late counted as
 |---|---|
 | The tick is always 50 ms | The seeded tests of one failing store still acknowledge within 100 ms, so the halved tick had bought nothing that was promised. |
 | While no three stores answer within 90 ms, parcels fill for 200 ms | With syncs of 300 ms the stores get under half of their usual writes. |
-| Stand-ins are free only if three stores have been prompt for 2 s. Otherwise one parcel in twenty gets one. | See below. |
+| Stand-ins are free only if three stores have been prompt for 3 s. Otherwise one parcel in twenty gets one. | See below. |
 | Under that strain, frames that a query missed wait for the next tick | They must go whole, as the store lacks them, but need no message of their own. |
 | A frame that came live stays live for 2 s | It is saved once, and not paced, turned away and resent. |
 | Backfill's floor is 5% of the live rate, not 25%, and follows the replicas' pressure | A spool that is over half full keeps 50%. |
@@ -31,6 +31,6 @@ The review proposed strictly one write in flight. A parcel would then wait for t
 
 It also proposed that backfill never go to replicas. But a station with one path fills the gap of a failover that way, and the corrections for it are promised. So it is withheld only under pressure.
 
-We first remembered slowness for 1 s. With each store slow for a random 15% of the time, that still gave 3.2 copies a parcel, because the writer's learnt patience grows until most stalls pass for prompt. With 2 s it is under 3.1.
+We first remembered slowness for 1 s. With each store slow for a random 15% of the time, that still gave 3.2 copies a parcel, because the writer's learnt patience grows until most stalls pass for prompt. With 2 s it was about 3.1, and with 3 s it is under that.
 
 At first a station that said its spool was half full always went first. A few liars could then have taken all of the credit, so the others now go first in every fourth interval.

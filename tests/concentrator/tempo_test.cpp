@@ -100,7 +100,7 @@ TEST(Tempo, BackfillFollowsTheReplicasPressureDownToAFloor) {
   region.run(30s);
   report(wire::Pressure::shedding);
   region.world.mend_all();
-  region.run(14s);  // What was on its way at the cut comes first, without credit.
+  region.run(18s);  // What was on its way at the cut comes first, without credit.
   EXPECT_NEAR(resent_share_of_live(), 0.05, 0.01);
   for (const int path : {0, 1})
     EXPECT_EQ(region.concentrator(path).metric_value("meridian_concentrator_shedding"), 1);
@@ -132,6 +132,7 @@ TEST(ResendBudget, ASpoolThatIsOverHalfFullGoesFasterUnderAnyPressureAndShutsNob
     budget.note_wanted(*stations[1]->link, wire::link_urgent_wish);
     budget.begin_interval({.pressure = wire::Pressure::shedding}, stations, true);
     for (const auto& station : stations) {
+      station->link->asked_for_clock = true;
       credit[station->id] += station->link->resends.credit;
       for (int frame = 0; frame < station->link->resends.credit; ++frame) station->link->pace.note_resent();
     }

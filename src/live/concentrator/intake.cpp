@@ -59,6 +59,8 @@ void Intake::note_sockets_read(Instant now) {
 
 void Intake::review_clock(Instant now, std::span<const std::unique_ptr<Station>> stations) {
   clock_.review(now, host_.steady_time(), feed_.reaches_a_cell(now), host_.time_is_proven(), stations);
+  while (const auto early = early_.take_due(host_.steady_time()))
+    take_early(now, host_.steady_time(), *early);
 }
 
 // How long a frame that is read now may have waited for this concentrator.
@@ -123,11 +125,38 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   if (verdict.route != Route::wait) return send_on(now, arrival, verdict);
 
   // A linked station resends what isn't answered.
-  if (link != nullptr && verdict.seems_ahead && !age.told) link->ages.note_ahead(steady, origin.sequence);
+  if (link != nullptr && verdict.seems_ahead && !age.told) keep_early(now, steady, arrival, *link);
   if (!origin.is_plain()) return;
   const Reading reading{boot_, steady - age.least, now - age.least, age.most.value() - age.least,
                         age.archive_only};
   saver_.keep(station, {configuration, frame, std::nullopt, reading, clock_.at(now, steady).is_proven});
+}
+
+void Intake::keep_early(Instant now, Duration steady, const Arrival& arrival, StationLink& link) {
+  const auto& [station, configuration, frame, proof, placement, age, origin, live] = arrival;
+  link.ages.note_ahead(steady, origin.sequence);
+  if (live && early_.add({origin,
+                          configuration,
+                          {frame.begin(), frame.end()},
+                          {proof.begin(), proof.end()},
+                          placement,
+                          steady,
+                          age.most.value()},
+                         stamp_of(placement) - wire::feed_early_max - now))
+    link.hold(origin.sequence);
+}
+
+void Intake::take_early(Instant now, Duration steady, const EarlyFrames::Frame& early) {
+  Station* station = find_(early.origin.station);
+  StationLink* link = station != nullptr ? station->link_of(early.origin) : nullptr;
+  if (link == nullptr) return;
+  link->release(early.origin.sequence);
+  const Duration waited = steady - early.read_at;
+  const Arrival arrival{*station,    early.configuration, early.frame,
+                        early.proof, early.placement,     {.least = waited, .most = waited + early.doubt},
+                        early.origin};
+  if (const TimeVerdict verdict = judge(now, steady, arrival); verdict.route != Route::wait)
+    send_on(now, arrival, verdict);
 }
 
 bool Intake::take_again(Instant now, const SpoolRecord& kept) {

@@ -5,6 +5,7 @@
 #include "concentrator/forward/taps.hpp"
 #include "concentrator/save/saver.hpp"
 #include "concentrator/timing/clock_trust.hpp"
+#include "concentrator/timing/early_frames.hpp"
 #include "devices/pause_watch.hpp"
 
 namespace meridian::concentrator {
@@ -62,6 +63,8 @@ class Intake {
   [[nodiscard]] Duration own_wait(Instant now, Duration steady) const;
   [[nodiscard]] TimeVerdict judge(Instant now, Duration steady, const Arrival& arrival) const;
   bool take_again(Instant now, const SpoolRecord& kept);
+  void keep_early(Instant now, Duration steady, const Arrival& arrival, StationLink& link);
+  void take_early(Instant now, Duration steady, const EarlyFrames::Frame& early);
   void send_on(Instant now, const Arrival& arrival, const TimeVerdict& verdict);
   void take_recent(Instant now, const Judged& arrival, SlotCopies& copies);
   void check_rival(Instant now, const Judged& arrival, const SlotCopies& copies);
@@ -90,6 +93,7 @@ class Intake {
   // Of this process, and of all that it hears, as when its machine is cut off.
   devices::PauseWatch pauses_, silences_;
   ClockTrust clock_;
+  EarlyFrames early_;
   int late_balance_ = 0;
   std::array<std::uint64_t, 2> fingerprint_key_;
 

@@ -107,9 +107,9 @@ void CellFeeds::send_due(Instant now, Slot complete_through, Flush flush) {
   for (auto& [cell, feed] : feeds_) feed.send_due(now, complete_through, flush);
 }
 
-wire::Pressure CellFeeds::review_pressure() {
+wire::Pressure CellFeeds::review_pressure(Instant now) {
   wire::Pressure highest = wire::Pressure::calm;
-  for (auto& [cell, feed] : feeds_) highest = std::max(highest, feed.review_pressure());
+  for (auto& [cell, feed] : feeds_) highest = std::max(highest, feed.review_pressure(now));
   return highest;
 }
 

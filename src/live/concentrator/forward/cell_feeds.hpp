@@ -24,7 +24,7 @@ class CellFeeds {
   void tell_lead(std::vector<Duration> leads);
   void send_due(Instant now, Slot complete_through, Flush flush);
   // Every 50 ms or so. The highest of its cells.
-  wire::Pressure review_pressure();
+  wire::Pressure review_pressure(Instant now);
 
   [[nodiscard]] std::size_t replicas_reached(Instant now) const;
   // Whether a majority of some cell's replicas hears this concentrator; or of some cell that uses the

@@ -47,7 +47,6 @@ void Feed::on_wanted(Instant now, NodeId estimator, wire::FeedWanted wanted) {
   if (found == replicas_.end()) return;
   Replica& replica = found->second;
   replica.last_heard = now;
-  gauge_.note(host_.steady_time(), {}, estimator, wanted.pressure);
   const wire::FeedWanted before = std::exchange(replica.wanted, wanted);
   if (before.turns == wanted.turns) return;
   ++run_;
@@ -142,6 +141,13 @@ void Feed::announce(const frames::ConfigurationPtr& configuration) {
   for (const auto& [estimator, replica] : replicas_) {
     host_.send(peer_of(estimator), wire::FeedConfiguration{configuration->station, configuration->frame});
   }
+}
+
+wire::Pressure Feed::review_pressure(Instant now) {
+  wire::PressureGauge gauge;
+  for (const auto& [estimator, replica] : replicas_)
+    gauge.note(replica.last_heard.time_since_epoch(), {}, estimator, replica.wanted.pressure);
+  return pressure_ = gauge.read(now.time_since_epoch());
 }
 
 std::size_t Feed::replicas_reached(Instant now) const {

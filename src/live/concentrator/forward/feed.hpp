@@ -36,7 +36,7 @@ class Feed {
   // frames so far. Call it every few milliseconds.
   void send_due(Instant now, Slot complete_through, Flush flush);
   // Every 50 ms or so.
-  wire::Pressure review_pressure() { return pressure_ = gauge_.read(host_.steady_time()); }
+  wire::Pressure review_pressure(Instant now);
 
   [[nodiscard]] std::size_t replicas_reached(Instant now) const;
 
@@ -85,7 +85,6 @@ class Feed {
   std::vector<RecentSlot> recent_;  // As far back as frames can make corrections.
   wire::FeedStations stations_;
   Slot complete_through_ = 0;
-  wire::PressureGauge gauge_;
   wire::Pressure pressure_ = wire::Pressure::calm;
   // It rises whenever what a replica wants or is owed changes. Only a run's first frame need look at that.
   std::uint64_t run_ = 1;
