@@ -182,6 +182,17 @@ TEST(Scenario, NoReversedSignedChannelLeavesABusOutsideItsBound) {
   EXPECT_EQ(score.outside_bound + score.contested_outside + score.wrong_with(BusStatus::anchored), 0);
 }
 
+TEST(Scenario, AFlowThatATripTurnsRoundDoesNotLookReversed) {
+  const auto model = testing::trial_model(grid::generate_network(1000, 1), 1);
+  const simulation::World world(
+      model, simulation::parse_scenario("[[event]]\nwhat='line-trip'\nbus=163\nto_bus=479", "trip"),
+      {.seed = 1, .start = trial_start, .grid = {.ordinary = true}});
+  const State state =
+      StateEstimator(model, testing::steady).estimate(take_snapshot(world, trial_start + 120).readings);
+  EXPECT_GT(std::ranges::count(state.findings, Reason::branch_open, &Finding::reason), 0);
+  EXPECT_EQ(std::ranges::count(state.findings, Reason::looks_reversed, &Finding::reason), 0);
+}
+
 TEST(Scenario, AStationThatRecoversIsBackInPlainUseWithinFiveSeconds) {
   Replica replica(testing::world_of(
       trial_grid(), "[[event]]\nwhat='scramble'\nat_s=2\nfor_s=0.5\nstations=20\nchannels=1\npercent=30"));

@@ -21,13 +21,26 @@ std::pair<Complex, Complex> measured_and_usual(const Layout& layout, const solve
           layout.usual_powers_pu[current]};
 }
 
+// A branch at either end has lost half as large a flow, which then has to go another way.
+bool is_beside_an_opening(const Layout& layout, const solver::Problem& problem, ChannelIndex current,
+                          double change_squared) {
+  const auto has_lost_flow = [&](const grid::BranchEnd& end) {
+    return problem.branch_open[end.branch] > layout.rows->out_of_service()[end.branch] &&
+           4 * layout.branches[end.branch].usual_flow_squared > change_squared;
+  };
+  const Meter& meter = layout.meters[current];
+  return std::ranges::any_of(layout.topology.ends_at(meter.bus), has_lost_flow) ||
+         std::ranges::any_of(layout.topology.ends_at(meter.seen_bus), has_lost_flow);
+}
+
 bool mirrors_case(const Layout& layout, const solver::Problem& problem, ChannelIndex current) {
   const auto [power, usual] = measured_and_usual(layout, problem, current);
   const double along = (power * std::conj(usual)).real();
   if (along >= 0 || square(along) < square(mirror_cosine) * std::norm(power) * std::norm(usual)) return false;
   const double ratio_squared = std::norm(power) / std::norm(usual);
   if (std::max(ratio_squared, 1 / ratio_squared) > square(size_ratio_max)) return false;
-  return !is_borne_out_beside(layout, problem, current);
+  return !is_borne_out_beside(layout, problem, current) &&
+         !is_beside_an_opening(layout, problem, current, std::norm(power - usual));
 }
 
 }  // namespace
