@@ -21,7 +21,7 @@ namespace {
 // Waking a thread costs tens of microseconds, so one with nothing to do looks for work about that long
 // before it sleeps. This bounds what a burst wastes, and the time taken from others on a crowded machine.
 constexpr std::chrono::microseconds spin_time{60};
-constexpr std::chrono::microseconds standby_time{500};
+constexpr std::chrono::microseconds standby_time{100};
 // Where cores are short, looking for work keeps it from being done. Not looking at all costs more, in
 // wake-ups.
 constexpr std::chrono::microseconds crowded_time{15};

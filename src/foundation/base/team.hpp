@@ -38,8 +38,8 @@ class Team {
               [&](int piece) { task(piece * grain, std::min(size, (piece + 1) * grain)); });
   }
 
-  // While one of these lasts, helpers are woken and keep looking for work, though not for more than half a
-  // millisecond on end. It is for a burst of calls with short serial steps before and between them. It does
+  // While one of these lasts, helpers are woken and keep looking for work, though not for more than 0.1 ms
+  // on end. It is for a burst of calls with short serial steps before and between them. It does
   // nothing while cores are short.
   class Standby {
    public:

@@ -3,6 +3,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/shared_results.hpp"
 #include "solver/equations.hpp"
 
 namespace meridian::solver {
@@ -46,6 +47,14 @@ Pattern analyse(const Rows& rows, const SolverOptions& options) {
   return {graph, order};
 }
 
+// Whoever holds a pattern holds its rows too, so their address can't be another model's while it lasts.
+std::shared_ptr<const Pattern> pattern_of(const Rows& rows, const SolverOptions& options) {
+  static SharedResults<std::tuple<const Rows*, Flags, bool, std::vector<std::vector<NodeIndex>>>, Pattern>
+      in_use;
+  return in_use.get({&rows, options.subset, options.exact_zero_injections, options.covariance_groups},
+                    [&] { return std::make_shared<const Pattern>(analyse(rows, options)); });
+}
+
 }  // namespace
 
 // One row, or two currents between the same buses.
@@ -66,7 +75,7 @@ NormalEquations::NormalEquations(RowsPtr rows, const SolverOptions& options, Tea
     : rows_(std::move(rows)),
       team_(team),
       width_(width),
-      factor_(analyse(*rows_, options), width),
+      factor_(pattern_of(*rows_, options), width),
       shares_(factor_.pattern().tasks.size()),
       stars_on_branch_(rows_->branch_count()),
       branch_open_(rows_->out_of_service()),

@@ -26,8 +26,9 @@ void refresh(T* values, const Pattern::Ghosts& ghosts) {
 
 }  // namespace
 
-Factor::Factor(Pattern pattern, VectorWidth width)
-    : pattern_(std::move(pattern)),
+Factor::Factor(std::shared_ptr<const Pattern> pattern, VectorWidth width)
+    : shared_pattern_(std::move(pattern)),
+      pattern_(*shared_pattern_),
       width_(width),
       matrix_(pattern_.tasks.back().entries_end),
       heads_(pattern_.node_at.size()),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -17,7 +18,7 @@ namespace meridian::solver {
 // first, in the end to 1/D. A negative scale marks a column whose pivot is negative.
 class Factor {
  public:
-  Factor(Pattern pattern, VectorWidth width);
+  Factor(std::shared_ptr<const Pattern> pattern, VectorWidth width);
 
   [[nodiscard]] const Pattern& pattern() const { return pattern_; }
   [[nodiscard]] Pair* matrix() { return matrix_.data(); }
@@ -64,7 +65,8 @@ class Factor {
   template <bool Down, int Unrolled, class OnFour, class OnBlock>
   void for_each_block(int task, const OnFour& on_four, const OnBlock& on_block) const;
 
-  Pattern pattern_;
+  std::shared_ptr<const Pattern> shared_pattern_;
+  const Pattern& pattern_;
   VectorWidth width_;
   Stream<Pair> matrix_;
   Stream<Head> heads_;

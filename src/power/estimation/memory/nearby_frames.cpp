@@ -7,6 +7,17 @@ namespace {
 
 bool is_reading(std::complex<float> value) { return std::isfinite(value.real() + value.imag()); }
 
+// Written so that the compiler makes vector code of it.
+[[gnu::noinline]] void take_sizes(std::span<const std::complex<float>> frame, float* __restrict least,
+                                  float* __restrict most) {
+  const auto* const parts = reinterpret_cast<const float*>(frame.data());
+  for (std::size_t at = 0; at < frame.size(); ++at) {
+    const float squared = parts[2 * at] * parts[2 * at] + parts[2 * at + 1] * parts[2 * at + 1];
+    least[at] = squared < least[at] ? squared : least[at];
+    most[at] = squared > most[at] ? squared : most[at];
+  }
+}
+
 }  // namespace
 
 const std::vector<NearbyFrames::Place>& NearbyFrames::places_in(const grid::Model& model) {
@@ -63,19 +74,12 @@ std::vector<Nearby> NearbyFrames::recall(const grid::Model& model, const Reading
 
   // As squares. A NaN changes neither.
   std::vector<float> least(columns_.size(), INFINITY), most(columns_.size());
-  const auto take_sizes = [&](const Frame& frame) {
-    for (std::size_t column = 0; column < frame.size(); ++column) {
-      const float squared = std::norm(frame[column]);
-      least[column] = std::min(least[column], squared);
-      most[column] = std::max(most[column], squared);
-    }
-  };
   for (auto at = frames_.lower_bound(time - ringing_max);
        at != frames_.end() && at->first <= time + ringing_max; ++at) {
-    if (at->first != time) take_sizes(at->second);
+    if (at->first != time) take_sizes(at->second, least.data(), most.data());
   }
   const Frame outside = nearest_to(time, ringing_max, present);
-  take_sizes(outside);
+  take_sizes(outside, least.data(), most.data());
 
   const Frame nearest = nearest_to(time, Duration{1}, std::move(present));
   std::vector<Nearby> nearby;
