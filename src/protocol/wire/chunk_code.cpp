@@ -75,6 +75,7 @@ struct Scratch {
   std::array<PerBus<std::uint32_t>, column_count> values;  // The origin, and then each bus's.
   std::array<PerBus<std::uint32_t>, column_count> numbers;
   PerBus<double> real, imaginary, sigmas, bounds, loose_bounds;
+  std::array<PerBus<float>, 4> floats;  // Magnitudes, angles, and the rests of both.
   GolombWriter writer;
   GolombReader reader;
 };
@@ -209,52 +210,74 @@ Bytes encode_buses(const ChunkLayout& layout, std::span<const estimation::BusSta
   return out;
 }
 
+// Gives each bus its difference from its parent, or 0 if it lacks the value.
+template <Column column>
+void spread_differences(const ChunkLayout& layout, std::size_t present, Scratch& __restrict work) {
+  const std::size_t count = layout.rows.size();
+  const std::uint16_t* steps = layout.steps.data();
+  auto& numbers = work.numbers[column];
+  for (std::size_t i = count; i > present && present > 0; --i) {
+    numbers[i - 1] = numbers[present - 1];
+    present -= has(column, work.kinds[i - 1]);
+  }
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::uint32_t step = column == magnitude ? steps[i]
+                               : column == angle   ? steps[i] * turns_per_unit
+                                                   : 1;
+    numbers[i] = unfold_sign(numbers[i]) * step & -std::uint32_t{has(column, work.kinds[i])};
+  }
+}
+
 // All columns in one pass, so that five chains of dependent additions overlap.
-void add_up(const ChunkLayout& layout, Scratch& __restrict work, BusColumns& columns) {
+void add_up(const ChunkLayout& layout, Scratch& __restrict work) {
+  const auto* parents = layout.parents.data();
+  for (std::size_t i = 0, count = layout.rows.size(); i < count; ++i) {
+    for (int column = 0; column < column_count; ++column)
+      work.values[column][i + 1] = work.values[column][parents[i]] + work.numbers[column][i];
+  }
+}
+
+// It has no branch, so that it is vectorised. Claims replace their numbers, and statuses their kinds.
+void convert(std::size_t count, Scratch& __restrict work) {
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::uint8_t kind = work.kinds[i];
+    const double one = has(magnitude, kind) ? 1 : no_value;
+    const double magnitude_pu =
+        static_cast<std::int32_t>(work.values[magnitude][i + 1]) * (one * ChunkLayout::unit_pu);
+    const double angle_deg = static_cast<std::int32_t>(work.values[angle][i + 1]) * (one * 360 * 0x1p-32);
+    work.floats[0][i] = static_cast<float>(magnitude_pu);
+    work.floats[1][i] = static_cast<float>(angle_deg);
+    work.floats[2][i] = static_cast<float>(magnitude_pu - work.floats[0][i]);
+    work.floats[3][i] = static_cast<float>(angle_deg - work.floats[1][i]);
+    for (const Column column : {sigma, bound, loose_bound}) {
+      const std::uint32_t present = has(column, kind);
+      work.numbers[column][i] = (work.values[column][i + 1] << (dropped_bits[column] - 16) & -present) |
+                                (BusColumns::no_claim & (present - 1));
+    }
+    work.kinds[i] = (kind & status_bits) | (kind & dead_bit) << 4;
+  }
+}
+
+void scatter(const ChunkLayout& layout, const Scratch& work, BusColumns& columns) {
   // Bytes may alias anything, so all pointers are read once.
-  const auto [parents, steps, rows] =
-      std::tuple(layout.parents.data(), layout.steps.data(), layout.rows.data());
+  const std::int32_t* rows = layout.rows.data();
   const auto [status, magnitudes, angles] =
       std::tuple(columns.status.data(), columns.magnitude_pu.data(), columns.angle_deg.data());
   const auto [sigmas, bounds, loose_bounds] =
       std::tuple(columns.sigma_pu.data(), columns.bound_pu.data(), columns.loose_bound_pu.data());
   const auto [magnitude_rests, angle_rests] =
       std::tuple(columns.magnitude_rest_pu.data(), columns.angle_rest_deg.data());
-  std::size_t next_voltage = 0;
-  std::size_t next_bound = 0;
-  std::size_t next_loose_bound = 0;
   for (std::size_t i = 0, count = layout.rows.size(); i < count; ++i) {
-    const std::uint8_t kind = work.kinds[i];
-    const auto add = [&, parent = parents[i]](Column column, std::size_t next, std::uint32_t step) {
-      const std::uint32_t present = has(column, kind);
-      return work.values[column][i + 1] =
-                 work.values[column][parent] + (unfold_sign(work.numbers[column][next]) * step & -present);
-    };
-    const auto as_claim = [&](Column column, std::size_t next) {
-      const std::uint32_t present = has(column, kind);
-      return static_cast<std::uint16_t>((add(column, next, 1) << (dropped_bits[column] - 16) & -present) |
-                                        (BusColumns::no_claim & (present - 1)));
-    };
-    const double one = has(magnitude, kind) ? 1 : no_value;
-    const double magnitude_pu =
-        static_cast<std::int32_t>(add(magnitude, next_voltage, steps[i])) * (one * ChunkLayout::unit_pu);
-    const double angle_deg = static_cast<std::int32_t>(add(angle, next_voltage, steps[i] * turns_per_unit)) *
-                             (one * 360 * 0x1p-32);
-    const std::array claims{as_claim(sigma, next_voltage), as_claim(bound, next_bound),
-                            as_claim(loose_bound, next_loose_bound)};
-    next_voltage += has(magnitude, kind);
-    next_bound += has(bound, kind);
-    next_loose_bound += has(loose_bound, kind);
     const std::int32_t row = rows[i];
     if (row < 0) continue;
-    status[row] = (kind & status_bits) | (kind & dead_bit) << 4;
-    magnitudes[row] = static_cast<float>(magnitude_pu);
-    angles[row] = static_cast<float>(angle_deg);
-    magnitude_rests[row] = static_cast<float>(magnitude_pu - magnitudes[row]);
-    angle_rests[row] = static_cast<float>(angle_deg - angles[row]);
-    sigmas[row] = claims[0];
-    bounds[row] = claims[1];
-    loose_bounds[row] = claims[2];
+    status[row] = work.kinds[i];
+    magnitudes[row] = work.floats[0][i];
+    angles[row] = work.floats[1][i];
+    magnitude_rests[row] = work.floats[2][i];
+    angle_rests[row] = work.floats[3][i];
+    sigmas[row] = work.numbers[sigma][i];
+    bounds[row] = work.numbers[bound][i];
+    loose_bounds[row] = work.numbers[loose_bound][i];
   }
 }
 
@@ -270,16 +293,22 @@ void decode_buses(const ChunkLayout& layout, ByteView bytes, BusColumns& columns
   }
   work.reader.reset(in);
   work.reader.get_unary(std::span(work.numbers[0]).first(count));
-  std::size_t voltages = 0;
-  std::size_t bounds = 0;
-  std::size_t loose_bounds = 0;
   for (std::size_t i = 0; i < count; ++i) {
     if (work.numbers[0][i] >= palette.size()) throw Malformed("a bus is of an unlisted kind");
-    const std::uint8_t kind = work.kinds[i] = palette[work.numbers[0][i]];
-    work.scales[voltages] = layout.scales[i];
-    voltages += has(magnitude, kind);
-    bounds += has(bound, kind);
-    loose_bounds += has(loose_bound, kind);
+    work.kinds[i] = palette[work.numbers[0][i]];
+  }
+  std::uint32_t voltages = 0;
+  std::uint32_t bounds = 0;
+  std::uint32_t loose_bounds = 0;
+  for (std::size_t i = 0; i < count; ++i) {
+    voltages += has(magnitude, work.kinds[i]);
+    bounds += has(bound, work.kinds[i]);
+    loose_bounds += has(loose_bound, work.kinds[i]);
+  }
+  std::ranges::copy(layout.scales, work.scales.begin());
+  for (std::size_t i = 0, next = 0; voltages < count && i < count; ++i) {
+    work.scales[next] = work.scales[i];
+    next += has(magnitude, work.kinds[i]);
   }
   const std::array counts{voltages, voltages, voltages, bounds, loose_bounds};
   for (int column = 0; column < column_count; ++column) {
@@ -291,7 +320,14 @@ void decode_buses(const ChunkLayout& layout, ByteView bytes, BusColumns& columns
     work.values[column][0] = origin[column];
   }
 
-  add_up(layout, work, columns);
+  spread_differences<magnitude>(layout, voltages, work);
+  spread_differences<angle>(layout, voltages, work);
+  spread_differences<sigma>(layout, voltages, work);
+  spread_differences<bound>(layout, bounds, work);
+  spread_differences<loose_bound>(layout, loose_bounds, work);
+  add_up(layout, work);
+  convert(count, work);
+  scatter(layout, work, columns);
 }
 
 // Findings that differ only in their index. Each index is coded as its gap from the one before.

@@ -111,22 +111,32 @@ class GolombReader {
     for (std::size_t i = 0; i < numbers.size(); ++i) numbers[i] = ones[i + 1] - ones[i] - 1;
   }
 
+  // In three passes, of which only the short middle one isn't vectorised.
   void get(std::span<std::uint32_t> numbers, const auto& order_of) {
-    const std::uint32_t* ones = take(numbers.size());
+    const std::size_t count = numbers.size();
+    const std::uint32_t* ones = take(count);
+    widths_.resize(std::max(widths_.size(), count));
+    std::uint32_t* widths = widths_.data();
+    std::uint32_t widest = 0;
+    std::size_t bits = 0;
+    for (std::size_t i = 0; i < count; ++i) {
+      const std::uint32_t width = widths[i] = ones[i + 1] - ones[i] - 1 + order_of(i);
+      widest = width > widest ? width : widest;
+      bits += width;
+    }
+    if (widest > 32 || bit_ + bits > binary_bits_) throw Malformed("a coded number is cut short or too long");
     const std::uint8_t* binary = binary_.data();
-    const std::size_t end = binary_bits_;
-    std::size_t bit = bit_;
-    for (std::size_t i = 0; i < numbers.size(); ++i) {
-      const unsigned order = order_of(i);
-      const std::size_t top = std::size_t{ones[i + 1] - ones[i] - 1} + order;
-      if (top > 32 || bit + top > end) throw Malformed("a coded number is cut short or too long");
+#pragma GCC unroll 4
+    for (std::size_t i = 0, bit = bit_; i < count; ++i) {
       std::uint64_t word = 0;
       std::memcpy(&word, binary + bit / 8, sizeof word);
-      const std::uint64_t top_bit = std::uint64_t{1} << top;
-      numbers[i] = ((word >> bit % 8) & (top_bit - 1)) + top_bit - (std::uint64_t{1} << order);
-      bit += top;
+      numbers[i] = word >> bit % 8;
+      bit += widths[i];
     }
-    bit_ = bit;
+    bit_ += bits;
+    const auto two_to = [](std::uint32_t power) { return std::uint32_t{power < 32} << power % 32; };
+    for (std::size_t i = 0; i < count; ++i)
+      numbers[i] = (numbers[i] & (two_to(widths[i]) - 1)) + two_to(widths[i]) - two_to(order_of(i));
   }
 
  private:
@@ -167,6 +177,7 @@ class GolombReader {
   }
 
   std::vector<std::uint32_t> ones_;  // 0, then the place of each one, from 1.
+  std::vector<std::uint32_t> widths_;
   std::size_t count_ = 0, next_ = 0;
   Bytes binary_;
   std::size_t binary_bits_ = 0, bit_ = 0;
