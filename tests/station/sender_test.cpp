@@ -18,9 +18,14 @@ struct SenderTest : ::testing::Test, Links {
   }
   void hang_up(NodeId concentrator) override { connected.erase(concentrator); }
   void send(NodeId concentrator, ByteView message) override {
-    if (kind_of(message) == wire::LinkFrame::kind)
-      received[concentrator].insert(decode<wire::LinkFrame>(message).sequence);
+    if (kind_of(message) == wire::LinkProbe::kind) probed.insert(concentrator);
+    if (kind_of(message) == wire::LinkWish::kind) last_wish = decode<wire::LinkWish>(message).frames;
+    if (kind_of(message) != wire::LinkFrame::kind) return;
+    const auto frame = decode<wire::LinkFrame>(message);
+    received[concentrator].insert(frame.sequence);
+    ++ways[frame.way];
   }
+  bool is_unreachable(NodeId /*concentrator*/) override { return machines_are_gone; }
 
   // Every concentrator that isn't `withholding` claims to have saved every frame there will ever be.
   void run(Duration span, bool measuring = true) {
@@ -32,9 +37,11 @@ struct SenderTest : ::testing::Test, Links {
       }
       const std::vector<wire::SequenceRange> all{{0, ~Sequence{0}}};
       for (const NodeId concentrator : std::set(connected)) {
+        if (silent.contains(concentrator)) continue;
         wire::LinkReceipt receipt{.resend_credit = credit};
         (withholding.contains(concentrator) ? receipt.held : receipt.saved) = all;
         sender.on_message(now, concentrator, encode(receipt));
+        if (probed.erase(concentrator) > 0) sender.on_message(now, concentrator, encode(wire::LinkProbe{}));
       }
       if (measuring) sender.submit(now, static_cast<Slot>(spool.end()), Bytes(20), {});
     }
@@ -44,7 +51,10 @@ struct SenderTest : ::testing::Test, Links {
 
   Instant now = noon;
   std::uint16_t credit = 10;
-  std::set<NodeId> dialled, connected, withholding, outdated;
+  std::set<NodeId> dialled, connected, withholding, outdated, silent, probed;
+  bool machines_are_gone = false;
+  std::uint16_t last_wish = 0;
+  std::map<wire::FrameWay, int> ways;
   std::map<NodeId, std::set<Sequence>> received;
   std::map<Outcome, std::vector<Slot>> outcomes;
   MemorySpool spool{100};
@@ -161,6 +171,39 @@ TEST_F(SenderTest, AStepOfItsClockIsNotASilence) {
     sender.on_tick(now += step);
     EXPECT_EQ(sender.live_paths(), (std::vector<NodeId>{1, 2}));
     EXPECT_TRUE(dialled.empty());
+  }
+}
+
+TEST_F(SenderTest, APauseOfItsConcentratorsSendsItNeitherToTheStreamNorToASpare) {
+  run(1s);
+  ways.clear();
+  silent = {1, 2};
+  run(3s);
+  silent = {2};
+  run(200ms);
+  silent = {};
+  run(1s);
+  EXPECT_EQ(connected, (std::set<NodeId>{1, 2}));
+  EXPECT_LT(ways[wire::FrameWay::live], ways[wire::FrameWay::live_datagram] / 10);
+}
+
+TEST_F(SenderTest, DialsASpareSoonerIfBothMachinesAreGone) {
+  run(1s);
+  silent = {1, 2};
+  machines_are_gone = true;
+  run(3500ms);
+  EXPECT_TRUE(connected.contains(3));
+}
+
+TEST_F(SenderTest, SaysWhenItsSpoolIsOverHalfFull) {
+  for (const int frames : {1500, 2500}) {
+    MemorySpool backlog(4000);
+    for (int slot = 0; slot < frames; ++slot) backlog.append(slot, 1, Bytes(20), {}, {});
+    Sender returning({{1}, 1}, *this, backlog);
+    returning.on_tick(now);
+    returning.on_connected(now, 1);
+    returning.on_message(now, 1, encode(wire::LinkReceipt{}));
+    EXPECT_EQ(last_wish, frames > 2000 ? wire::link_urgent_wish : wire::link_wish_max);
   }
 }
 

@@ -164,12 +164,12 @@ void Loop::run_posted() {
   for (const auto& task : tasks) task();
 }
 
-void Loop::flush() {
+void Loop::flush(bool is_awaited) {
   // A system call costs about what encrypting and copying 20 KB does, and waking a thread ten times that.
   constexpr std::size_t call_cost_bytes = 20 << 10;
   std::size_t cost_bytes = 0;
   for (const auto& output : outputs_) cost_bytes += call_cost_bytes + output->unsent_bytes();
-  if (in_parallel && cost_bytes > 20 * call_cost_bytes) {
+  if (is_awaited && in_parallel && cost_bytes > 20 * call_cost_bytes) {
     in_parallel(static_cast<int>(outputs_.size()), [this](int index) { outputs_[index]->transmit(); });
   } else {
     for (const auto& output : outputs_) output->transmit();

@@ -87,7 +87,8 @@ class Loop {
     virtual void settle() = 0;    // Afterwards, on the loop's thread.
   };
   void add_output(std::shared_ptr<Output> output) { outputs_.push_back(std::move(output)); }
-  void flush();
+  // What nobody waits for isn't worth waking other threads.
+  void flush(bool is_awaited = true);
 
   // Optional: calls the task with every index below the count, on several threads, and waits for them all.
   std::function<void(int count, const std::function<void(int)>& task)> in_parallel;

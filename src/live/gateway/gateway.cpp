@@ -338,6 +338,7 @@ class Gateway final : public node::Node {
       if (present && coming && (user.id + announcements_) % preparation_rounds == 0)
         subscriber.prepare_for(coming, present);
     }
+    flush(false);
   }
 
   void take_in(Instant now, std::span<const CellId> cells) {
@@ -360,8 +361,8 @@ class Gateway final : public node::Node {
     }
   }
 
-  void flush() {
-    if (net::Loop* loop = host_.loop()) loop->flush();
+  void flush(bool is_awaited = true) {
+    if (net::Loop* loop = host_.loop()) loop->flush(is_awaited);
   }
 
   // Chunks go first: they take longest to travel and to decode, and need no work here. Then come plain rows,
@@ -412,6 +413,7 @@ class Gateway final : public node::Node {
       one.send_progress();
       all_sent &= one.send_corrections();
     }
+    flush(false);
     if (!all_sent) retry(now);
   }
 
