@@ -79,5 +79,13 @@ TEST(Placement, SpreadsSecondPathsAndKeepsTheUsersChoice) {
   EXPECT_THROW(assign_concentrators(model, {"a"}, 1), Error);
 }
 
+TEST(Placement, GivesAHugeSubstationSeveralStations) {
+  Network network = generate_network(1100, 2);
+  for (Bus& bus : network.buses) bus.substation = 0;
+  const Model model = place_stations(network);
+  EXPECT_GT(model.channels.size(), 3000U);
+  for (const Station& station : model.stations) EXPECT_LE(station.channel_count, 500);
+}
+
 }  // namespace
 }  // namespace meridian::grid

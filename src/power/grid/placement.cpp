@@ -31,6 +31,27 @@ std::string station_name(const Network& network, const BusSet& buses) {
   return numbered ? first.name.substr(0, first.name.find_last_not_of(' ', blank) + 1) : first.name;
 }
 
+// Transformers join hundreds of buses in some cases, which is more than one device's configuration can list.
+std::vector<BusSet> split_large(const Network& network, const std::vector<BusSet>& substations) {
+  constexpr std::size_t channels_max = 500;
+  const Topology topology(network);
+  std::vector<BusSet> parts;
+  for (const BusSet& buses : substations) {
+    parts.emplace_back();
+    std::size_t channels = 0;
+    for (const BusIndex bus : buses) {
+      const std::size_t own = 1 + topology.ends_at(bus).size();
+      if (channels > 0 && channels + own > channels_max) {
+        parts.emplace_back();
+        channels = 0;
+      }
+      parts.back().push_back(bus);
+      channels += own;
+    }
+  }
+  return parts;
+}
+
 std::vector<BusSet> choose_substations(const Network& network, const PlacementOptions& options) {
   std::vector<BusSet> substations = buses_by_substation(network);
   if (!options.whole_substations) {
@@ -40,6 +61,7 @@ std::vector<BusSet> choose_substations(const Network& network, const PlacementOp
   for (BusSet& buses : substations) {
     std::erase_if(buses, [&](BusIndex bus) { return network.buses[bus].type == BusType::isolated; });
   }
+  substations = split_large(network, substations);
   const std::vector<BusSet> sights = sights_of_groups(network, substations);
   const std::size_t most = options.stations > 0 ? options.stations : station_id_max;
   const std::size_t least =
