@@ -43,6 +43,20 @@ Making a stationless site not ready would have broken every installation script 
 
 The first version held up the whole of an estimator's start. History then read as unknown on a restored site with no stations, as no estimator gave its account. Now only the floor and the votes wait.
 
+### Two paths, two verdicts
+
+At first each store kept the verdict that reached it first. After an outage of the stores, a second path that was a second slow could so mark frames that the first had read in time.
+
+| Option | Finding |
+|---|---|
+| Let readers take the best label among the stores | Fingerprints leave labels out, so a reader fetches one copy, and repair never spreads the better label. Not built. |
+| Overwrite the label, and put it in the fingerprint | Repair and receipts assume that a block that has changed has only grown. Not built. |
+| Make the verdict's class part of the item's identity | Chosen. A better verdict is one more item, a worse one counts as a duplicate, and readers keep the best. Prompt frames keep their fingerprints. |
+
+"Good wins" was the first order, and is wrong twice. A slow path sees a clock that is ahead as right. And a frame that waited is good only by presumption. So the earliest reading wins, and `wire::Standing` lists the order.
+
+A path that only asks whether the stores have a frame sends no verdict. Stores therefore vouch only for prompt copies, and a steadily late station's frames go whole on both paths. The other price is that an owned concentrator no longer has to be first to change a remark.
+
 ## What failed
 
 The first classifier asked whether a verdict rests on time spent in the link by adding that time back. That is wrong for a frame with a wide range, and marked 1,567 of 3,300 good frames after an agent's reboot. It now works the range out again.
