@@ -68,10 +68,6 @@ def test_frames_that_come_just_in_time_are_in_a_version_by_the_deadline(lab):
     unit(lab, "replica", "FramesThatComeJustInTimeAreInAVersionByTheDeadline")
 
 
-def test_under_overload_the_rest_are_on_time_on_every_seed(lab):
-    unit(lab, "replica", "TheRestAreOnTimeOnEverySeed")
-
-
 def test_a_tenth_of_the_stations_bound_a_quarter_of_the_buses(lab):
     unit(lab, "estimation", "ATenthOfTheStationsBoundAQuarterOfTheBuses")
 

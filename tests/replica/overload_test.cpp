@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "base/log.hpp"
-#include "support/known.hpp"
 #include "world/cluster/cluster.hpp"
 
 namespace meridian::world {
@@ -39,25 +38,56 @@ Count count_under_overload(std::uint64_t seed) {
   return count;
 }
 
-// Only about two seeds in three are good, and any change in what the nodes do deals them anew.
 TEST(Overload, SomeTimestampsAreGivenUpAndTheRestAreOnTime) {
-  constexpr int seeds = 16;
-  Count total;
-  int good = 0;
-  for (int seed = 1; seed <= seeds; ++seed) {
-    const Count count = count_under_overload(seed);
-    total = {total.on_time + count.on_time, total.late + count.late};
-    good += count.is_good() ? 1 : 0;
-  }
-  EXPECT_GE(good, 5);
-  EXPECT_GT(total.on_time, 50 * seeds);
-  EXPECT_LT(total.late, total.on_time / 4);
-}
-
-TEST(Overload, DISABLED_TheRestAreOnTimeOnEverySeed) {
-  PROMISE();
   for (std::uint64_t seed = 1; seed <= 24 && !HasFailure(); ++seed)
     EXPECT_TRUE(count_under_overload(seed).is_good()) << seed;
+}
+
+// All five share cores that suffice for about half of the first versions.
+TEST(Overload, CostsWholeTimestampsAndEndsWithItsCause) {
+  log::configure("test", log::Level::silent);
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    Cluster cluster(seed, {.frames_per_second = 60, .solve_time = 12ms});
+    Processor processor(cluster.world);
+    ASSERT_TRUE(cluster.await_ready(10s));
+    for (SimulatedHost* replica : cluster.with(Role::estimator)) replica->processor = &processor;
+    cluster.world.run_for(1s);
+    processor.set_cores(0.8);
+    const Slot squeezed = cluster.present();
+    cluster.world.run_for(6s);
+    int whole = 0, thin = 0, told = 0;
+    for (Slot slot = squeezed + 100; slot < squeezed + 340; ++slot) {
+      const auto& reason = cluster.watcher(0).first_records.at(slot).skip_reason;
+      told += reason == "the estimators are overloaded";
+      if (!reason) ++(cluster.audit.estimates.at({slot, 1}).absent.empty() ? whole : thin);
+    }
+    EXPECT_GE(whole, 60);
+    EXPECT_GE(told, 60);
+    EXPECT_EQ(thin, 0);
+
+    processor.set_cores(64);
+    cluster.world.run_for(2s);
+    const Slot relieved = cluster.present();
+    cluster.world.run_for(1s);
+    cluster.expect_first_records_in_time(0, squeezed);
+    cluster.expect_no_skips(0, relieved);
+    EXPECT_EQ(cluster.audit.violations, std::vector<std::string>{});
+  }
+}
+
+TEST(Overload, IsNotBroughtOnByOneLateConcentrator) {
+  log::configure("test", log::Level::silent);
+  Cluster cluster(1, {.frames_per_second = 60});
+  ASSERT_TRUE(cluster.await_ready(10s));
+  cluster.world.run_for(1s);
+  const Slot from = cluster.present();
+  cluster.with(Role::concentrator)[0]->lag = 300ms;
+  cluster.world.run_for(4s);
+  cluster.expect_no_skips(0, from);
+  EXPECT_EQ(cluster.audit.violations, std::vector<std::string>{});
+  for (const SimulatedHost* replica : cluster.with(Role::estimator))
+    EXPECT_EQ(replica->metric_value("meridian_estimator_pressure"), 0);
 }
 
 }  // namespace

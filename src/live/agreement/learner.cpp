@@ -37,6 +37,7 @@ class Learner::Impl {
         window_(site.settings.rate.slots_in(voting_window + 1s)),
         deadline_(site.settings.rate.slots_in(site.settings.deadline)),
         released_(site.settings.rate),
+        given_up_(site.settings.rate),
         on_decision_(std::move(on_decision)),
         on_proposal_(std::move(on_proposal)),
         on_loss_(std::move(on_loss)),
@@ -114,11 +115,13 @@ class Learner::Impl {
   [[nodiscard]] bool majority_reachable() const {
     return std::ranges::count_if(replicas_, [&](const Replica& one) { return is_voting(one); }) >= majority;
   }
+  [[nodiscard]] const GivenUp& given_up() const { return given_up_; }
 
  private:
   struct Replica {
     Duration heard_at{};
     bool voting = false;
+    wire::Shed wish;
     Slot horizon = 0;
     Slot voted_until = 0;  // When it last said that it votes.
     // The latest slots during which we didn't hear it vote, and of which it remembers nothing.
@@ -142,12 +145,22 @@ class Learner::Impl {
     replica.heard_at = watch_.steady();
     replica.voting = heartbeat.health.voting;
     replica.horizon = heartbeat.health.horizon;
+    replica.wish = heartbeat.health.wish();
+    follow_wishes();
     if (!replica.voting) return;
     const Slot before = std::exchange(replica.voted_until, rate_.at_or_before(heartbeat.clock));
     if (heartbeat.health.floor <= before) return;
     replica.untold_from = before;
     replica.untold_until = std::min(heartbeat.health.floor, replica.voted_until);
     untold_since_ = watch_.steady();
+  }
+
+  void follow_wishes() {
+    BySeat<wire::Shed> wishes{};
+    for (Seat seat = 0; seat < replica_count; ++seat) {
+      if (watch_.since(replicas_[seat].heard_at) <= strained_silence_max) wishes[seat] = replicas_[seat].wish;
+    }
+    given_up_.follow(wishes, rate_.at_or_before(watch_.clock()));
   }
 
   // Three replicas can have decided what none of them remembers now, as after they have all restarted.
@@ -256,6 +269,7 @@ class Learner::Impl {
   Slot window_;
   Slot deadline_;
   Released released_;
+  GivenUp given_up_;
   OnDecision on_decision_;
   OnDecision on_proposal_;
   OnLoss on_loss_;
@@ -288,6 +302,7 @@ void Learner::on_wake(Instant now) { impl_->on_wake(now); }
 void Learner::on_message(Instant now, node::Peer from, ByteView message) {
   impl_->on_message(now, from, message);
 }
+const GivenUp& Learner::given_up() const { return impl_->given_up(); }
 bool Learner::majority_reachable(Instant /*now*/) const { return impl_->majority_reachable(); }
 
 }  // namespace meridian::agreement

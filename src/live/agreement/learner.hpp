@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "agreement/given_up.hpp"
 #include "node/node.hpp"
 
 namespace meridian::agreement {
@@ -40,6 +41,8 @@ class Learner {
 
   // Whether, as far as can be heard from here, three estimators are up and able to vote.
   [[nodiscard]] bool majority_reachable(Instant now) const;
+  // No estimate of these is to be waited for.
+  [[nodiscard]] const GivenUp& given_up() const;
 
  private:
   class Impl;

@@ -13,6 +13,7 @@ Member::Member(node::Host& host, const site::Site& site, Events events)
       watch_(host),
       peers_(seats_.require({Role::estimator, host.self()}), watch_),
       line_(peers_, rate_),
+      given_up_(rate_),
       relays_(seats_, peers_, line_),
       fence_(host, seats_, peers_, watch_, rate_),
       voter_(host, seats_, peers_, fence_, relays_, watch_, [this](Key key, const Value& value) {
@@ -96,7 +97,20 @@ void Member::on_declaration(node::Peer from, const DeclareDead& declaration) {
   fence_.declare_dead(dead);
 }
 
+void Member::set_load(bool strained, wire::Shed wish) {
+  health_.strained = strained;
+  health_.eighths_to_shed = wish.eighths;
+  peers_.set_own_health(health_);
+  given_up_.follow(peers_.wishes(), slot_at(0s));
+}
+
+wire::Pressure Member::pressure() const {
+  using enum wire::Pressure;
+  return given_up_.shed().eighths > 0 ? shedding : health_.strained != 0 ? strained : calm;
+}
+
 void Member::note_win(Slot slot) {
+  if (peers_.most_are_strained()) return;
   for (const Demotion& demotion : line_.note_win(slot, slot_at(0s))) {
     log::warn("node {} is late with its turns, and goes to the end of the line for {:.0f} s",
               seats_.peer(demotion.seat).id,

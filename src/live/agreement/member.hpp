@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agreement/given_up.hpp"
 #include "agreement/voter.hpp"
 
 namespace meridian::agreement {
@@ -29,6 +30,7 @@ class Member {
     health_.lacks_stations = lacks_stations;
     update_health();
   }
+  void set_load(bool strained, wire::Shed wish);
   // Our first version of this slot was decided.
   void note_win(Slot slot);
   void announce_saved(Key key) { saved_.push_back(key); }
@@ -41,6 +43,8 @@ class Member {
   [[nodiscard]] const Voter& voter() const { return voter_; }
   [[nodiscard]] const Peers& peers() const { return peers_; }
   [[nodiscard]] const Line& line() const { return line_; }
+  [[nodiscard]] const GivenUp& given_up() const { return given_up_; }
+  [[nodiscard]] wire::Pressure pressure() const;
   [[nodiscard]] const Fence& fence() const { return fence_; }
   [[nodiscard]] const Seats& seats() const { return seats_; }
   [[nodiscard]] const Stopwatch& watch() const { return watch_; }
@@ -59,6 +63,7 @@ class Member {
   Stopwatch watch_;
   Peers peers_;
   Line line_;
+  GivenUp given_up_;
   Relays relays_;
   Fence fence_;
   Voter voter_;

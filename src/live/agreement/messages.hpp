@@ -8,6 +8,7 @@
 #include "base/codec.hpp"
 #include "base/identity.hpp"
 #include "base/time_limits.hpp"
+#include "wire/pressure.hpp"
 
 namespace meridian::agreement {
 
@@ -148,8 +149,14 @@ struct Health {
   std::uint16_t concentrators = 0;  // How many it hears, or 0 until their links are back after a cut.
   // Not 0 if its slots are thin while another hears more of them.
   std::int64_t lacks_stations = 0;
-  std::array<std::int64_t, 3> unused{};
-  MERIDIAN_FIELDS(floor, horizon, voting, unused[0], unused[1], unused[2], concentrators, lacks_stations)
+  std::int64_t strained = 0;         // Not 0 if its first versions have no time to spare.
+  std::int64_t eighths_to_shed = 0;  // Its wish. A replica of release 0.3 says 0 to both.
+  std::int64_t unused = 0;
+  MERIDIAN_FIELDS(floor, horizon, voting, strained, eighths_to_shed, unused, concentrators, lacks_stations)
+
+  [[nodiscard]] wire::Shed wish() const {
+    return {static_cast<std::uint8_t>(std::clamp<std::int64_t>(eighths_to_shed, 0, wire::Shed::most))};
+  }
 };
 
 // From a replica that has had to take slots over: this one goes to the end of their lines. It names slots, so

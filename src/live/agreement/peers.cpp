@@ -62,6 +62,20 @@ int Peers::count_heard_within(Duration span) const {
   return heard;
 }
 
+bool Peers::most_are_strained() const {
+  int strained = 0;
+  for (Seat seat = 0; seat < replica_count; ++seat) strained += health(seat).strained != 0 && is_about(seat);
+  return strained >= majority;
+}
+
+BySeat<wire::Shed> Peers::wishes() const {
+  BySeat<wire::Shed> wishes{};
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    if (is_about(seat)) wishes[seat] = health(seat).wish();
+  }
+  return wishes;
+}
+
 bool Peers::can_propose(Seat seat, Slot slot, SlotRate rate) const {
   const Health& its = health(seat);
   const bool yet_to_begin = rate.at_or_before(others_[seat].clock) < its.floor;

@@ -39,6 +39,9 @@ class Peers {
     return std::ranges::count_if(others_, [&](const Other& one) { return one.health.floor > slot; }) <
            majority;
   }
+  // Three replicas are short of time. No answer to lateness may then add work.
+  [[nodiscard]] bool most_are_strained() const;
+  [[nodiscard]] BySeat<wire::Shed> wishes() const;
   [[nodiscard]] bool can_propose(Seat seat, Slot slot, SlotRate rate) const;
   // Since it last said that it couldn't vote, or heard no concentrator.
   [[nodiscard]] Duration ready_for(Seat seat) const { return watch_.since(others_[seat].unready_at); }
@@ -56,6 +59,7 @@ class Peers {
   [[nodiscard]] int concentrators_heard_by(int others) const;
 
  private:
+  [[nodiscard]] bool is_about(Seat seat) const { return silence_of(seat) <= strained_silence_max; }
   [[nodiscard]] int count_heard_within(Duration span) const;  // Itself included.
   [[nodiscard]] BySeat<Instant> clocks() const;               // Zero for those that aren't heard.
 

@@ -9,6 +9,8 @@ namespace meridian::agreement {
 constexpr Duration heartbeat_interval = 20ms;
 // No timestamp waits for this, so it needn't be tight.
 constexpr Duration silence_max = 100ms;
+// A node that is short of cores can stand still for this long, and its last word holds meanwhile.
+constexpr Duration strained_silence_max = 500ms;
 // One heartbeat is overdue.
 constexpr Duration silence_suspect = 30ms;
 

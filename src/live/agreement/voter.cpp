@@ -350,6 +350,7 @@ void Voter::forget_old() {
 // replica that is busy or has stalled. A new one would void its answer, and have the value sent again.
 Duration Voter::next_round_at(const Instance& instance) const {
   const Duration due_at = std::max(instance.due_at, instance.rival_seen_at + 2 * patience());
+  if (peers_.most_are_strained()) return due_at + strained_silence_max;
   if (!holds_round(instance) && !instance.accepted.record) return due_at;
   const Duration unrefused_since = holds_round(instance) ? instance.attempt.sent_at : 0us;
   return std::max(due_at, std::max(unrefused_since, majority_missed_at_) + finish_delay + patience());

@@ -63,6 +63,8 @@ Instant Sequencer::advance(Instant now, bool majority_reachable) {
       break;
     } else if (decided) {
       release_first(now, std::move(record));
+    } else if (given_up_.includes(next_slot_)) {
+      release_first(now, {nullptr, overloaded});
     } else {
       release_first(now, {nullptr, majority_reachable ? "no estimate was decided in time" : no_majority});
     }
@@ -104,6 +106,7 @@ Instant Sequencer::skip_time(bool majority_reachable) const {
   Instant time = stamp + site_->settings.deadline - (outage ? outage_allowance : delivery_allowance);
   // Other cells' estimates wait for this one's skip.
   if (outage && site_->cell_count() > 1) time = std::min(time, expected);
+  if (given_up_.includes(next_slot_)) time = std::min(time, expected);
   if (const auto successor = waiting_.lower_bound({next_slot_ + 1, 0}); successor != waiting_.end()) {
     // The slots before a new cell's first will never be decided.
     const bool is_due = cell_ <= site_->ready_model_at(next_slot_)->cells.count();

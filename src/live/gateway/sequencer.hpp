@@ -10,6 +10,7 @@ namespace meridian::gateway {
 
 inline constexpr const char* unreadable = "this gateway can't read the estimate";
 inline constexpr const char* no_majority = "no majority of estimators reachable";
+inline constexpr const char* overloaded = "the estimators are overloaded";
 inline constexpr const char* too_slow = "the subscriber read too slowly";
 inline constexpr const char* too_old = "it is older than what this gateway holds";
 
@@ -57,6 +58,7 @@ class Sequencer {
   void add_loss(Slot slot, std::uint32_t version);
   // For a first version that has been proposed. Null unless it can be read, and is one of the next few.
   PublicationPtr preview(const agreement::Decision& proposal);
+  void set_given_up(const agreement::GivenUp& given_up) { given_up_ = given_up; }
   // Releases and skips what is due, and says when to call again.
   Instant advance(Instant now, bool majority_reachable);
 
@@ -112,6 +114,7 @@ class Sequencer {
   CellId cell_;
   FindCatalogue find_catalogue_;
   Slot next_slot_;
+  agreement::GivenUp given_up_{site_->settings.rate};
   Slot skips_in_a_row_ = 0;
   std::uint64_t next_correction_ = 0;
   std::uint64_t corrections_released_ = 0;

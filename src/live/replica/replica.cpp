@@ -154,9 +154,23 @@ class Estimator final : public node::Node {
     // Without a solver it would take turns only to lose them.
     member_.set_concentrators_heard(first_versions_.lane().is_ready_for(*in_use_) ? feeds_.count_heard() : 0,
                                     feeds_.lacks_stations());
+    report_pressure();
     saver_.on_tick();
     inquiry_.on_tick(member_);
     corrections_.advance_late();
+  }
+
+  void report_pressure() {
+    const wire::Pressure pressure = member_.pressure();
+    pressure_ = static_cast<int>(pressure);
+    share_shed_ = static_cast<double>(member_.given_up().shed().eighths) / wire::Shed::period;
+    const bool is_due = pressure != wire::Pressure::calm &&
+                        member_.watch().since(reported_at_) >= wire::PressureReport::interval;
+    if ((pressure == reported_ && !is_due) || !site_->allows(site::Release::v0_4)) return;
+    reported_ = pressure;
+    reported_at_ = member_.watch().steady();
+    for (const NodeId store : site_->nodes_with(Role::store))
+      host_.send({Role::store, store}, wire::PressureReport{pressure});
   }
 
   // A model that came at short notice is used once it is ready. Until then estimates name the one before.
@@ -267,11 +281,18 @@ class Estimator final : public node::Node {
   std::set<Digest> ready_;  // Models that have their solver and decoders.
   grid::ModelPtr in_use_;
   Duration next_tick_at_{};
+  wire::Pressure reported_ = wire::Pressure::calm;  // To the stores.
+  Duration reported_at_{};
   std::vector<Slot> finished_;  // To be dropped at the next tick, away from any loop over the slots.
   Slot latest_decided_ = 0;
   Slot last_confirmed_ = 0;
   std::map<Digest, Slot> last_uses_;  // By model, so that `status` can tell of a late changeover.
 
+  node::Metric& pressure_ =
+      host_.metric(node::MetricType::gauge, "meridian_estimator_pressure",
+                   "0 in calm, 1 with no time to spare, and 2 while timestamps are given up");
+  node::Metric& share_shed_ = host_.metric(node::MetricType::gauge, "meridian_estimator_shed_ratio",
+                                           "The share of timestamps that the cell gives up for lack of time");
   node::Metric& firsts_decided_ = decided_counter("first");
   node::Metric& corrections_decided_ = decided_counter("correction");
 };
@@ -305,6 +326,8 @@ nlohmann::json Estimator::status(Instant /*now*/) const {
     state = "voting, but at the end of the line: another replica hears stations that it doesn't";
   } else if (!fit) {
     state = "voting, but at the end of the line for being late with its turns";
+  } else if (const int eighths = member_.given_up().shed().eighths; eighths > 0) {
+    state = fmt::format("voting, but overloaded: {} of every 8 timestamps are given up", eighths);
   }
   // A new cell has nothing to decide until its model holds.
   const bool flowing =

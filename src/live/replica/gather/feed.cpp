@@ -95,8 +95,8 @@ bool Feed::on_batch(const wire::FeedBatch& batch, Duration steady) {
   linked_ = true;
   heard_at_ = steady;
   told_complete_ = batch.complete_through;
-  for (int turn = 0; turn < wire::feed_turns; ++turn) {
-    if (wire::FeedWanted{batch.turns}.wants(turn)) complete_through_[turn] = batch.complete_through;
+  for (int place = 0; place < cycle; ++place) {
+    if (wire::FeedWanted{batch.turns}.wants(place)) complete_through_[place] = batch.complete_through;
   }
   return complete_through_ != before;
 }

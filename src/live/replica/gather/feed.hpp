@@ -43,9 +43,7 @@ class Feed {
   bool make_routes(const grid::ModelPtr& model, int count);
 
   [[nodiscard]] bool is_listed_by(const grid::Station& station) const;
-  [[nodiscard]] bool is_complete(Slot slot) const {
-    return complete_through_[slot % wire::feed_turns] >= slot;
-  }
+  [[nodiscard]] bool is_complete(Slot slot) const { return complete_through_[slot % cycle] >= slot; }
   [[nodiscard]] Slot told_complete() const { return told_complete_; }  // Its time, less W at most.
   [[nodiscard]] bool was_heard() const { return heard_at_ != Duration{}; }
   [[nodiscard]] bool linked() const { return linked_; }
@@ -68,9 +66,13 @@ class Feed {
   int stations_listed = 0;   // That have it among their concentrators.
   bool covering = false;     // It is live, and frames::Cover has been told its present stations.
   Duration stations_lead{};  // As in wire::FeedLead.
+  Duration lag{};            // By how much its first unfinished slot was overdue, at its last batch.
   Allowance late_frames{2s};
 
  private:
+  static constexpr int cycle =
+      wire::feed_turns * wire::Shed::period;  // What is wanted repeats after so many.
+
   // Its decoders are kept, or going to and fro between two configurations would build one for every frame.
   struct Configuration {
     frames::ConfigurationPtr parsed;
@@ -97,7 +99,7 @@ class Feed {
   SlotRate rate_;
   bool linked_ = false;
   Duration heard_at_{};
-  std::array<Slot, wire::feed_turns> complete_through_{};
+  std::array<Slot, cycle> complete_through_{};
   Slot told_complete_ = 0;
   std::vector<wire::FeedStation> stations_;
   mutable std::vector<Listed> listed_;

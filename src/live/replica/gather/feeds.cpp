@@ -7,7 +7,7 @@
 namespace meridian::estimator {
 namespace {
 
-constexpr Duration silence_max = 2 * wire::feed_heartbeat + 20ms;
+constexpr Duration calm_silence_max = 2 * wire::feed_heartbeat + 20ms;
 // After a cut, every link has been dialled again by then: TCP repeats its first packet after a second.
 constexpr Duration relinking_time = 1500ms;
 // New links first carry configurations, site changes and backlogs. A replica that takes turns meanwhile loses
@@ -21,7 +21,8 @@ constexpr Duration round_trip_max = 1s;  // A slower link is dropped.
 // that slack.
 constexpr double channels_in_doubt_max = 0.002;
 // Repeats tell a concentrator that it is heard. Without them it sends its stations elsewhere.
-constexpr int wanted_repeat_ticks = 160ms / agreement::heartbeat_interval;
+constexpr Duration wanted_repeat = 160ms;
+constexpr int wanted_repeat_ticks = wanted_repeat / agreement::heartbeat_interval;
 // What a replica allows for each batch, reading it included. It sets how often they may come.
 constexpr Duration batch_cost = 20us;
 // Each takes some microseconds. All are made within a second.
@@ -94,23 +95,42 @@ bool Feeds::is_wanted(Slot slot) const {
   return wanted_.wants(slot) || watch_.since(last_wanted_at_[slot % wire::feed_turns]) < round_trip_max;
 }
 
-void Feeds::set_wanted(std::uint8_t turns) {
+void Feeds::set_wanted(std::uint8_t turns, wire::Shed shed, wire::Pressure pressure) {
   for (int turn = 0; turn < wire::feed_turns; ++turn) {
-    if (wanted_.wants(turn)) last_wanted_at_[turn] = watch_.steady();
+    if (wanted_.has_turn(turn)) last_wanted_at_[turn] = watch_.steady();
   }
   const wire::FeedWanted wanted{
-      .turns = turns,
+      .turns = static_cast<std::uint8_t>(turns | shed.eighths << wire::feed_turns),
+      .pressure = pressure,
       .batch_gap = std::chrono::floor<std::chrono::milliseconds>(batch_cost * std::ssize(feeds_))};
-  if (wanted == wanted_) return;
+  // Wanting less can wait for the next repeat.
+  const int new_turns = turns & ~wanted_.turns;
+  const bool is_urgent = new_turns != 0 || shed < wanted_.shed() || wanted.batch_gap != wanted_.batch_gap;
   wanted_ = wanted;
+  if (!is_urgent) return;
+  told_all_at_ = watch_.steady();
   for (const auto& [id, feed] : feeds_) host_.send(peer_of(id), wanted_);
 }
 
-bool Feeds::is_live(const Feed& feed) const {
-  return feed.linked() && watch_.since(feed.heard_at()) <= silence_max;
+Duration Feeds::silence_max() const {
+  return wanted_.pressure == wire::Pressure::calm ? calm_silence_max : agreement::strained_silence_max;
 }
 
-bool Feeds::is_silent(const Feed& feed) const { return counted_at_ - feed.heard_at() > silence_max; }
+void Feeds::measure_lag() {
+  std::vector<Duration> lags;
+  for (const auto& [id, feed] : feeds_) {
+    if (is_live(feed)) lags.push_back(feed.lag);
+  }
+  const auto middle = lags.begin() + (std::ssize(lags) - 1) / 2;
+  std::ranges::nth_element(lags, middle);
+  lag_ = lags.empty() ? 0us : *middle;
+}
+
+bool Feeds::is_live(const Feed& feed) const {
+  return feed.linked() && watch_.since(feed.heard_at()) <= silence_max();
+}
+
+bool Feeds::is_silent(const Feed& feed) const { return counted_at_ - feed.heard_at() > silence_max(); }
 
 // Unless it may be silent only to us.
 bool Feeds::is_gone(const Feed& feed) const { return is_silent(feed) && !others_hear_more_ && !relinking_; }
@@ -144,6 +164,7 @@ void Feeds::count_live() {
 // It leaves the line only for two others, and otherwise goes to its end: one alone may be unable to solve
 // every slot, and a lying concentrator could choose that one.
 void Feeds::note_thin_slot() {
+  if (peers_.most_are_strained()) return;
   if (hears_fewer()) unsettled_at_ = watch_.steady();
   lacks_stations_ |= counted_at_ - heard_most_at_ > counts_lag;
 }
@@ -191,6 +212,11 @@ int Feeds::count_heard() const {
 bool Feeds::have_finished(Slot slot) const {
   return std::ranges::all_of(
       feeds_, [&](const auto& entry) { return entry.second.is_complete(slot) || is_silent(entry.second); });
+}
+
+int Feeds::count_unfinished(Slot slot) const {
+  return static_cast<int>(std::ranges::count_if(
+      feeds_, [&](const auto& entry) { return !entry.second.is_complete(slot) && is_live(entry.second); }));
 }
 
 bool Feeds::is_thin(Slot slot, const SlotReadings& readings) const {
@@ -279,10 +305,12 @@ void Feeds::on_tick(Slot present) {
   if (site_->ready_model_at(std::exchange(present_, present)) != site_->ready_model_at(present))
     cover_.set_site(*site_, present);
   count_live();
+  measure_lag();
   judge_the_time();
   arrange_cover();
   // A share at each tick, as hundreds at once would hold up a slot.
   repeat_phase_ = (repeat_phase_ + 1) % wanted_repeat_ticks;
+  if (watch_.since(told_all_at_) < wanted_repeat) return;
   for (const auto& [id, feed] : feeds_) {
     if (id % wanted_repeat_ticks == repeat_phase_ && is_live(feed)) host_.send(peer_of(id), wanted_);
   }

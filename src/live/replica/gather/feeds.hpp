@@ -28,7 +28,7 @@ class Feeds {
   // Null for a concentrator that is banned or unknown.
   Feed* find(NodeId concentrator);
   // Bit i: the slots with slot % feed_turns == i.
-  void set_wanted(std::uint8_t turns);
+  void set_wanted(std::uint8_t turns, wire::Shed shed, wire::Pressure pressure);
   // Or was until lately. A concentrator that hasn't yet heard otherwise counts what it sends as delivered, so
   // that must be kept in case the turn comes back.
   [[nodiscard]] bool is_wanted(Slot slot) const;
@@ -44,6 +44,9 @@ class Feeds {
   }
   // All but the silent ones.
   [[nodiscard]] bool have_finished(Slot slot) const;
+  [[nodiscard]] int count_unfinished(Slot slot) const;  // Of those that are heard.
+  // How far most of those that are heard are behind. No minority can raise it.
+  [[nodiscard]] Duration lag() const { return lag_; }
   // Whether enough is missing to spoil the estimate, of what concentrators that have yet to finish the slot
   // may have. That happens when they or this replica have stalled, when it is cut off from some, or has only
   // just asked for the slot.
@@ -61,7 +64,9 @@ class Feeds {
   [[nodiscard]] bool is_silent(const Feed& feed) const;
   [[nodiscard]] bool is_gone(const Feed& feed) const;
   [[nodiscard]] bool hears_fewer() const;
+  [[nodiscard]] Duration silence_max() const;
   void count_live();
+  void measure_lag();
   void judge_the_time();
   void arrange_cover();
   void forget_cover(NodeId concentrator);
@@ -74,7 +79,9 @@ class Feeds {
   std::map<NodeId, Feed> feeds_;
   std::map<NodeId, int> stations_listed_;
   wire::FeedWanted wanted_;
+  Duration told_all_at_{};
   Duration counted_at_{};
+  Duration lag_{};
   int live_ = 0;
   int usually_live_ = 0;  // It follows a fall only after a while.
   Duration usual_at_{};   // It last heard that many, or none.

@@ -18,6 +18,9 @@ constexpr Duration last_chance_lead = 50ms;
 // The node's own thread checks a slot's signatures if they take no longer, and otherwise only the last few.
 constexpr Duration own_proofs_time_max = 4ms;
 constexpr std::size_t last_proofs_max = 16;
+// A replica that comes to a slot's close this late has stood still, and first reads what has piled up.
+constexpr Duration stall_least = 1ms;
+constexpr Duration catching_up_max = 10ms;
 // Of the stations. An estimate is usable with 99% of the channels that came in time.
 constexpr double unusual_absence_max = 0.002;
 constexpr double message_cost = 10;  // In records.
@@ -131,7 +134,10 @@ OpenSlot* Intake::slot_for_frame(Slot slot) {
   const bool current = slot >= first_slot() &&
                        slot > rate.at_or_before(member_.now() - site_->settings.deadline) &&
                        slot <= rate.nearest(member_.now() + wire::feed_early_max);
-  return current && feeds_.is_wanted(slot) && !member_.voter().is_proposed({slot, 1}) ? &open(slot) : nullptr;
+  return current && feeds_.is_wanted(slot) && !member_.given_up().includes(slot) &&
+                 !member_.voter().is_proposed({slot, 1})
+             ? &open(slot)
+             : nullptr;
 }
 
 // Frames past their deadline can only make late corrections, so they are the first work to be shed. The
@@ -142,6 +148,7 @@ bool Intake::afford_late_frames(Feed& feed, int count) {
       std::max(late_frames_share * stations * site_->settings.rate.per_second, late_frames_least);
   const Duration steady = member_.watch().steady();
   // No one concentrator can use up the others' share.
+  if (member_.pressure() != wire::Pressure::calm) return false;
   if (!feed.late_frames.has_some(steady, per_second / 3) || !late_frames_.has_some(steady, per_second))
     return false;
   feed.late_frames.spend(count);
@@ -188,6 +195,8 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
   }
   check_proofs(false);
   late_proofs_.dispatch(true);
+  if (is_plausible(batch.complete_through))
+    feed.lag = std::max<Duration>(member_.now() - latest_close(batch.complete_through + 1), 0us);
   return feed.on_batch(batch, steady) || can_solve_ahead;
 }
 
@@ -327,6 +336,19 @@ bool Intake::is_past_resending(Slot slot) const {
          settings.rate.time_of(slot) + wire::resend_span(settings.wait, settings.hop, settings.deadline);
 }
 
+// Whether frames that came in time may be missing only because our own nodes are slow. Such a slot waits, and
+// is skipped rather than closed thin. No single concentrator can bring that about.
+bool Intake::is_held_up_by_us(Slot slot, const OpenSlot& open) const {
+  const int unfinished = feeds_.count_unfinished(slot);
+  if (unfinished == 0) return false;
+  const bool is_behind = member_.peers().most_are_strained() || feeds_.lag() > catching_up_max;
+  const Duration until = is_behind ? *open.overtime_ends : open.caught_up_at;
+  if (member_.watch().steady() >= until)
+    return is_behind && unfinished > 1 && feeds_.is_thin(slot, *open.readings);
+  member_.watch().wake_at(until);
+  return true;
+}
+
 // A slot closes when all that is expected has come, and at the latest at t + W + hop. One that is thin then
 // is left to the others in line, who may have its frames; if none has, a thin estimate is better than a skip.
 void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
@@ -343,6 +365,7 @@ void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
   const bool complete = all_came && open.readings->stations_refused() == 0;
   if (now < latest && !complete) return member_.wake_by(latest);
   if (!open.overtime_ends) {
+    open.caught_up_at = steady + std::clamp<Duration>(now - latest - stall_least, 0us, catching_up_max);
     const Duration lead = std::max(last_chance_lead, solve * 5 / 2);
     open.overtime_ends = steady + std::max<Duration>(latest - now, 0us) +
                          std::min(overtime_max, settings.deadline - lead - member_.peers().round_trip() -
@@ -353,6 +376,7 @@ void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
     if (now >= latest) feeds_.note_thin_slot();
     return member_.watch().wake_at(*open.overtime_ends);
   }
+  if (!open.frames_in_at && is_held_up_by_us(slot, open)) return;
   if (!open.frames_in_at) open.frames_in_at = now;
   if (checking) return;
   open.closed_at = now;

@@ -47,6 +47,7 @@ class Intake {
   void check_proofs(bool hurry);
   void note_absences(Slot slot, OpenSlot& open, Instant latest);
   [[nodiscard]] bool has_usual_attendance(const OpenSlot& open) const;
+  [[nodiscard]] bool is_held_up_by_us(Slot slot, const OpenSlot& open) const;
   void on_checked(std::span<const Unproven> frames);
   void refuse(OpenSlot& open, grid::StationIndex station, estimation::Reason reason);
 

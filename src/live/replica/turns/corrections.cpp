@@ -132,8 +132,12 @@ bool Corrections::is_prompt_version_due(Slot slot, OpenSlot& open) {
   return true;
 }
 
+bool Corrections::has_slack() const {
+  return member_.pressure() == wire::Pressure::calm && !member_.peers().most_are_strained();
+}
+
 void Corrections::advance_prompt() {
-  if (prompt_lane_.busy()) return;
+  if (prompt_lane_.busy() || !has_slack()) return;
   for (auto entry = slots_.upper_bound(member_.slot_at(-settings_.deadline)); entry != slots_.end();
        ++entry) {
     auto& [slot, open] = *entry;
@@ -148,6 +152,7 @@ void Corrections::advance_prompt() {
 
 bool Corrections::is_late_version_due(Slot slot, OpenSlot& open) {
   if (open.decided.version == 0) {
+    if (open.readings && !open.closed_at && open.overtime_ends) intake_.try_to_close(slot, open, 0us);
     // With no frames at all we were most likely cut off, and another replica may have them.
     return open.closed_at && open.solved_version == 0 &&
            open.readings->stations_absent() < open.readings->stations_due() && member_.fence().covers(slot) &&
@@ -162,7 +167,8 @@ bool Corrections::is_late_version_due(Slot slot, OpenSlot& open) {
 }
 
 void Corrections::advance_late() {
-  if (late_lane_.busy() || member_.watch().steady() < late_rests_until_ || !member_.peers().hears_majority())
+  if (late_lane_.busy() || !has_slack() || member_.watch().steady() < late_rests_until_ ||
+      !member_.peers().hears_majority())
     return;
   const Slot last = member_.slot_at(-settings_.deadline);
   bool may_recall = true;              // No faster than they are solved.

@@ -10,7 +10,8 @@ namespace meridian::estimator {
 // Makes new versions from late frames. Version v + 1 is built by the author of v, which has all of v's
 // frames. If the author is gone the slot's other holder steps in, if it has the same ones.
 //
-// There are two lanes, so that a correction never delays a first version, nor a late one a prompt one.
+// There are two lanes, so that a correction never delays a first version, nor a late one a prompt one. Both
+// rest while first versions have no time to spare.
 class Corrections {
  public:
   Corrections(node::Host& host, const site::Settings& settings, agreement::Member& member, Intake& intake,
@@ -32,6 +33,7 @@ class Corrections {
  private:
   [[nodiscard]] bool is_ours_to_correct(Slot slot, const OpenSlot& open, Duration silence_max) const;
   [[nodiscard]] Duration time_for_a_version() const;
+  [[nodiscard]] bool has_slack() const;
   [[nodiscard]] bool has_more(Slot slot, OpenSlot& open);
   [[nodiscard]] bool is_prompt_version_due(Slot slot, OpenSlot& open);
   [[nodiscard]] bool is_late_version_due(Slot slot, OpenSlot& open);

@@ -39,6 +39,7 @@ FirstVersions::FirstVersions(node::Host& host, const site::Settings& settings, a
       signed_worker_(host.make_worker("solve-signed", 1, node::Priority::live)),
       lane_(host.make_worker("solve", 1, node::Priority::live), setup, solver_threads,
             std::bind_front(&FirstVersions::on_solved, this)),
+      governor_(settings.deadline - finishing_lead - settings.wait - settings.hop, settings.rate),
       frames_time_(host, "frames"),
       proofs_time_(host, "proofs"),
       solve_time_(host, "solve"),
@@ -46,8 +47,9 @@ FirstVersions::FirstVersions(node::Host& host, const site::Settings& settings, a
       whole_time_(host, "timestamp_to_decision") {}
 
 FirstVersions::Duty FirstVersions::duty(Slot slot, int place) const {
+  if (is_given_up(slot)) return Duty::none;
   if (place == 0) return Duty::turn;
-  if (place == Line::no_place || is_saturated(slot)) return Duty::none;
+  if (place == Line::no_place || is_saturated(slot) || member_.peers().most_are_strained()) return Duty::none;
   return member_.now() >= overdue_at(slot, place) ? Duty::overdue : Duty::twin;
 }
 
@@ -110,10 +112,32 @@ bool FirstVersions::has_backlog(Duty of) const {
 
 bool FirstVersions::awaits_solve(Slot slot, const OpenSlot& open) const {
   return open.solved_version == 0 && !member_.voter().is_proposed({slot, 1}) &&
-         can_finish(slot, typical_solve_) && (!is_saturated(slot) || place(slot) == 0);
+         can_finish(slot, typical_solve_) && duty(slot, place(slot)) != Duty::none;
+}
+
+void FirstVersions::govern() {
+  const Slot present = member_.slot_at(0s);
+  const Slot last_due = member_.slot_at(finishing_lead - settings_.deadline);
+  Governor::Sample sample{.solve = typical_solve_, .saturated = is_saturated(present)};
+  for (auto entry = slots_.upper_bound(last_due); entry != slots_.end(); ++entry) {
+    const auto& [slot, open] = *entry;
+    // Its signatures may rightly take as long as a solve.
+    if (open.frames_in_at && awaits_solve(slot, open) && place(slot) == 0)
+      sample.queue = std::max<Duration>(sample.queue, member_.now() - *open.frames_in_at - typical_solve_);
+  }
+  sample.queue += feeds_.lag();
+  const Slot judged = std::max(std::exchange(judged_through_, last_due), last_due - wire::Shed::period);
+  for (Slot slot = judged + 1; slot <= last_due; ++slot) {
+    if (!member_.fence().covers(slot) || is_given_up(slot)) continue;
+    ++sample.due;
+    sample.missed += !member_.voter().is_proposed({slot, 1});
+  }
+  governor_.observe(member_.watch().steady(), sample, member_.given_up().shed());
+  member_.set_load(governor_.is_strained(), governor_.wish());
 }
 
 void FirstVersions::plan() {
+  govern();
   const Duration steady = member_.watch().steady();
   if (!lane_.busy() && steady > solve_began_at_ + solve_memory) {
     typical_solve_ /= 2;
@@ -144,7 +168,7 @@ void FirstVersions::plan() {
   }
   std::uint8_t turns = 0;
   for (int turn = 0; turn < wire::feed_turns; ++turn) turns |= (wanted_until_[turn] > steady) << turn;
-  feeds_.set_wanted(turns);
+  feeds_.set_wanted(turns, member_.given_up().shed(), member_.pressure());
   advance();
 }
 
@@ -159,7 +183,7 @@ void FirstVersions::advance() {
       member_.wake_by(intake_.latest_close(slot));
       break;
     }
-    if (!open.readings) continue;
+    if (!open.readings || is_given_up(slot)) continue;
     intake_.try_to_close(slot, open, typical_solve_);
     if (!awaits_solve(slot, open)) continue;
     if (const Duty ours = duty(slot, place(slot)); ours < chosen_duty && open.closed_at) {

@@ -3,6 +3,7 @@
 #include "replica/gather/intake.hpp"
 #include "replica/solve/solver_lane.hpp"
 #include "replica/turns/bases.hpp"
+#include "replica/turns/governor.hpp"
 #include "replica/turns/stage_times.hpp"
 
 namespace meridian::estimator {
@@ -18,6 +19,9 @@ namespace meridian::estimator {
 //
 // Invariant: a slot is decided by the time that the first replica in line that works can do it. Nothing that
 // is believed of another replica keeps this one from its work; only a proposal that has come does.
+//
+// The exception is overload. While most replicas are strained each keeps to its own turns, and if that isn't
+// enough they give up the same share of the timestamps (governor.hpp).
 class FirstVersions {
  public:
   FirstVersions(node::Host& host, const site::Settings& settings, agreement::Member& member, Feeds& feeds,
@@ -46,6 +50,8 @@ class FirstVersions {
   [[nodiscard]] bool can_finish(Slot slot, Duration work) const;
   [[nodiscard]] bool has_backlog(Duty of) const;
   [[nodiscard]] bool awaits_solve(Slot slot, const OpenSlot& open) const;
+  [[nodiscard]] bool is_given_up(Slot slot) const { return member_.given_up().includes(slot); }
+  void govern();
   void solve_ahead(Slot slot, OpenSlot& open);
   void on_solved(Instant now, agreement::Key key, const agreement::Value& value);
 
@@ -57,6 +63,8 @@ class FirstVersions {
   const Bases& bases_;
   node::Worker& signed_worker_;
   SolverLane lane_;
+  Governor governor_;
+  Slot judged_through_ = 0;  // Whether each was missed.
   Duration solve_began_at_{};
   Duration typical_solve_{};
   std::array<Duration, wire::feed_turns> wanted_until_{};

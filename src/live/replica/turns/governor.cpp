@@ -1,0 +1,55 @@
+#include "replica/turns/governor.hpp"
+
+#include <utility>
+
+namespace meridian::estimator {
+namespace {
+
+// A step shows in the queue after about this long. Seven steps down must fit well within 2 s.
+constexpr Duration period_least = 160ms;
+// Under a tight deadline, ordinary jitter must not pass for a queue.
+constexpr Duration budget_least = 60ms;
+// The work that strain puts off would bring it back at once.
+constexpr Duration strain_memory = 600ms;
+// A queue that neither grows nor goes may be a slow link, which no shedding cures.
+constexpr int periods_between_probes = 5;
+
+}  // namespace
+
+Governor::Governor(Duration budget, SlotRate rate)
+    : budget_(std::max(budget, budget_least)),
+      period_(std::max<Duration>(period_least, rate.time_of(wire::Shed::period / 2) - rate.time_of(0))) {}
+
+void Governor::observe(Duration now, const Sample& sample, wire::Shed shed) {
+  if (std::exchange(shed_, shed) != shed) changed_at_ = now;
+  if (sample.queue + sample.solve > budget_ / 3) busy_at_ = now;
+  queue_ = std::max(queue_, sample.queue);
+  due_ += sample.due;
+  missed_ += sample.missed;
+
+  // One stall is no strain: the twins and corrections are needed just then.
+  const bool is_behind = sample.queue > budget_ / 4 || sample.saturated;
+  behind_since_ = is_behind ? std::optional(behind_since_.value_or(now)) : std::nullopt;
+  if (now - behind_since_.value_or(now) > period_ || (overrun_ && overrun_before_)) strained_at_ = now;
+  is_strained_ = now - strained_at_ < strain_memory || shed.eighths > 0 || now - changed_at_ < period_;
+
+  if (now - period_began_ < period_) return;
+  overrun_before_ = std::exchange(overrun_, 3 * missed_ > due_ && now - busy_at_ < period_);
+  wish_.eighths = std::clamp(shed.eighths + step(now, shed.eighths), 0, wire::Shed::most);
+  period_began_ = now;
+  queue_before_ = std::exchange(queue_, 0us);
+  due_ = missed_ = 0;
+}
+
+int Governor::step(Duration now, int shed) const {
+  if (shed == 0) return overrun_ && overrun_before_ ? 2 : 0;
+  const Duration growth = queue_ - queue_before_;
+  const Duration noise = budget_ / 20;
+  if (overrun_) return overrun_before_ && growth > -noise ? 1 : 0;
+  if (queue_ < budget_ / 6) return -1;
+  // The last step halves what is left, so only misses take it.
+  if (queue_ > budget_ / 3 && growth > noise && shed + 1 < wire::Shed::most) return 1;
+  return now - changed_at_ > periods_between_probes * period_ ? -1 : 0;
+}
+
+}  // namespace meridian::estimator
