@@ -87,6 +87,13 @@ class Learner::Impl {
              [&](Tally& tally) { keep_checked(tally, fetched.key, fetched.digest, fetched.record); });
         return fetch_lacking();
       }
+      case Decided::kind: {
+        const auto decided = decode<Decided>(message);
+        return hear(seat, decided.key, 0, [&](Tally& tally) {
+          tally.decide(decided.digest);
+          keep_checked(tally, decided.key, decided.digest, decided.record);
+        });
+      }
       case Heartbeat::kind: {
         const auto heartbeat = decode<Heartbeat>(message);
         on_health(replicas_[seat], heartbeat);

@@ -33,6 +33,7 @@ void Member::advance(Instant now) {
 
 void Member::on_site(const site::Site& site) {
   relays_.set_site(site);
+  voter_.relay_decided_corrections(site.allows(site::Release::v0_4));
   // A shard's five, so that any three that are read include one of any three that were written.
   fence_.set_stores(site.shards.at(0).stores);
 }
@@ -133,6 +134,25 @@ void Member::update_health() {
 
 Heartbeat Member::heartbeat() const { return {watch_.clock(), watch_.steady(), peers_.echoes(), health()}; }
 
+// While all is well a gateway gets every third heartbeat, with the news of all three. The replicas' are out
+// of step, so it still hears of a decision that it missed within about one.
+void Member::tell_gateways(Heartbeat beat) {
+  beat.decided.insert(beat.decided.end(), untold_.decided.begin(), untold_.decided.end());
+  beat.saved.insert(beat.saved.end(), untold_.saved.begin(), untold_.saved.end());
+  const bool is_news =
+      beat.health.voting != untold_.health.voting || beat.health.wish() != untold_.health.wish();
+  const bool is_troubled = !peers_.all_hear_all() && !peers_.most_are_strained();
+  const auto round_of = [&](Instant time) {
+    return (time.time_since_epoch() / heartbeat_interval + peers_.self()) / 3;
+  };
+  if (is_news || is_troubled || round_of(beat.clock) != round_of(untold_.clock)) {
+    voter_.tell_gateways(encode(beat));
+    beat.decided.clear();
+    beat.saved.clear();
+  }
+  untold_ = std::move(beat);
+}
+
 void Member::on_wake() {
   if (watch_.steady() >= next_heartbeat_at_) {
     next_heartbeat_at_ = watch_.steady() + heartbeat_interval;
@@ -142,9 +162,8 @@ void Member::on_wake() {
     Heartbeat beat = heartbeat();
     beat.decided = std::exchange(decided_, {});
     beat.saved = std::exchange(saved_, {});
-    const Bytes message = encode(beat);
-    voter_.tell_replicas(message);
-    voter_.tell_gateways(message);
+    voter_.tell_replicas(encode(beat));
+    tell_gateways(std::move(beat));
   }
   watch_.wake_at(next_heartbeat_at_);
   voter_.on_wake();

@@ -54,6 +54,7 @@ class Member {
   void on_heartbeat(Seat from, const Heartbeat& heartbeat);
   void on_declaration(node::Peer from, const DeclareDead& declaration);
   void update_health();
+  void tell_gateways(Heartbeat beat);
   [[nodiscard]] Heartbeat heartbeat() const;
 
   node::Host& host_;
@@ -72,6 +73,7 @@ class Member {
   Duration next_heartbeat_at_{};
   std::vector<Outcome> decided_;  // For the next heartbeat.
   std::vector<Key> saved_;
+  Heartbeat untold_;  // The last, with what the gateways have yet to hear.
 };
 
 }  // namespace meridian::agreement

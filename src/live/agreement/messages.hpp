@@ -119,6 +119,11 @@ struct Fetched {
   MERIDIAN_FIELDS(key, digest, record)
 };
 
+// To a gateway, from release 0.4: a correction, with the word that it is decided.
+struct Decided : Fetched {
+  static constexpr std::uint8_t kind = 0x77;
+};
+
 // To a gateway, from a replica that has started together with most others. The answer is a Fetched for each
 // of the last decisions before this slot that the gateway hasn't heard to be saved. Only from release 0.3.
 struct AskReleased {

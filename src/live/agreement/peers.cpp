@@ -44,6 +44,12 @@ std::bitset<replica_count> Peers::heard_by(Seat listener) const {
   return heard;
 }
 
+bool Peers::all_hear_all() const {
+  return count_heard_within(silence_suspect) == replica_count &&
+         std::ranges::all_of(std::views::iota(0, replica_count),
+                             [&](Seat seat) { return heard_by(seat).all(); });
+}
+
 bool Peers::bridges_a_cut_from(Seat seat) const {
   const auto is_beyond = [&](Seat other) {
     return hears(other) && !heard_by(other)[seat] && heard_by(other).count() >= majority;

@@ -26,6 +26,7 @@ class Peers {
   [[nodiscard]] bool hears_majority() const { return count_heard_within(silence_max) >= majority; }
   // As of the listener's last heartbeat.
   [[nodiscard]] std::bitset<replica_count> heard_by(Seat listener) const;
+  [[nodiscard]] bool all_hear_all() const;
   // We hear this replica, and another that hears a majority but not this one.
   [[nodiscard]] bool bridges_a_cut_from(Seat seat) const;
   [[nodiscard]] bool bridges_a_cut() const;

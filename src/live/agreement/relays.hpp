@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "agreement/line.hpp"
@@ -42,6 +43,15 @@ class Relays {
       if (preferred < relays) served.push_back(gateway);
     }
     return served;
+  }
+  // For a value that only one replica passes on. Those in the gateway's own data centre take turns.
+  [[nodiscard]] bool is_sole_relay(node::Peer gateway, Slot slot) const {
+    const std::bitset<replica_count> fit = line_.fit(slot);
+    const auto preference = [&](Seat seat) {
+      return std::tuple(!fit[seat], zone_of(seats_.peer(seat)) != zone_of(gateway),
+                        (seat + slot + gateway.id) % replica_count);
+    };
+    return std::ranges::min(std::views::iota(0, replica_count), {}, preference) == peers_.self();
   }
 
  private:

@@ -129,7 +129,7 @@ void Voter::propose_if_ready(Key key, Instance& instance) {
   attempt.unsent.set().reset(peers_.self());
   send_proposal(key, instance);
   hold(key, instance, value, peers_.self());
-  tell_gateways(encode(Vote{key, attempt.round, value.digest}));
+  if (gateways_count_votes(key)) tell_gateways(encode(Vote{key, attempt.round, value.digest}));
   proposals_ += 1;
   instance.tally.count(peers_.self(), attempt.round, value.digest);
   schedule(key, instance, std::max(instance.due_at - watch_.steady(), 3 * patience()));
@@ -226,7 +226,7 @@ void Voter::on_propose(Seat from, const Propose& propose) {
   if (overtaken || !turn_away(from, key, propose.round, *instance)) {
     accept(key, *instance, propose.round, {propose.digest, instance->tally.record_of(propose.digest)});
     const Bytes vote = encode(Vote{key, propose.round, propose.digest});
-    tell_gateways(vote);
+    if (gateways_count_votes(key)) tell_gateways(vote);
     tell_replicas(vote);
     instance->tally.count(peers_.self(), propose.round, propose.digest);
     instance->rival_seen_at = watch_.steady();
@@ -258,6 +258,7 @@ void Voter::conclude(Key key, Instance& instance) {
   const SharedBytes record = instance.tally.decided_record();
   if (!record || std::exchange(instance.reported, true)) return;
   retained_.emplace_back(watch_.steady(), key);
+  if (!gateways_count_votes(key)) relay_decided(key, {*instance.tally.decision(), record});
   on_decided_(key, {*instance.tally.decision(), record});
 }
 
@@ -317,10 +318,22 @@ void Voter::send_proposal(Key key, Instance& instance) {
 void Voter::hold(Key key, Instance& instance, const Value& value, Seat proposer) {
   if (!instance.tally.wants(value.digest)) return;
   instance.tally.keep(value);
+  if (!gateways_count_votes(key)) return;
   SharedBytes message;
   for (const node::Peer gateway : relays_.ours_among(gateways_, key.slot, proposer)) {
     if (host_.queued_bytes(gateway) > queued_bytes_max) continue;
     if (!message) message = std::make_shared<const Bytes>(encode(Fetched{key, value.digest, *value.record}));
+    host_.send_shared(gateway, message);
+  }
+}
+
+// A gateway that is left out hears of the decision in the next heartbeats, and fetches the value.
+void Voter::relay_decided(Key key, const Value& value) {
+  SharedBytes message;
+  for (const node::Peer gateway : gateways_) {
+    if (!relays_.is_sole_relay(gateway, key.slot) || host_.queued_bytes(gateway) > queued_bytes_max) continue;
+    if (!message)
+      message = std::make_shared<const Bytes>(encode(Decided{{key, value.digest, *value.record}}));
     host_.send_shared(gateway, message);
   }
 }

@@ -40,6 +40,9 @@ class Voter {
   void learn(const Outcome& outcome);
   void on_wake();
 
+  // From release 0.4 a gateway hears of a correction only once it is decided, and from one replica, as long
+  // as all five are well.
+  void relay_decided_corrections(bool allowed) { relays_decided_corrections_ = allowed; }
   void add_gateway(node::Peer gateway) { gateways_.insert(gateway); }
   void remove_gateway(node::Peer gateway) { gateways_.erase(gateway); }
   // On the control connections.
@@ -96,8 +99,12 @@ class Voter {
   void conclude(Key key, Instance& instance);
   void send_proposal(Key key, Instance& instance);
   void hold(Key key, Instance& instance, const Value& value, Seat proposer);
+  void relay_decided(Key key, const Value& value);
   void forget_old();
 
+  [[nodiscard]] bool gateways_count_votes(Key key) const {
+    return key.version == 1 || !relays_decided_corrections_ || !peers_.all_hear_all();
+  }
   [[nodiscard]] Duration next_round_at(const Instance& instance) const;
   [[nodiscard]] bool another_leads(Key key, const Instance& instance) const;
   [[nodiscard]] static bool holds_round(const Instance& instance);
@@ -110,6 +117,7 @@ class Voter {
   const Stopwatch& watch_;
   OnDecided on_decided_;
   std::set<node::Peer> gateways_;
+  bool relays_decided_corrections_ = false;
 
   std::map<Key, Instance> instances_;              // Bounded by the fence and version_max.
   std::set<Key> unfinished_;                       // Undecided, and we have a value to propose.
