@@ -43,7 +43,8 @@ TEST(Overload, SomeTimestampsAreGivenUpAndTheRestAreOnTime) {
     EXPECT_TRUE(count_under_overload(seed).is_good()) << seed;
 }
 
-// All five share cores that suffice for about half of the first versions.
+// All five share a fifth of the cores that they took in calm. Down to a quarter, it is enough that
+// twins and head starts stop.
 TEST(Overload, CostsWholeTimestampsAndEndsWithItsCause) {
   log::configure("test", log::Level::silent);
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
@@ -53,7 +54,7 @@ TEST(Overload, CostsWholeTimestampsAndEndsWithItsCause) {
     ASSERT_TRUE(cluster.await_ready(10s));
     for (SimulatedHost* replica : cluster.with(Role::estimator)) replica->processor = &processor;
     cluster.world.run_for(1s);
-    processor.set_cores(0.8);
+    processor.set_cores(processor.used_s() / 5);
     const Slot squeezed = cluster.present();
     cluster.world.run_for(6s);
     int whole = 0, thin = 0, told = 0;

@@ -1,5 +1,6 @@
 // world_failover prints what each fault of one estimator costs a subscriber, in simulated time: 60 frames/s,
-// W = 20 ms, and 2 to 4 ms for each solve and each job of signatures.
+// W = 20 ms, and 2 to 4 ms for each solve and each job of signatures. Its arguments are the number of seeds,
+// and another time in place of the 4 ms.
 
 #include "base/log.hpp"
 #include "world/cluster/faults.hpp"
@@ -17,8 +18,8 @@ struct Cost {
 };
 
 // A second victim is the first one's backup, so some slots lose both their holders.
-void measure(Cost& cost, std::uint64_t seed, Duration between_zones, Trouble trouble, int victims) {
-  world::Cluster cluster(seed, {.frames_per_second = 60, .between_zones = between_zones});
+void measure(Cost& cost, std::uint64_t seed, const world::Layout& layout, Trouble trouble, int victims) {
+  world::Cluster cluster(seed, layout);
   MERIDIAN_CHECK(cluster.await_ready(10s));
   cluster.world.run_for(cluster.world.random().between(2s, 2100ms));
   const Slot fault_slot = cluster.present();
@@ -44,6 +45,7 @@ void measure(Cost& cost, std::uint64_t seed, Duration between_zones, Trouble tro
 
 int main(int count, char** arguments) {
   const int seeds = count > 1 ? std::stoi(arguments[1]) : 20;
+  const Duration solve_time = count > 2 ? std::stoi(arguments[2]) * 1ms : 4ms;
   log::configure("world", log::Level::silent);
   const std::vector<std::tuple<const char*, Trouble, int>> faults{
       {"killed", Trouble::killed, 1},         {"frozen", Trouble::frozen, 1},
@@ -58,7 +60,10 @@ int main(int count, char** arguments) {
   for (const Duration between_zones : {Duration{100us}, Duration{8ms}}) {
     for (const auto& [name, trouble, victims] : faults) {
       Cost cost;
-      for (int seed = 1; seed <= seeds; ++seed) measure(cost, seed, between_zones, trouble, victims);
+      for (int seed = 1; seed <= seeds; ++seed)
+        measure(cost, seed,
+                {.frames_per_second = 60, .between_zones = between_zones, .solve_time = solve_time}, trouble,
+                victims);
       fmt::print("{:14} {:8} {:9.0f} {:9.0f} {:8} {:8}\n", name, to_milliseconds(between_zones),
                  to_milliseconds(cost.usual), to_milliseconds(cost.worst), cost.delayed, cost.skipped);
     }

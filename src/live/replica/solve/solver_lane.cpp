@@ -143,6 +143,7 @@ void SolverLane::solve_signed_ahead(node::Worker& beside, const std::shared_ptr<
 
 void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> input) {
   MERIDIAN_CHECK(!std::exchange(busy_, true));
+  setup_.checks += 1;
   const auto guess = std::exchange(ahead_input_, nullptr);
   using enum HeadStartRecord::Outcome;
   const bool stands = guess && have_same_stations(guess->readings, input->readings);

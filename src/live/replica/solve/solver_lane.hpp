@@ -27,6 +27,7 @@ class SolverLane {
     StepStore& steps;
     std::atomic<std::uint8_t> format;  // Of its records. It changes when the site's upgrade is finished.
     std::function<bool(Slot, const grid::Model&)> is_confirmed;  // As the site's model for that slot.
+    node::Metric& checks;
   };
 
   // `setup` must outlive it.

@@ -111,16 +111,19 @@ Duration Corrections::time_for_a_version() const {
   return std::max(prompt_took_, round_trip) + round_trip;
 }
 
-// Between sites a solve that starts at the cutoff has little time to spare. So it starts as soon as all have
-// come that usually do by then, and there is another only if more come.
+// It starts as soon as all have come that usually do by the cutoff, and there is another only if more come.
+// While copies differ, the second ones would always make another, so the only one waits for the cutoff. That
+// is unless the solve is too slow to start there with time to spare, as between sites.
 bool Corrections::is_prompt_version_due(Slot slot, OpenSlot& open) {
   const bool is_first = open.decided.version == 1;
   const int absent = open.readings->stations_absent();
   const Instant cutoff = settings_.rate.time_of(slot) + settings_.deadline - prompt_lead + settings_.hop;
   if (member_.now() < cutoff) {
-    if (absent > 0) member_.wake_by(cutoff);
+    if (absent > 0 || open.readings->has_rivals()) member_.wake_by(cutoff);
     // One that is still under way at the cutoff would hold up the version with the last frames.
     const bool hinders = absent > 0 && member_.now() + time_for_a_version() > cutoff;
+    const bool is_slow = 4 * time_for_a_version() > 3 * (prompt_lead - settings_.hop);
+    if (open.readings->has_rivals() && !is_slow) return false;
     return is_first && absent <= usual_.absent() && open.proofs.pending() == 0 && !hinders;
   }
   if (open.proofs.pending() > 0 && member_.now() < cutoff + prompt_lead / 4) {

@@ -20,6 +20,11 @@ constexpr Duration finishing_lead = 25ms;
 // A replica that has solved nothing for this long is less sure how slow it is.
 constexpr Duration solve_memory = 1s;
 
+// A twin that solves at once takes over a solve sooner, and doubles the solving. It does so only where that
+// is cheap. The size counts too, as head starts hide a solve's length. See journal/waiting-twin.md.
+constexpr std::size_t eager_buses_max = 900;
+constexpr Duration eager_solve_max = 8ms;
+
 // A running mean that one stall can't throw far.
 void follow(Duration& typical, Duration sample) {
   typical += (std::clamp<Duration>(sample, 0us, 2 * typical + 10ms) - typical) / 4;
@@ -115,6 +120,18 @@ bool FirstVersions::awaits_solve(Slot slot, const OpenSlot& open) const {
          can_finish(slot, typical_solve_) && duty(slot, place(slot)) != Duty::none;
 }
 
+bool FirstVersions::waits_as_twin(Slot slot, const OpenSlot& open) const {
+  const bool is_dear = open.model->network.buses.size() > eager_buses_max || typical_solve_ > eager_solve_max;
+  return is_dear && !twin_wait_.is_eager(member_.watch().steady()) && member_.line().awaited_ahead(slot) > 0;
+}
+
+bool FirstVersions::has_waited(const OpenSlot& open) const {
+  if (!open.closed_at) return false;
+  const Instant until = *open.closed_at + typical_solve_ + member_.voter().patience() + twin_wait_.margin();
+  if (member_.now() < until) member_.wake_by(until);
+  return member_.now() >= until;
+}
+
 void FirstVersions::govern() {
   const Slot present = member_.slot_at(0s);
   const Slot last_due = member_.slot_at(finishing_lead - settings_.deadline);
@@ -186,7 +203,9 @@ void FirstVersions::advance() {
     if (!open.readings || is_given_up(slot)) continue;
     intake_.try_to_close(slot, open, typical_solve_);
     if (!awaits_solve(slot, open)) continue;
-    if (const Duty ours = duty(slot, place(slot)); ours < chosen_duty && open.closed_at) {
+    const Duty ours = duty(slot, place(slot));
+    if (ours == Duty::twin && waits_as_twin(slot, open) && !has_waited(open)) continue;
+    if (ours < chosen_duty && open.closed_at) {
       chosen = entry;
       chosen_duty = ours;
     } else if (!open.closed_at && chosen == slots_.end() && intake_.attendance(open) > open.solved_ahead) {
@@ -207,7 +226,7 @@ void FirstVersions::advance() {
 void FirstVersions::solve_ahead(Slot slot, OpenSlot& open) {
   open.solved_ahead = intake_.attendance(open);
   // One that turns out to be of no use delays the solve by its whole length.
-  if (lane_.busy() || typical_solve_ > timetable_step) return;
+  if (lane_.busy() || typical_solve_ > timetable_step || governor_.is_strained()) return;
   // While a concentrator forges copies, the last ones change the values.
   if (open.solved_ahead == Attendance::all && !open.readings->has_rivals() && lane_.head_starts_pay()) {
     lane_.solve_ahead(slot, open.readings->snapshot());
@@ -219,7 +238,9 @@ void FirstVersions::solve_ahead(Slot slot, OpenSlot& open) {
 void FirstVersions::on_solved(Instant now, agreement::Key key, const agreement::Value& value) {
   member_.advance(now);
   if (const auto found = slots_.find(key.slot); found != slots_.end() && found->second.solved_version == 1) {
-    member_.voter().offer(key, value, member_.line().awaited_ahead(key.slot));
+    const int ahead = member_.line().awaited_ahead(key.slot);
+    const bool waited = ahead == 1 && waits_as_twin(key.slot, found->second) && has_waited(found->second);
+    member_.voter().offer(key, value, waited ? 0 : ahead);
     found->second.solved_at = member_.now();
   }
   const Duration took = member_.watch().since(solve_began_at_);
@@ -233,8 +254,12 @@ void FirstVersions::on_decided(Slot slot, const OpenSlot& open, bool ours) {
   // Those ahead may rightly have waited until the latest close, as for a concentrator that wants them
   // demoted.
   if (ours && member_.now() > intake_.latest_close(slot) + typical_solve_ + member_.voter().patience() +
-                                  member_.peers().round_trip())
+                                  member_.peers().round_trip()) {
     member_.note_win(slot);
+    if (place(slot) > 0) twin_wait_.note_win(member_.watch().steady());
+  }
+  if (open.closed_at && place(slot) == 1 && waits_as_twin(slot, open))
+    twin_wait_.note_proposal(open.solved_version > 0, typical_solve_);
   if (!ours || !open.solved_at || !open.closed_at) return;
   frames_time_.observe(*open.frames_in_at - time);
   proofs_time_.observe(*open.closed_at - *open.frames_in_at);

@@ -5,14 +5,16 @@
 #include "replica/turns/bases.hpp"
 #include "replica/turns/governor.hpp"
 #include "replica/turns/stage_times.hpp"
+#include "replica/turns/twin_wait.hpp"
 
 namespace meridian::estimator {
 
 // Makes first versions, by two rules.
 //
-// Timetable. A slot's proposer and its twin take its frames as they come, and both solve. Each of the others
+// Timetable. A slot's proposer and its twin take its frames as they come. Each of the others
 // asks for them at a time that follows from its place in the line, and takes the slot over once they are in.
-// The twin first allows for the proposer's value to come.
+// The twin first allows for the proposer's value to come: after its own solve if that is cheap, or else
+// before.
 //
 // Admission. Our own turns go first, then slots that are overdue, and then the twin's. Nothing is begun while
 // such work waits, or that can't be finished by the deadline.
@@ -51,6 +53,8 @@ class FirstVersions {
   [[nodiscard]] bool has_backlog(Duty of) const;
   [[nodiscard]] bool awaits_solve(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] bool is_given_up(Slot slot) const { return member_.given_up().includes(slot); }
+  [[nodiscard]] bool waits_as_twin(Slot slot, const OpenSlot& open) const;
+  [[nodiscard]] bool has_waited(const OpenSlot& open) const;
   void govern();
   void solve_ahead(Slot slot, OpenSlot& open);
   void on_solved(Instant now, agreement::Key key, const agreement::Value& value);
@@ -63,6 +67,7 @@ class FirstVersions {
   const Bases& bases_;
   node::Worker& signed_worker_;
   SolverLane lane_;
+  TwinWait twin_wait_;
   Governor governor_;
   Slot judged_through_ = 0;  // Whether each was missed.
   Duration solve_began_at_{};

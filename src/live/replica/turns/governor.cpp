@@ -28,13 +28,17 @@ void Governor::observe(Duration now, const Sample& sample, wire::Shed shed) {
   missed_ += sample.missed;
 
   // One stall is no strain: the twins and corrections are needed just then.
-  const bool is_behind = sample.queue > budget_ / 4 || sample.saturated;
-  behind_since_ = is_behind ? std::optional(behind_since_.value_or(now)) : std::nullopt;
-  if (now - behind_since_.value_or(now) > period_ || (overrun_ && overrun_before_)) strained_at_ = now;
+  if (sample.queue > budget_ / 4 || sample.saturated) {
+    if (now - std::exchange(behind_at_, now) > period_ / 2) behind_since_ = now;
+    if (now - behind_since_ > period_) strained_at_ = now;
+  }
+  if (overrun_ && overrun_before_) strained_at_ = now;
   is_strained_ = now - strained_at_ < strain_memory || shed.eighths > 0 || now - changed_at_ < period_;
 
   if (now - period_began_ < period_) return;
-  overrun_before_ = std::exchange(overrun_, 3 * missed_ > due_ && now - busy_at_ < period_);
+  // With no queue the solves may just be slow, and giving some up would save none of the rest.
+  const bool misses_many = queue_ > budget_ / 3 ? 3 * missed_ > due_ : 4 * missed_ > 3 * due_;
+  overrun_before_ = std::exchange(overrun_, misses_many && now - busy_at_ < period_);
   wish_.eighths = std::clamp(shed.eighths + step(now, shed.eighths), 0, wire::Shed::most);
   period_began_ = now;
   queue_before_ = std::exchange(queue_, 0us);
@@ -46,7 +50,7 @@ int Governor::step(Duration now, int shed) const {
   const Duration growth = queue_ - queue_before_;
   const Duration noise = budget_ / 20;
   if (overrun_) return overrun_before_ && growth > -noise ? 1 : 0;
-  if (queue_ < budget_ / 6) return -1;
+  if (std::max(queue_, queue_before_) < budget_ / 6 && !overrun_before_) return -1;
   // The last step halves what is left, so only misses take it.
   if (queue_ > budget_ / 3 && growth > noise && shed + 1 < wire::Shed::most) return 1;
   return now - changed_at_ > periods_between_probes * period_ ? -1 : 0;

@@ -38,7 +38,7 @@ class Governor {
   bool overrun_ = false, overrun_before_ = false;  // It was busy as many timestamps were missed.
   int due_ = 0, missed_ = 0;
   Duration busy_at_{}, strained_at_{}, changed_at_{};
-  std::optional<Duration> behind_since_;
+  Duration behind_since_{}, behind_at_{};
   bool is_strained_ = false;
   wire::Shed shed_, wish_;
 };

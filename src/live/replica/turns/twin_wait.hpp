@@ -1,0 +1,33 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.hpp"
+
+namespace meridian::estimator {
+
+// How much longer than its own solve a twin gives the proposer's, before it solves too. The margin settles
+// where about one solve in twenty-five turns out needless, so it follows the spread of recent proposals.
+class TwinWait {
+ public:
+  // The proposer's value won. `solve` is the typical one, and caps the margin so that a slow proposer can't
+  // teach its twin to wait for it.
+  void note_proposal(bool solved_too, Duration solve) {
+    margin_ = std::clamp<Duration>(margin_ + (solved_too ? step : -step / 24), 0us, solve + margin_least_cap);
+  }
+  // Ours won, at this steady time. The proposer is then likely to be late again.
+  void note_win(Duration now) { eager_until_ = now + eagerness; }
+
+  [[nodiscard]] bool is_eager(Duration now) const { return now < eager_until_; }
+  [[nodiscard]] Duration margin() const { return margin_; }
+
+ private:
+  static constexpr Duration step = 1ms;
+  static constexpr Duration margin_least_cap = 5ms;
+  static constexpr Duration eagerness = 500ms;
+
+  Duration margin_{};
+  Duration eager_until_{};
+};
+
+}  // namespace meridian::estimator
