@@ -122,7 +122,11 @@ bool FirstVersions::awaits_solve(Slot slot, const OpenSlot& open) const {
 
 bool FirstVersions::waits_as_twin(Slot slot, const OpenSlot& open) const {
   const bool is_dear = open.model->network.buses.size() > eager_buses_max || typical_solve_ > eager_solve_max;
-  return is_dear && !twin_wait_.is_eager(member_.watch().steady()) && member_.line().awaited_ahead(slot) > 0;
+  // A takeover after the wait must leave the third in line its time.
+  const Duration takeover = 2 * (typical_solve_ + member_.peers().round_trip());
+  const bool has_time = settings_.wait + 2 * takeover + finishing_lead < settings_.deadline;
+  return is_dear && has_time && !twin_wait_.is_eager(member_.watch().steady()) &&
+         member_.line().awaited_ahead(slot) > 0;
 }
 
 bool FirstVersions::has_waited(const OpenSlot& open) const {
@@ -172,8 +176,10 @@ void FirstVersions::plan() {
     const bool due = member_.now() >= start;
     // Heartbeats wake us often enough for a slot that is still to come.
     if (!due && start > intake_.latest_close(slot)) member_.wake_by(start);
-    // Signatures take about as long as the solve.
-    const bool admitted = due && can_finish(slot, 2 * typical_solve_);
+    // Signatures take about as long as the solve. Under strain, a late start that fails spoils the next turn
+    // too.
+    const bool starts_late = governor_.is_strained() && member_.now() > intake_.latest_close(slot);
+    const bool admitted = due && can_finish(slot, (starts_late ? 3 : 2) * typical_solve_);
     const bool is_read = known != slots_.end() && known->second.readings;
     const bool reads = admitted && (is_read || !has_backlog(duty(slot, ours)));
     if ((ours < holders || reads) && !intake_.is_past_resending(slot))
