@@ -32,16 +32,8 @@ def test_a_new_disk_catches_up_from_full_ones(lab):
     unit(lab, "store", "ANewDiskCatchesUpFromFullOnes")
 
 
-def test_a_bad_inode_stops_no_retention(lab):
-    unit(lab, "store", "DeletesOldWindowsThoughItsListOfThemIsUnusable")
-
-
 def test_a_station_on_a_thin_link_is_in_the_estimates_as_its_backfill_begins(lab):
     unit(lab, "concentrator", "AStationOnAThinLinkIsInTheEstimatesAsItsBackfillBegins")
-
-
-def test_starved_stores_catch_up_after_a_power_cut(lab):
-    unit(lab, "store", "EndsThoughEveryStoreIsStarved")
 
 
 def test_a_restart_of_all_stores_compares_no_frames_again(lab):

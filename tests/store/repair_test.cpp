@@ -2,6 +2,7 @@
 #include "store/open_blocks.hpp"
 #include "store/rig.hpp"
 #include "support/known.hpp"
+#include "wire/pressure.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -181,8 +182,8 @@ TEST(CatchUp, DISABLED_DoesNotCompareStandInsFramesAgainWhenAllRestart) {
   EXPECT_EQ(rig.total_of("meridian_store_repair_bytes_total"), 0);
 }
 
-bool catches_up_after_a_power_cut(Duration job_time) {
-  Rig rig;
+bool catches_up_after_a_power_cut(Duration job_time, std::uint64_t seed = 1) {
+  Rig rig(seed);
   flow_and_seal(rig);
   for (SimulatedHost* store : rig.stores) {
     store->cut_power();
@@ -194,9 +195,37 @@ bool catches_up_after_a_power_cut(Duration job_time) {
 
 TEST(CatchUp, EndsThoughEveryStoreIsSlowToAnswer) { EXPECT_TRUE(catches_up_after_a_power_cut(3s)); }
 
-TEST(CatchUp, DISABLED_EndsThoughEveryStoreIsStarved) {
-  PROMISE();
-  EXPECT_TRUE(catches_up_after_a_power_cut(6s));
+TEST(CatchUp, EndsThoughEveryStoreIsStarved) {
+  for (std::uint64_t seed = 1; seed <= seed_count(3); ++seed)
+    EXPECT_TRUE(catches_up_after_a_power_cut(6s, seed)) << seed;
+}
+
+TEST(CatchUp, GoesOnAtItsFloorWhileTimestampsAreShed) {
+  const auto time_taken = [](wire::Pressure pressure) {
+    Rig rig(1, one_shard());
+    SimulatedHost& estimator = *rig.estimators.back();
+    for (int count = 0; count < 4; ++count) {
+      Bytes noise(2 << 20);
+      std::ranges::generate(noise, [&] { return rig.world.random().below(256); });
+      const Bytes item = encode(archive::Item{rig.slot_now(), 1, noise});
+      for (const SimulatedHost* store : std::span(rig.stores).first(3))
+        estimator.send(store->peer(),
+                       archive::Write{{{.id = 1, .content = archive::Content::estimate, .items = item}}});
+      rig.world.run_for(10s);
+    }
+    Rig::destroy(rig.stores[0]);
+    rig.stores[0]->start();
+    const Instant start = rig.world.now();
+    EXPECT_TRUE(rig.wait_until(
+        [&] {
+          for (SimulatedHost* host : std::span(rig.estimators).last(2))
+            host->send(rig.stores[0]->peer(), wire::PressureReport{pressure});
+          return Rig::status(rig.stores[0])["caught_up"] == true;
+        },
+        30s));
+    return rig.world.now() - start;
+  };
+  EXPECT_GT(time_taken(wire::Pressure::shedding), time_taken(wire::Pressure::calm) + 3s);
 }
 
 TEST(CatchUp, DISABLED_AThirdStoreRestartsWhileTwoAreGone) {

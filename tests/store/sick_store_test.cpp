@@ -78,7 +78,7 @@ TEST(SickStore, DISABLED_ANewDiskCatchesUpFromFullOnes) {
   EXPECT_TRUE(rig.wait_until([&] { return Rig::status(rig.stores[0])["caught_up"] == true; }, 60s));
 }
 
-TEST(SickStore, DISABLED_DeletesOldWindowsThoughItsListOfThemIsUnusable) {
+TEST(SickStore, DeletesOldWindowsThoughItsListOfThemIsUnusable) {
   Rig rig(1, sample_site(Rig::station_count, {.retention = 20s}));
   rig.flow(50s, 30);
   const std::string oldest = std::ranges::min(Rig::segments_of(rig.stores[0]));
@@ -86,8 +86,11 @@ TEST(SickStore, DISABLED_DeletesOldWindowsThoughItsListOfThemIsUnusable) {
   rig.stores[0]->disk().unusable.insert("expired");
   rig.flow(90s, 30);
   ASSERT_EQ(std::ranges::count(Rig::segments_of(rig.stores[1]), oldest), 0);
-  PROMISE();
   EXPECT_LE(Rig::segments_of(rig.stores[0]).size(), Rig::segments_of(rig.stores[1]).size() + 1);
+  rig.stores[0]->cut_power();
+  store::ExpiredWindows expired;
+  EXPECT_TRUE(expired.load(rig.stores[0]->disk()));
+  EXPECT_TRUE(expired.windows().contains(store::SegmentId::parse(oldest).value().window));
 }
 
 TEST(SickStore, WithoutRoomForItsCopiesLeavesThemToTheNext) {

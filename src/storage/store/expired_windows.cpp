@@ -1,6 +1,7 @@
 #include "store/expired_windows.hpp"
 
 #include "archive/record_file.hpp"
+#include "store/unusable_files.hpp"
 
 namespace meridian::store {
 namespace {
@@ -9,15 +10,20 @@ using archive::Window;
 using archive::WindowSpan;
 
 const char* const expired_file = "expired";
+const char* const spare_expired_file =
+    "expired-spare";  // It takes over for good if that one's inode goes bad.
 constexpr std::uint8_t hearsay_format = 1;
 constexpr std::uint8_t expired_format = 2;
 
 }  // namespace
 
 bool ExpiredWindows::load(Disk& disk) {
+  const auto spare =
+      archive::read_record_file<std::vector<WindowSpan>>(disk, spare_expired_file, expired_format);
+  uses_spare_ = spare.content || spare.is_damaged;
+  const char* const name = uses_spare_ ? spare_expired_file : expired_file;
   for (const std::uint8_t format : {expired_format, hearsay_format}) {
-    const auto [spans, is_damaged] =
-        archive::read_record_file<std::vector<WindowSpan>>(disk, expired_file, format);
+    const auto [spans, is_damaged] = archive::read_record_file<std::vector<WindowSpan>>(disk, name, format);
     if (is_damaged) return false;
     if (!spans) continue;
     const std::scoped_lock lock(mutex_);
@@ -33,7 +39,11 @@ void ExpiredWindows::save(Disk& disk) {
   if (changes == changes_saved_) return;
   const std::vector<WindowSpan> spans = windows_.spans();
   lock.unlock();
-  archive::write_record_file(disk, expired_file, expired_format, spans);
+  uses_spare_ = uses_spare_ || !unless_unusable([&] {
+                  archive::write_record_file(disk, expired_file, expired_format, spans);
+                  return true;
+                });
+  if (uses_spare_) archive::write_record_file(disk, spare_expired_file, expired_format, spans);
   changes_saved_ = changes;
 }
 

@@ -35,6 +35,7 @@ class ExpiredWindows {
   WindowSet windows_;
   std::uint64_t changes_ = 0;
   std::uint64_t changes_saved_ = 0;
+  bool uses_spare_ = false;
 };
 
 }  // namespace meridian::store

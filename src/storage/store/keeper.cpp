@@ -55,7 +55,8 @@ Keeper::Keeper(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBl
       open_(open),
       log_(log),
       lanes_(host),
-      scrubber_(host.make_worker("scrub", 1, node::Priority::normal)),
+      inspector_(host.make_worker("inspect", 1, node::Priority::normal)),
+      scrubber_(host.make_worker("scrub", 1, node::Priority::background)),
       clock_(site->settings.rate),
       retention_(host, *site) {}
 
@@ -83,7 +84,7 @@ void Keeper::recover(Instant now) {
   recovering_ = true;
   retry_ = {now, retry_after};
   run_job(
-      scrubber_,
+      inspector_,
       [this, site = site_] {
         Disk& disk = host_.disk();
         shelf_.open();
@@ -127,7 +128,7 @@ void Keeper::study_next() {
   const bool measures = measured_until_ < archive::window_end;
   Window& progress = measures ? measured_until_ : summarized_until_;
   run_job(
-      scrubber_,
+      inspector_,
       [this, measures, from = progress] {
         if (measures) return shelf_.measure(from);
         // Segments that someone has copied into the folder may be only in memory. No catch-up counts them
@@ -167,7 +168,7 @@ void Keeper::on_log_failed() {
 void Keeper::probe() {
   probing_ = true;
   run_job(
-      scrubber_,
+      inspector_,
       [&disk = host_.disk(), write = disk_failed_] {
         if (write) {
           disk.replace_whole(probe_file, Bytes(probe_bytes));

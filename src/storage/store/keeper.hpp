@@ -93,6 +93,7 @@ class Keeper {
   OpenBlocks& open_;
   WriteLog& log_;
   ShelfLanes lanes_;
+  node::Worker& inspector_;  // For the start, and trial writes.
   node::Worker& scrubber_;
 
   RetentionClock clock_;

@@ -13,6 +13,9 @@ using archive::WindowListing;
 
 constexpr std::size_t windows_per_reply_max = 512;
 constexpr std::size_t blocks_per_listing_max = 16 << 10;
+constexpr double usual_block_bytes = 32e3;
+constexpr double prompt_bytes_per_second = 500e3;  // For each link.
+constexpr Duration prompt_bytes_saved_for = 8s;
 constexpr std::size_t awaiting_judgement_max = 256;
 constexpr Duration judgement_awaited_for = 4s;  // Within a reader's patience.
 
@@ -95,7 +98,9 @@ ReadService::ReadService(node::Host& host, const site::SitePtr& site, Shelf& she
       standing_(standing),
       receipts_(host.disk(), shelf, open, coverage),
       worker_(host.make_worker("read", 2, node::Priority::normal)),
-      counter_(host.make_worker("count", 1, node::Priority::normal)) {}
+      counter_(host.make_worker("count", 1, node::Priority::normal)),
+      copier_(host.make_worker("copy", 2, node::Priority::normal)),
+      exporter_(host.make_worker("export", 2, node::Priority::background)) {}
 
 void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply) {
   if (!keeper_.is_open()) {
@@ -113,7 +118,7 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
       return list({.id = id, .range = range, .estimates = true}, true, std::move(reply));
     }
     case archive::FetchBlocks::kind:
-      return fetch(decode<archive::FetchBlocks>(request), asker, std::move(reply));
+      return fetch(now, decode<archive::FetchBlocks>(request), asker, std::move(reply));
     case archive::AskReceipts::kind: {
       auto asked = decode<archive::AskReceipts>(request);
       require_sense(asked);
@@ -145,8 +150,8 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
   });
 }
 
-void ReadService::run(std::uint64_t id, std::function<Bytes()> work, Reply reply) {
-  run_job(worker_, std::move(work), [id, reply = std::move(reply)](Instant now, Result<Bytes>& result) {
+void ReadService::run_on(node::Worker& worker, std::uint64_t id, std::function<Bytes()> work, Reply reply) {
+  run_job(worker, std::move(work), [id, reply = std::move(reply)](Instant now, Result<Bytes>& result) {
     reply(now, result.value ? *std::move(result.value) : encode(archive::Unable{id, result.error}));
   });
 }
@@ -233,7 +238,16 @@ void ReadService::run(node::Worker& worker, std::uint64_t id, ReceiptService::Jo
       });
 }
 
-void ReadService::fetch(const archive::FetchBlocks& request, Asker asker, Reply reply) {
+node::Worker& ReadService::worker_for(Instant now, const archive::FetchBlocks& request, Asker& asker) {
+  if (request.sealed_only) return copier_;
+  asker.prompt.earn(now, prompt_bytes_per_second, prompt_bytes_saved_for);
+  const double bytes = usual_block_bytes * static_cast<double>(request.keys.size());
+  if (bytes > asker.prompt.bytes) return exporter_;
+  asker.prompt.bytes -= bytes;
+  return worker_;
+}
+
+void ReadService::fetch(Instant now, const archive::FetchBlocks& request, Asker& asker, Reply reply) {
   if (request.keys.size() > archive::fetch_keys_max) throw Malformed("too many blocks are asked for at once");
   std::vector<std::pair<BlockKey, OpenBlocks::BlockPtr>> wanted;
   std::size_t shared_bytes = 0;
@@ -242,8 +256,9 @@ void ReadService::fetch(const archive::FetchBlocks& request, Asker asker, Reply 
     const auto& [_, open] = wanted.emplace_back(*key, request.sealed_only ? nullptr : open_.share(*key));
     shared_bytes += open ? open->content_bytes() : 0;
   }
-  run(
-      request.id,
+  node::Worker& worker = worker_for(now, request, asker);
+  run_on(
+      worker, request.id,
       [this, id = request.id, asker, wanted = std::move(wanted)] {
         archive::Blocks answer{id};
         std::size_t bytes = 0;
@@ -303,8 +318,8 @@ void ReadService::check(const archive::CheckBlocks& request, Reply reply) {
     throw Malformed("a request to check blocks makes no sense");
   if (request.shards != fingerprint_of_shards(*site_))
     return refuse(request.id, "it has other shards in force", std::move(reply));
-  run(
-      request.id,
+  run_on(
+      copier_, request.id,
       [this, request] {
         if (!request.streams.empty()) shelf_.scrub(request.window, request.streams);
         return encode(archive::Listing{.id = request.id, .windows = {shelf_.list(request.window)}});

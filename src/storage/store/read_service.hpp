@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/admission.hpp"
 #include "store/estimate_gaps.hpp"
 #include "store/keeper.hpp"
 #include "store/origins.hpp"
@@ -12,7 +13,9 @@ using Standing = std::vector<archive::ShardStanding>;  // By shard.
 Fingerprint fingerprint_of_shards(const site::Site& site);
 
 // Answers requests to read. Each is a small job on threads of its own, and the asker sends the next when it
-// is ready, so a slow reader holds nothing and a huge export takes turns with everyone else.
+// is ready, so a slow reader holds nothing and a huge export takes turns with everyone else. Small
+// requests never queue behind bulk: repair's copies have threads of their own, and so have exports, in the
+// background.
 class ReadService {
  public:
   using Reply = std::function<void(Instant now, const Bytes& reply)>;
@@ -20,6 +23,7 @@ class ReadService {
   // What is remembered of one link.
   struct Asker {
     std::uint64_t drops_at_listing = 0;
+    Credit prompt;  // What it fetches past this is bulk.
   };
 
   ReadService(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, Keeper& keeper,
@@ -35,11 +39,15 @@ class ReadService {
   void receipts(const archive::AskReceipts& request, Reply reply);
   void run(node::Worker& worker, std::uint64_t id, ReceiptService::Job job, Reply reply);
   void list(const archive::ListBlocks& request, bool with_gaps, Reply reply);
-  void fetch(const archive::FetchBlocks& request, Asker asker, Reply reply);
+  node::Worker& worker_for(Instant now, const archive::FetchBlocks& request, Asker& asker);
+  void fetch(Instant now, const archive::FetchBlocks& request, Asker& asker, Reply reply);
   void outline(const archive::AskOutline& request, Reply reply);
   void check(const archive::CheckBlocks& request, Reply reply);
   void survey(Instant now, const archive::Survey& request, Reply reply);
-  void run(std::uint64_t id, std::function<Bytes()> work, Reply reply);
+  static void run_on(node::Worker& worker, std::uint64_t id, std::function<Bytes()> work, Reply reply);
+  void run(std::uint64_t id, std::function<Bytes()> work, Reply reply) {
+    run_on(worker_, id, std::move(work), std::move(reply));
+  }
   void refuse(std::uint64_t id, std::string_view reason, Reply reply);
 
   const site::SitePtr& site_;
@@ -52,6 +60,8 @@ class ReadService {
   ReceiptService receipts_;
   node::Worker& worker_;
   node::Worker& counter_;
+  node::Worker& copier_;
+  node::Worker& exporter_;
   std::vector<std::pair<archive::AskReceipts, Reply>> awaiting_judgement_;
   archive::Deadline judgement_awaited_;
 };

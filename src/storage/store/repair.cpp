@@ -36,7 +36,7 @@ Repair::Repair(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBl
       copied_bytes_(host.metric(node::MetricType::counter, "meridian_store_repair_bytes_total",
                                 "Bytes copied from other stores")) {}
 
-void Repair::on_tick(Instant now) {
+void Repair::on_tick(Instant now, wire::Pressure pressure) {
   for (auto& [store, lost] : lost_at_) lost = std::min(lost, now);  // The clock may have stepped back.
   if (expected_back_.empty()) {
     starting_ = {now, grace};
@@ -45,6 +45,7 @@ void Repair::on_tick(Instant now) {
   exchange_.on_tick(now);
   lookout_.on_tick(now);
   look_out(now);
+  earn_credit(now, pressure);
   if (const std::uint64_t count = shelf_.damage_count(); std::exchange(damage_noticed_, count) != count)
     next_pass_ = {};
   if (!pass_ && shelving_bytes_ == 0 && keeper_.is_open() && next_pass_.passed(now)) call_roll(now);

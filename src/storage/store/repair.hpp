@@ -5,6 +5,7 @@
 #include "archive/quorum.hpp"
 #include "store/absorbed.hpp"
 #include "store/surplus.hpp"
+#include "wire/pressure.hpp"
 
 namespace meridian::store {
 
@@ -31,7 +32,7 @@ class Repair {
   Repair(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, Keeper& keeper,
          ReadService& own_reads, Surplus& surplus, Standing& standing);
 
-  void on_tick(Instant now);
+  void on_tick(Instant now, wire::Pressure pressure);
   void on_link_up(Instant now, NodeId store);
   void on_link_down(Instant now, NodeId store);
   void on_site(const site::Site& before);
@@ -128,6 +129,7 @@ class Repair {
     std::deque<Difference> fetched_differences;
     std::set<Window> grown;  // Where a batch has brought something new.
     bool awaits_shelf = false;
+    bool awaits_credit = false;
   };
 
   void call_roll(Instant now);
@@ -175,6 +177,7 @@ class Repair {
                                      const std::set<NodeId>& damaged) const;
   [[nodiscard]] bool covers_own_damage(const std::map<NodeId, RepairListing>& listings) const;
   [[nodiscard]] bool may_borrow_room();
+  void earn_credit(Instant now, wire::Pressure pressure);
   void fetch_round(Instant now);
   void shelve_fetched(Instant now);
   void on_shelved(Instant now, const Difference& difference, std::optional<bool> changed);
@@ -211,6 +214,7 @@ class Repair {
   std::shared_ptr<Pass> pass_;
   Progress progress_;
   std::size_t shelving_bytes_ = 0;
+  Credit credit_;  // For fetching. One round may overdraw it.
   archive::Deadline starting_;
   std::optional<archive::Deadline> gathering_;
   archive::Deadline next_pass_;

@@ -161,6 +161,17 @@ bool Repair::may_borrow_room() {
   return borrowed_for_.contains(window);
 }
 
+// Copies protect data, so even a site that gives up timestamps makes them at a good part of the live rate.
+void Repair::earn_credit(Instant now, wire::Pressure pressure) {
+  constexpr double live_bytes_per_second_least = 4e6;  // An empty store doesn't know it.
+  const double live_bytes_per_second =
+      std::max(live_bytes_per_second_least, static_cast<double>(shelf_.typical_window_bytes()) *
+                                                site_->settings.rate.per_second / archive::window_slots);
+  credit_.earn(now, live_bytes_per_second * (pressure == wire::Pressure::shedding ? 0.25 : 4), 1s);
+  if (pressure == wire::Pressure::calm) credit_.bytes = std::numeric_limits<double>::infinity();
+  if (pass_ && std::exchange(pass_->awaits_credit, false)) fetch_round(now);
+}
+
 void Repair::fetch_round(Instant now) {
   Pass& pass = *pass_;
   std::erase_if(pass.to_fetch, [](const auto& source) { return source.second.empty(); });
@@ -176,6 +187,8 @@ void Repair::fetch_round(Instant now) {
     }
   }
   if (pass.to_fetch.empty() || pass.fetched_bytes >= fetched_bytes_max) return shelve_fetched(now);
+  pass.awaits_credit = credit_.bytes < 0;
+  if (pass.awaits_credit) return;
 
   std::vector<std::pair<NodeId, std::vector<archive::BlockInfo>>> asked;
   for (auto& [store, wanted] : pass.to_fetch) {
@@ -195,6 +208,7 @@ void Repair::fetch_round(Instant now) {
     if (std::ranges::any_of(replies, &Bytes::empty)) return abandon_pass();
     for (std::size_t i = 0; i < asked.size(); ++i) {
       const auto& [store, wanted] = asked[i];
+      credit_.bytes -= static_cast<double>(replies[i].size());
       auto blocks = decode<archive::Blocks>(replies[i]).blocks;
       for (std::size_t at = blocks.size(); at < wanted.size(); ++at)
         pass_->to_fetch[store].push_back(wanted[at]);

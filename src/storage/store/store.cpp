@@ -190,7 +190,7 @@ class Store final : public node::Node {
       logbook_.on_tick();
       loss_teller_.tell();
       repair_.note_lost_disks(origins_.still_behind());
-      repair_.on_tick(now);
+      repair_.on_tick(now, pressure_.read(host_.steady_time()));
       surplus_.on_tick(now);
       reads_.on_tick(now);
       if (keeper_.is_open()) auditor_.on_tick(now);
