@@ -214,6 +214,8 @@ TEST(CatchUp, GoesOnAtItsFloorWhileTimestampsAreShed) {
       rig.world.run_for(10s);
     }
     Rig::destroy(rig.stores[0]);
+    for (const SimulatedHost* other : rig.stores) rig.world.cut(*rig.stores[0], *other);
+    rig.world.after(3s, [&] { rig.world.mend_all(); });
     rig.stores[0]->start();
     const Instant start = rig.world.now();
     EXPECT_TRUE(rig.wait_until(

@@ -5,6 +5,9 @@
 namespace meridian::store {
 
 // Sends read requests to several stores, this one included, and waits for all the replies.
+//
+// A store that still owes replies which were given up on is asked only once those have come. Otherwise
+// impatience would lengthen the very queue that made it late.
 class Exchange {
  public:
   // In the order of the requests; empty where a store was unable, was cut off or took too long.
@@ -25,6 +28,7 @@ class Exchange {
   void await(Instant now, Duration patience, Then then);
   void cancel();
   [[nodiscard]] bool is_waiting() const { return then_ != nullptr; }
+  [[nodiscard]] bool is_backed_up(NodeId store) const { return given_up_.contains(store); }
 
   void on_reply(Instant now, NodeId store, ByteView reply);
   void on_link_down(NodeId store);
@@ -34,16 +38,19 @@ class Exchange {
   struct Call {
     NodeId store = 0;
     std::uint64_t id = 0;
-    std::optional<Bytes> reply;
+    Bytes unsent;
+    std::optional<Bytes> reply{};
   };
 
   void send(Instant now, NodeId store, std::uint64_t id, const Bytes& request);
+  void send_unsent(Instant now, NodeId store);
 
   node::Host& host_;
   ReadService& own_reads_;
   std::uint64_t last_id_;
   ReadService::Asker asker_;
   std::vector<Call> calls_;
+  std::multimap<NodeId, std::uint64_t> given_up_;  // The requests' ids.
   archive::Deadline patience_;
   Then then_;
 };

@@ -45,7 +45,8 @@ void Repair::on_tick(Instant now, wire::Pressure pressure) {
   exchange_.on_tick(now);
   lookout_.on_tick(now);
   look_out(now);
-  earn_credit(now, pressure);
+  pressure_ = pressure;
+  earn_credit(now);
   if (const std::uint64_t count = shelf_.damage_count(); std::exchange(damage_noticed_, count) != count)
     next_pass_ = {};
   if (!pass_ && shelving_bytes_ == 0 && keeper_.is_open() && next_pass_.passed(now)) call_roll(now);
@@ -56,7 +57,8 @@ void Repair::look_out(Instant now) {
   if (!pass_ || pass_->present.empty() || lookout_.is_waiting()) return;
   bool asked = false;
   for (const NodeId store : linked_) {
-    if (pass_->present.contains(store) || pass_->left_out.contains(store)) continue;
+    if (pass_->present.contains(store) || pass_->left_out.contains(store) || exchange_.is_backed_up(store))
+      continue;
     lookout_.ask(now, store, archive::Survey{});
     asked = true;
   }
@@ -363,7 +365,8 @@ void Repair::finish_pass(Instant now) {
   if (lacks_room && !lacks_room_)
     log::warn("repair has stopped for lack of room; it leaves the last tenth of the disk to live frames");
   lacks_room_ = lacks_room;
-  const bool hurry = changed || !is_caught_up() || !three_copies_ || could_write_off_;
+  const bool hurry = !is_caught_up() ||
+                     (pressure_ == wire::Pressure::calm && (changed || !three_copies_ || could_write_off_));
   next_pass_ = {now, hurry ? between_passes_when_behind : between_passes};
   // Such a pass goes through all the pages that wait for room.
   if (lacks_room_ && is_caught_up())

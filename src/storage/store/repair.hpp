@@ -177,7 +177,7 @@ class Repair {
                                      const std::set<NodeId>& damaged) const;
   [[nodiscard]] bool covers_own_damage(const std::map<NodeId, RepairListing>& listings) const;
   [[nodiscard]] bool may_borrow_room();
-  void earn_credit(Instant now, wire::Pressure pressure);
+  void earn_credit(Instant now);
   void fetch_round(Instant now);
   void shelve_fetched(Instant now);
   void on_shelved(Instant now, const Difference& difference, std::optional<bool> changed);
@@ -214,6 +214,7 @@ class Repair {
   std::shared_ptr<Pass> pass_;
   Progress progress_;
   std::size_t shelving_bytes_ = 0;
+  wire::Pressure pressure_{};
   Credit credit_;  // For fetching. One round may overdraw it.
   archive::Deadline starting_;
   std::optional<archive::Deadline> gathering_;

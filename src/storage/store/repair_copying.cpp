@@ -162,13 +162,13 @@ bool Repair::may_borrow_room() {
 }
 
 // Copies protect data, so even a site that gives up timestamps makes them at a good part of the live rate.
-void Repair::earn_credit(Instant now, wire::Pressure pressure) {
+void Repair::earn_credit(Instant now) {
   constexpr double live_bytes_per_second_least = 4e6;  // An empty store doesn't know it.
   const double live_bytes_per_second =
       std::max(live_bytes_per_second_least, static_cast<double>(shelf_.typical_window_bytes()) *
                                                 site_->settings.rate.per_second / archive::window_slots);
-  credit_.earn(now, live_bytes_per_second * (pressure == wire::Pressure::shedding ? 0.25 : 4), 1s);
-  if (pressure == wire::Pressure::calm) credit_.bytes = std::numeric_limits<double>::infinity();
+  credit_.earn(now, live_bytes_per_second * (pressure_ == wire::Pressure::shedding ? 0.25 : 4), 1s);
+  if (pressure_ == wire::Pressure::calm) credit_.bytes = std::numeric_limits<double>::infinity();
   if (pass_ && std::exchange(pass_->awaits_credit, false)) fetch_round(now);
 }
 

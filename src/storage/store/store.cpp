@@ -16,6 +16,7 @@ namespace meridian::store {
 namespace {
 
 constexpr Duration slow_from = 1s;  // Every store's own frames put its deletions off by about as much.
+constexpr Duration between_slow_tellings = 3s;
 constexpr int reads_per_peer_max = 16;
 constexpr std::size_t unread_reply_bytes_max = 16 << 20;
 
@@ -257,9 +258,14 @@ class Store final : public node::Node {
 
   void tell_of_slow_frames(Instant now) {
     const std::optional<Slot> oldest = keeper_.clock().oldest_live();
-    if (!oldest || site_->settings.rate.time_of(*oldest) > now - slow_from) return;
+    if (oldest && site_->settings.rate.time_of(*oldest) <= now - slow_from)
+      slow_untold_ = std::min(*oldest, slow_untold_.value_or(*oldest));
+    // In an overload every frame is slow. Until the next telling, the last one keeps later slots too.
+    if (!slow_untold_ || (*slow_untold_ >= slow_told_ && !next_slow_telling_.passed(now))) return;
+    slow_told_ = *std::exchange(slow_untold_, {});
+    next_slow_telling_ = {now, between_slow_tellings};
     for (const NodeId store : site_->nodes_with(Role::store)) {
-      if (store != host_.self()) host_.send({Role::store, store}, SlowFrame{*oldest});
+      if (store != host_.self()) host_.send({Role::store, store}, SlowFrame{slow_told_});
     }
   }
 
@@ -341,6 +347,9 @@ class Store final : public node::Node {
   agreement::SpareLedgers ledgers_;
   logbook::BookKeeper logbook_{host_, site_};
   archive::Deadline next_tick_;
+  std::optional<Slot> slow_untold_;
+  Slot slow_told_ = 0;
+  archive::Deadline next_slow_telling_;
   std::map<node::Peer, std::shared_ptr<Reads>> reads_by_peer_;
   std::vector<std::pair<node::Metric*, std::function<double()>>> gauges_;
 };
