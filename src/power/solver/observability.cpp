@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 
 #include "base/error.hpp"
+#include "base/shared_results.hpp"
 #include "grid/disjoint_sets.hpp"
 #include "solver/memory.hpp"
 #include "solver/null_space.hpp"
@@ -23,31 +25,35 @@ struct Observability::Parts {
   // A row's buses as the branches stand now, each once, with coefficients that are not 0.
   struct Span {
     std::int32_t first = 0;
-    std::int32_t count = 0;
+    std::int32_t count : 31 = 0;
+    bool is_switched : 1 = false;
+  };
+  struct Terms {
+    std::vector<BusIndex> buses;
+    std::vector<modular::Residue> coefficients;
+  };
+  struct Tables {
+    std::vector<Voltage> voltages;
+    std::vector<Current> currents;
+    std::vector<RowIndex> injections;
+    Terms modelled;
+    std::vector<std::int32_t> first_on_branch;
+    std::vector<RowIndex> rows_on_branch;
+    // Zero injections that are of no use even with every row present stay so, until a branch changes in their
+    // region: the connected buses that were unobservable then. For a small subset that is most of them.
+    Flags dormant;                                    // By row.
+    std::vector<std::int32_t> region_of;              // By row; -1 for none.
+    std::vector<std::vector<RowIndex>> dormant_rows;  // By region.
   };
 
   RowsPtr rows;
   // With its weak row, an inner node is known exactly when its bus is, so the two are one unknown.
-  NodeIndex Term::* unknown_of = &Term::bus;
-  std::vector<Voltage> voltages;
-  std::vector<Current> currents;
-  std::vector<RowIndex> injections;
-  std::vector<Span> spans;  // By row.
-  std::vector<BusIndex> buses;
-  std::vector<modular::Residue> coefficients;
-  Flags counts;  // By row: in the subset, awake, and it says something.
-
-  // Zero injections that are of no use even with every row present stay so, until a branch changes in their
-  // region: the connected buses that were unobservable then. For a small subset that is most of them.
-  struct Region {
-    std::vector<RowIndex> dormant_rows;
-    int changed_rows = 0;  // Counted once for each branch that is not as in the model.
-  };
-  Flags dormant;  // By row.
-  std::vector<Region> regions;
-  std::vector<std::int32_t> region_of;  // By row; -1 for none.
-  std::vector<std::int32_t> first_on_branch;
-  std::vector<RowIndex> rows_on_branch;
+  NodeIndex Term::* unknown_of;
+  std::shared_ptr<Tables> tables = std::make_shared<Tables>();  // Copies share them, and none changes them.
+  std::vector<Span> spans;                                      // By row.
+  Terms switched;  // Of the rows whose branches have ever been otherwise than in the model.
+  Flags counts;    // By row: in the subset, awake, and it says something.
+  std::map<std::int32_t, int> changed_rows;  // By region, once for each branch that is not as in the model.
 
   // The last question. Many timestamps repeat it.
   Flags present;
@@ -67,8 +73,14 @@ struct Observability::Parts {
   std::vector<NullSpace::Entry> selection;
   NullSpace null_space;
 
+  Parts(RowsPtr all_rows, FlagsView subset, WeakRows weak_rows);
+
   void list_rows(FlagsView subset);
-  void merge_terms(RowIndex row);
+  [[nodiscard]] const Terms& terms_of(Span span) const {
+    return span.is_switched ? switched : tables->modelled;
+  }
+  void make_room(RowIndex row, Terms& list);
+  void merge_terms(RowIndex row, Terms& list);
   void find_dormant_rows();
   void switch_branch(BranchIndex branch);
 
@@ -85,38 +97,43 @@ void Observability::Parts::list_rows(FlagsView subset) {
     if (!subset.empty() && subset[row] == 0) continue;
     const std::span<const Term> terms = rows->terms(row);
     if (row >= rows->channel_count()) {
-      injections.push_back(row);
+      tables->injections.push_back(row);
     } else if (terms.size() == 1) {
-      voltages.push_back({row, terms[0].bus});
+      tables->voltages.push_back({row, terms[0].bus});
       counts[row] = 1;
     } else {
-      currents.push_back({row, terms[0].*unknown_of, terms[1].*unknown_of});
+      tables->currents.push_back({row, terms[0].*unknown_of, terms[1].*unknown_of});
       channels.push_back(row);
     }
   }
   // Rows of one length come together, so that their loops are predicted.
-  std::ranges::stable_sort(injections, {}, [&](RowIndex row) { return rows->terms(row).size(); });
-  for (const std::vector<RowIndex>* list : {&injections, &channels}) {
+  std::ranges::stable_sort(tables->injections, {}, [&](RowIndex row) { return rows->terms(row).size(); });
+  for (const std::vector<RowIndex>* list : {&tables->injections, &channels}) {
     for (const RowIndex row : *list) {
-      spans[row].first = static_cast<std::int32_t>(buses.size());
-      const std::size_t terms = rows->terms(row).size();
-      buses.resize(buses.size() + (unknown_of == &Term::bus ? terms / 2 + 1 : terms));
-      coefficients.resize(buses.size());
-      merge_terms(row);
+      make_room(row, tables->modelled);
+      merge_terms(row, tables->modelled);
       for (const Term& term : rows->terms(row)) {
         if (term.branch >= 0 && term.bus == rows->bus_of(row)) on_branch[term.branch].push_back(row);
       }
     }
   }
-  first_on_branch.push_back(0);
+  tables->first_on_branch.push_back(0);
   for (const std::vector<RowIndex>& list : on_branch) {
-    rows_on_branch.insert(rows_on_branch.end(), list.begin(), list.end());
-    first_on_branch.push_back(static_cast<std::int32_t>(rows_on_branch.size()));
+    tables->rows_on_branch.insert(tables->rows_on_branch.end(), list.begin(), list.end());
+    tables->first_on_branch.push_back(static_cast<std::int32_t>(tables->rows_on_branch.size()));
   }
-  loose.resize(currents.size() + 1);
+  loose.resize(tables->currents.size() + 1);
 }
 
-void Observability::Parts::merge_terms(RowIndex row) {
+void Observability::Parts::make_room(RowIndex row, Terms& list) {
+  spans[row].first = static_cast<std::int32_t>(list.buses.size());
+  const std::size_t terms = rows->terms(row).size();
+  list.buses.resize(list.buses.size() + (unknown_of == &Term::bus ? terms / 2 + 1 : terms));
+  list.coefficients.resize(list.buses.size());
+}
+
+void Observability::Parts::merge_terms(RowIndex row, Terms& list) {
+  auto& [buses, coefficients] = list;
   const std::span<const Term> terms = rows->terms(row);
   Span& span = spans[row];
   span.count = 0;
@@ -145,7 +162,7 @@ void Observability::Parts::find_dormant_rows() {
 
   grid::DisjointSets connected(observable.size());
   std::vector<BusIndex> unobservable_bus(rows->size(), -1);
-  for (const RowIndex row : rows_on_branch) {
+  for (const RowIndex row : tables->rows_on_branch) {
     for (const Term& term : rows->terms(row)) {
       const BusIndex bus = term.*unknown_of;
       if (observable[bus] != 0) continue;
@@ -154,31 +171,33 @@ void Observability::Parts::find_dormant_rows() {
     }
   }
   const std::vector<std::int32_t> labels = connected.labels();
-  regions.resize(observable.size());
+  tables->dormant_rows.resize(observable.size());
   for (RowIndex row = 0; row < rows->size(); ++row) {
     if (unobservable_bus[row] < 0) continue;
-    region_of[row] = labels[unobservable_bus[row]];
+    tables->region_of[row] = labels[unobservable_bus[row]];
     if (row < rows->channel_count() || useful[row] != 0) continue;
-    regions[region_of[row]].dormant_rows.push_back(row);
-    dormant[row] = 1;
+    tables->dormant_rows[tables->region_of[row]].push_back(row);
+    tables->dormant[row] = 1;
     counts[row] = 0;
   }
-  std::ranges::stable_sort(injections, {},
-                           [&](RowIndex row) { return dormant[row] != 0 ? region_of[row] : -1; });
+  std::ranges::stable_sort(tables->injections, {}, [&](RowIndex row) {
+    return tables->dormant[row] != 0 ? tables->region_of[row] : -1;
+  });
 }
 
 void Observability::Parts::switch_branch(BranchIndex branch) {
   branch_open[branch] ^= 1;
   const int change = branch_open[branch] != rows->out_of_service()[branch] ? 1 : -1;
-  for (int at = first_on_branch[branch]; at < first_on_branch[branch + 1]; ++at) {
-    const RowIndex row = rows_on_branch[at];
-    merge_terms(row);
-    if (region_of[row] < 0) continue;
-    Region& region = regions[region_of[row]];
-    region.changed_rows += change;
-    if (region.changed_rows > 1) continue;
-    for (const RowIndex other : region.dormant_rows)
-      counts[other] = region.changed_rows > 0 && spans[other].count > 0;
+  for (int at = tables->first_on_branch[branch]; at < tables->first_on_branch[branch + 1]; ++at) {
+    const RowIndex row = tables->rows_on_branch[at];
+    if (!spans[row].is_switched) make_room(row, switched);
+    spans[row].is_switched = true;
+    merge_terms(row, switched);
+    if (tables->region_of[row] < 0) continue;
+    const int changed = changed_rows[tables->region_of[row]] += change;
+    if (changed > 1) continue;
+    for (const RowIndex other : tables->dormant_rows[tables->region_of[row]])
+      counts[other] = changed > 0 && spans[other].count > 0;
   }
 }
 
@@ -191,13 +210,13 @@ std::span<const RowIndex> Observability::Parts::follow_channels() {
                  std::bit_and{});
   std::uint8_t* const known = observable.data();
   const std::uint8_t* const usable = useful.data();
-  for (const Voltage& voltage : voltages) {
+  for (const Voltage& voltage : tables->voltages) {
     fetch_ahead(&voltage, 1);
     known[voltage.bus] |= usable[voltage.row];
   }
 
   RowIndex* next = loose.data();
-  for (const Current& listed : currents) {
+  for (const Current& listed : tables->currents) {
     fetch_ahead(&listed, 1);
     const Current current = listed;
     const int flows = usable[current.row];
@@ -212,6 +231,7 @@ std::span<const RowIndex> Observability::Parts::follow_channels() {
 // A row with one unknown bus gives that bus. False if it has more.
 bool Observability::Parts::settles(RowIndex row) {
   const Span span = spans[row];
+  const std::vector<BusIndex>& buses = terms_of(span).buses;
   prefetch(buses.data() + span.first, 256);
   int unknowns = 0;
   BusIndex sum = 0;
@@ -230,7 +250,8 @@ void Observability::Parts::answer() {
   for (const RowIndex row : follow_channels()) {
     if (!settles(row)) pending.push_back(row);
   }
-  for (const RowIndex row : injections) {
+  prefetch(spans.data(), rows->channel_count(), rows->size() - rows->channel_count());
+  for (const RowIndex row : tables->injections) {
     if (useful[row] != 0 && !settles(row)) pending.push_back(row);
   }
   std::erase_if(pending, [&](RowIndex row) { return settles(row); });
@@ -240,6 +261,7 @@ void Observability::Parts::answer() {
   entries.clear();
   for (int index = 0; index < std::ssize(pending); ++index) {
     const Span span = spans[pending[index]];
+    const auto& [buses, coefficients] = terms_of(span);
     for (int at = span.first; at < span.first + span.count; ++at) {
       const BusIndex bus = buses[at];
       if (observable[bus] != 0) continue;
@@ -280,23 +302,30 @@ void Observability::Parts::find_useful_rows() {
     free[unknown[entry.column]] = null_space.free(entry.column) ? 1 : 0;
 }
 
-Observability::Observability(RowsPtr rows, FlagsView subset, WeakRows weak_rows)
-    : parts_(std::make_unique<Parts>()) {
+Observability::Parts::Parts(RowsPtr all_rows, FlagsView subset, WeakRows weak_rows)
+    : rows(std::move(all_rows)),
+      unknown_of(weak_rows == WeakRows::left_out ? &Term::node : &Term::bus),
+      spans(rows->size()),
+      counts(rows->size()),
+      branch_open(rows->out_of_service()),
+      observable(weak_rows == WeakRows::left_out ? rows->node_count() : rows->bus_count()),
+      free(observable.size()),
+      column_of(observable.size(), -1) {
+  tables->dormant.resize(rows->size());
+  tables->region_of.assign(rows->size(), -1);
+  list_rows(subset);
+  find_dormant_rows();
+  answer();
+}
+
+// An original keeps its rows alive, so their address can't be another model's while it lasts.
+Observability::Observability(RowsPtr rows, FlagsView subset, WeakRows weak_rows) {
   MERIDIAN_CHECK(subset.empty() || std::ssize(subset) == rows->size());
-  Parts& parts = *parts_;
-  parts.spans.resize(rows->size());
-  parts.counts.resize(rows->size());
-  parts.dormant.resize(rows->size());
-  parts.branch_open = rows->out_of_service();
-  if (weak_rows == WeakRows::left_out) parts.unknown_of = &Term::node;
-  parts.observable.resize(weak_rows == WeakRows::left_out ? rows->node_count() : rows->bus_count());
-  parts.free.resize(parts.observable.size());
-  parts.region_of.assign(rows->size(), -1);
-  parts.column_of.assign(parts.observable.size(), -1);
-  parts.rows = std::move(rows);
-  parts.list_rows(subset);
-  parts.find_dormant_rows();
-  parts.answer();
+  static SharedResults<std::tuple<const Rows*, Flags, WeakRows>, Parts> originals;
+  original_ = originals.get({rows.get(), Flags(subset.begin(), subset.end()), weak_rows}, [&] {
+    return std::make_shared<const Parts>(std::move(rows), subset, weak_rows);
+  });
+  parts_ = std::make_unique<Parts>(*original_);
 }
 
 Observability::~Observability() = default;
@@ -324,6 +353,6 @@ const Flags& Observability::free_buses() const {
   return parts_->free;
 }
 
-const Flags& Observability::dormant_rows() const { return parts_->dormant; }
+const Flags& Observability::dormant_rows() const { return parts_->tables->dormant; }
 
 }  // namespace meridian::solver

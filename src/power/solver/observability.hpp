@@ -29,6 +29,7 @@ class Observability {
 
  private:
   struct Parts;
+  std::shared_ptr<const Parts> original_;  // All that ask about the same rows begin as copies of one.
   std::unique_ptr<Parts> parts_;
 };
 

@@ -53,13 +53,16 @@ void BusInjections::update(const solver::Solution& solution, const Selection& se
     solver::fetch_ahead(&buses_[bus], 1);
     const auto& [shunt_pu, least_pu, most_pu] = buses_[bus];
     Entry& entry = entries_[bus];
-    entry.injection_pu = Narrow(direction_of(voltages_pu[bus])) *
-                         std::conj(entry.current_pu + shunt_pu * Narrow(voltages_pu[bus]));
-    const Complex injection_pu(entry.injection_pu);
-    const grid::InjectionRange range{least_pu, most_pu};
-    if (std::norm(injection_pu - range.nearest_to(injection_pu)) > square(listed_excess_pu) &&
-        entry.gaps == 0)
-      in_excess_.push_back(bus);
+    const Narrow voltage_pu(voltages_pu[bus]);
+    const float per_size = 1 / std::sqrt(std::norm(voltage_pu) + std::numeric_limits<float>::min());
+    const Narrow injection_pu = per_size * voltage_pu * std::conj(entry.current_pu + shunt_pu * voltage_pu);
+    entry.injection_pu = injection_pu;
+    const auto beyond = [](float value, float least, float most) {
+      return std::max(std::max(least - value, value - most), 0.0F);
+    };
+    const Narrow excess_pu{beyond(injection_pu.real(), least_pu.real(), most_pu.real()),
+                           beyond(injection_pu.imag(), least_pu.imag(), most_pu.imag())};
+    if (std::norm(excess_pu) > square(listed_excess_pu) && entry.gaps == 0) in_excess_.push_back(bus);
   }
 }
 

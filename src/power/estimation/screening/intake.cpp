@@ -38,14 +38,10 @@ struct Intake::Dispute {
 Intake::Intake(const Layout& layout, Team& team, std::optional<double> model_error)
     : layout_(layout),
       team_(team),
-      model_error_(model_error.value_or(0)),
+      model_error_(model_error),
       values_pu_(layout.channel_count),
       squares_(layout.channel_count),
       sole_paths_(layout.model->stations.size()) {
-  if (model_error) {
-    weights_.emplace(layout, ModelErrors{.flow = *model_error}, &team);
-    problem_.emplace(*layout.rows);
-  }
   std::vector<std::vector<std::int32_t>> breakers(sole_paths_.size());
   for (grid::BreakerIndex breaker = 0; breaker < std::ssize(layout.model->breakers); ++breaker) {
     breakers[layout.model->breakers[breaker].station].push_back(breaker);
@@ -162,7 +158,7 @@ void Intake::take(const Readings& readings, Selection& selection) {
                 values_pu_.begin() + begin);
     });
   });
-  if (weights_ && !readings.rivals.empty()) settle(readings, selection);
+  if (model_error_ && !readings.rivals.empty()) settle(readings, selection);
   screen(readings, selection);
 }
 
@@ -180,7 +176,9 @@ void Intake::withdraw(const Finding& finding, Selection& selection) {
 // concentrator may have bent both alike.
 void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Readings& readings,
                             const Selection& selection) {
-  solver::Problem& problem = *problem_;
+  const double model_error = model_error_.value_or(0);
+  if (!weights_) weights_.emplace(layout_, ModelErrors{.flow = model_error}, &team_);
+  solver::Problem& problem = problem_ ? *problem_ : problem_.emplace(*layout_.rows);
   Selection undisputed = selection;
   for (const Dispute& dispute : disputes) undisputed.demote_station(dispute.station, Standing::excluded, {});
   screen(readings, undisputed);
@@ -203,7 +201,7 @@ void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Readings& read
         const Complex value = copy.values_pu[channel - first];
         const bool usable = std::norm(value) <= limits_squared_[channel] &&
                             (!meter.is_current() || selection.closed(meter.branch));
-        const double model_variance = meter.is_current() ? square(model_error_) * std::norm(value) : 0;
+        const double model_variance = meter.is_current() ? square(model_error) * std::norm(value) : 0;
         problem.values_pu[channel] = usable ? value : Complex{};
         problem.variances[channel] = usable ? meter.variance_of(value) + model_variance : solver::absent;
       }

@@ -49,10 +49,10 @@ class Intake {
 
   const Layout& layout_;
   Team& team_;
-  double model_error_;
+  std::optional<double> model_error_;
   Stream<float> limits_squared_;    // By channel.
   Lists breakers_of_;               // By station.
-  std::optional<Weights> weights_;  // These two are for asking neighbours.
+  std::optional<Weights> weights_;  // These two are made when neighbours are first asked.
   std::optional<solver::Problem> problem_;
 
   Stream<Complex> values_pu_;
