@@ -197,6 +197,20 @@ TEST_F(Forgeries, AStateMadeAheadStandsIfOnlyTheUsualSecondCopiesFollow) {
   });
 }
 
+TEST_F(Forgeries, WitnessesFoundRoundEarlierGapsChangeNoStatus) {
+  std::mt19937 random(1);
+  std::vector<bool> is_silent(model_->stations.size());
+  for_many(25, [&](Readings readings, const simulation::Snapshot&) {
+    for (std::size_t station = 0; station < is_silent.size(); ++station) {
+      if (random() % 4 == 0) is_silent[station] = random() % 6 == 0;
+      if (is_silent[station]) readings.stations[station] = {};
+    }
+    const State state = estimator_.estimate(readings);
+    testing::expect_same_buses(state,
+                               StateEstimator(model_, testing::steady).recompute(readings, state.findings));
+  });
+}
+
 TEST_F(Forgeries, TheFindingsAreEnoughToRecomputeTheState) {
   for_many(150, [&](const Readings&, const simulation::Snapshot& snapshot) {
     const State state = estimator_.estimate(snapshot.readings);

@@ -295,10 +295,9 @@ void BusStates::widen_untied(const solver::Problem& problem, const solver::Solut
       BusState& state = states[bus];
       if (std::isnan(state.loose_bound_pu)) continue;
       const bool is_untied =
-          contests_untied_
-              ? !ties_.is_connected(bus) && !is_shown_connected(layout_, selection, problem, full, bus)
-              : state.status != BusStatus::checked &&
-                    tie_of(layout_, spurs_, selection, problem, full, bus) == Tie::none;
+          contests_untied_ ? !ties_.is_connected(bus) && !is_fed_by_balances(layout_, problem, full, bus)
+                           : state.status != BusStatus::checked &&
+                                 tie_of(layout_, spurs_, selection, problem, full, bus) == Tie::none;
       if (!is_untied && unsteady_[bus] == 0) continue;
       if (is_untied && contests_untied_) state.status = BusStatus::contested;
       const double furthest_pu = size_of(state.voltage_pu) +

@@ -1,9 +1,5 @@
 #include "estimation/status/connections.hpp"
 
-#include "estimation/status/ties.hpp"
-#include "estimation/topology/branch_states.hpp"
-#include "grid/controls.hpp"
-
 namespace meridian::estimation {
 namespace {
 
@@ -67,10 +63,7 @@ class KnownCurrents {
   [[nodiscard]] std::optional<Leeway> left_over(BusIndex bus, BusIndex to, int balances) const {
     const RowIndex row = layout_.rows->zero_injection_row(bus);
     if (balances == 0 || row < 0 || solution_.used[row] == 0) return std::nullopt;
-    const grid::Bus& place = layout_.model->network.buses[bus];
-    const grid::Range shunt_pu = grid::susceptance_range_pu(place);
-    const double switched_pu =
-        std::max(shunt_pu.most - place.shunt_pu.imag(), place.shunt_pu.imag() - shunt_pu.least);
+    const double switched_pu = layout_.shunt_reaches_pu[bus];
     Leeway sum{0, size_of(solution_.residuals_pu[row]) + switched_pu * size_of(solution_.voltages_pu[bus])};
     for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
       if (is_on_way(end, to)) continue;
@@ -94,19 +87,14 @@ class KnownCurrents {
 
 }  // namespace
 
-bool is_shown_connected(const Layout& layout, const Selection& selection, const solver::Problem& problem,
+bool is_fed_by_balances(const Layout& layout, const solver::Problem& problem,
                         const solver::Solution& solution, BusIndex bus) {
-  if (is_read(layout, selection, bus)) return true;
-  const auto is_seen_to_flow = [&](const grid::BranchEnd& end) {
-    return selection.closed(end.branch) &&
-           flow_on(layout, selection, problem.values_pu, end.branch) == Flow::flowing;
-  };
   const KnownCurrents currents(layout, problem, solution);
   const auto is_fed_by = [&](const grid::BranchEnd& end) {
-    return currents.begins_a_way(bus, end) && currents.way_feeds(end.far_bus, bus);
+    return layout.rows->zero_injection_row(end.far_bus) >= 0 && currents.begins_a_way(bus, end) &&
+           currents.way_feeds(end.far_bus, bus);
   };
-  const auto ends = layout.topology.ends_at(bus);
-  return std::ranges::any_of(ends, is_seen_to_flow) || std::ranges::any_of(ends, is_fed_by);
+  return std::ranges::any_of(layout.topology.ends_at(bus), is_fed_by);
 }
 
 }  // namespace meridian::estimation

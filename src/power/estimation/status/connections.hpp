@@ -5,10 +5,10 @@
 
 namespace meridian::estimation {
 
-// Whether this timestamp's readings would be different if the bus were cut off: its voltage is read, or a
-// current flows to it that no open branch could draw. That current is read too, or is what readings leave
-// over at zero injections. None is worked out from two voltages, as that takes its branch to be closed.
-bool is_shown_connected(const Layout& layout, const Selection& selection, const solver::Problem& problem,
+// Whether readings leave a current over at zero injections that flows to the bus, and that no open branch
+// could draw. They would then be different if it were cut off. No current is worked out from two voltages, as
+// that takes its branch to be closed.
+bool is_fed_by_balances(const Layout& layout, const solver::Problem& problem,
                         const solver::Solution& solution, BusIndex bus);
 
 }  // namespace meridian::estimation
