@@ -151,7 +151,10 @@ void ration_background() {
       {
         const std::scoped_lock lock(threads.mutex);
         for (const auto& [thread, precedence] : threads.precedences) {
-          if (precedence == Precedence::background) std::ignore = scheduling.apply(thread);
+          if (precedence != Precedence::background) continue;
+          std::ignore = scheduling.apply(thread);
+          // An idle thread keeps its last niceness, by which Saturation tells work that yields.
+          if (scheduling.policy == SCHED_IDLE) setpriority(PRIO_PROCESS, thread, levels.front().niceness);
         }
       }
       std::this_thread::sleep_for(span);

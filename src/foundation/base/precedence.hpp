@@ -10,9 +10,7 @@ namespace meridian {
 // The levels above `ordinary` have a lower niceness and short time slices, or are real-time ones.
 enum class Precedence {
   // Bulk reads, scrubbing and late corrections: last at the disk, and on idle cores only. But for a twentieth
-  // of
-  // the time they rank with live work, so they finish on a full machine, and let go of any lock that they
-  // hold.
+  // of the time they rank with live work, so they finish on a full machine, and let go of their locks.
   background,
   low,  // HTTP.
   ordinary,
