@@ -45,7 +45,9 @@ TEST(InnerNodes, AgreeWithADenseSolveAlsoAfterAWeakRowChanges) {
     Problem held = problem;
     held.values_pu[rows->weak_row(0)] = 0.05;
     held.variances[rows->weak_row(0)] = 1e-6;
-    expect_as_dense_solve(*rows, held, solver.solve_again(held, problem));
+    Flags changed(rows->size_with_weak_rows());
+    changed[rows->weak_row(0)] = 1;
+    expect_as_dense_solve(*rows, held, solver.solve_again(held, changed));
   }
 }
 

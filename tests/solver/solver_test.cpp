@@ -254,8 +254,9 @@ TEST(Solver, GivesTheSameBitsWhenItFactorsOnlyWhatChanged) {
     Problem problem = random_problem(bench.model, *bench.rows, {0.2, 0.02, 0.02}, dice);
     again.solve(problem);
     for (int round = 0; round < 60; ++round) {
-      const Problem last = problem;
       const auto row = random() % bench.rows->channel_count();
+      Flags changed(problem.variances.size());
+      changed[row] = 1;
       if (round % 5 == 0) problem.values_pu[row] += 0.01;
       if (round % 5 == 1) problem.variances[row] *= 2;
       if (round % 5 == 2)
@@ -264,7 +265,7 @@ TEST(Solver, GivesTheSameBitsWhenItFactorsOnlyWhatChanged) {
       if (round % 5 == 3) problem.branch_open[random() % problem.branch_open.size()] ^= 1;
       if (round % 10 == 4) again.solve(problem, Want::voltages_only);
       if (round % 7 == 0) again.expect(Flags(bench.rows->size(), 1), bench.rows->out_of_service());
-      ASSERT_TRUE(same_bits(afresh.solve(problem), again.solve_again(problem, last))) << round;
+      ASSERT_TRUE(same_bits(afresh.solve(problem), again.solve_again(problem, changed))) << round;
     }
   }
 }

@@ -42,6 +42,12 @@ template <bool Down = false, class T>
   prefetch(place, Down ? -ahead : ahead, count);
 }
 
+// For an array that is about to be read out of order. Fetched in order, its misses overlap.
+template <class Range>
+[[gnu::always_inline]] inline void fetch_whole(const Range& items) {
+  prefetch(items.data(), 0, static_cast<int>(items.size()));
+}
+
 void* allocate_for_streaming(std::size_t bytes);
 void free_after_streaming(void* memory, std::size_t bytes);
 

@@ -1,7 +1,6 @@
 #include "solver/solver.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <optional>
 #include <tuple>
 
@@ -28,10 +27,6 @@ struct Stretch {
 };
 constexpr int stretch_size_max = 64;
 
-auto bits_of(Complex value) {
-  return std::pair(std::bit_cast<std::uint64_t>(value.real()), std::bit_cast<std::uint64_t>(value.imag()));
-}
-
 // Written so that the compiler makes vector code of it.
 void find_numbers(const double* __restrict variances, const Complex* values, int count, double variance_min,
                   std::uint8_t* __restrict flags) {
@@ -57,7 +52,7 @@ struct Solver::Parts {
   std::optional<NormalEquations> usual_equations;  // Without the dormant rows, if those are many.
   std::vector<RowIndex> dormant;
   NormalEquations* equations = &all_equations;
-  Flags present, changed;  // By row.
+  Flags present;  // By row.
   Solution solution;
 
   Parts(RowsPtr all_rows, SolverOptions options, Team& threads)
@@ -113,26 +108,15 @@ struct Solver::Parts {
     equations = usual ? &*usual_equations : &all_equations;
   }
 
-  std::vector<BusIndex> attempt(const Problem& problem, Want want, const Problem* last = nullptr) {
+  std::vector<BusIndex> attempt(const Problem& problem, Want want, FlagsView changed = {}) {
     const NormalEquations* const before = equations;
-    team.run(last != nullptr ? 2 : 1,
-             [&](int task) { task == 0 ? observe(problem) : find_changed(problem, *last); });
+    observe(problem);
     NormalEquations::Inputs inputs{problem, solution.used, observability.free_buses()};
-    if (last != nullptr && equations == before) inputs.changed = changed;
+    if (equations == before) inputs.changed = changed;
     return equations->solve(inputs, solution, want);
   }
 
-  void find_changed(const Problem& problem, const Problem& last) {
-    changed.resize(rows->size_with_weak_rows());
-    team.run_ranges(rows->size_with_weak_rows(), 2048, [&](RowIndex begin, RowIndex end) {
-      for (RowIndex row = begin; row < end; ++row) {
-        changed[row] = static_cast<int>(bits_of(problem.values_pu[row]) != bits_of(last.values_pu[row])) |
-                       static_cast<int>(problem.variances[row] != last.variances[row]);
-      }
-    });
-  }
-
-  const Solution& solve(const Problem& problem, Want want, const Problem* last);
+  const Solution& solve(const Problem& problem, Want want, FlagsView changed);
 
   void drop_rows_at(const std::vector<BusIndex>& buses, const Flags& branch_open) {
     Flags troubled(rows->bus_count());
@@ -150,7 +134,7 @@ Solver::Solver(RowsPtr rows, const SolverOptions& options, Team& team)
 
 Solver::~Solver() = default;
 
-const Solution& Solver::Parts::solve(const Problem& problem, Want want, const Problem* last) {
+const Solution& Solver::Parts::solve(const Problem& problem, Want want, FlagsView changed) {
   MERIDIAN_CHECK(std::ssize(problem.values_pu) == rows->size_with_weak_rows() &&
                  problem.variances.size() == problem.values_pu.size());
   const Team::Standby standby(team);
@@ -162,7 +146,7 @@ const Solution& Solver::Parts::solve(const Problem& problem, Want want, const Pr
     blank_unobservable(*rows, solution);
     return solution;
   }
-  std::vector<BusIndex> troubled = attempt(problem, want, last);
+  std::vector<BusIndex> troubled = attempt(problem, want, changed);
   if (troubled.empty()) return solution;
 
   const Flags observable = solution.observable;
@@ -178,12 +162,10 @@ const Solution& Solver::Parts::solve(const Problem& problem, Want want, const Pr
   return solution;
 }
 
-const Solution& Solver::solve(const Problem& problem, Want want) {
-  return parts_->solve(problem, want, nullptr);
-}
+const Solution& Solver::solve(const Problem& problem, Want want) { return parts_->solve(problem, want, {}); }
 
-const Solution& Solver::solve_again(const Problem& problem, const Problem& last) {
-  return parts_->solve(problem, Want::everything, &last);
+const Solution& Solver::solve_again(const Problem& problem, FlagsView changed) {
+  return parts_->solve(problem, Want::everything, changed);
 }
 
 void Solver::expect(FlagsView present, FlagsView branch_open) {

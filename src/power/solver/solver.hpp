@@ -82,9 +82,9 @@ class Solver {
 
   // The result, and what the members below say, last until the next call.
   const Solution& solve(const Problem& problem, Want want = Want::everything);
-  // The same, where `last` is the problem of the last call. Only the parts of the elimination tree that have
-  // a row that differs, and those above them, are assembled and factored again.
-  const Solution& solve_again(const Problem& problem, const Problem& last);
+  // The same, where `changed` marks the rows that may differ from the last call's. Only the parts of the
+  // elimination tree that have a row that differs, and those above them, are assembled and factored again.
+  const Solution& solve_again(const Problem& problem, FlagsView changed);
 
   // A head start, while the next problem's numbers are worked out: it will have these rows (by row) and
   // branches. If it has others, only time is lost. It changes nothing that the members below say.

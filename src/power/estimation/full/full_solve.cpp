@@ -20,7 +20,7 @@ FullSolve::FullSolve(const Layout& layout, const Taps& taps, double model_error,
       model_error_(model_error),
       weights_(layout, {.flow = model_error}, &team),
       problem_(*layout.rows),
-      last_problem_(*layout.rows),
+      changed_(layout.rows->size_with_weak_rows()),
       solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
       neighbour_test_(layout, team),
       residual_test_(layout, team, &taps),
@@ -30,8 +30,19 @@ FullSolve::FullSolve(const Layout& layout, const Taps& taps, double model_error,
 void FullSolve::weigh(std::span<const Complex> values_pu, const Selection& selection) {
   weights_.measure_flows(selection, values_pu);
   weights_.fill(selection, values_pu, problem_);
-  impossible_moves_.release_all(problem_);
-  taps_are_held_ = false;
+  if (std::exchange(taps_are_held_, false)) impossible_moves_.release_all(problem_, changed_);
+  is_solved_ = false;
+}
+
+void FullSolve::reweigh(std::span<const Complex> values_pu, const Selection& selection) {
+  weights_.update(selection, values_pu, problem_, changed_);
+  if (std::exchange(taps_are_held_, false)) impossible_moves_.release_all(problem_, changed_);
+}
+
+void FullSolve::solve_problem() {
+  solution_ =
+      std::exchange(is_solved_, true) ? &solver_.solve_again(problem_, changed_) : &solver_.solve(problem_);
+  std::ranges::fill(changed_, 0);
 }
 
 // The rows that weigh() will keep.
@@ -52,11 +63,14 @@ void FullSolve::expect(const Selection& selection) {
 }
 
 void FullSolve::solve(std::span<const Complex> values_pu, const Selection& selection) {
-  if (is_solved_) std::swap(problem_, last_problem_);
+  weigh(values_pu, selection);
+  solve_problem();
+}
+
+void FullSolve::solve_again(std::span<const Complex> values_pu, const Selection& selection) {
   team_.run(team_.threads() > 1 ? 2 : 1,
-            [&](int task) { task == 0 ? weigh(values_pu, selection) : expect(selection); });
-  solution_ = std::exchange(is_solved_, true) ? &solver_.solve_again(problem_, last_problem_)
-                                              : &solver_.solve(problem_);
+            [&](int task) { task == 0 ? reweigh(values_pu, selection) : expect(selection); });
+  solve_problem();
 }
 
 // How a channel that was left out compares with what the rest says of it.
@@ -319,10 +333,10 @@ void FullSolve::pull_back(BusIndex bus, const Selection& before, Selection& sele
 
 void FullSolve::find_suspects(int round) {
   if (const std::vector<BranchIndex> held = impossible_moves_.find(*solution_); !held.empty()) {
-    last_problem_ = problem_;
+    for (const BranchIndex branch : held) changed_[layout_.rows->weak_row(branch)] = 1;
     impossible_moves_.hold(held, *solution_, problem_);
     taps_are_held_ = true;
-    solution_ = &solver_.solve_again(problem_, last_problem_);
+    solve_problem();
   }
   suspects_ = &residual_test_.find(problem_, *solution_, solver_, round,
                                    [&](RowIndex row) { return neighbour_test_.is_likely_fault(row); });
@@ -335,10 +349,9 @@ void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quaran
   // Where the tests took nothing out last time, the solve needn't wait to hear that they don't this time.
   const bool beside = nothing_taken_out_ && team_.threads() > 1;
   team_.run(beside ? 2 : 1, [&](int task) { task == 0 ? weigh(values_pu, selection) : expect(selection); });
-  is_solved_ = beside;
   team_.run(beside ? 2 : 1, [&](int task) {
     if (task == 0 && beside) {
-      solution_ = &solver_.solve(problem_);
+      solve_problem();
     } else {
       neighbour_test_.among_all(problem_, usual, quarantined, selection);
     }
@@ -358,8 +371,8 @@ void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quaran
       anchor->undisputed(selection);
       return;
     }
-    if (!nothing_taken_out_) solve(values_pu, selection);
-    if (!std::exchange(is_solved_, true)) solution_ = &solver_.solve(problem_);
+    if (!nothing_taken_out_) solve_again(values_pu, selection);
+    if (!is_solved_) solve_problem();
     find_suspects(0);
   });
 }
@@ -367,7 +380,7 @@ void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quaran
 void FullSolve::finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection) {
   convicted_ = {};
   blame_in_rounds(values_pu, anchor, selection);
-  if (taps_are_held_) solve(values_pu, selection);
+  if (taps_are_held_) solve_again(values_pu, selection);
 }
 
 void FullSolve::flag_fringes(const UsualSteps& usual, const SignedState& signed_state, Selection& selection) {
@@ -429,7 +442,7 @@ void FullSolve::blame_in_rounds(std::span<const Complex> values_pu, SignedSolve&
       convict_branches(before, selection);
       team_.run(2, [&](int task) {
         if (task == 0) {
-          solve(values_pu, selection);
+          solve_again(values_pu, selection);
           find_suspects(solves_);
         } else {
           anchor.undisputed(selection);

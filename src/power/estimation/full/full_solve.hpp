@@ -21,8 +21,9 @@ class FullSolve {
   void finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
   // Once nothing more will be taken out. It changes no solve.
   void flag_fringes(const UsualSteps& usual, const SignedState& signed_state, Selection& selection);
-  // Without tests.
+  // Both without tests. The second is for the values of the last solve.
   void solve(std::span<const Complex> values_pu, const Selection& selection);
+  void solve_again(std::span<const Complex> values_pu, const Selection& selection);
 
   [[nodiscard]] const solver::Problem& problem() const { return problem_; }
   [[nodiscard]] const solver::Solution& solution() const { return *solution_; }
@@ -47,6 +48,8 @@ class FullSolve {
   };
 
   void weigh(std::span<const Complex> values_pu, const Selection& selection);
+  void reweigh(std::span<const Complex> values_pu, const Selection& selection);
+  void solve_problem();
   void expect(const Selection& selection);
   void find_suspects(int round);
   void blame_in_rounds(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
@@ -72,8 +75,9 @@ class FullSolve {
   Team& team_;
   double model_error_;
   Weights weights_;
-  solver::Problem problem_, last_problem_;
-  bool is_solved_ = false;  // The solver last saw problem_.
+  solver::Problem problem_;
+  Flags changed_;           // By row: since the last solve.
+  bool is_solved_ = false;  // The solver last saw problem_, but for those.
   Flags expected_rows_, expected_open_;
   solver::Solver solver_;
   const solver::Solution* solution_ = nullptr;

@@ -18,7 +18,8 @@ class ImpossibleMoves {
   [[nodiscard]] std::vector<BranchIndex> find(const solver::Solution& solution) const;
   void hold(std::span<const BranchIndex> branches, const solver::Solution& solution,
             solver::Problem& problem) const;
-  void release_all(solver::Problem& problem) const;
+  // It marks the rows of those that were held.
+  void release_all(solver::Problem& problem, Flags& changed) const;
 
  private:
   // As a share of the `from` bus's voltage, times the size of that. NaN if it has no value.

@@ -1,6 +1,7 @@
 #include "estimation/full/weights.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "estimation/limits.hpp"
 
@@ -13,11 +14,16 @@ Weights::Weights(const Layout& layout, ModelErrors errors, Team* team)
       flows_(layout.branches.size() + 1 + layout.rows->inner_nodes().size()),
       open_(layout.branches.size() + 1),
       nets_(layout.rows->size() - layout.channel_count + 1) {
+  std::map<std::pair<double, double>, std::int32_t> numbers;
   sensors_.reserve(layout.meters.size());
   for (const Meter& meter : layout.meters) {
     const double tap_sigma =
         meter.is_current() && meter.end == grid::End::from ? layout.branches[meter.branch].tap_sigma : 0;
-    sensors_.push_back({meter.variance_fixed, meter.variance_relative + square(tap_sigma), meter.branch + 1});
+    const Accuracy accuracy{meter.variance_fixed, meter.variance_relative + square(tap_sigma)};
+    const auto [number, is_new] = numbers.try_emplace({accuracy.variance_fixed, accuracy.variance_relative},
+                                                      static_cast<std::int32_t>(numbers.size()));
+    if (is_new) accuracies_.push_back(accuracy);
+    sensors_.push_back({number->second, meter.branch + 1});
   }
   const auto balance_at = [&](BusIndex bus) {
     const RowIndex row = layout.rows->zero_injection_row(bus);
@@ -30,6 +36,7 @@ Weights::Weights(const Layout& layout, ModelErrors errors, Team* team)
         {static_cast<float>(branch.usual_flow_squared),
          static_cast<float>(branch.charging_squared / 4),
          static_cast<float>(branch.has_fixed_tap() ? square(errors.tap) * branch.series_squared : 0),
+         branch.tap_sigma,
          {balance_at(branch.from), balance_at(branch.to)},
          branch.is_tap_changer() ? static_cast<std::int32_t>(open_.size()) : 0});
     if (branch.is_tap_changer()) open_.push_back(1);  // It counts as no closed branch.
@@ -72,8 +79,7 @@ void Weights::set_flow(BranchIndex branch, double flow_squared, double share) {
   const Line& line = lines_[branch];
   flows_[branch + 1].variance =
       square(share) * std::max<double>(flow_squared, line.flow_min) + line.tap_variance;
-  if (line.tap_slot != 0)
-    flows_[line.tap_slot].variance = square(layout_.branches[branch].tap_sigma) * flow_squared;
+  if (line.tap_slot != 0) flows_[line.tap_slot].variance = square(line.tap_sigma) * flow_squared;
 }
 
 void Weights::cut(BranchIndex branch, double flow_squared) {
@@ -82,6 +88,8 @@ void Weights::cut(BranchIndex branch, double flow_squared) {
 }
 
 void Weights::measure_flows(const Selection& selection, std::span<const Complex> values_pu) {
+  selection.mark_in_use(in_use_);
+  solver::fetch_whole(values_pu);
   in_ranges(static_cast<int>(balances_.size()) - 1, 256,
             [&](int begin, int end) { sum_currents(selection, values_pu, begin, end); });
   in_ranges(static_cast<int>(lines_.size()), 1024,
@@ -93,20 +101,24 @@ void Weights::sum_currents(const Selection& selection, std::span<const Complex> 
   std::fill(nets_.begin() + begin, nets_.begin() + end, Complex{});
   for (int at = balances_[begin].first_leg; at < balances_[end].first_leg; ++at) {
     const Leg& leg = legs_[at];
+    solver::fetch_ahead(&leg, 1);
     const int which = selection.in_use(leg.channels[0]) ? 0 : 1;
     if (!selection.in_use(leg.channels[which]) || !selection.closed(leg.branch)) continue;
     nets_[leg.balance] += values_pu[leg.channels[which]] * static_cast<double>(leg.signs[which]);
   }
 }
 
-void Weights::measure_branches(const Selection& selection, std::span<const Complex> values_pu,
-                               BranchIndex begin, BranchIndex end) {
+[[gnu::flatten]] void Weights::measure_branches(const Selection& selection,
+                                                std::span<const Complex> values_pu, BranchIndex begin,
+                                                BranchIndex end) {
+  solver::prefetch(&lines_[begin], 0, end - begin);
   std::fill(flows_.begin() + begin + 1, flows_.begin() + end + 1, Flow{});
   for (const auto& [channel, branch] :
        std::span(currents_).subspan(first_current_[begin], first_current_[end] - first_current_[begin])) {
-    if (!selection.in_use(channel)) continue;
+    solver::fetch_ahead(&channel, 1);
+    const std::array<double, 2> choices{-1, std::norm(values_pu[channel])};
     double& measured = flows_[branch + 1].measured;
-    measured = std::max(measured, std::norm(values_pu[channel]));
+    measured = std::max(measured, choices[in_use_[channel]]);
   }
   for (BranchIndex branch = begin; branch < end; ++branch) {
     Flow& flow = flows_[branch + 1];
@@ -134,7 +146,12 @@ void Weights::fill(const Selection& selection, std::span<const Complex> values_p
   const std::int64_t balances = layout_.rows->size() - channels;
   const int pieces = layout_.rows->size() / 2048 + 1;
   in_ranges(pieces, 1, [&](std::int64_t begin, std::int64_t end) {
-    fill_channels(selection, values_pu, problem, channels * begin / pieces, channels * end / pieces);
+    const auto first = static_cast<ChannelIndex>(channels * begin / pieces);
+    const auto last = static_cast<ChannelIndex>(channels * end / pieces);
+    solver::prefetch(sensors_.data(), first, last - first);
+    solver::prefetch(problem.values_pu.data(), first, last - first);
+    solver::prefetch(problem.variances.data(), first, last - first);
+    fill_channels(selection, values_pu, problem, first, last);
     fill_balances(selection, problem, balances * begin / pieces, balances * end / pieces);
   });
 }
@@ -143,10 +160,12 @@ void Weights::fill_channels(const Selection& selection, std::span<const Complex>
                             solver::Problem& problem, ChannelIndex begin, ChannelIndex end) const {
   for (ChannelIndex channel = begin; channel < end; ++channel) {
     const Sensor& sensor = sensors_[channel];
+    const Accuracy& accuracy = accuracies_[sensor.accuracy];
     const bool used = selection.in_use(channel) && open_[sensor.slot] == 0;
     const Complex value = used ? values_pu[channel] : Complex{};
     problem.values_pu[channel] = value;
-    problem.variances[channel] = used ? sensor.variance_fixed + sensor.variance_relative * std::norm(value) +
+    problem.variances[channel] = used ? accuracy.variance_fixed +
+                                            accuracy.variance_relative * std::norm(value) +
                                             flows_[sensor.slot].variance
                                       : solver::absent;
   }
@@ -167,6 +186,62 @@ void Weights::fill_balances(const Selection& selection, solver::Problem& problem
     problem.variances[row] =
         used ? std::max(variance + balances_[index].shunt_variance, variance_min) : solver::absent;
   }
+}
+
+[[gnu::flatten]] void Weights::update(const Selection& selection, std::span<const Complex> values_pu,
+                                      solver::Problem& problem, Flags& changed) {
+  const auto for_each_marked = [](const Flags& marks, const auto& visit) {
+    solver::for_each_set(std::as_bytes(std::span(marks)), visit);
+  };
+  const ChannelIndex channels = layout_.channel_count;
+  const int balance_count = static_cast<int>(balances_.size()) - 1;
+  Flags branches(lines_.size());
+  Flags balances(balances_.size());
+  const auto mark_ends = [&](BranchIndex branch) {
+    for (const std::int32_t balance : lines_[branch].balances) balances[balance] = 1;
+    balances[balance_count] = 0;
+  };
+  const auto refill = [&](ChannelIndex channel) {
+    fill_channels(selection, values_pu, problem, channel, channel + 1);
+    changed[channel] = 1;
+  };
+
+  std::swap(in_use_, was_in_use_);
+  selection.mark_in_use(in_use_);
+  solver::for_each_difference(in_use_, was_in_use_, [&](RowIndex row) {
+    if (row >= channels) {
+      balances[row - channels] = 1;
+    } else if (const std::int32_t slot = sensors_[row].slot; slot == 0) {
+      refill(row);
+    } else {
+      branches[slot - 1] = 1;
+      solver::prefetch(&lines_[slot - 1]);
+      solver::prefetch(&flows_[slot]);
+      solver::prefetch(&first_current_[slot - 1]);
+    }
+  });
+  for_each_marked(problem.branch_open, [&](BranchIndex branch) { branches[branch] = 1; });
+  selection.for_each_switched([&](BranchIndex branch) { branches[branch] = 1; });
+
+  // What is left over at a zero injection is the guess for its unmeasured branches.
+  for_each_marked(branches, mark_ends);
+  for_each_marked(balances, [&](int balance) {
+    sum_currents(selection, values_pu, balance, balance + 1);
+    for (int at = balances_[balance].first_slot; at < balances_[balance + 1].first_slot; ++at) {
+      const std::int32_t slot = leg_slots_[at];
+      if (slot <= std::ssize(lines_) && flows_[slot].measured < 0) branches[slot - 1] = 1;
+    }
+  });
+  for_each_marked(branches, [&](BranchIndex branch) {
+    measure_branches(selection, values_pu, branch, branch + 1);
+    problem.branch_open[branch] = open_[branch + 1];
+    for (int at = first_current_[branch]; at < first_current_[branch + 1]; ++at) refill(currents_[at].first);
+    mark_ends(branch);
+  });
+  for_each_marked(balances, [&](int balance) {
+    fill_balances(selection, problem, balance, balance + 1);
+    changed[channels + balance] = 1;
+  });
 }
 
 solver::Problem usual_problem(const Layout& layout, double model_error) {

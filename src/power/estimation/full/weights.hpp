@@ -36,6 +36,11 @@ class Weights {
   // With the selection that the flows were measured with.
   void fill(const Selection& selection, std::span<const Complex> values_pu, solver::Problem& problem) const;
 
+  // After measure_flows and fill alone: does both again for another selection, and marks the rows of
+  // `problem` that it has written. It works only round what differs.
+  void update(const Selection& selection, std::span<const Complex> values_pu, solver::Problem& problem,
+              Flags& changed);
+
  private:
   // A branch's slot is its index plus one. Slot 0 is for voltage channels, and has no error. After those,
   // each tap changer has one for what its move adds at its `from` end.
@@ -43,12 +48,14 @@ class Weights {
     double measured = -1;
     double variance = 0;  // Of the current that the model gives it.
   };
-  struct Sensor {
+  struct Accuracy {
     double variance_fixed, variance_relative;
-    std::int32_t slot;
+  };
+  struct Sensor {
+    std::int32_t accuracy, slot;
   };
   struct Line {
-    float usual_flow, flow_min, tap_variance;
+    float usual_flow, flow_min, tap_variance, tap_sigma;
     std::array<std::int32_t, 2> balances;  // At its ends; one past the last where there is no zero injection.
     std::int32_t tap_slot;                 // 0 unless it is a tap changer.
   };
@@ -76,6 +83,7 @@ class Weights {
   const Layout& layout_;
   ModelErrors errors_;
   Team* team_;
+  std::vector<Accuracy> accuracies_;                       // Most channels share a few.
   Stream<Sensor> sensors_;                                 // By channel.
   Stream<Line> lines_;                                     // By branch.
   Stream<std::pair<ChannelIndex, BranchIndex>> currents_;  // In order of their branches.
@@ -84,9 +92,10 @@ class Weights {
   Stream<Leg> legs_;
   Stream<std::int32_t> leg_slots_;  // Of all the branches at each.
 
-  Stream<Flow> flows_;    // By slot.
-  Flags open_;            // By slot.
-  Stream<Complex> nets_;  // As balances_: the sum of the measured currents.
+  Stream<Flow> flows_;         // By slot.
+  Flags open_;                 // By slot.
+  Flags in_use_, was_in_use_;  // By row.
+  Stream<Complex> nets_;       // As balances_: the sum of the measured currents.
 };
 
 // Every row present, and weighted as for the flows in the case. Its values have only the right size.

@@ -78,7 +78,7 @@ void Check::solve(const SignedSolve::Verdicts& verdicts, const std::atomic<bool>
 }
 
 void Check::solve_again() {
-  full_solve_.solve(intake_.values_pu(), selection_);
+  full_solve_.solve_again(intake_.values_pu(), selection_);
   injections_.forget();
 }
 

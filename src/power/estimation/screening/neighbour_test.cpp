@@ -356,10 +356,11 @@ void NeighbourTest::among_all(const solver::Problem& problem, const UsualSteps& 
     for (const RowIndex row : quarantined.rows) suspected_[row] = 1;
     sides_.handicap(quarantined.rows, suspected_);
   });
-  const auto& jumps = sides_.link(usual, selection);
+  const bool has_suspects = !conflicts.empty() || !quarantined.rows.empty();
+  const auto& jumps = sides_.link(usual, selection, has_suspects);
   mark_disturbed(jumps, usual, selection);
   // One jump alone is a plant or a sensor, and cuts off too little to be flagged.
-  divided_ = !conflicts.empty() || jumps.size() > 1 || !quarantined.rows.empty();
+  divided_ = has_suspects || jumps.size() > 1;
   acquitted_.clear();
   held_bends_ = HeldBends::unseen;
   if (!divided_) return;

@@ -1,6 +1,7 @@
 #include "estimation/screening/sides.hpp"
 
 #include <algorithm>
+#include <atomic>
 
 #include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
@@ -142,6 +143,10 @@ float Sides::turn_score(ChannelIndex across_tap, const View& other) const {
 
 void Sides::split_turned_buses() {
   for (const ChannelIndex channel : across_ratios_) {
+    solver::prefetch(&layout_.sights[channel]);
+    solver::prefetch(&layout_.meters[channel].end);
+  }
+  for (const ChannelIndex channel : across_ratios_) {
     const BusIndex bus = claim_of_[channel];
     if (!(turn_score(channel, claims_[bus]) > alarm_score)) continue;
     claims_[bus] = {};
@@ -187,6 +192,8 @@ const std::vector<ViewPair>& Sides::compare(const solver::Problem& problem) {
     View* const views = views_.data();
     std::uint8_t* const sharp = sharp_.data();
     for (ChannelIndex channel = begin; channel < end; ++channel) {
+      solver::fetch_ahead(&layout_.sights[channel], 1);
+      solver::fetch_ahead(views + channel, 1);
       const View view = view_from(layout_, problem, channel);
       views[channel] = view;
       sharp[channel] = static_cast<int>(
@@ -321,6 +328,10 @@ inline void Sides::add_link(Claim first, Claim second, float fit, Batch& batch) 
   // These first loops have few branches, so that their cache misses overlap.
   std::array<std::uint8_t, branches_per_batch> measured{}, disputed{}, remembered{};
   Sieve<BranchIndex> disputed_branches;
+  const int number = begin / branches_per_batch;
+  solver::prefetch(currents_.data(), first_current_[number],
+                   first_current_[number + 1] - first_current_[number]);
+  solver::prefetch(&usual_->across(begin), 0, end - begin);
   for (BranchIndex branch = begin; branch < end; ++branch) {
     const auto [from, to] = layout_.rows->ends_of(branch);
     disputed[branch - begin] = is_split_[from] | is_split_[to];
@@ -331,7 +342,6 @@ inline void Sides::add_link(Claim first, Claim second, float fit, Batch& batch) 
   for (const BranchIndex branch : disputed_branches.kept())
     remembered[branch - begin] = usual_->is_remembered(branch) ? 1 : 0;
   Sieve<Current> vouching;  // On the disputed branches, and in the end with claims in place of channels.
-  const int number = begin / branches_per_batch;
   for (int at = first_current_[number]; at < first_current_[number + 1]; ++at) {
     const Current& current = currents_[at];
     const int vouched = vouches(current.channel) ? 1 : 0;
@@ -388,8 +398,38 @@ void Sides::link_within(BusIndex bus, Batch& batch) const {
   });
 }
 
-const std::vector<Sides::Jump>& Sides::link(const UsualSteps& usual, const Selection& selection) {
+// No fit is worse than minus the miss's score.
+bool Sides::may_have_jumped(const UsualSteps& usual, const Selection& selection) const {
+  std::atomic<bool> found = false;
+  team_.run_ranges(
+      layout_.rows->branch_count(), 4 * branches_per_batch, [&](BranchIndex begin, BranchIndex end) {
+        for (BranchIndex branch = begin; branch < end; ++branch) {
+          const UsualSteps::Step& step = usual.across(branch);
+          solver::fetch_ahead(&step, 1);
+          const auto examine = [&](Claim from, Claim to) {
+            const View expected = carried(claims_[from], step.ratio, step);
+            if (std::norm(claims_[to].voltage_pu - expected.voltage_pu) >
+                    -jump_fit * (claims_[to].turn_variance + expected.turn_variance) &&
+                fit_between(claims_[to], expected) < jump_fit && selection.closed(branch) &&
+                usual.is_remembered(branch))
+              found = true;
+          };
+          const auto [from_bus, to_bus] = layout_.rows->ends_of(branch);
+          examine(from_bus, to_bus);
+          if ((is_split_[from_bus] | is_split_[to_bus]) == 0) continue;
+          for (Claim from = claims_at_[from_bus].first; from < claims_at_[from_bus].last; ++from) {
+            for (Claim to = claims_at_[to_bus].first; to < claims_at_[to_bus].last; ++to) examine(from, to);
+          }
+        }
+      });
+  return found;
+}
+
+const std::vector<Sides::Jump>& Sides::link(const UsualSteps& usual, const Selection& selection,
+                                            bool must_divide) {
   usual_ = &usual;
+  jumps_.clear();
+  if (!must_divide && !may_have_jumped(usual, selection)) return jumps_;
   const int across = static_cast<int>(first_current_.size()) - 1;
   // Batches across branches come first, and then as many within buses.
   batches_.resize(2 * static_cast<std::size_t>(across));
@@ -405,7 +445,6 @@ const std::vector<Sides::Jump>& Sides::link(const UsualSteps& usual, const Selec
     for (std::size_t at = split_.size() * number / across; at < split_.size() * (number + 1) / across; ++at)
       link_within(split_[at], batches_[across + number]);
   });
-  jumps_.clear();
   for (const Batch& batch : batches_)
     jumps_.insert(jumps_.end(), batch.jumps.kept().begin(), batch.jumps.kept().end());
   return jumps_;

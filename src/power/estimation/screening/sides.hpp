@@ -44,7 +44,8 @@ class Sides {
     Claim from, to;
     bool is_signed;  // Signed stations see both ends.
   };
-  const std::vector<Jump>& link(const UsualSteps& usual, const Selection& selection);
+  // If there is none, it makes the links only if it `must_divide`.
+  const std::vector<Jump>& link(const UsualSteps& usual, const Selection& selection, bool must_divide);
   void divide_by_fit(std::span<const ViewPair> conflicts, const Selection& selection);
 
   [[nodiscard]] const View& view(ChannelIndex channel) const { return views_[channel]; }
@@ -118,6 +119,7 @@ class Sides {
   [[nodiscard]] bool vouches(ChannelIndex channel) const;
   void add_link(Claim first, Claim second, float fit, Batch& batch) const;
   void link_across(BranchIndex begin, BranchIndex end, const Selection& selection, Batch& batch) const;
+  [[nodiscard]] bool may_have_jumped(const UsualSteps& usual, const Selection& selection) const;
   void link_within(BusIndex bus, Batch& batch) const;
   [[nodiscard]] bool agree_closely(ChannelIndex first, ChannelIndex second) const;
   void start_feuds(std::span<const ViewPair> conflicts);

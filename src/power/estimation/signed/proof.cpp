@@ -65,7 +65,15 @@ double Proof::Known::widening_to_hold(const Known& other) const {
 }
 
 Proof::Proof(const SignedPart& part, double model_error)
-    : part_(part), layout_(part.layout), model_error_(model_error) {}
+    : part_(part), layout_(part.layout), model_error_(model_error) {
+  // A bus that is only empty in the case may have a load that the case lacks.
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    const grid::Bus& place = layout_.model->network.buses[bus];
+    const bool is_sure =
+        layout_.revision < Revision::v0_4 || place.zero_injection_confirmed || place.is_star();
+    is_surely_empty_.push_back(layout_.rows->zero_injection_row(bus) >= 0 && is_sure ? 1 : 0);
+  }
+}
 
 Circle Proof::circle_of(BusIndex bus) const {
   return voltages_[bus]
@@ -80,12 +88,13 @@ void Proof::wake(BusIndex bus) {
 // Each circle holds by itself, so the smallest serves.
 void Proof::offer(BusIndex bus, const Known& voltage) {
   if (!(voltage.radius_pu() < circle_of(bus).radius_pu)) return;
-  voltages_[bus] = voltage;
+  voltages_.set(bus, voltage);
   wake(bus);
 }
 
 void Proof::take_readings(std::span<const Complex> values_pu, std::span<const Nearby> nearby) {
   for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+    solver::fetch_ahead(&layout_.meters[channel], 1);
     if (!selection_->in_use(channel)) continue;
     const Meter& meter = layout_.meters[channel];
     Known reading{values_pu[channel], std::sqrt(meter.variance_of(values_pu[channel]))};
@@ -97,9 +106,9 @@ void Proof::take_readings(std::span<const Complex> values_pu, std::span<const Ne
     if (!meter.is_current()) {
       is_read_[meter.bus] = 1;
       offer(meter.bus, reading);
-    } else if (auto& best = readings_[index_of({meter.branch, meter.end})];
+    } else if (const Known* best = readings_[index_of({meter.branch, meter.end})];
                !best || reading.sensor_sigma_pu < best->sensor_sigma_pu) {
-      best = reading;
+      readings_.set(index_of({meter.branch, meter.end}), reading);
     }
   }
 }
@@ -139,9 +148,9 @@ bool Proof::may_be_ripple(const Known& current, double flow_pu, double doubt_pu)
 }
 
 void Proof::note_arrival(Way way, const Current& arrival) {
-  auto& known = arrivals_[index_of(way.front()) ^ 1];
+  const Current* known = arrivals_[index_of(way.front()) ^ 1];
   if (known && known->into.radius_pu() <= arrival.into.radius_pu()) return;
-  known = arrival;
+  arrivals_.set(index_of(way.front()) ^ 1, arrival);
   wake(way.front().far_bus);
 }
 
@@ -247,7 +256,7 @@ std::optional<Proof::Crossing> Proof::cross(BusIndex bus, Way way, const Current
 
 void Proof::cross_metered_branches(BusIndex bus) {
   for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
-    const auto& reading = readings_[index_of(end)];
+    const Known* reading = readings_[index_of(end)];
     if (!reading || (is_read_[end.far_bus] != 0 && readings_[index_of(end) ^ 1])) continue;
     const auto crossing = cross(bus, {&end, 1}, {*reading});
     if (!crossing || is_read_[end.far_bus] != 0) continue;
@@ -255,7 +264,7 @@ void Proof::cross_metered_branches(BusIndex bus) {
 
     // One short circuit lies on only one of two branches, so one of their views is sound.
     const Known& view = crossing->if_sound;
-    auto& best = views_[end.far_bus];
+    const auto* best = views_[end.far_bus];
     if (best && best->first != end.branch) {
       const Known& other = best->second;
       offer(end.far_bus,
@@ -264,17 +273,15 @@ void Proof::cross_metered_branches(BusIndex bus) {
              std::max(view.event_pu, other.event_pu) + size_of(view.value_pu - other.value_pu) / 2,
              (view.nearby_pu + other.nearby_pu) / 2.0, view.is_steady || other.is_steady});
     }
-    if (!best || view.radius_pu() < best->second.radius_pu()) best = {end.branch, view};
+    if (!best || view.radius_pu() < best->second.radius_pu()) views_.set(end.far_bus, {end.branch, view});
   }
 }
 
 void Proof::cross_by_balance(BusIndex bus) {
   const RowIndex row = layout_.rows->zero_injection_row(bus);
-  if (row < 0 || !selection_->in_use(row)) return;
-  // A bus that is only empty in the case may have a load that the case lacks.
-  const grid::Bus& place = layout_.model->network.buses[bus];
-  if (layout_.revision >= Revision::v0_4 && !place.zero_injection_confirmed && !place.is_star()) return;
+  if (is_surely_empty_[bus] == 0 || !selection_->in_use(row)) return;
   const auto ends = layout_.topology.ends_at(bus);
+  if (std::ranges::all_of(ends, [&](const grid::BranchEnd& end) { return is_metered(end.branch); })) return;
   const Known& voltage = *voltages_[bus];
   Known shunt = voltage.times(layout_.rows->terms(row).front().coefficient);
   const bool is_switched = layout_.shunt_reaches_pu[bus] > 0;
@@ -291,9 +298,9 @@ void Proof::cross_by_balance(BusIndex bus) {
     Current left{shunt, std::max(0.0, size_of(voltage.value_pu) - voltage.radius_pu())};
     for (const grid::BranchEnd& end : ends) {
       if (!is_metered(end.branch) && (end.far_bus == far_bus || !leads(end))) continue;
-      if (const auto& reading = readings_[index_of(end)]) {
+      if (const Known* reading = readings_[index_of(end)]) {
         left.into = left.into.plus(*reading);
-      } else if (const auto& arrival = arrivals_[index_of(end)]) {
+      } else if (const Current* arrival = arrivals_[index_of(end)]) {
         left.into = left.into.plus(arrival->into);
         left.lowest_voltage_pu = std::min(left.lowest_voltage_pu, arrival->lowest_voltage_pu);
       } else {
@@ -316,23 +323,33 @@ void Proof::cross_by_balance(BusIndex bus) {
   }
 }
 
+[[gnu::always_inline]] inline void Proof::prefetch_round(BusIndex bus) const {
+  solver::prefetch(voltages_[bus]);
+  for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
+    solver::prefetch(&layout_.branches[end.branch]);
+    solver::prefetch(&layout_.end_models[2 * end.branch], 0, 2);
+    solver::prefetch(readings_[index_of(end)]);
+  }
+}
+
 void Proof::run(const Selection& selection, std::span<const Complex> values_pu,
                 std::span<const Nearby> nearby) {
   selection_ = &selection;
   is_declared_steady_ = nearby.empty();
-  voltages_.assign(layout_.bus_count, std::nullopt);
-  views_.assign(layout_.bus_count, std::nullopt);
+  voltages_.clear(layout_.bus_count);
+  views_.clear(layout_.bus_count);
   is_read_.assign(layout_.bus_count, 0);
   is_due_.assign(layout_.bus_count, 0);
   is_shaken_.assign(layout_.bus_count, 0);
   due_.clear();
-  readings_.assign(2 * layout_.branches.size(), std::nullopt);
-  arrivals_.assign(readings_.size(), std::nullopt);
+  readings_.clear(2 * layout_.branches.size());
+  arrivals_.clear(2 * layout_.branches.size());
   take_readings(values_pu, nearby);
   std::size_t next = 0;
   for (int round = 0; round < proof_rounds_max; ++round) {
     for (const std::size_t round_end = due_.size(); next < round_end; ++next) {
       const BusIndex bus = due_[next];
+      if (constexpr std::size_t ahead = 4; next + ahead < due_.size()) prefetch_round(due_[next + ahead]);
       is_due_[bus] = 0;
       if (!voltages_[bus]) continue;
       cross_metered_branches(bus);

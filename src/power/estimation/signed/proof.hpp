@@ -40,6 +40,33 @@ class Proof {
   [[nodiscard]] Circle circle_of(BusIndex bus) const;
 
  private:
+  // Optional values, packed in the order in which they were first set. Most keys never get one, so this
+  // has far fewer bytes to clear and to walk through. What it returns stays where it is until clear().
+  template <class Value>
+  class Packed {
+   public:
+    void clear(std::size_t keys) {
+      places_.assign(keys, -1);
+      values_.clear();
+      values_.reserve(keys);
+    }
+    [[nodiscard]] const Value* operator[](int key) const {
+      return places_[key] < 0 ? nullptr : &values_[places_[key]];
+    }
+    void set(int key, const Value& value) {
+      if (places_[key] >= 0) {
+        values_[places_[key]] = value;
+        return;
+      }
+      places_[key] = static_cast<std::int32_t>(values_.size());
+      solver::fetch_ahead(&values_.emplace_back(value), 1);
+    }
+
+   private:
+    Stream<std::int32_t> places_;
+    Stream<Value> values_;
+  };
+
   // A voltage or a current.
   struct Known {
     Complex value_pu;
@@ -80,6 +107,7 @@ class Proof {
                                bool rules_out_faults) const;
   [[nodiscard]] static bool may_be_ripple(const Known& current, double flow_pu, double doubt_pu);
   void offer(BusIndex bus, const Known& voltage);
+  void prefetch_round(BusIndex bus) const;
   void wake(BusIndex bus);
   void cross_metered_branches(BusIndex bus);
   void cross_by_balance(BusIndex bus);
@@ -90,19 +118,20 @@ class Proof {
   const SignedPart& part_;
   const Layout& layout_;
   double model_error_;
+  Flags is_surely_empty_;  // By bus.
   const Selection* selection_ = nullptr;
   bool is_declared_steady_ = false;
 
-  std::vector<std::optional<Known>> voltages_;  // By bus.
+  Packed<Known> voltages_;  // By bus.
   // By bus: the best crossing to it with a current that was read, and that branch.
-  std::vector<std::optional<std::pair<BranchIndex, Known>>> views_;
+  Packed<std::pair<BranchIndex, Known>> views_;
   Flags is_read_, is_due_;  // By bus.
   Flags is_shaken_;         // By bus: the current into its spur is not steady.
   std::vector<BusIndex> due_;
   std::vector<grid::BranchEnd> way_;
   // By end. What arrives by a way of several branches is at the first.
-  std::vector<std::optional<Known>> readings_;
-  std::vector<std::optional<Current>> arrivals_;
+  Packed<Known> readings_;
+  Packed<Current> arrivals_;
 };
 
 }  // namespace meridian::estimation

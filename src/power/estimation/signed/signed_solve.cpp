@@ -429,7 +429,7 @@ const SignedState& SignedSolve::undisputed(const Selection& all) {
     undisputed_problem_ = problem_;
     for (const RowIndex row : disputed) undisputed_problem_.variances[row] = solver::absent;
     disputed_rows_ = std::move(disputed);
-    publish(undisputed_solver_.solve(undisputed_problem_), undisputed_state_);
+    publish(undisputed_solver_.solve(undisputed_problem_, solver::Want::buses_only), undisputed_state_);
   }
   mark_lapsed(all);
   return undisputed_state_;

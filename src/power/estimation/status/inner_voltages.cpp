@@ -35,6 +35,9 @@ std::optional<Complex> metered_inner_current(const Layout& layout, const Solved&
 std::optional<Complex> inferred_inner_current(const Layout& layout, const Solved& solved, BranchIndex branch,
                                               Complex gain) {
   constexpr double sigma_share_max = 0.04;
+  const auto [from_bus, to_bus] = layout.rows->ends_of(branch);
+  if (layout.rows->zero_injection_row(from_bus) < 0 && layout.rows->zero_injection_row(to_bus) < 0)
+    return std::nullopt;
   const EndModel& from = layout.end_model(branch, grid::End::from);
   const Complex current = from.current_at(solved.solution.voltages_pu);
   if (variance_of_current(from, solved.solution, solved.solver.covariance_across(branch)) >
