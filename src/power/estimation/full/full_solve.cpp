@@ -9,6 +9,9 @@
 namespace meridian::estimation {
 namespace {
 
+// Half of a storm's timestamps have a tap that turns by a little less, for which no row ever fails. Holding
+// one costs two solves.
+constexpr double held_turn_min_pu = 0.007;
 constexpr int solves_max = 5;
 constexpr int impatient_from = 3;  // From this solve on, one remedy no longer waits to see if another works.
 
@@ -24,7 +27,7 @@ FullSolve::FullSolve(const Layout& layout, const Taps& taps, double model_error,
       solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
       neighbour_test_(layout, team),
       residual_test_(layout, team, &taps),
-      impossible_moves_(layout),
+      impossible_moves_(layout, held_turn_min_pu),
       fringe_(layout) {}
 
 void FullSolve::weigh(std::span<const Complex> values_pu, const Selection& selection) {

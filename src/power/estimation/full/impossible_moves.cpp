@@ -7,7 +7,8 @@
 
 namespace meridian::estimation {
 
-ImpossibleMoves::ImpossibleMoves(const Layout& layout) : layout_(layout) {
+ImpossibleMoves::ImpossibleMoves(const Layout& layout, double turn_min_pu)
+    : layout_(layout), turn_min_pu_(turn_min_pu) {
   std::map<std::int32_t, std::vector<BranchIndex>> by_substation;
   for (const solver::InnerNode& inner : layout.rows->inner_nodes()) {
     const BranchModel& branch = layout.branches[inner.branch];
@@ -46,7 +47,7 @@ std::vector<BranchIndex> ImpossibleMoves::find(const solver::Solution& solution)
       const double variance = redundancy * std::min(1 - redundancy, noise_share) * square(model.tap_sigma);
       const Complex move_pu = move_of(branch, solution);
       return redundancy >= solver::redundancy_min &&
-             (square(move_pu.imag()) > turned_score * variance ||
+             (square(move_pu.imag()) > std::max(turned_score * variance, square(turn_min_pu_)) ||
               std::abs(move_pu.real()) > model.tap_reach + tap_move_max);
     };
     if (std::ranges::any_of(branches, is_impossible))

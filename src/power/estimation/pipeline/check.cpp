@@ -190,7 +190,8 @@ void Check::complete(State& state) {
   if (layout_.revision >= Revision::v0_4) widen_bounds_on_frozen(layout_, selection_, state.buses);
   bus_states_.widen_doubtful_sigmas(state.buses);
   // These go by the final sigmas.
-  state.inner_voltages_pu = inner_voltages_of(layout_, last_solve(), selection_, state.buses, team_);
+  state.inner_voltages_pu =
+      inner_voltages_of(layout_, last_solve(), analysis_.taps, selection_, state.buses, team_);
 }
 
 // These branches stay closed in the solve.

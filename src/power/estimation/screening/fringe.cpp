@@ -5,13 +5,17 @@ namespace meridian::estimation {
 Fringe::Fringe(const Layout& layout)
     : layout_(layout), lines_away_(layout.bus_count, outside), expected_(layout.bus_count) {
   const std::vector<grid::Bus>& buses = layout.model->network.buses;
-  for (const BranchModel& branch : layout.branches) {
-    is_line_.push_back(
-        !branch.transformer && buses[branch.from].substation != buses[branch.to].substation ? 1 : 0);
+  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
+    for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
+      legs_.push_back({end.far_bus, end.branch, end.end == grid::End::from,
+                       !layout.branches[end.branch].transformer &&
+                           buses[bus].substation != buses[end.far_bus].substation});
+    }
+    first_legs_.push_back(static_cast<std::int32_t>(legs_.size()));
   }
 }
 
-void Fringe::find_region(std::span<const BusIndex> plotted, int lines_max) {
+void Fringe::find_region(std::span<const BusIndex> plotted, std::span<const BusIndex> lesser, int lines_max) {
   for (const BusIndex bus : region_) lines_away_[bus] = outside;
   region_.clear();
   std::vector<BusIndex> entries(plotted.begin(), plotted.end());
@@ -21,12 +25,14 @@ void Fringe::find_region(std::span<const BusIndex> plotted, int lines_max) {
       if (lines_away_[bus] != outside) return;
       lines_away_[bus] = lines;
       region_.push_back(bus);
+      solver::prefetch(legs_at(bus).data());
     };
     std::ranges::for_each(std::exchange(entries, {}), reach);
     for (; next < region_.size(); ++next) {
-      for (const grid::BranchEnd& end : layout_.topology.ends_at(region_[next]))
-        is_line_[end.branch] != 0 ? entries.push_back(end.far_bus) : reach(end.far_bus);
+      for (const Leg leg : legs_at(region_[next]))
+        leg.is_line ? entries.push_back(leg.far_bus) : reach(leg.far_bus);
     }
+    if (lines == 0) entries.insert(entries.end(), lesser.begin(), lesser.end());
   }
 }
 
@@ -77,34 +83,43 @@ void Fringe::carry_signed_values(const Evidence& evidence) {
   const auto anchor_at = [&](BusIndex bus) {
     return View{std::complex<float>(anchors.voltages_pu[bus]), static_cast<float>(anchors.variances[bus])};
   };
-  const auto carry = [&](const View& near, BranchIndex branch, bool forward, BusIndex far) {
-    return evidence.selection.closed(branch) &&
-           carry_if_surer(near, evidence.usual.across(branch), forward, expected_[far]);
+  const auto carry = [&](const View& near, Leg leg, bool forward, BusIndex far) {
+    return evidence.selection.closed(leg.branch) &&
+           carry_if_surer(near, evidence.usual.across(leg.branch), forward, expected_[far]);
   };
-  SurestFirst queue;
+  Flags is_open(layout_.bus_count);  // To a new expectation.
   for (const BusIndex bus : region_) {
-    expected_[bus] = {};
-    if (evidence.is_anchor(bus)) continue;
-    for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
-      if (evidence.is_anchor(end.far_bus))
-        carry(anchor_at(end.far_bus), end.branch, end.end == grid::End::to, bus);
-    }
-    if (expected_[bus].exists()) queue.push(bus, expected_[bus]);
+    is_open[bus] = evidence.is_anchor(bus) ? 0 : 1;
+    solver::prefetch(&expected_[bus]);
+    for (const Leg leg : legs_at(bus)) solver::prefetch(&evidence.usual.across(leg.branch));
   }
-  while (!queue.empty()) {
-    const BusIndex bus = queue.pop();
-    for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
-      if (lines_away_[end.far_bus] != outside && !evidence.is_anchor(end.far_bus) &&
-          carry(expected_[bus], end.branch, end.end == grid::End::from, end.far_bus))
-        queue.push(end.far_bus, expected_[end.far_bus]);
+  // Anchors are seldom far, so few buses are improved twice, and a plain queue is quicker than a heap.
+  std::vector<BusIndex> queue;
+  solver::for_each_set(std::as_bytes(std::span(is_open)), [&](BusIndex bus) {
+    expected_[bus] = {};
+    for (const Leg leg : legs_at(bus)) {
+      if (is_open[leg.far_bus] == 0 && evidence.is_anchor(leg.far_bus))
+        carry(anchor_at(leg.far_bus), leg, !leg.is_forward, bus);
+    }
+    if (expected_[bus].exists()) queue.push_back(bus);
+  });
+  Flags is_queued(layout_.bus_count);
+  for (const BusIndex bus : queue) is_queued[bus] = 1;
+  for (std::size_t next = 0; next < queue.size(); ++next) {
+    const BusIndex bus = queue[next];
+    is_queued[bus] = 0;
+    for (const Leg leg : legs_at(bus)) {
+      if (is_open[leg.far_bus] != 0 && carry(expected_[bus], leg, leg.is_forward, leg.far_bus) &&
+          std::exchange(is_queued[leg.far_bus], 1) == 0)
+        queue.push_back(leg.far_bus);
     }
   }
 }
 
 std::vector<Fringe::Bus> Fringe::find(std::span<const BusIndex> plotted, int lines_max,
-                                      const Evidence& evidence) {
-  if (plotted.empty()) return {};
-  find_region(plotted, lines_max + 1);  // The nearest signed value may be further out.
+                                      const Evidence& evidence, std::span<const BusIndex> lesser) {
+  if (plotted.empty() && lesser.empty()) return {};
+  find_region(plotted, lesser, lines_max + 1);  // The nearest signed value may be further out.
   const Flags ringed = add_pockets(lines_max, evidence);
   carry_signed_values(evidence);
   const solver::Solution& solution = evidence.solution;

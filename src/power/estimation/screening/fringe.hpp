@@ -36,11 +36,23 @@ class Fringe {
   explicit Fringe(const Layout& layout);
 
   // Those with a value that is not anchored, up to so many lines from the substations of the `plotted` buses.
-  // A small pocket that gaps cut off from every anchor is in it whole, if at all.
-  std::vector<Bus> find(std::span<const BusIndex> plotted, int lines_max, const Evidence& evidence);
+  // A small pocket that gaps cut off from every anchor is in it whole, if at all. The `lesser` buses count as
+  // a line away.
+  std::vector<Bus> find(std::span<const BusIndex> plotted, int lines_max, const Evidence& evidence,
+                        std::span<const BusIndex> lesser = {});
 
  private:
-  void find_region(std::span<const BusIndex> plotted, int lines_max);
+  struct Leg {
+    BusIndex far_bus;
+    BranchIndex branch : 30;
+    bool is_forward : 1;
+    bool is_line : 1;  // It joins two substations.
+  };
+
+  [[nodiscard]] std::span<const Leg> legs_at(BusIndex bus) const {
+    return {legs_.data() + first_legs_[bus], legs_.data() + first_legs_[bus + 1]};
+  }
+  void find_region(std::span<const BusIndex> plotted, std::span<const BusIndex> lesser, int lines_max);
   // Returns, by bus, those that are ringed.
   Flags add_pockets(int lines_max, const Evidence& evidence);
   void carry_signed_values(const Evidence& evidence);
@@ -48,7 +60,8 @@ class Fringe {
   static constexpr std::int8_t outside = 127;
 
   const Layout& layout_;
-  Flags is_line_;  // By branch: it joins two substations.
+  Stream<Leg> legs_;
+  Stream<std::int32_t> first_legs_{0};  // By bus, and one more.
   std::vector<BusIndex> region_;
   std::vector<std::int8_t> lines_away_;  // By bus: from the plot.
   std::vector<View> expected_;           // By bus. It holds only in the region.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "estimation/injections/balance.hpp"
+#include "estimation/topology/taps.hpp"
 
 namespace meridian::estimation {
 
@@ -8,7 +9,8 @@ namespace meridian::estimation {
 //
 // The rows are linear because they leave out that a tap scales the current at its own end too. So the solve's
 // flow can be off by as large a share as the tap has moved. This puts that right, now that the move is known.
-std::vector<Complex> inner_voltages_of(const Layout& layout, const Solved& solved, const Selection& selection,
-                                       std::span<const BusState> buses, Team& team);
+std::vector<Complex> inner_voltages_of(const Layout& layout, const Solved& solved, const Taps& taps,
+                                       const Selection& selection, std::span<const BusState> buses,
+                                       Team& team);
 
 }  // namespace meridian::estimation
