@@ -125,8 +125,18 @@ def test_a_bend_behind_an_unmetered_tap_changer_is_found(lab):
     assert wrong == 0, f"{wrong} unchecked buses are wrong at each timestamp"
 
 
-def test_no_forged_flow_of_a_tap_changer_has_a_trusted_status(lab):
-    arguments = "storm --buses 5000 --seed 103 --from 4 --seconds 0.5 --every 5 --recompute-every 1"
+def tap_flows(arguments):
+    """Those with a trusted status, and how many of them are wrong."""
     run = subprocess.run([built("checks_bench"), *arguments.split()], capture_output=True, text=True)
-    flows, wrong = map(int, re.search(r"Of (\d+) flows through moving taps, (\d+) were", run.stderr).groups())
+    return map(int, re.search(r"Of (\d+) flows through moving taps, (\d+) were", run.stderr).groups())
+
+
+def test_no_flow_of_a_tap_changer_is_withheld_as_forged_in_calm(lab):
+    flows, wrong = tap_flows("--buses 3000 --seconds 0.1")
+    assert flows >= 285 and wrong == 0
+
+
+def test_no_forged_flow_of_a_tap_changer_has_a_trusted_status(lab):
+    flows, wrong = tap_flows(
+        "storm --buses 5000 --seed 103 --from 4 --seconds 0.5 --every 5 --recompute-every 1")
     assert flows > 2000 and wrong == 0

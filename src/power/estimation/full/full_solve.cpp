@@ -9,8 +9,8 @@
 namespace meridian::estimation {
 namespace {
 
-// Half of a storm's timestamps have a tap that turns by a little less, for which no row ever fails. Holding
-// one costs two solves.
+// What is left at a plot's rim often turns a tap by a little less, and no row fails for it. Holding a tap
+// costs two solves.
 constexpr double held_turn_min_pu = 0.007;
 constexpr int solves_max = 5;
 constexpr int impatient_from = 3;  // From this solve on, one remedy no longer waits to see if another works.
@@ -27,7 +27,7 @@ FullSolve::FullSolve(const Layout& layout, const Taps& taps, double model_error,
       solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
       neighbour_test_(layout, team),
       residual_test_(layout, team, &taps),
-      impossible_moves_(layout, held_turn_min_pu),
+      impossible_moves_(layout),
       fringe_(layout) {}
 
 void FullSolve::weigh(std::span<const Complex> values_pu, const Selection& selection) {
@@ -335,7 +335,8 @@ void FullSolve::pull_back(BusIndex bus, const Selection& before, Selection& sele
 }
 
 void FullSolve::find_suspects(int round) {
-  if (const std::vector<BranchIndex> held = impossible_moves_.find(*solution_); !held.empty()) {
+  const double turn_min_pu = neighbour_test_.found_a_plot() ? held_turn_min_pu : 0;
+  if (const std::vector<BranchIndex> held = impossible_moves_.find(*solution_, turn_min_pu); !held.empty()) {
     for (const BranchIndex branch : held) changed_[layout_.rows->weak_row(branch)] = 1;
     impossible_moves_.hold(held, *solution_, problem_);
     taps_are_held_ = true;

@@ -7,8 +7,7 @@
 
 namespace meridian::estimation {
 
-ImpossibleMoves::ImpossibleMoves(const Layout& layout, double turn_min_pu)
-    : layout_(layout), turn_min_pu_(turn_min_pu) {
+ImpossibleMoves::ImpossibleMoves(const Layout& layout) : layout_(layout) {
   std::map<std::int32_t, std::vector<BranchIndex>> by_substation;
   for (const solver::InnerNode& inner : layout.rows->inner_nodes()) {
     const BranchModel& branch = layout.branches[inner.branch];
@@ -32,7 +31,7 @@ Complex ImpossibleMoves::move_of(BranchIndex branch, const solver::Solution& sol
 // 1. But tap changers in series or in parallel may share one redundancy, and then the noise is only what
 // keeps their sum from a whole number. This need not be exact, since a false alarm costs a solve and blames
 // nobody.
-std::vector<BranchIndex> ImpossibleMoves::find(const solver::Solution& solution) const {
+std::vector<BranchIndex> ImpossibleMoves::find(const solver::Solution& solution, double turn_min_pu) const {
   constexpr double turned_score = 14;  // Once in ten million tests.
   constexpr double noise_share_min = 0.004;
   std::vector<BranchIndex> found;
@@ -47,7 +46,7 @@ std::vector<BranchIndex> ImpossibleMoves::find(const solver::Solution& solution)
       const double variance = redundancy * std::min(1 - redundancy, noise_share) * square(model.tap_sigma);
       const Complex move_pu = move_of(branch, solution);
       return redundancy >= solver::redundancy_min &&
-             (square(move_pu.imag()) > std::max(turned_score * variance, square(turn_min_pu_)) ||
+             (square(move_pu.imag()) > std::max(turned_score * variance, square(turn_min_pu)) ||
               std::abs(move_pu.real()) > model.tap_reach + tap_move_max);
     };
     if (std::ranges::any_of(branches, is_impossible))

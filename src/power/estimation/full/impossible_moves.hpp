@@ -12,11 +12,10 @@ namespace meridian::estimation {
 // have, the rows at fault fail as they would at a fixed one. A solve like that serves only for the test.
 class ImpossibleMoves {
  public:
-  // It passes over turns that are smaller than `turn_min_pu`.
-  explicit ImpossibleMoves(const Layout& layout, double turn_min_pu = 0);
+  explicit ImpossibleMoves(const Layout& layout);
 
   // The tap changers to hold: all those of a substation in which one has made such a move.
-  [[nodiscard]] std::vector<BranchIndex> find(const solver::Solution& solution) const;
+  [[nodiscard]] std::vector<BranchIndex> find(const solver::Solution& solution, double turn_min_pu = 0) const;
   void hold(std::span<const BranchIndex> branches, const solver::Solution& solution,
             solver::Problem& problem) const;
   // It marks the rows of those that were held.
@@ -27,7 +26,6 @@ class ImpossibleMoves {
   [[nodiscard]] Complex move_of(BranchIndex branch, const solver::Solution& solution) const;
 
   const Layout& layout_;
-  double turn_min_pu_;
   Lists substations_;  // For each that has any, the tap changers that are no phase shifters.
   std::int32_t substation_count_ = 0;
 };

@@ -32,6 +32,9 @@ class NeighbourTest {
   [[nodiscard]] bool is_likely_fault(RowIndex row) const;
   // Stations near the bus were found to lie in step.
   [[nodiscard]] bool is_near_plot(BusIndex bus) const { return divided_ && verdicts_.near_plots()[bus] != 0; }
+  [[nodiscard]] bool found_a_plot() const {
+    return divided_ && std::ranges::count(verdicts_.near_plots(), 1) > 0;
+  }
   [[nodiscard]] bool is_trusted(ChannelIndex channel) const {
     return divided_ && sides_.view(channel).exists() && sides_.is_trusted(channel);
   }

@@ -44,7 +44,7 @@ Crowds::Crowds(const Layout& layout, bool widens_sigmas)
       case_steps_(layout),
       signed_islands_(layout.bus_count),
       signed_channels_(layout.channel_count),
-      rims_{Rim{Fringe(layout), crowd_fringe_lines}, Rim{Fringe(layout), crowd_fringe_lines - 1}} {
+      fringe_(layout) {
   for (const ChannelIndex channel : layout.signed_channels)
     signed_channels_[channel] = signed_islands_[layout.island[layout.meters[channel].bus]] = 1;
 }
@@ -84,12 +84,14 @@ void Crowds::mark_beside_liars(const Evidence& evidence, const Selection& select
 // The solve's sigma takes every station in use to be honest, which beside a plot is a poor bet. There it must
 // also cover whatever bend the nearest signed values and the case's flows leave room for. This goes by no
 // history, so a solver that has just started claims no more than it knows.
-void Crowds::allow_for_bends(Rim& rim, const Evidence& evidence, const Selection& selection) const {
-  for (const auto& [bus, lines_away, is_ringed, value, expected] : rim.fringe.find(
-           rim.centres, rim.lines, {evidence.full, evidence.undisputed, case_steps_, selection})) {
+void Crowds::allow_for_bends(std::span<const BusIndex> plotted, std::span<const BusIndex> unsettled,
+                             const Evidence& evidence, const Selection& selection) {
+  for (const auto& [bus, lines_away, is_ringed, value, expected] :
+       fringe_.find(plotted, crowd_fringe_lines, {evidence.full, evidence.undisputed, case_steps_, selection},
+                    unsettled)) {
     const View miss = expected.exists() ? miss_without_taps(value, expected) : View{{}, lie_variance};
     const double room_pu = size_of(miss.voltage_pu) + std::sqrt(std::min(miss.variance, 4 * lie_variance));
-    rim.least_sigmas_pu.emplace_back(bus, room_pu / alarm_sigmas);
+    least_sigmas_pu_.emplace_back(bus, room_pu / alarm_sigmas);
   }
 }
 
@@ -97,8 +99,7 @@ void Crowds::allow_for_bends(Rim& rim, const Evidence& evidence, const Selection
 // their own buses, and only small lies of the next. Three accused stations in a row give them away. So may an
 // impossible injection, or a signed station that all its neighbours contradict.
 void Crowds::mark_near_crowds(const Evidence& evidence, const Selection& selection, Team& team) {
-  std::vector<BusIndex>& plotted = rims_[0].centres = {};
-  std::vector<BusIndex>& unsettled = rims_[1].centres = {};
+  std::vector<BusIndex> plotted, unsettled;
   std::vector<BusIndex> crowded(evidence.absurd.begin(), evidence.absurd.end());
   StationIndex station = -1;
   Stations partners;
@@ -122,9 +123,9 @@ void Crowds::mark_near_crowds(const Evidence& evidence, const Selection& selecti
       unsettled.insert(unsettled.end(), {layout_.branches[branch].from, layout_.branches[branch].to});
   });
   crowded.insert(crowded.end(), plotted.begin(), plotted.end());
-  team.run(3, [&](int task) {
-    if (task == 2) return mark_around(layout_, crowded, near_crowd_hops, near_crowds_);
-    if (widens_sigmas_) allow_for_bends(rims_.at(task), evidence, selection);
+  team.run(2, [&](int task) {
+    if (task == 1) return mark_around(layout_, crowded, near_crowd_hops, near_crowds_);
+    if (widens_sigmas_) allow_for_bends(plotted, unsettled, evidence, selection);
   });
 }
 
@@ -152,7 +153,7 @@ void Crowds::find(const Evidence& evidence, const Selection& selection, Team& te
   adrift_.assign(layout_.bus_count, 0);
   beside_liars_.assign(layout_.bus_count, 0);
   seen_only_by_liars_.clear();
-  for (Rim& rim : rims_) rim.least_sigmas_pu.clear();
+  least_sigmas_pu_.clear();
   has_pockets_ = false;
   if (selection.accused_stations() < 2) return;
   accused_.clear();
@@ -197,10 +198,8 @@ void Crowds::mark_adrift(const Evidence& evidence, const Selection& selection) {
 }
 
 void Crowds::for_each_least_sigma(const std::function<void(BusIndex, double)>& visit) const {
-  for (const Rim& rim : rims_) {
-    for (const auto& [bus, sigma_pu] : rim.least_sigmas_pu)
-      visit(bus, std::min(sigma_pu, observable_sigma_max_pu));
-  }
+  for (const auto& [bus, sigma_pu] : least_sigmas_pu_)
+    visit(bus, std::min(sigma_pu, observable_sigma_max_pu));
   for (const BusIndex bus : seen_only_by_liars_) visit(bus, observable_sigma_max_pu);
 }
 

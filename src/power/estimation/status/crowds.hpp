@@ -29,17 +29,10 @@ class Crowds {
   void for_each_least_sigma(const std::function<void(BusIndex, double)>& visit) const;
 
  private:
-  // The buses round some centres, which a bend may have moved.
-  struct Rim {
-    Fringe fringe;
-    int lines = 0;
-    std::vector<BusIndex> centres;
-    std::vector<std::pair<BusIndex, double>> least_sigmas_pu;
-  };
-
   void mark_beside_liars(const Evidence& evidence, const Selection& selection);
   void mark_near_crowds(const Evidence& evidence, const Selection& selection, Team& team);
-  void allow_for_bends(Rim& rim, const Evidence& evidence, const Selection& selection) const;
+  void allow_for_bends(std::span<const BusIndex> plotted, std::span<const BusIndex> unsettled,
+                       const Evidence& evidence, const Selection& selection);
   void find_seen_only_by_liars(const Selection& selection);
 
   const Layout& layout_;
@@ -47,7 +40,8 @@ class Crowds {
   const UsualSteps case_steps_;
   Flags signed_islands_;
   Flags signed_channels_;
-  std::array<Rim, 2> rims_;
+  Fringe fringe_;
+  std::vector<std::pair<BusIndex, double>> least_sigmas_pu_;
   bool has_pockets_ = false;
   std::vector<ChannelIndex> accused_;  // Unsigned ones.
   Flags is_accused_;                   // The same by channel.
