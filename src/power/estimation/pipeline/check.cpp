@@ -271,7 +271,8 @@ State Check::recompute(const Readings& readings, const std::vector<Finding>& fin
   }
   injection_test_.take_findings(findings);
   signed_solve_.follow_exclusions(selection_);
-  solve_again();
+  full_solve_.solve(intake_.values_pu(), selection_);
+  injections_.forget();
   State state{.buses = bus_states_.assess(examine_buses(), selection_, team_), .findings = findings};
   enclose_as_signed();
   enclose_as_estimated();
