@@ -1,0 +1,43 @@
+# Finding overload's loops
+
+**The problem.** Release 0.3 collapsed when it was short of cores, because most roles answered lateness with more work. Ten such loops were found by profiling and by reading, and no test could have shown any of them.
+In the seeded simulation a node's own thread took no time, so a message cost nothing. The age benchmark could kill or freeze nodes, and nothing else.
+
+**The decision.** Three tools, each for what only it can see.
+
+| Tool | Sees | Doesn't see |
+|---|---|---|
+| [`overload_bench`](../docs/overload-benchmark.md) | Real ages, real scheduling and the whole archive | Anything reliably on a busy machine |
+| `Shortage.*` in the simulation | Each route's messages, exactly, in 3 to 5 s a test | The real mesh, sockets and the kernel's priorities |
+| The history checker's `starved-losses` and `paused-losses` | Wrong answers and losses when overload meets other faults | Speed |
+
+## Options
+
+The first column's were argued and not built, unless the third has figures.
+
+| Considered | Built instead | Why |
+|---|---|---|
+| A control group's quota, for a fraction of a core | Affinity, in whole cores | It needs no privilege. A quota also stops all threads together, which is a pause and not a shortage. |
+| Only the real nodes' sends | Also the messages, in the simulation | On 1 of the 1.6 cores that they needed, real concentrators sent 0.31 times as often as in calm, as many messages then share a write. On half the cores, the simulation showed 1.25 times the messages from concentrators to estimators. |
+| A processor in every simulated test | Only where a test asks for one | Every seed's history would have changed, while other work rested on those. |
+| Fewer cores for the history checker's site | Each node stands still for half of the time | That overloads a site of any size, and unevenly. Three small sites on two cores starved only `meridian status`, as nodes raise their own priority. |
+
+## What the simulation found at once
+
+These are messages as a multiple of calm, before any loop was broken. Eight of the nine tests failed.
+
+| Shortage | Route | |
+|---|---|---|
+| Stores have two thirds of their bandwidth | Concentrator to store; estimator to store; store to store | 2.0; 1.7; 2.4 |
+| Estimators have | Estimator to estimator | 2.2 |
+| Concentrators have | Concentrator to store; estimator to estimator; store to store | 2.2; 2.1; 3.0 |
+| All stores pause | Concentrator to store; station to concentrator | 1.6; 1.3 |
+| Any role pauses | Handshakes, of which calm has none | 43 to 60 in all |
+| Half the cores | Concentrator to estimator | 1.25 |
+
+The one that passed had a tenth of the cores. Nodes that starved send little of anything, so a mild shortage is the harder test.
+
+## Wrong guesses
+
+- Early runs were void, as half of the frames left their stations late. We suspected the simulator's power flows for moving taps, but a grid that stood still was no better. The machine was busy, and one thread played all stations: at 400 buses, three threads took the p99 of their lateness from 6.9 ms to 2.4.
+- The first `grid-trouble` run found 1,590 values that didn't follow from their findings. The fault was the judge's, which worked every estimate out again on the site's first model. It now takes the model that the estimate names.
