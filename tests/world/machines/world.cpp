@@ -35,6 +35,7 @@ namespace {
 // The same as in a process.
 constexpr Duration tend_interval = 250ms;
 constexpr Duration silence_max = 1s;
+constexpr Duration suspect_max = 9s;
 constexpr Duration client_silence_max = 60s;
 constexpr std::size_t queued_bytes_max = 32 << 20;
 
@@ -66,10 +67,12 @@ bool World::connect(SimulatedHost& from, node::Peer to) {
   }
   if (reachable.empty()) return false;
 
-  ++traffic.handshakes;
   auto link = std::make_shared<Link>();
   link->ends[0].host = &from;
   link->ends[1].host = random_.pick(reachable);
+  const auto kept = kept_until_.extract(lives_of(from, *link->ends[1].host));
+  const bool shakes_hands = !kept || kept.mapped() < now();
+  traffic.handshakes += shakes_hands ? 1 : 0;
   for (const int side : {0, 1}) {
     Link::End& end = link->ends[side];
     const node::Peer other = link->ends[1 - side].host->peer();
@@ -85,7 +88,7 @@ bool World::connect(SimulatedHost& from, node::Peer to) {
   for (const int side : {0, 1}) {
     Link::End& end = link->ends[side];
     end.announced = true;
-    end.host->charge(&Processor::Costs::handshake);
+    if (shakes_hands) end.host->charge(&Processor::Costs::handshake);
     end.host->node_->on_link_up(end.host->now(), link->ends[1 - side].host->peer());
   }
   return true;
@@ -280,6 +283,8 @@ void World::tend_links(SimulatedHost& host) {
                        link->ends[1 - side].queue(Lane::bulk).sent.empty();
     if (reset ||
         now() - end.heard_at > (is_node(role) && is_node(peer.role) ? silence_max : client_silence_max)) {
+      if (held && other.frozen_ && !is_cut(host, other) && !is_cut(other, host))
+        kept_until_[lives_of(host, other)] = now() + suspect_max;
       hang_up(host, peer);
     }
   }

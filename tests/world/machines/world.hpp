@@ -80,7 +80,14 @@ class World : public Scheduler {
   [[nodiscard]] bool is_cut(const SimulatedHost& from, const SimulatedHost& to) const;
   Duration delay(const SimulatedHost& from, const SimulatedHost& to);
 
+  using Lives = std::set<std::pair<const SimulatedHost*, std::uint64_t>>;
+  static Lives lives_of(const SimulatedHost& one, const SimulatedHost& other) {
+    return {{&one, one.life_}, {&other, other.life_}};
+  }
+
   Random random_;
+  // The connection to a node that only stands still outlasts its link, which comes back with no handshake.
+  std::map<Lives, Instant> kept_until_;
   std::set<std::pair<const SimulatedHost*, const SimulatedHost*>> cuts_;
   std::deque<SimulatedHost> hosts_;
 };
