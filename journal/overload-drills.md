@@ -41,3 +41,4 @@ The one that passed had a tenth of the cores. Nodes that starved send little of 
 
 - Early runs were void, as half of the frames left their stations late. We suspected the simulator's power flows for moving taps, but a grid that stood still was no better. The machine was busy, and one thread played all stations: at 400 buses, three threads took the p99 of their lateness from 6.9 ms to 2.4.
 - The first `grid-trouble` run found 1,590 values that didn't follow from their findings. The fault was the judge's, which worked every estimate out again on the site's first model. It now takes the model that the estimate names.
+- Two drills on a starved machine said that 5 and 20 delivered corrections were missing from history. They were of timestamps from before the record began, which the checker hadn't read. With the wider span, the same records lack none.

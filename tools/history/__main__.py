@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from . import archived
-from .check import Check
+from .check import Check, read_subscribers
 from .drill import SCENARIO, Drill
 from .faults import FAULTS
 from .recorder import recording
@@ -66,7 +66,7 @@ def main() -> int:
     if options.command == "check":
         return _check(site, folder, options.jobs)
     if options.command == "estimates":
-        archived.save(site, folder, options.jobs)
+        archived.save(site, folder, read_subscribers(site, folder), options.jobs)
         return 0
     if options.command == "frames":
         part, parts = map(int, options.part.split("/"))

@@ -34,10 +34,13 @@ def _read(site: Site, slots: range) -> Archived:
     return [record for record in records if record.version], verdict, unknown
 
 
-def save(site: Site, folder: Path, jobs: int) -> None:
-    slots = [r.slot for r in feed.read_watch(folder / "one-gateway.watch", site.rate, site.cells).records]
-    margin = 5 * site.rate  # The subscribers don't begin and end together.
-    spans = over_spans(partial(_read, site), range(min(slots) - margin, max(slots) + margin), jobs)
+def save(site: Site, folder: Path, subscribers: list[feed.Subscriber], jobs: int) -> None:
+    """Of every timestamp that anybody heard of. A correction can be of one long before the record began."""
+    slots = [record.slot for subscriber in subscribers for record in subscriber.records]
+    firsts = [r.slot for subscriber in subscribers for r in subscriber.records if r.mark == feed.FIRST]
+    margin = 5 * site.rate  # For marks of what is unknown.
+    span = range(min(min(slots), min(firsts) - margin), max(slots) + margin)
+    spans = over_spans(partial(_read, site), span, jobs)
     verdict = Verdict()
     for _, each, _ in spans:
         verdict.add(each)
@@ -46,8 +49,8 @@ def save(site: Site, folder: Path, jobs: int) -> None:
     (folder / FILE).write_bytes(pickle.dumps((records, verdict, unknown)))
 
 
-def load(site: Site, folder: Path, jobs: int) -> Archived:
+def load(site: Site, folder: Path, subscribers: list[feed.Subscriber], jobs: int) -> Archived:
     if not (folder / FILE).exists():
-        save(site, folder, jobs)
+        save(site, folder, subscribers, jobs)
     archived: Archived = pickle.loads((folder / FILE).read_bytes())
     return archived

@@ -58,12 +58,15 @@ class Cell:
         self.deliveries: dict[int, dict[int, feed.Record]] = defaultdict(dict)
 
 
+def read_subscribers(site: Site, folder: Path) -> list[feed.Subscriber]:
+    feeds = [feed.read_feed(file, site.rate, site.cells) for file in sorted(folder.glob("*.feed"))]
+    return feeds + [feed.read_watch(file, site.rate, site.cells) for file in sorted(folder.glob("*.watch"))]
+
+
 class Check:
     def __init__(self, site: Site, folder: Path) -> None:
         self.site, self.folder, self.plan = site, folder, Run(folder)
-        self.subscribers = [feed.read_feed(f, site.rate, site.cells) for f in sorted(folder.glob("*.feed"))]
-        for file in sorted(folder.glob("*.watch")):
-            self.subscribers.append(feed.read_watch(file, site.rate, site.cells))
+        self.subscribers = read_subscribers(site, folder)
         self.reasons = max((subscriber.reasons for subscriber in self.subscribers), key=len)
         self.pauses = [
             tuple(map(float, line.split())) for line in (folder / "pauses.txt").read_text().splitlines()
@@ -85,7 +88,7 @@ class Check:
         if sorted(np.concatenate([part.stations for part in self.sent])) != sorted(self.stations):
             raise ValueError("the .sendings files don't cover each station once")
         slots = range(min(part.slots.start for part in self.sent), max(part.slots.stop for part in self.sent))
-        records, verdict, unknown = archived.load(self.site, self.folder, jobs)
+        records, verdict, unknown = archived.load(self.site, self.folder, self.subscribers, jobs)
         phases.unknown_spans(verdict, unknown, self.plan.phases, self.site.rate)
         results = over_spans(self._span, slots, jobs)
         for other in [part.verdict for part in self.sent] + [result.verdict for result in results]:
