@@ -39,6 +39,21 @@ void DatagramSocket::send(ByteView datagram, const Endpoint& to) const {
   traffic_out.add(datagram.size());
 }
 
+void DatagramSocket::send(std::span<Outgoing> batch) const {
+  MERIDIAN_CHECK(batch.size() <= outgoing_max);
+  std::array<mmsghdr, outgoing_max> headers;
+  std::array<iovec, outgoing_max> parts;
+  for (std::size_t i = 0; i < batch.size(); ++i) {
+    parts[i] = {const_cast<std::uint8_t*>(batch[i].datagram.data()), batch[i].datagram.size()};
+    headers[i] = {
+        {.msg_name = &batch[i].to, .msg_namelen = sizeof(Endpoint), .msg_iov = &parts[i], .msg_iovlen = 1}};
+    traffic_out.add(batch[i].datagram.size());
+  }
+  // The call stops at one that can't be sent, which is passed over.
+  for (std::size_t next = 0; next < batch.size(); ++next)
+    next += std::max(sendmmsg(socket_.descriptor(), &headers[next], batch.size() - next, 0), 0);
+}
+
 void DatagramSocket::read() {
   Bytes& buffer = loop_.cipher_buffer;
   buffer.resize(Loop::buffer_bytes);

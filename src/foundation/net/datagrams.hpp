@@ -18,6 +18,13 @@ class DatagramSocket {
   DatagramSocket(Loop& loop, Socket bound, Handler handler, std::size_t bytes_max = 65535);
 
   void send(ByteView datagram, const Endpoint& to) const;
+  // Each is a packet of its own, but they share a system call.
+  struct Outgoing {
+    ByteView datagram;
+    Endpoint to{};
+  };
+  static constexpr std::size_t outgoing_max = 16;
+  void send(std::span<Outgoing> batch) const;
   void join_group(const Endpoint& group, const Endpoint& sender) const { socket_.join_group(group, sender); }
   [[nodiscard]] std::uint16_t port() const { return socket_.local_port(); }
   [[nodiscard]] const Socket& socket() const { return socket_; }

@@ -33,8 +33,33 @@ void PieceReader::add(wire::TapPlan plan) {
 
 void PieceReader::add(wire::Names names) {
   Known& known = known_[index_of(names.model)];
-  for (wire::Names::Entry& entry : names.entries)
-    known.names.insert_or_assign(wire::Names::key_of(entry.subject, entry.index), std::move(entry));
+  for (wire::Names::Entry& entry : names.entries) {
+    Name& name = known.names.at(entry.subject, entry.index) = {entry.station, Name::too_long};
+    if (entry.name.size() <= name.text.size()) {
+      name.size = entry.name.copy(name.text.data(), name.text.size());
+    } else {
+      known.long_names.at(entry.subject, entry.index) = std::move(entry.name);
+    }
+  }
+}
+
+std::vector<wire::NamedFinding> PieceReader::Known::name(std::span<const estimation::Finding> findings,
+                                                         CellId cell) {
+  const std::vector<Name*> found = names.of(findings);
+  std::vector<wire::NamedFinding> named(findings.size());
+  for (std::size_t i = 0; i < findings.size(); ++i) {
+    const Name& name = *found[i];
+    if (name.size == Name::unknown) throw Malformed("a finding has come without its name");
+    wire::NamedFinding& one = named[i];
+    one.subject = findings[i].subject;
+    one.verdict = findings[i].verdict;
+    one.reason = findings[i].reason;
+    one.station = name.station;
+    one.cell = cell;
+    one.name.append(name.size == Name::too_long ? long_names.at(one.subject, findings[i].index)
+                                                : std::string_view(name.text.data(), name.size));
+  }
+  return named;
 }
 
 void PieceReader::add(wire::Preview preview) {
@@ -71,10 +96,10 @@ const std::vector<CellId>& PieceReader::cells_under(const Digest& model) const {
   return known_[index_of(model)].cell_ids;
 }
 
-Estimate PieceReader::read(wire::Piece piece) const {
+Estimate PieceReader::read(wire::Piece piece) {
   wire::CompactRecord record(piece.record);
   wire::EstimateRecord& head = record.summary;
-  const Known& known = known_[index_of(record.planned_model)];
+  Known& known = known_[index_of(record.planned_model)];
   const Cell& cell = known.cells[known.index_of(head.cell)];
 
   const bool whole = with_findings_ && cell.chunks.size() == record.chunk_count &&
@@ -105,16 +130,7 @@ Estimate PieceReader::read(wire::Piece piece) const {
     return estimate;
   }
   const CellId named_cell = known.cell_count > 1 ? head.cell : 0;
-  if (with_findings_) {
-    const std::vector<estimation::Finding> findings = wire::decode_findings(next_body(0));
-    estimate.findings.reserve(findings.size());
-    for (const estimation::Finding& one : findings) {
-      const auto name = known.names.find(wire::Names::key_of(one.subject, one.index));
-      if (name == known.names.end()) throw Malformed("a finding has come without its name");
-      estimate.findings.push_back(
-          {one.subject, one.verdict, one.reason, name->second.station, name->second.name, named_cell});
-    }
-  }
+  if (with_findings_) estimate.findings = known.name(wire::decode_findings(next_body(0)), named_cell);
   const std::size_t own_count = cell.numbers->size();
   const std::size_t row_count = own_count + cell.far_end_positions->size();
   estimate.buses.check();

@@ -2,9 +2,9 @@
 
 #include <deque>
 #include <map>
-#include <unordered_map>
 
 #include "client/record.hpp"
+#include "client/subject_table.hpp"
 #include "wire/compact_feed.hpp"
 
 namespace meridian::client {
@@ -20,7 +20,7 @@ class PieceReader {
   void add(wire::TapPlan plan);
   void add(wire::Names names);
   // It checks the digest of a whole record, and otherwise each section's hash. The time is left to fill in.
-  [[nodiscard]] Estimate read(wire::Piece piece) const;
+  [[nodiscard]] Estimate read(wire::Piece piece);
   // Decodes and keeps it. Only `confirm` gives it out.
   void add(wire::Preview preview);
   [[nodiscard]] Estimate confirm(const wire::Confirmation& confirmation);
@@ -34,14 +34,23 @@ class PieceReader {
     wire::Transformers transformers;
     std::vector<wire::TapPlan::Section> tap_sections;
   };
+  // Nearly all fit in a quarter of a cache line.
+  struct Name {
+    static constexpr std::uint8_t unknown = 255, too_long = 254;
+    StationId station = 0;
+    std::uint8_t size = unknown;
+    std::array<char, 13> text{};
+  };
   struct Known {
     Digest model{};
     CellId cell_count = 1;
     std::vector<CellId> cell_ids;
     std::vector<Cell> cells;
-    std::unordered_map<std::uint64_t, wire::Names::Entry> names;
+    SubjectTable<Name> names;
+    SubjectTable<std::string> long_names;
 
     [[nodiscard]] std::size_t index_of(CellId cell) const;
+    std::vector<wire::NamedFinding> name(std::span<const estimation::Finding> findings, CellId cell);
   };
 
   [[nodiscard]] std::size_t index_of(const Digest& model) const;

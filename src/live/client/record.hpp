@@ -7,6 +7,9 @@
 
 namespace meridian::client {
 
+// The reason of a skip that every gateway gives alike.
+inline constexpr const char* overloaded = "the estimators are overloaded";
+
 using Numbers = std::shared_ptr<const std::vector<std::int32_t>>;
 
 inline Numbers share(std::span<const std::int32_t> numbers) {

@@ -281,10 +281,12 @@ class Subscription::Links {
     advance();
   }
 
-  void on_skip(const Link& link, wire::CellSkip message) {
+  void on_skip(Link& link, wire::CellSkip message) {
     was_served_ = true;
     std::ignore = checked_time_of(message.skip.slot);
     if (message.skip.until_slot > 0) note_reading(message.skip.until_slot - 1);
+    // This gateway hears the estimators, and to try others would only add handshakes to their trouble.
+    if (message.skip.reason == overloaded && is_fresh(message.skip.slot)) note_news(link);
     merger_.add(link.gateway.name, std::move(message.skip), message.cell);
     advance();
   }

@@ -42,17 +42,16 @@ std::vector<std::size_t> NameSet::numbers() const {
 NameSet NameBook::note(std::span<const estimation::Finding> findings, const grid::Model& model,
                        const site::Site& site) {
   NameSet names;
-  for (const estimation::Finding& finding : findings) {
-    const std::uint64_t key = wire::Names::key_of(finding.subject, finding.index);
-    auto found = numbers_.find(key);
-    if (found == numbers_.end()) {
-      wire::NamedFinding named = name_finding(finding, model, site);
+  const std::vector<std::uint32_t*> numbers = numbers_.of(findings);
+  for (std::size_t i = 0; i < findings.size(); ++i) {
+    if (*numbers[i] == 0) {
+      wire::NamedFinding named = name_finding(findings[i], model, site);
       Writer{entries_}(
-          wire::Names::Entry{finding.subject, finding.index, named.station, std::move(named.name)});
+          wire::Names::Entry{named.subject, findings[i].index, named.station, std::move(named.name)});
+      *numbers[i] = starts_.size();
       starts_.push_back(entries_.size());
-      found = numbers_.emplace(key, numbers_.size()).first;
     }
-    names.insert(found->second);
+    names.insert(*numbers[i] - 1);
   }
   return names;
 }

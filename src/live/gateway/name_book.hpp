@@ -1,8 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <unordered_map>
 
+#include "client/subject_table.hpp"
 #include "site/site.hpp"
 #include "wire/compact_feed.hpp"
 
@@ -33,7 +33,7 @@ class NameBook {
   SharedBytes message_for(const NameSet& names, const Digest& model);
 
  private:
-  std::unordered_map<std::uint64_t, std::uint32_t> numbers_;  // In the order of first mention.
+  client::SubjectTable<std::uint32_t> numbers_;  // From 1, in the order of first mention.
   Bytes entries_;
   std::vector<std::size_t> starts_{0};  // Of each entry, and the end of the last.
   std::deque<std::pair<NameSet, SharedBytes>> recent_;

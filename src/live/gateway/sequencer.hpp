@@ -4,13 +4,14 @@
 #include <map>
 #include <set>
 
+#include "client/record.hpp"
 #include "gateway/publication.hpp"
 
 namespace meridian::gateway {
 
 inline constexpr const char* unreadable = "this gateway can't read the estimate";
 inline constexpr const char* no_majority = "no majority of estimators reachable";
-inline constexpr const char* overloaded = "the estimators are overloaded";
+using client::overloaded;
 inline constexpr const char* too_slow = "the subscriber read too slowly";
 inline constexpr const char* too_old = "it is older than what this gateway holds";
 

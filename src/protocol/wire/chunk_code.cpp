@@ -305,7 +305,7 @@ void decode_buses(const ChunkLayout& layout, ByteView bytes, BusColumns& columns
     bounds += has(bound, work.kinds[i]);
     loose_bounds += has(loose_bound, work.kinds[i]);
   }
-  std::ranges::copy(layout.scales, work.scales.begin());
+  std::copy_n(layout.scales.data(), count, work.scales.data());
   for (std::size_t i = 0, next = 0; voltages < count && i < count; ++i) {
     work.scales[next] = work.scales[i];
     next += has(magnitude, work.kinds[i]);
@@ -398,9 +398,8 @@ std::vector<estimation::Finding> decode_findings(ByteView bytes, bool with_moved
     reader.get(gaps, fixed_order(group.order));
     if (group.reason == estimation::Reason::tap_moved && !with_moved_taps) continue;
     std::uint32_t index = 0;
-    for (const std::uint32_t gap : gaps)
-      findings.push_back(
-          {group.subject, static_cast<std::int32_t>(index += gap), group.verdict, group.reason});
+    auto next = findings.insert(findings.end(), gaps.size(), {group.subject, 0, group.verdict, group.reason});
+    for (const std::uint32_t gap : gaps) (next++)->index = static_cast<std::int32_t>(index += gap);
   }
   return findings;
 }

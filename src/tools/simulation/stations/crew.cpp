@@ -137,18 +137,29 @@ void Crew::begin_slot(Instant now, Slot slot) {
            [this, slot](Instant time) { begin_slot(time, slot + 1); });
 }
 
+void Crew::send_datagrams(const Tick& tick) {
+  Reader bytes(tick.bytes);
+  std::array<net::DatagramSocket::Outgoing, net::DatagramSocket::outgoing_max> batch;
+  for (std::span rest(tick.datagrams); !rest.empty();) {
+    // Timed first: the thread can lose its core in the call, when the frames are already on their way.
+    const Instant now = wall_clock();
+    const std::size_t count = std::min(rest.size(), batch.size());
+    for (std::size_t i = 0; i < count; ++i) {
+      if (rest[i].sighting) tell_sent(now, rest[i].due, *rest[i].sighting);
+      batch[i] = {bytes.raw(rest[i].size), rest[i].to};
+    }
+    hub_.socket().send(std::span(batch).first(count));
+    rest = rest.subspan(count);
+  }
+}
+
 // Frames that are due go before receipts, which invite backfill. Sockets still get a turn after each slot's
 // worth, however far behind the crew is.
 void Crew::run_due_tasks() {
   for (int ticks = 0; ticks < ticks_per_slot && time_to_next_task() <= 0ms; ++ticks) {
     Agenda::node_type entry = agenda_.extract(agenda_.begin());
     Tick& tick = entry.mapped();
-    Reader bytes(tick.bytes);
-    for (const HeldDatagram& datagram : tick.datagrams) {
-      // Timed first: the thread can lose its core in the call, when the frame is already on its way.
-      if (datagram.sighting) tell_sent(wall_clock(), datagram.due, *datagram.sighting);
-      hub_.socket().send(bytes.raw(datagram.size), datagram.to);
-    }
+    send_datagrams(tick);
     for (const Task& task : tick.tasks) task(wall_clock());
     tick.datagrams.clear();
     tick.bytes.clear();

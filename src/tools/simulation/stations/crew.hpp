@@ -101,6 +101,7 @@ class Crew {
 
   Tick& tick_at(Instant time);
   void begin_slot(Instant now, Slot slot);
+  void send_datagrams(const Tick& tick);
   void run_due_tasks();
   [[nodiscard]] Duration time_to_next_task() const;
 
