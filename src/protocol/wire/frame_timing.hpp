@@ -110,6 +110,7 @@ enum class Standing : std::int8_t {
 constexpr Standing standing_of(std::uint16_t code) {
   constexpr int prompt_max_ms = 330;  // No site's wait lets a frame be read later than this, and be good.
   constexpr int late_max_ms = 10'000;
+  if (code <= prompt_max_ms) return Standing::prompt;  // Nearly every frame.
   const FrameTiming timing = timing_in(code);
   if (timing.quality == TimeQuality::good) {
     if (timing.delay_ms <= prompt_max_ms) return Standing::prompt;

@@ -43,7 +43,7 @@ using Places = std::array<Place, place_bits + 1>;
 struct Cursor {
   std::uint8_t* at;
 
-  void put(ByteView bytes) { at = std::ranges::copy(bytes, at).out; }
+  void put(ByteView bytes) { at = std::copy(bytes.begin(), bytes.end(), at); }
   template <Scalar T>
   void put(T value) {
     std::memcpy(at, &value, sizeof value);

@@ -81,7 +81,7 @@ bool Block::insert(const Item& item) {
                    static_cast<std::uint8_t>(item.proof.size()), item.standing});
   data_.resize(at + item.body.size() + item.proof.size());
   auto* body = reinterpret_cast<std::uint8_t*>(data_.data()) + at;
-  std::ranges::copy(item.proof, std::ranges::copy(item.body, body).out);
+  std::copy(item.proof.begin(), item.proof.end(), std::copy(item.body.begin(), item.body.end(), body));
   return true;
 }
 

@@ -162,7 +162,7 @@ void read_frames(const Shape& shape, std::size_t row_count, std::uint8_t* table,
   }
   const std::size_t size = verbatim_size(shape);
   for (std::size_t row = 1; row <= row_count; ++row)
-    std::ranges::copy(verbatim.raw(size), table + row * stride - size);
+    std::copy_n(verbatim.raw(size).data(), size, table + row * stride - size);
 }
 
 // An estimate is mostly columns of floats. Dealing its bytes into four planes puts exponents together.

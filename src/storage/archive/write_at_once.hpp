@@ -29,7 +29,7 @@ void write_at_once(Bytes& out, const Values&... values) {
       put_scalar(value);
     } else {
       put_scalar(static_cast<std::uint32_t>(value.size()));
-      at = std::ranges::copy(ByteView(value), at).out;
+      at = std::copy(value.begin(), value.end(), at);  // GCC 12 makes a loop over bytes of ranges::copy.
     }
   };
   (put(values), ...);

@@ -72,7 +72,7 @@ void Admission::on_site(site::SitePtr site) {
   site_ = std::move(site);
   upgraded_from_ = site::first_slot_under(*site_, site::Release::v0_4);
   verifier_ = {site_, site::mac_secrets(*site_, Role::store), Role::store};
-  for (auto route = routes_.begin(); route != routes_.end(); ++route) route.value().allowed = false;
+  for (const auto& [key, route] : routes_) route->allowed = false;
   std::unordered_map<std::string_view, NodeId> concentrators;
   for (const site::NodeSpec& node : site_->nodes) {
     if (node.role == Role::concentrator && !node.banned) concentrators[node.name] = node.id;
@@ -83,7 +83,9 @@ void Admission::on_site(site::SitePtr site) {
       for (const std::string& name : station.concentrators) {
         const auto concentrator = concentrators.find(name);
         if (concentrator == concentrators.end()) continue;
-        Route& route = routes_[route_key(concentrator->second, station.id)];
+        std::unique_ptr<Route>& known = routes_[route_key(concentrator->second, station.id)];
+        if (!known) known = std::make_unique<Route>();
+        Route& route = *known;
         route.allowed = true;
         route.concentrator = concentrator->second;
         route.is_signed |= station.is_signed();
@@ -94,8 +96,8 @@ void Admission::on_site(site::SitePtr site) {
     }
   }
   // Configurations that come for these meanwhile are dropped, so the last one kept would go stale.
-  for (auto route = routes_.begin(); route != routes_.end(); ++route) {
-    if (!route->second.allowed) route.value().configuration = {};
+  for (const auto& [key, route] : routes_) {
+    if (!route->allowed) route->configuration = {};
   }
 }
 
@@ -116,7 +118,7 @@ void Admission::Route::configure(ByteView sent) {
 
 Admission::Route* Admission::find_route(NodeId concentrator, StationId station) {
   const auto route = routes_.find(route_key(concentrator, station));
-  return route != routes_.end() && route->second.allowed ? &route.value() : nullptr;
+  return route != routes_.end() && route->second->allowed ? route->second.get() : nullptr;
 }
 
 Outcome Admission::check_time(Instant now, Slot slot) const {

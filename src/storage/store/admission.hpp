@@ -79,7 +79,8 @@ class Admission {
   site::SitePtr site_;
   Slot upgraded_from_ = 0;
   frames::Verifier verifier_;
-  tsl::robin_map<std::uint32_t, Route, archive::IdHash> routes_;
+  // Pointers keep the table small enough for the cache.
+  tsl::robin_map<std::uint32_t, std::unique_ptr<Route>, archive::IdHash> routes_;
   std::unordered_map<NodeId, Sender> senders_;
   std::mt19937_64 random_;
 };

@@ -41,6 +41,7 @@ node::Metric& frame_counter(node::Host& host, std::string_view outcome) {
 // By its concentrator's word. Backfill is as old as its stamp says.
 bool came_live(const wire::FrameRecord& record) {
   constexpr std::uint16_t delay_max_ms = 10'000;
+  if (record.delay_ms <= delay_max_ms) return true;  // Small codes are plain delays.
   const wire::FrameTiming timing = wire::timing_in(record.delay_ms);
   return timing.delay_ms <= delay_max_ms || (timing.is_disputed() && !timing.is_moved);
 }
