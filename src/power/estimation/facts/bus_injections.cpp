@@ -1,8 +1,23 @@
 #include "estimation/facts/bus_injections.hpp"
 
 #include "estimation/limits.hpp"
+#include "solver/vectors.hpp"
 
 namespace meridian::estimation {
+namespace {
+
+// The compiler would load the halves, and stall as it joins them on the stack.
+solver::Pair load_whole(const Complex& value) {
+  solver::Pair pair;
+  std::memcpy(&pair, &value, sizeof pair);
+  return pair;
+}
+
+BusInjections::Narrow narrowed(solver::Pair pair) {
+  return {static_cast<float>(pair[0]), static_cast<float>(pair[1])};
+}
+
+}  // namespace
 
 BusInjections::BusInjections(const Layout& layout, const InjectionModel& model)
     : layout_(layout), entries_(layout.bus_count) {
@@ -34,9 +49,9 @@ void BusInjections::update(const solver::Solution& solution, const Selection& se
     const Branch& branch = branches_[index];
     solver::fetch_ahead(&branch, 1);
     if (selection.branch(index) == BranchState::open) continue;
-    const Complex from_pu = voltages_pu[branch.from_node];
-    const Complex to_pu = voltages_pu[branch.to];
-    const Narrow rise_pu(to_pu - from_pu);
+    const solver::Pair from_pu = load_whole(voltages_pu[branch.from_node]);
+    const solver::Pair to_pu = load_whole(voltages_pu[branch.to]);
+    const Narrow rise_pu = narrowed(to_pu - from_pu);
     if (std::isnan(rise_pu.real()) || !selection.closed(index)) {
       const std::uint32_t mixed = static_cast<std::uint32_t>(index + 1) * 0x9E3779B1U;
       const std::uint32_t mark = (mixed * mixed >> 10) + 1;
@@ -44,8 +59,8 @@ void BusInjections::update(const solver::Solution& solution, const Selection& se
       entries_[branch.to].gaps += mark;
       continue;
     }
-    entries_[branch.from].current_pu += branch.from_shunt * Narrow(from_pu) + branch.from_mutual * rise_pu;
-    entries_[branch.to].current_pu += branch.to_shunt * Narrow(to_pu) - branch.to_mutual * rise_pu;
+    entries_[branch.from].current_pu += branch.from_shunt * narrowed(from_pu) + branch.from_mutual * rise_pu;
+    entries_[branch.to].current_pu += branch.to_shunt * narrowed(to_pu) - branch.to_mutual * rise_pu;
   }
 
   in_excess_.clear();
