@@ -7,7 +7,10 @@
 namespace meridian::estimation {
 
 ChannelIndex WitnessSearch::best_viewer(BusIndex bus) {
-  ChannelIndex best = -1;
+  for (const auto& [known, viewer] : best_viewers_) {
+    if (known == bus) return viewer;
+  }
+  ChannelIndex& best = best_viewers_.emplace_back(bus, -1).second;
   for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
     if (views_[viewer].variance < (best < 0 ? View{} : views_[best]).variance && ask(viewer) &&
         ask(layout_.sights[viewer].voltage))
@@ -90,6 +93,7 @@ void WitnessSearch::add_view(ChannelIndex viewer, Complex factor, Sum<terms_max>
 std::span<const Summand> WitnessSearch::derive(BusIndex target, Speaker suspect) {
   suspect_ = suspect;
   asked_.clear();
+  best_viewers_.clear();
   if (!gather_equations(target)) return {};
   const std::size_t count = equations_.size();
   using Column = std::array<Complex, equations_max>;
@@ -146,11 +150,6 @@ std::span<const Summand> WitnessSearch::derive(BusIndex target, Speaker suspect)
   result_.clear();
   for (const Part& term : sum_.terms) result_.push_back({term.index, std::complex<float>(term.factor)});
   return {result_.data(), result_.size()};
-}
-
-std::vector<WitnessSearch::Premise> WitnessSearch::premises() {
-  std::ranges::sort(asked_);
-  return {asked_.begin(), std::unique(asked_.begin(), asked_.end())};
 }
 
 bool WitnessSearch::holds(std::span<const Premise> premises, Speaker suspect) const {

@@ -40,13 +40,14 @@ class WitnessSearch {
   // right whatever the rows' values and variances. Those only steer it towards a small error.
   std::span<const Summand> derive(BusIndex target, Speaker suspect);
   // Of the last call. While they hold, it gives the same sum for that target, unless the variances change.
-  [[nodiscard]] std::vector<Premise> premises();
+  [[nodiscard]] const std::vector<Premise>& premises() const { return asked_; }
   [[nodiscard]] bool holds(std::span<const Premise> premises, Speaker suspect) const;
 
  private:
   static constexpr std::size_t equations_max = 8;
   static constexpr std::size_t unknowns_max = 8;
   static constexpr std::size_t terms_max = 64;
+  static constexpr std::size_t equation_terms_max = 16;
 
   struct Part {
     std::int32_t index;  // A row or a bus.
@@ -71,8 +72,8 @@ class WitnessSearch {
 
   // Σ buses·V = Σ rows·z, but for the errors of the rows.
   struct Equation {
-    Sum<16> buses;
-    Sum<16> rows;
+    Sum<equation_terms_max> buses;
+    Sum<equation_terms_max> rows;
   };
 
   [[nodiscard]] bool is_usable(std::int32_t row_or_branch, Speaker suspect) const {
@@ -104,6 +105,7 @@ class WitnessSearch {
   Sum<terms_max> sum_;
   Few<Summand, terms_max> result_;
   std::vector<Premise> asked_;
+  Few<std::pair<BusIndex, ChannelIndex>, equations_max * equation_terms_max> best_viewers_;
 };
 
 }  // namespace meridian::estimation

@@ -60,13 +60,15 @@ UsualWitnesses::UsualWitnesses(const Layout& layout, double model_error) : hopel
 }
 
 std::span<const Summand> KeptSearches::derive(WitnessSearch& search, BusIndex bus, Speaker suspect) {
-  constexpr std::size_t kept_max = 4;  // Each takes about 400 bytes.
-  auto same =
-      std::ranges::find_if(kept_, [&](const Kept& kept) { return search.holds(kept.premises, suspect); });
+  constexpr std::size_t kept_max = 8;  // Each takes about 300 bytes.
+  auto same = std::ranges::find_if(kept_, [&](const Kept& kept) {
+    return kept.suspect == suspect && search.holds(kept.premises, suspect);
+  });
   if (same == kept_.end()) {
     if (kept_.size() < kept_max) kept_.emplace_back();
     same = kept_.end() - 1;
     const auto sum = search.derive(bus, suspect);
+    same->suspect = suspect;
     same->sum.assign(sum.begin(), sum.end());
     same->premises = search.premises();
   }

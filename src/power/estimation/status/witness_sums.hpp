@@ -39,6 +39,7 @@ class KeptSearches {
 
  private:
   struct Kept {
+    Speaker suspect = nobody;
     std::vector<WitnessSearch::Premise> premises;
     std::vector<Summand> sum;
   };
