@@ -462,7 +462,7 @@ TEST(Confirmation, MarksAnEarlyReorderingThatFollowsAnotherEdit) {
 
 // In seeds 24 to 119 two PMUs shift a third. In the rest a reader cuts frames by the wrong layout.
 TEST(Confirmation, EveryMisreadRowOfARestlessPdcHasARemark) {
-  for (const unsigned seed : {24, 105, 119, 632, 1926, 7226}) {
+  for (const unsigned seed : {24, 105, 119, 632, 1926, 7226, 7651}) {
     const auto is_unmarked = [](const Substation::Row& row) { return row.is_wrong && !row.has_remark; };
     EXPECT_EQ(std::ranges::count_if(RandomHour(seed, true).device.rows(), is_unmarked), 0) << seed;
   }

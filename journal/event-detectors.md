@@ -1,0 +1,54 @@
+# Finding the grid's events
+
+## The problem
+
+Release 0.3 said nothing of a 1,690 MW trip, a short circuit, a bus at 0.85 pu or an undamped swing, and its banner stayed green through an islanding. We found that by playing such cases to it.
+
+## Decisions
+
+**Read estimates, not frames.** Estimates cover buses that no station reads, have had their forgeries taken out, and are what a gateway and a file both have. The price is that the estimator often withholds the very bus at which something happened. A tripped generator's step-up reads like an open one, and a faulted bus is put in doubt. So detectors work on *places*: groups of buses joined by branches of unknown flow, whose net injection is still known. The same idea serves thinly measured grids, for losses and for oscillations' energy.
+
+**Ticks of a fifteenth of a second.** Ten a second can't show 5 Hz. Twelve would fold 7 Hz into the band, and twenty cost a third more memory. 384 ticks hold two and a half cycles of 0.1 Hz.
+
+**A loss is a step in one injection, not a rate of change of frequency.** That gives the bus and the size with no figure for inertia, in 1.1 s. Each of these also makes a step, and has its own test:
+
+| Not a loss | What tells it apart |
+|---|---|
+| Other machines taking up the loss | They step the other way, by less |
+| Half a cycle of a slow swing | It takes more than three ticks between its levels |
+| A station falling silent, which moves an unmetered flow | No current that is read jumps with it |
+| An unmetered branch opening | Its far end steps by the opposite |
+| A machine left in an island | Branches opened at that instant, and it kept over 15% of its output |
+
+**Confirmed means more than a forger could do.** An anchored bus isn't enough, because its published value can be moved within its bound. A flow counts only if a signed current on it was used, and it moved by over 10% of itself, which the residual test wouldn't let pass. That margin assumes the default model error.
+
+**The matrix pencil for oscillations.** A spectrum only finds candidates, since it has 0.04 Hz bins and no damping. The pencil separates a forced wave from the natural modes that its start sets off.
+
+## What each change gained
+
+We tuned on 75 cases from ANDES, of which 70 ran to their end.
+
+| Change | Before | After |
+|---|---|---|
+| Add back what a place's own load sheds as its voltage sags | 28 of 31 generators. One of 930 MW was told as 298. | 31 of 31 |
+| A ringdown needs its first swing over the threshold, not its last | 1 of 3 | 3 of 3 |
+| Count a load's energy a quarter, and rank a swing of Mvar by Mvar against voltage | 3 of 5 sources | 5 of 5 |
+| Tell of a doubted branch whose flow has gone another way | 6 of 8 lines | 8 of 8, two of them as "a branch near it" |
+| A fault needs a steady voltage before it | Over 20 false faults in four cases that lost step | None |
+| Leave out ticks in which a flow wasn't read | Flapping links raised two *confirmed* oscillations of 600 Mvar | None |
+| A witness needs a jump, not two levels | 11 of 13 trips beside a signed station confirmed | 13 of 13 |
+| Packed tables, and a screen that reads ticks in order | 0.106 cores at 3,000 buses in the storm | 0.058, side by side |
+
+The last but one was found on the fresh cases, so it isn't a fresh figure. The others in docs/events.md were taken before it, and those of losses, lines and ringdowns were the same afterwards.
+
+On the tuning cases with a station on one bus in ten and 3% of them silent, 28 of 31 generators, 3 of 6 islands and 5 of 5 sources were right.
+
+## Wrong guesses
+
+- We expected dissipating energy to find every source. Worked out from the simulator's exact values, an exciter that was driven at 0.23 Hz *absorbed* energy, and a resistive load made twice as much as another true source.
+- Ranking every swing of Mvar by voltage then lost a governor's case. It now applies only if it finds a generator.
+- A fixed threshold of 100 MW missed the largest units of a 300-bus grid.
+
+## What is still wrong
+
+Our ordinary grid really has a bus over 1.15 pu in about one small grid in twelve, and the default limit tells of it. We left that, since the alarm is true. A grid that loses step raises further islands and losses that an engineer wouldn't name so.

@@ -1,0 +1,24 @@
+# Where events are kept
+
+Events must have the same ids at every gateway, outlast any two machines, and be searchable over months. These options were argued. Only the chosen ones were built.
+
+| Where | Verdict |
+|---|---|
+| A stream of the archive's blocks | A month's search would list 300,000 windows, an open alarm would need finding from any later time, and retention would delete it. |
+| Changes of the site | Every node and subscriber keeps all of them for ever, and a forger can raise events. Acknowledgements do go there, since people make them. |
+| A file at each gateway, as incidents have | Two gateways are not three machines, and borrowing took 1,100 lines. |
+| **A small set that five stores keep whole** | Of two versions everybody keeps the same, so it needs no consensus. Stores follow one another exactly as readers follow them. |
+
+alarms.csv is an entry too. As a site change it wouldn't fit: those of release 0.4 must hide in 124 bytes, so that older subscribers can pass over them. As a file on each machine, gateways could disagree, and end one another's alarms.
+
+## One id
+
+Detectors are pure, so the same estimates give the same id. We first took that to be enough. But gateways skip different timestamps, and one that restarts sees a standing alarm begin anew. In the test, skipping a quarter of a second changed both ids.
+
+Electing one gateway would need a failure to be noticed, and its successor would have no history. So three gateways all detect. Each waits half a second longer than the one before, and adopts any logged event that is the same as its own. Adoption is also how an open alarm gets through a restart without being cleared by a dark input.
+
+That costs three times the processor time. Two gateways that reach no store in common can still log one event under two ids.
+
+## Saying what is missing
+
+Gateways note every 5 s how far they have watched, so that an empty answer can't pass for a calm night. The first version called itself whole after all five disks were lost, because five empty stores catch up with one another at once. A store now vouches for its logbook only after the archive has judged whether disks were lost, and writes that verdict in it.
