@@ -20,13 +20,13 @@ Release 0.3 said nothing of a 1,690 MW trip, a short circuit, a bus at 0.85 pu o
 | An unmetered branch opening | Its far end steps by the opposite |
 | A machine left in an island | Branches opened at that instant, and it kept over 15% of its output |
 
-**Confirmed means more than a forger could do.** An anchored bus isn't enough, because its published value can be moved within its bound. A flow counts only if a signed current on it was used, and it moved by over 10% of itself, which the residual test wouldn't let pass. That margin assumes the default model error.
+**Confirmed means more than a forger could do.** An anchored bus isn't enough, because its published value can be moved within its bound. A flow counts only if a signed current on it was used, and it moved by over 10% of itself, which the residual test wouldn't let pass. That margin follows the site's model error and sigmas.
 
 **The matrix pencil for oscillations.** A spectrum only finds candidates, since it has 0.04 Hz bins and no damping. The pencil separates a forced wave from the natural modes that its start sets off.
 
 ## What each change gained
 
-We tuned on 75 cases from ANDES, of which 70 ran to their end.
+We tuned on 75 cases from ANDES, of which five stopped too early to be used.
 
 | Change | Before | After |
 |---|---|---|
@@ -34,7 +34,7 @@ We tuned on 75 cases from ANDES, of which 70 ran to their end.
 | A ringdown needs its first swing over the threshold, not its last | 1 of 3 | 3 of 3 |
 | Count a load's energy a quarter, and rank a swing of Mvar by Mvar against voltage | 3 of 5 sources | 5 of 5 |
 | Tell of a doubted branch whose flow has gone another way | 6 of 8 lines | 8 of 8, two of them as "a branch near it" |
-| A fault needs a steady voltage before it | Over 20 false faults in four cases that lost step | None |
+| A fault needs a steady voltage before it | About 20 false faults in the cases that lost step | None that we saw |
 | Leave out ticks in which a flow wasn't read | Flapping links raised two *confirmed* oscillations of 600 Mvar | None |
 | A witness needs a jump, not two levels | 11 of 13 trips beside a signed station confirmed | 13 of 13 |
 | Packed tables, and a screen that reads ticks in order | 0.106 cores at 3,000 buses in the storm | 0.058, side by side |

@@ -51,7 +51,7 @@ moves, the status words are where both layouts have them. A PDC may raise only a
 A harsher generator (up to four uneven PMUs, an edit every 25 s, and often only one of the moved PMUs announcing) then failed 3 of 300 seeds. Each time two PMUs changed places around a third and changed back, while the readers
 restarted. The rule for that lived in a reader's memory. Each sighting now carries the sums of the counts before and after its PMU, and the archive's reader applies the rule.
 Seeds 632 and 1926 were another kind. One reader missed a configuration and cut its held frames by the next or the last, while the other reader's sightings confirmed that span. A frame's configuration now says where its block was cut from, and must match a sighting beside it.
-The next 4,000 seeds had two failures, in which the first sighting had counted a resizing that was still to come.
+The next 4,000 seeds had two failures, in which the first sighting had counted a resizing that was still to come. Both are fixed. The first generator passed 6,000 new seeds with no missing or needless remark, before that last rule.
 
 Working through the first seeds also showed a loss: an early configuration of another frame size left the frames until the switch with none that fitted. Such a configuration now waits for its first frame.
 

@@ -54,6 +54,14 @@ TEST(Losses, AForgedOneIsNotConfirmedAndMayBeContradicted) {
   }
 }
 
+TEST(Losses, NeedMoreToBeConfirmedUnderAWideModelError) {
+  Detectors detectors({}, 0.3);
+  Ring ring;
+  ring.play(detectors, 0, 6, [](Moment& moment) { trip_generator(moment, 0); });
+  ASSERT_EQ(ring.told.size(), 1U);
+  EXPECT_EQ(ring.told.begin()->second.evidence, Evidence::unconfirmed);
+}
+
 TEST(Losses, ARampIsNone) {
   EXPECT_TRUE(events_in(12, [](Moment& moment) {
                 const double moved = std::clamp(moment.time_s - 4, 0.0, 2.0) * 2;

@@ -30,7 +30,7 @@ class Watch::Duty {
       : watch_(watch),
         site_(std::move(site)),
         rank_(rank),
-        reporter_(rank),
+        reporter_(rank, site_->settings.model_error),
         mirror_(watch.thread_.loop(), site_, watch.tls_, {wall_clock() - 1h},
                 [this](const logbook::Entry& entry) { on_entry(entry); }),
         subscription_(watch.thread_.loop(), site_, watch.tls_,

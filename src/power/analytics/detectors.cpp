@@ -50,6 +50,7 @@ struct Detectors::Parts {
 
   std::vector<Event> to_adopt;
   AlarmTable table;
+  double model_error = 0;
   bool is_table_new = true;
   EquipmentPtr equipment;
   Instant last;
@@ -64,7 +65,10 @@ struct Detectors::Parts {
   OscillationDetector oscillations;
 };
 
-Detectors::Detectors(AlarmTable table) : parts_(std::make_unique<Parts>()) { set_table(std::move(table)); }
+Detectors::Detectors(AlarmTable table, double model_error) : parts_(std::make_unique<Parts>()) {
+  parts_->model_error = model_error;
+  set_table(std::move(table));
+}
 Detectors::~Detectors() = default;
 
 void Detectors::set_table(AlarmTable table) {
@@ -92,7 +96,7 @@ std::vector<Event> Detectors::add(const grid::ModelPtr& model, Instant time, Cel
   if (parts.builder && parts.builder->index() != tick_of(time)) parts.finish_tick(bulletin);
   if (!parts.builder) {
     if (!parts.equipment || parts.equipment->model->hash != model->hash) {
-      parts.equipment = std::make_shared<Equipment>(model);
+      parts.equipment = std::make_shared<Equipment>(model, parts.model_error);
       parts.history.adopt(parts.equipment);
     }
     parts.builder.emplace(parts.equipment, time);

@@ -11,7 +11,8 @@ namespace meridian::analytics {
 // the same events.
 class Detectors {
  public:
-  explicit Detectors(AlarmTable table = {});
+  // `model_error` is the estimator's.
+  explicit Detectors(AlarmTable table = {}, double model_error = usual_model_error);
   ~Detectors();
 
   // These two hold from the next estimate on.

@@ -6,7 +6,7 @@
 
 namespace meridian::analytics {
 
-Equipment::Equipment(grid::ModelPtr whole)
+Equipment::Equipment(grid::ModelPtr whole, double model_error)
     : model(std::move(whole)),
       network(model->network),
       topology(network),
@@ -27,6 +27,12 @@ Equipment::Equipment(grid::ModelPtr whole)
     if (const BranchIndex branch = model->channels[channel].branch; branch >= 0)
       cell_of(branch).currents.push_back(
           {channel, branch, model->stations[model->channels[channel].station].is_signed()});
+  }
+  for (const grid::Channel& channel : model->channels) {
+    if (channel.branch < 0 || !model->stations[channel.station].is_signed()) continue;
+    forgeable_pu = std::max(forgeable_pu, static_cast<float>(5 * channel.sigma_pu));
+    forgeable_share =
+        std::max(forgeable_share, static_cast<float>(5 * std::hypot(model_error, channel.sigma_rel)));
   }
   for (const grid::Bus& bus : network.buses) load_mw += bus.load_pu.real() * network.base_mva;
   for (const grid::Generator& generator : network.generators) {

@@ -9,9 +9,11 @@ namespace meridian::analytics {
 using grid::BranchIndex;
 using grid::BusIndex;
 
+constexpr double usual_model_error = 0.02;
+
 // A whole model, with the look-ups that detectors need.
 struct Equipment {
-  explicit Equipment(grid::ModelPtr whole);
+  explicit Equipment(grid::ModelPtr whole, double model_error = usual_model_error);
 
   [[nodiscard]] BusIndex bus_count() const { return static_cast<BusIndex>(network.buses.size()); }
   [[nodiscard]] BranchIndex branch_count() const { return static_cast<BranchIndex>(network.branches.size()); }
@@ -27,6 +29,9 @@ struct Equipment {
   std::vector<double> capacity_pu;  // By bus: of its generators, in service or not.
   std::vector<bool> has_generator;
   double load_mw = 0;
+  // A signed current that is used has passed the residual test. So unsigned readings can have pulled its
+  // branch's flow by five sigmas at most: this much, and this share of the flow.
+  float forgeable_pu = 0.02F, forgeable_share = 0;
   std::vector<std::int32_t> grids;  // By bus: as grid::find_islands numbers them.
 
   // What one cell's estimates speak for. Every estimate is taken through these, so they are packed.

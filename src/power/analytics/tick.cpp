@@ -3,7 +3,11 @@
 namespace meridian::analytics {
 
 TickBuilder::TickBuilder(EquipmentPtr equipment, Instant first)
-    : equipment_(std::move(equipment)), tick_{.index = tick_of(first), .first = first} {
+    : equipment_(std::move(equipment)),
+      tick_{.index = tick_of(first),
+            .first = first,
+            .forgeable_least_pu = equipment_->forgeable_pu,
+            .forgeable_share = equipment_->forgeable_share} {
   const std::size_t buses = equipment_->bus_count(), branches = equipment_->branch_count();
   tick_.vm_pu = tick_.angle_rad = Column(buses);
   tick_.bound_pu = Column(buses);

@@ -33,6 +33,7 @@ struct Tick {
   Slot index = 0;
   Instant first, middle;  // Its first estimate's time, and the mean of all of theirs.
   int estimates = 0;
+  float forgeable_least_pu = 0, forgeable_share = 0;  // As its Equipment had them.
 
   // By bus.
   Column vm_pu, angle_rad;
@@ -54,11 +55,10 @@ struct Tick {
   [[nodiscard]] std::uint8_t state_of(BranchIndex branch) const {
     return branch_flags[branch] & branch_flag::state;
   }
-  // How far unsigned readings could have pulled its flow. A signed current that is used passes the residual
-  // test, which allows five times the default model error of 2%.
+  // How far unsigned readings could have pulled its flow.
   [[nodiscard]] float forgeable_pu(BranchIndex branch) const {
     if (has(branch, branch_flag::not_signed)) return INFINITY;
-    return 0.02F + 0.1F * std::hypot(p_from_pu[branch], q_from_pu[branch]);
+    return forgeable_least_pu + forgeable_share * std::hypot(p_from_pu[branch], q_from_pu[branch]);
   }
 };
 

@@ -28,13 +28,14 @@ grid::ModelPtr cut_model(const Options& options) {
 // The newest version of each event in a file.
 class FileEvents {
  public:
-  FileEvents(grid::ModelPtr model, const std::filesystem::path& alarms) : model_(std::move(model)) {
+  FileEvents(grid::ModelPtr model, const std::filesystem::path& alarms, double model_error)
+      : model_(std::move(model)), model_error_(model_error) {
     if (!alarms.empty()) table_ = {read_file(alarms), alarms.string(), &model_->network};
   }
 
   void add(std::int64_t count, Instant time, std::span<const estimation::State> states) {
     if (count == 0) {
-      detectors_.emplace(table_);
+      detectors_.emplace(table_, model_error_);
       by_id_.clear();
     }
     for (CellId cell = 1; cell <= static_cast<CellId>(states.size()); ++cell) {
@@ -54,6 +55,7 @@ class FileEvents {
 
  private:
   grid::ModelPtr model_;
+  double model_error_;
   analytics::AlarmTable table_;
   std::optional<analytics::Detectors> detectors_;
   std::map<std::string, analytics::Event> by_id_;
@@ -61,7 +63,7 @@ class FileEvents {
 
 int run(const Options& options) {
   const grid::ModelPtr model = cut_model(options);
-  FileEvents events(model, options.alarms);
+  FileEvents events(model, options.alarms, options.model_error);
   const estimation::FileSummary summary = estimation::estimate_file(
       model, options.readings, options.units(),
       {.model_error = options.model_error, .threads = options.threads, .is_steady = options.is_steady},
