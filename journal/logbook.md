@@ -15,10 +15,13 @@ alarms.csv is an entry too. As a site change it wouldn't fit: those of release 0
 
 Detectors are pure, so the same estimates give the same id. We first took that to be enough. But gateways skip different timestamps, and one that restarts sees a standing alarm begin anew. In the test, skipping a quarter of a second changed both ids.
 
-Electing one gateway would need a failure to be noticed, and its successor would have no history. So three gateways all detect. Each waits half a second longer than the one before, and adopts any logged event that is the same as its own. Adoption is also how an open alarm gets through a restart without being cleared by a dark input.
+So each gateway holds a new event half a second longer than the one before, and adopts any logged event that is the same as its own. Adoption is also how an open alarm gets through a restart without being cleared by a dark input.
 
-That costs three times the processor time. Two gateways that reach no store in common can still log one event under two ids.
+At first three gateways all detected, so that no failure had to be noticed. In the full-size storm that showed in the gateways' processor time, on a machine that had none to spare. Now the second and third only keep 15 estimates a second, unread, until
+the first one's notes fail to cover them. A takeover costs about 5 s of delay and no span of the grid. A fault of under four cycles can fall between those estimates.
+
+Two gateways that reach no store in common can still log one event under two ids.
 
 ## Saying what is missing
 
-Gateways note every 5 s how far they have watched, so that an empty answer can't pass for a calm night. The first version called itself whole after all five disks were lost, because five empty stores catch up with one another at once. A store now vouches for its logbook only after the archive has judged whether disks were lost, and writes that verdict in it.
+Gateways note every 2 s how far they have watched, so that an empty answer can't pass for a calm night. The first version called itself whole after all five disks were lost, because five empty stores catch up with one another at once. A store now vouches for its logbook only after the archive has judged whether disks were lost, and writes that verdict in it.

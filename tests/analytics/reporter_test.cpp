@@ -1,5 +1,6 @@
 #include "alarms/reporter.hpp"
 
+#include "alarms/standby.hpp"
 #include "analytics/ring.hpp"
 
 namespace meridian::analytics {
@@ -46,6 +47,20 @@ TEST(Reporter, AnAlarmOutlastsARestartIntoTheDark) {
   EXPECT_EQ(ring.told.at(id).input, Input::dark);
   ring.play(second, 80, 90, [](Ring::Moment&) {});
   EXPECT_NEAR(seconds_at(ring.told.at(id).ended.value()), 85, 0.3);
+}
+
+TEST(Standby, TakesOverFromBeforeTheOtherGatewayStopped) {
+  alarms::Standby standby(1);
+  client::Estimate estimate;
+  const Instant stop = ring_start + 20s;
+  for (estimate.time = ring_start; !standby.is_needed(); estimate.time += 100ms) {
+    ASSERT_LT(estimate.time, stop + 6s);
+    standby.keep(estimate);
+    standby.on_note("first", {ring_start, std::min(estimate.time - 3s, stop)});
+  }
+  EXPECT_GT(estimate.time, stop + 3s);
+  EXPECT_FALSE(standby.is_relieved(estimate.time));
+  EXPECT_LT(standby.take().front().time, stop - 3s);
 }
 
 }  // namespace

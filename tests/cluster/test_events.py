@@ -2,10 +2,12 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
 import threading
+import time
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
@@ -23,8 +25,8 @@ SCRIPT = "<img src=x onerror=alert(1)>"
 ISLAND_RIM, SWING_GREEN = "ff5a4d", "7dff9b"
 
 
-def start(make_cluster, *options):
-    cluster = make_cluster("--buses", 300, "--rate", 15, "--seed", 3, *options)
+def start(make_cluster, *options, rate=15):
+    cluster = make_cluster("--buses", 300, "--rate", rate, "--seed", 3, *options)
     cluster.up()
     cluster.simulate()
     cluster.wait_ready()
@@ -51,9 +53,9 @@ def set_limit(cluster, name, high=0.5):
 def test_a_trip_reaches_every_interface(make_cluster, cells):
     cluster = start(make_cluster, "--cells", cells)
     watch = cluster.watch("--events")
-    cluster.run("disturb", "generator-trip", "--for", 600)
+    plan = cluster.run("disturb", "generator-trip", "--for", 600).stdout
     told = wait_for(lambda: [one for one in watch.records() if one["kind"] == "generation loss"], "a loss")[0]
-    assert told["mw"] > 100
+    assert re.search(rf"bus {told['bus']}\b", plan)
 
     def ids(found):
         return [one["id"] for one in found if one["kind"] == "generation loss"]
@@ -72,6 +74,27 @@ def test_a_trip_reaches_every_interface(make_cluster, cells):
         assert ids(api.get("events")["events"]) == [told["id"]]
         assert b'meridian_events_last_raised_seconds{kind="generation loss"}' in api.open("/metrics").read()
     assert "no store" in cluster.run("events", "--acknowledge", "nonsense", check=False).stderr
+
+
+def test_a_trip_is_told_though_the_first_gateway_dies_as_it_happens(make_cluster):
+    cluster = start(make_cluster, rate=30)
+    first, second = cluster.names("gateway")
+    api = Api(cluster, second)
+
+    def last_watched():
+        return float(re.search(rb"\nmeridian_events_watched_seconds (.*)", api.open("/metrics").read())[1])
+
+    feed = cluster.watch("--buses", "none", "--gateway", second)
+    feed.next()
+    cluster.run("disturb", "line-trip", "--for", 600)
+    feed.next(lambda one: any(named["reason"] == "branch open" for named in one["measurements"]))
+    cluster.kill(first)
+    [trip] = wait_for(lambda: events(cluster, "--kinds", "line-trip"), "the trip")
+    wait_for(lambda: time.time() - last_watched() < 1, "the second gateway to watch")
+    wait_for(lambda: "no record" not in cluster.run("events", "--from", trip["time"]).stderr, "no gap")
+    cluster.start(first)
+    wait_for(lambda: time.time() - last_watched() > 5, "the second gateway to stand by again")
+    assert [one["id"] for one in events(cluster, "--kinds", "line-trip")] == [trip["id"]]
 
 
 def test_an_alarm_keeps_its_id_through_lost_disks_and_gateways(make_cluster):

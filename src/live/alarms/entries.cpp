@@ -52,7 +52,7 @@ std::vector<logbook::Span> gaps_between(std::vector<logbook::Span> watched, logb
     if (one.from > reached) gaps.push_back({reached, one.from});
     reached = std::max(reached, one.until);
   }
-  if (reached < span.until && now - reached > 2 * watch_note_interval)
+  if (reached < span.until && now - reached > watch_noted_within)
     gaps.push_back({reached, std::min(span.until, now)});
   return gaps;
 }
@@ -125,7 +125,7 @@ Found read_events(const site::SitePtr& site, const Credential& credential, const
 
 bool is_being_watched(const logbook::Mirror& mirror, Instant now) {
   return std::ranges::any_of(std::views::reverse(mirror.book().by_place()), [&](const auto& placed) {
-    return placed.second.topic == Topic::watch && now - placed.second.until <= 2 * watch_note_interval;
+    return placed.second.topic == Topic::watch && now - placed.second.until <= watch_noted_within;
   });
 }
 

@@ -23,8 +23,8 @@ struct StoredLimits {
 logbook::Entry entry_of(const StoredLimits& limits, const logbook::Book& book, Instant now);
 std::optional<StoredLimits> limits_in(const logbook::Book& book);
 
-// A gateway says this often how far it has watched.
-constexpr Duration watch_note_interval = 5s;
+// A gateway that watches has said so by then.
+constexpr Duration watch_noted_within = 10s;
 
 struct Search {
   logbook::Span span;

@@ -3,6 +3,7 @@
 #include "alarms/cell_states.hpp"
 #include "alarms/entries.hpp"
 #include "alarms/reporter.hpp"
+#include "alarms/standby.hpp"
 #include "gateway/node_subscription.hpp"
 
 namespace meridian::alarms {
@@ -10,7 +11,11 @@ namespace {
 
 constexpr int watching_gateways = 3;  // So that any two machines can be lost.
 constexpr Duration break_least = 1s;  // In the estimates. Across a longer one, a step can go unseen.
-constexpr Duration warm_up = 1s;
+constexpr Duration warm_up = 1s, note_interval = 2s;
+// Estimates a second. Thirty still show a fault of two cycles, and fifteen are one for each of the detectors'
+// ticks.
+constexpr int large_grid_rate = 30, standby_rate = 15;
+constexpr std::size_t large_grid_buses = 5000;
 
 std::optional<int> rank_among_gateways(const site::Site& site, const std::string& name) {
   int rank = 0;
@@ -22,6 +27,58 @@ std::optional<int> rank_among_gateways(const site::Site& site, const std::string
   return std::nullopt;
 }
 
+// Writes each unbroken run of the timestamps that it is given as one entry of the logbook, which grows.
+class RunNotes {
+ public:
+  RunNotes(logbook::Topic topic, std::string gateway, Duration left_out)
+      : gateway_(std::move(gateway)), left_out_(left_out), run_{.topic = topic, .until = {}} {}
+
+  void add(Instant time, logbook::Mirror& mirror) {
+    if (time - run_.until > break_least) {
+      flush(mirror);
+      run_.name = gateway_ + " " + format_time(time);
+      run_.from = time + left_out_;
+    }
+    // On the same beat for every topic, so that the stores sync once.
+    const auto beat_of = [](Instant at) { return at.time_since_epoch() / note_interval; };
+    if (beat_of(std::exchange(run_.until, time)) != beat_of(time)) flush(mirror);
+  }
+
+  void flush(logbook::Mirror& mirror) {
+    run_.updated = run_.until;
+    if (run_.until > run_.from) mirror.put(run_);
+  }
+
+ private:
+  std::string gateway_;
+  Duration left_out_;  // At the start of each run.
+  logbook::Entry run_;
+};
+
+class EventMetrics {
+ public:
+  explicit EventMetrics(node::Metrics& metrics) : metrics_(metrics) {}
+
+  node::Metric& gauge(const std::string& name, const std::string& help, const std::string& labels = "") {
+    return metrics_.series(node::MetricType::gauge, "meridian_events_" + name, help, labels);
+  }
+
+  void note(const Event& event) {
+    const std::string kind = fmt::format(R"(kind="{}")", to_string(event.kind));
+    node::Metric& raised = gauge("last_raised_seconds", "When an event was last raised, since 1970", kind);
+    raised = std::max(raised.load(), to_seconds(event.raised.time_since_epoch()));
+    node::Metric& count = gauge("open", "Events that haven't ended",
+                                fmt::format(R"({},severity="{}",status="{}")", kind,
+                                            to_string(event.severity), to_string(event.evidence)));
+    if (const auto old = counted_in_.extract(event.id)) *old.mapped() -= 1;
+    if (!event.ended) *(counted_in_[event.id] = &count) += 1;
+  }
+
+ private:
+  node::Metrics& metrics_;
+  std::map<std::string, node::Metric*> counted_in_;
+};
+
 }  // namespace
 
 class Watch::Duty {
@@ -30,112 +87,124 @@ class Watch::Duty {
       : watch_(watch),
         site_(std::move(site)),
         rank_(rank),
-        reporter_(rank, site_->settings.model_error),
+        standby_(rank),
         mirror_(watch.thread_.loop(), site_, watch.tls_, {wall_clock() - 1h},
-                [this](const logbook::Entry& entry) { on_entry(entry); }),
-        subscription_(watch.thread_.loop(), site_, watch.tls_,
-                      {.first_gateway = watch.gateway_, .local_door = watch.door_},
-                      {.on_estimate = [this](const client::Estimate& estimate) { on_estimate(estimate); },
-                       .on_skip = [](const client::Skipped&) {},
-                       .on_local_restart = [this] { restart_.start_in(0ms); }}) {}
+                [this](const logbook::Entry& entry) { on_entry(entry); }) {
+    subscribe();
+  }
 
   [[nodiscard]] int rank() const { return rank_; }
 
   void set_site(const site::SitePtr& site) {
     site_ = site;
     mirror_.set_site(site);
-    subscription_.set_site(site);
+    subscription_->set_site(site);
   }
 
  private:
+  void subscribe() {
+    const int rate = site_->settings.rate.per_second;
+    const bool is_large =
+        site_->model_at(site_->settings.rate.nearest(wall_clock()))->network.buses.size() > large_grid_buses;
+    const int wanted = rank_ > 0 && !reporter_ ? standby_rate : is_large ? large_grid_rate : rate;
+    const auto every = static_cast<std::uint32_t>(std::max(rate / wanted, 1));
+    if (std::exchange(every_, every) == every) return;
+    subscription_.emplace(
+        watch_.thread_.loop(), site_, watch_.tls_,
+        client::Options{.filter = {.every = every},
+                        .first_gateway = watch_.gateway_,
+                        .local_door = watch_.door_,
+                        .from_slot = next_slot_},
+        client::Handlers{.on_estimate = [this](const client::Estimate& estimate) { on_estimate(estimate); },
+                         .on_skip = [](const client::Skipped&) {},
+                         .on_local_restart = [this] { restart_.start_in(0ms); }});
+  }
+
   void on_entry(const logbook::Entry& entry) {
     if (const std::optional<Event> event = event_in(entry)) {
-      reporter_.on_logged(*event);
-      count_open_events();
+      metrics_.note(*event);
+      if (reporter_) reporter_->on_logged(*event);
     }
-    if (entry.topic != logbook::Topic::limits) return;
+    if (entry.topic == logbook::Topic::duty &&
+        rank_among_gateways(*site_, entry.name.substr(0, entry.name.find(' '))).value_or(rank_) < rank_)
+      standby_.on_note(entry.name, {entry.from, entry.until});
+    if (entry.topic != logbook::Topic::limits || !reporter_) return;
     try {
-      reporter_.set_table({limits_in(mirror_.book()).value_or(StoredLimits{}).table, "alarms.csv", nullptr});
+      reporter_->set_table({limits_in(mirror_.book()).value_or(StoredLimits{}).table, "alarms.csv", nullptr});
     } catch (const Error& error) {
       log::warn("keeps its limits, as it can't read the new ones: {}", error.what());
     }
   }
 
   void on_estimate(const client::Estimate& estimate) {
+    next_slot_ = estimate.slot + 1;
+    unsaved_ = static_cast<double>(mirror_.unsaved());
+    if (reporter_) {
+      look_at(estimate);
+      if (standby_.is_relieved(estimate.time)) stand_down();
+      return;
+    }
+    standby_.keep(estimate);
     // Without the logbook it has neither the operator's limits nor the events that are open.
-    if (!has_begun_ && !mirror_.has_heard()) return;
-    has_begun_ = true;
+    if (mirror_.has_heard() && (rank_ == 0 || standby_.is_needed())) take_over(estimate.time);
+  }
+
+  void take_over(Instant now) {
+    reporter_.emplace(rank_, site_->settings.model_error);
+    for (const auto& [place, entry] : mirror_.book().by_place()) {
+      if (entry.until > now - 1min) on_entry(entry);
+    }
+    for (const client::Estimate& estimate : standby_.take()) look_at(estimate);
+    resubscribe_.start_in(0ms);
+  }
+
+  void stand_down() {
+    looked_at_.flush(mirror_);
+    watched_.flush(mirror_);
+    reporter_.reset();
+    resubscribe_.start_in(0ms);
+  }
+
+  void look_at(const client::Estimate& estimate) {
     const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot);
     if (!model) return;
     if (!states_ || states_->model()->hash != model->hash) states_.emplace(model);
     CellId cells = 0;
     states_->for_each(estimate, [&](CellId cell, const estimation::State& state) {
       ++cells;
-      const std::vector<Event> events = reporter_.add(model, estimate.time, cell, state);
-      for (const Event& event : events) mirror_.put(entry_of(event));
-      if (!events.empty()) count_open_events();
+      for (const Event& event : reporter_->add(model, estimate.time, cell, state)) {
+        mirror_.put(entry_of(event));
+        metrics_.note(event);
+      }
     });
-    if (cells == model->cells.count()) note_watched(estimate.time);
+    looked_at_.add(estimate.time, mirror_);
     unsaved_ = static_cast<double>(mirror_.unsaved());
-  }
-
-  void note_watched(Instant time) {
-    watched_until_ = to_seconds(time.time_since_epoch());
-    if (time - watched_.until > break_least) {
-      if (watched_.until > watched_.updated) write_watched();
-      watched_ = {.topic = logbook::Topic::watch,
-                  .name = watch_.gateway_ + " " + format_time(time),
-                  .from = time + warm_up,
-                  .updated = time + warm_up};
-    }
-    watched_.until = time;
-    if (time - watched_.updated >= (watched_.updated == watched_.from ? 1ms : watch_note_interval))
-      write_watched();
-  }
-
-  void write_watched() {
-    watched_.updated = watched_.until;
-    mirror_.put(watched_);
-  }
-
-  void count_open_events() {
-    for (auto& [metric, count] : open_counts_) count = 0;
-    for (const auto& [id, event] : reporter_.logged()) {
-      if (event.ended) continue;
-      node::Metric& metric =
-          watch_.metrics_.series(node::MetricType::gauge, "meridian_events_open", "Events that haven't ended",
-                                 fmt::format(R"(kind="{}",severity="{}",status="{}")", to_string(event.kind),
-                                             to_string(event.severity), to_string(event.evidence)));
-      ++open_counts_[&metric];
-    }
-    for (const auto& [metric, count] : open_counts_) *metric = count;
-    for (const auto& [id, event] : reporter_.logged()) {
-      node::Metric& metric = watch_.metrics_.series(
-          node::MetricType::gauge, "meridian_events_last_raised_seconds",
-          "When an event was last raised, since 1970", fmt::format(R"(kind="{}")", to_string(event.kind)));
-      metric = std::max(metric.load(), to_seconds(event.raised.time_since_epoch()));
-    }
+    if (cells < model->cells.count()) return;
+    watched_.add(estimate.time, mirror_);
+    watched_until_ = to_seconds(estimate.time.time_since_epoch());
   }
 
   Watch& watch_;
   site::SitePtr site_;
   int rank_;
-  bool has_begun_ = false;
-  Reporter reporter_;
+  Standby standby_;
+  std::optional<Reporter> reporter_;  // Unless it stands by.
   std::optional<CellStates> states_;
-  logbook::Entry watched_{.until = {}};
-  std::map<node::Metric*, int> open_counts_;
+  RunNotes looked_at_{logbook::Topic::duty, watch_.gateway_, 0s},
+      watched_{logbook::Topic::watch, watch_.gateway_, warm_up};
+  EventMetrics metrics_{watch_.metrics_};
   node::Metric& watched_until_ =
-      watch_.metrics_.series(node::MetricType::gauge, "meridian_events_watched_seconds",
-                             "The last timestamp in which it looked for events, since 1970");
+      metrics_.gauge("watched_seconds", "The last timestamp in which it looked for events, since 1970");
   node::Metric& unsaved_ =
-      watch_.metrics_.series(node::MetricType::gauge, "meridian_events_unsaved",
-                             "Entries of the logbook that three stores have yet to save");
+      metrics_.gauge("unsaved", "Entries of the logbook that three stores have yet to save");
   logbook::Mirror mirror_;
+  std::uint32_t every_ = 0;
+  Slot next_slot_ = 0;
+  net::Timer resubscribe_{watch_.thread_.loop(), [this] { subscribe(); }};
   // The gateway's time has stepped back, and detectors only go forward.
   net::Timer restart_{watch_.thread_.loop(),
                       [this] { watch_.duty_ = std::make_unique<Duty>(watch_, site_, rank_); }};
-  gateway::NodeSubscription subscription_;
+  std::optional<gateway::NodeSubscription> subscription_;
 };
 
 Watch::Watch(site::SitePtr site, std::string gateway, net::TlsPtr tls, std::shared_ptr<net::LocalDoor> door,

@@ -7,8 +7,8 @@
 namespace meridian::alarms {
 
 // Looks for events in a gateway's estimates, and writes them in the logbook. It is an ordinary subscriber on
-// a thread of its own, so it delays no estimate. Only the first three gateways that aren't relays do
-// anything.
+// a thread of its own, so it delays no estimate. The first gateway that isn't a relay does it, and two stand
+// by.
 class Watch {
  public:
   Watch(site::SitePtr site, std::string gateway, net::TlsPtr tls, std::shared_ptr<net::LocalDoor> door,

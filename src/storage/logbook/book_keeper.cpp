@@ -30,8 +30,9 @@ void BookKeeper::on_put(node::Peer from, const Put& put) {
   const Identity* writer = host_.identity_of(from);
   const Role role = writer != nullptr ? writer->role : from.role;
   const Topic topic = put.entry.topic;
-  const bool may = role == Role::gateway ? topic == Topic::event || topic == Topic::watch
-                                         : topic == Topic::limits && is_user(role) && role != Role::viewer;
+  const bool may = role == Role::gateway
+                       ? topic == Topic::event || topic == Topic::watch || topic == Topic::duty
+                       : topic == Topic::limits && is_user(role) && role != Role::viewer;
   if (!may || put.entry.bytes() > Entry::bytes_max)
     throw Malformed("a {} may not write that in the logbook", to_string(role));
   book_.merge(put.entry);

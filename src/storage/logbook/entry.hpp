@@ -11,9 +11,10 @@ namespace meridian::logbook {
 // These numbers are stored: append only.
 enum class Topic : std::uint8_t {
   event,
-  watch,    // A span in which a gateway looked for events.
+  watch,    // A span in which a gateway looked for events in the whole grid.
   limits,   // alarms.csv.
   dropped,  // Entries up to its end may have gone for lack of room, or with three disks.
+  duty,     // As `watch`, but of any part of the grid.
 };
 
 struct Entry {

@@ -76,8 +76,7 @@ int watch(WatchArguments& arguments) {
   std::optional<logbook::Mirror> logbook;
   if (arguments.events) {
     alarms::require_logbook(*site);
-    logbook.emplace(loop, site, tls, logbook::Span{wall_clock() - 2 * alarms::watch_note_interval},
-                    print_event);
+    logbook.emplace(loop, site, tls, logbook::Span{wall_clock() - alarms::watch_noted_within}, print_event);
   } else {
     subscription.emplace(loop, site, tls, arguments.options,
                          client::Handlers{print, print, print, print_missed});
