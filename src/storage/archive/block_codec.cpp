@@ -165,7 +165,7 @@ void read_frames(const Shape& shape, std::size_t row_count, std::uint8_t* table,
     std::copy_n(verbatim.raw(size).data(), size, table + row * stride - size);
 }
 
-// An estimate is mostly columns of floats. Dealing its bytes into four planes puts exponents together.
+// An estimate's bytes are dealt into four planes, which suited the floats of its first format.
 constexpr std::size_t planes = 4;
 
 void write_planes(ByteView bytes, Bytes& out) {
@@ -183,23 +183,17 @@ void read_planes(std::span<std::uint8_t> bytes, Reader& in) {
   }
 }
 
-// Flushing starts a new table of symbol frequencies, which an estimate's columns need.
-Bytes compress(ByteView symbols, std::size_t flush_every) {
+Bytes compress(ByteView symbols, int level) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level);
   // Symbols are mostly noise, in which shorter matches come by chance, take time and save nothing.
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, 7);
-  ZSTD_CCtx_setPledgedSrcSize(context.get(), symbols.size());
-  Bytes out(ZSTD_compressBound(symbols.size()) + symbols.size() / flush_every * 8);
-  ZSTD_outBuffer output{out.data(), out.size(), 0};
-  ZSTD_inBuffer input{symbols.data(), 0, 0};
-  do {
-    input.size = std::min(input.size + flush_every, symbols.size());
-    const ZSTD_EndDirective directive = input.size == symbols.size() ? ZSTD_e_end : ZSTD_e_flush;
-    MERIDIAN_CHECK(ZSTD_compressStream2(context.get(), &output, &input, directive) == 0);
-  } while (input.size < symbols.size());
-  out.resize(output.pos);
+  Bytes out(ZSTD_compressBound(symbols.size()));
+  const std::size_t size =
+      ZSTD_compress2(context.get(), out.data(), out.size(), symbols.data(), symbols.size());
+  MERIDIAN_CHECK(ZSTD_isError(size) == 0);
+  out.resize(size);
   return out;
 }
 
@@ -277,7 +271,8 @@ Bytes encode_block(const Block& block) {
       write_frames(shapes[number], rows[number], columns, verbatim);
     }
   }
-  const Bytes compressed = compress(columns.symbols(), estimates ? 4 << 10 : ZSTD_BLOCKSIZE_MAX);
+  // Estimates come compressed. A level below 0 only skims them for long repeats.
+  const Bytes compressed = compress(columns.symbols(), estimates ? -50 : 1);
   const Bytes noise = columns.finish_noise();
   return encode(Envelope{current_format, block.key(), static_cast<std::uint32_t>(block.size()),
                          static_cast<std::uint32_t>(columns.symbols().size()), compressed, noise, verbatim});

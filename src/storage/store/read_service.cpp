@@ -13,9 +13,7 @@ using archive::WindowListing;
 
 constexpr std::size_t windows_per_reply_max = 512;
 constexpr std::size_t blocks_per_listing_max = 16 << 10;
-constexpr double usual_block_bytes = 32e3;
-constexpr double prompt_bytes_per_second = 500e3;  // For each link.
-constexpr Duration prompt_bytes_saved_for = 8s;
+constexpr std::size_t prompt_blocks_max = 16;  // A fetch of more is bulk.
 constexpr std::size_t awaiting_judgement_max = 256;
 constexpr Duration judgement_awaited_for = 4s;  // Within a reader's patience.
 
@@ -118,7 +116,7 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
       return list({.id = id, .range = range, .estimates = true}, true, std::move(reply));
     }
     case archive::FetchBlocks::kind:
-      return fetch(now, decode<archive::FetchBlocks>(request), asker, std::move(reply));
+      return fetch(decode<archive::FetchBlocks>(request), asker, std::move(reply));
     case archive::AskReceipts::kind: {
       auto asked = decode<archive::AskReceipts>(request);
       require_sense(asked);
@@ -238,16 +236,7 @@ void ReadService::run(node::Worker& worker, std::uint64_t id, ReceiptService::Jo
       });
 }
 
-node::Worker& ReadService::worker_for(Instant now, const archive::FetchBlocks& request, Asker& asker) {
-  if (request.sealed_only) return copier_;
-  asker.prompt.earn(now, prompt_bytes_per_second, prompt_bytes_saved_for);
-  const double bytes = usual_block_bytes * static_cast<double>(request.keys.size());
-  if (bytes > asker.prompt.bytes) return exporter_;
-  asker.prompt.bytes -= bytes;
-  return worker_;
-}
-
-void ReadService::fetch(Instant now, const archive::FetchBlocks& request, Asker& asker, Reply reply) {
+void ReadService::fetch(const archive::FetchBlocks& request, Asker asker, Reply reply) {
   if (request.keys.size() > archive::fetch_keys_max) throw Malformed("too many blocks are asked for at once");
   std::vector<std::pair<BlockKey, OpenBlocks::BlockPtr>> wanted;
   std::size_t shared_bytes = 0;
@@ -256,7 +245,9 @@ void ReadService::fetch(Instant now, const archive::FetchBlocks& request, Asker&
     const auto& [_, open] = wanted.emplace_back(*key, request.sealed_only ? nullptr : open_.share(*key));
     shared_bytes += open ? open->content_bytes() : 0;
   }
-  node::Worker& worker = worker_for(now, request, asker);
+  node::Worker& worker = request.sealed_only                 ? copier_
+                         : wanted.size() > prompt_blocks_max ? exporter_
+                                                             : worker_;
   run_on(
       worker, request.id,
       [this, id = request.id, asker, wanted = std::move(wanted)] {

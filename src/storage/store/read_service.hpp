@@ -1,6 +1,5 @@
 #pragma once
 
-#include "store/admission.hpp"
 #include "store/estimate_gaps.hpp"
 #include "store/keeper.hpp"
 #include "store/origins.hpp"
@@ -23,7 +22,6 @@ class ReadService {
   // What is remembered of one link.
   struct Asker {
     std::uint64_t drops_at_listing = 0;
-    Credit prompt;  // What it fetches past this is bulk.
   };
 
   ReadService(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, Keeper& keeper,
@@ -39,8 +37,7 @@ class ReadService {
   void receipts(const archive::AskReceipts& request, Reply reply);
   void run(node::Worker& worker, std::uint64_t id, ReceiptService::Job job, Reply reply);
   void list(const archive::ListBlocks& request, bool with_gaps, Reply reply);
-  node::Worker& worker_for(Instant now, const archive::FetchBlocks& request, Asker& asker);
-  void fetch(Instant now, const archive::FetchBlocks& request, Asker& asker, Reply reply);
+  void fetch(const archive::FetchBlocks& request, Asker asker, Reply reply);
   void outline(const archive::AskOutline& request, Reply reply);
   void check(const archive::CheckBlocks& request, Reply reply);
   void survey(Instant now, const archive::Survey& request, Reply reply);

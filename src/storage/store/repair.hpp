@@ -4,6 +4,7 @@
 
 #include "archive/quorum.hpp"
 #include "store/absorbed.hpp"
+#include "store/admission.hpp"
 #include "store/surplus.hpp"
 #include "wire/pressure.hpp"
 

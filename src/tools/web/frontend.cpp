@@ -57,7 +57,7 @@ class Frontend final : public node::Frontend {
         onsets_(loop, incidents_, site_->credential_of(name_)),
         models_(loop, site_->credential_of(name_), 1, Precedence::low),
         statuses_(loop, site_->credential_of(name_), 1),
-        queries_(loop, site_->credential_of(name_), 4, Precedence::background, 4),
+        queries_(loop, site_->credential_of(name_), 4, Precedence::low, 4),
         exports_(loop, site_->credential_of(name_), 4, Precedence::background, 4),
         changes_(loop, site_->credential_of(name_), 1) {
     if (!self.relay) monitor();

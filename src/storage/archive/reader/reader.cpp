@@ -175,7 +175,8 @@ class ArchiveReader::State {
     std::optional<Reply> reply;
     if (!sources_[store].link) return reply;
     attempt_with(store, [&](StoreLink& link) {
-      const Bytes message = link.receive(patience_);
+      // A busy store serves bulk in the background.
+      const Bytes message = link.receive(std::is_same_v<Reply, Blocks> ? long_patience : patience_);
       if (kind_of(message) == Unable::kind)
         throw Error("{}: {}", site_->find_node(store)->name, decode<Unable>(message).reason);
       reply = decode<Reply>(message);
