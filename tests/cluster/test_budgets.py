@@ -8,7 +8,7 @@ import pytest
 
 RATE = 30
 # For one node of a site of 120 buses, in calm. Each is about a quarter over what was counted.
-SYSTEM_CALLS_MAX = {"concentrator": 67, "estimator": 130, "store": 46, "gateway": 71}
+SYSTEM_CALLS_MAX = {"concentrator": 54, "estimator": 102, "store": 46, "gateway": 86}
 
 
 def calls_for_each_timestamp(pid, report):

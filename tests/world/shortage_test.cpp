@@ -15,14 +15,17 @@ using Rates = std::map<std::string, double>;  // For each timestamp, by route.
 class Shortage : public ::testing::Test {
  protected:
   static constexpr int stations = 12;
+  // Stores seal and compare once in each window, so every count is over a whole one.
+  static constexpr Duration window = 8533ms;
 
   void SetUp() override {
     log::configure("world", log::Level::silent);
     ASSERT_TRUE(cluster_.await_ready(10s));
     for (SimulatedHost* host : cluster_.nodes()) host->processor = &processor_;
-    cluster_.world.run_for(3s);
-    calm_ = rates_over(4s);
-    cores_needed_ = processor_.used_s() / 7;
+    cluster_.world.run_for(1s);
+    const double used_before_s = processor_.used_s();
+    calm_ = rates_over(window);
+    cores_needed_ = (processor_.used_s() - used_before_s) / to_seconds(window);
     cluster_.expect_no_skips(0, cluster_.present() - 200);
     ASSERT_EQ(cluster_.audit.violations, std::vector<std::string>{});
   }
@@ -39,9 +42,12 @@ class Shortage : public ::testing::Test {
     return rates;
   }
 
-  // Rare routes get a message in ten timestamps for chance.
+  // Rare routes get a message in ten timestamps for chance. Repair may take a twentieth of the live writes,
+  // as what protects data must go on.
   void expect_no_rise(const Rates& rates) {
-    for (const auto& [route, rate] : rates) EXPECT_LE(rate, 1.1 * calm_[route] + 0.1) << route;
+    Rates slack{{"store to store", 0.05 * (calm_["concentrator to store"] + calm_["estimator to store"])}};
+    for (const auto& [route, rate] : rates)
+      EXPECT_LE(rate, 1.1 * calm_[route] + std::max(0.1, slack[route])) << route;
   }
 
   // The shortage must have cost only time.
@@ -62,28 +68,30 @@ class Shortage : public ::testing::Test {
 
   void run_short_of_cores(double share) {
     processor_.set_cores(share * cores_needed_);
-    expect_no_rise(rates_over(6s));
+    expect_no_rise(rates_over(window));
     processor_.set_cores(64);
     expect_recovery();
   }
 
   // Each machine of the role gets two thirds of what it used in its busier direction.
   void throttle(Role role) {
-    rates_over(2s);
     for (SimulatedHost* host : cluster_.with(role)) {
       const auto [in, out] = cluster_.world.traffic.bytes[host->peer()];
-      host->bytes_per_second = std::max(in, out) / 2 * 2 / 3;
+      host->bytes_per_second = std::max(in, out) / to_seconds(window) * 2 / 3;
     }
-    expect_no_rise(rates_over(6s));
+    expect_no_rise(rates_over(window));
     for (SimulatedHost* host : cluster_.with(role)) host->bytes_per_second = 0;
     expect_recovery();
   }
 
-  // What was held up comes afterwards, so the pause and the time after it count together.
+  // What was held up comes afterwards, so the pause and the time after it count together. A frame that was
+  // turned away meanwhile must come once more.
   void pause(Role role) {
-    expect_no_rise(rates_over(4s, [&] {
+    constexpr Duration span = 3s;
+    calm_["station to concentrator"] *= 1 + to_seconds(span) / to_seconds(window);
+    expect_no_rise(rates_over(window - span, [&] {
       for (SimulatedHost* host : cluster_.with(role)) host->freeze();
-      cluster_.world.run_for(3s);
+      cluster_.world.run_for(span);
       for (SimulatedHost* host : cluster_.with(role)) host->thaw();
     }));
     expect_recovery();
@@ -100,10 +108,10 @@ TEST_F(Shortage, DISABLED_OfHalfTheCores) { run_short_of_cores(0.5); }
 TEST_F(Shortage, OfNineTenthsOfTheCores) { run_short_of_cores(0.1); }
 TEST_F(Shortage, DISABLED_OfTheStoresBandwidth) { throttle(Role::store); }
 TEST_F(Shortage, DISABLED_OfTheEstimatorsBandwidth) { throttle(Role::estimator); }
-TEST_F(Shortage, DISABLED_OfTheConcentratorsBandwidth) { throttle(Role::concentrator); }
-TEST_F(Shortage, DISABLED_AsAllStoresPause) { pause(Role::store); }
-TEST_F(Shortage, DISABLED_AsAllConcentratorsPause) { pause(Role::concentrator); }
-TEST_F(Shortage, DISABLED_AsAllEstimatorsPause) { pause(Role::estimator); }
+TEST_F(Shortage, OfTheConcentratorsBandwidth) { throttle(Role::concentrator); }
+TEST_F(Shortage, AsAllStoresPause) { pause(Role::store); }
+TEST_F(Shortage, AsAllConcentratorsPause) { pause(Role::concentrator); }
+TEST_F(Shortage, AsAllEstimatorsPause) { pause(Role::estimator); }
 
 using MessageBudget = Shortage;
 
@@ -111,9 +119,9 @@ using MessageBudget = Shortage;
 // subscriber each. Each budget is about a tenth over what was counted.
 TEST_F(MessageBudget, HoldsInCalm) {
   Rates budgets{
-      {"station to concentrator", 24.5},  {"concentrator to station", 9}, {"concentrator to estimator", 35},
+      {"station to concentrator", 24.5},  {"concentrator to station", 9}, {"concentrator to estimator", 14},
       {"estimator to concentrator", 2.7}, {"concentrator to store", 7.4}, {"store to concentrator", 7.4},
-      {"estimator to estimator", 43},     {"estimator to gateway", 25},   {"estimator to store", 6.2},
+      {"estimator to estimator", 43},     {"estimator to gateway", 18.5}, {"estimator to store", 6.2},
       {"store to estimator", 6.2},        {"store to store", 1.6},        {"gateway to viewer", 2.4}};
   for (const auto& [route, rate] : calm_) EXPECT_LE(rate, budgets[route]) << route;
 }
