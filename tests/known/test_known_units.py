@@ -48,14 +48,6 @@ def test_clocks_a_few_seconds_ahead_after_a_power_cut_spoil_no_later_timestamp(l
     unit(lab, "world", "ThatAllNodesShareAfterAPowerCutSpoilNoLaterTimestamp")
 
 
-def test_a_cell_skips_few_timestamps_while_two_sites_are_cut_apart(lab):
-    unit(lab, "world", "SkipsFewTimestampsWhileTwoSitesAreCutApart")
-
-
-def test_frozen_concentrators_cost_no_skip(lab):
-    unit(lab, "replica", "FrozenConcentratorsCostNoSkip")
-
-
 def test_frames_that_come_just_in_time_are_in_a_version_by_the_deadline(lab):
     unit(lab, "replica", "FramesThatComeJustInTimeAreInAVersionByTheDeadline")
 

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "base/log.hpp"
-#include "support/known.hpp"
 #include "world/cluster/trial.hpp"
 
 namespace meridian::world {
@@ -53,7 +52,7 @@ TEST(SiteOfCells, LosesOneCellByItselfAndStillTakesChanges) {
 }
 
 // A small stand-in for a large grid: its solves take as long, and it keeps up while all is well.
-TEST(SiteOfCells, DISABLED_SkipsFewTimestampsWhileTwoSitesAreCutApart) {
+TEST(SiteOfCells, SkipsFewTimestampsWhileTwoSitesAreCutApart) {
   log::configure("world", log::Level::silent);
   Cluster cluster(
       2, {.frames_per_second = 60, .between_zones = 8ms, .solve_time = 44ms, .stations = 15, .cells = 3});
@@ -77,7 +76,6 @@ TEST(SiteOfCells, DISABLED_SkipsFewTimestampsWhileTwoSitesAreCutApart) {
   };
   ASSERT_LE(skips(cut_at - 135, cut_at - 15), 1);
   ASSERT_EQ(cluster.audit.violations, std::vector<std::string>{});
-  PROMISE();
   EXPECT_LE(skips(cut_at - 15, cluster.present() - 30), 15);
 }
 

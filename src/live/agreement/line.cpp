@@ -39,6 +39,10 @@ BySeat<Line::Standing> Line::standings(Slot slot) const {
   BySeat<Standing> standings{};
   for (Seat seat = 0; seat < replica_count; ++seat) {
     const bool is_demoted = slot >= demotions_[seat].from && slot < demotions_[seat].until;
+    if (peers_.works_beyond_a_cut(seat)) {
+      standings[seat] = is_demoted ? demoted : fit;
+      continue;
+    }
     standings[seat] = !peers_.can_propose(seat, slot, rate_)    ? out
                       : peers_.health(seat).lacks_stations != 0 ? lacking
                       : is_demoted                              ? demoted
@@ -66,7 +70,8 @@ int Line::awaited_ahead(Slot slot) const {
   if (ours == no_place || !peers_.hears_majority_promptly()) return ours;
   int awaited = 0;
   for (Seat seat = 0; seat < replica_count; ++seat)
-    awaited += all[seat] < ours && peers_.silence_of(seat) <= silence_suspect;
+    awaited +=
+        all[seat] < ours && (peers_.silence_of(seat) <= silence_suspect || peers_.works_beyond_a_cut(seat));
   return awaited;
 }
 

@@ -33,7 +33,7 @@ void Member::advance(Instant now) {
 
 void Member::on_site(const site::Site& site) {
   relays_.set_site(site);
-  voter_.relay_decided_corrections(site.allows(site::Release::v0_4));
+  voter_.set_site(site);
   // A shard's five, so that any three that are read include one of any three that were written.
   fence_.set_stores(site.shards.at(0).stores);
 }

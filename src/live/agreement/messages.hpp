@@ -124,6 +124,11 @@ struct Decided : Fetched {
   static constexpr std::uint8_t kind = 0x77;
 };
 
+// From release 0.4, to the replica whose round has outbid the sender's: a value that it may propose.
+struct Offered : Fetched {
+  static constexpr std::uint8_t kind = 0x78;
+};
+
 // To a gateway, from a replica that has started together with most others. The answer is a Fetched for each
 // of the last decisions before this slot that the gateway hasn't heard to be saved. Only from release 0.3.
 struct AskReleased {

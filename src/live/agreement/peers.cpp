@@ -31,6 +31,24 @@ void Peers::on_heartbeat(Seat from, const Heartbeat& heartbeat) {
   for (Seat seat = 0; seat < replica_count; ++seat)
     other.hears[seat] = seat == from || heartbeat.echoes[seat] != 0us;
   if (!other.health.voting || other.health.concentrators == 0) other.unready_at = watch_.steady();
+  follow_cuts();
+}
+
+void Peers::follow_cuts() {
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    const auto hears_it = [&](Seat other) {
+      return other != self_ && hears(other) && others_[other].hears[seat];
+    };
+    const bool is_beyond =
+        !hears(seat) && std::ranges::count_if(std::views::iota(0, replica_count), hears_it) >= majority - 1;
+    std::optional<Duration>& since = others_[seat].beyond_a_cut_since;
+    since = is_beyond ? std::optional(since.value_or(watch_.steady())) : std::nullopt;
+  }
+}
+
+bool Peers::works_beyond_a_cut(Seat seat) const {
+  const std::optional<Duration>& since = others_[seat].beyond_a_cut_since;
+  return since && watch_.since(*since) > silence_max;
 }
 
 Duration Peers::silence_of(Seat seat) const {

@@ -26,6 +26,8 @@ class Peers {
   [[nodiscard]] bool hears_majority() const { return count_heard_within(silence_max) >= majority; }
   // As of the listener's last heartbeat.
   [[nodiscard]] std::bitset<replica_count> heard_by(Seat listener) const;
+  // We don't hear it, but for a while two others have, which is enough for its proposals to be decided.
+  [[nodiscard]] bool works_beyond_a_cut(Seat seat) const;
   [[nodiscard]] bool all_hear_all() const;
   // We hear this replica, and another that hears a majority but not this one.
   [[nodiscard]] bool bridges_a_cut_from(Seat seat) const;
@@ -61,6 +63,7 @@ class Peers {
 
  private:
   [[nodiscard]] bool is_about(Seat seat) const { return silence_of(seat) <= strained_silence_max; }
+  void follow_cuts();
   [[nodiscard]] int count_heard_within(Duration span) const;  // Itself included.
   [[nodiscard]] BySeat<Instant> clocks() const;               // Zero for those that aren't heard.
 
@@ -70,6 +73,7 @@ class Peers {
     Duration stamp{};
     Duration round_trip{};
     Duration unready_at{};
+    std::optional<Duration> beyond_a_cut_since;
     Health health;
     std::bitset<replica_count> hears;
   };

@@ -81,11 +81,29 @@ void Voter::offer(Key key, const Value& value, int rank) {
   if (holds_round(*instance)) {
     if (!instance->attempt.proposed) schedule(key, *instance, patience());
     propose_if_ready(key, *instance);
-  } else if (rank == 0 && !another_leads(key, *instance)) {
+  } else if (rank == 0 && !pass_to_leader(key, *instance) && !another_leads(key, *instance)) {
     begin_round(key, *instance);
   } else {
     schedule(key, *instance, std::max(rank, 1) * patience());
   }
+}
+
+// The replica that has outbid us may still be solving. To outbid it takes a round trip, and this a crossing.
+bool Voter::pass_to_leader(Key key, const Instance& instance) {
+  const Round round = std::max(instance.promised, instance.highest_refusal);
+  if (!is_upgraded_ || round == no_round || instance.accepted.record) return false;
+  const Seat leader = seat_of(key.slot, round);
+  return leader != peers_.self() && peers_.silence_of(leader) <= silence_suspect &&
+         host_.queued_bytes(seats_.peer(leader)) <= queued_bytes_max &&
+         host_.send(seats_.peer(leader),
+                    Offered{{key, instance.candidate.digest, *instance.candidate.record}});
+}
+
+// Paxos lets a round's holder propose any value, unless a promise names one.
+void Voter::on_offered(const Offered& offered) {
+  check_key(offered.key);
+  if (const Instance* instance = open(offered.key); instance && holds_round(*instance))
+    offer(offered.key, copy_value(offered.digest, offered.record), 0);
 }
 
 void Voter::accept(Key key, Instance& instance, Round round, const Value& value) {
@@ -150,6 +168,8 @@ void Voter::on_message(Seat from, ByteView message) {
       return on_promise(from, decode<Promise>(message));
     case Propose::kind:
       return on_propose(from, decode<Propose>(message));
+    case Offered::kind:
+      return on_offered(decode<Offered>(message));
     case Outcome::kind:
       return learn(decode<Outcome>(message));
     case Vote::kind: {

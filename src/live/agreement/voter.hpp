@@ -40,9 +40,7 @@ class Voter {
   void learn(const Outcome& outcome);
   void on_wake();
 
-  // From release 0.4 a gateway hears of a correction only once it is decided, and from one replica, as long
-  // as all five are well.
-  void relay_decided_corrections(bool allowed) { relays_decided_corrections_ = allowed; }
+  void set_site(const site::Site& site) { is_upgraded_ = site.allows(site::Release::v0_4); }
   void add_gateway(node::Peer gateway) { gateways_.insert(gateway); }
   void remove_gateway(node::Peer gateway) { gateways_.erase(gateway); }
   // On the control connections.
@@ -90,6 +88,8 @@ class Voter {
   void on_prepare(Seat from, const Prepare& prepare);
   void on_promise(Seat from, const Promise& promise);
   void on_propose(Seat from, const Propose& propose);
+  bool pass_to_leader(Key key, const Instance& instance);
+  void on_offered(const Offered& offered);
   bool turn_away(Seat from, Key key, Round round, const Instance& instance);
 
   void accept(Key key, Instance& instance, Round round, const Value& value);
@@ -102,8 +102,9 @@ class Voter {
   void relay_decided(Key key, const Value& value);
   void forget_old();
 
+  // While all five are well, a gateway hears of a correction only once it is decided, and from one replica.
   [[nodiscard]] bool gateways_count_votes(Key key) const {
-    return key.version == 1 || !relays_decided_corrections_ || !peers_.all_hear_all();
+    return key.version == 1 || !is_upgraded_ || !peers_.all_hear_all();
   }
   [[nodiscard]] Duration next_round_at(const Instance& instance) const;
   [[nodiscard]] bool another_leads(Key key, const Instance& instance) const;
@@ -117,7 +118,7 @@ class Voter {
   const Stopwatch& watch_;
   OnDecided on_decided_;
   std::set<node::Peer> gateways_;
-  bool relays_decided_corrections_ = false;
+  bool is_upgraded_ = false;  // Every node knows the messages of release 0.4.
 
   std::map<Key, Instance> instances_;              // Bounded by the fence and version_max.
   std::set<Key> unfinished_;                       // Undecided, and we have a value to propose.

@@ -366,7 +366,7 @@ void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
   if (now < latest && !complete) return member_.wake_by(latest);
   if (!open.overtime_ends) {
     open.caught_up_at = steady + std::clamp<Duration>(now - latest - stall_least, 0us, catching_up_max);
-    const Duration lead = std::max(last_chance_lead, solve * 5 / 2);
+    const Duration lead = std::max(last_chance_lead, 3 * solve);
     open.overtime_ends = steady + std::max<Duration>(latest - now, 0us) +
                          std::min(overtime_max, settings.deadline - lead - member_.peers().round_trip() -
                                                     settings.wait - settings.hop);

@@ -39,6 +39,7 @@ Digest digest_without(std::span<const grid::StationIndex> lacked, const SlotInpu
 }  // namespace
 
 void Bases::announce(agreement::Key key, const SlotInput& input) const {
+  if (!input.readings.rivals.empty()) return;  // Only its author can correct such a version.
   agreement::Basis basis{key};
   bool more_may_come = false;
   for (grid::StationIndex index = 0; index < std::ssize(input.readings.stations); ++index) {

@@ -67,7 +67,9 @@ Instant FirstVersions::overdue_at(Slot slot, int place) const {
       settings_.rate.time_of(slot) + settings_.deadline - finishing_lead - 2 * (round_trip + typical_solve_);
   const Duration step =
       std::max(timetable_step, std::min<Duration>(2 * typical_solve_, last_start - expected));
-  return expected + std::max(place - 1, 1) * step;
+  // Those that would start too late start together, with time for slower work than usual.
+  return std::min(expected + std::max(place - 1, 1) * step,
+                  std::max(expected + timetable_step, last_start - typical_solve_));
 }
 
 Instant FirstVersions::start_time(Slot slot, int place) const {
@@ -110,7 +112,8 @@ bool FirstVersions::has_backlog(Duty of) const {
       return of == Duty::overdue && open.readings && member_.now() >= overdue_at(slot, 1) &&
              !intake_.is_past_resending(slot) && awaits_solve(slot, open) && place(slot) == 0;
     }
-    return awaits_solve(slot, open) && (!open.closed_at || duty(slot, place(slot)) <= of);
+    return awaits_solve(slot, open) &&
+           ((!open.closed_at && of != Duty::turn) || duty(slot, place(slot)) <= of);
   };
   return std::any_of(slots_.upper_bound(member_.slot_at(-settings_.deadline)), slots_.end(), is_backlog);
 }
@@ -118,6 +121,11 @@ bool FirstVersions::has_backlog(Duty of) const {
 bool FirstVersions::awaits_solve(Slot slot, const OpenSlot& open) const {
   return open.solved_version == 0 && !member_.voter().is_proposed({slot, 1}) &&
          can_finish(slot, typical_solve_) && duty(slot, place(slot)) != Duty::none;
+}
+
+// Nobody is ahead, or they have had their time.
+bool FirstVersions::is_ours_to_propose(Slot slot) const {
+  return member_.line().awaited_ahead(slot) == 0 || duty(slot, place(slot)) == Duty::overdue;
 }
 
 bool FirstVersions::waits_as_twin(Slot slot, const OpenSlot& open) const {
@@ -142,9 +150,12 @@ void FirstVersions::govern() {
   Governor::Sample sample{.solve = typical_solve_, .saturated = is_saturated(present)};
   for (auto entry = slots_.upper_bound(last_due); entry != slots_.end(); ++entry) {
     const auto& [slot, open] = *entry;
+    if (!awaits_solve(slot, open) || place(slot) != 0 || (open.readings && !open.frames_in_at)) continue;
     // Its signatures may rightly take as long as a solve.
-    if (open.frames_in_at && awaits_solve(slot, open) && place(slot) == 0)
-      sample.queue = std::max<Duration>(sample.queue, member_.now() - *open.frames_in_at - typical_solve_);
+    const Instant waits_since =
+        std::min(open.closed_at.value_or(Instant::max()),
+                 open.frames_in_at.value_or(intake_.latest_close(slot)) + typical_solve_);
+    sample.queue = std::max<Duration>(sample.queue, member_.now() - waits_since);
   }
   sample.queue += feeds_.lag();
   const Slot judged = std::max(std::exchange(judged_through_, last_due), last_due - wire::Shed::period);
@@ -220,8 +231,12 @@ void FirstVersions::advance() {
   }
   if (chosen == slots_.end() || lane_.busy()) return;
   solve_began_at_ = member_.watch().steady();
-  // Nobody is ahead, or they have had their time, so any promises still needed are gathered during the solve.
-  if (chosen_duty != Duty::twin || member_.line().awaited_ahead(chosen->first) == 0)
+  // Any promises still needed are gathered during the solve. But that voids another's round, which a solve
+  // that may well be too late isn't worth.
+  const bool is_safely_in_time =
+      can_finish(chosen->first, typical_solve_ * 3 / 2 + member_.peers().round_trip());
+  if (is_ours_to_propose(chosen->first) &&
+      (is_safely_in_time || member_.line().awaited_ahead(chosen->first) == 0))
     member_.voter().take_over({chosen->first, 1});
   const auto input = chosen->second.begin_solve(1);
   lane_.solve({chosen->first, 1}, input);
@@ -246,7 +261,7 @@ void FirstVersions::on_solved(Instant now, agreement::Key key, const agreement::
   if (const auto found = slots_.find(key.slot); found != slots_.end() && found->second.solved_version == 1) {
     const int ahead = member_.line().awaited_ahead(key.slot);
     const bool waited = ahead == 1 && waits_as_twin(key.slot, found->second) && has_waited(found->second);
-    member_.voter().offer(key, value, waited ? 0 : ahead);
+    member_.voter().offer(key, value, waited || is_ours_to_propose(key.slot) ? 0 : ahead);
     found->second.solved_at = member_.now();
   }
   const Duration took = member_.watch().since(solve_began_at_);

@@ -53,6 +53,7 @@ class FirstVersions {
   [[nodiscard]] bool has_backlog(Duty of) const;
   [[nodiscard]] bool awaits_solve(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] bool is_given_up(Slot slot) const { return member_.given_up().includes(slot); }
+  [[nodiscard]] bool is_ours_to_propose(Slot slot) const;
   [[nodiscard]] bool waits_as_twin(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] bool has_waited(const OpenSlot& open) const;
   void govern();
