@@ -128,6 +128,7 @@ class Learner::Impl {
   struct Replica {
     Duration heard_at{};
     bool voting = false;
+    bool strained = false;
     wire::Shed wish;
     Slot horizon = 0;
     Slot voted_until = 0;  // When it last said that it votes.
@@ -147,11 +148,21 @@ class Learner::Impl {
     return replica.voting && watch_.since(replica.heard_at) <= silence_max + 2 * heartbeat_interval;
   }
 
+  // While most replicas are strained, a value is most likely in a queue, to which a fetch would only add.
+  [[nodiscard]] Duration wait_for_value(Duration usual) const {
+    const auto is_strained = [&](const Replica& one) {
+      return one.strained && watch_.since(one.heard_at) <= strained_silence_max;
+    };
+    return (std::ranges::count_if(replicas_, is_strained) >= majority ? strained_silence_max : usual) +
+           sending_time(value_bytes_);
+  }
+
   void on_health(Replica& replica, const Heartbeat& heartbeat) {
     check_plausible(heartbeat.clock);
     replica.heard_at = watch_.steady();
     replica.voting = heartbeat.health.voting;
     replica.horizon = heartbeat.health.horizon;
+    replica.strained = heartbeat.health.strained != 0;
     replica.wish = heartbeat.health.wish();
     follow_wishes();
     if (!replica.voting) return;
@@ -244,7 +255,7 @@ class Learner::Impl {
       on_decision_(watch_.clock(), decision);
     } else if (lacking_.insert(key).second) {
       holding_.emplace_back(watch_.steady(), key);
-      instance.ask_at = watch_.steady() + overtaking_allowance + sending_time(value_bytes_);
+      instance.ask_at = watch_.steady() + wait_for_value(overtaking_allowance);
       watch_.wake_at(instance.ask_at);
     }
   }
@@ -254,7 +265,7 @@ class Learner::Impl {
       Instance& instance = instances_.at(key);
       const bool is_old = key.slot < floor_ + window_ - deadline_;
       if (instance.ask_at <= watch_.steady()) {
-        instance.ask_at = watch_.steady() + fetch_retry + sending_time(value_bytes_);
+        instance.ask_at = watch_.steady() + wait_for_value(fetch_retry);
         // Two at once, since any one of them may be a replica that can't hear us.
         for (int step = 0, sent = 0; step < replica_count && sent < (is_old ? 1 : 2); ++step) {
           instance.asked = (instance.asked + 1) % replica_count;

@@ -23,6 +23,9 @@ constexpr Duration gateways_heard_for = 60s;
 constexpr std::size_t waiting_bytes_max = 128 << 20;
 // The replicator goes through all that it has at every tick.
 constexpr std::size_t handed_over_max = 1024;
+// With this many unanswered, the stores are most likely slow for an estimate's author too, and stepping in
+// for it would only give them more to do.
+constexpr std::size_t step_in_window = 8;
 
 // The overhead keeps tiny estimates from piling up for hours.
 std::size_t cost_of(const Subject& subject, const Bytes& record) {
@@ -206,6 +209,7 @@ void Saver::on_receipts(std::span<const archive::Receipt> receipts) {
 void Saver::on_tick() {
   for (auto& [subject, waiting] : waiting_) {
     if (handed_over_.size() >= handed_over_max) break;
+    if (waiting.offer == archive::Offer::ask_first && handed_over_.size() >= step_in_window) continue;
     if (!waiting.handed_over && waiting.due_at <= member_.watch().steady()) hand_over(subject, waiting);
   }
   spool_.on_tick();
