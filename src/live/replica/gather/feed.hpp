@@ -67,6 +67,7 @@ class Feed {
   bool covering = false;     // It is live, and frames::Cover has been told its present stations.
   Duration stations_lead{};  // As in wire::FeedLead.
   Duration lag{};            // By how much its first unfinished slot was overdue, at its last batch.
+  Allowance graces{2s};
   Allowance late_frames{2s};
 
  private:

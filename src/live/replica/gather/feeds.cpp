@@ -20,6 +20,7 @@ constexpr Duration round_trip_max = 1s;  // A slower link is dropped.
 // An estimate is usable with 99% of the measurements that came in time. Under attack the tests need most of
 // that slack.
 constexpr double channels_in_doubt_max = 0.002;
+constexpr double graces_per_second = 1;
 // Repeats tell a concentrator that it is heard. Without them it sends its stations elsewhere.
 constexpr Duration wanted_repeat = 160ms;
 constexpr int wanted_repeat_ticks = wanted_repeat / agreement::heartbeat_interval;
@@ -167,7 +168,10 @@ void Feeds::note_thin_slot() {
   if (peers_.most_are_strained()) return;
   if (hears_fewer()) unsettled_at_ = watch_.steady();
   lacks_stations_ |= counted_at_ - heard_most_at_ > counts_lag;
+  thin_at_ = watch_.steady();
 }
+
+void Feeds::note_whole_slot() { lacks_stations_ &= watch_.since(thin_at_) < site_->settings.deadline; }
 
 void Feeds::judge_the_time() {
   if (watch_.since(judged_at_) < TimeWitness::interval) return;
@@ -217,6 +221,17 @@ bool Feeds::have_finished(Slot slot) const {
 int Feeds::count_unfinished(Slot slot) const {
   return static_cast<int>(std::ranges::count_if(
       feeds_, [&](const auto& entry) { return !entry.second.is_complete(slot) && is_live(entry.second); }));
+}
+
+bool Feeds::grant_grace(Slot slot) {
+  bool granted = false;
+  for (auto& [id, feed] : feeds_) {
+    if (feed.is_complete(slot) || !is_live(feed) || !feed.graces.has_some(watch_.steady(), graces_per_second))
+      continue;
+    feed.graces.spend(1);
+    granted = true;
+  }
+  return granted;
 }
 
 bool Feeds::is_thin(Slot slot, const SlotReadings& readings) const {

@@ -37,7 +37,9 @@ class Feeds {
   [[nodiscard]] int count_heard() const;
   // A slot is thin at its latest close. Replicas that hear more concentrators are then left the turns.
   void note_thin_slot();
-  // It has had a thin slot, and another replica has heard more concentrators ever since.
+  void note_whole_slot();
+  // It has had a thin slot, and another replica has heard more concentrators ever since. That ends once its
+  // slots are whole again, as when the stations have moved.
   [[nodiscard]] bool lacks_stations() const { return lacks_stations_; }
   void count_frames(Slot slot, int count) {
     witness_.count_frames(watch_.clock() - site_->settings.rate.time_of(slot), count);
@@ -45,6 +47,8 @@ class Feeds {
   // All but the silent ones.
   [[nodiscard]] bool have_finished(Slot slot) const;
   [[nodiscard]] int count_unfinished(Slot slot) const;  // Of those that are heard.
+  // Whether one of those may be waited for a little longer. Each may only now and then.
+  bool grant_grace(Slot slot);
   // How far most of those that are heard are behind. No minority can raise it.
   [[nodiscard]] Duration lag() const { return lag_; }
   // Whether enough is missing to spoil the estimate, of what concentrators that have yet to finish the slot
@@ -90,6 +94,7 @@ class Feeds {
   Duration kept_up_at_{};     // It last heard about as many concentrators as two others.
   Duration unsettled_at_{};   // It was last cut off from the majority, or from concentrators that it needs.
   Duration heard_most_at_{};  // It last heard as many concentrators as any other.
+  Duration thin_at_{};
   bool lacks_stations_ = false;
   bool others_hear_more_ = false;  // Or may.
   std::array<Duration, wire::feed_turns> last_wanted_at_{};

@@ -21,6 +21,7 @@ constexpr std::size_t last_proofs_max = 16;
 // A replica that comes to a slot's close this late has stood still, and first reads what has piled up.
 constexpr Duration stall_least = 1ms;
 constexpr Duration catching_up_max = 10ms;
+constexpr Duration grace = 25ms;  // Time for a twin that has the frames to take over.
 // Of the stations. An estimate is usable with 99% of the channels that came in time.
 constexpr double unusual_absence_max = 0.002;
 constexpr double message_cost = 10;  // In records.
@@ -188,7 +189,7 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
     if (open->readings) {
       take_frames(via, feed, records, *open);
       if (has_all_signed(*open)) check_proofs(true);
-      can_solve_ahead |= !open->closed_at && attendance(*open) > open->solved_ahead;
+      can_solve_ahead |= !open->closed_at && (open->has_grace || attendance(*open) > open->solved_ahead);
     } else {
       open->keep_unread(via, records);
     }
@@ -349,6 +350,19 @@ bool Intake::is_held_up_by_us(Slot slot, const OpenSlot& open) const {
   return true;
 }
 
+// Under attack a frame that is a moment late costs far more than its own channels, as a forgery is left alone
+// in its place. An attacker can't make an honest path late, and its own only as often as it is granted.
+bool Intake::awaits_genuine_frames(Slot slot, OpenSlot& open) {
+  const SlotReadings& readings = *open.readings;
+  const Duration until = std::min(open.caught_up_at + grace, *open.overtime_ends);
+  if (member_.watch().steady() >= until) return false;
+  if (!open.has_grace) open.has_grace = readings.has_rivals() && feeds_.grant_grace(slot);
+  const bool lacks_signed = readings.stations_refused() > 0 && readings.signed_absent() > last_signed_absent_;
+  if (!lacks_signed && !(*open.has_grace && feeds_.count_unfinished(slot) > 0)) return false;
+  member_.watch().wake_at(until);
+  return true;
+}
+
 // A slot closes when all that is expected has come, and at the latest at t + W + hop. One that is thin then
 // is left to the others in line, who may have its frames; if none has, a thin estimate is better than a skip.
 void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
@@ -376,10 +390,12 @@ void Intake::try_to_close(Slot slot, OpenSlot& open, Duration solve) {
     if (now >= latest) feeds_.note_thin_slot();
     return member_.watch().wake_at(*open.overtime_ends);
   }
-  if (!open.frames_in_at && is_held_up_by_us(slot, open)) return;
+  if (!open.frames_in_at && (is_held_up_by_us(slot, open) || awaits_genuine_frames(slot, open))) return;
   if (!open.frames_in_at) open.frames_in_at = now;
   if (checking) return;
   open.closed_at = now;
+  last_signed_absent_ = open.readings->signed_absent();
+  if (steady < *open.overtime_ends) feeds_.note_whole_slot();
   feeds_.explain_absences(*open.readings);
   if (open.readings->stations_absent() == 0) return;
   for (const NodeId concentrator : feeds_.silent_for(slot)) note_unheard(open, concentrator);

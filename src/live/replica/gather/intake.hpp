@@ -48,6 +48,7 @@ class Intake {
   void note_absences(Slot slot, OpenSlot& open, Instant latest);
   [[nodiscard]] bool has_usual_attendance(const OpenSlot& open) const;
   [[nodiscard]] bool is_held_up_by_us(Slot slot, const OpenSlot& open) const;
+  bool awaits_genuine_frames(Slot slot, OpenSlot& open);
   void on_checked(std::span<const Unproven> frames);
   void refuse(OpenSlot& open, grid::StationIndex station, estimation::Reason reason);
 
@@ -60,6 +61,7 @@ class Intake {
   Allowance late_frames_{2s};
   std::size_t signatures_ = 0;  // In one slot.
   UsualAbsence usual_;
+  int last_signed_absent_ = 0;          // From the slot that closed last.
   std::vector<wire::FrameRecord> run_;  // Scratch space for take_frames.
   Fingerprinter fingerprinter_;
   std::shared_ptr<const frames::Verifier> verifier_;

@@ -77,6 +77,7 @@ struct OpenSlot {
   std::optional<Duration>
       overtime_ends;        // Steady, so that a replica that has stood still first reads what has piled up.
   Duration caught_up_at{};  // Steady too. It has then read what had come by the latest close.
+  std::optional<bool> has_grace;        // For a concentrator that was unfinished at the latest close.
   std::optional<Instant> frames_in_at;  // No more frames were awaited.
   std::optional<Instant> closed_at;     // And they were read, and their signatures checked.
 

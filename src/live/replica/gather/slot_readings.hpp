@@ -72,6 +72,7 @@ class SlotReadings {
   [[nodiscard]] int stations_due() const { return stations_due_; }
   // Grows with every frame that could change the estimate's values or verdicts.
   [[nodiscard]] int revision() const { return revision_; }
+  [[nodiscard]] const estimation::Readings& so_far() const { return input_->readings; }
   [[nodiscard]] const grid::Model& model() const { return *input_->model; }
 
   // Never changes afterwards, so any thread may read it. Costs a copy only if more frames follow.

@@ -15,8 +15,9 @@ constexpr Duration save_interval_min = 250ms;
 // A replica can't tell that its disk is old or new. In so many timestamps every other one that works has had
 // a turn, and has said what it remembers.
 constexpr int timestamps_to_learn = 2 * agreement::replica_count;
-// An estimate that takes longer than this is taken to have been skipped.
-constexpr Duration decision_wait_max = 100ms;
+// Each leaves over half a bus contested, and an estimate is usable with 0.5% of them.
+constexpr std::size_t stations_per_unread = 100;
+constexpr std::size_t unread_least = 8;
 constexpr std::size_t estimates_kept = 128;
 
 struct Stored {
@@ -119,6 +120,13 @@ std::vector<grid::StationIndex> Recollection::find_unread(const grid::Model& mod
   const auto after = silent_.lower_bound(unknown);
   if (unknown == present || after == silent_.begin()) return {};
   return silent_stations(model, readings, std::prev(after)->second);
+}
+
+bool Recollection::lacks_many_last_words(const grid::Model& model,
+                                         const estimation::Readings& readings) const {
+  return rate_.nearest(readings.time) < incomplete_from_ &&
+         find_unread(model, readings).size() >
+             std::max(model.stations.size() / stations_per_unread, unread_least);
 }
 
 estimation::Remembered Recollection::recall(const grid::Model& model, const estimation::Readings& readings) {

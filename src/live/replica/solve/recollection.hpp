@@ -31,6 +31,14 @@ class Recollection {
   void on_solved(const grid::Model& model, Instant time, std::span<const estimation::Finding> findings);
   void on_decided(const grid::Model& model, Instant time, std::span<const estimation::Finding> findings);
 
+  // Whether so many stations have just fallen silent that the estimate would be spoilt without the earlier
+  // ones, which have their last words and are still to come.
+  [[nodiscard]] bool lacks_many_last_words(const grid::Model& model,
+                                           const estimation::Readings& readings) const;
+  [[nodiscard]] bool knows(Slot slot) const { return silent_.contains(slot); }
+  // An estimate that takes longer than this is taken to have been skipped.
+  static constexpr Duration decision_wait_max = 100ms;
+
   // It also keeps the signed readings, for the timestamps beside this one.
   [[nodiscard]] estimation::Remembered recall(const grid::Model& model, const estimation::Readings& readings);
 

@@ -1,5 +1,7 @@
 #include "replica/turns/first_versions.hpp"
 
+#include <ranges>
+
 namespace meridian::estimator {
 namespace {
 
@@ -41,6 +43,7 @@ FirstVersions::FirstVersions(node::Host& host, const site::Settings& settings, a
       intake_(intake),
       slots_(slots),
       bases_(bases),
+      recollection_(setup.recollection),
       signed_worker_(host.make_worker("solve-signed", 1, node::Priority::live)),
       lane_(host.make_worker("solve", 1, node::Priority::live), setup, solver_threads,
             std::bind_front(&FirstVersions::on_solved, this)),
@@ -144,18 +147,38 @@ bool FirstVersions::has_waited(const OpenSlot& open) const {
   return member_.now() >= until;
 }
 
+bool FirstVersions::awaits_last_words(Slot slot, const OpenSlot& open) const {
+  constexpr Duration wait_max = Recollection::decision_wait_max;
+  if (member_.now() >= intake_.latest_close(slot) + wait_max ||
+      !can_finish(slot, 2 * typical_solve_ + timetable_step))
+    return false;
+  const auto is_to_come = [&](Slot earlier) {
+    return !recollection_.knows(earlier) && !is_given_up(earlier);
+  };
+  if (std::ranges::none_of(
+          std::views::iota(slot - std::max<Slot>(settings_.rate.slots_in(wait_max), 1), slot), is_to_come) ||
+      !recollection_.lacks_many_last_words(*open.model, open.readings->so_far()))
+    return false;
+  member_.wake_by(member_.now() + 1ms);
+  return true;
+}
+
+// For its signatures beyond the length of a solve, for the solver, or for its proposal to get through.
+Duration FirstVersions::time_queued(Slot slot, const OpenSlot& open) const {
+  if (open.solved_at && open.decided.version == 0)
+    return member_.now() - *open.solved_at - member_.voter().patience();
+  if (!awaits_solve(slot, open) || (open.readings && !open.frames_in_at)) return 0us;
+  const Instant proved_by = open.frames_in_at.value_or(intake_.latest_close(slot)) + typical_solve_;
+  return member_.now() - std::min(open.closed_at.value_or(proved_by), proved_by);
+}
+
 void FirstVersions::govern() {
   const Slot present = member_.slot_at(0s);
   const Slot last_due = member_.slot_at(finishing_lead - settings_.deadline);
   Governor::Sample sample{.solve = typical_solve_, .saturated = is_saturated(present)};
   for (auto entry = slots_.upper_bound(last_due); entry != slots_.end(); ++entry) {
-    const auto& [slot, open] = *entry;
-    if (!awaits_solve(slot, open) || place(slot) != 0 || (open.readings && !open.frames_in_at)) continue;
-    // Its signatures may rightly take as long as a solve.
-    const Instant waits_since =
-        std::min(open.closed_at.value_or(Instant::max()),
-                 open.frames_in_at.value_or(intake_.latest_close(slot)) + typical_solve_);
-    sample.queue = std::max<Duration>(sample.queue, member_.now() - waits_since);
+    if (place(entry->first) == 0)
+      sample.queue = std::max(sample.queue, time_queued(entry->first, entry->second));
   }
   sample.queue += feeds_.lag();
   const Slot judged = std::max(std::exchange(judged_through_, last_due), last_due - wire::Shed::period);
@@ -223,6 +246,7 @@ void FirstVersions::advance() {
     const Duty ours = duty(slot, place(slot));
     if (ours == Duty::twin && waits_as_twin(slot, open) && !has_waited(open)) continue;
     if (ours < chosen_duty && open.closed_at) {
+      if (awaits_last_words(slot, open)) continue;
       chosen = entry;
       chosen_duty = ours;
     } else if (!open.closed_at && chosen == slots_.end() && intake_.attendance(open) > open.solved_ahead) {

@@ -56,6 +56,8 @@ class FirstVersions {
   [[nodiscard]] bool is_ours_to_propose(Slot slot) const;
   [[nodiscard]] bool waits_as_twin(Slot slot, const OpenSlot& open) const;
   [[nodiscard]] bool has_waited(const OpenSlot& open) const;
+  [[nodiscard]] bool awaits_last_words(Slot slot, const OpenSlot& open) const;
+  [[nodiscard]] Duration time_queued(Slot slot, const OpenSlot& open) const;
   void govern();
   void solve_ahead(Slot slot, OpenSlot& open);
   void on_solved(Instant now, agreement::Key key, const agreement::Value& value);
@@ -66,6 +68,7 @@ class FirstVersions {
   Intake& intake_;
   OpenSlots& slots_;
   const Bases& bases_;
+  const Recollection& recollection_;
   node::Worker& signed_worker_;
   SolverLane lane_;
   TwinWait twin_wait_;
