@@ -25,3 +25,12 @@ Two gateways that reach no store in common can still log one event under two ids
 ## Saying what is missing
 
 Gateways note every 2 s how far they have watched, so that an empty answer can't pass for a calm night. The first version called itself whole after all five disks were lost, because five empty stores catch up with one another at once. A store now vouches for its logbook only after the archive has judged whether disks were lost, and writes that verdict in it.
+
+## The age
+
+Three pairs of runs of 15 s, with 1,500 swinging buses on a busy machine, show no effect beyond their noise.
+
+| Detectors | Median, ms | p99, ms |
+|---|---|---|
+| On | 27.6, 24.0, 23.0 | 39.1, 28.2, 24.2 |
+| Off | 29.8, 23.4, 23.5 | 43.2, 25.1, 29.5 |
