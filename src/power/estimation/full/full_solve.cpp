@@ -9,11 +9,25 @@
 namespace meridian::estimation {
 namespace {
 
-// What is left at a plot's rim often turns a tap by a little less, and no row fails for it. Holding a tap
-// costs two solves.
+// Gaps, or what is left at a plot's rim, often turn a tap by a little less, and no row fails for it. Holding
+// a tap costs two solves.
 constexpr double held_turn_min_pu = 0.007;
 constexpr int solves_max = 5;
 constexpr int impatient_from = 3;  // From this solve on, one remedy no longer waits to see if another works.
+
+// The tests ask for the covariance across branches that are in no row. Outside the pattern, each takes a walk
+// to the root. Older revisions keep their pattern, and so their rounding.
+std::vector<std::vector<NodeIndex>> ends_of_branches(const Layout& layout) {
+  std::vector<std::vector<NodeIndex>> pairs;
+  for (BranchIndex branch = 0; branch < layout.rows->branch_count() && layout.revision >= Revision::v0_4;
+       ++branch) {
+    const auto [from, to] = layout.rows->ends_of(branch);
+    if (layout.currents_on[branch].empty() && layout.rows->zero_injection_row(from) < 0 &&
+        layout.rows->zero_injection_row(to) < 0)
+      pairs.push_back({layout.rows->from_node(branch), to});
+  }
+  return pairs;
+}
 
 }  // namespace
 
@@ -24,7 +38,9 @@ FullSolve::FullSolve(const Layout& layout, const Taps& taps, double model_error,
       weights_(layout, {.flow = model_error}, &team),
       problem_(*layout.rows),
       changed_(layout.rows->size_with_weak_rows()),
-      solver_(layout.rows, {.exact_zero_injections = model_error == 0}, team),
+      solver_(layout.rows,
+              {.exact_zero_injections = model_error == 0, .covariance_groups = ends_of_branches(layout)},
+              team),
       neighbour_test_(layout, team),
       residual_test_(layout, team, &taps),
       impossible_moves_(layout),
@@ -335,15 +351,20 @@ void FullSolve::pull_back(BusIndex bus, const Selection& before, Selection& sele
 }
 
 void FullSolve::find_suspects(int round) {
-  const double turn_min_pu = neighbour_test_.found_a_plot() ? held_turn_min_pu : 0;
-  if (const std::vector<BranchIndex> held = impossible_moves_.find(*solution_, turn_min_pu); !held.empty()) {
-    for (const BranchIndex branch : held) changed_[layout_.rows->weak_row(branch)] = 1;
-    impossible_moves_.hold(held, *solution_, problem_);
-    taps_are_held_ = true;
-    solve_problem();
-  }
-  suspects_ = &residual_test_.find(problem_, *solution_, solver_, round,
-                                   [&](RowIndex row) { return neighbour_test_.is_likely_fault(row); });
+  const auto test = [&] {
+    suspects_ = &residual_test_.find(problem_, *solution_, solver_, round,
+                                     [&](RowIndex row) { return neighbour_test_.is_likely_fault(row); });
+  };
+  test();
+  // Where a sensor is at fault, even a small turn helps to tell which.
+  const double turn_min_pu = suspects_->empty() || neighbour_test_.found_a_plot() ? held_turn_min_pu : 0;
+  const std::vector<BranchIndex> held = impossible_moves_.find(*solution_, turn_min_pu);
+  if (held.empty()) return;
+  for (const BranchIndex branch : held) changed_[layout_.rows->weak_row(branch)] = 1;
+  impossible_moves_.hold(held, *solution_, problem_);
+  taps_are_held_ = true;
+  solve_problem();
+  test();
 }
 
 void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quarantined,
