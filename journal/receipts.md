@@ -41,3 +41,14 @@ Receipts were 3.5% of the segments' size. A receipt grows with the gaps in its f
 - A store took over a window from a peer whose own receipt had just been found damaged, and settled it with none. It now goes by what the peer owes as it answers.
 - While the estimators were away, even old history was in doubt after a restart of the stores. No estimate can be added before their last account, so that part is whole again.
 - New messages moved every seed, which showed two older faults. Slow stores that had caught up called the roll so often that the last one never did, in 2 of 16 seeds without receipts and none of 16 after the fix. And the simulated disk could keep a rename while it lost the sync before it.
+
+## Three faults found afterwards
+
+| Fault | Cause | Cure |
+|---|---|---|
+| With all stores and three estimators put back, a loss stayed hidden although two estimators knew of it | Once it was sure, a store declared all its earlier runs irrelevant | It keeps the windows that it would have doubted, and its earlier runs, until it has heard every estimator. A mark that its disk lacked reopens the judgement, even after restarts. |
+| A network that failed 10 s before the power left a doubt for good | A store that no estimator heard vouched for nothing | A store that reaches no two others counts as stopped |
+| A witness recorded a loss where one old disk had caught up before two were replaced | A count says that a disk was old, but not when | A witness's loss counts only if the marks leave a doubt within it |
+
+Waiting for all five estimators would have cured the first, but no read would then be whole after a power cut that destroys one machine. The second cure has a price: snapshots of three stores that are cut off from each other and from the estimators, yet still take writes, are now among the limits.
+After these changes, 200 seeds of each random test of receipts and losses hid no loss and raised no false doubt.

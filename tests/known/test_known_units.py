@@ -20,10 +20,6 @@ def unit(lab, folder, name):
         promise(False, what)
 
 
-def test_a_third_store_restarts_while_two_are_gone(lab):
-    unit(lab, "store", "AThirdStoreRestartsWhileTwoAreGone")
-
-
 def test_a_store_on_a_full_disk_catches_up(lab):
     unit(lab, "store", "WhoseDiskOtherFilesHaveFilledCatchesUpAfterARestart")
 

@@ -230,15 +230,23 @@ TEST(CatchUp, GoesOnAtItsFloorWhileTimestampsAreShed) {
   EXPECT_GT(time_taken(wire::Pressure::shedding), time_taken(wire::Pressure::calm) + 3s);
 }
 
-TEST(CatchUp, DISABLED_AThirdStoreRestartsWhileTwoAreGone) {
+// Its disk may be old, and the two may have saved frames with its newer one.
+TEST(CatchUp, OfAThirdStoreWaitsUntilTheTwoThatAreGoneAreReplaced) {
   Rig rig;
   for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);
   flow_and_seal(rig);
   ASSERT_TRUE(rig.wait_for("three_copies"));
   rig.stores[2]->kill();
   rig.stores[2]->start();
-  PROMISE();
-  EXPECT_TRUE(rig.wait_for("caught_up"));
+  EXPECT_FALSE(rig.wait_for("caught_up"));
+  rig.flow(2s, 30);
+  EXPECT_TRUE(rig.wait_all_saved());
+  const Rig::Contents contents = rig.read_all();
+  EXPECT_EQ(contents.frames, rig.saved());
+  EXPECT_FALSE(contents.completeness.complete());
+  for (const int store : {0, 1}) rig.stores[store]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  rig.expect_exactly_the_saved();
 }
 
 TEST(Damage, ToThreeStoresLeavesNoDoubtIfNoFrameIsLost) {
