@@ -1,5 +1,5 @@
 /* One frame and the five stores of its shard: writing, restarts with any disk, and catch-up
- * (src/storage/archive/writer/replicator.cpp, src/storage/store/repair.cpp, src/storage/archive/quorum.hpp). Sets of stores are bit masks.
+ * (src/storage/archive/writer/replicator.cpp, src/storage/store/repair/repair.cpp, src/storage/archive/quorum.hpp). Sets of stores are bit masks.
  *
  * Checked: once the frame is saved, it is on some disk, and any three stores that have caught up include
  * one that holds it. So a read that calls itself complete is.
@@ -14,7 +14,7 @@
  *
  * With SURPLUS the frame starts out saved, on any three or more stores, and there is no writer. Any store may
  * copy it at any time, and two of them give up their copies
- * (src/storage/store/surplus.cpp), both at once and however long after their witnesses answered. They notice no
+ * (src/storage/store/repair/surplus.cpp), both at once and however long after their witnesses answered. They notice no
  * restart of a witness. It is then also checked that three hold the frame whenever no loss is outstanding.
  * That takes seconds with SLOW_STORES=0, and minutes (11 and 13 million states) with 1 or 16.
  *

@@ -10,7 +10,7 @@
 #include "archive/reader/trend.hpp"
 #include "archive/sample_frames.hpp"
 #include "node/status_links.hpp"
-#include "store/shelf.hpp"
+#include "store/segments/segment_store.hpp"
 
 namespace meridian::bench {
 namespace {
@@ -30,7 +30,7 @@ void shelve_past(const site::Site& site, Window until, Duration span,
     }
     for (auto& [id, blocks] : additions) {
       const auto disk = open_disk(site.data_folder(*site.find_node(id)));
-      store::Shelf(*disk, site.shard_map()).add(window, std::move(blocks));
+      store::SegmentStore(*disk, site.shard_map()).add(window, std::move(blocks));
     }
   });
 }

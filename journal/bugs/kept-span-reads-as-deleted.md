@@ -8,7 +8,7 @@
 
 **Fix.** A store's list now means "I am no witness here". It takes another's entry only if it lacks the window and would delete it anyway, or if it is catching up and fewer than three
 members of some shard can vouch. It strikes a window off when the window is kept, three members of every shard that have caught up don't list it, and it has copied all that three others
-don't hold (`storage/store/repair_expired.cpp`). An expiry now also counts as a dropped copy, so repair's notes of what it has merged end with it.
+don't hold (`storage/store/repair/repair_expired.cpp`). An expiry now also counts as a dropped copy, so repair's notes of what it has merged end with it.
 
 **Old archives.** Their lists don't say who deleted. The first idea was to clear a window where three stores hold the same blocks. That is wrong: if all three holders deleted it and a stand-in's
 few frames survive, repair spreads those to three stores, and the shard looks whole. Counting frames fails too, since real stations have gaps. What does tell is the time of a window's first

@@ -6,7 +6,7 @@
 
 **Cause.** The answers of all five count as proof, because at most two machines are lost at a time. Nothing checked that.
 
-**Fix.** `storage/store/origins.cpp`. A disk gets a random id, and is *new* from an empty start until its store has caught up. The store then notes the other disks' ids, so that it can tell a new site's slow starters from
+**Fix.** `storage/store/coverage/origins.cpp`. A disk gets a random id, and is *new* from an empty start until its store has caught up. The store then notes the other disks' ids, so that it can tell a new site's slow starters from
 replacements. Three new disks in a shard that an older member didn't begin with are a wipe, which every store records: reads of anything up to then are incomplete. A new store answers no reader until it
 has heard the others, for up to 3 s. Three data volumes that weren't mounted look the same, so if one of the former disks comes back and has been copied, the record shrinks to what came after its last window.
 

@@ -1,4 +1,4 @@
-#include "store/admission.hpp"
+#include "store/write/admission.hpp"
 
 #include "archive/messages.hpp"
 #include "store/rig.hpp"

@@ -1,4 +1,4 @@
-#include "store/catalogue.hpp"
+#include "store/segments/catalogue.hpp"
 
 #include <gtest/gtest.h>
 

@@ -15,9 +15,9 @@ class Expired : public ::testing::Test {
   // As a store does that hasn't heard of a hold in time.
   void delete_at(SimulatedHost* store) {
     store->kill();
-    store::Shelf shelf(store->disk(), rig.site->shard_map());
-    shelf.open();
-    shelf.expire(std::vector{span}, [](Window) { return true; });
+    store::SegmentStore segment_store(store->disk(), rig.site->shard_map());
+    segment_store.open();
+    segment_store.expire(std::vector{span}, [](Window) { return true; });
   }
   void write_list_of_an_earlier_release(SimulatedHost* store) {
     store->kill();
@@ -115,7 +115,7 @@ TEST_F(Expired, AnEarlierReleasesMarkStaysWhereADeletedWindowWasSoonWrittenToAga
     const auto block = std::make_shared<archive::Block>(archive::BlockKey{window, 3});
     block->add_configuration({frame.tag, frame.configuration});
     block->insert(frame.item());
-    store::Shelf(store->disk(), rig.site->shard_map()).add(window, {{3, block}});
+    store::SegmentStore(store->disk(), rig.site->shard_map()).add(window, {{3, block}});
   }
   upgrade_with_lists_of_an_earlier_release();
   EXPECT_TRUE(says_deleted());

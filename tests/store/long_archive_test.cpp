@@ -57,50 +57,50 @@ class FlatFolder : public ::testing::Test {
 
   void SetUp() override {
     log::configure("test", log::Level::silent);
-    store::Shelf writer(disk, {2});
+    store::SegmentStore writer(disk, {2});
     for (Window window = first; window < first + count * step; window += step)
       writer.add(window, {block_of(window, 1)});
     world.run_for(disk.take_time_spent());
   }
 
   std::vector<archive::WindowSummary> start() {
-    shelf.emplace(disk, site::ShardMap{2}).open();
-    for (Window from = 0; from < archive::window_end;) from = shelf->measure(from);
-    for (Window from = 0; from < archive::window_end;) from = shelf->summarize_a_page(from);
+    segment_store.emplace(disk, site::ShardMap{2}).open();
+    for (Window from = 0; from < archive::window_end;) from = segment_store->measure(from);
+    for (Window from = 0; from < archive::window_end;) from = segment_store->summarize_a_page(from);
     archive::Outline outline;
-    shelf->outline(0, outline);
+    segment_store->outline(0, outline);
     return outline.pages;
   }
 
   void expect_every_block() {
-    const std::vector<Window> windows = shelf->windows(0, archive::window_end, 1000);
+    const std::vector<Window> windows = segment_store->windows(0, archive::window_end, 1000);
     ASSERT_EQ(std::ssize(windows), count);
     for (const Window window : windows)
-      ASSERT_EQ(shelf->load({window, archive::estimate_streams}).size(), 1U);
+      ASSERT_EQ(segment_store->load({window, archive::estimate_streams}).size(), 1U);
   }
 
   world::World world{1};
   world::SimulatedDisk disk{world, world.random()};
-  std::optional<store::Shelf> shelf;
+  std::optional<store::SegmentStore> segment_store;
 };
 
 TEST_F(FlatFolder, IsFiledByPagesWhereverThePowerIsCut) {
   const Bytes outline = encode(start());
-  const std::uint64_t bytes = shelf->bytes();
+  const std::uint64_t bytes = segment_store->bytes();
   for (int cut = 0; cut < 20; ++cut) {
     disk.take_time_spent();
-    shelf->file_old_segments(8);
+    segment_store->file_old_segments(8);
     world.run_for(world.random().between(0ms, 6ms));
     disk.cut_power();
     ASSERT_EQ(encode(start()), outline);
-    ASSERT_EQ(shelf->bytes(), bytes);
+    ASSERT_EQ(segment_store->bytes(), bytes);
     expect_every_block();
   }
-  for (int round = 0; round < 6; ++round) shelf->file_old_segments(8);
+  for (int round = 0; round < 6; ++round) segment_store->file_old_segments(8);
   EXPECT_EQ(disk.list().size(), 5U + 8 + 1);  // Folders, and the last page's segments and catalogue.
 
   const std::vector<archive::WindowSpan> all{{0, archive::window_end}};
-  shelf->expire(all, [](Window) { return true; });
+  segment_store->expire(all, [](Window) { return true; });
   EXPECT_EQ(disk.list(), std::vector<std::string>{"expired"});
 }
 
@@ -110,22 +110,22 @@ TEST_F(FlatFolder, ASecondStartReadsNoIndex) {
     if (name.ends_with(".segment")) disk.open(name)->truncate(0);
   }
   EXPECT_EQ(encode(start()), outline);
-  EXPECT_EQ(shelf->damage_count(), 0U);
+  EXPECT_EQ(segment_store->damage_count(), 0U);
 }
 
 TEST_F(FlatFolder, ACatalogueIsNotBelievedOnceANameHasBeenUsedAgain) {
   start();
-  shelf->file_old_segments(0);
-  const auto before = shelf->summarize(first).shards;
+  segment_store->file_old_segments(0);
+  const auto before = segment_store->summarize(first).shards;
   const std::atomic<bool> permitted = true;
-  ASSERT_GT(shelf->drop(first, shelf->list(first).blocks, permitted), 0U);
-  shelf->add(first, {block_of(first, 2)});
-  const auto after = shelf->summarize(first).shards;
+  ASSERT_GT(segment_store->drop(first, segment_store->list(first).blocks, permitted), 0U);
+  segment_store->add(first, {block_of(first, 2)});
+  const auto after = segment_store->summarize(first).shards;
   ASSERT_NE(after, before);
   world.run_for(1s);
   disk.cut_power();
   start();
-  EXPECT_EQ(shelf->summarize(first).shards, after);
+  EXPECT_EQ(segment_store->summarize(first).shards, after);
   expect_every_block();
 }
 

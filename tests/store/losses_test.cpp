@@ -1,7 +1,7 @@
 // What is lost for good stays known, and what only seemed lost comes back.
 
 #include "archive/record_file.hpp"
-#include "store/origins.hpp"
+#include "store/coverage/origins.hpp"
 #include "store/rig.hpp"
 #include "support/known.hpp"
 
@@ -188,9 +188,9 @@ void damage_a_block_with_an_unsaved_frame(bool has_a_saved_one) {
   block->insert(unsaved.item());
   world::SimulatedDisk disk(rig.world, rig.world.random());
   disk.restore(rig.stores[2]->disk().image());
-  store::Shelf shelf(disk, rig.site->shard_map());
-  shelf.open();
-  shelf.add(archive::window_of(slot), {{victim, block}});
+  store::SegmentStore segment_store(disk, rig.site->shard_map());
+  segment_store.open();
+  segment_store.add(archive::window_of(slot), {{victim, block}});
   rig.stores[2]->disk().restore(disk.image());
   flip_bit_in_block(rig.stores[2], Rig::segments_of(rig.stores[2]).back());
   for (SimulatedHost* store : rig.stores) store->start();

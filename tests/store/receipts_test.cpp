@@ -1,6 +1,6 @@
 // A read is whole only where receipts, or stores that can't have lost three disks, vouch for it.
 
-#include "store/origins.hpp"
+#include "store/coverage/origins.hpp"
 #include "store/receipts/receipt_files.hpp"
 #include "store/rig.hpp"
 

@@ -1,4 +1,4 @@
-#include "store/retention_clock.hpp"
+#include "store/retention/retention_clock.hpp"
 #include "store/rig.hpp"
 
 namespace meridian::testing {
@@ -269,21 +269,21 @@ class Deleting : public ::testing::Test {
   Deleting() {
     rig.shelve_past(1);
     disk.restore(rig.stores[2]->disk().image());
-    shelf.open();
-    window = shelf.oldest();
-    blocks = shelf.list(window).blocks.size();
+    segment_store.open();
+    window = segment_store.oldest();
+    blocks = segment_store.list(window).blocks.size();
   }
   [[nodiscard]] bool has_segment() {
     return std::ranges::any_of(disk.list(),
                                [](const std::string& name) { return name.ends_with(".segment"); });
   }
   void expire(const std::function<bool(archive::Window)>& may_delete) {
-    shelf.expire(std::array{archive::WindowSpan{0, archive::window_end}}, may_delete);
+    segment_store.expire(std::array{archive::WindowSpan{0, archive::window_end}}, may_delete);
   }
 
   Rig rig;
   world::SimulatedDisk disk{rig.world, rig.world.random()};
-  store::Shelf shelf{disk, rig.site->shard_map()};
+  store::SegmentStore segment_store{disk, rig.site->shard_map()};
   archive::Window window = 0;
   std::size_t blocks = 0;
 };
@@ -291,12 +291,12 @@ class Deleting : public ::testing::Test {
 // It stands still after its last look at the files in place, and its leave runs out meanwhile.
 TEST_F(Deleting, IsTakenBackIfTheLeaveEndsBeforeTheFilesAreGone) {
   expire([&](archive::Window) { return has_segment(); });
-  EXPECT_EQ(shelf.list(window).blocks.size(), blocks);
-  EXPECT_GT(shelf.scrub(window), 0U);
-  EXPECT_EQ(shelf.damage_count(), 0U);
-  EXPECT_TRUE(shelf.expired().windows().empty());
+  EXPECT_EQ(segment_store.list(window).blocks.size(), blocks);
+  EXPECT_GT(segment_store.scrub(window), 0U);
+  EXPECT_EQ(segment_store.damage_count(), 0U);
+  EXPECT_TRUE(segment_store.expired().windows().empty());
   expire([](archive::Window) { return true; });
-  EXPECT_EQ(shelf.bytes(), 0U);
+  EXPECT_EQ(segment_store.bytes(), 0U);
   for (const std::string& name : disk.list()) EXPECT_EQ(name.find("segment"), std::string::npos) << name;
 }
 
@@ -308,8 +308,8 @@ TEST_F(Deleting, IsTakenBackIfTheStoreIsKilledBeforeItHasLookedAgain) {
   });
   disk.restore(at_last_look);
   ASSERT_FALSE(has_segment());
-  shelf.open();
-  EXPECT_EQ(shelf.list(window).blocks.size(), blocks);
+  segment_store.open();
+  EXPECT_EQ(segment_store.list(window).blocks.size(), blocks);
 }
 
 }  // namespace

@@ -14,7 +14,7 @@
 #include "archive/sighting.hpp"
 #include "archive/writer/replicator.hpp"
 #include "base/log.hpp"
-#include "store/shelf.hpp"
+#include "store/segments/segment_store.hpp"
 #include "store/store.hpp"
 #include "world/machines/world.hpp"
 
@@ -236,7 +236,7 @@ class Rig {
     for (SimulatedHost* store : stores) {
       for (auto& [window, blocks] : additions[store->self()]) {
         world::SimulatedDisk disk(world, world.random());
-        store::Shelf(disk, site->shard_map()).add(window, std::move(blocks));
+        store::SegmentStore(disk, site->shard_map()).add(window, std::move(blocks));
         for (const auto& [name, content] : disk.image()) {
           if (!store->disk().open(name)) store->disk().create(name)->write_at(0, content);
         }
@@ -295,11 +295,11 @@ class Rig {
       if (!host->running()) continue;
       world::SimulatedDisk disk(world, world.random());
       disk.restore(host->disk().image());
-      store::Shelf shelf(disk, site->shard_map());
-      shelf.open();
-      for (const archive::Window window : shelf.windows(0, archive::window_end, 100'000)) {
-        for (const archive::BlockInfo& info : shelf.list(window).blocks) {
-          const archive::Block block = shelf.load({window, info.stream});
+      store::SegmentStore segment_store(disk, site->shard_map());
+      segment_store.open();
+      for (const archive::Window window : segment_store.windows(0, archive::window_end, 100'000)) {
+        for (const archive::BlockInfo& info : segment_store.list(window).blocks) {
+          const archive::Block block = segment_store.load({window, info.stream});
           for (std::size_t index = 0; index < block.size(); ++index) {
             ++copies[{info.stream, block[index].slot,
                       Bytes(block[index].body.begin(), block[index].body.end())}];

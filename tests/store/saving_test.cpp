@@ -1,6 +1,6 @@
 #include "archive/messages.hpp"
-#include "store/open_blocks.hpp"
 #include "store/rig.hpp"
+#include "store/write/open_blocks.hpp"
 
 namespace meridian::testing {
 namespace {

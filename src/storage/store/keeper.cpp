@@ -34,10 +34,10 @@ Duration between_clock_savings(Duration retention) {
 
 std::uint64_t less(std::uint64_t have, std::uint64_t need) { return have - std::min(have, need); }
 
-auto shelving(Shelf& shelf, Window window, std::vector<Addition> additions,
+auto shelving(SegmentStore& segment_store, Window window, std::vector<Addition> additions,
               std::shared_ptr<std::set<std::size_t>> grown = nullptr) {
-  return [&shelf, window, additions = std::move(additions), grown = std::move(grown)]() mutable {
-    return shelf.add(window, std::move(additions), grown.get());
+  return [&segment_store, window, additions = std::move(additions), grown = std::move(grown)]() mutable {
+    return segment_store.add(window, std::move(additions), grown.get());
   };
 }
 
@@ -48,10 +48,11 @@ std::optional<bool> outcome_of(const Result<bool>& shelved) {
 
 }  // namespace
 
-Keeper::Keeper(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, WriteLog& log)
+Keeper::Keeper(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, OpenBlocks& open,
+               WriteLog& log)
     : host_(host),
       site_(site),
-      shelf_(shelf),
+      segment_store_(segment_store),
       open_(open),
       log_(log),
       lanes_(host),
@@ -87,11 +88,11 @@ void Keeper::recover(Instant now) {
       inspector_,
       [this, site = site_] {
         Disk& disk = host_.disk();
-        shelf_.open();
+        segment_store_.open();
         comparisons_.load(disk);
         accounts_.load(disk);
         RecoveredLog recovered = recover_log(disk);
-        const bool has_data = shelf_.oldest() != archive::window_end || !recovered.blocks.empty();
+        const bool has_data = segment_store_.oldest() != archive::window_end || !recovered.blocks.empty();
         return std::tuple(std::move(recovered), RetentionClock::load(disk), disk.free_bytes(),
                           contradiction_in_layout(disk, *site, has_data));
       },
@@ -105,7 +106,7 @@ void Keeper::recover(Instant now) {
         log_.adopt(recovered.files);
         for (auto& [key, block] : recovered.blocks) open_.restore(when, std::move(block));
         free_bytes_ = free_bytes;
-        newest_at_start_ = shelf_.newest();
+        newest_at_start_ = segment_store_.newest();
         if (clock) {
           clock_.resume(*std::move(clock));
         } else if (newest_at_start_ > 0) {
@@ -130,11 +131,11 @@ void Keeper::study_next() {
   run_job(
       inspector_,
       [this, measures, from = progress] {
-        if (measures) return shelf_.measure(from);
+        if (measures) return segment_store_.measure(from);
         // Segments that someone has copied into the folder may be only in memory. No catch-up counts them
         // before this, as it needs the summaries.
-        if (from == 0 && shelf_.oldest() != archive::window_end) host_.disk().sync_all();
-        return shelf_.summarize_a_page(from);
+        if (from == 0 && segment_store_.oldest() != archive::window_end) host_.disk().sync_all();
+        return segment_store_.summarize_a_page(from);
       },
       [this, &progress](Instant now, const Result<Window>& result) {
         studying_ = false;
@@ -211,7 +212,7 @@ void Keeper::seal(Window window, bool late) {
   bool& sealing = sealing_[late ? 1 : 0];
   sealing = true;
   growth_.written = std::min(growth_.written, window);
-  auto work = shelving(shelf_, window, open_.begin_sealing(window));
+  auto work = shelving(segment_store_, window, open_.begin_sealing(window));
   const auto done = [this, window, &sealing](Instant now, const Result<bool>& result) {
     sealing = false;
     const bool sealed = outcome_of(result).has_value();
@@ -227,13 +228,13 @@ void Keeper::seal(Window window, bool late) {
   // Another store's catch-up would otherwise wait, for each window, until all that repair has queued is
   // merged.
   lanes_.run_in_order(window, std::move(work), done,
-                      waiting_.empty() ? ShelfLanes::Place::last : ShelfLanes::Place::first);
+                      waiting_.empty() ? SegmentLanes::Place::last : SegmentLanes::Place::first);
 }
 
 void Keeper::add(Window window, std::vector<Addition> additions,
                  std::function<void(Instant, std::optional<bool>)> done) {
   const auto grown = std::make_shared<std::set<std::size_t>>();
-  lanes_.run_in_order(window, shelving(shelf_, window, std::move(additions), grown),
+  lanes_.run_in_order(window, shelving(segment_store_, window, std::move(additions), grown),
                       [this, window, grown, done = std::move(done)](Instant now, const Result<bool>& result) {
                         for (const std::size_t shard : *grown) {
                           Window& oldest = growth_.copied.try_emplace(shard, window).first->second;
@@ -245,22 +246,22 @@ void Keeper::add(Window window, std::vector<Addition> additions,
 
 Growth Keeper::take_growth() {
   growth_.written = std::min(growth_.written, open_.oldest_unsealed());
-  growth_.moved = shelf_.take_oldest_moved();
+  growth_.moved = segment_store_.take_oldest_moved();
   return std::exchange(growth_, {});
 }
 
 void Keeper::judge_damage(Window window, std::uint64_t damage_count, Evidence evidence) {
   mend(window, [this, window, damage_count, evidence = std::move(evidence), loss_id = host_.random() | 1] {
-    shelf_.judge_damage(window, damage_count, evidence, loss_id);
+    segment_store_.judge_damage(window, damage_count, evidence, loss_id);
   });
 }
 
 void Keeper::write_off(Window window, std::uint64_t damage_count) {
-  mend(window, [this, window, damage_count] { shelf_.write_off(window, damage_count); });
+  mend(window, [this, window, damage_count] { segment_store_.write_off(window, damage_count); });
 }
 
 void Keeper::regain(Window window, std::uint64_t since_drop_count) {
-  mend(window, [this, window, since_drop_count] { shelf_.regain(window, since_drop_count); });
+  mend(window, [this, window, since_drop_count] { segment_store_.regain(window, since_drop_count); });
 }
 
 void Keeper::mend(Window window, std::function<void()> work) {
@@ -280,7 +281,7 @@ void Keeper::drop(Window window, std::vector<archive::BlockInfo> surplus, DropPe
   lanes_.run_in_order(
       window,
       [this, window, surplus = std::move(surplus), permit = std::move(permit)] {
-        return shelf_.drop(window, surplus, *permit);
+        return segment_store_.drop(window, surplus, *permit);
       },
       [done = std::move(done)](Instant, const auto& result) {
         if (!result.value) log::warn("can't remove surplus blocks: {}", result.error);
@@ -331,24 +332,25 @@ void Keeper::clean(Instant now) {
        logs = log_.release(now, open_.oldest_log_needed(), room_bytes() > log_.bytes())](Window until) {
         Disk& disk = host_.disk();
         for (const std::string& name : logs) unless_unusable([&] { disk.remove(name); });
-        retention_.expire(shelf_, until);
+        retention_.expire(segment_store_, until);
         try {
-          shelf_.save_damage();
+          segment_store_.save_damage();
           if (clock) unless_unusable([&] { RetentionClock::save(disk, *clock); });
           if (looks_again) record_layout(disk, *site);
-          if (saves_catalogue) shelf_.save_catalogue();
-          if (saves_comparisons) unless_unusable([&] { comparisons_.save(disk, shelf_.oldest()); });
+          if (saves_catalogue) segment_store_.save_catalogue();
+          if (saves_comparisons) unless_unusable([&] { comparisons_.save(disk, segment_store_.oldest()); });
           if (saves_accounts) unless_unusable([&] { accounts_.save(disk); });
-          if (files) shelf_.file_old_segments(loose_segments_max);
+          if (files) segment_store_.file_old_segments(loose_segments_max);
         } catch (const DiskFull&) {  // NOLINT(bugprone-empty-catch): all of these can wait.
         }
-        return std::pair(disk.free_bytes(), shelf_.take_segments_to_salvage(looks_again));
+        return std::pair(disk.free_bytes(), segment_store_.take_segments_to_salvage(looks_again));
       },
       [this](Instant, const auto& result) {
         cleaning_ = false;
         if (!result.value) return log::warn("can't clean the store's folder: {}", result.error);
         free_bytes_ = result.value->first;
-        for (const SegmentId id : result.value->second) mend(id.window, [this, id] { shelf_.salvage(id); });
+        for (const SegmentId id : result.value->second)
+          mend(id.window, [this, id] { segment_store_.salvage(id); });
       });
 }
 
@@ -356,10 +358,10 @@ void Keeper::scrub_next(Instant now) {
   if (scrub_from_ >= scrub_until_) {
     // Each round has a fixed end, or a growing archive would keep it from ever coming back to the start.
     // A round can take weeks, so the first of a long archive begins anywhere: restarts then favour no part.
-    const Window span = shelf_.newest() - std::min(shelf_.oldest(), shelf_.newest());
+    const Window span = segment_store_.newest() - std::min(segment_store_.oldest(), segment_store_.newest());
     const bool begins_anywhere = scrub_until_ == 0 && span > archive::page_windows;
-    scrub_from_ = begins_anywhere ? shelf_.oldest() + static_cast<Window>(host_.random() % span) : 0;
-    scrub_until_ = shelf_.newest() + 1;
+    scrub_from_ = begins_anywhere ? segment_store_.oldest() + static_cast<Window>(host_.random() % span) : 0;
+    scrub_until_ = segment_store_.newest() + 1;
     next_scrub_ = {now, between_scrubs};
     return;
   }
@@ -368,8 +370,8 @@ void Keeper::scrub_next(Instant now) {
       scrubber_,
       [this, from = scrub_from_, until = scrub_until_] {
         std::pair<Window, std::uint64_t> progress{until, 0};
-        for (const Window window : shelf_.windows(from, until, 64)) {
-          progress = {window + 1, progress.second + shelf_.scrub(window)};
+        for (const Window window : segment_store_.windows(from, until, 64)) {
+          progress = {window + 1, progress.second + segment_store_.scrub(window)};
           if (static_cast<double>(progress.second) > scrub_bytes_per_second * to_seconds(tick)) break;
         }
         return progress;
@@ -393,7 +395,7 @@ std::uint64_t Keeper::room_bytes_past_cap(std::uint64_t excess_bytes) const {
 std::uint64_t Keeper::room_bytes() const { return room_bytes_past_cap(0); }
 
 std::uint64_t Keeper::room_past_limits_bytes() const {
-  return room_bytes_past_cap(windows_past_cap * shelf_.typical_window_bytes());
+  return room_bytes_past_cap(windows_past_cap * segment_store_.typical_window_bytes());
 }
 
 std::uint64_t Keeper::room_for_history_bytes() const {

@@ -1,24 +1,25 @@
 #pragma once
 
-#include "store/accounts.hpp"
-#include "store/comparisons.hpp"
-#include "store/gains.hpp"
-#include "store/retention.hpp"
-#include "store/retention_clock.hpp"
-#include "store/shelf_lanes.hpp"
-#include "store/write_log.hpp"
+#include "store/coverage/accounts.hpp"
+#include "store/coverage/gains.hpp"
+#include "store/repair/comparisons.hpp"
+#include "store/retention/retention.hpp"
+#include "store/retention/retention_clock.hpp"
+#include "store/segments/segment_lanes.hpp"
+#include "store/write/write_log.hpp"
 
 namespace meridian::store {
 
 using DropPermit = std::shared_ptr<std::atomic<bool>>;
 
 // Looks after a store's disk: recovery, sealing, removal of logs, retention, scrubbing and free space.
-// Every change to the shelf goes through it.
+// Every change to the segments goes through it.
 class Keeper {
  public:
   using Done = std::function<void(Instant now, bool succeeded)>;
 
-  Keeper(node::Host& host, const site::SitePtr& site, Shelf& shelf, OpenBlocks& open, WriteLog& log);
+  Keeper(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, OpenBlocks& open,
+         WriteLog& log);
 
   // Call it about every `tick`, from the start.
   static constexpr Duration tick = 100ms;
@@ -29,10 +30,10 @@ class Keeper {
   // `changed` tells whether anything was new; nothing if it failed.
   void add(Window window, std::vector<Addition> additions,
            std::function<void(Instant, std::optional<bool> changed)> done);
-  void judge_damage(Window window, std::uint64_t damage_count, Evidence evidence);  // As the Shelf's.
-  void write_off(Window window, std::uint64_t damage_count);                        // As the Shelf's.
-  void regain(Window window, std::uint64_t since_drop_count);                       // As Shelf::regain.
-  // As Shelf::drop; nothing also if it failed.
+  void judge_damage(Window window, std::uint64_t damage_count, Evidence evidence);  // As the SegmentStore's.
+  void write_off(Window window, std::uint64_t damage_count);                        // As the SegmentStore's.
+  void regain(Window window, std::uint64_t since_drop_count);  // As SegmentStore::regain.
+  // As SegmentStore::drop; nothing also if it failed.
   void drop(Window window, std::vector<archive::BlockInfo> surplus, DropPermit permit,
             std::function<void(std::optional<std::uint64_t> freed)> done);
   // Once the start has been through the whole catalogue. The caller bounds how many wait.
@@ -57,7 +58,7 @@ class Keeper {
   [[nodiscard]] bool is_too_old(Window window) const {
     return window < first_taken_ && !retention_.is_held(window);
   }
-  [[nodiscard]] std::uint64_t used_bytes() const { return shelf_.bytes() + log_.bytes(); }
+  [[nodiscard]] std::uint64_t used_bytes() const { return segment_store_.bytes() + log_.bytes(); }
   [[nodiscard]] std::uint64_t room_bytes() const;  // Before the disk or its cap is full.
   // What repair may use of that for copies of the past.
   [[nodiscard]] std::uint64_t room_for_history_bytes() const;
@@ -89,10 +90,10 @@ class Keeper {
 
   node::Host& host_;
   const site::SitePtr& site_;
-  Shelf& shelf_;
+  SegmentStore& segment_store_;
   OpenBlocks& open_;
   WriteLog& log_;
-  ShelfLanes lanes_;
+  SegmentLanes lanes_;
   node::Worker& inspector_;  // For the start, and trial writes.
   node::Worker& scrubber_;
 

@@ -5,11 +5,11 @@
 #include "agreement/spare_ledgers.hpp"
 #include "archive/last_estimates.hpp"
 #include "logbook/book_keeper.hpp"
-#include "store/intake.hpp"
-#include "store/loss_teller.hpp"
+#include "store/coverage/loss_teller.hpp"
 #include "store/receipts/auditor.hpp"
-#include "store/repair.hpp"
-#include "store/writers.hpp"
+#include "store/repair/repair.hpp"
+#include "store/write/intake.hpp"
+#include "store/write/writers.hpp"
 #include "wire/pressure.hpp"
 
 namespace meridian::store {
@@ -26,19 +26,19 @@ class Store final : public node::Node {
       : host_(host),
         site_(std::move(site)),
         standing_(site_->shards.size()),
-        shelf_(host.disk(), site_->shard_map()),
+        segment_store_(host.disk(), site_->shard_map()),
         open_(site_->settings.rate),
         log_(host),
-        keeper_(host, site_, shelf_, open_, log_),
-        intake_(host, site_, shelf_, open_, log_, keeper_),
-        writers_(host, shelf_, keeper_),
+        keeper_(host, site_, segment_store_, open_, log_),
+        intake_(host, site_, segment_store_, open_, log_, keeper_),
+        writers_(host, segment_store_, keeper_),
         origins_(host, site_),
-        loss_teller_(host, shelf_.losses()),
+        loss_teller_(host, segment_store_.losses()),
         coverage_(host, site_, [this] { return reads_.lost_windows(); }),
-        reads_(host, site_, shelf_, open_, keeper_, origins_, coverage_, standing_),
-        auditor_(host, site_, shelf_, keeper_, reads_, coverage_),
+        reads_(host, site_, segment_store_, open_, keeper_, origins_, coverage_, standing_),
+        auditor_(host, site_, segment_store_, keeper_, reads_, coverage_),
         surplus_(host, site_, keeper_, reads_),
-        repair_(host, site_, shelf_, open_, keeper_, reads_, surplus_, standing_),
+        repair_(host, site_, segment_store_, open_, keeper_, reads_, surplus_, standing_),
         ledgers_(host) {
     constexpr int turns = 5;
     open_.stagger(static_cast<double>(host.self() % turns) / turns);
@@ -49,7 +49,7 @@ class Store final : public node::Node {
     add_gauge("room_bytes", "Space left on its disk or under its cap",
               [this] { return keeper_.room_bytes(); });
     add_gauge("damaged_blocks", "Damage found and not yet made good",
-              [this] { return shelf_.damage_standing(); });
+              [this] { return segment_store_.damage_standing(); });
   }
 
   void on_start(Instant now) override { on_wake(now); }
@@ -173,8 +173,8 @@ class Store final : public node::Node {
     intake_.on_wake(now);
     if (next_tick_.passed(now)) {
       origins_.on_tick(now, keeper_.is_open() && repair_.is_caught_up(), keeper_.take_growth());
-      if (keeper_.is_open()) coverage_.on_open(shelf_.has_lost_records());
-      coverage_.on_damage(shelf_.damaged_windows());
+      if (keeper_.is_open()) coverage_.on_open(segment_store_.has_lost_records());
+      coverage_.on_damage(segment_store_.damaged_windows());
       coverage_.on_tick(now, standing_, keeper_.retention().unkept());
       if (!origins_.is_loaded() || !coverage_.is_loaded()) return host_.wake_by(now + Keeper::tick);
       if (repair_.is_caught_up() && repair_.is_done()) origins_.on_copied();
@@ -220,13 +220,13 @@ class Store final : public node::Node {
                           {"repair_done", repair_.is_done()},
                           {"repair_lacks_room", repair_.lacks_room()},
                           {"receipts_done", auditor_.is_done(now)},
-                          {"damaged_blocks", shelf_.damage_standing()},
-                          {"lost_windows", shelf_.lost_windows()},
+                          {"damaged_blocks", segment_store_.damage_standing()},
+                          {"lost_windows", segment_store_.lost_windows()},
                           {"rate", site_->settings.rate.per_second},
                           {"retention_s", to_seconds(site_->settings.retention)},
                           {"lasting_differences", repair_.lasting_differences()},
                           {"disk_bytes", keeper_.used_bytes()},
-                          {"sealed_bytes", shelf_.bytes()},
+                          {"sealed_bytes", segment_store_.bytes()},
                           {"room_bytes", keeper_.room_bytes()},
                           {"room_for_copies_bytes", keeper_.room_for_history_bytes()},
                           {"memory_bytes", open_.bytes()}};
@@ -239,12 +239,12 @@ class Store final : public node::Node {
          {origins_.start_failure(), coverage_.start_failure(), keeper_.start_failure()}) {
       if (!failure.empty()) status["problem"] = failure;
     }
-    if (const Window oldest = shelf_.oldest(); oldest != archive::window_end) {
+    if (const Window oldest = segment_store_.oldest(); oldest != archive::window_end) {
       const SlotRate rate = site_->settings.rate;
       status["sealed_from"] = format_time(rate.time_of(archive::first_slot_of(oldest)));
       status["growth_bytes_per_second"] =
-          shelf_.typical_window_bytes() * rate.per_second / archive::window_slots;
-      status["sealed_until"] = format_time(rate.time_of(archive::first_slot_of(shelf_.newest() + 1)));
+          segment_store_.typical_window_bytes() * rate.per_second / archive::window_slots;
+      status["sealed_until"] = format_time(rate.time_of(archive::first_slot_of(segment_store_.newest() + 1)));
     }
     return status;
   }
@@ -274,8 +274,9 @@ class Store final : public node::Node {
   [[nodiscard]] std::optional<Window> wiped_until() const {
     const WindowSet wiped = origins_.wiped(coverage_.doubted());
     const auto last = wiped.before(archive::window_end);
-    if (!last || (shelf_.expired().overlaps({last->until - 1, last->until}) &&
-                  wiped.shared_with(keeper_.retention().held()).without(shelf_.expired().windows()).empty()))
+    if (!last ||
+        (segment_store_.expired().overlaps({last->until - 1, last->until}) &&
+         wiped.shared_with(keeper_.retention().held()).without(segment_store_.expired().windows()).empty()))
       return std::nullopt;
     return last->until;
   }
@@ -331,7 +332,7 @@ class Store final : public node::Node {
   site::SitePtr site_;
   wire::PressureGauge pressure_;
   Standing standing_;
-  Shelf shelf_;
+  SegmentStore segment_store_;
   OpenBlocks open_;
   WriteLog log_;
   Keeper keeper_;

@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "store/shelf.hpp"
-#include "store/write_log.hpp"
+#include "store/segments/segment_store.hpp"
+#include "store/write/write_log.hpp"
 
 namespace meridian::world {
 namespace {
@@ -23,11 +23,11 @@ std::set<Audit::FrameKey> frames_on(Cluster& cluster, SimulatedHost& host) {
   SimulatedDisk disk(cluster.world, cluster.world.random());
   disk.restore(host.disk().image());
   for (const auto& [key, block] : store::recover_log(disk).blocks) note(block);
-  store::Shelf shelf(disk, cluster.site->shard_map());
-  shelf.open();
-  for (const archive::Window window : shelf.windows(0, archive::window_end, 100'000)) {
-    for (const archive::BlockInfo& info : shelf.list(window).blocks) {
-      if (!archive::holds_estimates(info.stream)) note(shelf.load({window, info.stream}));
+  store::SegmentStore segment_store(disk, cluster.site->shard_map());
+  segment_store.open();
+  for (const archive::Window window : segment_store.windows(0, archive::window_end, 100'000)) {
+    for (const archive::BlockInfo& info : segment_store.list(window).blocks) {
+      if (!archive::holds_estimates(info.stream)) note(segment_store.load({window, info.stream}));
     }
   }
   return frames;

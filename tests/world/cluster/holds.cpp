@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "store/segment.hpp"
+#include "store/segments/segment.hpp"
 
 namespace meridian::world {
 namespace {

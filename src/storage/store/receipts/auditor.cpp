@@ -17,11 +17,11 @@ constexpr Duration rest_after_failed_audit = 5s;
 
 }  // namespace
 
-Auditor::Auditor(node::Host& host, const site::SitePtr& site, const Shelf& shelf, Keeper& keeper,
-                 ReadService& own_reads, Coverage& coverage)
+Auditor::Auditor(node::Host& host, const site::SitePtr& site, const SegmentStore& segment_store,
+                 Keeper& keeper, ReadService& own_reads, Coverage& coverage)
     : host_(host),
       site_(site),
-      shelf_(shelf),
+      segment_store_(segment_store),
       keeper_(keeper),
       reads_(own_reads),
       coverage_(coverage),
@@ -45,7 +45,7 @@ bool Auditor::is_done(Instant now) const {
 }
 
 WindowSet Auditor::excusable_damage() const {
-  WindowSet windows = shelf_.damaged_windows().shared_with(reads_.lost_windows());
+  WindowSet windows = segment_store_.damaged_windows().shared_with(reads_.lost_windows());
   for (std::size_t shard = 0; shard < site_->shards.size(); ++shard) {
     if (std::ranges::count(archive::possible_holders(site_->shards[shard]), host_.self()) == 0) continue;
     const ShardStatement& own = coverage_.statements().own().shards[shard];
@@ -58,11 +58,11 @@ WindowSet Auditor::excusable_damage() const {
 WindowSet Auditor::kept_before(Window until) const {
   return WindowSet(archive::WindowSpan{0, until})
       .without(keeper_.retention().unkept())
-      .without(shelf_.expired().windows());
+      .without(segment_store_.expired().windows());
 }
 
 bool Auditor::remove_expired() {
-  const WindowSet gone = shelf_.expired().windows().shared_with(keeper_.retention().unkept());
+  const WindowSet gone = segment_store_.expired().windows().shared_with(keeper_.retention().unkept());
   WindowSet doomed = coverage_.receipts().shared_with(gone);
   if (doomed.empty() || host_.steady_time() < next_removal_) return false;
   const Window page = archive::page_start(doomed.spans().front().from);
@@ -150,7 +150,7 @@ Audit Auditor::begin(archive::WindowSpan span) {
 
 // As for a reader, counts must be close enough in time that no copy can slip between them.
 void Auditor::await(Instant now, Audit audit, std::vector<NodeId> asked, bool counts) {
-  const auto done = [this, counts, began = host_.steady_time(), damage_count = shelf_.damage_count()](
+  const auto done = [this, counts, began = host_.steady_time(), damage_count = segment_store_.damage_count()](
                         Instant, const Result<Audit::Outcome>& result) {
     is_busy_ = false;
     const Duration steady = host_.steady_time();

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "store/exchange.hpp"
 #include "store/receipts/audit.hpp"
+#include "store/repair/exchange.hpp"
 
 namespace meridian::store {
 
@@ -11,7 +11,7 @@ namespace meridian::store {
 // off damage where they show that it has cost nothing.
 class Auditor {
  public:
-  Auditor(node::Host& host, const site::SitePtr& site, const Shelf& shelf, Keeper& keeper,
+  Auditor(node::Host& host, const site::SitePtr& site, const SegmentStore& segment_store, Keeper& keeper,
           ReadService& own_reads, Coverage& coverage);
 
   void on_tick(Instant now);
@@ -32,7 +32,7 @@ class Auditor {
 
   node::Host& host_;
   const site::SitePtr& site_;
-  const Shelf& shelf_;
+  const SegmentStore& segment_store_;
   Keeper& keeper_;
   const ReadService& reads_;
   Coverage& coverage_;

@@ -53,7 +53,8 @@ ReceiptService::Job ReceiptService::receipts(std::uint64_t id, archive::WindowSp
   };
 }
 
-// Memory is looked at before the shelf. Whatever comes after that is a late write, of which the asker hears.
+// Memory is looked at before the segments. Whatever comes after that is a late write, of which the asker
+// hears.
 ReceiptService::Job ReceiptService::counts(const archive::AskCounts& request) {
   const auto [from, until] = request.span;
   if (from < 0 || until <= from || until > archive::window_end)
@@ -61,7 +62,7 @@ ReceiptService::Job ReceiptService::counts(const archive::AskCounts& request) {
   return [this, span = request.span, receipts = WindowSet(request.span).shared_with(coverage_.receipts()),
           answer = archive::Receipts{.id = request.id, .uncounted = open_.unsealed().spans()}]() mutable {
     WindowSet left = receipts;
-    for (const Window window : shelf_.windows(span.from, span.until, counted_windows_max + 1))
+    for (const Window window : segment_store_.windows(span.from, span.until, counted_windows_max + 1))
       left.add({window, window + 1});
     std::size_t blocks = 0;
     for (std::uint64_t bytes = 0; !left.empty();) {
@@ -75,13 +76,13 @@ ReceiptService::Job ReceiptService::counts(const archive::AskCounts& request) {
       bytes += count_window(window, answer);
       blocks += answer.held.back().blocks.size();
     }
-    std::ranges::copy(shelf_.expired().windows().spans(), std::back_inserter(answer.uncounted));
+    std::ranges::copy(segment_store_.expired().windows().spans(), std::back_inserter(answer.uncounted));
     return std::move(answer);
   };
 }
 
 std::uint64_t ReceiptService::count_window(Window window, archive::Receipts& answer) {
-  const archive::WindowListing listing = shelf_.list(window);
+  const archive::WindowListing listing = segment_store_.list(window);
   archive::CountedWindow& held = answer.held.emplace_back(window);
   bool is_whole = !listing.damaged;
   std::uint64_t bytes = 0;
@@ -92,7 +93,7 @@ std::uint64_t ReceiptService::count_window(Window window, archive::Receipts& ans
       held.blocks.push_back(*known);
       continue;
     }
-    const archive::EncodedBlock block = shelf_.read({window, info.stream});
+    const archive::EncodedBlock block = segment_store_.read({window, info.stream});
     bytes += block.bytes.size();
     is_whole &= block.fingerprint == info.fingerprint;
     if (!block.bytes.empty())

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "store/open_blocks.hpp"
 #include "store/receipts/coverage.hpp"
 #include "store/receipts/receipt_files.hpp"
+#include "store/write/open_blocks.hpp"
 
 namespace meridian::store {
 
@@ -11,8 +11,8 @@ class ReceiptService {
  public:
   using Job = std::function<archive::Receipts()>;
 
-  ReceiptService(Disk& disk, Shelf& shelf, const OpenBlocks& open, const Coverage& coverage)
-      : disk_(disk), shelf_(shelf), open_(open), coverage_(coverage) {}
+  ReceiptService(Disk& disk, SegmentStore& segment_store, const OpenBlocks& open, const Coverage& coverage)
+      : disk_(disk), segment_store_(segment_store), open_(open), coverage_(coverage) {}
 
   Job receipts(std::uint64_t id, archive::WindowSpan span, std::function<bool(BlockKey)> is_wanted);
   Job counts(const archive::AskCounts& request);  // One thread must run all of these.
@@ -22,7 +22,7 @@ class ReceiptService {
   std::uint64_t count_window(Window window, archive::Receipts& answer);
 
   Disk& disk_;
-  Shelf& shelf_;
+  SegmentStore& segment_store_;
   const OpenBlocks& open_;
   const Coverage& coverage_;
   std::deque<archive::CountedWindow> counted_;  // Lately, as each of the other stores will ask the same.

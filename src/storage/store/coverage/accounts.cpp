@@ -1,0 +1,73 @@
+#include "store/coverage/accounts.hpp"
+
+#include "archive/record_file.hpp"
+
+namespace meridian::store {
+namespace {
+
+const char* const accounts_file = "accounted";
+constexpr std::uint8_t accounts_format = 1;
+// For the last version to be made, for the next account to name it, and for a silent link to be closed.
+constexpr Duration accounts_lag = archive::versions_made_within + 500ms + 1s;
+// After this store has stood still, its links may be dead, or have news waiting.
+constexpr Duration stall_least = 1s;
+constexpr Duration links_tested_within = 3s;
+
+struct Entry {
+  CellId cell = 1;
+  Slot until = 0;
+  MERIDIAN_FIELDS(cell, until)
+};
+
+}  // namespace
+
+void Accounts::load(Disk& disk) {
+  const auto entries =
+      archive::read_record_file<std::vector<Entry>>(disk, accounts_file, accounts_format).content;
+  if (!entries) return;  // History then only claims less.
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [cell, until] : *entries) accounted_until_[cell] = until;
+}
+
+void Accounts::save(Disk& disk) {
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(changed_, false)) return;
+  std::vector<Entry> entries;
+  entries.reserve(accounted_until_.size());
+  for (const auto& [cell, until] : accounted_until_) entries.push_back({cell, until});
+  lock.unlock();
+  archive::write_record_file(disk, accounts_file, accounts_format, entries);
+}
+
+void Accounts::on_tick(Instant now, const site::Site& site) {
+  if (now - std::exchange(last_tick_, now).value_or(now) > stall_least)
+    links_tested_ = {now, links_tested_within};
+  if (!links_tested_.passed(now)) return;
+  for (const auto& [id, cell] : by_cell(site)) {
+    if (cell.accounted_by.size() < archive::accounts_needed) continue;
+    Slot until = site.slot_at(now - accounts_lag);
+    for (const archive::Gap& gap : cell.overdue) until = std::min(until, gap.range.from);
+    const std::scoped_lock lock(mutex_);
+    accounted_until_[id] = until;
+    changed_ = true;
+  }
+}
+
+std::map<CellId, archive::CellGaps> Accounts::by_cell(const site::Site& site) const {
+  const std::scoped_lock lock(mutex_);
+  std::map<CellId, archive::CellGaps> cells;
+  for (const site::NodeSpec& node : site.nodes) {
+    if (node.role != Role::estimator) continue;
+    archive::CellGaps& cell = cells[node.cell];
+    cell.cell = node.cell;
+    if (const auto known = accounted_until_.find(node.cell); known != accounted_until_.end())
+      cell.accounted_until = known->second;
+    const auto account = linked.find(node.id);
+    if (account == linked.end()) continue;
+    cell.accounted_by.push_back(node.id);
+    cell.overdue.insert(cell.overdue.end(), account->second.overdue.begin(), account->second.overdue.end());
+  }
+  return cells;
+}
+
+}  // namespace meridian::store

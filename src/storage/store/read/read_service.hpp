@@ -1,0 +1,66 @@
+#pragma once
+
+#include "store/coverage/origins.hpp"
+#include "store/keeper.hpp"
+#include "store/read/estimate_gaps.hpp"
+#include "store/receipts/receipt_service.hpp"
+
+namespace meridian::store {
+
+using Standing = std::vector<archive::ShardStanding>;  // By shard.
+
+Fingerprint fingerprint_of_shards(const site::Site& site);
+
+// Answers requests to read. Each is a small job on threads of its own, and the asker sends the next when it
+// is ready, so a slow reader holds nothing and a huge export takes turns with everyone else. Small
+// requests never queue behind bulk: repair's copies have threads of their own, and so have exports, in the
+// background.
+class ReadService {
+ public:
+  using Reply = std::function<void(Instant now, const Bytes& reply)>;
+
+  // What is remembered of one link.
+  struct Asker {
+    std::uint64_t drops_at_listing = 0;
+  };
+
+  ReadService(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, OpenBlocks& open,
+              Keeper& keeper, const Origins& origins, Coverage& coverage, const Standing& standing);
+
+  // Throws Malformed. `reply` is called once, and never from inside this call.
+  void serve(Instant now, Asker& asker, ByteView request, Reply reply);
+  void on_tick(Instant now);
+  // Where a loss is on record, which listings give as damage.
+  [[nodiscard]] WindowSet lost_windows() const;
+
+ private:
+  void receipts(const archive::AskReceipts& request, Reply reply);
+  void run(node::Worker& worker, std::uint64_t id, ReceiptService::Job job, Reply reply);
+  void list(const archive::ListBlocks& request, bool with_gaps, Reply reply);
+  void fetch(const archive::FetchBlocks& request, Asker asker, Reply reply);
+  void outline(const archive::AskOutline& request, Reply reply);
+  void check(const archive::CheckBlocks& request, Reply reply);
+  void survey(Instant now, const archive::Survey& request, Reply reply);
+  static void run_on(node::Worker& worker, std::uint64_t id, std::function<Bytes()> work, Reply reply);
+  void run(std::uint64_t id, std::function<Bytes()> work, Reply reply) {
+    run_on(worker_, id, std::move(work), std::move(reply));
+  }
+  void refuse(std::uint64_t id, std::string_view reason, Reply reply);
+
+  const site::SitePtr& site_;
+  SegmentStore& segment_store_;
+  OpenBlocks& open_;
+  Keeper& keeper_;
+  const Origins& origins_;
+  Coverage& coverage_;
+  const Standing& standing_;
+  ReceiptService receipts_;
+  node::Worker& worker_;
+  node::Worker& counter_;
+  node::Worker& copier_;
+  node::Worker& exporter_;
+  std::vector<std::pair<archive::AskReceipts, Reply>> awaiting_judgement_;
+  archive::Deadline judgement_awaited_;
+};
+
+}  // namespace meridian::store

@@ -1,0 +1,57 @@
+#include "store/write/window_memory.hpp"
+
+#include <sys/mman.h>
+
+#include <cstdint>
+
+namespace meridian::store {
+namespace {
+
+constexpr std::size_t huge_page_bytes = 2 << 20;
+constexpr std::size_t in_page_bytes_max = huge_page_bytes / 8;  // Larger ones would waste the pages' ends.
+constexpr std::size_t cache_line_bytes = 64;
+
+}  // namespace
+
+void WindowMemory::Unmap::operator()(std::byte* page) const { munmap(page, huge_page_bytes); }
+
+WindowMemory::~WindowMemory() {
+  const std::scoped_lock lock(spare_->mutex_);
+  if (pages_.size() > spare_->pages_.size()) pages_.swap(spare_->pages_);
+}
+
+WindowMemory::Page WindowMemory::take_page() {
+  if (const std::scoped_lock lock(spare_->mutex_); !spare_->pages_.empty()) {
+    Page page = std::move(spare_->pages_.back());
+    spare_->pages_.pop_back();
+    return page;
+  }
+  // It must be aligned, so it is cut out of twice as much.
+  void* mapped =
+      mmap(nullptr, 2 * huge_page_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapped == MAP_FAILED) throw std::bad_alloc();
+  const std::size_t before = -reinterpret_cast<std::uintptr_t>(mapped) % huge_page_bytes;
+  Page page(static_cast<std::byte*>(mapped) + before);
+  if (before > 0) munmap(mapped, before);
+  munmap(page.get() + huge_page_bytes, huge_page_bytes - before);
+  madvise(page.get(), huge_page_bytes, MADV_HUGEPAGE);
+  return page;
+}
+
+void* WindowMemory::do_allocate(std::size_t bytes, std::size_t alignment) {
+  if (bytes > in_page_bytes_max) return std::pmr::new_delete_resource()->allocate(bytes, alignment);
+  // An odd number of lines, or the ends of like blocks would crowd into a few sets of the cache.
+  bytes = ((bytes + cache_line_bytes - 1) / cache_line_bytes | 1) * cache_line_bytes;
+  if (bytes > left_bytes_) {
+    pages_.push_back(take_page());
+    left_bytes_ = huge_page_bytes;
+  }
+  left_bytes_ -= bytes;
+  return pages_.back().get() + left_bytes_;
+}
+
+void WindowMemory::do_deallocate(void* memory, std::size_t bytes, std::size_t alignment) {
+  if (bytes > in_page_bytes_max) std::pmr::new_delete_resource()->deallocate(memory, bytes, alignment);
+}
+
+}  // namespace meridian::store
