@@ -37,6 +37,7 @@ class Replay : public ::testing::Test {
     }
     estimation::State state = estimation::StateEstimator(model, options).estimate(readings);
     state.buses[0].voltage_pu += error_pu;
+    state.lone_copies = lone_copies;
     Team alone(1);
     const Bytes record = wire::EstimateEncoder(model).encode(
         {.format = format, .slot = slot, .version = version, .revision = options.revision}, state, alone,
@@ -63,6 +64,7 @@ class Replay : public ::testing::Test {
   Rig rig;
   std::uint8_t format = wire::extended_format;
   estimation::EstimatorOptions options;
+  std::vector<estimation::LoneCopies> lone_copies;
   double noted_model_error = rig.site->settings.model_error;
   Slot first = rig.first_slot;
 };
@@ -112,6 +114,18 @@ TEST_F(Replay, FindsWhichOfConflictingFramesAnEstimateHad) {
   }
   publish(first, 1);
   EXPECT_EQ(confirm().at(0).outcome, Verdict::confirmed);
+}
+
+TEST_F(Replay, TakesTheCopyThatAnEstimateNames) {
+  archive_frames(first);
+  rig.offer(1, frame(3, first, 0.003));
+  for (const int path : {0, 1}) {
+    lone_copies = {{rig.concentrators[path]->self(), {3}}};
+    publish(first, 1 + path);
+  }
+  const auto results = confirm();
+  EXPECT_EQ(results.at(0).outcome, Verdict::confirmed);
+  EXPECT_NE(results.at(1).outcome, Verdict::confirmed);
 }
 
 // A second bus is seen only through its line, so that `model_error` shows in its sigma.
