@@ -1,5 +1,6 @@
 #include "estimation/facts/bus_injections.hpp"
 
+#include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 #include "solver/vectors.hpp"
 
@@ -19,20 +20,42 @@ BusInjections::Narrow narrowed(solver::Pair pair) {
 
 }  // namespace
 
-BusInjections::BusInjections(const Layout& layout, const InjectionModel& model)
-    : layout_(layout), entries_(layout.bus_count) {
-  branches_.reserve(layout.branches.size());
-  for (BranchIndex branch = 0; branch < std::ssize(layout.branches); ++branch) {
-    const EndModel& from = layout.end_model(branch, grid::End::from);
-    const EndModel& to = layout.end_model(branch, grid::End::to);
-    branches_.push_back({layout.branches[branch].from, to.node, from.node, Narrow(from.mutual),
-                         Narrow(from.own + from.mutual), Narrow(to.mutual), Narrow(to.own + to.mutual)});
-  }
+BusInjections::BusInjections(const Layout& layout, const InjectionModel& model, Team& team)
+    : team_(team), entries_(layout.bus_count) {
+  legs_.reserve(layout.end_models.size());
   buses_.reserve(layout.bus_count);
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
+    for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
+      const EndModel& here = layout.end_model(end.branch, end.end);
+      legs_.push_back(
+          {end.branch, here.node, here.far_node, Narrow(here.mutual), Narrow(here.own + here.mutual)});
+    }
     const auto& [least_pu, most_pu] = model.buses[bus].range;
-    buses_.push_back({Narrow(layout.model->network.buses[bus].shunt_pu), Narrow(least_pu), Narrow(most_pu)});
+    buses_.push_back({static_cast<std::int32_t>(legs_.size()),
+                      Narrow(layout.model->network.buses[bus].shunt_pu), Narrow(least_pu), Narrow(most_pu)});
   }
+}
+
+[[gnu::always_inline]] inline BusInjections::Entry BusInjections::entry_of(
+    BusIndex bus, std::span<const Complex> voltages_pu, const Selection& selection) const {
+  Narrow current_pu;
+  std::uint32_t gaps = 0;
+  for (std::int32_t at = bus == 0 ? 0 : buses_[bus - 1].last_leg; at < buses_[bus].last_leg; ++at) {
+    const Leg& leg = legs_[at];
+    solver::fetch_ahead(&leg, 1);
+    const solver::Pair near_pu = load_whole(voltages_pu[leg.node]);
+    const Narrow rise_pu = narrowed(load_whole(voltages_pu[leg.far_node]) - near_pu);
+    if (selection.closed(leg.branch) && !std::isnan(rise_pu.real())) {
+      current_pu += leg.shunt * narrowed(near_pu) + leg.mutual * rise_pu;
+    } else if (selection.branch(leg.branch) != BranchState::open) {
+      const std::uint32_t mixed = static_cast<std::uint32_t>(leg.branch + 1) * 0x9E3779B1U;
+      gaps += (mixed * mixed >> 10) + 1;
+    }
+  }
+  const Narrow voltage_pu = narrowed(load_whole(voltages_pu[bus]));
+  const float per_size = 1 / std::sqrt(std::norm(voltage_pu) + std::numeric_limits<float>::min());
+  return {current_pu, per_size * voltage_pu * std::conj(current_pu + buses_[bus].shunt_pu * voltage_pu),
+          gaps};
 }
 
 void BusInjections::update(const solver::Solution& solution, const Selection& selection) {
@@ -43,42 +66,20 @@ void BusInjections::update(const solver::Solution& solution, const Selection& se
   switched_ = std::move(switched);
 
   const std::span<const Complex> voltages_pu = solution.voltages_pu;
-  solver::prefetch(voltages_pu.data(), 0, static_cast<int>(voltages_pu.size()));
-  std::ranges::fill(entries_, Entry{});
-  for (BranchIndex index = 0; index < std::ssize(branches_); ++index) {
-    const Branch& branch = branches_[index];
-    solver::fetch_ahead(&branch, 1);
-    if (selection.branch(index) == BranchState::open) continue;
-    const solver::Pair from_pu = load_whole(voltages_pu[branch.from_node]);
-    const solver::Pair to_pu = load_whole(voltages_pu[branch.to]);
-    const Narrow rise_pu = narrowed(to_pu - from_pu);
-    if (std::isnan(rise_pu.real()) || !selection.closed(index)) {
-      const std::uint32_t mixed = static_cast<std::uint32_t>(index + 1) * 0x9E3779B1U;
-      const std::uint32_t mark = (mixed * mixed >> 10) + 1;
-      entries_[branch.from].gaps += mark;
-      entries_[branch.to].gaps += mark;
-      continue;
-    }
-    entries_[branch.from].current_pu += branch.from_shunt * narrowed(from_pu) + branch.from_mutual * rise_pu;
-    entries_[branch.to].current_pu += branch.to_shunt * narrowed(to_pu) - branch.to_mutual * rise_pu;
-  }
-
-  in_excess_.clear();
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    solver::fetch_ahead(&buses_[bus], 1);
-    const auto& [shunt_pu, least_pu, most_pu] = buses_[bus];
-    Entry& entry = entries_[bus];
-    const Narrow voltage_pu(voltages_pu[bus]);
-    const float per_size = 1 / std::sqrt(std::norm(voltage_pu) + std::numeric_limits<float>::min());
-    const Narrow injection_pu = per_size * voltage_pu * std::conj(entry.current_pu + shunt_pu * voltage_pu);
-    entry.injection_pu = injection_pu;
-    const auto beyond = [](float value, float least, float most) {
-      return std::max(std::max(least - value, value - most), 0.0F);
-    };
-    const Narrow excess_pu{beyond(injection_pu.real(), least_pu.real(), most_pu.real()),
-                           beyond(injection_pu.imag(), least_pu.imag(), most_pu.imag())};
-    if (std::norm(excess_pu) > square(listed_excess_pu) && entry.gaps == 0) in_excess_.push_back(bus);
-  }
+  const auto beyond = [](float value, float least, float most) {
+    return value - std::min(std::max(value, least), most);
+  };
+  gather(team_, static_cast<int>(buses_.size()), 1024, in_excess_,
+         [&](BusIndex bus, std::vector<BusIndex>& found) {
+           solver::fetch_ahead(&buses_[bus], 1);
+           solver::fetch_ahead(&voltages_pu[bus], 1);
+           const Entry entry = entry_of(bus, voltages_pu, selection);
+           entries_[bus] = entry;
+           const auto& [last_leg, shunt_pu, least_pu, most_pu] = buses_[bus];
+           const Narrow excess_pu{beyond(entry.injection_pu.real(), least_pu.real(), most_pu.real()),
+                                  beyond(entry.injection_pu.imag(), least_pu.imag(), most_pu.imag())};
+           if (std::norm(excess_pu) > square(listed_excess_pu) && entry.gaps == 0) found.push_back(bus);
+         });
 }
 
 }  // namespace meridian::estimation

@@ -5,7 +5,7 @@
 
 namespace meridian::estimation {
 
-// What a solution has each bus inject, from one sweep over the branches. The rules on short circuits, trips
+// What a solution has each bus inject, from one sweep. The rules on short circuits, trips
 // and quarrels all read this table.
 class BusInjections {
  public:
@@ -18,7 +18,7 @@ class BusInjections {
   };
   static constexpr double listed_excess_pu = 0.49;
 
-  BusInjections(const Layout& layout, const InjectionModel& model);
+  BusInjections(const Layout& layout, const InjectionModel& model, Team& team);
 
   // Does nothing if the branches stand as last time, unless forget() came in between.
   void update(const solver::Solution& solution, const Selection& selection);
@@ -29,18 +29,23 @@ class BusInjections {
   [[nodiscard]] std::span<const BusIndex> in_excess() const { return in_excess_; }
 
  private:
-  // I = mutual·(V_far - V) + shunt·V at each end. Nothing cancels in that form, so single precision will do.
-  struct Branch {
-    BusIndex from, to;
-    NodeIndex from_node;
-    Narrow from_mutual, from_shunt, to_mutual, to_shunt;
+  // One end of a branch: I = mutual·(V_far - V) + shunt·V. Nothing cancels in that form, so single precision
+  // will do.
+  struct Leg {
+    BranchIndex branch;
+    NodeIndex node, far_node;
+    Narrow mutual, shunt;
   };
   struct Bus {
+    std::int32_t last_leg;  // One past it.
     Narrow shunt_pu, least_pu, most_pu;
   };
 
-  const Layout& layout_;
-  Stream<Branch> branches_;
+  [[nodiscard]] Entry entry_of(BusIndex bus, std::span<const Complex> voltages_pu,
+                               const Selection& selection) const;
+
+  Team& team_;
+  Stream<Leg> legs_;
   Stream<Bus> buses_;
   Stream<Entry> entries_;
   std::vector<BusIndex> in_excess_;

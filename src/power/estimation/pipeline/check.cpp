@@ -24,7 +24,7 @@ Check::Check(const Analysis& analysis, double model_error, Team& team)
       history_(layout_),
       usual_steps_(layout_),
       full_solve_(layout_, analysis.taps, model_error, team),
-      injections_(layout_, analysis.injections),
+      injections_(layout_, analysis.injections, team),
       injection_test_(layout_, analysis.injections, model_error, team),
       inferred_flows_(layout_, analysis.injections),
       fault_draws_(layout_, analysis.injections, injections_, analysis.spurs, model_error, team),
@@ -45,11 +45,16 @@ void Check::read_channels(const Readings& readings, Remembered remembered) {
   delivered_ = untouched_;
   intake_.take(readings, delivered_);
   exclude_mute_stations(layout_, intake_.values_pu(), intake_.small_currents(), delivered_);
-  frozen_ = frozen_readings_.find(readings, intake_.values_pu(), delivered_, remembered_.frozen);
+  const auto find_lost_flows = [&] { lost_flows_.find(time_, intake_, delivered_, remembered_.opened); };
+  team_.run(2, [&](int task) {
+    if (task == 0) return find_lost_flows();
+    frozen_ = frozen_readings_.find(readings, intake_.values_pu(), delivered_, remembered_.frozen);
+  });
+  const int changes = delivered_.changes();
   exclude_frozen(frozen_, delivered_);
+  if (delivered_.changes() != changes) find_lost_flows();
   usual_steps_.scale_case_to(intake_.values_pu(), delivered_);
   silent_breakers_ = silent_among(remembered_.breakers, intake_.bits());
-  lost_flows_.find(time_, intake_, delivered_, remembered_.opened);
 }
 
 SignedSolve::Inputs Check::signed_inputs() const {
@@ -149,7 +154,7 @@ BusStates::Evidence Check::examine_buses() {
   team_.run(layout_.revision >= Revision::v0_3 && model_error_ > 0 ? 2 : 1, [&](int task) {
     if (task == 0) return bus_states_.examine(evidence, selection_, team_);
     quarrels_ = find_quarrels(layout_, analysis_.injections, last_solve(), injections_, ties_, selection_,
-                              intake_.values_pu(), model_error_);
+                              intake_.values_pu(), model_error_, team_);
   });
   return evidence;
 }

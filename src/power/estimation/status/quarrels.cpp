@@ -41,6 +41,26 @@ double miss_of(const Layout& layout, std::span<const Complex> voltages_pu, const
                  voltages_pu[end.far_node]);
 }
 
+// Calls reach(bus, shift_pu) for the buses of each of these readings.
+void find_misses(const Layout& layout, const Solved& solved, const Selection& selection,
+                 std::span<const Complex> delivered_pu, std::span<const ChannelIndex> rejected,
+                 const auto& reach) {
+  prefetch_entries(rejected, layout.meters, delivered_pu);
+  for (const ChannelIndex row : rejected) {
+    if (layout.meters[row].is_current()) solver::prefetch(&layout.end_model(layout.meters[row]));
+  }
+  for (const ChannelIndex row : rejected) {
+    const Meter& meter = layout.meters[row];
+    if (meter.is_current() && !selection.closed(meter.branch)) continue;
+    double miss_pu = miss_of(layout, solved.solution.voltages_pu, meter, delivered_pu[row]);
+    const auto [first, last] = layout.channels_of(meter.station);
+    if (std::ranges::none_of(std::views::iota(first, last),
+                             [&](RowIndex own) { return selection.in_use(own); }))
+      miss_pu = std::min(miss_pu, weak_shift_max_pu);
+    for (const BusIndex bus : {meter.bus, meter.seen_bus}) reach(bus, miss_pu);
+  }
+}
+
 // How far off the bus is if what it seems to draw beyond its limits goes into a short circuit on a line
 // there.
 double shift_by_excess(const Layout& layout, const InjectionModel& injections, const Solved& solved,
@@ -99,7 +119,7 @@ void find_gaps_across(const Layout& layout, const Solved& solved, std::span<cons
 std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& injections,
                                    const Solved& solved, const BusInjections& solved_injections,
                                    const ShownTies& ties, const Selection& selection,
-                                   std::span<const Complex> delivered_pu, double model_error) {
+                                   std::span<const Complex> delivered_pu, double model_error, Team& team) {
   const auto idle =
       ties.idle_branches().first(layout.revision >= Revision::v0_4 ? ties.idle_branches().size() : 0);
   constexpr double well_seen = solver::absent;  // In place of a shift, so that none is greater.
@@ -119,25 +139,23 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
     if (layout.is_channel(row) && !selection.in_use(row) && selection.was_delivered(row))
       rejected.push_back(row);
   });
-  prefetch_entries(rejected, layout.meters, delivered_pu);
-  for (const ChannelIndex row : rejected) {
-    if (layout.meters[row].is_current()) solver::prefetch(&layout.end_model(layout.meters[row]));
-  }
-  for (const ChannelIndex row : rejected) {
-    const Meter& meter = layout.meters[row];
-    if (meter.is_current() && !selection.closed(meter.branch)) continue;
-    double miss_pu = miss_of(layout, solved.solution.voltages_pu, meter, delivered_pu[row]);
-    const auto [first, last] = layout.channels_of(meter.station);
-    if (std::ranges::none_of(std::views::iota(first, last),
-                             [&](RowIndex own) { return selection.in_use(own); }))
-      miss_pu = std::min(miss_pu, weak_shift_max_pu);
-    for (const BusIndex bus : {meter.bus, meter.seen_bus}) reach(bus, miss_pu);
-  }
   static_assert(BusInjections::listed_excess_pu < quarrel_excess_min_pu);
-  for (const BusIndex bus : solved_injections.in_excess())
-    reach(bus, shift_by_excess(layout, injections, solved, selection, model_error, bus,
-                               solved_injections[bus].injection_pu));
-  find_gaps_across(layout, solved, idle, reach);
+  constexpr std::size_t pieces = 4;
+  std::array<std::vector<Quarrel>, pieces> seeds;
+  team.run(pieces, [&](std::size_t piece) {
+    const auto own = [&](std::span<const std::int32_t> all) {
+      return all.first(all.size() * (piece + 1) / pieces).subspan(all.size() * piece / pieces);
+    };
+    std::vector<Quarrel> found;
+    const auto note = [&](BusIndex bus, double shift_pu) { found.push_back({bus, shift_pu}); };
+    find_misses(layout, solved, selection, delivered_pu, own(rejected), note);
+    for (const BusIndex bus : own(solved_injections.in_excess()))
+      note(bus, shift_by_excess(layout, injections, solved, selection, model_error, bus,
+                                solved_injections[bus].injection_pu));
+    find_gaps_across(layout, solved, own(idle), note);
+    seeds.at(piece) = std::move(found);
+  });
+  for (const auto& [bus, shift_pu] : std::views::join(seeds)) reach(bus, shift_pu);
   for (int hop = 0; hop < reach_hops; ++hop) {
     for (const auto& [bus, shift_pu] : std::exchange(ring, {})) {
       for (const BusIndex neighbour : layout.neighbours_of[bus]) reach(neighbour, shift_pu);

@@ -20,7 +20,7 @@ struct Quarrel {
 std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& injections,
                                    const Solved& solved, const BusInjections& solved_injections,
                                    const ShownTies& ties, const Selection& selection,
-                                   std::span<const Complex> delivered_pu, double model_error);
+                                   std::span<const Complex> delivered_pu, double model_error, Team& team);
 void widen_beside(std::span<const Quarrel> quarrels, std::span<BusState> states);
 
 }  // namespace meridian::estimation
