@@ -32,7 +32,7 @@ int solver_threads(const site::Site& site) {
   if (site.settings.solver_threads > 0) return site.settings.solver_threads;
   constexpr int buses_per_thread = 1600;
   const int by_size = static_cast<int>(site.models.largest().network.buses.size()) / buses_per_thread;
-  const int by_cores = usable_cores() * 3 / (site.trial ? 32 : 4);
+  const int by_cores = site.trial ? usable_cores() / agreement::replica_count : usable_cores() * 3 / 4;
   return std::clamp(std::min(by_size, by_cores), 1, 8);
 }
 
