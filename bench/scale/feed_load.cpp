@@ -60,7 +60,8 @@ class StandIn final : public node::Node {
     const bool completed = complete_through_ > before;
     if (completed) pacer_.note_completion(now - rate.time_of(complete_through_));
     const Instant next_slot_time = rate.time_of(complete_through_ + 1);
-    feed_.send_due(now, complete_through_, !completed && pacer_.should_flush(now, next_slot_time));
+    feed_.send_due(now, complete_through_,
+                   completed ? concentrator::Flush::none : pacer_.flush_at(now, next_slot_time));
     host_.wake_by(std::min(pacer_.next_look(now, next_slot_time), now + making_lead));
   }
 
