@@ -65,9 +65,12 @@ std::map<std::string, double> Drill::sends_against_calm(const Usage& before, con
   return ratios;
 }
 
-Limits Drill::finish() {
+Limits Drill::finish(SlotRange dialling) {
   drain();
   run_ = measurement_.finish(present());
+  for (auto& [slot, grade] : run_.grades) {
+    if (dialling.contains(slot)) grade.frames_due = grade.frames_tardy = 0;
+  }
   const bool kept = print_report(run_) && run_.audit->doubts.empty();
   const simulation::FleetFigures& fleet = measurement_.fleet_figures();
   Limits limits;

@@ -42,8 +42,9 @@ class Drill {
                                                                  const Usage& after) const;
 
   // Lets the backlog drain, reads the archive back and prints the report. The result has the limits that hold
-  // under any trouble. The calls below come after this one.
-  Limits finish();
+  // under any trouble. The calls below come after this one. Frames that stations didn't send in time while
+  // `dialling` don't void the run.
+  Limits finish(SlotRange dialling = {});
 
   [[nodiscard]] Slot end() const { return run_.from + std::ssize(run_.receptions); }
   [[nodiscard]] SlotRange calm() const { return calm_; }

@@ -23,7 +23,11 @@ Shortage run_short_of_cores(Drill& drill, double share, Duration span) {
   drill.measure_calm();
   const Usage before = drill.measurement().usage();
   const double needed = node_cores(first, before);
-  const int cores = std::max(1, static_cast<int>(std::lround(share * needed)));
+  const int cores =
+      std::max(1, static_cast<int>(std::min(std::round(share * needed), (share + 0.1) * needed)));
+  if (cores > (share + 0.1) * needed)
+    throw Error("the nodes need only {:.1f} cores, so {} would be too mild a shortage: use more buses",
+                needed, cores);
   const Slot from = drill.present();
   {
     Squeeze squeeze(before, cores);
@@ -104,8 +108,9 @@ Limits stations_return(DrillOptions options) {
   const double drained_s = backlog_s - drill.backlog_s();
   drill.pass(aftermath - draining);
 
-  Limits limits = drill.finish();
-  const SlotRange settled{back + drill.rate().slots_in(5s), drill.end()};
+  const SlotRange dialling{back, back + drill.rate().slots_in(5s)};
+  Limits limits = drill.finish(dialling);
+  const SlotRange settled{dialling.until, drill.end()};
   limits.begin_line("after their return");
   limits.at_least("backlog drained, in live rates", drained_s / to_seconds(draining), 2);
   limits.begin_line("from 5 s after");
