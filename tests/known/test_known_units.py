@@ -20,6 +20,18 @@ def unit(lab, folder, name):
         promise(False, what)
 
 
+def test_no_messages_multiply_on_two_thirds_of_the_cores(lab):
+    unit(lab, "world", "OfAThirdOfTheCores")
+
+
+def test_no_messages_multiply_on_half_the_cores(lab):
+    unit(lab, "world", "OfHalfTheCores")
+
+
+def test_no_messages_multiply_while_all_estimators_lack_bandwidth(lab):
+    unit(lab, "world", "OfTheEstimatorsBandwidth")
+
+
 def test_a_store_on_a_full_disk_catches_up(lab):
     unit(lab, "store", "WhoseDiskOtherFilesHaveFilledCatchesUpAfterARestart")
 

@@ -45,6 +45,7 @@ class Shortage : public ::testing::Test {
   // Rare routes get a message in ten timestamps for chance. Repair may take a twentieth of the live writes,
   // as what protects data must go on.
   void expect_no_rise(const Rates& rates) {
+    PROMISE();
     Rates slack{{"store to store", 0.05 * (calm_["concentrator to store"] + calm_["estimator to store"])}};
     for (const auto& [route, rate] : rates)
       EXPECT_LE(rate, 1.1 * calm_[route] + std::max(0.1, slack[route])) << route;
@@ -106,7 +107,7 @@ class Shortage : public ::testing::Test {
 TEST_F(Shortage, DISABLED_OfAThirdOfTheCores) { run_short_of_cores(2.0 / 3); }
 TEST_F(Shortage, DISABLED_OfHalfTheCores) { run_short_of_cores(0.5); }
 TEST_F(Shortage, OfNineTenthsOfTheCores) { run_short_of_cores(0.1); }
-TEST_F(Shortage, DISABLED_OfTheStoresBandwidth) { throttle(Role::store); }
+TEST_F(Shortage, OfTheStoresBandwidth) { throttle(Role::store); }
 TEST_F(Shortage, DISABLED_OfTheEstimatorsBandwidth) { throttle(Role::estimator); }
 TEST_F(Shortage, OfTheConcentratorsBandwidth) { throttle(Role::concentrator); }
 TEST_F(Shortage, AsAllStoresPause) { pause(Role::store); }
