@@ -125,6 +125,13 @@ def test_a_bend_behind_an_unmetered_tap_changer_is_found(lab):
     assert wrong == 0, f"{wrong} unchecked buses are wrong at each timestamp"
 
 
+def test_sigmas_cover_a_bend_among_wide_gaps_and_one_by_all_stations(lab):
+    for attack in ("gaps-and-bent --buses 3000 --seed 10",
+                   "all-unsigned-forged --still --buses 1000 --seeds 8"):
+        row = benchmark(f"checks_bench {attack} --from 4 --seconds 0.15")[-1]
+        assert float(row.split()[12]) == 0, attack
+
+
 def tap_flows(arguments):
     """Those with a trusted status, and how many of them are wrong."""
     run = subprocess.run([built("checks_bench"), *arguments.split()], capture_output=True, text=True)

@@ -86,9 +86,11 @@ void Crowds::mark_beside_liars(const Evidence& evidence, const Selection& select
 // history, so a solver that has just started claims no more than it knows.
 void Crowds::allow_for_bends(std::span<const BusIndex> plotted, std::span<const BusIndex> unsettled,
                              const Evidence& evidence, const Selection& selection) {
-  for (const auto& [bus, lines_away, is_ringed, value, expected] :
-       fringe_.find(plotted, crowd_fringe_lines, {evidence.full, evidence.undisputed, case_steps_, selection},
-                    unsettled)) {
+  // A plot that has a quarter of the channels may have any other.
+  constexpr int everywhere_lines = 30;
+  const int lines = 4 * std::ssize(accused_) > layout_.channel_count ? everywhere_lines : crowd_fringe_lines;
+  for (const auto& [bus, lines_away, is_ringed, value, expected] : fringe_.find(
+           plotted, lines, {evidence.full, evidence.undisputed, case_steps_, selection}, unsettled)) {
     const View miss = expected.exists() ? miss_without_taps(value, expected) : View{{}, lie_variance};
     const double room_pu = size_of(miss.voltage_pu) + std::sqrt(std::min(miss.variance, 4 * lie_variance));
     least_sigmas_pu_.emplace_back(bus, room_pu / alarm_sigmas);
@@ -169,6 +171,7 @@ void Crowds::find(const Evidence& evidence, const Selection& selection, Team& te
   if (3 * std::ranges::count_if(layout_.signed_channels, absent) > std::ssize(layout_.signed_channels)) {
     std::ranges::fill(adrift_, 1);
     find_seen_only_by_liars(selection);
+    mark_near_crowds(evidence, selection, team);
     return mark_beside_liars(evidence, selection);
   }
 
