@@ -19,11 +19,11 @@ void Fringe::find_region(std::span<const BusIndex> plotted, std::span<const BusI
   for (const BusIndex bus : region_) lines_away_[bus] = outside;
   region_.clear();
   std::vector<BusIndex> entries(plotted.begin(), plotted.end());
-  for (std::int8_t lines = 0; lines <= lines_max; ++lines) {
+  for (int lines = 0; lines <= lines_max; ++lines) {
     std::size_t next = region_.size();
     const auto reach = [&](BusIndex bus) {
       if (lines_away_[bus] != outside) return;
-      lines_away_[bus] = lines;
+      lines_away_[bus] = static_cast<std::int8_t>(lines);
       region_.push_back(bus);
       solver::prefetch(legs_at(bus).data());
     };
