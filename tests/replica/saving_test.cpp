@@ -387,7 +387,7 @@ TEST_F(History, MarksWhatFitsNeitherInMemoryNorOnDisk) {
   start();
   all(Role::store, &SimulatedHost::kill);
   for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->disk().full = true;
-  run_for(95s);
+  run_for(160s);  // Each also holds its own first 85 s, which it has handed to its replicator.
   const Slot until = cluster_->present();
   cluster_->expect_no_skips(0, until - 60);
   recover(20s);

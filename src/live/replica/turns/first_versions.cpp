@@ -115,6 +115,8 @@ bool FirstVersions::has_backlog(Duty of) const {
       return of == Duty::overdue && open.readings && member_.now() >= overdue_at(slot, 1) &&
              !intake_.is_past_resending(slot) && awaits_solve(slot, open) && place(slot) == 0;
     }
+    // The earlier slot that it waits for may be the very one that we are to take over.
+    if (open.closed_at && awaits_solve(slot, open) && awaits_last_words(slot, open)) return false;
     return awaits_solve(slot, open) &&
            ((!open.closed_at && of != Duty::turn) || duty(slot, place(slot)) <= of);
   };

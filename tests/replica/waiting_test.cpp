@@ -1,0 +1,131 @@
+// What a replica waits for before it closes or solves, and the work that it saves by waiting.
+
+#include <gtest/gtest.h>
+
+#include "agreement/line.hpp"
+#include "base/log.hpp"
+#include "wire/frame_feed.hpp"
+#include "world/cluster/cluster.hpp"
+
+namespace meridian::world {
+namespace {
+
+class Waiting : public ::testing::Test {
+ protected:
+  void start(Layout layout = {}) {
+    log::configure("test", log::Level::silent);
+    layout.frames_per_second = 60;
+    cluster_.emplace(1, layout);
+    ASSERT_TRUE(cluster_->await_ready(10s));
+    run_for(2s);
+  }
+  void TearDown() override { EXPECT_EQ(cluster_->audit.violations, std::vector<std::string>{}); }
+
+  void run_for(Duration span) { cluster_->world.run_for(span); }
+  SimulatedHost& host(Role role, std::size_t index) { return *cluster_->with(role).at(index); }
+  Instant time_of(Slot slot) { return cluster_->site->settings.rate.time_of(slot); }
+  Slot run_to_a_slot(Duration offset) {
+    const Slot slot = cluster_->present() + 10;
+    run_for(time_of(slot) + offset - cluster_->world.now());
+    return slot;
+  }
+
+  double solves_per_timestamp() {
+    const auto total = [&] {
+      double sum = 0;
+      for (const SimulatedHost* replica : cluster_->with(Role::estimator))
+        sum += replica->metric_value("meridian_estimator_solves_total");
+      return sum;
+    };
+    const double before = total();
+    run_for(3s);
+    return (total() - before) / 180;
+  }
+
+  // It changes every unsigned frame that it passes on.
+  void own(const SimulatedHost& concentrator) {
+    cluster_->world.tamper = [&](const SimulatedHost& from, node::Peer, Bytes& message) {
+      if (&from != &concentrator || !wire::is_feed_batch(message)) return;
+      const grid::Model& model = *cluster_->site->model_at(0);
+      wire::FeedBatch batch = wire::read_feed_batch(message);
+      Bytes records;
+      for (Reader reader(batch.records); !reader.done();) {
+        wire::FrameRecord record = wire::read_frame_record(reader);
+        const Bytes forged =
+            RingStation(model, model.find_station(record.station), cluster_->site->settings.rate)
+                .frame(record.slot, record.slot + 20);
+        if (record.proof.empty()) record.frame = forged;
+        wire::append(records, record);
+      }
+      batch.records = records;
+      message = encode(batch);
+    };
+  }
+
+  std::optional<Cluster> cluster_;
+};
+
+TEST_F(Waiting, TwinsSeldomSolveWhereThatIsDearAndStillTakeOver) {
+  start({.solve_time = 14ms});
+  EXPECT_LT(solves_per_timestamp(), 1.15);
+  const Slot slot = run_to_a_slot(20ms);
+  host(Role::estimator, agreement::seat_of(slot)).freeze();
+  run_for(1s);
+  cluster_->expect_no_skips(0, slot);
+  EXPECT_LT(cluster_->audit.estimates.at({slot, 1}).age, 80ms);
+}
+
+TEST_F(Waiting, ForTheCutoffMakesOnePromptCorrectionWhileCopiesDiffer) {
+  start({.stations = 9});
+  own(host(Role::concentrator, 0));
+  for (const int station : {2, 3, 4}) host(Role::station, station).lag = 50ms;
+  run_for(2s);
+  const Slot from = cluster_->present();
+  run_for(1500ms);
+  for (Slot slot = from; slot < from + 30; ++slot) {
+    EXPECT_LT(cluster_->audit.estimates.at({slot, 2}).age, 250ms);
+    EXPECT_FALSE(cluster_->audit.estimates.contains({slot, 3})) << slot - from;
+  }
+}
+
+TEST_F(Waiting, ForASignedFrameWhoseForgeryHasComeLetsTheTwinUseIt) {
+  start();
+  const Slot slot = run_to_a_slot(-5ms);
+  const SimulatedHost& proposer = host(Role::estimator, agreement::seat_of(slot));
+  cluster_->world.tamper = [&](const SimulatedHost&, node::Peer to, Bytes& message) {
+    if (to != proposer.peer() || !wire::is_feed_batch(message)) return;
+    wire::FeedBatch batch = wire::read_feed_batch(message);
+    Bytes records;
+    for (Reader reader(batch.records); !reader.done();) {
+      wire::FrameRecord record = wire::read_frame_record(reader);
+      const Bytes false_proof(record.proof.size(), 1);
+      if (record.slot == slot) record.proof = false_proof;
+      wire::append(records, record);
+    }
+    batch.records = records;
+    message = encode(batch);
+  };
+  run_for(500ms);
+  cluster_->world.tamper = {};
+  cluster_->expect_no_skips(0, slot);
+}
+
+TEST_F(Waiting, ForTheTimestampBeforeHappensWhenManyStationsFallSilent) {
+  start({.stations = 24});
+  const Slot last_heard = run_to_a_slot(10ms);
+  for (int station = 4; station < 16; ++station) host(Role::station, station).freeze();
+  const agreement::Seat proposer = agreement::seat_of(last_heard);
+  for (const int step : {0, 1}) host(Role::estimator, agreement::in_line(proposer, step)).job_time = 400ms;
+  std::vector<Slot> proposed;
+  cluster_->world.on_send = [&](const SimulatedHost&, node::Peer, ByteView message) {
+    if (kind_of(message) == agreement::Propose::kind)
+      proposed.push_back(decode<agreement::Propose>(message).key.slot);
+  };
+  run_for(500ms);
+  cluster_->world.on_send = {};
+  EXPECT_LT(std::ranges::find(proposed, last_heard), std::ranges::find(proposed, last_heard + 1));
+  EXPECT_LT(cluster_->audit.estimates.at({last_heard + 1, 1}).age, 150ms);
+}
+
+}  // namespace
+}  // namespace meridian::world
