@@ -56,3 +56,16 @@ With one path for each station, a cut still costs a timestamp on about one seed 
 A replica closed at t + W + hop if only one concentrator was unfinished, so that no liar could hold it. But one that has stood still, or is going deaf, has
 simply not read that concentrator yet, and under attack the other path's copy is a forgery. It now first reads what has piled up, and waits up
 to 25 ms for a genuine frame. A concentrator is granted that only once a second.
+
+## On real processes
+
+`overload_bench half-cores` ran three times on a crowded machine. It takes whole cores, so none had exactly half.
+
+| Cores, of those needed | Usable and on time | Unusable | Sends of any node's role against calm | |
+|---|---|---|---|---|
+| 3 of 5.3 | 48% | 15 | 0.78 at most | Void: the stations were late |
+| 2 of 4.5 | 4% | 3 | 0.57 | Void, and 219 were bad in its calm too |
+| 1 of 2.7 | 0% | 4 | 0.44 | No skip from 2 s after |
+
+So the loops are broken, but a quarter at half the cores isn't shown. Concentrators and stores take about half of a site's cores, and shedding
+timestamps saves them little. Once they are more than a deadline behind, nothing that the replicas do helps.

@@ -12,7 +12,7 @@ from collections import Counter
 import meridian as client
 from circuit import chain
 from harness import BINARY, Watch, wait_for
-from lab import firsts, promise, soon, time_of
+from lab import USUAL_TIMES, estimates, firsts, following, promise, soon, time_of
 from link import Link
 
 WELCOME, SUBSCRIBE, BUS_LIST, REFUSAL = 0x80, 0x81, 0x84, 0x87
@@ -71,3 +71,12 @@ def test_a_stale_gateway_ends_no_client_while_another_is_slow_to_answer(lab):
             wait_for(lambda: isinstance(next(feed), client.Estimate), "an estimate")
     except client.Refused as refusal:
         promise(False, str(refusal))
+
+
+def test_a_majority_that_is_cut_off_with_few_concentrators_publishes_no_thin_estimates(lab):
+    site = lab.wired(chain(9), pushing=range(4, 10), **USUAL_TIMES).begin()
+    site.cut(site.role("estimator")[:3], [*site.role("estimator")[3:], "concentrator-1", "concentrator-2"])
+    time.sleep(2)
+    records = estimates(firsts(following(site.feed, 3)))
+    thin = sum(one["counts"]["unobservable"] > 3 for one in records)
+    promise(thin < 5, f"{thin} of {len(records)} estimates lack most stations, which the other two hear")

@@ -6,7 +6,7 @@ import time
 from circuit import chain, iso
 from harness import read_rows, wait_for
 from http_client import Api
-from lab import USUAL_TIMES, edit_rows, estimates, promise, soon, time_of
+from lab import USUAL_TIMES, edit_rows, estimates, firsts, following, lacks_a_station, promise, soon, time_of
 from timed.test_deadlines import pytestmark  # noqa: F401
 
 
@@ -81,3 +81,26 @@ def test_estimators_with_the_right_time_start_among_wrong_clocks_and_slow_statio
     site.start(*site.nodes)
     feed = site.watch()
     promise(soon(lambda: estimates(feed.records()), 12), "there is no estimate after 12 s")
+
+
+def test_a_majority_that_is_cut_off_with_few_concentrators_names_all_that_it_lacks(lab):
+    site = lab.wired(chain(9), pushing=range(4, 10), **USUAL_TIMES).begin()
+    corrections = site.watch("--corrections")
+    site.cut(site.role("estimator")[:3], [*site.role("estimator")[3:], "concentrator-1", "concentrator-2"])
+    time.sleep(2)
+    records = estimates(firsts(following(site.feed, 3)))
+    lab.heal()
+    assert len(records) > 2 * site.rate
+    for record in records:
+        missing = {one["station"] for one in record["measurements"] if one["verdict"] == "missing"}
+        assert len(missing) > 3
+        # A station reads its own bus, and the currents to the two beside it.
+        seen = {bus + step for bus in set(range(1, 10)) - missing for step in (-1, 0, 1)}
+        valued = {one["bus"] for one in record["buses"] if one["status"] != "unobservable"}
+        assert valued == seen - {0, 10}
+
+    def uncorrected():
+        whole = {one["time"] for one in estimates(corrections.records()) if not lacks_a_station(one)}
+        return {one["time"] for one in records} - whole
+
+    promise(soon(lambda: not uncorrected(), 12), "some were never corrected")
