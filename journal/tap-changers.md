@@ -82,7 +82,7 @@ No `anchored` or `checked` bus was wrong, and none left a bound or a loose bound
 - **A solver with no quarantine misses pockets, at both revisions.** It has none if it starts during the attack, or if its turns are over 250 ms apart, as under overload.
 - **An unmetered tap changer hides a turn.** At seed 4, three bent stations are behind the transformer of a silent one. With fixed taps they contradict their neighbours at every timestamp, and now only at some.
   Over 3 s, 6.0 buses were wrong, and none with taps and shunts fixed. Taking out the loads' growth, the rule for slight excesses, or the controls' allowance in the fit of a bend each left 6.0.
-  A real unknown for each tap should end it. That is not built, and it is a known issue.
+  We took it to need a real unknown for each tap. It didn't: see [fringes.md](fringes.md).
 
 In one of the cluster's three runs, the benchmark's recomputation also differed at 1 value of 61,579, by 0.026 pu. In one process none did, of 243,064 at 11,000 buses, and 920,590 at 3,000 with `--absent 0.15`.
 Those runs never lose just one of a station's two copies at random, so they don't rule out that the benchmark guesses the wrong copy.
