@@ -24,7 +24,7 @@ A silent path gets 200 ms of frames on the stream every 2 s. When it answers aga
 
 ## Why a handshake took 4 ms
 
-The guess was OpenSSL 3.0's slow parsing of certificates. That takes only 0.13 to 0.27 ms. A profile showed 72% in generic curve arithmetic: the test machine's OpenSSL configuration lists P-384 first, which has no fast code in this version. The links now name their own groups, as they did their ciphers.
+The guess was OpenSSL 3.0's slow parsing of certificates. That takes only 0.13 to 0.27 ms. A profile showed 72% in generic curve arithmetic: the test machine's OpenSSL configuration lists P-384 first, which has no fast code in this version. For a while the links named their own groups. We took that out again, as it overrode a security policy that is the machine's administrator's to set. One who lists X25519 first gets the gain below.
 
 | Both ends in one thread, alternately on a busy machine | Time |
 |---|---|

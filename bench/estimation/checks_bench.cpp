@@ -186,8 +186,8 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, Estimato
     result.solves += estimator.solves();
     const Answer answer(state, world.model());
     Grade grade = grader.grade(world, slot, answer);
-    if (std::is_same_v<Estimator, estimation::StateEstimator> &&
-        options.recompute_every > 0 && result.all.slots % options.recompute_every == 0)
+    if (std::is_same_v<Estimator, estimation::StateEstimator> && options.recompute_every > 0 &&
+        result.all.slots % options.recompute_every == 0)
       recomputer.check(world, slot, answer, grade);
     result.all.add(grade);
     if (result.first.slots == 0) result.first = result.all;

@@ -14,9 +14,6 @@ std::shared_ptr<SSL_CTX> load_context(const Credential& credential) {
   SSL_CTX* context = owner.get();
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
-  // As strong as the certificates and the cipher. Some systems put P-384 first, which makes a handshake take
-  // five times as long, and thousands come at once after an outage.
-  SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384:P-521");
   // No resumption: every connection shows its certificate, so that a revocation can't be dodged.
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);

@@ -1,0 +1,32 @@
+# Eight signatures at once
+
+## The problem
+
+The proposer and its twin each check 320 Ed25519 signatures a timestamp. With [a table for each key](signature-tables.md) that took 1.9 of the estimators' 8.3 cores at 11,000 buses.
+
+## Options
+
+These are microseconds a signature with cold caches, in two runs of a prototype on a crowded machine.
+
+| Option | Time |
+|---|---|
+| libsodium | 56, 86 |
+| The tables, one at a time | 30, 38 |
+| Jobs of 16 that share one inversion | 23, 31 |
+| Jobs of 4 in the lanes of AVX-512 IFMA | 9.5, 13 |
+| Jobs of 16 in those lanes | 5.7, 7.9 |
+
+We didn't build a batch equation. It gives one verdict for all, so a forger could void every batch, and its edge cases aren't libsodium's.
+
+## The choice
+
+Jobs share an inversion everywhere, and use the lanes where the processor has them. Each signature keeps its own verdict.
+The tests put every edge case in changing places among others and compare it with libsodium, and compare the lanes with the scalar code at the limbs' extremes.
+
+A job of 16 now takes about 0.1 ms, which is what waking a thread and being woken in turn costs. So the node's own thread checks a timestamp's signatures if all of them take under 4 ms.
+Worker threads still serve a takeover, the first uses of a key, a processor without the lanes, and a site where most stations sign.
+
+## What it gained
+
+In the storm at 11,000 buses, the threads for signatures take 0.13 cores on a processor with the lanes, and the lanes 0.09 more on the nodes' own threads. On one without them, those threads take 1.1 cores.
+The change wasn't timed alone on a cluster. Lanes for AVX2 are untried, and so is a twin that checks nothing until it takes over.

@@ -1,0 +1,27 @@
+# The storm on one machine, step by step
+
+## The problem
+
+Once the known wrong answers were fixed, the storm at 11,000 buses saturated a 32-core machine, and most timestamps were skipped.
+
+## Steps
+
+Each row is three runs of `age_bench --scenario storm --seconds 15`, with 900 timestamps. Rows 1 and 2, 3 and 4, and 5 and 6 ran alternately on one machine. The last four are known to have had no AVX-512 IFMA.
+The host of the first pair was so busy that its guest's processors waited 60 to 600 s in a run, so that pair can't be compared with the others. Neither can the first run of row 5.
+
+| | Commit | What it adds | Skipped | Unusable | Median usable age, ms | Nodes' cores |
+|---|---|---|---|---|---|---|
+| 1 | a826087b | | 724, 513, 847 | 90, 63, 90 | Infinite, and the runs were void | 16.8, 19.2, 15.9, saturated |
+| 2 | 09ec3e1c | [Shared inversions](signature-lanes.md), [one sweep for facts](check-pipeline.md), idle priority | 257, 236, 333 | 40, 25, 25 | 215, 198, 223 | 19.2, 18.6, 19.1, saturated |
+| 3 | fa87c553 | [The waiting twin](waiting-twin.md), [shedding](overload-at-the-replicas.md), two looks a slot, [cheaper stores](stores-under-load.md) | 18, 2, 0 | 21, 7, 2 | 99, 67, 60 | 16.6, 16.1, 15.4 |
+| 4 | fa87c553 | Six solver threads in place of three | 4, 0, 0 | 7, 0, 3 | 72, 56, 54 | 16.9, 16.4, 16.1 |
+| 5 | 2e3bea27 | Cheaper checks and decoding | 128, 0, 0 | 45, 1, 1 | 180, 49, 48 | 16.8, 16.2, 16.0 |
+| 6 | 2e3bea27 | Every process's heap on huge pages | 0, 2, 0 | 1, 11, 0 | 50, 50, 47 | 16.8, 15.8, 15.5 |
+
+## What we took from it
+
+- **Six threads.** Three had been chosen while every timestamp was solved twice. With a twin that waits, there are cores for six. They cost 0.4 to 0.9 cores at the estimators, and take 6 to 11 ms off the median of a quiet run.
+- **No huge pages for the heap.** The difference is within the runs' spread, and they took 3 GB more of such pages.
+- **The check is what is left.** Of a median of 48 ms, 21 are the wait for frames, 22 the check, 1 agreement and 4 delivery. A check takes about 33 ms on one thread, and 55 ms of processor time when it is spread over six.
+  We expected it to divide much better. Our guess is that its many short phases each move the grid's state between cores' caches.
+- **A slow host still tips it over.** In the first run of row 5 the host took about three cores, and 14% of the timestamps were skipped.
