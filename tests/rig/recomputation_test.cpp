@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <random>
-
 #include "estimation/state_estimator.hpp"
 #include "estimation/trial.hpp"
 #include "simulation/script.hpp"
@@ -61,19 +59,6 @@ TEST_F(Recomputing, TheRecordSaysWhoseCopyWasUsed) {
   EXPECT_EQ(check(world, answer).recomputed_differing, 0);
   answer.lone_copies.clear();
   EXPECT_GT(check(world, answer).recomputed_differing, 0);
-}
-
-// Chains of zero injections then reach far into the gaps, and signed values stand in at their edges.
-TEST_F(Recomputing, ValuesFollowWhileManyConcentratorsAreLate) {
-  model = testing::trial_model(grid::generate_network(3000, 33), 33);
-  const simulation::World world = world_of("storm");
-  estimation::StateEstimator estimator(model, testing::steady);
-  std::mt19937 random(1);
-  for (int draw = 0; draw < 25; ++draw) {
-    const auto is_late = [late = random()](grid::StationIndex, NodeId via) { return (late >> via & 1) != 0; };
-    const Answer answer(estimator.estimate(take_snapshot(world, slot, 20ms, is_late).readings), *model);
-    EXPECT_EQ(check(world, answer).recomputed_differing, 0) << draw;
-  }
 }
 
 TEST_F(Recomputing, AnOrdinaryGridsEstimatesStayUsableAndRightThroughItsSteps) {

@@ -147,3 +147,11 @@ def test_no_forged_flow_of_a_tap_changer_has_a_trusted_status(lab):
     flows, wrong = tap_flows(
         "storm --buses 5000 --seed 103 --from 4 --seconds 0.5 --every 5 --recompute-every 1")
     assert flows > 2000 and wrong == 0
+
+
+def test_values_follow_from_the_findings_while_many_concentrators_are_late():
+    """Chains of zero injections then reach far into the gaps, and signed values stand in at their edges."""
+    options = "storm --buses 3000 --seed 31 --seeds 3 --from 6 --seconds 1.2 --late-concentrators 0.4"
+    run = subprocess.run([built("checks_bench"), *options.split(), "--recompute-every", "1"],
+                         check=True, capture_output=True, text=True)
+    assert "findings, 0 differed" in run.stderr
