@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "operations/cluster_watch.hpp"
+
 namespace meridian::operations {
 
 void set_hold(changes::Desk& desk, const site::Hold& hold, const std::string& note) {
