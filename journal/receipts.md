@@ -47,8 +47,8 @@ Receipts were 3.5% of the segments' size. A receipt grows with the gaps in its f
 | Fault | Cause | Cure |
 |---|---|---|
 | With all stores and three estimators put back, a loss stayed hidden although two estimators knew of it | Once it was sure, a store declared all its earlier runs irrelevant | It keeps the windows that it would have doubted, and its earlier runs, until it has heard every estimator. A mark that its disk lacked reopens the judgement, even after restarts. |
-| A network that failed 10 s before the power left a doubt for good | A store that no estimator heard vouched for nothing | A store that reaches no two others counts as stopped |
+| A network that failed 10 s before the power left a doubt for good | A store that no estimator heard vouched for nothing | A store that gets no writes and reaches no two others counts as stopped |
 | A witness recorded a loss where one old disk had caught up before two were replaced | A count says that a disk was old, but not when | A witness's loss counts only if the marks leave a doubt within it |
 
-Waiting for all five estimators would have cured the first, but no read would then be whole after a power cut that destroys one machine. The second cure has a price: snapshots of three stores that are cut off from each other and from the estimators, yet still take writes, are now among the limits.
+Waiting for all five estimators would have cured the first, but no read would then be whole after a power cut that destroys one machine. The second cure first looked only at the links between stores. That hid a loss if stores that were cut off from each other still took writes, and then went back to snapshots.
 After these changes, 200 seeds of each random test of receipts and losses hid no loss and raised no false doubt.

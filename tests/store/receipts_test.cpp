@@ -180,6 +180,23 @@ TEST(Receipts, LeaveNoDoubtWhenTheNetworkFailsLongBeforeThePower) {
   rig.expect_exactly_the_saved();
 }
 
+TEST(Receipts, HideNoLossOfStoresThatOnlyTheirWritersReached) {
+  ReceiptRig rig;
+  for (const SimulatedHost* store : rig.stores) {
+    for (const SimulatedHost* other : rig.machines) rig.world.cut(*store, *other);
+  }
+  rig.save_for(30s);
+  std::vector<std::function<void()>> snapshots;
+  snapshots.reserve(rig.stores.size());
+  for (SimulatedHost* store : rig.stores) snapshots.push_back(backup_of(store, true));
+  rig.save_for(5s);
+  std::ranges::for_each(rig.machines, &SimulatedHost::cut_power);
+  for (const auto& put_back : snapshots) put_back();
+  rig.world.mend_all();
+  rig.start_all();
+  EXPECT_GT(rig.expect_no_loss_hidden(), 0U);
+}
+
 TEST(Receipts, HideNoLossThatOnlyTheLastEstimatorsToStartKnowOf) {
   for (const auto& [old_stores, restarts] : {std::pair{5, 0}, {5, 2}, {3, 0}, {3, 1}}) {
     SCOPED_TRACE(fmt::format("{} stores, {} restarts", old_stores, restarts));

@@ -169,6 +169,7 @@ class Store final : public node::Node {
   }
 
   void on_wake(Instant now) override {
+    if (open_.take_any_written()) coverage_.on_any_write();
     coverage_.on_writes(now, open_.take_newly_written());
     intake_.on_wake(now);
     if (next_tick_.passed(now)) {

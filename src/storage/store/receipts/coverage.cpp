@@ -144,8 +144,10 @@ bool Coverage::have_three_run_throughout(std::size_t shard) const {
   return are_three(stores);
 }
 
-// With no two others of any shard it is as good as stopped, and the estimators hear of it when it is back.
+// With no writes, and no two others of any shard, it is as good as stopped, and the estimators hear of it
+// when it is back.
 bool Coverage::is_cut_off() const {
+  if (host_.steady_time() < last_write_ + unheard_max / 2) return false;
   return std::ranges::none_of(site_->shards, [this](const site::Shard& shard) {
     std::set<NodeId> reached;
     for (const NodeId store : shard.stores) {

@@ -26,6 +26,7 @@ class Coverage {
   void on_trails(node::Peer from, const archive::Trails& trails);
   // These windows have begun to get new items. Call it before those are acknowledged.
   void on_writes(Instant now, const WindowSet& windows);
+  void on_any_write() { last_write_ = host_.steady_time(); }
   void on_damage(const WindowSet& windows);  // All that have any now.
   // Once the store has accepted its folder. It writes nothing before.
   void on_open(bool has_lost_records);
@@ -84,6 +85,7 @@ class Coverage {
   Duration in_use_from_;
   Duration last_listened_to_;
   Duration last_new_estimator_;
+  Duration last_write_{};
   Duration next_saving_{};
   std::string start_failure_;
   bool is_loaded_ = false;
