@@ -126,7 +126,11 @@ class Concentrator final : public node::Node {
     intake_.note_sockets_read(now);
     intake_.replicator().send_due(now);
     const bool was_hurried = std::exchange(awaits_stand_in_, intake_.replicator().is_in_a_hurry(now));
-    if (pacer_.is_lull(now, next_slot_time, completed) || (was_hurried && !completed)) do_chores(now);
+    if (pacer_.is_lull(now, next_slot_time, completed) || intake_.saver().has_pressing_news()) {
+      if (host_.loop() != nullptr)
+        host_.loop()->flush();  // Frames mustn't wait for a millisecond of receipts.
+      do_chores(now);
+    }
     // A burst must not overflow the sockets.
     const bool busy = std::exchange(frames_since_wake_, 0) > frames_a_look_max;
     wake_asked_ = std::min(pacer_.next_look(now, next_slot_time),

@@ -18,6 +18,13 @@ node::Metric& arrivals(node::Host& host, const char* how) {
                      fmt::format(R"(arrival="{}")", how));
 }
 
+// A negative rate is in seconds a frame.
+Duration period_of(frames::FrameShape shape) {
+  return shape.data_rate > 0   ? Duration(1s) / shape.data_rate
+         : shape.data_rate < 0 ? -shape.data_rate * 1s
+                               : 24h;
+}
+
 }  // namespace
 
 Intake::Intake(node::Host& host, const site::SitePtr& site, CellFeeds& feed,
@@ -112,7 +119,7 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   const TimeVerdict verdict = judge(now, steady, arrival);
 
   if (live && link != nullptr) {
-    const Duration period = from_seconds(1 / std::max(configuration->parsed.frames_per_second(), 1e-5));
+    const Duration period = period_of(configuration->shape);
     link->pace.note_live(now - stamp, period);
     // It will be resent, and is then no longer taken to be new.
     if (!age.told && link->ages.may_be_held_up(steady, origin.sequence, stamp, period, verdict.seems_behind))

@@ -37,18 +37,16 @@ class Pacer {
   // For a look that has not completed a slot.
   [[nodiscard]] Flush flush_at(Instant now, Instant slot_time) {
     const Duration left = slot_time + usual_ - now;
-    if (left <= 0us) return Flush::all;
-    // Looks for other reasons add no batches.
+    // Looks for other reasons add no batches, and nor does lateness.
     const Duration off_plan = (left - bulk_lead + late_look_max) % gap_max - late_look_max;
-    if (left < bulk_lead - late_look_max || off_plan > slack ||
-        std::chrono::abs(now - flushed_at_) < bulk_lead)
-      return Flush::none;
+    const bool is_due = left <= 0us || (left >= bulk_lead - late_look_max && off_plan <= slack);
+    if (!is_due || std::chrono::abs(now - flushed_at_) < bulk_lead + slack) return Flush::none;
     flushed_at_ = now;
-    return Flush::many;
+    return left <= 0us ? Flush::all : Flush::many;
   }
 
-  // Whether work that can wait should be done at this look. A slot's last frames leave only after it, so none
-  // is done while they come, unless that is nearly always.
+  // Whether work that can wait should be done at this look. None is done while a slot's last frames come,
+  // unless that is nearly always.
   [[nodiscard]] bool is_lull(Instant now, Instant slot_time, bool completed) {
     const bool early = !completed && now < slot_time + usual_ - slack;
     if (!early && std::chrono::abs(now - lull_at_) < lull_gap_max + (completed ? bulk_lead : 0us))

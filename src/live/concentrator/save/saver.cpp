@@ -9,7 +9,7 @@ namespace {
 using archive::Outcome;
 using archive::Urgency;
 
-constexpr Duration report_within = 70ms;  // Of a frame's arrival.
+constexpr Duration report_within = 64ms;  // Of a frame's arrival.
 constexpr Duration report_gathering = wire::link_receipt_interval / 2;
 // Past this nothing is gained by hurrying, and more receipts would add to the overload.
 constexpr Duration report_overdue = 200ms;
@@ -243,6 +243,7 @@ void Saver::answer_linked(Instant now, Outcome outcome, const Held& held) {
     count(saved_);
     const Duration took = std::max(now - held.live_since.value_or(now), 0us);
     const bool in_time = held.live_since && took < report_overdue;
+    has_pressing_news_ |= in_time && took > report_within;
     if (link != nullptr)
       link->acknowledge(held.origin.sequence, now + (in_time ? report_within - took : report_gathering));
   } else if (outcome == Outcome::try_later) {

@@ -63,7 +63,12 @@ class Saver {
   [[nodiscard]] bool has_room_to_spare() const { return spool_->has_room_to_spare(); }
 
   // Whether the stores have answered for any frame since the last call.
-  bool take_news() { return std::exchange(has_news_, false); }
+  bool take_news() {
+    has_pressing_news_ = false;
+    return std::exchange(has_news_, false);
+  }
+  // Whether a live frame's acknowledgement has no time to wait for a lull.
+  [[nodiscard]] bool has_pressing_news() const { return has_pressing_news_; }
 
   // Plain devices' frames that were given up since the last call.
   std::map<StationId, int> take_losses() { return std::exchange(frames_lost_, {}); }
@@ -115,7 +120,7 @@ class Saver {
   Judge judge_;
   std::deque<Copy> copies_;  // Oldest first.
   Tempo tempo_;
-  bool has_news_ = false;
+  bool has_news_ = false, has_pressing_news_ = false;
   Duration credit_wanted_until_{};
   std::map<StationId, int> frames_lost_;
 

@@ -45,7 +45,7 @@ void StationLink::refuse(wire::Sequence sequence) {
 }
 
 void StationLink::answer(RangeSet& answers, wire::Sequence sequence) {
-  answered_ = true;
+  quiet_intervals_ = -1;
   held_.erase(sequence);
   const std::size_t before = answers.range_count();
   answers.insert(sequence);
@@ -54,8 +54,10 @@ void StationLink::answer(RangeSet& answers, wire::Sequence sequence) {
 }
 
 void StationLink::begin_interval(wire::ConcentratorState state) {
-  owes_receipt_ |= !answered_ || state != state_ || (resends.wished && resends.credit > 0);
-  answered_ = false;
+  // While frames are held their answer is on its way, and slow stores mustn't double the receipts.
+  const bool is_quiet = ++quiet_intervals_ >= (held_.range_count() > 0 ? 2 : 1);
+  if (is_quiet) quiet_intervals_ = 0;
+  owes_receipt_ |= is_quiet || state != state_ || (resends.wished && resends.credit > 0);
   state_ = state;
   credit_to_send_ = resends.credit;
 }

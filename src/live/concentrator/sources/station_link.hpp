@@ -38,7 +38,7 @@ class StationLink {
 
   // Receipts are most of what a concentrator sends, so acknowledgements wait until there are `batch` of them,
   // or one can wait no longer. A receipt is also due for a refusal, for credit, for a new state, and after a
-  // whole interval without answers.
+  // whole interval or two without answers.
   void begin_interval(wire::ConcentratorState state);
   [[nodiscard]] bool owes_receipt(Instant now, int batch) const {
     return owes_receipt_ || unreported_ >= batch || now >= report_by_;
@@ -79,7 +79,7 @@ class StationLink {
   int credit_to_send_ = 0;
   bool by_datagram_ = false;
   bool has_had_live_frame_ = false;
-  bool answered_ = false;  // In this interval.
+  int quiet_intervals_ = 0;  // Whole ones, since the last answer or the last receipt for want of any.
   bool owes_receipt_ = false;
 };
 
