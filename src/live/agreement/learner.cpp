@@ -266,8 +266,10 @@ class Learner::Impl {
       const bool is_old = key.slot < floor_ + window_ - deadline_;
       if (instance.ask_at <= watch_.steady()) {
         instance.ask_at = watch_.steady() + wait_for_value(fetch_retry);
-        // Two at once, since any one of them may be a replica that can't hear us.
-        for (int step = 0, sent = 0; step < replica_count && sent < (is_old ? 1 : 2); ++step) {
+        // Two at once, since any one of them may be a replica that can't hear us. But a backlog, as
+        // after a pause, isn't fetched twice over.
+        const int at_once = is_old || lacking_.size() > replica_count ? 1 : 2;
+        for (int step = 0, sent = 0; step < replica_count && sent < at_once; ++step) {
           instance.asked = (instance.asked + 1) % replica_count;
           sent +=
               instance.holders[instance.asked] &&
