@@ -105,6 +105,18 @@ TEST(DeviceClock, FramesThatWereAheadStayUnusedOnceTheDeviceIsOff) {
   }
 }
 
+TEST(DeviceClock, FramesALittleAheadWaitWhereTheyWereSeenToBe) {
+  Trial trial(false);
+  const auto resent = [&] {
+    return trial.concentrator(0).metric_value("meridian_concentrator_frames_total", R"(arrival="resent")");
+  };
+  trial.run_with_clock(0s, 4s);
+  const double before = resent();
+  trial.run_with_clock(4s, 10s);
+  trial.expect_true_verdicts();
+  EXPECT_EQ(resent(), before);
+}
+
 TEST(DeviceClock, OneThatIsWrongOnlyDuringAnOutageIsFound) {
   for (const Duration error : {18s, -3600s}) {
     for (const bool boots : {false, true}) {

@@ -45,6 +45,19 @@ TEST(PackedRecords, UnpackToExactlyWhatWasPacked) {
   }
 }
 
+TEST(PackedRecords, RunsEndToEndMakeOne) {
+  std::mt19937_64 random(3);
+  for (int round = 0; round < 200; ++round) {
+    Bytes records, packed, buffer;
+    for (int run = 0; run < 3; ++run) {
+      const Bytes more = random_records(random);
+      Writer(records).raw(more);
+      pack_records(more, Tags::kept, packed);
+    }
+    ASSERT_TRUE(std::ranges::equal(unpack_records(packed, Tags::kept, records.size(), buffer), records));
+  }
+}
+
 TEST(PackedRecords, DamageGivesWholeRecordsOrARefusal) {
   std::mt19937_64 random(2);
   int refused = 0;
