@@ -20,10 +20,6 @@ def unit(lab, folder, name):
         promise(False, what)
 
 
-def test_no_messages_multiply_on_two_thirds_of_the_cores(lab):
-    unit(lab, "world", "OfAThirdOfTheCores")
-
-
 def test_no_messages_multiply_on_half_the_cores(lab):
     unit(lab, "world", "OfHalfTheCores")
 

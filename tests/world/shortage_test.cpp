@@ -104,7 +104,7 @@ class Shortage : public ::testing::Test {
   double cores_needed_ = 0;
 };
 
-TEST_F(Shortage, DISABLED_OfAThirdOfTheCores) { run_short_of_cores(2.0 / 3); }
+TEST_F(Shortage, OfAThirdOfTheCores) { run_short_of_cores(2.0 / 3); }
 TEST_F(Shortage, DISABLED_OfHalfTheCores) { run_short_of_cores(0.5); }
 TEST_F(Shortage, OfNineTenthsOfTheCores) { run_short_of_cores(0.1); }
 TEST_F(Shortage, OfTheStoresBandwidth) { throttle(Role::store); }
