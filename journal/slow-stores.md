@@ -34,3 +34,5 @@ It also proposed that backfill never go to replicas. But a station with one path
 We first remembered slowness for 1 s. With each store slow for a random 15% of the time, that still gave 3.2 copies a parcel, because the writer's learnt patience grows until most stalls pass for prompt. With 2 s it was about 3.1, and with 3 s it is under that.
 
 At first a station that said its spool was half full always went first. A few liars could then have taken all of the credit, so the others now go first in every fourth interval.
+
+Gathering for 200 ms made a loop of its own. Most intervals then had no answer from the stores, which counted as no lag, so backfill's credit grew while they were behind. The last answer's lag now stands until the next.

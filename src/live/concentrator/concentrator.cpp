@@ -355,7 +355,7 @@ class Concentrator final : public node::Node {
     const ResendBudget::Load load{intake_.take_late_majority(),    tempo.slowest_save(),
                                   std::exchange(latest_wake_, {}), replicator.backfill_waiting(),
                                   intake_.saver().wants_credit(),  intake_.saver().is_spool_pressed(),
-                                  feed_.review_pressure(now)};
+                                  feed_.review_pressure(now),      replicator.backlog_bytes() > 0};
     tempo.end_interval(load.latest_wake, load.live_frames_late, load.pressure);
     replicator.set_patience(tempo.stores_patience());
     shedding_ = tempo.sheds() ? 1 : 0;

@@ -48,11 +48,13 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
     resends.last_credit = std::exchange(resends.credit, saving && offered && is_ready ? 1 : 0);
   }
 
+  // Stores that are behind answer only in some intervals, and their silence in the others is no relief.
+  if (load.slowest_live_save > 0us || !load.awaits_stores) last_save_ = load.slowest_live_save;
   // Distant or slow stores are no lag. What is usual is learnt only while backfill can't be its cause.
   if (budget_ <= budget_idle || load.slowest_live_save < usual_save_)
     usual_save_ += (std::min<Duration>(load.slowest_live_save, 1s) - usual_save_) / 64;
   const bool lagging = load.live_frames_late || load.latest_wake > wake_lateness_max ||
-                       load.slowest_live_save > std::max(save_patience_least, 2 * usual_save_);
+                       last_save_ > std::max(save_patience_least, 2 * usual_save_);
   const bool used = !waiting_.empty() || load.backfill_waiting > 0 || load.spool_wants_credit;
   live_frames_ = std::max(streaming * frames_per_interval_, live_frames_least);
   const auto share = [&](double part) { return static_cast<int>(std::ceil(part * live_frames_)); };

@@ -24,6 +24,7 @@ class ResendBudget {
     bool spool_wants_credit = false;
     bool is_spool_pressed = false;  // It is over half full.
     wire::Pressure pressure{};
+    bool awaits_stores = false;
   };
 
   ResendBudget(SlotRate rate, Duration wait)
@@ -49,7 +50,7 @@ class ResendBudget {
   int live_frames_ = 0;      // Of all, in an interval.
   int budget_ = budget_min;
   int spool_credit_ = 0;
-  Duration usual_save_{};
+  Duration usual_save_{}, last_save_{};
   double served_ =
       0;  // Frames that a station would have had by now, had it always waited and shared equally.
   std::vector<Station*> waiting_;  // Reused.
