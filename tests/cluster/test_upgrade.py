@@ -101,18 +101,21 @@ def test_a_node_that_has_not_heard_of_the_upgrade_learns_of_it(make_cluster, tmp
         cluster.wait_ready()
 
 
-def test_running_estimators_take_up_the_new_method_when_the_upgrade_is_finished(make_cluster):
+@pytest.mark.parametrize("flags, status", [(["--still"], "checked"), ([], "anchored")])
+def test_running_estimators_take_up_the_new_method_when_the_upgrade_is_finished(make_cluster, flags, status):
+    """The old method takes moved taps for bad readings, so among them it may never check a bus."""
     cluster = make_cluster("--buses", 100, "--rate", 10)
     config = cluster.folder / "meridian.toml"
     config.write_text(config.read_text().replace("format = 4", "format = 3"))
     cluster.up()
-    cluster.simulate()
+    cluster.simulate(*flags)
     cluster.wait_ready()
     watch = cluster.watch("--buses", "all")
-    first = watch.next(lambda record: record["counts"]["checked"] > 0)
+    first = watch.next(lambda record: record["counts"][status] > 0)
     assert not first.get("taps")
     cluster.run("upgrade")
     watch.next(lambda record: record.get("taps"), "an estimate with tap settings")
+    watch.next(lambda record: record.get("taps") and record["counts"]["checked"] > 50, "checked buses")
     span = "--from", first["time"], "--to", watch.next()["time"]
 
     def outcomes():
