@@ -52,3 +52,5 @@ Receipts were 3.5% of the segments' size. A receipt grows with the gaps in its f
 
 Waiting for all five estimators would have cured the first, but no read would then be whole after a power cut that destroys one machine. The second cure first looked only at the links between stores. That hid a loss if stores that were cut off from each other still took writes, and then went back to snapshots.
 After these changes, 200 seeds of each random test of receipts and losses hid no loss and raised no false doubt.
+
+Sealing in turns then showed a fourth. A start took every window in its log for a late write, and logs now last up to 1.6 s longer. So history from 12 s before a power cut could stay unjudged until the estimators were back. The store's file now names the log file up to which it has allowed for all writes.

@@ -105,6 +105,12 @@ void Keeper::recover(Instant now) {
         if (contradiction) return log::warn("the store can't start: {}", *contradiction);
         log_.adopt(recovered.files);
         for (auto& [key, block] : recovered.blocks) open_.restore(when, std::move(block));
+        if (!recovered.blocks.empty()) {
+          // Replaying these is no news. But the last window can be written to before it is sealed again.
+          WindowSet known = recovered.windows_before(accounted_log_salt_);
+          known.remove({recovered.blocks.rbegin()->first.window, archive::window_end});
+          open_.forget_newly_written(known);
+        }
         free_bytes_ = free_bytes;
         newest_at_start_ = segment_store_.newest();
         if (clock) {

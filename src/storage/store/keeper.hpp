@@ -21,6 +21,8 @@ class Keeper {
   Keeper(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, OpenBlocks& open,
          WriteLog& log);
 
+  // Before the first tick: the receipts allow for all that was logged before the file with this salt.
+  void note_accounted_log(std::uint64_t salt) { accounted_log_salt_ = salt; }
   // Call it about every `tick`, from the start.
   static constexpr Duration tick = 100ms;
   void on_tick(Instant now);
@@ -132,6 +134,7 @@ class Keeper {
   archive::Deadline next_second_look_;
   archive::Deadline next_comparisons_saving_;
   archive::Deadline next_accounts_saving_;
+  std::uint64_t accounted_log_salt_ = 0;
   Growth growth_;
   Window first_taken_ = 0;
   Window scrub_from_ = 0;

@@ -170,7 +170,7 @@ class Store final : public node::Node {
 
   void on_wake(Instant now) override {
     if (open_.take_any_written()) coverage_.on_any_write();
-    coverage_.on_writes(now, open_.take_newly_written());
+    coverage_.on_writes(now, open_.take_newly_written(), log_.salt());
     intake_.on_wake(now);
     if (next_tick_.passed(now)) {
       origins_.on_tick(now, keeper_.is_open() && repair_.is_caught_up(), keeper_.take_growth());
@@ -181,6 +181,7 @@ class Store final : public node::Node {
       if (repair_.is_caught_up() && repair_.is_done()) origins_.on_copied();
       next_tick_ = {now, Keeper::tick};
       tell_of_slow_frames(now);
+      keeper_.note_accounted_log(coverage_.log_salt_at_start());
       keeper_.on_tick(now);
       writers_.on_tick();
       if (has_caught_up()) {

@@ -43,6 +43,7 @@ void Coverage::load() {
         const Statement heard_meanwhile =
             std::exchange(statements_.own(), std::move(result.value->statement));
         statements_.own().run = host_.random();
+        log_salt_at_start_ = result.value->log_salt;
         trails_at_start_ = statements_.own().trails;
         receipts_ = WindowSet(result.value->receipts);
         beat_ = now;
@@ -200,7 +201,7 @@ archive::Trails Coverage::next_step() {
 }
 
 CoverageFile Coverage::file_with(const archive::Trails& step, Vouching vouching) const {
-  CoverageFile file{statements_.own(), receipts_.spans(), vouching};
+  CoverageFile file{statements_.own(), receipts_.spans(), vouching, 0, log_salt_};
   file.statement.trails.add(step);
   return file;
 }
@@ -312,7 +313,8 @@ archive::Window Coverage::due_before(Instant now) const {
   return archive::window_of(site_->slot_at(now - receipt_due_after));
 }
 
-void Coverage::on_writes(Instant now, const WindowSet& windows) {
+void Coverage::on_writes(Instant now, const WindowSet& windows, std::uint64_t log_salt) {
+  log_salt_ = log_salt;
   if (windows.empty()) return;
   // After a clock has stepped back, a live window can have been settled already.
   WindowSet live(archive::WindowSpan{due_before(now), archive::window_end});

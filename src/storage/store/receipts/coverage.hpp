@@ -25,7 +25,8 @@ class Coverage {
   void on_statement(NodeId store, Statement statement);
   void on_trails(node::Peer from, const archive::Trails& trails);
   // These windows have begun to get new items. Call it before those are acknowledged.
-  void on_writes(Instant now, const WindowSet& windows);
+  void on_writes(Instant now, const WindowSet& windows, std::uint64_t log_salt);
+  [[nodiscard]] std::uint64_t log_salt_at_start() const { return log_salt_at_start_; }  // As in CoverageFile.
   void on_any_write() { last_write_ = host_.steady_time(); }
   void on_damage(const WindowSet& windows);  // All that have any now.
   // Once the store has accepted its folder. It writes nothing before.
@@ -78,6 +79,8 @@ class Coverage {
   std::set<NodeId> estimators_heard_;
   std::set<NodeId> estimators_listening_;  // Those of them that still have that link.
   archive::Trails trails_at_start_;
+  std::uint64_t log_salt_ = 0;
+  std::uint64_t log_salt_at_start_ = 0;
   Instant beat_;
   // By steady time.
   Duration started_at_;

@@ -17,7 +17,8 @@ struct CoverageFile {
   std::vector<archive::WindowSpan> receipts;  // The windows that have one.
   Vouching vouching{};
   std::uint64_t identity = 0;  // Of the file itself.
-  MERIDIAN_FIELDS(statement, receipts, vouching, identity)
+  std::uint64_t log_salt = 0;  // The statement allows for every write in the log's files before that one.
+  MERIDIAN_FIELDS(statement, receipts, vouching, identity, log_salt)
 };
 
 // Both block, and throw Error. What is loaded claims no more than the folder bears out, as it may be a

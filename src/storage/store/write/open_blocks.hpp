@@ -46,6 +46,7 @@ class OpenBlocks {
   [[nodiscard]] WindowSet unsealed() const;
   // The windows that have had their first item since they were last sealed, or began to be.
   WindowSet take_newly_written() { return std::exchange(newly_written_, {}); }
+  void forget_newly_written(const WindowSet& windows) { newly_written_ = newly_written_.without(windows); }
   bool take_any_written() { return std::exchange(is_any_written_, false); }  // Since the last call.
   [[nodiscard]] Duration unsealed_for(Instant now) const;  // Of the item that has waited longest.
 

@@ -42,9 +42,11 @@ std::optional<ByteView> entries_of_group(ByteView rest, std::uint64_t salt) {
   return reader.raw(size);
 }
 
-void replay(ByteView entries, std::map<BlockKey, archive::Block>& blocks) {
+void replay(ByteView entries, LogNumber log, RecoveredLog& recovered) {
   const auto block_at = [&](BlockKey key) -> archive::Block& {
-    return blocks.try_emplace(key, key).first->second;
+    LogNumber& last = recovered.last_log[key.window];
+    last = std::max(last, log);
+    return recovered.blocks.try_emplace(key, key).first->second;
   };
   for (Reader reader(entries); !reader.done();) {
     const auto type = reader.read<EntryType>();
@@ -82,12 +84,21 @@ RecoveredLog recover_log(Disk& disk) {
     for (auto at = content.begin();
          (at = std::search(at, content.end(), group_mark.begin(), group_mark.end())) != content.end();) {
       const auto entries = entries_of_group({at, content.end()}, file->salt);
-      if (entries) replay(*entries, recovered.blocks);
+      if (entries) replay(*entries, file->number, recovered);
       at += entries ? static_cast<std::ptrdiff_t>(header_bytes + entries->size()) : 1;
     }
   }
   std::erase_if(recovered.blocks, [](const auto& entry) { return entry.second.size() == 0; });
   return recovered;
+}
+
+WindowSet RecoveredLog::windows_before(std::uint64_t salt) const {
+  WindowSet windows;
+  const auto file = std::ranges::find(files, salt, &LogFile::salt);
+  for (const auto& [window, log] : last_log) {
+    if (file != files.end() && log < file->number) windows.add({window, window + 1});
+  }
+  return windows;
 }
 
 struct WriteLog::Appender {

@@ -23,6 +23,11 @@ struct LogFile {
 struct RecoveredLog {
   std::vector<LogFile> files;
   std::map<BlockKey, archive::Block> blocks;
+  std::map<Window, LogNumber> last_log;  // That has anything of the window.
+
+  // The windows that were last written to before the file with this salt began. None if there is no such
+  // file.
+  [[nodiscard]] WindowSet windows_before(std::uint64_t salt) const;
 };
 
 // Blocks. It passes over whatever is torn, damaged or unusable: every start catches up from other stores
@@ -41,6 +46,7 @@ class WriteLog {
   void append(Stream stream, const archive::Item& item);
   void append(BlockKey key, const archive::Configuration& configuration);
   // No later than the file that the next item goes to.
+  [[nodiscard]] std::uint64_t salt() const { return current_.salt; }
   [[nodiscard]] LogNumber number() const { return current_.number; }
   [[nodiscard]] std::size_t uncommitted_bytes() const { return group_.size(); }
 
