@@ -13,6 +13,7 @@ constexpr Duration budget_least = 60ms;
 constexpr Duration strain_memory = 600ms;
 // A queue that neither grows nor goes may be a slow link, which no shedding cures.
 constexpr int periods_between_probes = 5;
+constexpr int tries_least = 4;
 
 }  // namespace
 
@@ -21,7 +22,14 @@ Governor::Governor(Duration budget, SlotRate rate)
       period_(std::max<Duration>(period_least, rate.time_of(wire::Shed::period / 2) - rate.time_of(0))) {}
 
 void Governor::observe(Duration now, const Sample& sample, wire::Shed shed) {
-  if (std::exchange(shed_, shed) != shed) changed_at_ = now;
+  if (std::exchange(shed_, shed) != shed) {
+    changed_at_ = now;
+    tried_ = made_ = 0;
+  }
+  if (shed.eighths > 0 && now - changed_at_ > period_) {
+    tried_ += sample.due;
+    made_ += sample.due - sample.missed;
+  }
   if (sample.queue + sample.solve > budget_ / 3) busy_at_ = now;
   queue_ = std::max(queue_, sample.queue);
   due_ += sample.due;
@@ -47,13 +55,14 @@ void Governor::observe(Duration now, const Sample& sample, wire::Shed shed) {
 
 int Governor::step(Duration now, int shed) const {
   if (shed == 0) return overrun_ && overrun_before_ ? 2 : 0;
-  const Duration growth = queue_ - queue_before_;
-  const Duration noise = budget_ / 20;
-  if (overrun_) return overrun_before_ && growth > -noise ? 1 : 0;
-  if (std::max(queue_, queue_before_) < budget_ / 6 && !overrun_before_) return -1;
-  // The last step halves what is left, so only misses take it.
-  if (queue_ > budget_ / 3 && growth > noise && shed + 1 < wire::Shed::most) return 1;
-  return now - changed_at_ > periods_between_probes * period_ ? -1 : 0;
+  if (std::max(queue_, queue_before_) < budget_ / 6 && !overrun_ && !overrun_before_) return -1;
+  if (tried_ < tries_least) return 0;
+  // At best, one more step would save all that it leaves. Where the delay is in nodes that shedding hardly
+  // relieves, it saves far fewer. So it is taken only if even two thirds of that best would be a gain.
+  const int left = wire::Shed::period - shed;
+  if (3 * made_ * left < 2 * tried_ * (left - 1)) return 1;
+  const bool has_room = made_ == tried_ && queue_ < budget_ / 2;
+  return has_room || now - changed_at_ > periods_between_probes * period_ ? -1 : 0;
 }
 
 }  // namespace meridian::estimator

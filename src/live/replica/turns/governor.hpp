@@ -8,7 +8,7 @@ namespace meridian::estimator {
 // cell follows the majority. journal/overload-at-the-replicas.md has the reasons for its thresholds.
 //
 // Shedding begins only once timestamps are being missed anyway, so a site that is slow but keeps its deadline
-// loses none. From then on it follows the queue, which grows well before the next miss.
+// loses none. From then on it seeks the share at which the most are on time.
 class Governor {
  public:
   struct Sample {
@@ -36,7 +36,8 @@ class Governor {
   Duration period_began_{};
   Duration queue_{}, queue_before_{};              // The longest in this period, and in the last.
   bool overrun_ = false, overrun_before_ = false;  // It was busy as many timestamps were missed.
-  int due_ = 0, missed_ = 0;
+  int due_ = 0, missed_ = 0;                       // In this period.
+  int tried_ = 0, made_ = 0;                       // Since the last step took effect.
   Duration busy_at_{}, strained_at_{}, changed_at_{};
   Duration behind_since_{}, behind_at_{};
   bool is_strained_ = false;

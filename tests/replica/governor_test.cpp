@@ -1,0 +1,56 @@
+#include "replica/turns/governor.hpp"
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <random>
+
+namespace meridian::estimator {
+namespace {
+
+// One governor whose wish is the cell's, and timestamps that are on time by a chance that follows from that.
+class Governed : public ::testing::Test {
+ protected:
+  double share_on_time(Duration span, Duration queue, const std::function<double(int eighths)>& chance) {
+    const Slot slots = rate_.slots_in(span);
+    int on_time = 0;
+    for (const Slot end = slot_ + slots; slot_ < end; ++slot_) {
+      const wire::Shed shed = governor_.wish();
+      const bool due = !shed.includes(slot_);
+      const bool made = due && static_cast<double>(random_() % 1000) < 1000 * chance(shed.eighths);
+      on_time += made;
+      governor_.observe(rate_.time_of(slot_).time_since_epoch(),
+                        {.queue = queue, .due = due, .missed = due && !made}, shed);
+    }
+    return on_time / static_cast<double>(slots);
+  }
+
+  SlotRate rate_{60};
+  Slot slot_ = 100'000;
+  Governor governor_{200ms, rate_};
+  std::mt19937 random_{1};
+};
+
+TEST_F(Governed, AQueueThatCostsNoTimestampShedsNone) {
+  EXPECT_EQ(share_on_time(10s, 120ms, [](int) { return 1.0; }), 1);
+  EXPECT_TRUE(governor_.is_strained());
+}
+
+TEST_F(Governed, ShedsAboutAsMuchAsItMust) {
+  EXPECT_GT(share_on_time(30s, 120ms, [](int eighths) { return eighths >= 4 ? 1.0 : 0.0; }), 0.25);
+}
+
+TEST_F(Governed, ShedsLittleWhereThatSavesNoOther) {
+  EXPECT_GT(share_on_time(30s, 120ms, [](int) { return 0.7; }), 0.45);
+}
+
+TEST_F(Governed, EndsTheDeepestSheddingWithinTwoSeconds) {
+  share_on_time(6s, 300ms, [](int) { return 0.0; });
+  ASSERT_GE(governor_.wish().eighths, wire::Shed::most - 1);
+  share_on_time(1800ms, 0ms, [](int) { return 1.0; });
+  EXPECT_EQ(governor_.wish().eighths, 0);
+  EXPECT_FALSE(governor_.is_strained());
+}
+
+}  // namespace
+}  // namespace meridian::estimator
