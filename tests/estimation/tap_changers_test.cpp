@@ -80,6 +80,31 @@ TEST(TapChangers, BreakNoBoundWhenForgersHideTheirMoves) {
   }
 }
 
+TEST(TapChangers, KeepTheirFlowsBesideALoadThatHasOutgrownItsLimits) {
+  const grid::ModelPtr model = testing::trial_model(grid::generate_network(400, 1), 1);
+  const auto estimate_of = [&](const grid::Network& real) {
+    std::mt19937_64 random(1);
+    return StateEstimator(model, testing::steady)
+        .estimate(read_truth(*model, testing::solved_truth(real), random));
+  };
+  const State usual = estimate_of(model->network);
+  const auto flows_in = [](const State& state) {
+    return std::ranges::count_if(state.inner_voltages_pu,
+                                 [](Complex inner) { return !std::isnan(inner.real()); });
+  };
+  int judged = 0;
+  for (std::size_t bus = 0; bus < model->network.buses.size(); bus += 2) {
+    if (model->network.buses[bus].load_pu == 0.0) continue;
+    grid::Network real = model->network;
+    real.buses[bus].load_pu = 2.0 * real.buses[bus].load_pu + 0.8;
+    const State state = estimate_of(real);
+    if (std::ranges::count(state.findings, Verdict::excluded, &Finding::verdict) > 0) continue;
+    ++judged;
+    EXPECT_GE(flows_in(state), flows_in(usual)) << bus;
+  }
+  EXPECT_GT(judged, 20);
+}
+
 // A signed station at bus 0 reads the current of the transformer that feeds bus 1.
 class Substation : public ::testing::Test {
  protected:

@@ -195,8 +195,10 @@ void Check::complete(State& state) {
   if (layout_.revision >= Revision::v0_4) widen_bounds_on_frozen(layout_, selection_, state.buses);
   bus_states_.widen_doubtful_sigmas(state.buses);
   // These go by the final sigmas.
+  Flags blameless = widened_without_blame(quarrels_, state.buses);
+  bus_states_.crowds().for_each_least_sigma([&](BusIndex bus, double) { blameless[bus] = 0; });
   state.inner_voltages_pu =
-      inner_voltages_of(layout_, last_solve(), analysis_.taps, selection_, state.buses, team_);
+      inner_voltages_of(layout_, last_solve(), analysis_.taps, selection_, state.buses, blameless, team_);
 }
 
 // These branches stay closed in the solve.

@@ -40,6 +40,7 @@ class BusStates {
   // Then this. A bus that is contested, or that only accused
   // stations see, may rest on false readings, so its sigma comes from its bound.
   void widen_doubtful_sigmas(std::span<BusState> states) const;
+  [[nodiscard]] const Crowds& crowds() const { return crowds_; }
 
  private:
   void mark_flagged(const Evidence& evidence, const Selection& selection, Team& team);

@@ -58,10 +58,10 @@ std::optional<Complex> inferred_inner_current(const Layout& layout, const Solved
 
 // A flow is published with no sigma, and takes its status from its ends. A false current hardly moves those.
 bool may_be_forged(const Layout& layout, const Solved& solved, const Taps& taps, const Selection& selection,
-                   std::span<const BusState> buses, BranchIndex branch) {
+                   std::span<const BusState> buses, const Flags& blameless, BranchIndex branch) {
   constexpr double widened_ratio = 1.5;
   const auto is_widened = [&](BusIndex bus) {
-    return buses[bus].status == BusStatus::unchecked &&
+    return buses[bus].status == BusStatus::unchecked && blameless[bus] == 0 &&
            buses[bus].sigma_pu > widened_ratio * taps.sigma_with_taps(bus, solved.solution.variances[bus]);
   };
   const auto is_a_suspects = [&](ChannelIndex meter) {
@@ -76,7 +76,8 @@ bool may_be_forged(const Layout& layout, const Solved& solved, const Taps& taps,
 }
 
 Complex inner_voltage_of(const Layout& layout, const Solved& solved, const Taps& taps,
-                         const Selection& selection, std::span<const BusState> buses, BranchIndex branch) {
+                         const Selection& selection, std::span<const BusState> buses, const Flags& blameless,
+                         BranchIndex branch) {
   constexpr Complex unknown{no_value, no_value};
   const std::span<const Complex> voltages_pu = solved.solution.voltages_pu;
   const auto [from_bus, to_bus] = layout.rows->ends_of(branch);
@@ -84,7 +85,7 @@ Complex inner_voltage_of(const Layout& layout, const Solved& solved, const Taps&
   if (solved.problem.branch_open[branch] != 0 || buses[from_bus].voltage_pu != voltages_pu[from_bus] ||
       buses[to_bus].voltage_pu != voltages_pu[to_bus] ||
       std::norm(voltages_pu[from_bus]) < square(live_voltage_min_pu) ||
-      may_be_forged(layout, solved, taps, selection, buses, branch))
+      may_be_forged(layout, solved, taps, selection, buses, blameless, branch))
     return unknown;
   const EndModel& from = layout.end_model(branch, grid::End::from);
   const Complex gain =
@@ -99,7 +100,7 @@ Complex inner_voltage_of(const Layout& layout, const Solved& solved, const Taps&
 
 std::vector<Complex> inner_voltages_of(const Layout& layout, const Solved& solved, const Taps& taps,
                                        const Selection& selection, std::span<const BusState> buses,
-                                       Team& team) {
+                                       const Flags& blameless, Team& team) {
   const auto inners = std::span(layout.rows->inner_nodes());
   std::vector<Complex> voltages_pu(inners.size());
   team.run_ranges(static_cast<int>(inners.size()), 128, [&](int begin, int end) {
@@ -111,7 +112,8 @@ std::vector<Complex> inner_voltages_of(const Layout& layout, const Solved& solve
       solver::prefetch(&layout.end_model(inner.branch, grid::End::from), 0, 2);
     }
     for (int at = begin; at < end; ++at)
-      voltages_pu[at] = inner_voltage_of(layout, solved, taps, selection, buses, inners[at].branch);
+      voltages_pu[at] =
+          inner_voltage_of(layout, solved, taps, selection, buses, blameless, inners[at].branch);
   });
   return voltages_pu;
 }

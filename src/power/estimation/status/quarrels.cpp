@@ -125,7 +125,9 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
   constexpr double well_seen = solver::absent;  // In place of a shift, so that none is greater.
   std::vector<double> shifts_pu(layout.bus_count);
   std::vector<std::pair<BusIndex, double>> ring;
-  const auto reach = [&](BusIndex bus, double shift_pu) {
+  Flags over_a_reading(layout.bus_count);
+  const auto reach = [&](BusIndex bus, double shift_pu, bool is_over_a_reading) {
+    if (is_over_a_reading) over_a_reading[bus] = 1;
     if (!(shift_pu > shifts_pu[bus]) || solved.solution.variances[bus] == solver::absent) return;
     if (shifts_pu[bus] == 0 && is_seen_by_two_stations(layout, selection, idle, bus)) {
       shifts_pu[bus] = well_seen;
@@ -149,28 +151,31 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
     std::vector<Quarrel> found;
     const auto note = [&](BusIndex bus, double shift_pu) { found.push_back({bus, shift_pu}); };
     find_misses(layout, solved, selection, delivered_pu, own(rejected), note);
+    for (Quarrel& miss : found) miss.is_over_a_reading = true;
     for (const BusIndex bus : own(solved_injections.in_excess()))
       note(bus, shift_by_excess(layout, injections, solved, selection, model_error, bus,
                                 solved_injections[bus].injection_pu));
     find_gaps_across(layout, solved, own(idle), note);
     seeds.at(piece) = std::move(found);
   });
-  for (const auto& [bus, shift_pu] : std::views::join(seeds)) reach(bus, shift_pu);
+  for (const Quarrel& seed : std::views::join(seeds)) reach(seed.bus, seed.shift_pu, seed.is_over_a_reading);
   for (int hop = 0; hop < reach_hops; ++hop) {
     for (const auto& [bus, shift_pu] : std::exchange(ring, {})) {
-      for (const BusIndex neighbour : layout.neighbours_of[bus]) reach(neighbour, shift_pu);
+      for (const BusIndex neighbour : layout.neighbours_of[bus])
+        reach(neighbour, shift_pu, over_a_reading[bus] != 0);
     }
   }
 
   std::vector<Quarrel> quarrels;
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
-    if (shifts_pu[bus] > 0 && shifts_pu[bus] != well_seen) quarrels.push_back({bus, shifts_pu[bus]});
+    if (shifts_pu[bus] > 0 && shifts_pu[bus] != well_seen)
+      quarrels.push_back({bus, shifts_pu[bus], over_a_reading[bus] != 0});
   }
   return quarrels;
 }
 
 void widen_beside(std::span<const Quarrel> quarrels, std::span<BusState> states) {
-  for (const auto& [bus, shift_pu] : quarrels) {
+  for (const auto& [bus, shift_pu, is_over_a_reading] : quarrels) {
     BusState& state = states[bus];
     const double sigma_pu = std::min(shift_pu / alarm_sigmas, observable_sigma_max_pu);
     if ((state.status != BusStatus::checked && state.status != BusStatus::unchecked) ||
@@ -180,6 +185,13 @@ void widen_beside(std::span<const Quarrel> quarrels, std::span<BusState> states)
     state.sigma_pu = sigma_pu;
     state.loose_bound_pu += shift_pu;
   }
+}
+
+Flags widened_without_blame(std::span<const Quarrel> quarrels, std::span<const BusState> states) {
+  Flags widened(states.size());
+  for (const auto& [bus, shift_pu, is_over_a_reading] : quarrels)
+    widened[bus] = !is_over_a_reading && states[bus].sigma_pu <= shift_pu / alarm_sigmas ? 1 : 0;
+  return widened;
 }
 
 }  // namespace meridian::estimation

@@ -9,7 +9,8 @@ namespace meridian::estimation {
 
 struct Quarrel {
   BusIndex bus = 0;
-  double shift_pu = 0;  // By which it may have moved the bus.
+  double shift_pu = 0;             // By which it may have moved the bus.
+  bool is_over_a_reading = false;  // One that was left out. An excess or a gap accuses no meter.
 };
 
 // A test that fails shows that something is wrong, but only a third witness shows what. A short circuit or a
@@ -22,5 +23,7 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
                                    const ShownTies& ties, const Selection& selection,
                                    std::span<const Complex> delivered_pu, double model_error, Team& team);
 void widen_beside(std::span<const Quarrel> quarrels, std::span<BusState> states);
+// By bus: whether a quarrel that accuses no meter accounts for its sigma.
+Flags widened_without_blame(std::span<const Quarrel> quarrels, std::span<const BusState> states);
 
 }  // namespace meridian::estimation
