@@ -41,6 +41,8 @@ def test_retention_deletes_what_is_not_held_and_reads_say_so(make_cluster):
     cluster.run("hold", "everything", *span(now, now + 3600 * rate))
     cluster.simulate()
     cluster.wait_ready()
+    # A site is ready before its first station comes, and the window might end by then.
+    cluster.watch("--buses", "none").next(lambda record: record["counts"]["checked"] > 0)
     held = int(time.time() * rate) // WINDOW
     cluster.run("hold", "one-slot", *span(held * WINDOW + 7, held * WINDOW + 8))
     wait_for(lambda: list((cluster.folder / "data").glob(f"*/{held + 1:012}-*.segment")), "both to be sealed")
