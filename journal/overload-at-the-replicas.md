@@ -69,3 +69,17 @@ to 25 ms for a genuine frame. A concentrator is granted that only once a second.
 
 So the loops are broken, but a quarter at half the cores isn't shown. Concentrators and stores take about half of a site's cores, and shedding
 timestamps saves them little. Once they are more than a deadline behind, nothing that the replicas do helps.
+
+## Shedding too deeply
+
+At 11,000 buses on half the cores, one run on a quiet machine met every other limit, but only 9.3% of the timestamps were usable. That fits seven eighths being given up, though I didn't
+trace it. The first rule took a step whenever the queue grew, and where starved concentrators make the queue, its noise alone does that.
+A step is now taken only if it could put more timestamps on time, judged by those since the last one. In the models of `governor_test.cpp`:
+
+| Share on time | By the queue's growth | By the gain |
+|---|---|---|
+| 30% are missed whatever is shed | 25% | 58% |
+| All are missed until half are shed | 35% | 35% |
+
+One loop is left. On half the cores in the seeded cluster, late heartbeats and takeovers make twins eager before the queue counts as strain. Batches then rise by
+about a fifth. Delaying the backups by the feeds' lag didn't cure it, and was dropped.
