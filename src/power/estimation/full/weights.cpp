@@ -111,7 +111,7 @@ void Weights::sum_currents(const Selection& selection, std::span<const Complex> 
 [[gnu::flatten]] void Weights::measure_branches(const Selection& selection,
                                                 std::span<const Complex> values_pu, BranchIndex begin,
                                                 BranchIndex end) {
-  solver::prefetch(&lines_[begin], 0, end - begin);
+  solver::prefetch(lines_.data() + begin, 0, end - begin);
   std::fill(flows_.begin() + begin + 1, flows_.begin() + end + 1, Flow{});
   for (const auto& [channel, branch] :
        std::span(currents_).subspan(first_current_[begin], first_current_[end] - first_current_[begin])) {
