@@ -42,3 +42,22 @@ The sigmas were at first left out when a third of the signed channels were absen
 Flags round a traced bend reached a number of branches, and so could stop in the middle of a substation, before its generators. A station lies as a whole, so they now count lines between substations.
 With the odds as they were, 15 of 24 estimates were unusable; starting them at 20 to 1 in place of 150, 1 was, as before. Buses over 0.02 pu off and trusted went from 9 to 4 on 24 grids of 1,500 buses, and from 12 to 3 on 12 of 5,000.
 One test then failed by a pocket of ten buses in the middle of the bend. No choice of odds mended it. A pocket with no anchor whose neighbours are all accused is now flagged unless it fits well.
+
+## What each attack can do unnoticed
+
+Each cell has release 0.3, then 0.4, from `checks_bench --buses 2000 --seed 901 --seeds 6 --seconds 0.5` on the still grid. Counts are means for a timestamp. No `anchored` bus was wrong, and none left its bound.
+
+| Attack | Wrong `checked` | Wrong `unchecked` | Bad channels named, % | Unusable of 72 |
+|---|---|---|---|---|
+| cautious-bend | 7.1, 7.2 | 17.5, 11.0 | 35, 37 | 0, 0 |
+| slow-bend, from 28 s | 0, 0 | 1.5, 0 | 97.2, 97.5 | 0, 0 |
+| blame | 0, 0 | 0.1, 0 | 85.9, 86.5 | 0, 0 |
+| gaps-and-bent | 0, 0 | 0, 0 | 97.1, 98.1 | 9, 0 |
+| smooth-bend, hidden-bend, bend-during-swing from 8 s, scrambled, gaps-and-scrambled | 0, 0 | 0, 0 | 98.6 to 99.6 in both | 0, 0 |
+| shifted-clocks, replay, all-unsigned-forged, bent-concentrator, treacherous-concentrator | 0, 0 | 0, 0 | 100, 100 | 0, 0 |
+| forged-breakers | 0, 0 | 0, 0 | 4.4, 4.4 | 0, 0 |
+
+`attack_bench --still --buses 1000 --rate 20 --wait-ms 80 --seed 901 --seconds 2` ran all but slow-bend on a cluster of 0.4; bend-during-swing forged nothing in that time.
+Only cautious-bend left buses wrong: 0.3 `checked` and 0.3 `unchecked`. Under gaps-and-bent, which at that size makes every station late, 27 of 40 estimates were unusable.
+A second run shared three cores with a cluster of 0.3, and both were starved, so they say nothing of usability. There cautious-bend left 5 `checked` and 7 `unchecked` buses wrong on 0.4, with no alarm, and 0.9 and 4.6 on 0.3.
+The runs forged different numbers of channels, so only the table compares like with like. No bound was broken in any of them.
