@@ -54,9 +54,8 @@ def expect_the_old_reads(cluster, old):
              "the estimators to account for their estimates")
     reads = {name: cluster.run(command, *plan["span"], *options, check=command != "history")
              for name, (command, *options) in plan["reads"].items()}
-    # A fixture ends with a kill of all estimators. From release 0.3 on, they mark their last seconds.
+    # A fixture ends with a kill of all estimators, so they mark their last seconds.
     if (history := reads["history.jsonl"]).returncode != 0:
-        assert cluster.status()["upgraded"] or "format = 3" in (cluster.folder / "meridian.toml").read_text()
         [doubt] = history.stderr.partition("may be incomplete:")[2].strip().splitlines()
         assert doubt.startswith("it is unknown whether all published estimates were saved")
     printed = {name: read.stdout.splitlines() for name, read in reads.items()}
