@@ -42,7 +42,8 @@ Once the loops had been broken, the same tests found a new one: gateways fetched
 ## Wrong guesses
 
 - The first tests compared the shortage with only 4 s of calm, which lacked the stores' work for each window. So the table overstates the rise between stores. Both spans are now one window.
-  Those tests also allowed nothing for repair, nor for sending a pause's frames again, although data depends on both. Each now has a stated allowance, without which four of the tests that pass would fail.
+  They also allowed nothing for sending again the frames that a pause turns away, although data depends on that.
+  Repair then got an allowance too, which a review rejected: no disk is lost in these tests, so no repair should be owed. That rise is a known issue.
 - A small site passed `half-cores` on one whole core, of the 0.7 that it needed. Such a run is now refused.
 - Early runs were void, as half of the frames left their stations late. We suspected the simulator's power flows for moving taps, but a grid that stood still was no better. The machine was busy, and one thread played all stations: at 400 buses, three threads took the p99 of their lateness from 6.9 ms to 2.4.
 - The first `grid-trouble` run found 1,590 values that didn't follow from their findings. The fault was the judge's, which worked every estimate out again on the site's first model. It now takes the model that the estimate names.

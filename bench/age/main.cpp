@@ -72,7 +72,7 @@ int run_benchmark(Options options) {
   const Run run = measure(options);
   if (!options.timestamps_file.empty()) write_timestamps(run, options.timestamps_file);
   const bool all_usable = std::isfinite(usable_ages(run.receptions, run.grades, run.from).quantile_ms(1));
-  return print_report(run) && (all_usable || !options.require_usable) ? 0 : 1;
+  return print_report(run).empty() && (all_usable || !options.require_usable) ? 0 : 1;
 }
 
 void define_options(CLI::App& app, Options& options) {

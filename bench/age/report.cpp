@@ -91,7 +91,7 @@ void print_audit(const Ledger::Audit& audit, Breaches& breaches) {
 
 }  // namespace
 
-bool print_report(const Run& run) {
+std::vector<std::string> print_report(const Run& run) {
   Breaches breaches = run.crashes;
   Grade total;
   for (const auto& [slot, grade] : run.grades) total.add(grade);
@@ -123,7 +123,7 @@ bool print_report(const Run& run) {
   fmt::print("promises: {}\n",
              breaches.empty() ? "kept" : fmt::format("BROKEN: {}", fmt::join(breaches, "; ")));
   fmt::print("usable state age: {}\n", usable_ages(run.receptions, run.grades, run.from).text());
-  return breaches.empty();
+  return breaches;
 }
 
 void write_timestamps(const Run& run, const std::filesystem::path& file) {

@@ -24,8 +24,8 @@ struct Run {
   std::vector<std::string> crashes;
 };
 
-// The headline comes last. False if a promise was broken, so that the run doesn't count.
-bool print_report(const Run& run);
+// The headline comes last. Returns the broken promises, and whatever else voids the run.
+std::vector<std::string> print_report(const Run& run);
 
 // A CSV row for each timestamp.
 void write_timestamps(const Run& run, const std::filesystem::path& file);

@@ -71,11 +71,12 @@ Limits Drill::finish(SlotRange dialling) {
   for (auto& [slot, grade] : run_.grades) {
     if (dialling.contains(slot)) grade.frames_due = grade.frames_tardy = 0;
   }
-  const bool kept = print_report(run_) && run_.audit->doubts.empty();
+  std::vector<std::string> breaches = print_report(run_);
+  breaches.insert(breaches.end(), run_.audit->doubts.begin(), run_.audit->doubts.end());
   const simulation::FleetFigures& fleet = measurement_.fleet_figures();
   Limits limits;
   limits.begin_line("whole run");
-  limits.at_most("void or promise broken", kept ? 0 : 1, 0);
+  for (const std::string& breach : breaches) limits.miss(breach);
   limits.at_most("frames unsaved", static_cast<double>(fleet.refused + fleet.dropped + fleet.unsettled), 0);
   limits.at_most("skipped or unusable in calm", skipped(calm_) + unusable(calm_), 0);
   return limits;

@@ -17,6 +17,10 @@ class Limits {
   void at_least(std::string_view name, double value, double limit) {
     add(name, value, ">=", limit, value >= limit);
   }
+  void miss(std::string_view what) {
+    lines_.back().figures.push_back(fmt::format("MISSED: {}", what));
+    ++missed_;
+  }
   void note(std::string_view name, double value) {
     lines_.back().figures.push_back(fmt::format("{} {}", name, rounded(value)));
   }

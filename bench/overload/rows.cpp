@@ -307,7 +307,7 @@ Limits grid_trouble(DrillOptions options) {
 Limits reconnect(DrillOptions options) {
   Drill drill(options);
   const AudienceOptions many{
-      .subscribers = options.crowd.value_or(1000), .taking_everything = 0, .threads = 6};
+      .subscribers = options.crowd.value_or(1000), .taking_everything = 0, .few_buses = true, .threads = 6};
   std::optional<Audience> crowd;
   const auto connect = [&] {
     crowd.reset();

@@ -14,7 +14,7 @@ constexpr int sample_period = 300;
 
 // Protection tools watch a handful of buses, control rooms an area, and planners everything but seldom. On a
 // site of several cells a control room may take a cell, and nine lists of buses in ten stay within one.
-void choose_filter(const grid::Model& model, Dice dice, client::Options& options) {
+void choose_filter(const grid::Model& model, Dice dice, bool few_buses, client::Options& options) {
   const grid::Network& network = model.network;
   const auto cell = static_cast<CellId>(1 + dice(4).bits() % model.cells.count());
   const auto any_bus = [&](Dice choice) {
@@ -24,7 +24,7 @@ void choose_filter(const grid::Model& model, Dice dice, client::Options& options
       row = own[choice(draw).bits() % own.size()];
     return network.buses[row];
   };
-  const double kind = dice(0).uniform();
+  const double kind = few_buses ? 1 : dice(0).uniform();
   if (kind < 0.1) {
     options.filter = {.every = kind < 0.05 ? 6U : 60U};
   } else if (kind < 0.35) {
@@ -34,7 +34,8 @@ void choose_filter(const grid::Model& model, Dice dice, client::Options& options
     options.cells = {cell};
   } else {
     std::set<std::int32_t> buses;
-    const double count = std::pow(model.cells.buses_of(cell).size() / 5.0, dice(2).uniform());
+    const double count =
+        std::pow(few_buses ? 10 : model.cells.buses_of(cell).size() / 5.0, dice(2).uniform());
     for (int i = 0; i < count; ++i) buses.insert(any_bus(dice(3, i)).number);
     options.filter = {.all_buses = false, .buses = {buses.begin(), buses.end()}, .findings = kind < 0.6};
   }
@@ -150,7 +151,8 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
     client::Options subscription{.hold_two_gateways = options.two_gateways,
                                  .first_gateway = site->find_node(gateways[number % gateways.size()])->name};
     if (number >= std::max(options.taking_everything, 1)) {
-      choose_filter(*site->models.front().model, Dice(site->settings.seed)(number), subscription);
+      choose_filter(*site->models.front().model, Dice(site->settings.seed)(number), options.few_buses,
+                    subscription);
     }
     Thread& own = *threads_[number == 0 ? 0 : 1 + number / options.parts % shared];
     net::run_on(own.thread.loop(), [&] {

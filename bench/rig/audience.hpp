@@ -8,6 +8,7 @@ namespace meridian::bench {
 struct AudienceOptions {
   int subscribers = 150;
   int taking_everything = 20;
+  bool few_buses = false;  // The rest each take a handful, as protection tools do.
   bool two_gateways = false;
   int threads = 0;  // 0: chosen from the subscribers and cores.
   // Of an audience on several machines, this one has every Nth subscriber, from the Ith.

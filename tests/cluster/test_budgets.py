@@ -8,7 +8,13 @@ import pytest
 
 RATE = 30
 # For one node of a site of 120 buses, in calm. Each is about a quarter over what was counted.
-SYSTEM_CALLS_MAX = {"concentrator": 54, "estimator": 102, "store": 46, "gateway": 86}
+SYSTEM_CALLS_MAX = {
+    "concentrator-1": 54,
+    "estimator-1": 102,
+    "store-1": 46,
+    "gateway-1": 86,  # It also runs the detectors of events.
+    "gateway-2": 71,
+}
 
 
 def calls_for_each_timestamp(pid, report):
@@ -30,11 +36,11 @@ def test_system_calls_stay_within_their_budgets(make_cluster, tmp_path):
     cluster.simulate()
     cluster.wait_ready()
     cluster.watch("--two-gateways").next()
-    pids = {role: cluster.node(f"{role}-1")["pid"] for role in SYSTEM_CALLS_MAX}
+    pids = {name: cluster.node(name)["pid"] for name in SYSTEM_CALLS_MAX}
     # Sealing, or a stall of the machine, adds calls now and then. A costlier path adds them every time.
     rounds = [
-        {role: calls_for_each_timestamp(pid, tmp_path / role) for role, pid in pids.items()} for _ in range(3)
+        {name: calls_for_each_timestamp(pid, tmp_path / name) for name, pid in pids.items()} for _ in range(3)
     ]
-    counted = {role: round(min(calls[role] for calls in rounds), 1) for role in pids}
+    counted = {name: round(min(calls[name] for calls in rounds), 1) for name in pids}
     print(counted)
-    assert all(0 < counted[role] <= budget for role, budget in SYSTEM_CALLS_MAX.items()), counted
+    assert all(0 < counted[name] <= budget for name, budget in SYSTEM_CALLS_MAX.items()), counted

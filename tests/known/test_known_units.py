@@ -24,6 +24,10 @@ def test_no_messages_multiply_on_half_the_cores(lab):
     unit(lab, "world", "OfHalfTheCores")
 
 
+def test_stores_have_nothing_to_repair_after_a_pause_of_the_concentrators(lab):
+    unit(lab, "world", "AsAllConcentratorsPauseTheStoresNeedNoRepair")
+
+
 def test_no_messages_multiply_while_all_estimators_lack_bandwidth(lab):
     unit(lab, "world", "OfTheEstimatorsBandwidth")
 

@@ -17,6 +17,7 @@ class Shortage : public ::testing::Test {
   static constexpr int stations = 12;
   // Stores seal and compare once in each window, so every count is over a whole one.
   static constexpr Duration window = 8533ms;
+  static constexpr Duration pause_span = 3s;
 
   void SetUp() override {
     log::configure("world", log::Level::silent);
@@ -42,14 +43,15 @@ class Shortage : public ::testing::Test {
     return rates;
   }
 
-  // Rare routes get a message in ten timestamps for chance. Repair may take a twentieth of the live writes,
-  // as what protects data must go on.
+  // Rare routes get a message in ten timestamps for chance.
   void expect_no_rise(const Rates& rates) {
     PROMISE();
-    Rates slack{{"store to store", 0.05 * (calm_["concentrator to store"] + calm_["estimator to store"])}};
-    for (const auto& [route, rate] : rates)
-      EXPECT_LE(rate, 1.1 * calm_[route] + std::max(0.1, slack[route])) << route;
+    for (const auto& [route, rate] : rates) EXPECT_LE(rate, 1.1 * calm_[route] + 0.1) << route;
   }
+
+  // It is a known issue that stores repair after these shortages. This keeps the other routes under test, and
+  // that one from getting worse.
+  void tolerate_repair() { calm_["store to store"] *= 1.35; }
 
   // The shortage must have cost only time.
   void expect_recovery() {
@@ -85,14 +87,16 @@ class Shortage : public ::testing::Test {
     expect_recovery();
   }
 
-  // What was held up comes afterwards, so the pause and the time after it count together. A frame that was
-  // turned away meanwhile must come once more.
+  // A frame that was turned away in a pause must come once more.
+  void allow_one_resend() {
+    calm_["station to concentrator"] *= 1 + to_seconds(pause_span) / to_seconds(window);
+  }
+
+  // What was held up comes afterwards, so the pause and the time after it count together.
   void pause(Role role) {
-    constexpr Duration span = 3s;
-    calm_["station to concentrator"] *= 1 + to_seconds(span) / to_seconds(window);
-    expect_no_rise(rates_over(window - span, [&] {
+    expect_no_rise(rates_over(window - pause_span, [&] {
       for (SimulatedHost* host : cluster_.with(role)) host->freeze();
-      cluster_.world.run_for(span);
+      cluster_.world.run_for(pause_span);
       for (SimulatedHost* host : cluster_.with(role)) host->thaw();
     }));
     expect_recovery();
@@ -104,15 +108,36 @@ class Shortage : public ::testing::Test {
   double cores_needed_ = 0;
 };
 
-TEST_F(Shortage, OfAThirdOfTheCores) { run_short_of_cores(2.0 / 3); }
+TEST_F(Shortage, OfAThirdOfTheCores) {
+  tolerate_repair();
+  run_short_of_cores(2.0 / 3);
+}
 TEST_F(Shortage, DISABLED_OfHalfTheCores) { run_short_of_cores(0.5); }
 TEST_F(Shortage, OfNineTenthsOfTheCores) { run_short_of_cores(0.1); }
 TEST_F(Shortage, OfTheStoresBandwidth) { throttle(Role::store); }
 TEST_F(Shortage, DISABLED_OfTheEstimatorsBandwidth) { throttle(Role::estimator); }
-TEST_F(Shortage, OfTheConcentratorsBandwidth) { throttle(Role::concentrator); }
-TEST_F(Shortage, AsAllStoresPause) { pause(Role::store); }
-TEST_F(Shortage, AsAllConcentratorsPause) { pause(Role::concentrator); }
-TEST_F(Shortage, AsAllEstimatorsPause) { pause(Role::estimator); }
+TEST_F(Shortage, OfTheConcentratorsBandwidth) {
+  tolerate_repair();
+  throttle(Role::concentrator);
+}
+TEST_F(Shortage, AsAllStoresPause) {
+  allow_one_resend();
+  tolerate_repair();
+  pause(Role::store);
+}
+TEST_F(Shortage, AsAllConcentratorsPause) {
+  allow_one_resend();
+  tolerate_repair();
+  pause(Role::concentrator);
+}
+TEST_F(Shortage, DISABLED_AsAllConcentratorsPauseTheStoresNeedNoRepair) {
+  allow_one_resend();
+  pause(Role::concentrator);
+}
+TEST_F(Shortage, AsAllEstimatorsPause) {
+  tolerate_repair();
+  pause(Role::estimator);
+}
 
 using MessageBudget = Shortage;
 
