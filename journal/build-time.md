@@ -36,3 +36,9 @@ Batches of ten, and ccache with the checkout's path left out of the objects. The
 - About 60 file-local names collided. CMake batches by position, so a new file can bring two old ones together; hence the names were made
   unique within each whole target, and not only within today's batches. Each command has a namespace of its own.
 - clang-tidy still reads each source alone, from a second build folder that is configured and never built. So a missing include is still found.
+
+## CI
+
+With builds and linters first, and then each suite in turn, CI took 1,510 s on 32 cores. The Python suites mostly wait, so the linters and the sanitized tests now run beside them at idle priority.
+In a first run beside other work, the linters took 637 s and the sanitized build and tests 1,198 s. So the sanitized tests now set CI's length, and the aim of 15 minutes is missed.
+Release 0.1 is no longer built. The 38 timed tests have a stage of their own at the end, which takes 76 s.

@@ -25,3 +25,11 @@ The host of the first pair was so busy that its guest's processors waited 60 to 
 - **The check is what is left.** Of a median of 48 ms, 21 are the wait for frames, 22 the check, 1 agreement and 4 delivery. A check takes about 33 ms on one thread, and 55 ms of processor time when it is spread over six.
   We expected it to divide much better. Our guess is that its many short phases each move the grid's state between cores' caches.
 - **A slow host still tips it over.** In the first run of row 5 the host took about three cores, and 14% of the timestamps were skipped.
+
+## The last unusable estimates, and fresh seeds
+
+Most runs of rows 5 and 6 still had one estimate with too many `contested` buses, so p99.9 was infinite. We suspected the checks at an attack's start, and that was wrong. Replicas were solving before they knew the last words
+of stations that had just fallen silent, or before a late honest copy had come. They now wait briefly for both.
+
+All rows above are of seed 1. On seeds 11 to 13, at a9c46097, no timestamp of 10,800 was skipped or unusable. But two of them had medians of 111 and 119 ms, with 12 cores at the estimators, where the third had 45 ms and 8.
+Release 0.3 is also far slower on those two, so they are probably storms whose checks take more rounds. That is not yet traced.
