@@ -39,6 +39,21 @@ The one that passed had a tenth of the cores. Nodes that starved send little of 
 
 Once the loops had been broken, the same tests found a new one: gateways fetched 250 to 570 values a second from throttled estimators. That fell from 5.6 a timestamp to 0.3.
 
+## At full size
+
+One run each of commit `9f74c550`, at 11,000 buses with seed 5, on 32 cores. Calm had a median age of 31 ms, on 12.5 cores. `two-thirds` and `stations-return` weren't among them.
+
+| Trouble | Result |
+|---|---|
+| `stores-pause` | Held, with p99.9 of 47 ms |
+| `concentrator-dies` | Held, with two paths again after 0.22 s |
+| `half-cores` | Missed: 9.3% were usable. Sends fell to 0.43 to 0.75 of calm. |
+| `background` | Missed: 3 unusable, p99.9 of 200 ms, and a query of 2.7 s. None was skipped, and the store was rebuilt in 9 s. |
+| `grid-trouble` | Missed: 25 skips, 3 unusable, and p99.9 of 1,152 ms. The run was also void or broke a promise, and which wasn't kept. |
+| `reconnect` | Missed: served after 4.0 s. With the usual mix of filters, the 1,000 overloaded the machine even in calm. They now take up to ten buses each. |
+
+One overloaded `grid-trouble` run at 3,000 buses had 150 values that didn't follow from their findings. Three more, one with random stalls, had none in 572,675. The likely cause is that the judge hadn't yet loaded the operator's last change. It now warns of that.
+
 ## Wrong guesses
 
 - The first tests compared the shortage with only 4 s of calm, which lacked the stores' work for each window. So the table overstates the rise between stores. Both spans are now one window.

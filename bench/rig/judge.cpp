@@ -1,5 +1,6 @@
 #include "rig/judge.hpp"
 
+#include "base/log.hpp"
 #include "net/loop.hpp"
 
 namespace meridian::bench {
@@ -98,6 +99,11 @@ void Judge::work(Duration wait, const Ledger* ledger) {
     if (estimate.slot % (world->rate().slots_in(2s) + 1) == 0) {
       if (std::exchange(recomputers_model, estimate.model) != estimate.model || !recomputer) {
         const grid::ModelPtr named = site->find_model(estimate.model, estimate.slot);
+        if (!named) {
+          log::warn("{}: its model isn't known here yet, so it is held against the first",
+                    format_time(estimate.time));
+          recomputers_model = {};
+        }
         recomputer.emplace(named ? *named : model,
                            [site](std::string_view name) { return site->find_node(name)->id; });
       }
