@@ -39,7 +39,7 @@ test: programs
 
 # These hold real programs to their usual deadlines, so they need an idle machine.
 test-timed: programs
-	MERIDIAN_TIMED=1 MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(TINY_CLUSTERS) tests/lab/timed
+	MERIDIAN_TIMED=1 MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $$((2 * $(CLUSTERS))) tests/lab/timed
 
 test-sanitized: programs-sanitized
 	ctest --test-dir $(BUILD)-sanitized --parallel $(JOBS) --output-on-failure

@@ -32,4 +32,5 @@ Most runs of rows 5 and 6 still had one estimate with too many `contested` buses
 of stations that had just fallen silent, or before a late honest copy had come. They now wait briefly for both.
 
 All rows above are of seed 1. On seeds 11 to 13, at a9c46097, no timestamp of 10,800 was skipped or unusable. But two of them had medians of 111 and 119 ms, with 12 cores at the estimators, where the third had 45 ms and 8.
-Release 0.3 is also far slower on those two, so they are probably storms whose checks take more rounds. That is not yet traced.
+We guessed that those storms' checks take more rounds, but in one process they take no longer than the third's. On a machine with AVX-512 IFMA, 14 s of seed 11 had a median of 47 ms.
+So there is probably a second steady state, in which twins solve too and so keep the proposers late. That is not yet traced.

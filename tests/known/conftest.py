@@ -6,7 +6,7 @@ One that fails anywhere else fails the run. So does one that passes, unless it i
 from pathlib import Path
 
 import pytest
-from fixtures import lab, pytest_pyfunc_call, two_cores  # noqa: F401
+from fixtures import lab, pytest_pyfunc_call, own_cores  # noqa: F401
 from lab import BugShown
 
 

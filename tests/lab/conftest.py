@@ -1,1 +1,1 @@
-from fixtures import lab, pytest_pyfunc_call, two_cores  # noqa: F401
+from fixtures import lab, pytest_pyfunc_call, own_cores  # noqa: F401

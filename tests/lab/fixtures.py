@@ -34,12 +34,13 @@ def pytest_pyfunc_call(pyfuncitem):
 
 
 @pytest.fixture(scope="session", autouse=True)
-def two_cores():
+def own_cores():
     """As in tests/cluster, but these sites are smaller."""
     if worker := os.environ.get("PYTEST_XDIST_WORKER"):
-        first = 2 * int(worker.removeprefix("gw"))
-        if len(cores := sorted(os.sched_getaffinity(0))) >= 2 * int(os.environ["PYTEST_XDIST_WORKER_COUNT"]):
-            os.sched_setaffinity(0, cores[first:first + 2])
+        cores = sorted(os.sched_getaffinity(0))
+        if (each := len(cores) // int(os.environ["PYTEST_XDIST_WORKER_COUNT"])) >= 2:
+            first = each * int(worker.removeprefix("gw"))
+            os.sched_setaffinity(0, cores[first:first + each])
 
 
 def isolate():

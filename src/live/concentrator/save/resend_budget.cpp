@@ -13,6 +13,7 @@ constexpr double budget_lagging_share = 0.05;
 constexpr double budget_strained_share = 0.25;
 constexpr double budget_pressed_share = 0.5;
 constexpr double growth_share = 0.05;
+constexpr int spool_budget_most = 800;  // Even a small one may drain its own spool by so many an interval.
 constexpr int live_frames_least = 135;  // A small concentrator has as much to spare as one with this many.
 constexpr Duration save_patience_least = 150ms;
 constexpr Duration wake_lateness_max = 15ms;
@@ -58,7 +59,8 @@ void ResendBudget::begin_interval(const Load& load, const Stations& stations, bo
   const bool used = !waiting_.empty() || load.backfill_waiting > 0 || load.spool_wants_credit;
   live_frames_ = std::max(streaming * frames_per_interval_, live_frames_least);
   const auto share = [&](double part) { return static_cast<int>(std::ceil(part * live_frames_)); };
-  const int grown = std::min(budget_ + share(growth_share), used ? share(budget_max_share) : budget_idle);
+  const int most = std::max(share(budget_max_share), load.spool_wants_credit ? spool_budget_most : 0);
+  const int grown = std::min(budget_ + share(growth_share), used ? most : budget_idle);
   // While nothing is saved, every station builds up a backlog. They must not all begin on it at once. And on
   // a busy machine live frames lag whatever backfill does, so lag alone never stops it.
   const auto fallen = [&](int to, double least_share) {
