@@ -33,4 +33,9 @@ of stations that had just fallen silent, or before a late honest copy had come. 
 
 All rows above are of seed 1. On seeds 11 to 13, at a9c46097, no timestamp of 10,800 was skipped or unusable. But two of them had medians of 111 and 119 ms, with 12 cores at the estimators, where the third had 45 ms and 8.
 We guessed that those storms' checks take more rounds, but in one process they take no longer than the third's. On a machine with AVX-512 IFMA, 14 s of seed 11 had a median of 47 ms.
-So there is probably a second steady state, in which twins solve too and so keep the proposers late. That is not yet traced.
+Their p99.9 were 186, 191 and 113 ms.
+
+At fcd9f950 the same three seeds had medians of 44, 135 and 47 ms, so it is a second steady state, and not the seed. In the slow run 35 timestamps a second were taken over, against none, and 3.4 replicas read each one, against 2.0.
+A solve then takes 45 ms in place of 16 to 20, which keeps the proposers late. The replicas were seldom strained at the same time, so the rule that stops twins didn't hold. This loop is not yet broken.
+
+The runs of `overload_bench` at 9f74c550 are in [the drills' entry](overload-drills.md).
