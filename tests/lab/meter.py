@@ -8,6 +8,7 @@ import math
 import os
 import socket
 import struct
+import time
 import threading
 from collections import defaultdict
 from contextlib import suppress
@@ -37,6 +38,7 @@ class Meter(PlainDevice):
         self.streams_unasked = False
         self.hangs_up = False
         self.extra = []  # Frames that go out with the next one.
+        self.sent_late = set()
         super().__init__(stream or stations[0], stations, rate, push=push)
 
     def _run(self):
@@ -78,6 +80,8 @@ class Meter(PlainDevice):
         return self._frame(DATA, number - self.behind, body)
 
     def _data(self, number):
+        if time.time() - number / self.rate > 0.25:  # Its thread can stall while a site starts.
+            self.sent_late.add(number)
         if self.hangs_up:
             self.hangs_up = False
             for client in list(self._clients):

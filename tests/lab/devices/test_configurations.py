@@ -8,20 +8,25 @@ import harness
 import pytest
 from circuit import chain
 from harness import BINARY, wait_for
-from lab import edit_rows, let_pass, promise, rows_of
+from lab import edit_rows, let_pass, promise, rows_of, time_of
 from devices.test_devices import always, never, promise_archived
 
 RELEASED = Path(BINARY).parent / "released" / "0.3.0" / "build" / "meridian"
 
 
 def settled_remarks(site, station, start, end):
-    """Waits until none of the span's frames is provisional."""
+    """Waits until none of the span's frames is provisional. A true `late` doesn't count."""
 
     def export():
         done = site.query("export", start, end, "--stations", station)
         return "provisional" not in done.stderr and rows_of(done)
 
-    return {row["quality"] for row in wait_for(export, "the device's next configuration", 20)}
+    def remark(row):
+        was_late = row["quality"] == "late" and round(time_of(row) * site.rate) in meter.sent_late
+        return "" if was_late else row["quality"]
+
+    meter = site.meters[station]
+    return set(map(remark, wait_for(export, "the device's next configuration", 20)))
 
 
 def relabel(station, readings):
