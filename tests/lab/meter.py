@@ -80,7 +80,7 @@ class Meter(PlainDevice):
         return self._frame(DATA, number - self.behind, body)
 
     def _data(self, number):
-        if time.time() - number / self.rate > 0.25:  # Its thread can stall while a site starts.
+        if time.time() - number / self.rate > 0.29:  # Its thread can stall while a site starts.
             self.sent_late.add(number)
         if self.hangs_up:
             self.hangs_up = False

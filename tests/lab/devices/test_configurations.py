@@ -14,7 +14,7 @@ from devices.test_devices import always, never, promise_archived
 RELEASED = Path(BINARY).parent / "released" / "0.3.0" / "build" / "meridian"
 
 
-def settled_remarks(site, station, start, end):
+def settled_remarks(site, station, start, end, sent_late=()):
     """Waits until none of the span's frames is provisional. A true `late` doesn't count."""
 
     def export():
@@ -22,10 +22,9 @@ def settled_remarks(site, station, start, end):
         return "provisional" not in done.stderr and rows_of(done)
 
     def remark(row):
-        was_late = row["quality"] == "late" and round(time_of(row) * site.rate) in meter.sent_late
+        was_late = row["quality"] == "late" and round(time_of(row) * site.rate) in sent_late
         return "" if was_late else row["quality"]
 
-    meter = site.meters[station]
     return set(map(remark, wait_for(export, "the device's next configuration", 20)))
 
 
@@ -60,11 +59,12 @@ def test_a_stand_in_judges_the_last_frames_of_two_dead_readers(lab, is_edited):
 
 def test_a_signed_stations_frames_are_confirmed_through_its_agents_death(lab):
     site = lab.wired(chain(3, signed=[1])).begin()
+    late_at_the_start = set(site.meters[1].sent_late)
     start, _ = let_pass(1)
     site.agents[1].kill()
     site.agents[1].wait()
     site.spawn("agent", 1, site.meters[1].address)
-    assert settled_remarks(site, 1, start - 30, let_pass(2)[1]) == {""}
+    assert settled_remarks(site, 1, start - 30, let_pass(2)[1], late_at_the_start) == {""}
 
 
 def test_a_station_that_moves_to_another_device_has_no_remark(lab):
