@@ -6,6 +6,7 @@
 #include <unordered_set>
 
 #include "grid/cell_model.hpp"
+#include "grid/equipment/equipment.hpp"
 #include "grid/injection_ranges.hpp"
 #include "grid/model_codec.hpp"
 #include "grid/topology.hpp"
@@ -75,6 +76,11 @@ bool is_branch_end(const Network& network, BranchIndex branch, End end) {
   return indexes(branch, network.branches) && end <= End::to;
 }
 
+bool is_at_its_node(const Network& network, const Channel& channel) {
+  return channel.node == -1 || (network.equipment && indexes(channel.node, network.equipment->nodes) &&
+                                network.equipment->nodes[channel.node].bus == channel.bus);
+}
+
 void index_channels(Model& model) {
   const Network& network = model.network;
   StationIndex current = 0;
@@ -86,11 +92,11 @@ void index_channels(Model& model) {
     if (std::exchange(current, channel.station) != channel.station) names.clear();
     Station& station = model.stations[current];
     ++station.channel_count;
-    const bool placed = channel.kind == ChannelKind::voltage
-                            ? indexes(channel.bus, network.buses) && channel.branch == -1
-                            : channel.kind == ChannelKind::current &&
-                                  is_branch_end(network, channel.branch, channel.end) &&
-                                  bus_at(network.branches[channel.branch], channel.end) == channel.bus;
+    const bool placed =
+        channel.kind == ChannelKind::voltage
+            ? indexes(channel.bus, network.buses) && channel.branch == -1 && is_at_its_node(network, channel)
+            : channel.kind == ChannelKind::current && is_branch_end(network, channel.branch, channel.end) &&
+                  bus_at(network.branches[channel.branch], channel.end) == channel.bus;
     const bool weighted = channel.sigma_pu > 0 && channel.sigma_rel >= 0 &&
                           std::isfinite(channel.sigma_pu + channel.sigma_rel) && finite(channel.correction);
     if (!placed || !weighted || !names.insert(channel.name).second) {
@@ -133,10 +139,14 @@ void check_network(const Network& network) {
       throw Error("a generator has a value out of range");
     }
   }
+  if (network.equipment) check_equipment(*network.equipment, network);
 }
 
 ModelPtr seal(Model model) {
   check_network(model.network);
+  if (!model.network.equipment) {
+    for (Channel& channel : model.channels) channel.node = -1;
+  }
   index_stations(model);
   index_channels(model);
   check_limits(model);
@@ -158,12 +168,14 @@ ModelPtr seal(Model model) {
   // The same rows under another whole are another model: its estimates name that whole, by its positions.
   if (model.part) Writer{content}(model.part->whole->hash, model.part->cell);
   model.hash = sha256(content);
-  model.older_hash =
-      !model.part && needs_format_3(model.network) ? sha256(split_model(model).older) : model.hash;
+  model.older_hash = !model.part && needs_format_3(model) ? sha256(split_model(model).older) : model.hash;
   content.clear();
   Writer{content}(model.stations, model.channels, model.breakers, model.network.base_mva,
                   model.network.nominal_hz);
   for (const Bus& bus : model.network.buses) Writer{content}(bus.base_kv);
+  for (const Channel& channel : model.channels) {
+    if (!channel.terms.empty()) Writer{content}(channel.station, channel.name, channel.terms);
+  }
   model.wiring = sha256(content);
   return std::make_shared<const Model>(std::move(model));
 }

@@ -42,6 +42,16 @@ struct Station {
 
 enum class ChannelKind : std::uint8_t { voltage, current };
 
+// One of the phasors whose sum is a channel, as the CTs on both sides of a line at a breaker and a half.
+struct Term {
+  std::string name;  // In the station's configuration frame.
+  bool subtracted = false;
+
+  bool operator==(const Term&) const = default;
+
+  MERIDIAN_FIELDS(name, subtracted)
+};
+
 struct Channel {
   StationIndex station = 0;
   std::string name;
@@ -54,6 +64,10 @@ struct Channel {
   // test: see journal/default-sigmas.md.
   double sigma_rel = 0.005;
   Complex correction{1, 0};  // Multiplies what the device sends; applied when a frame is decoded.
+  // Model format 3. Where a voltage is read, in a network with equipment; -1 stands for the anchor of
+  // `bus`. A current is at its branch end's node.
+  NodeIndex node = -1;
+  std::vector<Term> terms;  // Model format 3. If there are none, the channel is the phasor called `name`.
 
   MERIDIAN_FIELDS(station, name, kind, bus, branch, end, sigma_pu, sigma_rel, correction)
 };

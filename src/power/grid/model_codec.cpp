@@ -1,5 +1,7 @@
 #include "grid/model_codec.hpp"
 
+#include "grid/equipment/equipment.hpp"
+
 namespace meridian::grid {
 namespace {
 
@@ -18,7 +20,9 @@ enum class SectionKind : std::uint8_t {
   tap_ranges,
   shift_ranges,
   shunt_ranges,
-  confirmed_zero_injections
+  confirmed_zero_injections,
+  equipment,
+  sums
 };
 
 struct Section {
@@ -57,7 +61,8 @@ void take_ranges(Reader& reader, std::vector<Row>& rows, std::optional<Range> Ro
   }
 }
 
-std::vector<Section> sections_of_format_3(const Network& network) {
+std::vector<Section> sections_of_format_3(const Model& model) {
+  const Network& network = model.network;
   std::vector<Section> sections;
   add_ranges(SectionKind::tap_ranges, network.branches, &Branch::tap_range, sections);
   add_ranges(SectionKind::shift_ranges, network.branches, &Branch::shift_range_rad, sections);
@@ -65,6 +70,15 @@ std::vector<Section> sections_of_format_3(const Network& network) {
   if (std::ranges::any_of(network.buses, &Bus::zero_injection_confirmed)) {
     Writer writer(sections.emplace_back(Section{SectionKind::confirmed_zero_injections}).content);
     for (const Bus& bus : network.buses) writer(bus.zero_injection_confirmed);
+  }
+  if (network.equipment) {
+    Writer writer(sections.emplace_back(Section{SectionKind::equipment}).content);
+    writer(*network.equipment);
+    for (const Channel& channel : model.channels) writer(channel.node);
+  }
+  if (std::ranges::any_of(model.channels, [](const Channel& channel) { return !channel.terms.empty(); })) {
+    Writer writer(sections.emplace_back(Section{SectionKind::sums}).content);
+    for (const Channel& channel : model.channels) writer(channel.terms);
   }
   return sections;
 }
@@ -99,6 +113,13 @@ void apply(const Section& section, Model& model) {
     case SectionKind::confirmed_zero_injections:
       for (Bus& bus : model.network.buses) bus.zero_injection_confirmed = reader.read<bool>();
       return;
+    case SectionKind::equipment:
+      model.network.equipment = std::make_shared<const Equipment>(reader.read<Equipment>());
+      for (Channel& channel : model.channels) reader(channel.node);
+      return;
+    case SectionKind::sums:
+      for (Channel& channel : model.channels) reader(channel.terms);
+      return;
   }
   throw Malformed("a model has a section of kind {}, which this release doesn't know",
                   static_cast<int>(section.kind));
@@ -116,16 +137,16 @@ Bytes encode_with(const Model& model, const std::vector<Section>& sections) {
 
 }  // namespace
 
-bool needs_format_3(const Network& network) { return !sections_of_format_3(network).empty(); }
+bool needs_format_3(const Model& model) { return !sections_of_format_3(model).empty(); }
 
 Bytes encode_model(const Model& model) {
   std::vector<Section> sections = sections_of(model);
-  std::ranges::move(sections_of_format_3(model.network), std::back_inserter(sections));
+  std::ranges::move(sections_of_format_3(model), std::back_inserter(sections));
   return encode_with(model, sections);
 }
 
 SplitModel split_model(const Model& model) {
-  const std::vector<Section> added = sections_of_format_3(model.network);
+  const std::vector<Section> added = sections_of_format_3(model);
   return {encode_with(model, sections_of(model)), added.empty() ? Bytes{} : encode(added)};
 }
 

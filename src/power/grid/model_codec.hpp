@@ -7,8 +7,9 @@ namespace meridian::grid {
 // Versioned. A sealed model's hash is the SHA-256 of these bytes.
 Bytes encode_model(const Model& model);
 
-// It states a range or confirms a zero injection, and so has format 3, which release 0.3 can't read.
-bool needs_format_3(const Network& network);
+// It has a range, a confirmed zero injection, equipment or a sum, and so format 3, which release 0.3 can't
+// read.
+bool needs_format_3(const Model& model);
 
 // What release 0.3 can read of a model, and format 3's sections, if it has any.
 struct SplitModel {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,6 +15,7 @@ namespace meridian::grid {
 
 using BusIndex = std::int32_t;     // Position in Network::buses.
 using BranchIndex = std::int32_t;  // Position in Network::branches.
+using NodeIndex = std::int32_t;    // Position in Equipment::nodes.
 
 enum class BusType : std::uint8_t { load = 1, generator = 2, reference = 3, isolated = 4 };
 
@@ -102,6 +104,8 @@ struct Generator {
   MERIDIAN_FIELDS(bus, power_pu, power_max_pu, voltage_setpoint_pu, in_service)
 };
 
+struct Equipment;
+
 struct Network {
   double base_mva = 100;
   double nominal_hz = 60;
@@ -111,6 +115,8 @@ struct Network {
   // For each row of the case's branches that became a shunt, the index of the next branch. It serves only to
   // read tables that name branches by row, and is not stored.
   std::vector<BranchIndex> loops_before;
+  // Model format 3. Nodes, switches and mRIDs; null for a case of buses and branches alone.
+  std::shared_ptr<const Equipment> equipment;
 
   MERIDIAN_FIELDS(base_mva, nominal_hz, buses, branches, generators)
 };

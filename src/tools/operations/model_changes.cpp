@@ -134,7 +134,7 @@ bool needs_second_release(const grid::Model& model) {
 void require_stageable(const site::Site& site, const grid::Model& model) {
   if (needs_second_release(model) && !site.allows(site::Release::v0_2))
     throw Error("nodes of release 0.1 can't read a model with limits.csv or cells; finish the upgrade first");
-  if (grid::needs_format_3(model.network) && !site.allows(site::Release::v0_4)) {
+  if (grid::needs_format_3(model) && !site.allows(site::Release::v0_4)) {
     throw Error(
         "nodes of release 0.3 can't use a model with ranges of taps or shunts, or with confirmed zero "
         "injections; finish the upgrade first");

@@ -1,0 +1,68 @@
+#include "grid/equipment/directory.hpp"
+
+#include <fmt/format.h>
+
+#include "tables/text.hpp"
+
+namespace meridian::grid {
+
+std::string plain_id(std::string_view text) {
+  std::string id = tables::lower_case(tables::trim(text));
+  for (const std::string_view prefix : {"#", "urn:uuid:", "_"}) {
+    if (id.starts_with(prefix)) id.erase(0, prefix.size());
+  }
+  return id;
+}
+
+Directory::Directory(const Network& network) {
+  if (!network.equipment) return;
+  const Equipment& equipment = *network.equipment;
+  const auto add = [&]<class Item>(EquipmentKind kind, const std::vector<Item>& items, const auto& node_of) {
+    for (std::int32_t index = 0; index < std::ssize(items); ++index) {
+      const Label& label = items[index].label;
+      const EquipmentRef ref{kind, index};
+      by_id_.emplace(plain_id(label.id), ref);
+      if (label.name.empty()) continue;
+      const Bus& bus = network.buses[equipment.nodes[std::invoke(node_of, items[index])].bus];
+      by_name_.emplace(tables::lower_case(label.name), ref);
+      by_name_.emplace(tables::lower_case(equipment.substations[bus.substation].name + '/' + label.name),
+                       ref);
+    }
+  };
+  add(EquipmentKind::node, equipment.nodes, [&](const Node& node) { return &node - equipment.nodes.data(); });
+  add(EquipmentKind::switching_device, equipment.switches, &Switch::from);
+  add(EquipmentKind::branch, equipment.branches, &BranchNodes::from);
+  add(EquipmentKind::generator, equipment.generators, &GeneratorNode::node);
+  add(EquipmentKind::load, equipment.loads, &Load::node);
+  add(EquipmentKind::shunt, equipment.shunts, &Shunt::node);
+  add(EquipmentKind::tap, equipment.taps,
+      [&](const Tap& tap) { return equipment.branches[tap.branch].from; });
+}
+
+std::vector<EquipmentRef> Directory::find_all(std::string_view text,
+                                              std::initializer_list<EquipmentKind> kinds) const {
+  std::vector<EquipmentRef> found;
+  const auto take = [&](const auto& range) {
+    for (auto entry = range.first; entry != range.second; ++entry) {
+      if (std::ranges::count(kinds, entry->second.kind) > 0) found.push_back(entry->second);
+    }
+  };
+  take(by_id_.equal_range(plain_id(text)));
+  if (found.empty()) take(by_name_.equal_range(tables::lower_case(tables::trim(text))));
+  return found;
+}
+
+EquipmentRef Directory::find(std::string_view text, std::initializer_list<EquipmentKind> kinds) const {
+  const std::vector<EquipmentRef> found = find_all(text, kinds);
+  if (found.size() == 1) return found.front();
+  if (!found.empty()) {
+    throw Error("{} pieces of equipment are named {}; give an mRID, or SUBSTATION/NAME", found.size(),
+                tables::excerpt(text));
+  }
+  constexpr std::array words{"node", "switch", "branch", "generator", "load", "shunt", "tap changer"};
+  std::vector<std::string_view> wanted;
+  for (const EquipmentKind kind : kinds) wanted.emplace_back(words.at(static_cast<std::size_t>(kind)));
+  throw Error("no {} has the mRID or name {}", fmt::join(wanted, " or "), tables::excerpt(text));
+}
+
+}  // namespace meridian::grid

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "grid/equipment/equipment.hpp"
+
+namespace meridian::grid {
+
+enum class EquipmentKind : std::uint8_t { node, switching_device, branch, generator, load, shunt, tap };
+
+struct EquipmentRef {
+  EquipmentKind kind{};
+  std::int32_t index = 0;  // In Equipment's list of that kind.
+};
+
+// An mRID as it is kept and compared: in lower case, and without the "#", "_" or "urn:uuid:" that RDF adds.
+std::string plain_id(std::string_view text);
+
+// Finds equipment by mRID, or else by name, or by SUBSTATION/NAME, in either letter case. It keeps no
+// reference to the network. Building one takes a pass over every label, so keep it for as long as the model.
+class Directory {
+ public:
+  explicit Directory(const Network& network);
+
+  // Throws Error unless exactly one piece of equipment of these kinds goes by `text`.
+  [[nodiscard]] EquipmentRef find(std::string_view text, std::initializer_list<EquipmentKind> kinds) const;
+  [[nodiscard]] std::vector<EquipmentRef> find_all(std::string_view text,
+                                                   std::initializer_list<EquipmentKind> kinds) const;
+
+ private:
+  std::unordered_multimap<std::string, EquipmentRef> by_id_, by_name_;
+};
+
+}  // namespace meridian::grid
