@@ -49,4 +49,11 @@ Model equip_stations(Network network, const std::vector<std::vector<BusIndex>>& 
 // are spread over several others. Call it before sealing. Throws Error if a list has an unknown name.
 void assign_concentrators(Model& model, const std::vector<std::string>& concentrators, std::uint64_t seed);
 
+// The same, for groups of stations that each keep to some of the concentrators.
+struct Pool {
+  std::vector<std::string> concentrators;
+  std::vector<StationIndex> stations;
+};
+void assign_within_pools(Model& model, std::span<const Pool> pools, std::uint64_t seed);
+
 }  // namespace meridian::grid

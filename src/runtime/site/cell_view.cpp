@@ -4,12 +4,14 @@
 #include <unordered_map>
 
 #include "grid/cell_model.hpp"
+#include "site/groups.hpp"
 
 namespace meridian::site {
 namespace {
 
 bool belongs(const Site& site, const NodeSpec& node, CellId cell) {
   if (node.role == Role::estimator) return node.cell == cell;
+  if (node.role == Role::gateway) return serves(site, node, cell);
   return node.role != Role::concentrator || site.feeds(node.id, cell);
 }
 
@@ -35,7 +37,8 @@ SitePtr roster_of_cell(const Site& site, CellId cell) {
                         .settings = site.settings,
                         .release = site.release,
                         .nodes = site.nodes,
-                        .shards = site.shards},
+                        .shards = site.shards,
+                        .grouping = site.grouping},
                        site, cell);
 }
 

@@ -6,8 +6,8 @@
 
 namespace meridian::site {
 
-// The cell's five estimators, the concentrators that feed it, and all stores and gateways. It has no models,
-// keys or history, and is cheap to make.
+// The cell's five estimators, the concentrators that feed it, the gateways that serve it, and the stores. It
+// has no models, keys or history, and is cheap to make.
 SitePtr roster_of_cell(const Site& site, CellId cell);
 
 // What a replica runs on: the same with the keys and the cell's models. It estimates no slot before the

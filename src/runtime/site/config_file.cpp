@@ -14,8 +14,8 @@
 namespace meridian::site {
 namespace {
 
-// Release 0.1 wrote format 1, and reads no other. Format 2 adds an estimator's cell. Later ones add
-// nothing, but say that the site never had a node of an earlier release.
+// Release 0.1 wrote format 1, and reads no other. Format 2 adds an estimator's cell, and format 4 groups.
+// Each also says that the site never had a node of an earlier release.
 constexpr int first_format = static_cast<int>(Release::v0_1);
 constexpr int config_format = static_cast<int>(Release::current);
 
@@ -134,7 +134,7 @@ void read_settings(const toml::node& table, Settings& settings) {
 NodeSpec read_node(const toml::node& table) {
   const Section section(table, "[[node]]",
                         {"id", "name", "role", "machine", "zone", "host", "link_port", "http_port",
-                         "c37118_port", "cell", "relay"});
+                         "c37118_port", "cell", "relay", "group"});
   const auto role = parse_role(section.text("role"));
   if (!role || !is_node(*role)) {
     fail(section.at("role").source(), "role must be concentrator, store, estimator or gateway");
@@ -150,7 +150,8 @@ NodeSpec read_node(const toml::node& table) {
           .c37118_port = section.find("c37118_port") != nullptr ? section.short_number("c37118_port", 0)
                                                                 : std::uint16_t{0},
           .cell = section.find("cell") != nullptr ? section.short_number("cell", 1) : CellId{1},
-          .relay = section.find("relay") != nullptr && section.flag("relay")};
+          .relay = section.find("relay") != nullptr && section.flag("relay"),
+          .group = section.find("group") != nullptr ? section.short_number("group", 0) : GroupId{0}};
 }
 
 Shard read_shard(const toml::node& table, const Site& site) {
@@ -163,13 +164,25 @@ Shard read_shard(const toml::node& table, const Site& site) {
   return shard;
 }
 
+Group read_group(const toml::node& table) {
+  const Section section(table, "[[group]]", {"cells", "shards"});
+  const auto numbers = [&](std::string_view key) {
+    std::vector<std::uint16_t> all;
+    for (const toml::node& entry : section.list(key))
+      all.push_back(static_cast<std::uint16_t>(number_in(entry, key, 0, 65535, true)));
+    return all;
+  };
+  return {numbers("cells"), numbers("shards")};
+}
+
 std::string in_quotes(const std::string& text) { return fmt::format("\"{}\"", text); }
 
 }  // namespace
 
 Site parse_config(std::string_view text, const std::string& source) {
   const toml::table root = parse_toml(text, source);
-  const Section top(root, "the file", {"format", "trial", "data_folder", "settings", "node", "shard"});
+  const Section top(root, "the file",
+                    {"format", "trial", "data_folder", "settings", "node", "shard", "group"});
   const int format = top.short_number("format", first_format);
   if (format > config_format)
     fail(top.at("format").source(), "this version of Meridian reads formats up to {}", config_format);
@@ -190,6 +203,8 @@ Site parse_config(std::string_view text, const std::string& source) {
     site.shards.push_back(read_shard(table, site));
     if (const auto fault = fault_in(site.shards.back(), site)) fail(table.source(), "{}", *fault);
   }
+  if (top.find("group") != nullptr)
+    std::ranges::transform(top.list("group"), std::back_inserter(site.grouping.groups), read_group);
   if (const auto fault = fault_in_layout(site)) fail(top.at("node").source(), "{}", *fault);
   return site;
 }
@@ -230,12 +245,17 @@ std::string format_config(const Site& site) {
     if (node.c37118_port != 0) text += fmt::format("c37118_port = {}\n", node.c37118_port);
     if (node.role == Role::estimator && has_cells) text += fmt::format("cell = {}\n", node.cell);
     if (node.relay) text += "relay = true\n";
+    if (node.group != 0) text += fmt::format("group = {}\n", node.group);
   }
   for (const Shard& shard : site.shards) {
     std::vector<std::string> names;
     names.reserve(shard.stores.size());
     for (const NodeId store : shard.stores) names.push_back(in_quotes(site.find_node(store)->name));
     text += fmt::format("\n[[shard]]\nstores = [{}]\n", fmt::join(names, ", "));
+  }
+  for (const Group& group : site.grouping.groups) {
+    text += fmt::format("\n[[group]]\ncells = [{}]\nshards = [{}]\n", fmt::join(group.cells, ", "),
+                        fmt::join(group.shards, ", "));
   }
   return text;
 }

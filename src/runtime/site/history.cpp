@@ -88,6 +88,7 @@ class Fold {
         return fmt::format("{} has the id of {}", node.name, old->name);
       node.cell = old->cell;
       node.relay = old->relay;
+      node.group = old->group;
       std::erase_if(site_.nodes, [&](const NodeSpec& other) { return other.id == node.id; });
     } else if (node.id <= history_.last_node_id) {
       return fmt::format("the id {} has been used before", node.id);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "site/groups.hpp"
 #include "site/roster.hpp"
 
 namespace meridian::site {
@@ -126,7 +127,7 @@ Fault fault_in_layout(const Site& site) {
   for (const Shard& shard : site.shards) {
     if (auto fault = fault_in(shard, site)) return fault;
   }
-  return {};
+  return fault_in_groups(site);
 }
 
 Fault fault_in(const grid::Model& model, const Site& site) {

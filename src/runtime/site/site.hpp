@@ -18,6 +18,8 @@
 
 namespace meridian::site {
 
+using GroupId = std::uint16_t;  // From 1.
+
 struct NodeSpec {
   NodeId id = 0;
   std::string name;  // "store-3"
@@ -32,6 +34,7 @@ struct NodeSpec {
   bool relay = false;             // Gateways: takes its estimates from other gateways.
   bool draining = false;          // Concentrators: sends its stations elsewhere.
   bool banned = false;            // Concentrators: no node listens to it.
+  GroupId group = 0;              // Gateways: the group whose cells it serves. 0: the whole grid.
 };
 
 // One store has taken another's place in a shard.
@@ -47,6 +50,23 @@ struct Shard {
   // The latest, while the store that left is still of the site. Until the newcomer has caught up, that one
   // may hold the third copy of anything. It follows from the site's changes, and isn't stored.
   std::optional<Handover> handover{};
+};
+
+// A few neighbouring cells, and the shards that keep their data: see groups.hpp.
+struct Group {
+  std::vector<CellId> cells;  // As it was founded. cells_of() adds those that came later.
+  std::vector<std::uint16_t> shards;
+  bool operator==(const Group&) const = default;
+};
+
+struct Grouping {
+  std::vector<Group> groups;  // None on a site that began as one cell, or before release 0.4.
+  Slot from_slot = 0;         // Earlier estimates go round all the shards.
+  bool is_apart = true;       // Links stay within the groups. False while a site moves to them.
+  bool operator==(const Grouping&) const = default;
+
+  // 0 if there are no groups. A cell's group never changes, and cells that are added go round the groups.
+  [[nodiscard]] GroupId group_of(CellId cell) const;
 };
 
 // Which shard keeps each station's frames. That never changes.
@@ -113,6 +133,7 @@ struct Site {
   Release release = Release::current;  // The oldest whose nodes may still be running.
   std::vector<NodeSpec> nodes;
   std::vector<Shard> shards;  // Their number never changes.
+  Grouping grouping;
   Timetable models;
   std::vector<StationKey> station_keys;  // By station, then key id.
   std::set<std::string> revoked_serials;

@@ -10,6 +10,7 @@
 #include "grid/placement.hpp"
 #include "operations/base_voltages.hpp"
 #include "operations/bundles.hpp"
+#include "operations/cell_layout.hpp"
 #include "operations/channel_checks.hpp"
 #include "operations/credentials.hpp"
 #include "operations/free_ports.hpp"
@@ -84,14 +85,30 @@ grid::Model make_model(const InitOptions& options, std::vector<std::string>& not
 void lay_out(site::Site& site, const grid::Model& model, const std::vector<Machine>& machines,
              const InitOptions& options) {
   site::NodeCounts counts = site::counts_for(model.network.buses.size(), model.stations.size());
-  counts.concentrators = options.concentrators.value_or(counts.concentrators);
   counts.cells = cell_count(options, model);
+  int groups = options.groups.value_or(usual_group_count(counts.cells));
+  if (groups > counts.cells)
+    throw Error("{} groups need as many cells, and there are {}", groups, counts.cells);
+  if (groups > 1) {
+    counts.concentrators = std::max(counts.concentrators, counts.cells * concentrators_per_cell_least);
+    counts.stores = std::max(counts.stores / groups, site::stores_per_shard) * groups;
+    counts.gateways = groups * gateways_per_group + gateways_for_whole_grid;
+  }
+  counts.concentrators = options.concentrators.value_or(counts.concentrators);
   counts.stores = options.stores.value_or(counts.stores);
   if (!site.trial) counts.gateways = std::max(counts.gateways, gateways_to_outlive_two);
   counts.gateways = options.gateways.value_or(counts.gateways);
   try {
     site.nodes = site.trial ? site::make_nodes(counts) : place_nodes(machines, counts);
     site.shards = site::make_shards(site.nodes);
+    if (counts.cells > 1) {
+      if (!options.groups)
+        groups = std::min(groups, static_cast<int>(site.shards.size()) / site::stores_per_shard);
+      site.grouping.groups = group_cells(model.network, groups);
+      deal_stores(site);
+      for (const auto& [id, group] : deal_gateways(site, groups))
+        std::ranges::find(site.nodes, id, &site::NodeSpec::id)->group = group;
+    }
     if (const auto fault = site::fault_in_layout(site)) throw Error("{}", *fault);
   } catch (const Error& error) {
     if (site.trial) throw;
@@ -192,6 +209,8 @@ std::string describe_size(const site::Site& site) {
       fmt::format("{} buses, {} stations ({} signed)", model.network.buses.size(), model.stations.size(),
                   std::ranges::count_if(model.stations, &grid::Station::is_signed));
   if (site.cell_count() > 1) text += fmt::format(", {} cells", site.cell_count());
+  if (const auto groups = site.grouping.groups.size(); groups > 1)
+    text += fmt::format(" in {} groups", groups);
   for (const Role role : {Role::concentrator, Role::store, Role::estimator, Role::gateway}) {
     text += fmt::format(", {} {}s", site.nodes_with(role).size(), to_string(role));
   }

@@ -22,6 +22,7 @@ struct InitOptions {
   std::optional<Duration> hop;           // Nothing: chosen from the number of zones.
   std::vector<std::string> assignments;  // Of any settings, applied last.
   std::optional<int> cells;              // Nothing: by the grid's size.
+  std::optional<int> groups;             // Nothing: one for about three cells, as far as the stores allow.
   std::optional<int> concentrators;
   std::optional<int> stores;
   std::optional<int> gateways;

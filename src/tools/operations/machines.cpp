@@ -8,6 +8,7 @@
 #include <regex>
 
 #include "grid/placement.hpp"
+#include "operations/cell_layout.hpp"
 #include "operations/free_ports.hpp"
 #include "operations/shared_streams.hpp"
 #include "site/rules.hpp"
@@ -18,6 +19,7 @@ namespace {
 
 constexpr std::size_t machines_max = 10'000;
 constexpr std::size_t roles_text_max = 1'000;
+constexpr std::size_t partners_least = 3;
 
 // "store estimator concentrator*4", or "none".
 std::vector<Role> read_roles(const tables::CsvReader& table, tables::Column column) {
@@ -73,10 +75,11 @@ void deal_into_cells(std::vector<site::NodeSpec>& nodes, int cells) {
   }
 }
 
+using Row = std::vector<const site::NodeSpec*>;
+
 // A station's second path and spares go to the concentrators beside its first in this order. So neighbours
 // are in other zones and on other machines, as far as the layout allows.
-std::vector<const site::NodeSpec*> interleave_concentrators(const site::Site& site) {
-  using Row = std::vector<const site::NodeSpec*>;
+std::vector<std::string> interleaved_names(const Row& concentrators) {
   const auto interleave = [](const Row& nodes, std::string site::NodeSpec::* group) {
     std::map<std::string, double> size;
     std::map<std::string, double> seen;
@@ -88,9 +91,34 @@ std::vector<const site::NodeSpec*> interleave_concentrators(const site::Site& si
     for (const auto& [place, node] : by_place) mixed.push_back(node);
     return mixed;
   };
-  Row nodes;
-  for (const NodeId id : site.nodes_with(Role::concentrator)) nodes.push_back(site.find_node(id));
-  return interleave(interleave(nodes, &site::NodeSpec::machine), &site::NodeSpec::zone);
+  std::vector<std::string> names;
+  for (const auto* node :
+       interleave(interleave(concentrators, &site::NodeSpec::machine), &site::NodeSpec::zone))
+    names.push_back(node->name);
+  return names;
+}
+
+// A station whose list has begun stays in the pool of its first concentrator.
+std::vector<grid::Pool> pools_of(const grid::Model& model, const site::Site& site) {
+  std::map<CellId, Row> own;
+  if (!site.grouping.groups.empty()) own = concentrators_by_cell(model, site);
+  std::vector<CellId> homes = home_cells(model);
+  if (own.empty()) {
+    std::ranges::fill(homes, 1);
+    for (const NodeId id : site.nodes_with(Role::concentrator)) own[1].push_back(site.find_node(id));
+  }
+  std::vector<grid::Pool> pools;
+  std::map<std::string_view, std::size_t> pool_of;
+  for (const auto& [cell, nodes] : own) {
+    for (const site::NodeSpec* node : nodes) pool_of[node->name] = pools.size();
+    pools.push_back({interleaved_names(nodes), {}});
+  }
+  for (grid::StationIndex i = 0; i < std::ssize(homes); ++i) {
+    const std::vector<std::string>& list = model.stations[i].concentrators;
+    const bool has_begun = !list.empty() && pool_of.contains(list.front());
+    pools[pool_of[has_begun ? list.front() : own.at(homes[i]).front()->name]].stations.push_back(i);
+  }
+  return pools;
 }
 
 }  // namespace
@@ -160,11 +188,12 @@ std::vector<site::NodeSpec> place_nodes(const std::vector<Machine>& machines,
 }
 
 void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder) {
-  std::vector<std::string> names;
   std::map<std::string, const site::NodeSpec*> nodes;
-  for (const site::NodeSpec* node : interleave_concentrators(site)) {
-    names.push_back(node->name);
-    nodes[node->name] = node;
+  for (const site::NodeSpec& node : site.nodes) nodes[node.name] = &node;
+  const std::vector<grid::Pool> pools = pools_of(model, site);
+  std::vector<const grid::Pool*> pool_of(model.stations.size());
+  for (const grid::Pool& pool : pools) {
+    for (const grid::StationIndex station : pool.stations) pool_of[station] = &pool;
   }
   // Those of a stream follow the one with the longest list, unless theirs says otherwise.
   std::vector<std::pair<grid::Station*, const grid::Station*>> followers;
@@ -181,9 +210,11 @@ void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder) 
   std::vector<std::size_t> chosen_by_user;
   chosen_by_user.reserve(model.stations.size());
   for (const grid::Station& station : model.stations) chosen_by_user.push_back(station.concentrators.size());
-  grid::assign_concentrators(model, names, site.settings.seed);
+  grid::assign_within_pools(model, pools, site.settings.seed);
+  std::map<std::string, std::set<std::string>> partners;
   for (std::size_t i = 0; i < model.stations.size(); ++i) {
     std::vector<std::string>& list = model.stations[i].concentrators;
+    const std::vector<std::string>& names = pool_of[i]->concentrators;
     std::vector<std::string> candidates = list;
     for (std::size_t step = 0; step < names.size(); ++step)
       candidates.push_back(names[(i + step) % names.size()]);
@@ -195,12 +226,16 @@ void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder) 
     const site::NodeSpec& first = *nodes.at(list.front());
     const auto distance = [&](const std::string& name) {
       const bool other_zone = nodes.at(name)->zone != first.zone;
-      return std::tuple{nodes.at(name)->machine != first.machine, other_zone,
+      // A cell has few concentrators, so the zones could leave one with a single partner.
+      const std::set<std::string>& so_far = partners[first.name];
+      const bool is_needed = pools.size() > 1 && so_far.size() < partners_least && !so_far.contains(name);
+      return std::tuple{nodes.at(name)->machine != first.machine, other_zone, is_needed,
                         other_zone && std::ranges::count(list, name) > 0};
     };
     if ((chosen_by_user[i] < 2 || may_reorder) && list.size() >= 2) {
       const std::string second = *std::ranges::max_element(candidates, {}, distance);
       if (std::get<0>(distance(second))) put(second, 1);
+      partners[first.name].insert(list[1]);
     }
     // So that it outlives two machines.
     if (!may_reorder && list.size() == chosen_by_user[i]) continue;
@@ -214,20 +249,6 @@ void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder) 
   for (const auto& [station, leader] : followers) {
     if (std::ssize(leader->concentrators) >= station->paths) station->concentrators = leader->concentrators;
   }
-}
-
-std::vector<std::uint16_t> shards_by_region(const grid::Model& model, const site::Site& site) {
-  std::map<std::string_view, std::size_t> place;
-  for (const site::NodeSpec* node : interleave_concentrators(site)) place.emplace(node->name, place.size());
-  std::vector<std::pair<std::size_t, StationId>> row;
-  row.reserve(model.stations.size());
-  for (const grid::Station& station : model.stations)
-    row.emplace_back(place.at(station.concentrators.front()), station.id);
-  std::ranges::sort(row);
-  std::vector<std::uint16_t> shards(model.by_id.size(), site::ShardMap::unlisted);
-  for (std::size_t i = 0; i < row.size(); ++i)
-    shards[row[i].second] = static_cast<std::uint16_t>(i * site.shards.size() / row.size());
-  return shards;
 }
 
 std::vector<std::string> layout_warnings(const site::Site& site) {

@@ -25,12 +25,10 @@ std::vector<Machine> read_machines(const std::filesystem::path& file);
 std::vector<site::NodeSpec> place_nodes(const std::vector<Machine>& machines, const site::NodeCounts& counts);
 
 // Completes the stations' lists of concentrators, with the paths of each ending on different machines, and in
-// different zones where the site has them. A spare is on a third machine.
+// different zones where the site has them. A spare is on a third machine. On a site with groups they are
+// the concentrators of the station's own cell, if every cell has enough.
 // Paths that a list already names stay as they are, unless `may_reorder`.
 void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder = false);
-
-// For Site::station_shards: runs of neighbouring regions, with as many stations in each shard.
-std::vector<std::uint16_t> shards_by_region(const grid::Model& model, const site::Site& site);
 
 // What the layout won't survive although it is allowed, in words.
 std::vector<std::string> layout_warnings(const site::Site& site);
