@@ -52,7 +52,7 @@ One run each of commit `9f74c550`, at 11,000 buses with seed 5, on 32 cores. Cal
 | `grid-trouble` | Missed: 25 skips, 3 unusable, and p99.9 of 1,152 ms. The run was also void or broke a promise, and which wasn't kept. |
 | `reconnect` | Missed: served after 4.0 s. With the usual mix of filters, the 1,000 overloaded the machine even in calm. They now take up to ten buses each. |
 
-One overloaded `grid-trouble` run at 3,000 buses had 150 values that didn't follow from their findings. Three more, one with random stalls, had none in 572,675. The likely cause is that the judge hadn't yet loaded the operator's last change. It now warns of that.
+One overloaded `grid-trouble` run at 3,000 buses had 150 values that didn't follow from their findings. Three more, one with random stalls, had none in 572,675. The judge learnt of the operator's changes from the site's folder, which can lag under overload, and took the first model in place of one that it couldn't find. That alone gives the symptom: a sound estimate of 600 buses with entered trips has 0 such values on its own model, and 407 on the first. The size fits too, as 150 is about one sample's share of the 1,590 below. That run's model hashes weren't kept, so this is a shown cause and not a trace. An estimate can now be worked out again only on the model that it names. A sample whose model is unknown waits for the end of the run, and fails the run if it is unknown still.
 
 ## Wrong guesses
 

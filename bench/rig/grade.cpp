@@ -46,7 +46,10 @@ bool grade_bus(const estimation::BusState& bus, Complex truth, Grade& grade) {
 }  // namespace
 
 Answer::Answer(const wire::Delivery& delivery, const grid::Model& model)
-    : findings(delivery.findings), lone_copies(delivery.lone_copies), channels(model.channels.size()) {
+    : model_hash(delivery.model),
+      findings(delivery.findings),
+      lone_copies(delivery.lone_copies),
+      channels(model.channels.size()) {
   buses.reserve(delivery.buses.size());
   for (std::size_t row = 0; row < delivery.buses.size(); ++row) buses.push_back(delivery.buses.at(row));
   for (std::size_t row = 0; row < delivery.taps.settings.size(); ++row)
@@ -69,7 +72,7 @@ Answer::Answer(const wire::Delivery& delivery, const grid::Model& model)
 }
 
 Answer::Answer(const estimation::State& state, const grid::Model& model)
-    : buses(state.buses), channels(model.channels.size()) {
+    : model_hash(model.hash), buses(state.buses), channels(model.channels.size()) {
   for (const estimation::LoneCopies& copies : state.lone_copies) lone_copies.push_back({copies});
   for (std::size_t row = 0; row < state.inner_voltages_pu.size(); ++row) {
     const grid::Branch& modelled = model.network.branches[model.tap_changers[row].branch];

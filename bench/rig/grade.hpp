@@ -24,6 +24,7 @@ enum class Use : std::uint8_t { used, flagged, excluded, missing };
 
 // An estimate, whether it came from a gateway or from an estimator in this process.
 struct Answer {
+  Digest model_hash{};
   std::vector<estimation::BusState> buses;
   std::map<grid::BranchIndex, wire::TapSetting> taps;  // Empty if they are taken as modelled.
   std::vector<wire::NamedFinding> findings;

@@ -1,6 +1,5 @@
 #include "rig/judge.hpp"
 
-#include "base/log.hpp"
 #include "net/loop.hpp"
 
 namespace meridian::bench {
@@ -9,6 +8,14 @@ namespace {
 constexpr Duration grading_delay = 500ms;
 constexpr std::size_t waiting_max = 2000;
 constexpr std::size_t buses_per_thread = 4000;  // In a storm, a grade takes over 1 ms for 1,000 buses.
+
+// Nothing if the site lacks the answer's model.
+std::optional<Recomputer> recomputer_for(const site::SitePtr& site, Slot slot, const Answer& answer,
+                                         site::Search search) {
+  const grid::ModelPtr named = site->find_model(answer.model_hash, slot, {}, search);
+  if (!named) return std::nullopt;
+  return Recomputer(*named, [site](std::string_view name) { return site->find_node(name)->id; });
+}
 
 }  // namespace
 
@@ -55,6 +62,14 @@ std::map<Slot, Grade> Judge::grades(Slot from, Slot until) {
     return (waiting_.empty() || waiting_.front().slot >= until) &&
            (in_hand_.empty() || *in_hand_.begin() >= until);
   });
+  for (const auto& [slot, answer] : std::exchange(put_off_, {})) {
+    const std::optional<Recomputer> recomputer = recomputer_for(site_, slot, answer, site::Search::thorough);
+    if (!recomputer) {
+      throw Error("the estimate of {} names a model that the site never had",
+                  format_time(world_->rate().time_of(slot)));
+    }
+    recomputer->check(*world_, slot, answer, grades_[slot]);
+  }
   return {grades_.lower_bound(from), grades_.lower_bound(until)};
 }
 
@@ -96,18 +111,11 @@ void Judge::work(Duration wait, const Ledger* ledger) {
     const Answer answer(estimate, model);
     Grade grade = grader.grade(*world, estimate.slot, answer);
     // The odd slot makes the samples fall to each replica in turn.
-    if (estimate.slot % (world->rate().slots_in(2s) + 1) == 0) {
-      if (std::exchange(recomputers_model, estimate.model) != estimate.model || !recomputer) {
-        const grid::ModelPtr named = site->find_model(estimate.model, estimate.slot);
-        if (!named) {
-          log::warn("{}: its model isn't known here yet, so it is held against the first",
-                    format_time(estimate.time));
-          recomputers_model = {};
-        }
-        recomputer.emplace(named ? *named : model,
-                           [site](std::string_view name) { return site->find_node(name)->id; });
-      }
-      recomputer->check(*world, estimate.slot, answer, grade);
+    const bool is_sampled = estimate.slot % (world->rate().slots_in(2s) + 1) == 0;
+    if (is_sampled) {
+      if (std::exchange(recomputers_model, estimate.model) != estimate.model || !recomputer)
+        recomputer = recomputer_for(site, estimate.slot, answer, site::Search::quick);
+      if (recomputer) recomputer->check(*world, estimate.slot, answer, grade);
     }
     if (claims_ != nullptr) claims_->write(estimate);
     for (const client::Estimate& sample : samples) {
@@ -115,6 +123,7 @@ void Judge::work(Duration wait, const Ledger* ledger) {
     }
     lock.lock();
     grades_[estimate.slot] = grade;
+    if (is_sampled && !recomputer) put_off_.emplace(estimate.slot, answer);
     in_hand_.erase(estimate.slot);
     changed_.notify_all();
   }

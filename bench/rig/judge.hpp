@@ -45,6 +45,7 @@ class Judge {
   std::multimap<Slot, client::Estimate> samples_;
   std::set<Slot> in_hand_;
   std::map<Slot, Grade> grades_;
+  std::map<Slot, Answer> put_off_;  // To be worked out again once their models are known here.
   ClaimsWriter* claims_;
   std::atomic<std::int64_t> samples_compared_ = 0, samples_differing_ = 0;
   bool stopping_ = false;

@@ -282,6 +282,9 @@ Recomputer::Recomputer(const grid::Model& model, IdOf id_of) : id_of_(std::move(
 }
 
 void Recomputer::check(const simulation::World& world, Slot slot, const Answer& answer, Grade& grade) const {
+  // Findings say only where the grid differs from the model that the estimate names.
+  if (answer.model_hash != whole_of(*cells_.front()).hash)
+    throw Error("an estimate can be worked out again only on the model that it names");
   const simulation::Moment moment = world.at(slot);
   for (const grid::ModelPtr& cell : cells_) {
     CellCheck check(*cell, world, moment, answer, id_of_);

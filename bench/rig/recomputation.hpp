@@ -13,7 +13,8 @@ class Recomputer {
   Recomputer(const grid::Model& model, IdOf id_of);
   explicit Recomputer(const grid::Model& model);  // For estimates of snapshots. The model must outlive it.
 
-  // Fills in the counts of `grade` that need it. Too slow for every timestamp. From any thread.
+  // Fills in the counts of `grade` that need it. Too slow for every timestamp. From any thread. Throws Error
+  // for an answer of another model.
   void check(const simulation::World& world, Slot slot, const Answer& answer, Grade& grade) const;
 
  private:

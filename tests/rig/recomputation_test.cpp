@@ -42,6 +42,23 @@ TEST_F(Recomputing, EveryValueFollowsFromTheFindings) {
   }
 }
 
+// Once the operator has entered a trip, no finding tells of it.
+TEST_F(Recomputing, AnEstimateIsHeldOnlyAgainstTheModelThatItNames) {
+  const simulation::World world = world_of("unreported-trips");
+  grid::Model edited = *model;
+  for (std::size_t row = 0; row < edited.network.branches.size(); ++row)
+    edited.network.branches[row].in_service = world.at(slot).flow->network.branches[row].in_service;
+  const grid::ModelPtr entered = grid::seal(std::move(edited));
+  Answer answer(estimation::StateEstimator(entered, {}).estimate(take_snapshot(world, slot).readings),
+                *entered);
+  Grade grade;
+  Recomputer(*entered).check(world, slot, answer, grade);
+  EXPECT_EQ(grade.recomputed_differing, 0);
+  EXPECT_THROW(std::ignore = check(world, answer), Error);
+  answer.model_hash = model->hash;
+  EXPECT_GT(check(world, answer).recomputed_differing, 0);
+}
+
 // With no second copy to differ from, nothing accuses the concentrator that bent the first.
 TEST_F(Recomputing, TheRecordSaysWhoseCopyWasUsed) {
   const simulation::World world = world_of("storm");
