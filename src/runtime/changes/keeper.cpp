@@ -580,7 +580,8 @@ class Keeper final : public node::Node {
   std::optional<Outcome> outcome_of(Submission& submission, Instant now) {
     const Digest& id = submission.change->id;
     if (submission.refusal) return submission.refusal;
-    const bool keeps_data = submission.change->has_any<site::SetHold, site::SetRetention>();
+    const bool keeps_data =
+        submission.change->has_any<site::SetHold, site::SetRetention, site::SetKindRetention>();
     site::Fault shortfall = shortfall_of(*site_, submission.holders, exchange_.compared());
     if (!shortfall && needs_floor(submission) && !knows_every_intent(submission))
       shortfall = "too few stores confirm that it stands";

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "changes/quorum.hpp"
+#include "site/retention.hpp"
 
 namespace meridian::changes {
 namespace {
@@ -13,11 +14,11 @@ constexpr Duration between_requests = leave_life / 4;
 
 bool LeaveSeeker::grants(const LeaveRequest& request, const site::Site& site) const {
   const Duration own = site.settings.retention;
-  return recall_.is_sure() && own > Duration{0} && own <= request.retention;
+  return recall_.is_sure() && (request.retention == 0s || (own > 0s && own <= request.retention));
 }
 
 void LeaveSeeker::ask(Instant now, const site::Site& site, const std::set<node::Peer>& compared) {
-  if (site.settings.retention == Duration{0}) return;
+  if (!site::RetentionTimes(site.settings).deletes_any()) return;
   const Duration steady = host_.steady_time();
   if (steady >= next_request_) {
     next_request_ = steady + between_requests;

@@ -148,6 +148,12 @@ struct Describer {
                ? "delete nothing from the archive"
                : fmt::format("delete what is older than {} s", to_seconds(action.retention));
   }
+  std::string operator()(const SetKindRetention& action) const {
+    return fmt::format("keep {} {}", action.is_of_summaries ? "summaries" : "estimates",
+                       !action.retention         ? "as long as frames"
+                       : *action.retention == 0s ? "for ever"
+                                                 : fmt::format("for {} s", to_seconds(*action.retention)));
+  }
   std::string operator()(const NoteRestart& action) const { return "restart " + action.node; }
   std::string operator()(const NoteAuthority& action) const {
     return action.is_new ? "make a new authority" : "retire the older authorities";
@@ -184,7 +190,8 @@ Role role_needed(const Action& action) {
 Release release_needed(const Action& action) {
   return std::visit(
       []<class T>(const T&) {
-        return is_one_of<T, RemoveHolder, ReleaseSpan, SetRetention> ? Release::v0_4 : Release::v0_1;
+        return is_one_of<T, RemoveHolder, ReleaseSpan, SetRetention, SetKindRetention> ? Release::v0_4
+                                                                                       : Release::v0_1;
       },
       action);
 }

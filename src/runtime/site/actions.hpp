@@ -232,11 +232,19 @@ struct SetRetention {
   MERIDIAN_FIELDS(retention, in_file)
 };
 
-using Action = std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard,
-                            SetDraining, SetBanned, AddStationKey, EndStationKey, NoteCertificate,
-                            RevokeCertificate, GrantToken, RevokeToken, AcknowledgeIncident, SetHold,
-                            ReleaseHold, NoteRestart, NoteMacSecret, NoteAuthority, JoinCell, FinishUpgrade,
-                            EndModelChange, RemoveHolder, NoteRemovals, ReleaseSpan, SetRetention>;
+struct SetKindRetention {
+  static constexpr std::uint8_t kind = 50;
+  bool is_of_summaries = false;       // Or else of estimates.
+  std::optional<Duration> retention;  // 0: for ever. Nothing: as long as frames.
+  MERIDIAN_FIELDS(is_of_summaries, retention)
+};
+
+using Action =
+    std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard, SetDraining,
+                 SetBanned, AddStationKey, EndStationKey, NoteCertificate, RevokeCertificate, GrantToken,
+                 RevokeToken, AcknowledgeIncident, SetHold, ReleaseHold, NoteRestart, NoteMacSecret,
+                 NoteAuthority, JoinCell, FinishUpgrade, EndModelChange, RemoveHolder, NoteRemovals,
+                 ReleaseSpan, SetRetention, SetKindRetention>;
 
 // The name of a holder's file, as Site::credential_of takes it.
 inline std::string holder_name(const Identity& identity) {

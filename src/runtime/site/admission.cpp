@@ -99,6 +99,9 @@ class Judge {
     require(action.retention >= 0s && action.retention <= retention_max, "a retention time is from 0 to {} s",
             to_seconds(retention_max));
   }
+  void operator()(const SetKindRetention& action) const {
+    (*this)(SetRetention{action.retention.value_or(0s)});
+  }
   void operator()(const auto& /*other*/) const {}
 
  private:

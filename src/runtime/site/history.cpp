@@ -184,6 +184,10 @@ class Fold {
   void apply(const SetRetention& action) {
     site_.settings.retention = retention_after(action, history_.origin->settings.retention);
   }
+  void apply(const SetKindRetention& action) {
+    Settings& settings = site_.settings;
+    (action.is_of_summaries ? settings.summary_retention : settings.estimate_retention) = action.retention;
+  }
   void apply(const SetHold& action) { site_.holds.emplace_back(action.hold).change = change_->id; }
   void apply(const ReleaseSpan& action) {
     std::erase_if(site_.holds,

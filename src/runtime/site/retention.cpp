@@ -71,6 +71,11 @@ Duration record_retention_in(const std::filesystem::path& folder, const Site& si
 
 }  // namespace
 
+RetentionTimes::RetentionTimes(const Settings& settings)
+    : frames(settings.retention),
+      estimates(settings.estimate_retention.value_or(frames)),
+      summaries(longer_of(longer_of(frames, estimates), settings.summary_retention.value_or(frames))) {}
+
 void record_retention(const Site& site) { record_retention_in(site.folder, site); }
 
 Duration record_retention(const Site& site, const NodeSpec& store) {

@@ -9,6 +9,15 @@ namespace meridian::site {
 
 constexpr Duration retention_max = 4'000'000'000s;
 
+// 0 is for ever. Summaries last at least as long as the other two.
+struct RetentionTimes {
+  Duration frames{}, estimates{}, summaries{};
+
+  explicit RetentionTimes(const Settings& settings);
+  [[nodiscard]] bool deletes_any() const { return frames > 0s || estimates > 0s; }
+  [[nodiscard]] bool summaries_outlast_any() const { return summaries != frames || summaries != estimates; }
+};
+
 // In a site's folder, a bundle and a store's folder: the longest time that meridian.toml has had since it
 // first had one. That tells a 0 which ended retention from one that was never set.
 constexpr const char* retention_record_name = "retention_date";

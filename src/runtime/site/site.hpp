@@ -116,6 +116,8 @@ struct Settings {
   Duration retention{0};             // 0: nothing is ever deleted.
   std::uint64_t disk_cap_bytes = 0;  // For each store. 0: the whole disk.
   std::uint64_t seed = 1;            // Of the simulated world; no node reads it.
+  // Only a change sets these. Without one they go by `retention`: see retention.hpp.
+  std::optional<Duration> estimate_retention{}, summary_retention{};
 };
 
 // How long to look for a model that an estimate names without its lineage.
