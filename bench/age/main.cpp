@@ -94,6 +94,7 @@ void define_options(CLI::App& app, Options& options) {
   app.add_flag("--full-feed", options.full_feed, "Every subscriber takes everything");
   app.add_option("--subscriber-threads", options.audience.threads)->check(CLI::Range(1, 256));
   own(app.add_option("--station-threads", options.trial.fleet.threads)->check(CLI::Range(1, 256)));
+  own(app.add_flag("--share-packets", options.trial.fleet.share_packets, "Stations share packets"));
   own(app.add_flag("!--no-datagrams", options.trial.fleet.datagrams, "Live frames go over TCP"));
   own(app.add_flag("--plain", options.trial.plain_devices, "Every station is a plain C37.118 device"));
   own(app.add_option("--kill", options.kills, "NODE@SECONDS")->allow_extra_args(false));

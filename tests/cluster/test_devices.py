@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import csv
 import io
+import re
 import resource
 import signal
 import subprocess
@@ -292,6 +293,29 @@ def test_the_agent_signs_and_outlasts_an_outage_and_its_own_death(make_site: Mak
                and record["buses"][0]["status"] == "anchored", "an estimate under the new key")
     end(agent)
     assert agent.returncode == 0
+
+
+def test_one_agent_serves_several_stations_in_shared_packets(make_site: MakeSite, make_device: MakeDevice,
+                                                             tmp_path: Path) -> None:
+    device = make_device(60, [1, 2, 77, 99])
+    cluster = make_site({1: {"signed": "yes"}, 2: {}, 3: {"signed": "mac"}})
+    cluster.up()
+    cluster.wait_ready()
+    rest = device.address, "--spool", str(tmp_path / "spools")
+    agent = subprocess.Popen([BINARY, "agent", cluster.folder, "2,1,3=77,99", *rest], stderr=subprocess.PIPE,
+                             text=True)
+    try:
+        cluster.watch("--buses", "all").next(lambda record: valued(record) == {1, 2, 3})
+        wait_for(lambda: len(device.delivered) > 120, "two seconds of frames")
+        for station in 1, 2, 3:
+            expect_archived(cluster, station, device.rate, device.delivered[:120])
+    finally:
+        agent.terminate()
+        log = agent.communicate()[1]
+    datagrams, packets = map(int, re.findall(r"(\d+) datagrams have shared (\d+) packets", log)[-1])
+    assert datagrams > 2.5 * packets and "going on without station 99" in log
+    for stations, cause in ("1,1", "listed twice"), ("1,2=1", "PMU 1"), ("1,x", "ID=PMU"), ("2", "station-2"):
+        assert cause in cluster.run("agent", stations, *rest, check=False).stderr
 
 
 def test_frames_that_were_ahead_stay_marked_through_an_agents_restart(make_site: MakeSite,

@@ -1,46 +1,21 @@
 #include "agent/agent.hpp"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <csignal>
 
-#include "agent/boot_clock.hpp"
-#include "agent/disk_spool.hpp"
+#include "agent/served_station.hpp"
 #include "agent/session_file.hpp"
 #include "base/log.hpp"
 #include "devices/station_split.hpp"
-#include "frames/proof.hpp"
 #include "net/run_on.hpp"
 #include "site/history.hpp"
-#include "station/net_links.hpp"
 
 namespace meridian::agent {
 namespace {
 
 constexpr Duration sync_interval = 1s;
-constexpr Duration held_live_max = 1s;  // A frame that was held no longer than this still goes out at once.
 constexpr Duration hand_over_patience = 3s;
-constexpr Duration time_patience = 3s;
 constexpr int syncs_a_refresh = 5;
 constexpr int syncs_a_report = 60;
-constexpr const char* told_file = "told";
-constexpr std::uint32_t told_format = 1;
-
-struct ToldFile {
-  std::uint32_t format = 0;
-  Digest hash{};
-  std::vector<station::ToldTime> times;
-  MERIDIAN_FIELDS(format, hash, times)
-};
-
-// This machine's clock may be ahead. Only the site's last change is surely past, with any notice that a
-// command gave by itself.
-Slot surely_reached(const site::Site& site) {
-  const Slot present = site.slot_at(wall_clock());
-  if (!site.history || site.history->changes.empty()) return present;
-  return std::min(present, site::slot_for_commands(site, site.history->changes.back()->by.issued));
-}
 
 // With the models that this machine's clock alone has left behind.
 site::SitePtr load_site_in_doubt(const std::filesystem::path& folder) {
@@ -52,139 +27,58 @@ site::SitePtr load_site_in_doubt(const std::filesystem::path& folder) {
   return wider;
 }
 
-bool needs_an_agent(const site::Site& site, StationId id, Slot from) {
-  return std::ranges::any_of(site.models.from(from), [&](const site::ModelVersion& version) {
-    const grid::StationIndex index = version.model->find_station(id);
-    return index >= 0 && version.model->stations[index].address.empty();
-  });
-}
-
-std::shared_ptr<net::Tls> tls_of(const site::Site& site, StationId id) {
-  return std::make_shared<net::Tls>(site.credential_of(fmt::format("station-{}", id)));
-}
-
-// Nothing unless this machine's clock alone says that the agent's time is over. A concentrator is then asked,
-// before the device is touched, which may by now be another's to read. With no answer the agent runs, as one
-// would that had never stopped.
-std::optional<station::ToldTime> time_to_start_by(const site::SitePtr& site, StationId id) {
-  const Slot reached = surely_reached(*site);
-  if (needs_an_agent(*site, id, site->slot_at(wall_clock())) || !needs_an_agent(*site, id, reached))
-    return std::nullopt;
-  const Instant earliest = site->settings.rate.time_of(reached);
-  net::Loop loop;
-  station::Hub hub(loop, site);
-  station::NetLinks links(hub, tls_of(*site, id));
-  station::MemorySpool spool(1);
-  station::Sender sender(station::route_of(*site, id, earliest), links, spool, {},
-                         {.datagrams = false, .seed = id, .clock = read_boot_clock});
-  links.drive(sender);
-  net::Timer pause(loop, [&loop] { loop.stop(); });
-  const Duration limit = net::steady_clock() + time_patience;
-  while (sender.told_times().empty() && net::steady_clock() < limit) {
-    pause.start_in(10ms);
-    loop.run();
-  }
-  if (!sender.told_times().empty()) return sender.told_times().back();
-  log::warn(
-      "by this machine's clock the station needs no agent any more, but no concentrator confirms the time");
-  return station::ToldTime{earliest, read_boot_clock()};
-}
-
-// It signs if it has a key, or any of the models wants that. A proof does no harm to a frame that needs none,
-// and this machine's clock may be wrong about which model holds.
-frames::Prover prover_for(const site::Site& site, StationId id, Instant now) {
-  const Slot present = site.slot_at(now);
-  if (site.models.station_from(id, present) == nullptr)
-    throw Error("{} has no station {}", site.folder.string(), id);
-  bool signs = std::filesystem::exists(site::station_secret_file(site.folder, id));
-  for (const site::ModelVersion& version : site.models.from(present)) {
-    const grid::StationIndex index = version.model->find_station(id);
-    signs |= index >= 0 && version.model->stations[index].is_signed();
-  }
-  if (!needs_an_agent(site, id, present)) {
-    throw Error(
-        "station {} has an address in stations.csv, so concentrators read it themselves: remove that first",
-        id);
-  }
-  return frames::Prover(signs ? site::station_secret(site, id) : site::StationSecret{});
-}
-
 devices::DeviceAddress address_in(const AgentOptions& options) {
   devices::DeviceAddress address = devices::parse_address(options.device);
-  address.stream_id = address.stream_id.value_or(options.station);
+  address.stream_id = address.stream_id.value_or(options.stations.front().station);
   if (address.transport == devices::Transport::push && address.data_port == 0) address.data_port = 4713;
   return address;
 }
 
-// Two agents on one folder would overwrite each other's frames. The lock ends with the process.
-net::Socket lock_folder(const std::filesystem::path& folder) {
-  net::Socket lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (flock(lock.descriptor(), LOCK_EX | LOCK_NB) != 0)
-    throw Error("{}: another agent is using this spool", folder.string());
-  return lock;
-}
-
-station::Birth birth_of(const station::Sender& sender, Instant stamp, const devices::Arrival& arrival) {
-  // In this order, so that a delay between the readings makes no frame seem older than it is.
-  const Duration held = net::steady_clock() - arrival.at;
-  const station::ClockReading clock = read_boot_clock();
-  const Instant read_at = wall_clock() - held;
-  station::Birth birth{.latest = {clock.boot, clock.time - held},
-                       .doubt_ms = static_cast<std::uint32_t>(arrival.doubt / 1ms),
-                       .archive_only = arrival.may_be_misread};
-  birth.disputed = sender.dispute(stamp, read_at, birth);
-  return birth;
-}
-
-// Like the session's file, it is no reason to stop.
-std::vector<station::ToldTime> read_told_times(Disk& disk) {
-  try {
-    const std::optional<Bytes> content = disk.read_whole(told_file);
-    if (!content) return {};
-    const auto [format, hash, times] = decode<ToldFile>(*content);
-    if (format == told_format && hash == sha256(encode(times))) return times;
-    throw Malformed("it is damaged, or of another format");
-  } catch (const Error& error) {
-    log::warn("the file '{}' is of no use: {}", told_file, error.what());
-    return {};
+std::vector<devices::WantedStation> wanted_in(const AgentOptions& options) {
+  std::vector<devices::WantedStation> wanted = options.stations;
+  if (const auto pmu = address_in(options).pmu_id) {
+    if (wanted.size() > 1 || wanted.front().pmu_id)
+      throw Error("leave pmu= out of the address, and give each station its own, as in 12=1,13=2");
+    wanted.front().pmu_id = pmu;
   }
+  const auto pmu_of = [](const devices::WantedStation& one) { return one.pmu_id.value_or(one.station); };
+  for (const devices::WantedStation& one : wanted) {
+    if (std::ranges::count(wanted, one.station, &devices::WantedStation::station) > 1)
+      throw Error("station {} is listed twice", one.station);
+    if (std::ranges::count(wanted, pmu_of(one), pmu_of) > 1)
+      throw Error("PMU {} is listed twice", pmu_of(one));
+  }
+  return wanted;
 }
 
-void save_told_times(Disk& disk, const std::vector<station::ToldTime>& times) {
-  try {
-    disk.replace_whole(told_file, encode(ToldFile{told_format, sha256(encode(times)), times}));
-  } catch (const DiskError& error) {
-    log::warn("the file '{}' can't be saved: {}", told_file, error.what());
+// A change between one station and several must not leave unsent frames behind.
+std::filesystem::path spool_of(const AgentOptions& options, const site::Site& site, StationId id) {
+  const std::string name = fmt::format("station-{}", id);
+  if (options.spool.empty()) return site.folder / "data" / name;
+  const std::filesystem::path inner = options.spool / name;
+  if (options.stations.size() == 1 && std::filesystem::exists(inner / "spool"))
+    throw Error("this station's spool is {}: give that to --spool", inner.string());
+  if (options.stations.size() > 1 && std::filesystem::exists(options.spool / "spool")) {
+    throw Error("{} is one station's spool. For several, move its files into a folder station-N inside it",
+                options.spool.string());
   }
+  return options.stations.size() == 1 ? options.spool : inner;
 }
 
 class Agent {
  public:
   Agent(net::Loop& loop, const AgentOptions& options, site::SitePtr site, devices::DeviceSockets inherited)
       : loop_(loop),
-        id_(options.station),
         site_(std::move(site)),
-        start_time_(time_to_start_by(site_, id_)),
-        prover_(prover_for(*site_, id_, own_time())),
-        folder_(options.spool.empty() ? site_->folder / "data" / fmt::format("station-{}", id_)
-                                      : options.spool),
-        disk_(open_disk(folder_)),
-        lock_(lock_folder(folder_)),
-        spool_(*disk_, id_, options.spool_bytes_max, run_writes()),
-        session_file_(*disk_, devices::name_of_stream(address_in(options))),
-        hub_(loop, site_),
-        links_(hub_, tls_of(*site_, id_)),
-        route_(station::route_of(*site_, id_, own_time())),
-        sender_(route_, links_, spool_,
-                {.on_outcome = [this](Instant, const station::SpooledFrame& spooled,
-                                      station::Outcome outcome) { on_outcome(spooled, outcome); }},
-                {.datagrams = options.datagrams, .seed = id_, .clock = read_boot_clock}),
+        wanted_(wanted_in(options)),
+        hub_(loop, site_, wanted_.size() > 1),
+        stations_(open_stations(options)),
+        session_file_(stations_.begin()->second.disk(), devices::name_of_stream(address_in(options))),
         ports_(loop),
         reader_(loop, ports_, address_in(options),
                 {.on_configuration =
-                     [this, wanted = devices::WantedStation{id_, address_in(options).pmu_id}](
-                         const c37118::Configuration& stream) {
-                       split_.emplace(stream, std::span(&wanted, 1), complain, std::exchange(stream_, stream),
+                     [this](const c37118::Configuration& stream) {
+                       split_.emplace(stream, wanted_, complain, std::exchange(stream_, stream),
                                       reader_.needs_pmu_ids());
                        if (const auto& unnamed = split_->unnamed_pmu())
                          complain(
@@ -203,15 +97,7 @@ class Agent {
                             [this] { hand_over(net::steady_clock() + hand_over_patience); }),
         writing_("spool"),
         chores_("chores") {
-    links_.drive(sender_);
-    links_.on_failure = [this](NodeId concentrator, const std::string& cause) {
-      const site::NodeSpec* node = site_->find_node(concentrator);
-      if (node != nullptr && std::exchange(failures_[concentrator], cause) != cause)
-        log::warn("{}: {}", node->name, cause);
-    };
-    log::info("spool {} holds {} frames", folder_.string(), sender_.unsettled());
-    sender_.recall(read_told_times(*disk_));
-    if (site_->allows(site::Release::v0_4)) reader_.require_pmu_ids();
+    if (site_->allows(site::Release::v0_4) || options.stations.size() > 1) reader_.require_pmu_ids();
     session_file_.restore(reader_, reader_.has_inherited_a_port());
     timer_.start_in(sync_interval);
     asked_to_hand_over_.start();
@@ -223,9 +109,8 @@ class Agent {
     chores_.join();
     if (running_sync_) running_sync_();
     net::run_on(writing_.loop(), [] {}).wait();
-    spool_.sync();
+    for (auto& [id, station] : stations_) station.take_sync()();
     session_file_.take_save(reader_, true)();
-    if (has_new_time()) save_told_times(*disk_, sender_.told_times());
     report();
     return stops ? std::nullopt : std::move(handed_over_);
   }
@@ -233,46 +118,51 @@ class Agent {
  private:
   static void complain(const std::string& cause) { log::warn("the device: {}", cause); }
 
-  SpoolWriter::Run run_writes() {
-    return [this](std::function<void()> job) { writing_.loop().post(std::move(job)); };
+  // One station that the site has dropped is no reason to lose the others' frames.
+  std::map<StationId, ServedStation> open_stations(const AgentOptions& options) {
+    std::map<StationId, ServedStation> stations;
+    for (const devices::WantedStation& one : std::vector(wanted_)) {
+      std::optional<ServedStation::Warrant> warrant;
+      try {
+        warrant.emplace(site_, one.station);
+      } catch (const Error& error) {
+        if (wanted_.size() == 1) throw;
+        log::warn("going on without station {}: {}", one.station, error.what());
+        std::erase(wanted_, one);
+        continue;
+      }
+      stations.try_emplace(
+          one.station, hub_, site_, *warrant,
+          ServedStation::Options{spool_of(options, *site_, one.station), options.spool_bytes_max,
+                                 options.datagrams,
+                                 options.stations.size() > 1 ? fmt::format("station {}: ", one.station) : ""},
+          [this](std::function<void()> job) { writing_.loop().post(std::move(job)); });
+    }
+    return stations;
+  }
+
+  [[nodiscard]] bool relies_on_sightings() const {
+    return began_upgraded_ || std::ranges::any_of(stations_, [](const auto& entry) {
+             return entry.second.has_saved_a_sighting();
+           });
   }
 
   void on_data(const c37118::Header& header, ByteView stream_frame, const devices::Arrival& arrival) {
-    if (relies_on_sightings_ && reader_.is_sighted()) split_->rely_on_sightings();
+    if (relies_on_sightings() && reader_.is_sighted()) split_->rely_on_sightings();
     split_->split(header, stream_frame, arrival,
                   [&](const frames::ConfigurationPtr& configuration, ByteView frame) {
-                    const auto placement = frames::place(*configuration, frame, site_->settings.rate);
-                    const Slot slot = placement ? placement->slot : 0;
-                    if (placement) devices_epoch_ = site_->settings.rate.time_of(slot) - arrival.at;
-                    submit(*configuration, slot, frame, prover_.prove_next(*configuration, frame, last_link_),
-                           arrival, true);
+                    stations_.at(configuration->station).submit_data(*configuration, frame, arrival);
                   });
+    hub_.socket().flush();
   }
 
   // A site that isn't upgraded refuses them, and would take a live one for a fault of the station. They are
   // sent all the same, as the bundle may be older than the upgrade: the first that is saved tells.
   void on_sighting(const devices::StreamSighting& sighting, const devices::Arrival& arrival) {
     split_->split(sighting, [&](const frames::ConfigurationPtr& configuration, ByteView frame) {
-      submit(*configuration, frames::place_sighting(frame, site_->settings.rate).value().slot, frame,
-             prover_.prove(*configuration, frame), arrival, relies_on_sightings_);
+      stations_.at(configuration->station)
+          .submit_sighting(*configuration, frame, arrival, relies_on_sightings());
     });
-  }
-
-  void submit(const frames::StationConfiguration& configuration, Slot slot, ByteView frame, ByteView proof,
-              const devices::Arrival& arrival, bool may_be_live) {
-    if (std::exchange(config_, configuration.tag) != configuration.tag)
-      sender_.set_configuration(configuration);
-    const bool is_fresh = arrival.live || net::steady_clock() - arrival.at < held_live_max;
-    sender_.submit(wall_clock(), slot, frame, proof, may_be_live && is_fresh,
-                   birth_of(sender_, site_->settings.rate.time_of(slot), arrival));
-  }
-
-  void on_outcome(const station::SpooledFrame& spooled, station::Outcome outcome) {
-    if (frames::is_sighting(spooled.frame)) {
-      relies_on_sightings_ |= outcome == station::Outcome::acknowledged;
-    } else {
-      ++outcomes_.at(static_cast<std::size_t>(outcome));
-    }
   }
 
   // Waits for a moment at which no frame is half read or held. Those that stay held pass by the session's
@@ -293,65 +183,39 @@ class Agent {
     devices::await_last_answers(loop_, [this] { return !reader_.awaits_an_answer(); });
   }
 
-  // Since it last said so.
-  bool has_new_time() {
-    const std::vector<station::ToldTime>& times = sender_.told_times();
-    return !times.empty() && std::exchange(last_told_, times.back().time) != times.back().time;
-  }
-
-  [[nodiscard]] Instant own_time() const {
-    return start_time_ ? start_time_->time_at(read_boot_clock().time) : wall_clock();
-  }
-
-  // By which a model is chosen. Any one of the machine, the device and the concentrator may be wrong.
-  [[nodiscard]] Instant present() const {
-    const station::ClockReading clock = read_boot_clock();
-    const std::vector<station::ToldTime>& told = sender_.told_times();
-    if (!devices_epoch_ || told.empty() || told.back().at.boot != clock.boot) return own_time();
-    std::array times{wall_clock(), *devices_epoch_ + net::steady_clock(), told.back().time_at(clock.time)};
-    std::ranges::sort(times);
-    return times[1];
-  }
-
-  void follow_route() {
-    if (station::Route route = station::route_of(*site_, id_, present()); route != route_)
-      sender_.set_route(wall_clock(), route_ = std::move(route));
+  void follow_routes() {
+    for (auto& [id, station] : stations_) {
+      if (station.follow_route()) station.report(reader_.frames_held());
+    }
   }
 
   void tick() {
     timer_.start_in(sync_interval);
-    follow_route();
+    follow_routes();
     if (++ticks_ % syncs_a_report == 0) report();
-    if (std::vector<NodeId> paths = sender_.live_paths(); paths != paths_) {
-      paths_ = std::move(paths);
-      for (const NodeId concentrator : paths_) failures_.erase(concentrator);
-      report();
-    }
     if (running_sync_) return;
-    running_sync_ = [this] { spool_.sync(); };
-    // Held frames are nowhere else. The spool comes first, as it has those that have just been released.
-    if (const bool holds = reader_.frames_held() > 0; std::exchange(session_changed_, holds) || holds) {
-      running_sync_ = [sync = running_sync_, save = session_file_.take_save(reader_, false)] {
-        sync();
-        save();
-      };
+    std::vector<std::function<void()>> syncs;
+    std::map<StationId, Instant> times;
+    for (auto& [id, station] : stations_) {
+      syncs.push_back(station.take_sync());
+      times[id] = station.present();
     }
-    if (has_new_time()) {
-      running_sync_ = [this, sync = running_sync_, times = sender_.told_times()] {
-        sync();
-        save_told_times(*disk_, times);
-      };
-    }
-    chores_.loop().post([this, sync = running_sync_, folder = site_->folder, now = present(),
+    // Held frames are nowhere else. The spools come first, as they have those that have just been released.
+    if (const bool holds = reader_.frames_held() > 0; std::exchange(session_changed_, holds) || holds)
+      syncs.push_back(session_file_.take_save(reader_, false));
+    running_sync_ = [syncs = std::move(syncs)] {
+      for (const auto& sync : syncs) sync();
+    };
+    chores_.loop().post([this, sync = running_sync_, folder = site_->folder, times = std::move(times),
                          refresh = ticks_ % syncs_a_refresh == 0] {
       sync();
-      if (refresh) reread(folder, now);
+      if (refresh) reread(folder, times);
       loop_.post([this] { running_sync_ = nullptr; });
     });
   }
 
   // Keys rotate and concentrators come and go. Runs on the chores' thread.
-  void reread(const std::filesystem::path& folder, Instant now) {
+  void reread(const std::filesystem::path& folder, const std::map<StationId, Instant>& times) {
     try {
       std::filesystem::file_time_type newest = std::filesystem::file_time_type::min();
       for (const auto& path : {folder, folder / "credentials"}) {
@@ -361,54 +225,46 @@ class Agent {
       }
       if (newest == site_version_) return;
       const site::SitePtr site = load_site_in_doubt(folder);
-      loop_.post([this, site, prover = prover_for(*site, id_, now)] {
-        prover_ = prover;
+      std::map<StationId, std::optional<frames::Prover>> provers;
+      std::size_t failures = 0;
+      for (const auto& [id, now] : times) {
+        try {
+          provers[id] = prover_for(*site, id, now);
+        } catch (const Error& error) {
+          if (++failures == times.size()) throw;
+          log::warn("station {} keeps the key that it had: {}", id, error.what());
+        }
+      }
+      loop_.post([this, site, provers]() mutable {
         hub_.set_site(site_ = site);
-        follow_route();
+        for (auto& [id, station] : stations_) station.set_site(site, provers[id]);
+        follow_routes();
       });
-      site_version_ = newest;
+      if (failures == 0) site_version_ = newest;
     } catch (const std::runtime_error& error) {
       log::warn("going on with the site as it was: {}", error.what());
     }
   }
 
-  void report() const {
-    std::string paths;
-    for (const NodeId concentrator : sender_.live_paths())
-      paths += " " + site_->find_node(concentrator)->name;
-    log::info("streaming to{}; frames acknowledged {}, refused {}, dropped {}, waiting {}",
-              paths.empty() ? " no concentrator" : paths, outcomes_[0], outcomes_[1], outcomes_[2],
-              sender_.unsettled() + reader_.frames_held());
+  void report() {
+    for (const auto& [id, station] : stations_) station.report(reader_.frames_held());
+    if (stations_.size() > 1)
+      log::info("{} datagrams have shared {} packets", hub_.socket().datagrams_shared(),
+                hub_.socket().packets_shared());
   }
 
   net::Loop& loop_;
-  const StationId id_;
   site::SitePtr site_;
-  const std::optional<station::ToldTime> start_time_;  // In place of this machine's clock.
-  std::optional<Instant> devices_epoch_;               // Its last stamp, less the steady clock then.
-  frames::Prover prover_;
-  frames::ChainLink last_link_{};
-  std::filesystem::path folder_;
-  std::unique_ptr<Disk> disk_;
-  net::Socket lock_;
-  DiskSpool spool_;
-  SessionFile session_file_;
-  bool session_changed_ = false;  // Since it was saved.
-  Instant last_told_;
+  const bool began_upgraded_ = site_->allows(site::Release::v0_4);
+  std::vector<devices::WantedStation> wanted_;
   station::Hub hub_;
-  station::NetLinks links_;
-  station::Route route_;
-  station::Sender sender_;
+  std::map<StationId, ServedStation> stations_;
+  SessionFile session_file_;      // In the spool of the station with the lowest id.
+  bool session_changed_ = false;  // Since it was saved.
   devices::DataPorts ports_;
   devices::DeviceReader reader_;
   std::optional<c37118::Configuration> stream_;
   std::optional<devices::StationSplit> split_;
-  std::optional<wire::ConfigTag> config_;
-  bool relies_on_sightings_ = site_->allows(site::Release::v0_4);
-
-  std::array<std::uint64_t, 3> outcomes_{};  // By station::Outcome.
-  std::vector<NodeId> paths_;
-  std::map<NodeId, std::string> failures_;
   std::uint64_t ticks_ = 0;
   net::Timer timer_;
   net::Event asked_to_hand_over_;
@@ -424,7 +280,7 @@ class Agent {
 
 std::optional<devices::DeviceSockets> run_agent(const AgentOptions& options,
                                                 devices::DeviceSockets inherited) {
-  log::configure(fmt::format("station-{}", options.station));
+  log::configure(fmt::format("station-{}", options.stations.front().station));
   net::Loop loop;
   Agent agent(loop, options, load_site_in_doubt(options.site), std::move(inherited));
   loop.stop_on_signals();

@@ -26,22 +26,25 @@ struct Hub::Connection {
   std::optional<net::Stream> stream;
   std::optional<net::DatagramSeal> seal;  // Once the stream is open.
   net::Endpoint remote{};
+  bool shares = false;   // An answer has come in a shared packet since the last probe.
   bool dialling = true;  // Or waiting to.
 
   void begin() { owner.connect(*this); }
   void note_progress() const { owner.sender_->on_dial_queued(concentrator); }
 };
 
-Hub::Hub(net::Loop& loop, site::SitePtr site)
+Hub::Hub(net::Loop& loop, site::SitePtr site, bool share_packets)
     : loop_(loop),
       site_(std::move(site)),
+      share_packets_(share_packets),
       socket_(
           loop, {site_->trial ? "127.0.0.1" : "0.0.0.0", 0},
-          [this](ByteView datagram, const net::Endpoint&) { on_datagram(datagram); },
-          net::DatagramSeal::message_bytes_max + net::DatagramSeal::overhead_bytes),
+          [this](ByteView datagram, const net::SharingSocket::Remote& from) {
+            on_datagram(datagram, from.shares);
+          },
+          [this](std::span<const ByteView> datagrams) { preview(datagrams); }),
       timer_(loop, [this] { tick(); }),
       backfill_timer_(loop, [this] { send_backfill(); }) {
-  socket_.preview = [this](std::span<const ByteView> datagrams) { preview(datagrams); };
   timer_.start_in(0ms);
 }
 
@@ -59,14 +62,20 @@ void Hub::preview(std::span<const ByteView> datagrams) {
   }
 }
 
-void Hub::on_datagram(ByteView datagram) {
+void Hub::on_datagram(ByteView datagram, bool shared) {
   const auto session = net::DatagramSeal::session_of(datagram);
   const auto found = session ? sessions_.find(*session) : sessions_.end();
   if (found == sessions_.end()) return;
   Connection& connection = *found->second;
   if (const auto message = connection.seal->open(datagram, opened_)) {
+    connection.shares |= shared && share_packets_;
     deliver(connection.owner, connection.concentrator, *message);
   }
+}
+
+void Hub::send(Connection& connection, ByteView message, bool shared) {
+  const ByteView sealed = connection.seal->seal(message, sealed_);
+  divert ? divert(sealed, {connection.remote, shared}) : socket_.send(sealed, {connection.remote, shared});
 }
 
 void Hub::deliver(NetLinks& station, NodeId concentrator, ByteView message) {
@@ -206,8 +215,12 @@ bool NetLinks::is_unreachable(NodeId concentrator) {
 void NetLinks::send_datagram(NodeId concentrator, ByteView message) {
   Hub::Connection* connection = find(concentrator);
   if (connection == nullptr || !connection->seal) return;
-  const ByteView sealed = connection->seal->seal(message, hub_.sealed_);
-  hub_.divert ? hub_.divert(sealed, connection->remote) : hub_.socket_.send(sealed, connection->remote);
+  // A probe goes both ways. A concentrator of release 0.3 or before answers only the plain one.
+  if (hub_.share_packets_ && kind_of(message) == wire::LinkProbe::kind) {
+    connection->shares = false;
+    hub_.send(*connection, message, true);
+  }
+  hub_.send(*connection, message, connection->shares);
 }
 
 }  // namespace meridian::station

@@ -6,7 +6,7 @@
 
 #include <deque>
 
-#include "net/datagrams.hpp"
+#include "net/shared_packets.hpp"
 #include "station/dial_queue.hpp"
 #include "station/sender.hpp"
 
@@ -17,22 +17,24 @@ class NetLinks;
 // What any number of stations on one loop share: the roster, one UDP socket and one timer. Outlives them.
 class Hub {
  public:
-  Hub(net::Loop& loop, site::SitePtr site);
+  // With `share_packets`, its stations do so with each concentrator that shows that it can.
+  Hub(net::Loop& loop, site::SitePtr site, bool share_packets = false);
   ~Hub();
 
   // For the addresses of later dials.
   void set_site(site::SitePtr site) { site_ = std::move(site); }
 
   // If set, it gets each datagram in place of the socket, to send it from socket() later.
-  std::function<void(ByteView sealed, const net::Endpoint& to)> divert;
-  [[nodiscard]] const net::DatagramSocket& socket() const { return socket_; }
+  std::function<void(ByteView sealed, const net::SharingSocket::Remote& to)> divert;
+  [[nodiscard]] net::SharingSocket& socket() { return socket_; }
 
  private:
   friend class NetLinks;
   struct Connection;
 
   void preview(std::span<const ByteView> datagrams);
-  void on_datagram(ByteView datagram);
+  void on_datagram(ByteView datagram, bool shared);
+  void send(Connection& connection, ByteView message, bool shared);
   void end_dial(Connection& connection, bool got_through);
   void send_backfill();
   void deliver(NetLinks& station, NodeId concentrator, ByteView message);
@@ -40,7 +42,8 @@ class Hub {
 
   net::Loop& loop_;
   site::SitePtr site_;
-  net::DatagramSocket socket_;
+  bool share_packets_;
+  net::SharingSocket socket_;
   net::Timer timer_;
   net::Timer backfill_timer_;
   std::deque<NetLinks*> with_credit_;

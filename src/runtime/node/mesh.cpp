@@ -67,9 +67,8 @@ Mesh::Mesh(net::Loop& loop, site::SitePtr site, site::NodeSpec self, net::TlsPtr
   if (self_.role == Role::concentrator) {
     datagrams_.emplace(
         loop, net::listening_address(self_.host, self_.link_port),
-        [this](ByteView datagram, const net::Endpoint& from) { on_datagram(datagram, from); },
-        net::DatagramSeal::message_bytes_max + net::DatagramSeal::overhead_bytes);
-    datagrams_->preview = [this](std::span<const ByteView> datagrams) { preview(datagrams); };
+        [this](ByteView datagram, const net::SharingSocket::Remote& from) { on_datagram(datagram, from); },
+        [this](std::span<const ByteView> datagrams) { preview(datagrams); });
   }
 }
 
@@ -376,7 +375,7 @@ void Mesh::preview(std::span<const ByteView> datagrams) {
   node_->expect(expected_);
 }
 
-void Mesh::on_datagram(ByteView datagram, const net::Endpoint& from) {
+void Mesh::on_datagram(ByteView datagram, const net::SharingSocket::Remote& from) {
   const auto found = by_session_.find(net::DatagramSeal::session_of(datagram).value_or(0));
   if (found == by_session_.end() || found->second->closing) return;
   Link& link = *found->second;

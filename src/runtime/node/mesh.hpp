@@ -5,7 +5,7 @@
 #include <map>
 #include <memory_resource>
 
-#include "net/datagrams.hpp"
+#include "net/shared_packets.hpp"
 #include "node/cluster_clock.hpp"
 #include "node/link_messages.hpp"
 #include "node/node.hpp"
@@ -71,7 +71,7 @@ class Mesh {
     std::uint32_t life = 0;                 // See Relink. A control connection goes by its link's.
     std::uint32_t life_heard = 0;           // Of what arrives on this connection now.
     std::optional<Duration> suspect_since;  // The Node takes it to be down.
-    std::optional<net::Endpoint> datagram_source;
+    std::optional<net::SharingSocket::Remote> datagram_source;
     std::optional<net::DatagramSeal> seal;
     std::unique_ptr<net::Stream> stream;
 
@@ -117,7 +117,7 @@ class Mesh {
   void serve_user(LinkId id, ByteView request);
   void pass_on(const Link& link, ByteView message);
   void preview(std::span<const ByteView> datagrams);
-  void on_datagram(ByteView datagram, const net::Endpoint& from);
+  void on_datagram(ByteView datagram, const net::SharingSocket::Remote& from);
   void bring_up(Link& link);
   void on_silence(Link& connection, Duration steady);
   void suspend(Link& link);
@@ -149,7 +149,7 @@ class Mesh {
   std::vector<Peer> expected_;
   UserTurns user_turns_;
   net::Timer tick_timer_;
-  std::optional<net::DatagramSocket> datagrams_;
+  std::optional<net::SharingSocket> datagrams_;
   net::Listener listener_;
 };
 

@@ -102,7 +102,7 @@ const Command simulate("simulate", "Play a site's stations and attackers", [](CL
   const auto options = std::make_shared<Options>();
   app.add_option("SITE", options->folder, "A site")->required();
   add_world_options(app, options->world);
-  app.add_option("--part", options->part, "Play one share of the stations: I/N, with I from 1")
+  app.add_option("--part", options->part, "Play one block of neighbouring stations: I/N, with I from 1")
       ->delimiter('/')
       ->expected(2)
       ->allow_extra_args(false)
@@ -114,6 +114,8 @@ const Command simulate("simulate", "Play a site's stations and attackers", [](CL
   app.add_option("--threads", options->fleet.threads, "Default: one for 300 stations")
       ->check(CLI::Range(1, 256));
   app.add_flag("!--no-datagrams", options->fleet.datagrams, "Send live frames over TCP too");
+  app.add_flag("--share-packets", options->fleet.share_packets,
+               "Stations share packets, as behind one agent");
   app.add_option("--as-concentrator", options->concentrator,
                  "Be the attacker who owns this concentrator, and nothing else");
   return [options] { return run(*options); };

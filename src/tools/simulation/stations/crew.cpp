@@ -37,21 +37,21 @@ void FleetFigures::add(const FleetFigures& later) {
 
 Crew::Crew(net::Loop& loop, site::SitePtr site, WorldPtr world,
            const std::vector<grid::StationIndex>& stations, std::unique_ptr<Witness> witness,
-           const station::SenderOptions& sending)
+           const station::SenderOptions& sending, bool share_packets)
     : loop_(loop),
       site_(std::move(site)),
       world_(std::move(world)),
       next_world_(world_),
       witness_(std::move(witness)),
       ticks_{world_->rate().per_second * ticks_per_slot},
-      hub_(loop, site_),
+      hub_(loop, site_, share_packets),
       timer_(loop, [this] { run_due_tasks(); }) {
   for (const grid::StationIndex station : stations) {
     const bool plain = !world_->model().stations[station].address.empty();
     devices_.push_back(plain ? make_plain_device(*this, station)
                              : make_linked_station(*this, station, sending));
   }
-  hub_.divert = [this](ByteView sealed, const net::Endpoint& to) {
+  hub_.divert = [this](ByteView sealed, const net::SharingSocket::Remote& to) {
     Tick& tick = tick_at(holding_.due);
     tick.datagrams.push_back({holding_.due, holding_.sighting, to, sealed.size()});
     Writer(tick.bytes).raw(sealed);
@@ -144,13 +144,20 @@ void Crew::send_datagrams(const Tick& tick) {
     // Timed first: the thread can lose its core in the call, when the frames are already on their way.
     const Instant now = wall_clock();
     const std::size_t count = std::min(rest.size(), batch.size());
+    std::size_t alone = 0;
     for (std::size_t i = 0; i < count; ++i) {
       if (rest[i].sighting) tell_sent(now, rest[i].due, *rest[i].sighting);
-      batch[i] = {bytes.raw(rest[i].size), rest[i].to};
+      const ByteView datagram = bytes.raw(rest[i].size);
+      if (rest[i].to.shares) {
+        hub_.socket().send(datagram, rest[i].to);
+      } else {
+        batch[alone++] = {datagram, rest[i].to.endpoint};
+      }
     }
-    hub_.socket().send(std::span(batch).first(count));
+    hub_.socket().socket().send(std::span(batch).first(alone));
     rest = rest.subspan(count);
   }
+  hub_.socket().flush();
 }
 
 // Frames that are due go before receipts, which invite backfill. Sockets still get a turn after each slot's

@@ -45,7 +45,7 @@ class Crew {
 
   // `witness` may be null. Throws Error.
   Crew(net::Loop& loop, site::SitePtr site, WorldPtr world, const std::vector<grid::StationIndex>& stations,
-       std::unique_ptr<Witness> witness, const station::SenderOptions& sending);
+       std::unique_ptr<Witness> witness, const station::SenderOptions& sending, bool share_packets);
 
   void set_world(WorldPtr world) { next_world_ = std::move(world); }
   void set_site(site::SitePtr site);
@@ -86,7 +86,7 @@ class Crew {
   struct HeldDatagram {
     Instant due;
     std::optional<Sighting> sighting;
-    net::Endpoint to{};
+    net::SharingSocket::Remote to;
     std::size_t size = 0;
   };
 

@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include <numeric>
+
 #include "net/run_on.hpp"
 
 namespace meridian::simulation {
@@ -20,6 +22,18 @@ void allow_many_files() {
 
 }  // namespace
 
+std::vector<grid::StationIndex> stations_of_part(const grid::Model& model, int part, int parts) {
+  std::vector<grid::StationIndex> all(model.stations.size());
+  std::iota(all.begin(), all.end(), 0);
+  // Shorter names first, so that concentrator-9 is next to concentrator-10.
+  std::ranges::stable_sort(all, {}, [&](grid::StationIndex index) {
+    const std::vector<std::string>& names = model.stations[index].concentrators;
+    const std::string_view first = names.empty() ? std::string_view() : names.front();
+    return std::pair{first.size(), first};
+  });
+  return {all.begin() + std::ssize(all) * (part - 1) / parts, all.begin() + std::ssize(all) * part / parts};
+}
+
 struct Fleet::Thread {
   net::LoopThread thread{"stations", Precedence::simulating};
   std::vector<grid::StationIndex> stations;
@@ -32,21 +46,23 @@ struct Fleet::Thread {
 Fleet::Fleet(const site::SitePtr& site, const WorldPtr& world, const FleetOptions& options) {
   allow_many_files();
   if (site->trial) share_machine_with_site();
-  const std::size_t count = world->model().stations.size();
-  const std::size_t fitting = std::min<std::size_t>(count / options.parts / stations_per_thread + 1,
-                                                    std::thread::hardware_concurrency());
+  auto stations = stations_of_part(world->model(), options.part, options.parts);
+  const std::size_t fitting =
+      std::min<std::size_t>(stations.size() / stations_per_thread + 1, std::thread::hardware_concurrency());
   threads_.resize(options.threads > 0 ? options.threads : fitting);
   for (auto& thread : threads_) {
     thread = std::make_unique<Thread>();
     if (options.make_witness) thread->witness = options.make_witness();
   }
-  // Neighbours in the model share a thread, so that each reads its own stretch of the world's tables.
-  for (std::size_t station = options.part - 1; station < count; station += options.parts) {
-    threads_[station * threads_.size() / count]->stations.push_back(static_cast<grid::StationIndex>(station));
-  }
+  // Only one thread's stations can share packets. Otherwise neighbours in the model share a thread, so that
+  // each reads its own stretch of the world's tables.
+  if (!options.share_packets) std::ranges::sort(stations);
+  for (std::size_t i = 0; i < stations.size(); ++i)
+    threads_[i * threads_.size() / stations.size()]->stations.push_back(stations[i]);
   on_every_thread([&](Thread& own) {
+    std::ranges::sort(own.stations);
     own.crew.emplace(own.thread.loop(), site, world, own.stations, std::move(own.witness),
-                     station::SenderOptions{.datagrams = options.datagrams});
+                     station::SenderOptions{.datagrams = options.datagrams}, options.share_packets);
   });
 }
 

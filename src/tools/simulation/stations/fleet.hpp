@@ -5,12 +5,21 @@
 namespace meridian::simulation {
 
 struct FleetOptions {
-  int part = 1;  // Plays every `parts`th station, from the `part`th on.
+  int part = 1;  // From 1. Each plays a block of neighbours.
   int parts = 1;
   int threads = 0;  // 0: chosen from the stations and cores.
   bool datagrams = true;
+  // Each thread's stations share packets, as those behind one agent do. That cuts the packets to a fraction.
+  // It is off because most real stations have a link of their own, so it flatters the concentrators. Turn it
+  // on where the machines that play the stations can't pass a packet for each frame. See
+  // journal/shared-packets.md.
+  bool share_packets = false;
   std::function<std::unique_ptr<Witness>()> make_witness;  // Optional. Called once for each thread.
 };
+
+// The stations of one of several parts, from 1. They are in the order of their concentrators, so that any
+// stretch of them talks to few.
+std::vector<grid::StationIndex> stations_of_part(const grid::Model& model, int part, int parts);
 
 // A world's stations, sending to a real cluster in real time, on threads of their own.
 class Fleet {
