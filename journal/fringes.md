@@ -61,3 +61,19 @@ Each cell has release 0.3, then 0.4, from `checks_bench --buses 2000 --seed 901 
 Only cautious-bend left buses wrong: 0.3 `checked` and 0.3 `unchecked`. Under gaps-and-bent, which at that size makes every station late, 27 of 40 estimates were unusable.
 A second run shared three cores with a cluster of 0.3, and both were starved, so they say nothing of usability. There cautious-bend left 5 `checked` and 7 `unchecked` buses wrong on 0.4, with no alarm, and 0.9 and 4.6 on 0.3.
 The runs forged different numbers of channels, so only the table compares like with like. No bound was broken in any of them.
+
+## What was left, traced value by value
+
+We had put every remaining wrong `unchecked` value down to lone liars. That was true of about half. Printing the stations round each wrong bus, on 16 grids of 11,000 buses, showed four other kinds:
+
+| Kind | Change |
+|---|---|
+| A few of a bend's stations, 0.05 pu off, hung from the fringe just beyond its three lines. | For sigmas, the fringe takes in every small spur that reaches an anchor only through it. |
+| A scrambled station with no neighbour heard lost a reading to the residual test, and its others kept their narrow sigma. | It counts as accused, for the buses that only it sees. |
+| An honest station was left out in favour of a liar. Its own bus then had no value, so its side of the quarrel had no size. | Its own voltage reading stands in. |
+| An honest voltage that was left out had an error of its own towards the lie. | The quarrel includes 1%, in quadrature. |
+
+`checks_bench storm --from 6 --seconds 10` on 20 fresh grids had 4,819 wrong values in 4,800 estimates before, and 2,260 after, with none unusable. On 24 other grids, for 3 s, it went from 1,740 to 985.
+Of that, the last two changes gave about 3 each. The price in the storm is about 230 more buses, on 800, with a sigma over 0.005 pu. Of some 35 remaining buses that we read, each was seen by one liar that agreed with itself.
+
+Two things lost. Not counting a quarrel's parties as witnesses fixed nothing more, and trebled one grid's needlessly `contested` buses. Adding the whole 1% to a quarrel covered 160 more values, but widened 200 more buses and made one estimate unusable.

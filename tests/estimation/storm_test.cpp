@@ -127,6 +127,10 @@ TEST(Storm, AFaultInItIsNotTakenForMoreOfTheForgery) {
   EXPECT_LT(score.honest_excluded, 10);
 }
 
+TEST(Storm, SigmasCoverLiarsThatHangFromAPlotsFringeOrHaveLostAReading) {
+  EXPECT_EQ(score_warm(1500, 7, 360, 380).wrong_with(BusStatus::unchecked), 0);
+}
+
 TEST(Storm, AKnownLiarsWordCountsAgainstNobody) {
   EXPECT_EQ(score_warm(2000, 31, 260, 280).honest_excluded, 0);
 }

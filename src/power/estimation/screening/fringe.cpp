@@ -1,9 +1,44 @@
 #include "estimation/screening/fringe.hpp"
 
 namespace meridian::estimation {
+namespace {
 
-Fringe::Fringe(const Layout& layout)
-    : layout_(layout), lines_away_(layout.bus_count, outside), expected_(layout.bus_count) {
+// Finds small sets of buses with values, from which no anchor can be reached.
+class PocketSearch {
+ public:
+  PocketSearch(const Layout& layout, const Fringe::Evidence& evidence)
+      : layout_(layout), evidence_(evidence), searched_from_(layout.bus_count, -1) {}
+
+  // Empty if `start` is in none, or an earlier search has come to it.
+  std::span<const BusIndex> around(BusIndex start, const auto& may_enter) {
+    constexpr std::size_t pocket_size_max = 40;
+    if (searched_from_[start] >= 0 || !evidence_.has_value(start)) return {};
+    pocket_.assign(1, start);
+    searched_from_[start] = start;
+    for (std::size_t next = 0; next < pocket_.size(); ++next) {
+      if (evidence_.is_anchor(pocket_[next]) || pocket_.size() > pocket_size_max) return {};
+      for (const BusIndex neighbour : layout_.neighbours_of[pocket_[next]]) {
+        if (searched_from_[neighbour] == start || !may_enter(neighbour) || !evidence_.has_value(neighbour))
+          continue;
+        // An earlier search that came here was given up.
+        if (std::exchange(searched_from_[neighbour], start) >= 0) return {};
+        pocket_.push_back(neighbour);
+      }
+    }
+    return pocket_;
+  }
+
+ private:
+  const Layout& layout_;
+  const Fringe::Evidence& evidence_;
+  std::vector<BusIndex> searched_from_;
+  std::vector<BusIndex> pocket_;
+};
+
+}  // namespace
+
+Fringe::Fringe(const Layout& layout, Spurs spurs)
+    : layout_(layout), spurs_(spurs), lines_away_(layout.bus_count, outside), expected_(layout.bus_count) {
   const std::vector<grid::Bus>& buses = layout.model->network.buses;
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
     for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
@@ -37,23 +72,7 @@ void Fringe::find_region(std::span<const BusIndex> plotted, std::span<const BusI
 }
 
 Flags Fringe::add_pockets(int lines_max, const Evidence& evidence) {
-  constexpr std::size_t pocket_size_max = 40;
-  std::vector<BusIndex> searched_from(layout_.bus_count, -1);
-  std::vector<BusIndex> pocket;
-  const auto is_cut_off = [&](BusIndex start) {
-    pocket.assign(1, start);
-    searched_from[start] = start;
-    for (std::size_t next = 0; next < pocket.size(); ++next) {
-      if (evidence.is_anchor(pocket[next]) || pocket.size() > pocket_size_max) return false;
-      for (const BusIndex neighbour : layout_.neighbours_of[pocket[next]]) {
-        if (searched_from[neighbour] == start || !evidence.has_value(neighbour)) continue;
-        // An earlier search that came here was given up.
-        if (std::exchange(searched_from[neighbour], start) >= 0) return false;
-        pocket.push_back(neighbour);
-      }
-    }
-    return true;
-  };
+  PocketSearch search(layout_, evidence);
   const auto is_beside_a_gap = [&](BusIndex bus) {
     return std::ranges::any_of(layout_.neighbours_of[bus], [&](BusIndex neighbour) {
       return std::ranges::any_of(layout_.viewers_of[neighbour], [&](ChannelIndex viewer) {
@@ -64,9 +83,8 @@ Flags Fringe::add_pockets(int lines_max, const Evidence& evidence) {
   Flags ringed(layout_.bus_count);
   for (std::size_t at = 0; at < region_.size(); ++at) {
     const BusIndex start = region_[at];
-    if (lines_away_[start] > lines_max || searched_from[start] >= 0 || !evidence.has_value(start) ||
-        !is_cut_off(start))
-      continue;
+    if (lines_away_[start] > lines_max) continue;
+    const auto pocket = search.around(start, [](BusIndex) { return true; });
     const bool is_ringed = std::ranges::none_of(pocket, is_beside_a_gap);
     for (const BusIndex bus : pocket) {
       ringed[bus] = is_ringed ? 1 : 0;
@@ -75,6 +93,19 @@ Flags Fringe::add_pockets(int lines_max, const Evidence& evidence) {
     }
   }
   return ringed;
+}
+
+// Only the fringe's own stations could contradict a spur's, so it is no better tested than they are.
+void Fringe::add_spurs(int lines_max, const Evidence& evidence) {
+  PocketSearch search(layout_, evidence);
+  const auto is_beyond = [&](BusIndex bus) { return lines_away_[bus] > lines_max; };
+  for (std::size_t at = 0; at < region_.size(); ++at) {
+    if (!is_beyond(region_[at])) continue;
+    for (const BusIndex bus : search.around(region_[at], is_beyond)) {
+      if (lines_away_[bus] == outside) region_.push_back(bus);
+      lines_away_[bus] = static_cast<std::int8_t>(lines_max);
+    }
+  }
 }
 
 // By the path that adds the least doubt to the angle.
@@ -121,6 +152,7 @@ std::vector<Fringe::Bus> Fringe::find(std::span<const BusIndex> plotted, int lin
   if (plotted.empty() && lesser.empty()) return {};
   find_region(plotted, lesser, lines_max + 1);  // The nearest signed value may be further out.
   const Flags ringed = add_pockets(lines_max, evidence);
+  if (spurs_ == Spurs::included) add_spurs(lines_max, evidence);
   carry_signed_values(evidence);
   const solver::Solution& solution = evidence.solution;
   std::vector<Bus> found;

@@ -33,7 +33,10 @@ class Fringe {
     View expected;  // It doesn't exist if no signed value is near.
   };
 
-  explicit Fringe(const Layout& layout);
+  // Whether it takes in what hangs from it alone. That is reason to claim less there, but not to name anyone.
+  enum class Spurs : std::uint8_t { left_out, included };
+
+  explicit Fringe(const Layout& layout, Spurs spurs = Spurs::left_out);
 
   // Those with a value that is not anchored, up to so many lines from the substations of the `plotted` buses.
   // A small pocket that gaps cut off from every anchor is in it whole, if at all. The `lesser` buses count as
@@ -55,11 +58,13 @@ class Fringe {
   void find_region(std::span<const BusIndex> plotted, std::span<const BusIndex> lesser, int lines_max);
   // Returns, by bus, those that are ringed.
   Flags add_pockets(int lines_max, const Evidence& evidence);
+  void add_spurs(int lines_max, const Evidence& evidence);
   void carry_signed_values(const Evidence& evidence);
 
   static constexpr std::int8_t outside = 127;
 
   const Layout& layout_;
+  Spurs spurs_;
   Stream<Leg> legs_;
   Stream<std::int32_t> first_legs_{0};  // By bus, and one more.
   std::vector<BusIndex> region_;

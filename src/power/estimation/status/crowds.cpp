@@ -44,7 +44,7 @@ Crowds::Crowds(const Layout& layout, bool widens_sigmas)
       case_steps_(layout),
       signed_islands_(layout.bus_count),
       signed_channels_(layout.channel_count),
-      fringe_(layout) {
+      fringe_(layout, Fringe::Spurs::included) {
   for (const ChannelIndex channel : layout.signed_channels)
     signed_channels_[channel] = signed_islands_[layout.island[layout.meters[channel].bus]] = 1;
 }
@@ -136,9 +136,16 @@ void Crowds::mark_near_crowds(const Evidence& evidence, const Selection& selecti
 void Crowds::find_seen_only_by_liars(const Selection& selection) {
   Flags accused(layout_.model->stations.size());
   std::vector<StationIndex> stations;
-  for (const ChannelIndex channel : accused_) {
+  const auto accuse = [&](ChannelIndex channel) {
     if (std::exchange(accused[layout_.owners[channel]], 1) == 0) stations.push_back(layout_.owners[channel]);
-  }
+  };
+  std::ranges::for_each(accused_, accuse);
+  // Where no neighbour is heard, a liar can be caught only in contradicting itself.
+  selection.for_each_demoted([&](RowIndex row) {
+    if (widens_sigmas_ && layout_.is_channel(row) && signed_channels_[row] == 0 && !selection.in_use(row) &&
+        selection.reason(row) == Reason::residual)
+      accuse(row);
+  });
   const auto is_sound = [&](ChannelIndex viewer) {
     return selection.in_use(viewer) && accused[layout_.owners[viewer]] == 0;
   };

@@ -34,17 +34,22 @@ bool is_seen_by_two_stations(const Layout& layout, const Selection& selection,
 
 // How far a reading that was left out puts the bus that it sees from the estimate. NaN if it has no value.
 double miss_of(const Layout& layout, std::span<const Complex> voltages_pu, const Meter& meter,
-               Complex reading_pu) {
+               Complex reading_pu, std::optional<Complex> own_voltage_pu) {
   if (!meter.is_current()) return size_of(reading_pu - voltages_pu[meter.bus]);
   const EndModel& end = layout.end_model(meter);
-  return size_of(end.per_current * reading_pu + end.per_voltage * voltages_pu[end.node] -
-                 voltages_pu[end.far_node]);
+  // Leaving a station out may have taken its own bus's value too, which mustn't silence its side.
+  const bool is_dark = end.node == meter.bus && std::isnan(voltages_pu[end.node].real());
+  const Complex near_pu = is_dark && own_voltage_pu ? *own_voltage_pu : voltages_pu[end.node];
+  return size_of(end.per_current * reading_pu + end.per_voltage * near_pu - voltages_pu[end.far_node]);
 }
 
 // Calls reach(bus, shift_pu) for the buses of each of these readings.
 void find_misses(const Layout& layout, const Solved& solved, const Selection& selection,
                  std::span<const Complex> delivered_pu, std::span<const ChannelIndex> rejected,
                  const auto& reach) {
+  const bool is_current_revision = layout.revision >= Revision::v0_4;
+  // An honest reading may itself be off by the standard's 1%.
+  const double own_error_pu = is_current_revision ? 0.01 : 0;
   prefetch_entries(rejected, layout.meters, delivered_pu);
   for (const ChannelIndex row : rejected) {
     if (layout.meters[row].is_current()) solver::prefetch(&layout.end_model(layout.meters[row]));
@@ -52,7 +57,11 @@ void find_misses(const Layout& layout, const Solved& solved, const Selection& se
   for (const ChannelIndex row : rejected) {
     const Meter& meter = layout.meters[row];
     if (meter.is_current() && !selection.closed(meter.branch)) continue;
-    double miss_pu = miss_of(layout, solved.solution.voltages_pu, meter, delivered_pu[row]);
+    const bool has_voltage =
+        is_current_revision && meter.voltage >= 0 && selection.was_delivered(meter.voltage);
+    double miss_pu = miss_of(layout, solved.solution.voltages_pu, meter, delivered_pu[row],
+                             has_voltage ? std::optional(delivered_pu[meter.voltage]) : std::nullopt);
+    miss_pu = std::sqrt(square(miss_pu) + square(own_error_pu));
     const auto [first, last] = layout.channels_of(meter.station);
     if (std::ranges::none_of(std::views::iota(first, last),
                              [&](RowIndex own) { return selection.in_use(own); }))
