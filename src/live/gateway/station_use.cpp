@@ -28,8 +28,7 @@ const grid::Station* station_of(const grid::Model& model, const estimation::Find
 
 // A bus that is past its limits is named as a zero injection too, but is no measurement.
 bool doubts_a_measurement(const estimation::Finding& finding) {
-  if (finding.subject == Subject::zero_injection)
-    return finding.reason != estimation::Reason::impossible_injection;
+  if (finding.subject == Subject::zero_injection) return !estimation::names_a_bus(finding);
   return finding.subject <= Subject::channel && finding.verdict != Verdict::missing;
 }
 

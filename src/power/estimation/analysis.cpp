@@ -1,6 +1,8 @@
 #include "estimation/analysis.hpp"
 
 #include "base/shared_results.hpp"
+#include "estimation/switching/yards.hpp"
+#include "grid/restructured.hpp"
 
 namespace meridian::estimation {
 
@@ -15,12 +17,32 @@ solver::RowsPtr series_rows_of(grid::Model model, std::span<const solver::InnerN
   return std::make_shared<solver::Rows>(model, std::vector(inner_nodes.begin(), inner_nodes.end()));
 }
 
+Analysis::Analysis(grid::ModelPtr sealed, double model_error, Revision revision, grid::Structure arranged)
+    : model(std::move(sealed)),
+      structure(std::move(arranged)),
+      unsplit(structure.key() == grid::Structure{.settings = structure.settings}.key()
+                  ? nullptr
+                  : analysis_of(model, model_error, revision, {.settings = structure.settings})),
+      layout(structure.key() == Digest{}
+                 ? model
+                 : std::make_shared<grid::Model>(grid::restructured(*model, structure)),
+             revision, model_error == 0),
+      feeds(fault_feeds(layout)),
+      spurs(spur_widths(layout, joinable_buses(*model))),
+      signed_part(unsplit ? unsplit->signed_part
+                          : std::make_shared<SignedPart>(layout, spurs, joinable_buses(*model))),
+      taps(layout, model_error),
+      series_rows(series_rows_of(*layout.model, layout.rows->inner_nodes())),
+      injections(layout),
+      witnesses(layout, model_error) {}
+
 // An analysis keeps its model alive, so the address can't be another model's while it lasts.
 std::shared_ptr<const Analysis> analysis_of(const grid::ModelPtr& model, double model_error,
-                                            Revision revision) {
-  static SharedResults<std::tuple<const grid::Model*, double, Revision>, Analysis> in_use;
-  return in_use.get({model.get(), model_error, revision},
-                    [&] { return std::make_shared<const Analysis>(model, model_error, revision); });
+                                            Revision revision, const grid::Structure& structure) {
+  static SharedResults<std::tuple<const grid::Model*, double, Revision, Digest>, Analysis> in_use;
+  return in_use.get({model.get(), model_error, revision, structure.key()}, [&] {
+    return std::make_shared<const Analysis>(model, model_error, revision, structure);
+  });
 }
 
 }  // namespace meridian::estimation

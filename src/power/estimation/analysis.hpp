@@ -15,22 +15,22 @@ namespace meridian::estimation {
 // principle, but hardly ever to a useful sigma.
 solver::RowsPtr series_rows_of(grid::Model model, std::span<const solver::InnerNode> inner_nodes = {});
 
-// What follows from a model alone. It is immutable, so all of a process's estimators for one model share it.
+// What follows from a model and its structure. It is immutable, so all of a process's estimators for them
+// share it.
 struct Analysis {
-  Analysis(const grid::ModelPtr& model, double model_error, Revision revision = Revision::current)
-      : layout(model, revision, model_error == 0),
-        feeds(fault_feeds(layout)),
-        spurs(spur_widths(layout)),
-        signed_part(layout, spurs),
-        taps(layout, model_error),
-        series_rows(series_rows_of(*model, layout.rows->inner_nodes())),
-        injections(layout),
-        witnesses(layout, model_error) {}
+  Analysis(grid::ModelPtr sealed, double model_error, Revision revision, grid::Structure arranged);
 
+  // The same with no bus split or joined. The signed solve and the loose bounds go by that, whatever SCADA
+  // says.
+  [[nodiscard]] const Analysis& base() const { return unsplit ? *unsplit : *this; }
+
+  grid::ModelPtr model;  // The layout's is restructured.
+  grid::Structure structure;
+  std::shared_ptr<const Analysis> unsplit;
   Layout layout;
   std::vector<double> feeds;
   std::vector<std::int32_t> spurs;
-  SignedPart signed_part;
+  std::shared_ptr<const SignedPart> signed_part;  // Of base().
   Taps taps;
   solver::RowsPtr series_rows;
   InjectionModel injections;
@@ -39,6 +39,7 @@ struct Analysis {
 
 // The one that is in use already, or else a new one. From any thread.
 std::shared_ptr<const Analysis> analysis_of(const grid::ModelPtr& model, double model_error,
-                                            Revision revision = Revision::current);
+                                            Revision revision = Revision::current,
+                                            const grid::Structure& structure = {});
 
 }  // namespace meridian::estimation

@@ -216,6 +216,14 @@ Lists::Lists(const Nested& lists) {
   }
 }
 
+BranchWords BranchWords::with(const grid::Model& model, std::span<const BranchIndex> switched) const {
+  BranchWords words{.open = open, .said_open = said_open};
+  for (const BranchIndex branch : switched) words.open[branch] ^= 1;
+  for (const grid::Breaker& breaker : model.breakers)
+    words.breakers.push_back(words.open[breaker.branch] != 0 ? BreakerReading::open : BreakerReading::closed);
+  return words;
+}
+
 Layout::Layout(const grid::ModelPtr& sealed, Revision method, bool is_exact)
     : Layout(sealed, stored_solution_pu(sealed->network), method, is_exact) {}
 
@@ -232,6 +240,8 @@ Layout::Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, Revisio
       shunt_reaches_pu(bus_count),
       has_source(bus_count),
       may_have_source(bus_count) {
+  words =
+      BranchWords{.open = rows->out_of_service(), .said_open = Flags(rows->branch_count())}.with(*model, {});
   describe_branches(*this);
   if (controls_move) describe_controls(*this);
   describe_channels(*this);

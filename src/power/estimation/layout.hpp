@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "estimation/limits.hpp"
+#include "estimation/readings.hpp"
 #include "estimation/revision.hpp"
 #include "grid/model.hpp"
 #include "grid/topology.hpp"
@@ -119,6 +120,16 @@ struct BranchModel {
   [[nodiscard]] bool has_fixed_tap() const { return transformer && !is_tap_changer(); }
 };
 
+// What is said of the branches before any reading.
+struct BranchWords {
+  Flags open;                            // By branch: the word of the model and the operator.
+  std::vector<BreakerReading> breakers;  // The same by breaker.
+  Flags said_open;                       // By branch: only SCADA says so.
+
+  // With these branches the other way.
+  [[nodiscard]] BranchWords with(const grid::Model& model, std::span<const BranchIndex> switched) const;
+};
+
 // Look-ups on a model, shared by all the checks. Immutable.
 struct Layout {
   // In a model that `is_exact`, no tap or shunt moves.
@@ -132,6 +143,7 @@ struct Layout {
   grid::Topology topology;
   BusIndex bus_count;
   ChannelIndex channel_count;
+  BranchWords words;  // The model's.
 
   std::vector<Complex> usual_voltages_pu;  // By bus: the case's. Empty unless they solve its power flow.
   Stream<Meter> meters;                    // By channel.

@@ -7,7 +7,7 @@
 
 #include "base/time.hpp"
 #include "estimation/state.hpp"
-#include "grid/model.hpp"
+#include "grid/arrangement.hpp"
 
 namespace meridian::estimation {
 
@@ -78,7 +78,12 @@ struct Readings {
   std::vector<Complex> values_pu;  // By channel. NaN where a frame has no value.
   std::vector<BreakerReading> breakers;
   std::vector<RivalCopy> rivals;
-  std::vector<Finding> remarks;  // Flags raised on the way in, to be passed on with the state.
+  std::vector<Finding> remarks;      // Flags raised on the way in, to be passed on with the state.
+  grid::ArrangementPtr arrangement;  // Of the switching state. Null if all is as the model has it.
+
+  [[nodiscard]] std::span<const grid::BranchIndex> switched() const {
+    return arrangement ? arrangement->switched : std::span<const grid::BranchIndex>{};
+  }
 
   explicit Readings(const grid::Model& model, Instant at = {})
       : time(at),

@@ -21,8 +21,8 @@ Standing standing_of(const Finding& finding, bool is_signed) {
 
 }  // namespace
 
-Selection::Selection(const Layout& layout)
-    : layout_(&layout), standings_(layout.rows->size()), reasons_(layout.rows->size()) {
+Selection::Selection(const Layout& layout, const BranchWords& words)
+    : layout_(&layout), words_(&words), standings_(layout.rows->size()), reasons_(layout.rows->size()) {
   for (BranchIndex branch = 0; branch < layout.rows->branch_count(); ++branch)
     branches_.push_back(modelled(branch));
 }
@@ -37,7 +37,7 @@ bool Selection::was_delivered(RowIndex row) const {
   if (standings_[row] != Standing::excluded) return standings_[row] != Standing::missing;
   const Reason reason = reasons_[row];
   return reason > Reason::copies_differ && reason != Reason::implausible_value &&
-         reason != Reason::marked_in_file && reason != Reason::frozen_value;
+         reason != Reason::marked_in_file && reason != Reason::frozen_value && reason != Reason::disconnected;
 }
 
 bool Selection::is_accused(RowIndex row) const {
@@ -101,7 +101,7 @@ void Selection::apply(const Finding& finding) {
     demote(index, standing_of(finding, layout_->meters[index].is_signed), finding.reason);
   } else if (finding.subject == Subject::zero_injection && within(layout_->bus_count)) {
     const RowIndex row = layout_->rows->zero_injection_row(index);
-    if (row >= 0) demote(row, standing_of(finding, false), finding.reason);
+    if (row >= 0 && !names_a_bus(finding)) demote(row, standing_of(finding, false), finding.reason);
   } else if (finding.subject == Subject::branch && within(branches_.size()) &&
              finding.reason != Reason::model_mismatch) {
     set_branch(index, finding.reason == Reason::branch_open     ? BranchState::open

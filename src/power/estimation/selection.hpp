@@ -37,7 +37,10 @@ struct Culprits {
 // What a solve may use. Every check speaks by changing one of these, and the findings are read off it.
 class Selection {
  public:
-  explicit Selection(const Layout& layout);  // Everything used, and the branches as the model has them.
+  // Everything used, and the branches *as modelled*: as the model and the operator have them. `words` must
+  // outlive it.
+  Selection(const Layout& layout, const BranchWords& words);
+  explicit Selection(const Layout& layout) : Selection(layout, layout.words) {}
 
   [[nodiscard]] Standing standing(RowIndex row) const { return standings_[row]; }
   [[nodiscard]] Reason reason(RowIndex row) const { return reasons_[row]; }
@@ -51,6 +54,11 @@ class Selection {
   [[nodiscard]] BranchState branch(BranchIndex branch) const { return branches_[branch]; }
   [[nodiscard]] bool closed(BranchIndex branch) const { return branches_[branch] == BranchState::closed; }
   [[nodiscard]] bool as_modelled(BranchIndex branch) const { return branches_[branch] == modelled(branch); }
+  [[nodiscard]] const BranchWords& words() const { return *words_; }
+  // By anybody, so that it is no surprise.
+  [[nodiscard]] bool is_said_open(BranchIndex branch) const {
+    return (words_->open[branch] | words_->said_open[branch]) != 0;
+  }
   // Grows with every change to what a solve would use.
   [[nodiscard]] int changes() const { return changes_; }
 
@@ -65,7 +73,7 @@ class Selection {
   void for_each_switched(const Visit& visit) const {
     static_assert(static_cast<int>(BranchState::closed) == 0 && static_cast<int>(BranchState::open) == 1);
     solver::for_each_difference({reinterpret_cast<const std::uint8_t*>(branches_.data()), branches_.size()},
-                                layout_->rows->out_of_service(), visit);
+                                words_->open, visit);
   }
 
   // These do nothing to a row that already stands as badly.
@@ -86,11 +94,12 @@ class Selection {
 
  private:
   [[nodiscard]] BranchState modelled(BranchIndex branch) const {
-    return layout_->rows->out_of_service()[branch] != 0 ? BranchState::open : BranchState::closed;
+    return words_->open[branch] != 0 ? BranchState::open : BranchState::closed;
   }
   void append_station(StationIndex station, std::vector<Finding>& findings) const;
 
   const Layout* layout_;
+  const BranchWords* words_;
   std::vector<Standing> standings_;
   std::vector<Reason> reasons_;
   std::vector<BranchState> branches_;

@@ -4,6 +4,7 @@
 
 #include "estimation/memory/memory.hpp"
 #include "estimation/pipeline/scheduler.hpp"
+#include "estimation/switching/model_rows.hpp"
 
 namespace meridian::estimation {
 
@@ -14,25 +15,48 @@ bool is_about_delivery(const Finding& finding) {
 }
 
 struct StateEstimator::Parts {
-  Parts(const grid::ModelPtr& model, const EstimatorOptions& options)
-      : analysis(analysis_of(model, options.model_error, options.revision)),
+  Parts(const grid::ModelPtr& model, const EstimatorOptions& options, const grid::ArrangementPtr& arrangement)
+      : analysis(analysis_of(model, options.model_error, options.revision,
+                             arrangement ? arrangement->structure : grid::Structure{})),
         is_steady(options.is_steady),
         team(options.threads),
         check(*analysis, options.model_error, team),
-        scheduler(analysis->layout, check, team) {}
+        scheduler(analysis->layout, check, team) {
+    check.usual_steps().follow_switching(positions_for(arrangement)->branches.open);
+  }
+
+  PositionsPtr positions_for(const grid::ArrangementPtr& arrangement) {
+    const std::scoped_lock lock(positions_mutex);
+    if (positions && arrangement == arranged) return positions;
+    MERIDIAN_CHECK((arrangement ? arrangement->key : Digest{}) == analysis->structure.key());
+    arranged = arrangement;
+    positions = std::make_shared<Positions>(
+        *analysis, arrangement ? arrangement : grid::arrange(*analysis->model, {}), positions.get());
+    return positions;
+  }
+
+  StatePtr run(const Readings& readings, const Remembered* shared, bool is_final,
+               const std::stop_token& stop) {
+    const PositionsPtr current = positions_for(readings.arrangement);
+    StatePtr state = scheduler.run(readings, recall(shared, readings), current, is_final, stop);
+    if (!state || current->arrangement->key == Digest{}) return state;
+    if (std::exchange(restructured_state, state) != state)
+      model_state = std::make_shared<State>(in_model_rows(*analysis, *state));
+    return model_state;
+  }
 
   Remembered recall(const Remembered* shared, const Readings& readings) {
     if (shared != nullptr) return *shared;
     const std::scoped_lock lock(memory_mutex);
-    Remembered own = own_memory.recall(*analysis->layout.model, readings);
+    Remembered own = own_memory.recall(*analysis->model, readings);
     if (is_steady) own.nearby.clear();
     return own;
   }
 
   void learn(const Readings& readings, const State& state) {
     const std::scoped_lock lock(memory_mutex);
-    own_memory.learn(*analysis->layout.model, readings.time, state.findings);
-    if (!is_steady) own_memory.learn(*analysis->layout.model, readings);
+    own_memory.learn(*analysis->model, readings.time, state.findings, readings.switched());
+    if (!is_steady) own_memory.learn(*analysis->model, readings);
   }
 
   std::shared_ptr<const Analysis> analysis;
@@ -40,27 +64,33 @@ struct StateEstimator::Parts {
   Team team;
   Check check;
   Scheduler scheduler;
+  std::mutex positions_mutex;
+  grid::ArrangementPtr arranged;  // What `positions` were last asked for.
+  PositionsPtr positions;
+  StatePtr restructured_state, model_state;  // The last of each.
   std::mutex memory_mutex;
   Memory own_memory{3s};
 };
 
-StateEstimator::StateEstimator(const grid::ModelPtr& model, EstimatorOptions options)
-    : parts_(std::make_unique<Parts>(model, options)) {}
+StateEstimator::StateEstimator(const grid::ModelPtr& model, EstimatorOptions options,
+                               const grid::ArrangementPtr& arrangement)
+    : parts_(std::make_unique<Parts>(model, options, arrangement)) {}
 
 StateEstimator::~StateEstimator() = default;
 
 void StateEstimator::solve_signed_ahead(const Readings& readings, const Remembered* shared) {
-  parts_->scheduler.anchor_ahead(readings, parts_->recall(shared, readings));
+  parts_->scheduler.anchor_ahead(readings, parts_->recall(shared, readings),
+                                 *parts_->positions_for(readings.arrangement));
 }
 
 StatePtr StateEstimator::solve_ahead(const Readings& readings, const Remembered* shared,
                                      const std::stop_token& stop) {
   if (stop.stop_requested()) return nullptr;
-  return parts_->scheduler.run(readings, parts_->recall(shared, readings), false, stop);
+  return parts_->run(readings, shared, false, stop);
 }
 
 StatePtr StateEstimator::conclude(const Readings& readings, const Remembered* shared) {
-  StatePtr state = parts_->scheduler.run(readings, parts_->recall(shared, readings), true, {});
+  StatePtr state = parts_->run(readings, shared, true, {});
   if (shared == nullptr) parts_->learn(readings, *state);
   return state;
 }
@@ -95,7 +125,9 @@ void StateEstimator::adopt_switched_branches(std::span<const BranchMemory::Name>
 
 State StateEstimator::recompute(const Readings& readings, const std::vector<Finding>& findings,
                                 bool all_steady) {
-  return parts_->scheduler.recompute(readings, findings, all_steady);
+  return in_model_rows(*parts_->analysis,
+                       parts_->scheduler.recompute(readings, parts_->positions_for(readings.arrangement),
+                                                   findings, all_steady));
 }
 
 const SignedState& StateEstimator::signed_state() const { return parts_->check.signed_solve().state(); }

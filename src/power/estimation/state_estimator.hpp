@@ -33,7 +33,10 @@ bool is_about_delivery(const Finding& finding);
 // the estimate's path.
 class StateEstimator {
  public:
-  StateEstimator(const grid::ModelPtr& model, EstimatorOptions options);
+  // It serves the readings of every arrangement that has this one's key. Readings, findings and states all
+  // have the rows of `model`.
+  StateEstimator(const grid::ModelPtr& model, EstimatorOptions options,
+                 const grid::ArrangementPtr& arrangement = {});
   ~StateEstimator();
 
   // Remembers what it needs to flag sudden changes. Timestamps may have gaps; one that is not later than

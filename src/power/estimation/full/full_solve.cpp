@@ -67,7 +67,7 @@ void FullSolve::solve_problem() {
 // The rows that weigh() will keep.
 void FullSolve::expect(const Selection& selection) {
   selection.mark_in_use(expected_rows_);
-  expected_open_ = layout_.rows->out_of_service();
+  expected_open_ = selection.words().open;
   selection.for_each_switched(
       [&](BranchIndex branch) { expected_open_[branch] = selection.closed(branch) ? 0 : 1; });
   const auto is_open = [&](const grid::BranchEnd& end) { return expected_open_[end.branch] != 0; };
@@ -90,6 +90,25 @@ void FullSolve::solve_again(std::span<const Complex> values_pu, const Selection&
   team_.run(team_.threads() > 1 ? 2 : 1,
             [&](int task) { task == 0 ? reweigh(values_pu, selection) : expect(selection); });
   solve_problem();
+}
+
+// A weak row's value is a share of a voltage, which only a solve can give.
+void FullSolve::centre_taps(std::span<const std::pair<BranchIndex, Complex>> inner_factors) {
+  constexpr double shown_redundancy = 0.99;  // The readings then give the tap, and the weak row does nothing.
+  for (const auto& [branch, factor] : inner_factors) {
+    const RowIndex row = layout_.rows->weak_row(branch);
+    const Complex from_pu = solution_->voltages_pu[layout_.branches[branch].from];
+    const NodeIndex inner = layout_.rows->from_node(branch);
+    const bool is_seen_at_from =
+        solution_->variances[layout_.branches[branch].from] < solution_->variances[inner];
+    const Complex value_pu =
+        (factor - 1.0) * (is_seen_at_from ? from_pu : solution_->voltages_pu[inner] / factor);
+    if (solution_->redundancies[row] > shown_redundancy || std::isnan(value_pu.real())) continue;
+    problem_.values_pu[row] = value_pu;
+    changed_[row] = 1;
+    taps_are_held_ = true;
+  }
+  if (taps_are_held_) solve_problem();
 }
 
 // How a channel that was left out compares with what the rest says of it.

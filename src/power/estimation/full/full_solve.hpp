@@ -24,6 +24,9 @@ class FullSolve {
   // Both without tests. The second is for the values of the last solve.
   void solve(std::span<const Complex> values_pu, const Selection& selection);
   void solve_again(std::span<const Complex> values_pu, const Selection& selection);
+  // Solves once more, with these taps where the operator has them unless readings show otherwise. Any later
+  // solve undoes that.
+  void centre_taps(std::span<const std::pair<BranchIndex, Complex>> inner_factors);
 
   [[nodiscard]] const solver::Problem& problem() const { return problem_; }
   [[nodiscard]] const solver::Solution& solution() const { return *solution_; }
@@ -85,7 +88,7 @@ class FullSolve {
   ResidualTest residual_test_;
   ImpossibleMoves impossible_moves_;
   Fringe fringe_;
-  bool taps_are_held_ = false;  // In problem_, whose solution is then only for the tests.
+  bool taps_are_held_ = false;  // In problem_: for the tests, or by centre_taps().
   const std::vector<ResidualTest::Suspect>* suspects_ = nullptr;  // Of the last solve.
   Culprits convicted_;
   int solves_ = 0;

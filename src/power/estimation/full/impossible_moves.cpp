@@ -71,7 +71,7 @@ void ImpossibleMoves::hold(std::span<const BranchIndex> branches, const solver::
 
 void ImpossibleMoves::release_all(solver::Problem& problem, Flags& changed) const {
   for (RowIndex row = layout_.rows->size(); const solver::InnerNode& inner : layout_.rows->inner_nodes()) {
-    if (problem.variances[row] != inner.variance) changed[row] = 1;
+    if (problem.variances[row] != inner.variance || problem.values_pu[row] != 0.0) changed[row] = 1;
     problem.values_pu[row] = 0;
     problem.variances[row++] = inner.variance;
   }

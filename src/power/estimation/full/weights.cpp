@@ -134,7 +134,8 @@ void Weights::sum_currents(const Selection& selection, std::span<const Complex> 
     }
     if (lines_[branch].tap_slot != 0) flows_[lines_[branch].tap_slot].variance = 0;
     // It may still be live from one end.
-    if (!selection.as_modelled(branch)) flow.variance = layout_.branches[branch].charging_squared;
+    if (!selection.as_modelled(branch) || layout_.words.open[branch] == 0)
+      flow.variance = layout_.branches[branch].charging_squared;
   }
 }
 

@@ -220,7 +220,7 @@ void Enclosure::find_radii(Share& share) const {
 }
 
 void Enclosure::enclose(const SignedState& signed_state, const Flags& branch_open,
-                        solver::FlagsView other_open) {
+                        solver::FlagsView other_open, std::span<const BusIndex> rearranged) {
   const Flags open_before = branch_open_;
   branch_open_ = branch_open;
   std::vector<BusIndex> changed = pin(signed_state);
@@ -232,11 +232,15 @@ void Enclosure::enclose(const SignedState& signed_state, const Flags& branch_ope
   }
   if (open_before.empty() || largest_share() > share_size_max_) share_out();
   for (Share& share : shares_) share.is_wanted = other_open.empty();
-  solver::for_each_difference(other_open, branch_open, [&](BranchIndex branch) {
-    for (const BusIndex bus : {rows_.ends_of(branch).first, rows_.ends_of(branch).second}) {
-      if (pinned_[bus] == 0) shares_[share_of_[model_.ranks[bus]]].is_wanted = true;
-    }
-  });
+  const auto want = [&](BusIndex bus) {
+    if (pinned_[bus] == 0) shares_[share_of_[model_.ranks[bus]]].is_wanted = true;
+  };
+  solver::for_each_difference(other_open, solver::FlagsView(branch_open).first(other_open.size()),
+                              [&](BranchIndex branch) {
+                                want(rows_.ends_of(branch).first);
+                                want(rows_.ends_of(branch).second);
+                              });
+  std::ranges::for_each(rearranged, want);
   team_.run(static_cast<int>(shares_.size()), [&](int index) {
     Share& share = shares_[index];
     if (!share.is_wanted) return;

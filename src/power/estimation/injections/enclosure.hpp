@@ -14,8 +14,10 @@ class Enclosure {
  public:
   Enclosure(const Layout& layout, const InjectionModel& model, Team& team);
 
-  // Given `other_open`, it leaves out pockets that would come out the same with the branches like that.
-  void enclose(const SignedState& signed_state, const Flags& branch_open, solver::FlagsView other_open = {});
+  // Given `other_open`, it leaves out pockets that would come out the same with the branches like that,
+  // unless they have one of the `rearranged` buses.
+  void enclose(const SignedState& signed_state, const Flags& branch_open, solver::FlagsView other_open = {},
+               std::span<const BusIndex> rearranged = {});
   // False for a pinned bus too.
   [[nodiscard]] bool has_enclosed(BusIndex bus) const {
     const std::uint8_t share = share_of_[model_.ranks[bus]];

@@ -8,22 +8,21 @@ namespace meridian::estimation {
 // Gives BusState::loose_bound_pu.
 //
 // Unsigned data may have switched a branch rightly or wrongly. So the bound holds both with the branches as
-// the model and signed data have them, and as the estimate does. A forged trip can only widen it.
+// the model and signed data have them, and as the estimate does. A forged trip or split can only widen it.
 class LooseBounds {
  public:
-  LooseBounds(const Layout& layout, const InjectionModel& model, Team& team);
+  LooseBounds(const Analysis& analysis, Team& team);
 
   // After the signed solve's run().
-  void enclose_as_signed(const SignedSolve& signed_solve);
+  void enclose_as_signed(const SignedSolve& signed_solve, const Positions& positions);
   // After that. `branch_open` is the full solve's. It does nothing if that is as last time.
-  void enclose_as_estimated(const SignedSolve& signed_solve, const Flags& branch_open);
+  void enclose_as_estimated(const SignedSolve& signed_solve, const Positions& positions, Flags branch_open);
   // After both: for every bus that has a value and no bound.
   void fill(std::span<BusState> states) const;
 
  private:
-  [[nodiscard]] Flags open_as_signed(const SignedSolve& signed_solve) const;
-
-  const Layout& layout_;
+  const Analysis& analysis_;
+  std::vector<BusIndex> rearranged_;  // The buses that have split or joined, and their neighbours.
   Team& team_;
   Enclosure as_signed_, as_estimated_;
   bool branches_differ_ = false;

@@ -10,7 +10,8 @@ namespace meridian::estimation {
 // What one solver's UsualSteps has learnt, for another to go on from. It is stored.
 struct LearntSteps {
   struct Branch {
-    // Its mutual admittance, or 0 if it is out of service. It tells whether a later model has changed it.
+    // Its mutual admittance, negated if an end is at another bus than the model's, or 0 if it is out of
+    // service. It tells whether a later model or switching state has changed it.
     float conductance_pu = 0, susceptance_pu = 0;
     float ratio_real = 0, ratio_imaginary = 0;
     float variance = 0, scatter = 0, watched_s = 0, unseen_s = 0;

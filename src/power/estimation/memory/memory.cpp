@@ -2,13 +2,14 @@
 
 namespace meridian::estimation {
 
-void Memory::learn(const grid::Model& model, Instant time, std::span<const Finding> findings) {
-  branches_.learn(model, time, findings);
+void Memory::learn(const grid::Model& model, Instant time, std::span<const Finding> findings,
+                   BranchMemory::Switched switched) {
+  branches_.learn(model, time, findings, switched);
   frozen_.learn(model, time, findings);
 }
 
 Remembered Memory::recall(const grid::Model& model, const Readings& readings) {
-  Remembered remembered = branches_.recall(model, readings.time);
+  Remembered remembered = branches_.recall(model, readings.time, readings.switched());
   remembered.frozen = frozen_.recall(model, readings.time);
   remembered.nearby = frames_.recall(model, readings);
   return remembered;

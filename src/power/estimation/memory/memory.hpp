@@ -14,7 +14,9 @@ class Memory {
   explicit Memory(Duration reach) : frames_(reach) {}
 
   // The estimates may be anyone's, of any version and model, and in any order.
-  void learn(const grid::Model& model, Instant time, std::span<const Finding> findings);
+  // `switched` is of the estimate's arrangement.
+  void learn(const grid::Model& model, Instant time, std::span<const Finding> findings,
+             BranchMemory::Switched switched = {});
   // Keeps the signed readings, for the timestamps beside this one.
   void learn(const grid::Model& model, const Readings& readings) { frames_.learn(model, readings); }
   [[nodiscard]] Remembered recall(const grid::Model& model, const Readings& readings);

@@ -23,10 +23,7 @@ constexpr float forgetting_s = 600;  // A step that was not seen for so long is 
 constexpr double gap_counted_max_s = 0.25;
 constexpr float widening_s = 0.25;  // A swing that sets in is taken into the scatter this quickly.
 
-std::complex<float> admittance_of(const Layout& layout, BranchIndex branch) {
-  const bool in_service = layout.rows->out_of_service()[branch] == 0;
-  return std::complex<float>(in_service ? layout.end_model(branch, grid::End::from).mutual : 0);
-}
+constexpr int switching_hops = 7;  // A planned switching changes the steps with no sign of an event.
 
 // It may come from a damaged file.
 bool is_plausible(const LearntSteps::Branch& branch) {
@@ -55,7 +52,8 @@ double level_of(const Layout& layout, std::span<const Complex> values_pu, const 
 
 }  // namespace
 
-UsualSteps::UsualSteps(const Layout& layout) : layout_(layout) {
+UsualSteps::UsualSteps(const Layout& layout, const grid::Network& unsplit)
+    : layout_(layout), unsplit_(unsplit), open_(layout.words.open) {
   const std::vector<Complex>& usual_pu = layout.usual_voltages_pu;
   for (BranchIndex branch = 0; branch < std::ssize(layout.branches); ++branch) {
     const BranchModel& model = layout.branches[branch];
@@ -86,11 +84,32 @@ void UsualSteps::scale_case_to(std::span<const Complex> values_pu, const Selecti
   }
 }
 
+std::complex<float> UsualSteps::mark_of(BranchIndex branch) const {
+  const grid::Branch& modelled = unsplit_.branches[branch];
+  const bool has_moved = modelled.from != memories_[branch].from || modelled.to != memories_[branch].to;
+  const std::complex<float> mutual(layout_.end_model(branch, grid::End::from).mutual);
+  return open_[branch] != 0 ? 0 : has_moved ? -mutual : mutual;
+}
+
+void UsualSteps::follow_switching(const Flags& open) {
+  std::vector<BusIndex> changed;
+  solver::for_each_difference(open, open_, [&](BranchIndex branch) {
+    changed.insert(changed.end(), {memories_[branch].from, memories_[branch].to});
+  });
+  if (changed.empty()) return;
+  open_ = open;
+  Flags near_changes;
+  mark_around(layout_, changed, switching_hops, near_changes);
+  for (Memory& memory : memories_) {
+    if (near_changes[memory.from] != 0) memory.watched_s = 0;
+  }
+}
+
 LearntSteps UsualSteps::learnt() const {
   LearntSteps learnt{.time = last_};
   learnt.branches.reserve(steps_.size());
-  for (BranchIndex branch = 0; branch < std::ssize(steps_); ++branch) {
-    const std::complex<float> admittance = admittance_of(layout_, branch);
+  for (BranchIndex branch = 0; branch < std::ssize(unsplit_.branches); ++branch) {
+    const std::complex<float> admittance = mark_of(branch);
     const Step& step = steps_[branch];
     const Memory& memory = memories_[branch];
     learnt.branches.push_back({admittance.real(), admittance.imag(), step.ratio.real(), step.ratio.imag(),
@@ -101,19 +120,18 @@ LearntSteps UsualSteps::learnt() const {
 
 bool UsualSteps::adopt(const LearntSteps& learnt, Instant now) {
   constexpr Duration lead_min = 2s;
-  constexpr int switching_hops = 7;  // A planned switching changes the steps with no sign of an event.
   if (learnt.time < now - from_seconds(memory_s) || learnt.time > now + from_seconds(memory_s) ||
-      learnt.time - lead_min < last_ || learnt.branches.size() != steps_.size())
+      learnt.time - lead_min < last_ || learnt.branches.size() != unsplit_.branches.size())
     return false;
   std::vector<BusIndex> changed;
-  for (BranchIndex branch = 0; branch < std::ssize(steps_); ++branch) {
+  for (BranchIndex branch = 0; branch < std::ssize(learnt.branches); ++branch) {
     const LearntSteps::Branch& other = learnt.branches[branch];
-    if (admittance_of(layout_, branch) != std::complex(other.conductance_pu, other.susceptance_pu))
+    if (mark_of(branch) != std::complex(other.conductance_pu, other.susceptance_pu))
       changed.insert(changed.end(), {memories_[branch].from, memories_[branch].to});
   }
   Flags near_changes;
   mark_around(layout_, changed, switching_hops, near_changes);
-  for (BranchIndex branch = 0; branch < std::ssize(steps_); ++branch) {
+  for (BranchIndex branch = 0; branch < std::ssize(learnt.branches); ++branch) {
     const LearntSteps::Branch& other = learnt.branches[branch];
     Memory& memory = memories_[branch];
     if (near_changes[memory.from] != 0 || !is_plausible(other)) continue;
@@ -140,6 +158,7 @@ void UsualSteps::remember(Instant time, const State& state, const Flags& disturb
   const auto gap_s = static_cast<float>(last_ == Instant::min() ? 1e-3 : to_seconds(time - last_));
   const float counted_s = std::min<float>(gap_s, gap_counted_max_s);
   last_ = time;
+  follow_switching(selection.words().open);
   const auto is_sound = [](const BusState& bus) {
     return (bus.status == BusStatus::contested || bus.sigma_pu <= anchored_sigma_max_pu) &&
            std::norm(bus.voltage_pu) > square(live_voltage_min_pu);

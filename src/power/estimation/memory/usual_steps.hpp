@@ -18,7 +18,9 @@ class UsualSteps {
     float tap_turn_variance = 0;  // and how much of that is in the angle too.
   };
 
-  explicit UsualSteps(const Layout& layout);
+  // The layout may be of `unsplit` restructured.
+  UsualSteps(const Layout& layout, const grid::Network& unsplit);
+  explicit UsualSteps(const Layout& layout) : UsualSteps(layout, layout.model->network) {}
 
   // Until a timestamp is remembered: scales the case's steps to these readings' level of load. Each call
   // undoes the last.
@@ -29,6 +31,10 @@ class UsualSteps {
   [[nodiscard]] bool is_remembered(BranchIndex branch) const { return memories_[branch].watched_s > 0; }
   // It carried a flow a moment ago, so its opening would move the buses round it.
   [[nodiscard]] bool lately_carried_flow(BranchIndex branch) const;
+  // By branch: as modelled when the steps were last learnt.
+  [[nodiscard]] const Flags& open() const { return open_; }
+  // The steps near any branch that differs from that are learnt anew. remember() does this too.
+  void follow_switching(const Flags& open);
   // A timestamp that is not later than all before it is passed over. `disturbed` goes by bus: a real event
   // has changed the steps there, and they are learnt anew.
   void remember(Instant time, const State& state, const Flags& disturbed, const Selection& selection);
@@ -50,7 +56,11 @@ class UsualSteps {
     float unseen_s = 0;
   };
 
+  [[nodiscard]] std::complex<float> mark_of(BranchIndex branch) const;
+
   const Layout& layout_;
+  const grid::Network& unsplit_;
+  Flags open_;
   std::vector<std::complex<float>> case_ratios_;
   Stream<Step> steps_;
   Stream<Memory> memories_;

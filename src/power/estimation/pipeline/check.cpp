@@ -4,6 +4,7 @@
 #include "estimation/screening/polarity.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/status/inner_voltages.hpp"
+#include "estimation/switching/reports.hpp"
 #include "estimation/topology/last_words.hpp"
 #include "estimation/topology/line_faults.hpp"
 #include "estimation/topology/rival_branches.hpp"
@@ -18,11 +19,10 @@ Check::Check(const Analysis& analysis, double model_error, Team& team)
       intake_(layout_, team, model_error),
       frozen_readings_(layout_),
       lost_flows_(layout_, analysis.spurs),
-      signed_solve_(layout_, analysis.signed_part, model_error,
-                    model_error > 0 && layout_.revision >= Revision::v0_3, team),
+      signed_solve_(analysis, model_error, model_error > 0 && layout_.revision >= Revision::v0_3, team),
       branches_(layout_),
       history_(layout_),
-      usual_steps_(layout_),
+      usual_steps_(layout_, analysis.model->network),
       full_solve_(layout_, analysis.taps, model_error, team),
       injections_(layout_, analysis.injections, team),
       injection_test_(layout_, analysis.injections, model_error, team),
@@ -30,18 +30,26 @@ Check::Check(const Analysis& analysis, double model_error, Team& team)
       fault_draws_(layout_, analysis.injections, injections_, analysis.spurs, model_error, team),
       past_trips_(layout_),
       trips_(past_trips_),
-      loose_bounds_(layout_, analysis.injections, team),
+      loose_bounds_(analysis, team),
       ties_(layout_),
       bus_states_(analysis, ties_, model_error, layout_.revision >= Revision::v0_3),
+      hidden_splits_(layout_, model_error),
       untouched_(layout_),
       delivered_(layout_),
       tested_(layout_),
       selection_(layout_) {}
 
-void Check::read_channels(const Readings& readings, Remembered remembered) {
+void Check::take_positions(PositionsPtr positions) {
+  if (positions == positions_) return;
+  positions_ = std::move(positions);
+  untouched_ = Selection(layout_, positions_->branches);
+}
+
+void Check::read_channels(const Readings& readings, Remembered remembered, PositionsPtr positions) {
   const StageTimes::Timer timer(times_, Stage::channels);
   time_ = readings.time;
   remembered_ = std::move(remembered);
+  take_positions(std::move(positions));
   delivered_ = untouched_;
   intake_.take(readings, delivered_);
   exclude_mute_stations(layout_, intake_.values_pu(), intake_.small_currents(), delivered_);
@@ -59,7 +67,7 @@ void Check::read_channels(const Readings& readings, Remembered remembered) {
 
 SignedSolve::Inputs Check::signed_inputs() const {
   return signed_solve_.pick(intake_.values_pu(), intake_.bits(), silent_breakers_, delivered_,
-                            remembered_.nearby);
+                            remembered_.nearby, *positions_);
 }
 
 const SignedSolve::Verdicts& Check::anchor(const SignedSolve::Inputs& inputs) {
@@ -70,8 +78,10 @@ const SignedSolve::Verdicts& Check::anchor(const SignedSolve::Inputs& inputs) {
 void Check::solve(const SignedSolve::Verdicts& verdicts, const std::atomic<bool>& is_anchored) {
   const StageTimes::Timer timer(times_, Stage::solve);
   selection_ = delivered_;
+  leave_out_detached(layout_, *positions_, intake_.values_pu(), selection_);
   verdicts.apply_to(selection_);
   branches_.read(intake_.bits(), silent_breakers_, intake_.values_pu(), selection_);
+  hear_reports(layout_, *positions_, intake_.values_pu(), selection_);
   branches_.doubt_unheard(intake_.bits(), remembered_, intake_.values_pu(), selection_);
   doubt_faulted_lines(layout_, analysis_.feeds, intake_.values_pu(), model_error_, selection_);
   lost_flows_.blame(intake_.values_pu(), selection_);
@@ -87,6 +97,17 @@ void Check::solve_again() {
   injections_.forget();
 }
 
+void Check::centre_taps() {
+  if (positions_->inner_factors.empty()) return;
+  full_solve_.centre_taps(positions_->inner_factors);
+  injections_.forget();
+}
+
+std::vector<BranchIndex> Check::overruled() const {
+  return overruled_reports(layout_, analysis_.injections, *positions_, last_solve(), selection_,
+                           model_error_);
+}
+
 bool Check::decide_branches() {
   return branches_.decide(intake_.bits(), silent_breakers_, intake_.values_pu(), lost_flows_, last_solve(),
                           selection_);
@@ -99,6 +120,7 @@ bool Check::doubt_branches() {
   injections_.update(solved.solution, selection_);
   const std::vector<BranchIndex> faulted =
       fault_draws_.find(time_, solved, selection_, injection_test_.limits_fit());
+  hear_reports(layout_, *positions_, intake_.values_pu(), selection_);
   decide_branches();
   lost_flows_.doubt_beside_misfits(solved, selection_);
   inferred_flows_.doubt(time_, solved, selection_);
@@ -126,27 +148,31 @@ void Check::test() {
   flag_harmful_reversals(layout_, find_unchecked_reversals(layout_, solved.problem, solved.solution, team_),
                          solved.problem, solved.solution, signed_solve_.state(), selection_);
   full_solve_.flag_fringes(usual_steps_, signed_solve_.state(), selection_);
+  accept_reports(*positions_, overruled(), selection_);
+  centre_taps();
   tested_ = selection_;
   was_solved_again_ = false;
 }
 
 void Check::enclose_as_signed() {
   const StageTimes::Timer timer(times_, Stage::enclose);
-  loose_bounds_.enclose_as_signed(signed_solve_);
+  loose_bounds_.enclose_as_signed(signed_solve_, *positions_);
 }
 
 void Check::enclose_as_estimated() {
   const StageTimes::Timer timer(times_, Stage::enclose);
-  loose_bounds_.enclose_as_estimated(signed_solve_, full_solve_.problem().branch_open);
+  loose_bounds_.enclose_as_estimated(signed_solve_, *positions_, full_solve_.problem().branch_open);
 }
 
 // Nothing here changes the selection.
 BusStates::Evidence Check::examine_buses() {
   const SignedState* undisputed = nullptr;
-  team_.run(3, [&](int task) {
+  team_.run(positions_->yards ? 4 : 3, [&](int task) {
     if (task == 0) undisputed = &signed_solve_.undisputed(selection_);
     if (task == 1) ties_.update(selection_, intake_.values_pu(), intake_.small_currents());
     if (task == 2) injections_.update(full_solve_.solution(), selection_);
+    if (task == 3)
+      hidden_splits_.find(*positions_->yards, selection_, intake_.values_pu(), full_solve_.solution());
   });
   const BusStates::Evidence evidence{
       full_solve_.problem(), full_solve_.solution(), signed_solve_.state(),  *undisputed,
@@ -163,6 +189,7 @@ void Check::list_findings() {
   state_.findings = intake_.notes();
   selection_.append_findings([&](RowIndex row) { return signed_solve_.uses(row); }, state_.findings);
   injection_test_.append_findings(state_.findings);
+  hidden_splits_.append_findings(state_.findings);
   branches_.append_findings(intake_.bits(), remembered_, selection_, state_.findings);
   state_.lone_copies = intake_.lone_copies();
 }
@@ -193,6 +220,7 @@ void Check::complete(State& state) {
   if (layout_.revision >= Revision::v0_3)
     bus_states_.widen_untied(full_solve_.problem(), full_solve_.solution(), selection_, state.buses, team_);
   if (layout_.revision >= Revision::v0_4) widen_bounds_on_frozen(layout_, selection_, state.buses);
+  hidden_splits_.claim_less(state.buses);
   bus_states_.widen_doubtful_sigmas(state.buses);
   // These go by the final sigmas.
   Flags blameless = widened_without_blame(quarrels_, state.buses);
@@ -201,16 +229,16 @@ void Check::complete(State& state) {
       inner_voltages_of(layout_, last_solve(), analysis_.taps, selection_, state.buses, blameless, team_);
 }
 
-// These branches stay closed in the solve.
+// This changes no branch in the solve.
 void Check::name_suspect_branches() {
   std::set<BranchIndex> suspects =
       unmetered_suspects(layout_, selection_, full_solve_.solution().voltages_pu);
   for (const BranchIndex branch : trips_.suspects_at(time_)) suspects.insert(branch);
   suspects.insert(lost_flows_.idle_today().begin(), lost_flows_.idle_today().end());
-  for (const BranchIndex branch : suspects) {
-    if (selection_.closed(branch))
-      state_.findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::model_mismatch});
-  }
+  std::erase_if(suspects, [&](BranchIndex branch) { return !selection_.closed(branch); });
+  for (const BranchIndex branch : overruled()) suspects.insert(branch);
+  for (const BranchIndex branch : suspects)
+    state_.findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::model_mismatch});
 }
 
 State Check::conclude() {
@@ -219,9 +247,10 @@ State Check::conclude() {
   while (decide_branches()) {
     was_solved_again_ = true;
     solve_again();
+    centre_taps();
     grade_selection();
   }
-  loose_bounds_.enclose_as_estimated(signed_solve_, full_solve_.problem().branch_open);
+  loose_bounds_.enclose_as_estimated(signed_solve_, *positions_, full_solve_.problem().branch_open);
   team_.run(2, [&](int task) { task == 0 ? complete(state_) : name_suspect_branches(); });
   return std::move(state_);
 }
@@ -242,7 +271,9 @@ bool Check::remember(const State& concluded) {
   return true;
 }
 
-State Check::recompute(const Readings& readings, const std::vector<Finding>& findings, bool all_steady) {
+State Check::recompute(const Readings& readings, PositionsPtr positions, const std::vector<Finding>& findings,
+                       bool all_steady) {
+  take_positions(std::move(positions));
   selection_ = untouched_;
   intake_.take(readings, selection_);
   std::vector<grid::BreakerIndex> silent_breakers;
@@ -264,7 +295,7 @@ State Check::recompute(const Readings& readings, const std::vector<Finding>& fin
   // by its own verdicts. It reaches them again, as they follow from the signed readings alone.
   signed_solve_
       .run(signed_solve_.pick(intake_.values_pu(), intake_.bits(), silent_breakers, selection_,
-                              std::move(nearby)))
+                              std::move(nearby), *positions_))
       .apply_to(selection_);
   // The currents of a branch that is not closed are named with it, though no test has demoted them.
   const auto only_follows_branch = [&](const Finding& finding) {
@@ -276,10 +307,15 @@ State Check::recompute(const Readings& readings, const std::vector<Finding>& fin
   for (const Finding& finding : findings) {
     if (!concerns_refused_copy(finding) && !only_follows_branch(finding)) selection_.apply(finding);
   }
+  // No finding names a tie.
+  for (auto tie = std::ssize(analysis_.model->network.branches); tie < std::ssize(layout_.branches); ++tie)
+    selection_.set_branch(static_cast<BranchIndex>(tie), BranchState::in_doubt);
   injection_test_.take_findings(findings);
   signed_solve_.follow_exclusions(selection_);
   full_solve_.solve(intake_.values_pu(), selection_);
   injections_.forget();
+  accept_reports(*positions_, overruled(), selection_);
+  centre_taps();
   State state{.buses = bus_states_.assess(examine_buses(), selection_, team_), .findings = findings};
   enclose_as_signed();
   enclose_as_estimated();

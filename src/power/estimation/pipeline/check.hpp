@@ -9,6 +9,7 @@
 #include "estimation/screening/intake.hpp"
 #include "estimation/status/bus_states.hpp"
 #include "estimation/status/quarrels.hpp"
+#include "estimation/switching/hidden_splits.hpp"
 #include "estimation/topology/fault_draws.hpp"
 #include "estimation/topology/inferred_flows.hpp"
 #include "estimation/topology/lost_flows.hpp"
@@ -24,7 +25,7 @@ class Check {
   Check(const Analysis& analysis, double model_error, Team& team);
 
   // Channels: one plausible value for each that has any, and the flows that have gone.
-  void read_channels(const Readings& readings, Remembered remembered);
+  void read_channels(const Readings& readings, Remembered remembered, PositionsPtr positions);
 
   // Anchor: the solve from signed data alone, and its circles.
   [[nodiscard]] SignedSolve::Inputs signed_inputs() const;
@@ -52,20 +53,25 @@ class Check {
   bool remember(const State& concluded);
 
   // In place of all the stages: see StateEstimator::recompute.
-  State recompute(const Readings& readings, const std::vector<Finding>& findings, bool all_steady);
+  State recompute(const Readings& readings, PositionsPtr positions, const std::vector<Finding>& findings,
+                  bool all_steady);
 
   [[nodiscard]] Intake& intake() { return intake_; }
   [[nodiscard]] SignedSolve& signed_solve() { return signed_solve_; }
   [[nodiscard]] const FullSolve& full_solve() const { return full_solve_; }
   [[nodiscard]] UsualSteps& usual_steps() { return usual_steps_; }
   [[nodiscard]] const Remembered& remembered() const { return remembered_; }
+  [[nodiscard]] const PositionsPtr& positions() const { return positions_; }
   [[nodiscard]] const StageTimes& times() const { return times_; }
 
  private:
   [[nodiscard]] Solved last_solve() const {
     return {full_solve_.problem(), full_solve_.solution(), full_solve_.solver()};
   }
+  void take_positions(PositionsPtr positions);
   void solve_again();
+  void centre_taps();
+  [[nodiscard]] std::vector<BranchIndex> overruled() const;
   bool doubt_branches();
   bool decide_branches();
   void grade_selection();
@@ -97,13 +103,15 @@ class Check {
   LooseBounds loose_bounds_;
   ShownTies ties_;
   BusStates bus_states_;
+  HiddenSplits hidden_splits_;
 
   // Of the timestamp in hand.
   Instant time_;
   Remembered remembered_;
   std::vector<grid::BreakerIndex> silent_breakers_;
   std::vector<FrozenChannel> frozen_;
-  const Selection untouched_;
+  PositionsPtr positions_;
+  Selection untouched_;
   Selection delivered_;  // After `read_channels`.
   Selection tested_;     // After `test`.
   Selection selection_;

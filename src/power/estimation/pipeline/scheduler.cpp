@@ -9,16 +9,16 @@ Scheduler::Scheduler(const Layout& layout, Check& check, Team& team)
       untouched_(layout),
       usual_paths_(layout.model->stations.size()) {}
 
-std::shared_ptr<State> Scheduler::run(const Readings& readings, Remembered remembered, bool is_final,
-                                      const std::stop_token& stop) {
+std::shared_ptr<State> Scheduler::run(const Readings& readings, Remembered remembered, PositionsPtr positions,
+                                      bool is_final, const std::stop_token& stop) {
   remember();
   Intake& intake = check_.intake();
   const bool is_solved = state_ && !check_.was_solved_again() && remembered == check_.remembered() &&
-                         intake.take_paths_only(readings);
+                         positions == check_.positions() && intake.take_paths_only(readings);
   std::optional<Team::Standby> standby;
   if (!is_solved) {
     standby.emplace(team_);
-    check_.read_channels(readings, std::move(remembered));
+    check_.read_channels(readings, std::move(remembered), std::move(positions));
   }
   if (!is_final) intake.expect_second_copies(usual_paths_);
   if (!is_solved) {
@@ -109,7 +109,7 @@ void Scheduler::give_back_signed_solve() {
   inputs_ahead_.reset();
 }
 
-void Scheduler::anchor_ahead(const Readings& readings, Remembered remembered) {
+void Scheduler::anchor_ahead(const Readings& readings, Remembered remembered, const Positions& positions) {
   const std::scoped_lock lock(signed_mutex_);
   Selection delivered = untouched_;
   early_intake_.take(readings, delivered);
@@ -117,7 +117,7 @@ void Scheduler::anchor_ahead(const Readings& readings, Remembered remembered) {
   const BranchReader::Bits bits = early_intake_.bits();
   const SignedSolve::Inputs inputs =
       check_.signed_solve().pick(early_intake_.values_pu(), bits, silent_among(remembered.breakers, bits),
-                                 delivered, std::move(remembered.nearby));
+                                 delivered, std::move(remembered.nearby), positions);
   const std::stop_source stop;
   {
     const std::scoped_lock ahead_lock(ahead_mutex_);
@@ -128,11 +128,12 @@ void Scheduler::anchor_ahead(const Readings& readings, Remembered remembered) {
   check_.signed_solve().run_ahead(inputs, stop.get_token());
 }
 
-State Scheduler::recompute(const Readings& readings, const std::vector<Finding>& findings, bool all_steady) {
+State Scheduler::recompute(const Readings& readings, PositionsPtr positions,
+                           const std::vector<Finding>& findings, bool all_steady) {
   remember();
   forget_state();
   const std::scoped_lock lock(signed_mutex_);
-  return check_.recompute(readings, findings, all_steady);
+  return check_.recompute(readings, std::move(positions), findings, all_steady);
 }
 
 }  // namespace meridian::estimation

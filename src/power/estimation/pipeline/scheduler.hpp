@@ -17,17 +17,18 @@ class Scheduler {
 
   // All stages but the last. Unless `is_final`, it takes it that the usual second copies are still to come.
   // Gives the last state again if nothing has changed, and null if it is stopped in time.
-  std::shared_ptr<State> run(const Readings& readings, Remembered remembered, bool is_final,
-                             const std::stop_token& stop);
+  std::shared_ptr<State> run(const Readings& readings, Remembered remembered, PositionsPtr positions,
+                             bool is_final, const std::stop_token& stop);
   // The last stage, if a final run still lacks it.
   void remember();
   // The next run begins anew.
   void forget_state() { state_.reset(); }
 
   // From one more thread, at any time.
-  void anchor_ahead(const Readings& readings, Remembered remembered);
+  void anchor_ahead(const Readings& readings, Remembered remembered, const Positions& positions);
 
-  State recompute(const Readings& readings, const std::vector<Finding>& findings, bool all_steady);
+  State recompute(const Readings& readings, PositionsPtr positions, const std::vector<Finding>& findings,
+                  bool all_steady);
 
  private:
   void run_stages(const std::stop_token& stop);

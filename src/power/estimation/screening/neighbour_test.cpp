@@ -56,6 +56,7 @@ void NeighbourTest::mark_disturbed(std::span<const Sides::Jump> jumps, const Usu
   selection.for_each_switched([&](BranchIndex branch) {
     if (usual.lately_carried_flow(branch) || selection.closed(branch)) add(branch);
   });
+  solver::for_each_difference(usual.open(), selection.words().open, add);
   for (const ViewPair& pair : open_conflicts_) {
     const BranchIndex branch = layout_.meters[pair.first].branch;
     if (!sides_.is_confirmed(pair.first, false) && usual.lately_carried_flow(branch)) add(branch);

@@ -333,7 +333,7 @@ void Proof::cross_by_balance(BusIndex bus) {
 }
 
 void Proof::run(const Selection& selection, std::span<const Complex> values_pu,
-                std::span<const Nearby> nearby) {
+                std::span<const Nearby> nearby, std::span<const std::pair<BusIndex, double>> spreads_pu) {
   selection_ = &selection;
   is_declared_steady_ = nearby.empty();
   voltages_.clear(layout_.bus_count);
@@ -345,6 +345,9 @@ void Proof::run(const Selection& selection, std::span<const Complex> values_pu,
   readings_.clear(2 * layout_.branches.size());
   arrivals_.clear(2 * layout_.branches.size());
   take_readings(values_pu, nearby);
+  for (const auto& [bus, spread_pu] : spreads_pu) {
+    if (voltages_[bus]) voltages_.set(bus, voltages_[bus]->plus({.event_pu = spread_pu}));
+  }
   std::size_t next = 0;
   for (int round = 0; round < proof_rounds_max; ++round) {
     for (const std::size_t round_end = due_.size(); next < round_end; ++next) {

@@ -35,8 +35,9 @@ class Proof {
  public:
   Proof(const SignedPart& part, double model_error);
 
-  // All by the part's indices. `nearby` is Remembered's.
-  void run(const Selection& selection, std::span<const Complex> values_pu, std::span<const Nearby> nearby);
+  // All by the part's indices. `nearby` is Remembered's, and `spreads_pu` are SignedJoins'.
+  void run(const Selection& selection, std::span<const Complex> values_pu, std::span<const Nearby> nearby,
+           std::span<const std::pair<BusIndex, double>> spreads_pu);
   [[nodiscard]] Circle circle_of(BusIndex bus) const;
 
  private:

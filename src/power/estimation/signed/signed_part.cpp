@@ -17,10 +17,13 @@ std::vector<std::int32_t> marked(const Flags& flags) {
 }
 
 // A zero injection that is of no use with every signed channel present is of no use with fewer.
-Flags signed_rows_of(const Layout& whole) {
+Flags signed_rows_of(const Layout& whole, const Flags& joinable) {
   Flags rows(whole.rows->size(), 1);
   for (ChannelIndex channel = 0; channel < whole.channel_count; ++channel)
     rows[channel] = whole.meters[channel].is_signed ? 1 : 0;
+  solver::for_each_flag(joinable, 1, [&](BusIndex bus) {
+    if (const RowIndex row = whole.rows->zero_injection_row(bus); row >= 0) rows[row] = 0;
+  });
   solver::Observability observability(whole.rows);
   observability.analyse(rows, whole.rows->out_of_service());
   std::copy(observability.useful_rows().begin() + whole.channel_count, observability.useful_rows().end(),
@@ -30,8 +33,9 @@ Flags signed_rows_of(const Layout& whole) {
 
 }  // namespace
 
-SignedPart::SignedPart(const Layout& whole, std::span<const std::int32_t> whole_spurs)
-    : layout(extract(whole)) {
+SignedPart::SignedPart(const Layout& whole, std::span<const std::int32_t> whole_spurs, const Flags& joinable)
+    : layout(extract(whole, joinable)), own_rows(whole.rows->size(), -1) {
+  for (RowIndex row = 0; row < std::ssize(rows); ++row) own_rows[rows[row]] = row;
   for (const BranchIndex branch : branches)
     spurs.insert(spurs.end(), {whole_spurs[2 * branch], whole_spurs[2 * branch + 1]});
 }
@@ -42,9 +46,9 @@ std::int32_t SignedPart::find(const std::vector<std::int32_t>& indices, std::int
                                                       : -1;
 }
 
-Layout SignedPart::extract(const Layout& whole) {
+Layout SignedPart::extract(const Layout& whole, const Flags& joinable) {
   const grid::Model& model = *whole.model;
-  rows = marked(signed_rows_of(whole));
+  rows = marked(signed_rows_of(whole, joinable));
   Flags has_bus(whole.bus_count);
   Flags has_branch(whole.branches.size());
   has_bus.at(0) = 1;  // A site may have no signed station, but a network needs a bus.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "estimation/analysis.hpp"
 #include "estimation/full/error_sizes.hpp"
 #include "estimation/limits.hpp"
 
@@ -41,16 +42,16 @@ SignedState unknown_state(const Layout& whole) {
 
 }  // namespace
 
-SignedSolve::SignedSolve(const Layout& whole, const SignedPart& part, double model_error, bool proves,
-                         Team& team)
+SignedSolve::SignedSolve(const Analysis& analysis, double model_error, bool proves, Team& team)
     : model_error_(model_error),
       team_(team),
-      part_(part),
+      part_(*analysis.signed_part),
       layout_(part_.layout),
       branches_(layout_),
       empty_stubs_(empty_stubs(layout_)),
       variances_min_(proves ? shared_variances(layout_) : std::vector<double>(layout_.bus_count)),
-      untouched_(layout_),
+      words_(layout_.words),
+      untouched_(layout_, words_),
       selection_(layout_),
       view_weights_(layout_, {.flow = model_error}, &team),
       weights_(layout_, {model_error, tap_error * model_error, shunt_error * model_error}, &team),
@@ -63,12 +64,24 @@ SignedSolve::SignedSolve(const Layout& whole, const SignedPart& part, double mod
       neighbour_test_(layout_, team),
       residual_test_(layout_, team),
       impossible_moves_(layout_),
-      state_(unknown_state(whole)),
+      state_(unknown_state(analysis.layout)),
       undisputed_problem_(*layout_.rows),
       undisputed_state_(state_),
       observability_(layout_.rows) {
+  const Layout& whole = analysis.layout;
+  for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
+    const RowIndex original = part_.rows.at(row);
+    whole_rows_.push_back(layout_.is_channel(row)
+                              ? original
+                              : whole.rows->zero_injection_row(part_.buses[layout_.rows->bus_of(row)]));
+    if (!layout_.is_channel(row) || whole.meters[original].is_current()) continue;
+    const BusIndex bus = whole.meters[original].bus;
+    const BusIndex section = bus - analysis.base().layout.bus_count;
+    if (section >= 0 && analysis.structure.sections[section].node == grid::node_of(*analysis.model, original))
+      read_sections_.emplace_back(bus, row);
+  }
   if (proves) {
-    proof_.emplace(part, model_error);
+    proof_.emplace(part_, model_error);
     state_.circles.resize(whole.bus_count);
   }
   for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
@@ -82,17 +95,18 @@ SignedSolve::SignedSolve(const Layout& whole, const SignedPart& part, double mod
 bool SignedSolve::Inputs::operator==(const Inputs& other) const {
   return same_bits(values_pu, other.values_pu) && bits == other.bits &&
          silent_breakers == other.silent_breakers && undelivered == other.undelivered &&
-         nearby == other.nearby;
+         nearby == other.nearby && switched == other.switched && joins == other.joins;
 }
 
 SignedSolve::Inputs SignedSolve::pick(std::span<const Complex> values_pu, BranchReader::Bits bits,
                                       std::span<const grid::BreakerIndex> silent_breakers,
-                                      const Selection& delivered, std::vector<Nearby> nearby) const {
+                                      const Selection& delivered, std::vector<Nearby> nearby,
+                                      const Positions& positions) const {
   Inputs inputs{.values_pu = std::vector<Complex>(layout_.channel_count),
                 .bits = std::vector<BreakerReading>(part_.breakers.size()),
                 .nearby = std::move(nearby)};
   for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
-    const RowIndex row = part_.rows[channel];
+    const RowIndex row = whole_rows_[channel];
     inputs.values_pu[channel] = values_pu[row];
     // No bound may rest on a reading that came in flagged.
     if (const Standing standing = delivered.standing(row); standing != Standing::used)
@@ -104,6 +118,14 @@ SignedSolve::Inputs SignedSolve::pick(std::span<const Complex> values_pu, Branch
     if (const auto own = SignedPart::find(part_.breakers, breaker); own >= 0)
       inputs.silent_breakers.push_back(own);
   }
+  for (const BranchIndex branch : positions.arrangement->switched) {
+    if (const auto own = SignedPart::find(part_.branches, branch); own >= 0) inputs.switched.push_back(own);
+  }
+  if (!positions.signed_yards) return inputs;
+  inputs.joins = find_signed_joins(*positions.signed_yards, delivered, values_pu);
+  for (RowIndex& row : inputs.joins.unjoined) row = part_.own_rows[row];
+  std::erase(inputs.joins.unjoined, -1);
+  for (auto& [bus, spread_pu] : inputs.joins.spreads_pu) bus = SignedPart::find(part_.buses, bus);
   return inputs;
 }
 
@@ -175,7 +197,7 @@ double SignedSolve::leverage_at(BusIndex bus, BranchIndex branch) const {
   for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
     if (!weights_.is_open(end.branch)) {
       (end.branch == branch ? own : others) += layout_.end_model(end.branch, end.end).own;
-    } else if (!layout_.currents_on[end.branch].empty() && layout_.rows->out_of_service()[end.branch] == 0 &&
+    } else if (!layout_.currents_on[end.branch].empty() && words_.open[end.branch] == 0 &&
                layout_.branches[end.branch].usual_flow_squared > square(telling_flow_pu)) {
       return leverage_max;
     }
@@ -255,9 +277,22 @@ void SignedSolve::publish(const solver::Solution& solution, SignedState& state) 
 
 void SignedSolve::prove() {
   if (!proof_) return;
-  proof_->run(selection_, inputs_.values_pu, inputs_.nearby);
+  proof_->run(selection_, inputs_.values_pu, inputs_.nearby, inputs_.joins.spreads_pu);
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
     state_.circles[part_.buses[bus]] = proof_->circle_of(bus);
+}
+
+// A section goes by its first node, so this holds even if there has been no split.
+void SignedSolve::anchor_sections() {
+  for (const auto& [bus, channel] : read_sections_) {
+    const bool is_read = selection_.in_use(channel);
+    const Complex value_pu = is_read ? inputs_.values_pu[channel] : Complex{no_value, no_value};
+    const double variance = is_read ? layout_.meters[channel].variance_of(value_pu) : solver::absent;
+    state_.voltages_pu[bus] = undisputed_state_.voltages_pu[bus] = value_pu;
+    state_.variances[bus] = undisputed_state_.variances[bus] = variance;
+    if (proof_)
+      state_.circles[bus] = is_read ? Circle{value_pu, alarm_sigmas * std::sqrt(variance)} : Circle{};
+  }
 }
 
 void SignedSolve::solve(const std::stop_token& stop) {
@@ -323,16 +358,26 @@ const SignedSolve::Verdicts& SignedSolve::run(const Inputs& inputs) {
 void SignedSolve::run_ahead(const Inputs& inputs, const std::stop_token& stop) {
   if (verdicts_ && inputs == inputs_) return;
   verdicts_.reset();
+  if (inputs.switched != inputs_.switched) {
+    words_ = layout_.words.with(*layout_.model, inputs.switched);
+    untouched_ = Selection(layout_, words_);
+  }
   inputs_ = inputs;
   start_selection();
-  const Selection delivered = selection_;
+  anchor_sections();
+  Selection delivered = selection_;
   branches_.read(inputs_.bits, inputs_.silent_breakers, inputs_.values_pu, selection_);
+  // Nothing is held against these, so the full solve keeps them.
+  for (const RowIndex row : inputs_.joins.unjoined) {
+    for (Selection* selection : {&selection_, &delivered})
+      selection->demote(row, Standing::missing, Reason::disconnected);
+  }
   solve_and_test(stop);
   if (stop.stop_requested()) return;
   Verdicts& verdicts = verdicts_.emplace();
   selection_.for_each_demoted([&](RowIndex row) {
     if (delivered.in_use(row))
-      verdicts.rows.emplace_back(part_.rows[row], selection_.standing(row), selection_.reason(row));
+      verdicts.rows.emplace_back(whole_rows_[row], selection_.standing(row), selection_.reason(row));
   });
   verdicts.branches = switched_branches();
 }
@@ -347,7 +392,7 @@ std::vector<std::pair<BranchIndex, BranchState>> SignedSolve::switched_branches(
 void SignedSolve::follow_exclusions(const Selection& all) {
   const int changes = selection_.changes();
   for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
-    const RowIndex row = part_.rows[channel];
+    const RowIndex row = whole_rows_[channel];
     if (all.standing(row) >= Standing::excluded)
       selection_.demote(channel, all.standing(row), all.reason(row));
   }
@@ -369,13 +414,13 @@ bool SignedSolve::rests_on(RowIndex row) const {
 }
 
 bool SignedSolve::uses(RowIndex row) const {
-  const RowIndex own = SignedPart::find(part_.rows, row);
+  const RowIndex own = SignedPart::find(whole_rows_, row);
   return own >= 0 && rests_on(own);
 }
 
 // Left out, the row would be predicted by the others with a variance of its own over its redundancy.
 bool SignedSolve::rules_out(ChannelIndex current, Complex error_pu) const {
-  const RowIndex row = SignedPart::find(part_.rows, current);
+  const RowIndex row = SignedPart::find(whole_rows_, current);
   const double redundancy = solution_->redundancies[row];
   return redundancy >= solver::redundancy_min &&
          std::norm(error_pu - solution_->residuals_pu[row] / redundancy) * redundancy >
@@ -387,7 +432,7 @@ bool SignedSolve::rules_out(ChannelIndex current, Complex error_pu) const {
 void SignedSolve::mark_lapsed(const Selection& all) {
   undisputed_state_.lapsed.clear();
   const auto is_excluded = [&](RowIndex row) {
-    return !layout_.is_channel(row) && !all.in_use(part_.rows[row]);
+    return !layout_.is_channel(row) && !all.in_use(whole_rows_[row]);
   };
   if (std::ranges::none_of(disputed_rows_, is_excluded)) return;
   Flags accepted(layout_.rows->size());
@@ -411,7 +456,7 @@ const SignedState& SignedSolve::undisputed(const Selection& all) {
     if (row >= 0 && rests_on(row)) disputed.push_back(row);
   };
   for (RowIndex row = 0; row < layout_.rows->size(); ++row) {
-    if (all.standing(part_.rows[row]) != Standing::used) dispute(row);
+    if (all.standing(whole_rows_[row]) != Standing::used) dispute(row);
   }
   const auto compare = [&](BranchIndex branch) {
     if (branch < 0) return;

@@ -9,6 +9,8 @@
 #include "estimation/signed/proof.hpp"
 #include "estimation/signed/signed_part.hpp"
 #include "estimation/signed/signed_state.hpp"
+#include "estimation/switching/positions.hpp"
+#include "estimation/switching/signed_joins.hpp"
 #include "estimation/topology/branch_states.hpp"
 #include "solver/observability.hpp"
 
@@ -22,7 +24,7 @@ namespace meridian::estimation {
 class SignedSolve {
  public:
   // Unless it `proves`, its state has no circles, and takes every channel's error as its own.
-  SignedSolve(const Layout& whole, const SignedPart& part, double model_error, bool proves, Team& team);
+  SignedSolve(const Analysis& analysis, double model_error, bool proves, Team& team);
 
   // What the signed data holds against its own rows and branches.
   struct Verdicts {
@@ -39,7 +41,9 @@ class SignedSolve {
     std::vector<BreakerReading> bits;
     std::vector<grid::BreakerIndex> silent_breakers;
     std::vector<std::tuple<ChannelIndex, Standing, Reason>> undelivered;
-    std::vector<Nearby> nearby;  // As Remembered has them.
+    std::vector<Nearby> nearby;         // As Remembered has them.
+    std::vector<BranchIndex> switched;  // By the operator.
+    SignedJoins joins;
 
     bool operator==(const Inputs& other) const;
   };
@@ -47,7 +51,7 @@ class SignedSolve {
   // Takes the signed rows as `delivered` has them. It may be called during a run.
   [[nodiscard]] Inputs pick(std::span<const Complex> values_pu, BranchReader::Bits bits,
                             std::span<const grid::BreakerIndex> silent_breakers, const Selection& delivered,
-                            std::vector<Nearby> nearby) const;
+                            std::vector<Nearby> nearby, const Positions& positions) const;
   // Solves and tests until the rows agree among themselves. If nothing has changed since the last call, it
   // only finds that out.
   const Verdicts& run(const Inputs& inputs);
@@ -80,6 +84,7 @@ class SignedSolve {
   void solve(const std::stop_token& stop = {});
   void fit(const std::stop_token& stop);
   void prove();
+  void anchor_sections();
   void cut_measured_branches(BranchIndex begin, BranchIndex end);
   [[nodiscard]] std::optional<double> infer_flow(BranchIndex branch, const solver::Solution& first);
   [[nodiscard]] double leverage_at(BusIndex bus, BranchIndex branch) const;
@@ -89,13 +94,16 @@ class SignedSolve {
   double model_error_;
   Team& team_;
   const SignedPart& part_;
-  const Layout& layout_;  // The part's, as are the indices of all that follows.
+  const Layout& layout_;              // The part's, as are the indices of all that follows.
+  std::vector<RowIndex> whole_rows_;  // SignedPart::rows, in the restructured model.
+  std::vector<std::pair<BusIndex, ChannelIndex>> read_sections_;  // Each with a channel at its first node.
   BranchReader branches_;
   std::vector<BranchIndex> balanced_branches_;  // Those with a zero injection at an end.
 
   const Flags empty_stubs_;                  // By bus.
   const std::vector<double> variances_min_;  // By bus.
-  const Selection untouched_;
+  BranchWords words_;
+  Selection untouched_;
   Selection selection_;
   Inputs inputs_;
   std::optional<Verdicts> verdicts_;  // While all else is as run() left it.

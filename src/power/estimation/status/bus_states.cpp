@@ -112,17 +112,20 @@ void BusStates::mark_unsteady(const Evidence& evidence) {
   }
 }
 
-// Dead is cut off from every generator, with no sign of life. A branch in doubt may still feed it.
+// Dead is cut off from every generator, with no sign of life. A branch in doubt may still feed it, and so
+// may one that only SCADA has open.
 void BusStates::mark_dead(const Evidence& evidence, const Selection& selection) {
   dead_.assign(layout_.bus_count, 0);
-  bool switched = has_dead_buses_as_modelled_;
+  bool switched = has_dead_buses_as_modelled_ || selection.words().open != layout_.words.open;
   selection.for_each_switched(
-      [&](BranchIndex branch) { switched = switched || has_opened(selection, branch); });
+      [&](BranchIndex branch) { switched = switched || selection.branch(branch) == BranchState::open; });
   if (!switched) return;
 
   grid::DisjointSets islands(layout_.bus_count);
   for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {
-    if (selection.branch(branch) != BranchState::open)
+    if (selection.branch(branch) != BranchState::open ||
+        (selection.words().said_open[branch] != 0 &&
+         !is_witnessed(layout_, selection, evidence.delivered_pu, branch, Flow::like_open)))
       islands.join(layout_.rows->ends_of(branch).first, layout_.rows->ends_of(branch).second);
   }
   const auto shows_life = [](const auto& solution, BusIndex bus) {

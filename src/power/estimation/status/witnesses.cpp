@@ -200,12 +200,15 @@ void Witnesses::summon(const solver::Problem& problem, const Selection& selectio
   });
   for (RowIndex row = layout_.channel_count; row < layout_.rows->size(); ++row)
     speakers_[row] = trusted(row) ? the_model : unusable;
-  // A zero injection beside a branch that the readings switched is only as good as those readings.
-  selection.for_each_switched([&](BranchIndex branch) {
+  // A zero injection beside a branch that the readings switched is only as good as those readings. Beside
+  // one that the operator did, it is not the row that the usual witnesses were found with.
+  const auto silence_ends = [&](BranchIndex branch) {
     for (const BusIndex bus : {layout_.branches[branch].from, layout_.branches[branch].to}) {
       if (const RowIndex row = layout_.rows->zero_injection_row(bus); row >= 0) speakers_[row] = unusable;
     }
-  });
+  };
+  selection.for_each_switched(silence_ends);
+  solver::for_each_difference(selection.words().open, layout_.words.open, silence_ends);
   lies_are_widespread_ = selection.accused_stations() >= widespread_liars(station_count);
   std::ranges::fill(outcomes_, Outcome::unheard);
 }

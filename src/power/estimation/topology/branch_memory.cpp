@@ -19,10 +19,14 @@ constexpr Duration echo_max = 1s;
 // In the name of a breaker whose word is lost, as when the model no longer has it.
 constexpr StationId former_station = grid::station_id_max + 1;
 
-Name name_of_branch(const grid::Network& network, BranchIndex index) {
+bool is_in_service(const grid::Network& network, BranchMemory::Switched switched, BranchIndex branch) {
+  return network.branches[branch].in_service != std::ranges::binary_search(switched, branch);
+}
+
+Name name_of_branch(const grid::Network& network, BranchMemory::Switched switched, BranchIndex index) {
   const grid::Branch& branch = network.branches[index];
   return {network.buses[branch.from].number, network.buses[branch.to].number, branch.circuit,
-          branch.in_service};
+          is_in_service(network, switched, index)};
 }
 
 bool joins_buses_of(const Name& name, const grid::Network& network, BranchIndex index) {
@@ -232,8 +236,9 @@ BranchMemory::Entry& BranchMemory::note(const grid::Model& model, const Name& na
 }
 
 // An estimate doesn't say which end it was, but one that has a breaker would have been named by that.
-void BranchMemory::note_unwatched(const grid::Model& model, BranchIndex branch, Instant time) {
-  Name name = name_of_branch(model.network, branch);
+void BranchMemory::note_unwatched(const grid::Model& model, BranchIndex branch, Instant time,
+                                  Switched switched) {
+  Name name = name_of_branch(model.network, switched, branch);
   const bool has_from = any_breaker_at(model, branch, grid::End::from) >= 0;
   if (has_from != (any_breaker_at(model, branch, grid::End::to) >= 0)) {
     name.station = former_station;
@@ -248,7 +253,8 @@ bool BranchMemory::is_metered_in(const Report& report, BranchIndex branch) const
   return meter >= 0;
 }
 
-void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const Finding> findings) {
+void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const Finding> findings,
+                         Switched switched) {
   const auto may_tell = [](const Finding& finding) {
     return finding.subject == Subject::breaker || finding.subject == Subject::branch;
   };
@@ -265,7 +271,7 @@ void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const
     const auto is_over = [&] {
       // It may have been handed over for a cut that is about to come.
       if (place.branch < 0) return time - branch_disorder_max > entry.last_seen;
-      if (model.network.branches[place.branch].in_service != name.in_service) return true;
+      if (is_in_service(model.network, switched, place.branch) != name.in_service) return true;
       if (place.breaker >= 0) return report.heard_as_modelled(place.breaker);
       if (is_metered_in(report, place.branch) && !report.branches.contains(place.branch)) return true;
       const auto is_heard_at = [&](grid::End end) {
@@ -286,43 +292,45 @@ void BranchMemory::learn(const grid::Model& model, Instant time, std::span<const
   for (auto& [name, entry] : renamed) entries_.insert_or_assign(std::move(name), entry);
   for (const grid::BreakerIndex index : report.breakers) {
     const grid::Breaker& breaker = model.breakers[index];
-    Name name = name_of_branch(model.network, breaker.branch);
+    Name name = name_of_branch(model.network, switched, breaker.branch);
     name.station = model.stations[breaker.station].id;
     name.end = breaker.end;
     note(model, name, breaker.branch, time, report.heard_station(breaker.station));
   }
   for (const BranchIndex branch : report.branches) {
     if (first_meter_[branch] >= 0)
-      note(model, name_of_branch(model.network, branch), branch, time, is_metered_in(report, branch))
+      note(model, name_of_branch(model.network, switched, branch), branch, time,
+           is_metered_in(report, branch))
           .was_open |= report.opened.contains(branch);
   }
-  for (const BranchIndex branch : report.unwatched) note_unwatched(model, branch, time);
+  for (const BranchIndex branch : report.unwatched) note_unwatched(model, branch, time, switched);
 }
 
-void BranchMemory::doubt_unheard(const grid::Model& model, Instant time, std::span<const Finding> findings) {
+void BranchMemory::doubt_unheard(const grid::Model& model, Instant time, std::span<const Finding> findings,
+                                 Switched switched) {
   list_meters(model);
   const Report report(model, findings);
   for (const grid::Breaker& breaker : model.breakers) {
     if (report.heard_station(breaker.station)) continue;
-    Name name = name_of_branch(model.network, breaker.branch);
+    Name name = name_of_branch(model.network, switched, breaker.branch);
     name.station = former_station;
     name.end = breaker.end;
     note(model, name, breaker.branch, time, false);
   }
   for (BranchIndex branch = 0; branch < std::ssize(first_meter_); ++branch) {
     if (first_meter_[branch] >= 0 && !is_metered_in(report, branch))
-      note(model, name_of_branch(model.network, branch), branch, time, false);
+      note(model, name_of_branch(model.network, switched, branch), branch, time, false);
   }
 }
 
-Remembered BranchMemory::recall(const grid::Model& model, Instant time) {
+Remembered BranchMemory::recall(const grid::Model& model, Instant time, Switched switched) {
   Remembered remembered;
   if (!entries_.empty()) list_meters(model);
   for (auto& [name, entry] : entries_) {
     const bool still_to_come = time < entry.since && entry.since < time + branch_disorder_max;
     if (still_to_come || time > entry.until) continue;
     const Place place = find(model, name, entry);
-    if (place.branch < 0 || model.network.branches[place.branch].in_service != name.in_service) continue;
+    if (place.branch < 0 || is_in_service(model.network, switched, place.branch) != name.in_service) continue;
     place.breaker >= 0 ? remembered.breakers.push_back(place.breaker)
                        : remembered.branches.push_back(place.branch);
     if (entry.was_open) remembered.opened.push_back(place.branch);

@@ -40,11 +40,15 @@ class BranchMemory {
     bool operator==(const Name& other) const { return fields() == other.fields(); }
   };
 
-  void learn(const grid::Model& model, Instant time, std::span<const Finding> findings);
+  using Switched = std::span<const grid::BranchIndex>;  // As in grid::Arrangement.
+
+  void learn(const grid::Model& model, Instant time, std::span<const Finding> findings,
+             Switched switched = {});
   // After estimates were missed: doubts each branch whose breaker or meters this one didn't hear, until
   // another does.
-  void doubt_unheard(const grid::Model& model, Instant time, std::span<const Finding> findings);
-  [[nodiscard]] Remembered recall(const grid::Model& model, Instant time);
+  void doubt_unheard(const grid::Model& model, Instant time, std::span<const Finding> findings,
+                     Switched switched = {});
+  [[nodiscard]] Remembered recall(const grid::Model& model, Instant time, Switched switched = {});
 
   // Those that nothing has ended yet.
   [[nodiscard]] std::vector<Name> standing() const;
@@ -75,7 +79,7 @@ class BranchMemory {
   void place_at(const grid::Model& model, const Name& name, grid::BranchIndex branch, Entry& entry) const;
   bool find_branch(const grid::Model& model, const Name& name, Entry& entry) const;
   Place find(const grid::Model& model, const Name& name, Entry& entry) const;
-  void note_unwatched(const grid::Model& model, grid::BranchIndex branch, Instant time);
+  void note_unwatched(const grid::Model& model, grid::BranchIndex branch, Instant time, Switched switched);
   Entry& note(const grid::Model& model, const Name& name, grid::BranchIndex branch, Instant time, bool heard);
   [[nodiscard]] bool is_metered_in(const Report& report, grid::BranchIndex branch) const;
   void list_meters(const grid::Model& model);

@@ -189,16 +189,10 @@ std::vector<grid::BreakerIndex> silent_among(std::span<const grid::BreakerIndex>
 }
 
 BranchReader::BranchReader(const Layout& layout) : layout_(layout) {
-  const Flags& out_of_service = layout.rows->out_of_service();
   std::vector<std::vector<std::int32_t>> breakers(layout.branches.size());
-  for (const grid::Breaker& breaker : layout.model->breakers) {
-    breakers[breaker.branch].push_back(static_cast<grid::BreakerIndex>(modelled_.size()));
-    modelled_.push_back(out_of_service[breaker.branch] != 0 ? BreakerReading::open : BreakerReading::closed);
-  }
+  for (grid::BreakerIndex index = 0; const grid::Breaker& breaker : layout.model->breakers)
+    breakers[breaker.branch].push_back(index++);
   breakers_on_ = Lists(breakers);
-  for (BranchIndex branch = 0; branch < std::ssize(breakers); ++branch) {
-    if (out_of_service[branch] != 0) out_of_service_.push_back(branch);
-  }
 }
 
 BranchReader::Ends BranchReader::ends_of(Bits bits, BranchIndex branch) const {
@@ -215,8 +209,8 @@ void BranchReader::read(Bits bits, std::span<const grid::BreakerIndex> silent,
                         std::span<const Complex> values_pu, Selection& selection) const {
   const auto flow = [&](BranchIndex branch) { return flow_on(layout_, selection, values_pu, branch); };
 
-  for (const BranchIndex branch : out_of_service_) {
-    if (!selection.as_modelled(branch)) continue;
+  solver::for_each_flag(selection.words().open, 1, [&](BranchIndex branch) {
+    if (!selection.as_modelled(branch)) return;
     const Ends ends = ends_of(bits, branch);
     const Flow seen = flow(branch);
     if (seen == Flow::flowing) {
@@ -224,7 +218,7 @@ void BranchReader::read(Bits bits, std::span<const grid::BreakerIndex> silent,
     } else if (seen != Flow::like_open && !ends.open && (ends.closed[0] || ends.closed[1])) {
       selection.set_branch(branch, BranchState::in_doubt);
     }
-  }
+  });
 
   for (std::size_t breaker = 0; breaker < bits.size(); ++breaker) {
     if (bits[breaker] != BreakerReading::open) continue;
@@ -275,7 +269,8 @@ bool BranchReader::decide(Bits bits, std::span<const grid::BreakerIndex> silent,
         .suspected = selection.branch(branch),
         .flows = is_witnessed(layout_, selection, values_pu, branch, Flow::flowing),
         .reads_open = is_witnessed(layout_, selection, values_pu, branch, Flow::like_open),
-        .has_open_bit = std::ranges::any_of(breakers_on_[branch], shows_open),
+        .has_open_bit =
+            selection.words().said_open[branch] != 0 || std::ranges::any_of(breakers_on_[branch], shows_open),
         .had_open_bit = std::ranges::any_of(breakers_on_[branch], is_silent),
         .ends_differ = has_ends_apart(layout_, solved, branch),
         .fall = lost_flows.fall_of(branch)};
@@ -300,8 +295,9 @@ void BranchReader::append_findings(Bits bits, const Remembered& remembered, cons
     });
     if (named != findings.end()) named->verdict = Verdict::excluded;
   }
+  const Bits modelled = selection.words().breakers;
   for (grid::BreakerIndex breaker = 0; breaker < std::ssize(bits); ++breaker) {
-    if (bits[breaker] == modelled_[breaker]) continue;
+    if (bits[breaker] == modelled[breaker]) continue;
     const BranchIndex branch = layout_.model->breakers[breaker].branch;
     const auto name = [&](Verdict verdict, Reason reason) {
       findings.push_back({Subject::breaker, breaker, verdict, reason});

@@ -40,9 +40,9 @@ inline Flow flow_at(const Layout& layout, const Selection& selection, std::span<
 bool is_witnessed(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
                   BranchIndex branch, Flow flow);
 
-// Against the model.
+// Against the model, and unannounced.
 inline bool has_opened(const Selection& selection, BranchIndex branch) {
-  return selection.branch(branch) == BranchState::open && !selection.as_modelled(branch);
+  return selection.branch(branch) == BranchState::open && !selection.is_said_open(branch);
 }
 
 // Another than `branch`, at a bus that is no more than so many branches from this one.
@@ -133,8 +133,6 @@ class BranchReader {
 
   const Layout& layout_;
   Lists breakers_on_;  // By branch.
-  std::vector<BranchIndex> out_of_service_;
-  std::vector<BreakerReading> modelled_;  // By breaker.
 };
 
 }  // namespace meridian::estimation

@@ -20,7 +20,7 @@ Flags may_feed_faults(const Layout& layout) {
 }  // namespace
 
 // Tarjan's search for bridges, with all sources joined in one root.
-std::vector<std::int32_t> spur_widths(const Layout& layout) {
+std::vector<std::int32_t> spur_widths(const Layout& layout, solver::FlagsView joinable) {
   constexpr int root = 0;
   constexpr int unseen = -1;
   struct Visit {
@@ -28,7 +28,8 @@ std::vector<std::int32_t> spur_widths(const Layout& layout) {
     int earliest;  // The first in `order` that it and the buses below it reach, other than by the parent.
     std::size_t next_end = 0;
   };
-  const Flags sources = may_feed_faults(layout);
+  Flags sources = may_feed_faults(layout);
+  solver::for_each_flag(joinable, 1, [&](BusIndex bus) { sources[bus] = 1; });
   std::vector<int> order(layout.bus_count, unseen);
   std::vector<Visit> path;
   int seen = root;

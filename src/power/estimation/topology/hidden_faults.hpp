@@ -24,7 +24,8 @@ inline double lowest_between(Complex one_pu, Complex other_pu) {
 // By branch end, as in Layout::end_models. A spur is a part of the grid that has no source and hangs on one
 // pair of buses, with every branch closed. An end that leads into one has the number of branches between
 // that pair, and any other has 0. No trip, closing or change of generation can make these wrong.
-std::vector<std::int32_t> spur_widths(const Layout& layout);
+// A bus that switches can join to another may be fed that way.
+std::vector<std::int32_t> spur_widths(const Layout& layout, solver::FlagsView joinable = {});
 
 // What a short circuit on a way, or on the current's path to it, may be doing unseen.
 enum class HiddenFault : std::uint8_t {

@@ -70,8 +70,7 @@ bool LostFlows::is_at_dead_bus(ChannelIndex channel, std::span<const Complex> va
   if (voltage < 0 || !delivered.in_use(voltage) ||
       std::norm(values_pu[voltage]) > square(live_voltage_min_pu))
     return false;
-  return layout_.rows->out_of_service()[layout_.meters[channel].branch] == 0 &&
-         std::ranges::none_of(layout_.topology.ends_at(layout_.meters[channel].bus),
+  return std::ranges::none_of(layout_.topology.ends_at(layout_.meters[channel].bus),
                               [&](const grid::BranchEnd& end) {
                                 return flow_on(layout_, delivered, values_pu, end.branch) == Flow::flowing;
                               });
@@ -106,7 +105,7 @@ void LostFlows::find(Instant time, const Intake& intake, const Selection& delive
   incidental_.clear();
   for (const ChannelIndex channel : idle) {
     const BranchIndex branch = layout_.meters[channel].branch;
-    if (!reads_open(branch)) continue;
+    if (!reads_open(branch) || delivered.is_said_open(branch)) continue;
     lost.insert(branch);
     if (flows_[channel].is(FlowMemories::lost) ? flows_[channel].is(FlowMemories::fell)
                                                : flows_[channel].unread_s + gap_s <= turn_max_s)
@@ -139,8 +138,10 @@ FlowMemories::Seen LostFlows::classify(ChannelIndex small, std::span<const Compl
   if (seen != Flow::flowing && seen != Flow::like_open) return unread;
   const BranchIndex branch = layout_.places[small];
   if (seen == Flow::like_open && flow_on(layout_, delivered, values_pu, branch) == Flow::like_open)
-    return flows_[small].is(FlowMemories::carried) || std::ranges::binary_search(hearsay_, branch) ? cut
-                                                                                                   : idle;
+    return (flows_[small].is(FlowMemories::carried) || std::ranges::binary_search(hearsay_, branch)) &&
+                   !delivered.is_said_open(branch)
+               ? cut
+               : idle;
   const ChannelIndex voltage = layout_.idle_models[small].voltage;
   return voltage >= 0 && delivered.in_use(voltage) &&
                  clearly_flows(layout_, small, values_pu[small], values_pu[voltage])

@@ -21,8 +21,7 @@ FindingName name_of(const grid::Model& model, const Finding& finding) {
     case Subject::breaker:
       return {entry(model.breakers).station, entry(model.breakers).bit_name};
     case Subject::zero_injection:
-      return {-1, fmt::format("{}{}", finding.reason == Reason::impossible_injection ? "bus " : "ZI",
-                              entry(buses).number)};
+      return {-1, fmt::format("{}{}", names_a_bus(finding) ? "bus " : "ZI", entry(buses).number)};
     case Subject::branch: {
       const grid::Branch& branch = entry(model.network.branches);
       return {-1,

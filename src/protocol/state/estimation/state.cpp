@@ -58,6 +58,8 @@ constexpr auto reason_names = std::to_array<std::string_view>({
     "tap moved",
     "model unconfirmed",
     "one phase",
+    "switches disagree",
+    "disconnected",
 });
 
 }  // namespace

@@ -68,6 +68,8 @@ enum class Reason : std::uint8_t {
   tap_moved,             // Only for readers of format 2, which get no tap settings: see wire/tap_code.hpp.
   model_unconfirmed,     // The estimate may lack a change of the model that was due.
   one_phase,             // Its row names no positive sequence, so any unbalance is an error in it.
+  switches_disagree,     // On a bus: the readings don't fit its switches as the switching state has them.
+  disconnected,          // On a voltage channel: open switches leave its node in no bus.
 };
 
 struct Finding {
@@ -83,6 +85,12 @@ struct Finding {
 // place of a concentrator that can't exist, and has no name.
 constexpr Finding unconfirmed_model{Subject::concentrator, 0, Verdict::flagged, Reason::model_unconfirmed};
 
+// A bus is named in the place of its zero injection, and needn't have one.
+constexpr bool names_a_bus(const Finding& finding) {
+  return finding.subject == Subject::zero_injection &&
+         (finding.reason == Reason::impossible_injection || finding.reason == Reason::switches_disagree);
+}
+
 // Whether a finding is about a frame that was refused beside the one in use. Anyone can cause such a
 // finding, so it must not count against the genuine frame.
 bool concerns_refused_copy(const Finding& finding);
@@ -96,6 +104,13 @@ struct LoneCopies {
   bool operator==(const LoneCopies&) const = default;
 };
 
+// A part that has split from a bus: see grid/arrangement.hpp.
+struct SectionState {
+  std::int32_t number = 0;
+  std::int32_t bus = 0;  // A position in the model's buses.
+  BusState state;
+};
+
 // One timestamp's checked state.
 struct State {
   std::vector<BusState> buses;    // In the model's order.
@@ -104,6 +119,7 @@ struct State {
   // NaN where the readings don't show its flow. Empty if every tap was taken to be as the model has it.
   std::vector<Complex> inner_voltages_pu;
   std::vector<LoneCopies> lone_copies;
+  std::vector<SectionState> sections;  // As grid::Structure has them.
 };
 
 std::string_view to_string(BusStatus status);
