@@ -142,6 +142,11 @@ class PosixDisk final : public Disk {
     return names;
   }
 
+  bool is_folder(const std::string& name) override {
+    std::error_code it_is_none;
+    return fs::is_directory(folder_ / name, it_is_none);
+  }
+
   void make_folder(const std::string& name) override {
     if (::mkdir((folder_ / name).c_str(), 0750) != 0 && errno != EEXIST) fail(folder_ / name, "create");
   }

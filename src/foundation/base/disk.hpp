@@ -50,7 +50,8 @@ class Disk {
   virtual std::shared_ptr<File> create(const std::string& name) = 0;     // Empties a file that exists.
   virtual std::shared_ptr<File> open(const std::string& name) = 0;       // Null if there is none.
   virtual std::vector<std::string> list(const std::string& folder) = 0;  // Files and folders, sorted.
-  virtual void make_folder(const std::string& name) = 0;                 // It may exist.
+  virtual bool is_folder(const std::string& name) = 0;
+  virtual void make_folder(const std::string& name) = 0;  // It may exist.
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& name) = 0;        // A file, or an empty folder.
   virtual void sync_names(const std::string& folder) = 0;  // Makes creations, renames and removals durable.

@@ -27,7 +27,8 @@ constexpr const char* authority_name = "credentials/authority.crt";
 constexpr const char* former_authorities_name = "credentials/former_authorities.crt";
 constexpr const char* authority_key_name = "credentials/authority.key";
 constexpr const char* default_user_name = "credentials/default_user";
-constexpr const char* machine_name = "machine";  // In a machine's bundle: which machine it is for.
+constexpr const char* restored_name = "restored";  // The time of the backup that the site was made from.
+constexpr const char* machine_name = "machine";    // In a machine's bundle: which machine it is for.
 
 // Names the folder that holds each node's data folder, in place of the configuration's.
 constexpr const char* data_folder_variable = "MERIDIAN_DATA_FOLDER";

@@ -67,9 +67,12 @@ void BookKeeper::on_tick() {
   save();
 }
 
-void BookKeeper::on_store_caught_up(std::optional<Instant> lost_until) {
-  knows_losses_ = true;
-  if (lost_until) book_.merge({.topic = Topic::dropped, .until = *lost_until, .updated = *lost_until});
+void BookKeeper::on_loss(Span span) {
+  book_.merge({.topic = Topic::dropped,
+               .name = span.from == Instant{} ? "" : format_time(span.from),
+               .from = span.from,
+               .until = span.until,
+               .updated = span.until});
 }
 
 void BookKeeper::follow() {

@@ -21,7 +21,8 @@ class BookKeeper {
   void on_tick();
   // Until the store has caught up, it may not know that three disks were lost, and with them what came
   // before.
-  void on_store_caught_up(std::optional<Instant> lost_until);
+  void on_store_caught_up() { knows_losses_ = true; }
+  void on_loss(Span span);  // Entries about it may have gone with the disks.
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_ || !is_keeper(); }
 
  private:

@@ -6,6 +6,7 @@
 #include "archive/last_estimates.hpp"
 #include "logbook/book_keeper.hpp"
 #include "store/coverage/loss_teller.hpp"
+#include "store/read/side_files.hpp"
 #include "store/receipts/auditor.hpp"
 #include "store/repair/repair.hpp"
 #include "store/write/intake.hpp"
@@ -74,6 +75,7 @@ class Store final : public node::Node {
     if (logbook::BookKeeper::takes(message)) return logbook_.on_message(from, message);
     const bool from_store = from.role == Role::store;
     const bool may_read = from_store || from.role == Role::gateway || is_user(from.role);
+    const bool may_back_up = from.role == Role::administrator;
     switch (kind_of(message)) {
       case archive::Write::kind:
         return intake_.on_write(now, from, decode<archive::Write>(message));
@@ -108,7 +110,12 @@ class Store final : public node::Node {
       case archive::AskLastEstimates::kind:
         if (from.role == Role::estimator) return serve(now, from, message);
         break;
+      case ListSideFiles::kind:
+      case ReadSideFile::kind:
+        if (may_back_up) return serve(now, from, message);
+        break;
       case archive::Survey::kind:
+        if (may_back_up) return serve(now, from, message);
         if (!from_store) break;
         if (decode<archive::Survey>(message).seal_first) {
           writers_.on_catch_up();
@@ -150,7 +157,7 @@ class Store final : public node::Node {
         break;
       case archive::AskCounts::kind:
       case archive::AskOutline::kind:
-        if (from_store) return serve(now, from, message);
+        if (from_store || may_back_up) return serve(now, from, message);
         break;
       case archive::Unable::kind:
       case archive::Listing::kind:
@@ -185,10 +192,10 @@ class Store final : public node::Node {
       keeper_.on_tick(now);
       writers_.on_tick();
       if (has_caught_up()) {
-        const std::optional<Window> wiped = wiped_until();
-        logbook_.on_store_caught_up(
-            wiped ? std::optional(site_->settings.rate.time_of(archive::first_slot_of(*wiped)))
-                  : std::nullopt);
+        if (const auto until = wiped_until()) logbook_.on_loss({{}, start_of(*until)});
+        if (const auto outage = coverage_.last_outage())
+          logbook_.on_loss({start_of(outage->from), start_of(outage->until)});
+        logbook_.on_store_caught_up();
       }
       logbook_.on_tick();
       loss_teller_.tell();
@@ -233,9 +240,7 @@ class Store final : public node::Node {
                           {"room_for_copies_bytes", keeper_.room_for_history_bytes()},
                           {"memory_bytes", open_.bytes()}};
     if (site_->settings.retention > Duration{0}) status["may_delete"] = keeper_.retention().has_leave();
-    if (const auto until = wiped_until())
-      status["lost_with_disks_until"] =
-          format_time(site_->settings.rate.time_of(archive::first_slot_of(*until)));
+    if (const auto until = wiped_until()) status["lost_with_disks_until"] = format_time(start_of(*until));
     if (problem) status["problem"] = *problem;
     for (const std::string& failure :
          {origins_.start_failure(), coverage_.start_failure(), keeper_.start_failure()}) {
@@ -257,6 +262,10 @@ class Store final : public node::Node {
     int waiting = 0;
     ReadService::Asker asker;
   };
+
+  [[nodiscard]] Instant start_of(Window window) const {
+    return site_->settings.rate.time_of(archive::first_slot_of(window));
+  }
 
   void tell_of_slow_frames(Instant now) {
     const std::optional<Slot> oldest = keeper_.clock().oldest_live();

@@ -84,7 +84,8 @@ fs::path bundle_credentials(const site::Site& site, const fs::path& name, std::s
 fs::path make_bundle(const site::Site& site, const fs::path& name, const std::set<fs::path>& secrets) {
   const auto lock = lock_bundles(site);
   fs::path bundle = bundle_credentials(site, name, secrets);
-  for (const char* file : {site::config_name, site::gateways_name, site::retention_record_name}) {
+  for (const char* file :
+       {site::config_name, site::gateways_name, site::retention_record_name, site::restored_name}) {
     if (fs::exists(site.folder / file)) update_file(site.folder / file, bundle / file);
   }
   // These never change, and as links a thousand bundles take the room of one.

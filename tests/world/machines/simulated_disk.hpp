@@ -21,6 +21,7 @@ class SimulatedDisk final : public Disk {
   std::shared_ptr<File> open(const std::string& name) override;
   using Disk::list;
   std::vector<std::string> list(const std::string& folder) override;
+  bool is_folder(const std::string& name) override { return !list(name).empty(); }
   void make_folder(const std::string& name) override { create(name); }  // An empty file stands for it.
   void rename(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;

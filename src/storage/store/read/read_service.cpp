@@ -5,6 +5,7 @@
 #include "archive/block_codec.hpp"
 #include "store/jobs.hpp"
 #include "store/read/last_estimates.hpp"
+#include "store/read/side_files.hpp"
 
 namespace meridian::store {
 namespace {
@@ -88,7 +89,8 @@ Fingerprint fingerprint_of_shards(const site::Site& site) {
 ReadService::ReadService(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store,
                          OpenBlocks& open, Keeper& keeper, const Origins& origins, Coverage& coverage,
                          const Standing& standing)
-    : site_(site),
+    : disk_(host.disk()),
+      site_(site),
       segment_store_(segment_store),
       open_(open),
       keeper_(keeper),
@@ -135,6 +137,16 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
       return outline(decode<archive::AskOutline>(request), std::move(reply));
     case archive::CheckBlocks::kind:
       return check(decode<archive::CheckBlocks>(request), std::move(reply));
+    case ListSideFiles::kind:
+      return run_on(
+          exporter_, archive::request_id_of(request),
+          [this, asked = decode<ListSideFiles>(request)] { return encode(list_side_files(disk_, asked)); },
+          std::move(reply));
+    case ReadSideFile::kind:
+      return run_on(
+          exporter_, archive::request_id_of(request),
+          [this, asked = decode<ReadSideFile>(request)] { return encode(read_side_file(disk_, asked)); },
+          std::move(reply));
     case archive::AskLastEstimates::kind:
       return run(archive::request_id_of(request),
                  find_last_estimates(decode<archive::AskLastEstimates>(request), open_, segment_store_),
@@ -216,7 +228,7 @@ void ReadService::receipts(const archive::AskReceipts& request, Reply reply) {
   run(
       worker_, request.id,
       [lost = lost_windows().shared_with(WindowSet(span)).spans(),
-       shards = coverage_.of_shards(span, is_closed),
+       shards = coverage_.of_shards(span, is_closed, request.frames && !request.sealed_only),
        job = receipts_.receipts(request.id, span, is_asked_for)] {
         archive::Receipts answer = job();
         answer.lost = lost;

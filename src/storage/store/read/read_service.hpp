@@ -47,6 +47,7 @@ class ReadService {
   }
   void refuse(std::uint64_t id, std::string_view reason, Reply reply);
 
+  Disk& disk_;
   const site::SitePtr& site_;
   SegmentStore& segment_store_;
   OpenBlocks& open_;

@@ -16,6 +16,12 @@ constexpr Duration unheard_max = 10s;
 constexpr Duration estimators_gather_within = 5s;
 constexpr Duration judged_within = 5s;  // Of a start, if all the nodes start together.
 
+void add_spans(const std::vector<archive::WindowSpan>& more, std::vector<archive::WindowSpan>& spans) {
+  WindowSet both(spans);
+  both.add(WindowSet(more));
+  spans = both.spans();
+}
+
 }  // namespace
 
 Coverage::Coverage(node::Host& host, const site::SitePtr& site, std::function<WindowSet()> recorded_losses)
@@ -35,7 +41,7 @@ Coverage::Coverage(node::Host& host, const site::SitePtr& site, std::function<Wi
 void Coverage::load() {
   next_saving_ = host_.steady_time() + between_loadings;
   run_job(
-      worker_, [&disk = host_.disk(), shards = site_->shards.size()] { return load_coverage(disk, shards); },
+      worker_, [&disk = host_.disk(), site = site_] { return load_coverage(disk, *site); },
       [this](Instant now, Result<CoverageFile>& result) {
         is_busy_ = false;
         start_failure_ = result.error;
@@ -121,6 +127,7 @@ void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
   if (!own.was_sure && own.owed == ShardStatement{}.owed) doubts->add(recorded_losses_());
   own.doubted = doubts->spans();
   Statement& statement = statements_.own();
+  if (statement.is_restored) add_spans(own.doubted, statement.restored);
   if (statements_.is_own_disk_lost(shard)) statement.lost_before = statement.began_before;
   if (!have_three_run_throughout(shard)) {
     own.at_risk = statements_.at_stake_in(shard).spans();
@@ -129,7 +136,7 @@ void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
   own.is_sure = own.was_sure = true;
   if (unsure_shards().empty()) {
     statement.is_intact = true;
-    statement.was_mistaken = false;
+    statement.was_mistaken = statement.is_restored = false;
   }
   next_saving_ = {};
 }
@@ -163,6 +170,13 @@ std::optional<WindowSet> Coverage::doubted() const {
   WindowSet windows;
   for (const ShardStatement& shard : statements_.own().shards) windows.add(WindowSet(shard.doubted));
   return windows;
+}
+
+std::optional<archive::WindowSpan> Coverage::last_outage() const {
+  return doubted()
+      .value_or(WindowSet{})
+      .shared_with(WindowSet(statements_.own().restored))
+      .before(archive::window_end);
 }
 
 std::vector<std::size_t> Coverage::unsure_shards() const {
@@ -276,12 +290,9 @@ void Coverage::on_trails(node::Peer from, const archive::Trails& trails) {
 
 void Coverage::hear(const Statement& statement) {
   hear(statement.trails);
-  for (std::size_t shard = 0; shard < statement.shards.size(); ++shard) {
-    std::vector<archive::WindowSpan>& doubted = statements_.own().shards[shard].doubted;
-    WindowSet both(doubted);
-    both.add(WindowSet(statement.shards[shard].doubted));
-    doubted = both.spans();
-  }
+  for (std::size_t shard = 0; shard < statement.shards.size(); ++shard)
+    add_spans(statement.shards[shard].doubted, statements_.own().shards[shard].doubted);
+  add_spans(statement.restored, statements_.own().restored);
 }
 
 void Coverage::hear(const archive::Trails& trails) {
@@ -329,7 +340,8 @@ void Coverage::on_writes(Instant now, const WindowSet& windows, std::uint64_t lo
   }
 }
 
-std::vector<archive::ShardCoverage> Coverage::of_shards(archive::WindowSpan span, bool is_closed) const {
+std::vector<archive::ShardCoverage> Coverage::of_shards(archive::WindowSpan span, bool is_closed,
+                                                        bool has_frames) const {
   const WindowSet asked(span);
   std::vector<archive::ShardCoverage> shards(site_->shards.size());
   for (std::size_t shard = 0; shard < shards.size(); ++shard) {
@@ -338,6 +350,7 @@ std::vector<archive::ShardCoverage> Coverage::of_shards(archive::WindowSpan span
     const WindowSet owed = asked.shared_with(WindowSet(own.owed));
     std::optional<WindowSet> doubts = statements_.doubts_of(shard);
     if (!doubts && is_closed && owed.empty()) doubts.emplace(own.doubted);
+    if (doubts && has_frames) doubts->add(WindowSet(statements_.own().restored));
     shards[shard] = {doubts.has_value(), asked.shared_with(doubts.value_or(WindowSet{})).spans(),
                      owed.spans()};
   }

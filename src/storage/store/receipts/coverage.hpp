@@ -36,7 +36,8 @@ class Coverage {
   [[nodiscard]] const WindowSet& receipts() const { return receipts_; }  // The windows that have one here.
   [[nodiscard]] archive::Window due_before(Instant now) const;           // Later windows get no receipt yet.
   // If nothing can be added to what is asked for, its receipts hold however old the disks are.
-  [[nodiscard]] std::vector<archive::ShardCoverage> of_shards(archive::WindowSpan span, bool is_closed) const;
+  [[nodiscard]] std::vector<archive::ShardCoverage> of_shards(archive::WindowSpan span, bool is_closed,
+                                                              bool has_frames = true) const;
   // It can't judge some shard yet, but has only just begun to ask.
   [[nodiscard]] bool expects_to_judge_soon() const;
   // The store has caught up, and its disk says that it is sure, unless that waits for nodes that are away.
@@ -44,6 +45,9 @@ class Coverage {
 
   // In all its shards. Nothing until it is sure of them.
   [[nodiscard]] std::optional<WindowSet> doubted() const;
+
+  // From a backup until the site was restored from it, the last time that it was.
+  [[nodiscard]] std::optional<archive::WindowSpan> last_outage() const;
 
   // An audit settles only those windows that haven't been written to since it began.
   void begin_audit() { reopened_ = {}; }

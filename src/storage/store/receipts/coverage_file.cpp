@@ -1,6 +1,7 @@
 #include "store/receipts/coverage_file.hpp"
 
 #include "archive/record_file.hpp"
+#include "site/folder.hpp"
 #include "store/receipts/receipt_files.hpp"
 
 namespace meridian::store {
@@ -24,10 +25,15 @@ void allow_for_a_slow_copy(Disk& disk, CoverageFile& file) {
 
 }  // namespace
 
-CoverageFile load_coverage(Disk& disk, std::size_t shards) {
+CoverageFile load_coverage(Disk& disk, const site::Site& site) {
+  const std::size_t shards = site.shards.size();
   auto [file, is_damaged] = archive::read_record_file<CoverageFile>(disk, coverage_file, coverage_format);
-  if (!file || file->statement.shards.size() != shards)
-    return {{.is_intact = !is_damaged, .shards = std::vector<ShardStatement>(shards)}};
+  if (!file || file->statement.shards.size() != shards) {
+    // A restored site whose stores are started without their data mustn't pass for a new one.
+    const bool has_a_past =
+        !site.folder.empty() && std::filesystem::exists(site.folder / site::restored_name);
+    return {{.is_intact = !is_damaged && !has_a_past, .shards = std::vector<ShardStatement>(shards)}};
+  }
   const bool is_a_copy = disk.open(coverage_file)->identity() != file->identity;
   file->statement.is_intact &=
       file->vouching == Vouching::stop || (file->vouching == Vouching::estimators && !is_a_copy);

@@ -23,7 +23,7 @@ struct CoverageFile {
 
 // Both block, and throw Error. What is loaded claims no more than the folder bears out, as it may be a
 // backup.
-CoverageFile load_coverage(Disk& disk, std::size_t shards);
+CoverageFile load_coverage(Disk& disk, const site::Site& site);
 void save_coverage(Disk& disk, CoverageFile file);
 
 // The store owes these windows' receipts again, in every shard.

@@ -43,8 +43,12 @@ struct Statement {
   Instant risked_at{};              // Its beat when it last put windows at risk.
   bool was_mistaken = false;        // It has since heard of an earlier mark that its disk lacked.
   archive::Window lost_before = 0;  // The `began_before` of the last run that made up for a lost disk.
+  // What a restore from a backup may lack. That is all that came after the backup, which includes backfill of
+  // earlier windows. So frames are doubted in all of these, and estimates only where the shards say so.
+  std::vector<archive::WindowSpan> restored{};
+  bool is_restored = false;  // Its disk was made from a backup, and it hasn't been sure since.
   MERIDIAN_FIELDS(run, began_before, has_heard_estimators, is_intact, trails, damaged, shards, risked_at,
-                  was_mistaken, lost_before)
+                  was_mistaken, lost_before, restored, is_restored)
 };
 
 // One store's view: its own statement, and those of the stores that it has a link to.

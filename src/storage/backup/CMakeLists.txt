@@ -1,0 +1,1 @@
+meridian_library(backup meridian_store meridian_changes)

@@ -1,0 +1,246 @@
+#include "backup/backup.hpp"
+
+#include "archive/gaps.hpp"
+#include "archive/quorum.hpp"
+#include "archive/receipts/messages.hpp"
+#include "backup/page_copier.hpp"
+#include "site/folder.hpp"
+#include "store/write/admission.hpp"
+
+namespace meridian::backup {
+namespace {
+
+namespace fs = std::filesystem;
+
+archive::SlotRange slots_of(WindowSpan span) {
+  return {archive::first_slot_of(span.from), archive::first_slot_of(span.until)};
+}
+
+// No station has the id 0, so the replies only say which windows have receipts.
+std::map<NodeId, archive::Receipts> ask_for_coverage(Sources& sources, WindowSpan span) {
+  return sources.ask_all<archive::Receipts>(
+      archive::AskReceipts{{.range = slots_of(span), .frames = true, .sealed_only = true, .stations = {0}}});
+}
+
+// Estimates of this window and later ones may yet come to the stores.
+Window first_open_to_estimates(Sources& sources, Window present) {
+  std::map<CellId, Slot> accounted;
+  for (const auto& [store, reply] :
+       sources.ask_all<archive::EstimateListing>(archive::ListEstimates{.range = {0, 1}})) {
+    for (const archive::CellGaps& cell : reply.cells)
+      accounted[cell.cell] = std::max(accounted[cell.cell], cell.accounted_until);
+  }
+  for (const auto& [cell, until] : accounted) present = std::min(present, archive::window_of(until));
+  return present;
+}
+
+// The windows whose receipts list all that is saved in them. It notes the stores' doubts in the manifest.
+WindowSet find_settled(Sources& sources, const site::Site& site, Window present, Manifest& manifest) {
+  WindowSet settled(WindowSpan{0, first_open_to_estimates(sources, present)});
+  const auto replies = ask_for_coverage(sources, {0, present});
+  for (std::size_t shard = 0; shard < site.shards.size(); ++shard) {
+    std::vector<WindowSet> by_store;
+    WindowSet doubted;
+    for (const auto& [store, reply] : replies) {
+      const archive::ShardCoverage& coverage = reply.shards.at(shard);
+      if (coverage.is_judged) by_store.push_back(settled.without(WindowSet(coverage.owed)));
+      doubted.add(WindowSet(coverage.doubted));
+    }
+    if (by_store.size() < archive::copies) throw Error("{}", archive::Completeness::unjudged);
+    settled = WindowSet::in_at_least(archive::copies, by_store);
+    manifest.doubted.push_back(doubted.spans());
+  }
+  return settled;
+}
+
+// A receipt outlasts the loss of all its blocks, so the stores' surveys don't show them all.
+WindowSet find_receipts(Sources& sources, const WindowSet& among) {
+  WindowSet found;
+  for (WindowSpan span : among.spans()) {
+    while (span.from < span.until) {
+      Window next = span.until;
+      for (const auto& [store, reply] : ask_for_coverage(sources, span)) {
+        for (const archive::CountedWindow& receipt : reply.receipts) found.add(WindowSet::of(receipt.window));
+        found.add(WindowSet(reply.unreadable));
+        next = std::min(next, reply.next);
+      }
+      span.from = next;
+    }
+  }
+  return found;
+}
+
+// Brings a copy up to date. Nothing if the file has gone, or the store has.
+std::optional<FileCopy> copy_side_file(Sources& sources, NodeId store, FileCopy copy, BackupFolder& folder) {
+  const std::string name = copy.source.name;
+  copy.pieces.resize(copy.source.size / store::SideFilePiece::bytes_max);
+  copy.source.size = copy.pieces.size() * store::SideFilePiece::bytes_max;
+  while (true) {
+    const store::SideFilePiece piece = sources.ask<store::SideFilePiece>(
+        {{store, encode(store::ReadSideFile{.name = name, .offset = copy.source.size})}})[store];
+    if (!piece.identity) return std::nullopt;
+    if (std::exchange(copy.source.identity, *piece.identity) != piece.identity && !copy.pieces.empty()) {
+      copy = {{name}};  // It has been replaced meanwhile.
+      continue;
+    }
+    copy.pieces.push_back(folder.put_piece(piece.bytes, Copies::one));
+    copy.source.size += piece.bytes.size();
+    if (piece.bytes.size() < store::SideFilePiece::bytes_max) return copy;
+  }
+}
+
+// A store that doesn't answer keeps those of the last run.
+StoreCopy copy_side_files(Sources& sources, const site::NodeSpec& store, BackupFolder& folder,
+                          const BackupOptions& options) {
+  const std::vector<StoreCopy>& stores = folder.manifest().stores;
+  const auto known = std::ranges::find(stores, store.name, &StoreCopy::name);
+  StoreCopy before = known != stores.end() ? *known : StoreCopy{store.name};
+  std::map<std::string, FileCopy> had, copies;
+  for (const FileCopy& file : before.side_files) {
+    if (!options.mends || folder.read_file(file, Copies::one, store.name, options.on_damage, [](ByteView) {}))
+      had[file.source.name] = file;
+  }
+  // A file that is replaced whole can be the index of one that grows. So a second round takes what has been
+  // added meanwhile, and no replacement.
+  for (const bool takes_replacements : {true, false}) {
+    auto listing = sources.ask<store::SideFiles>({{store.id, encode(store::ListSideFiles{})}});
+    for (const store::SideFile& file : listing[store.id].files) {
+      FileCopy& copy = had.try_emplace(file.name, FileCopy{{file.name, 0, file.identity}}).first->second;
+      if (copy.source != file && (takes_replacements || copy.source.identity == file.identity)) {
+        auto newer = copy_side_file(sources, store.id,
+                                    file.size < copy.source.size ? FileCopy{{file.name}} : copy, folder);
+        if (!newer) continue;
+        copy = *std::move(newer);
+      }
+      copies[file.name] = copy;
+    }
+  }
+  StoreCopy after{store.name};
+  for (auto& [name, copy] : copies) after.side_files.push_back(std::move(copy));
+  return sources.includes(store.id) ? after : before;
+}
+
+// Bundles are made again, but only their credentials show which users and agents have one.
+bool belongs_in_backup(const fs::path& name) {
+  const std::vector<std::string> parts(name.begin(), name.end());
+  if (parts[0] == "bundles") {
+    return (parts.size() < 2 || parts[1] == "users" || parts[1] == "agents") &&
+           (parts.size() < 4 || parts[3] == site::credentials_name);
+  }
+  return parts[0] != "data" && parts[0] != "logs" && name.extension() != ".draft";
+}
+
+std::vector<FileCopy> copy_site_files(const site::Site& site, BackupFolder& folder) {
+  std::set<fs::path> left_out{fs::canonical(folder.path())};
+  for (const site::NodeSpec& node : site.nodes) left_out.insert(fs::weakly_canonical(site.data_folder(node)));
+  std::vector<FileCopy> files;
+  for (fs::recursive_directory_iterator entry(site.folder, fs::directory_options::follow_directory_symlink);
+       entry != fs::end(entry); ++entry) {
+    const fs::path name = entry->path().lexically_relative(site.folder);
+    if (!belongs_in_backup(name) || left_out.contains(fs::weakly_canonical(entry->path()))) {
+      entry.disable_recursion_pending();
+    } else if (entry->is_regular_file()) {
+      const std::string content = read_file(entry->path());
+      FileCopy& copy = files.emplace_back(FileCopy{{name, content.size()}});
+      for (std::size_t at = 0; at < content.size(); at += store::SideFilePiece::bytes_max) {
+        const auto piece = std::string_view(content).substr(at, store::SideFilePiece::bytes_max);
+        copy.pieces.push_back(folder.put_piece(as_bytes(piece), Copies::two));
+      }
+    }
+  }
+  return files;
+}
+
+struct Outlines {
+  std::map<Window, Prints> pages;
+  WindowSet expired;
+};
+
+Outlines ask_for_outlines(Sources& sources) {
+  Outlines all;
+  for (const auto& [store, outline] : sources.ask_all<archive::Outline>(archive::AskOutline{})) {
+    add_prints(outline.pages, all.pages);
+    all.expired.add(WindowSet(outline.expired));
+  }
+  return all;
+}
+
+}  // namespace
+
+BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
+                     const std::function<Instant()>& cluster_time, const std::function<void()>& update_folder,
+                     BackupFolder& folder, const BackupOptions& options) {
+  const Digest site_id = sha256(as_bytes(read_file(site->folder / site::certificates_name)));
+  if (folder.manifest().site == Digest{}) folder.commit({site_id});
+  const Manifest before = folder.manifest();
+  if (before.site != site_id) throw Error("{} is a backup of another site", folder.path().string());
+
+  const Instant now = cluster_time();
+  Sources sources(site, dial, options.bytes_per_second_max);
+  Manifest after{site_id, before.run + 1, now, site->settings.rate.per_second};
+  const Window present = archive::window_of(site->slot_at(now));
+  WindowSet settled = find_settled(sources, *site, present, after);
+  for (const NodeId store : site->nodes_with(Role::store))
+    after.stores.push_back(copy_side_files(sources, *site->find_node(store), folder, options));
+
+  Outlines outlines = ask_for_outlines(sources);
+  const WindowSet pruned = options.prunes ? outlines.expired : WindowSet{};
+  const WindowSet with_new_receipts =
+      find_receipts(sources, options.mends ? settled : settled.without(WindowSet(before.settled)));
+  std::map<Window, std::uint64_t> runs;
+  for (const PageEntry page : before.pages) runs[page.page] = page.run;
+  for (const auto& [page, prints] : outlines.pages) runs.try_emplace(page);
+  for (const WindowSpan span : with_new_receipts.spans()) {
+    for (Window page = archive::page_start(span.from); page < span.until; page += archive::page_windows)
+      runs.try_emplace(page);
+  }
+  PageCopier copier(folder, sources, *site, options, with_new_receipts, pruned);
+  for (const auto& [page, run] : runs) after.pages.push_back(copier.copy({page, run}, outlines.pages[page]));
+
+  // Retention may have got to a window before this run did. Of those, what the last run said stands.
+  const WindowSet expired = ask_for_outlines(sources).expired;
+  settled = settled.without(expired);
+  settled.add(WindowSet(before.settled).shared_with(expired).without(pruned));
+  after.settled = settled.without(copier.unsettled()).spans();
+  WindowSet open_to_backfill = WindowSet(before.open_to_backfill).shared_with(expired);
+  open_to_backfill.add({archive::window_of(site->slot_at(now - store::Admission::backfill_max)), present});
+  after.open_to_backfill = open_to_backfill.spans();
+
+  // Last, so that they have the model of every estimate and the key of every frame.
+  update_folder();
+  after.estimates_before = std::max(before.estimates_before, site->slot_at(cluster_time()) + 1);
+  after.site_files = copy_site_files(*site, folder);
+  folder.commit(after);
+  folder.remove_unnamed_files();
+
+  BackupResult result{sources.bytes_received()};
+  for (const WindowSpan span : copier.unfinished().spans())
+    result.completeness.doubts.insert("the stores couldn't give all that was saved " + after.times_of(span));
+  return result;
+}
+
+Contents verify(const BackupFolder& folder, const OnDamage& on_damage) {
+  const Manifest& manifest = folder.manifest();
+  Contents contents;
+  const auto count = [&](ByteView bytes) { contents.bytes += bytes.size(); };
+  for (const FileCopy& file : manifest.site_files)
+    folder.read_file(file, Copies::two, "the site", on_damage, count);
+  for (const StoreCopy& store : manifest.stores) {
+    for (const FileCopy& file : store.side_files)
+      folder.read_file(file, Copies::one, store.name, on_damage, count);
+  }
+  for (const PageEntry page : manifest.pages) {
+    std::optional<PageIndex> index = folder.read_index(page, on_damage);
+    if (!index) index = index_by_segments(folder, page.page);
+    for (const WindowEntry& entry : index->windows) {
+      WindowCopy(folder, entry, on_damage).read_all([&](const archive::EncodedBlock& block) {
+        if (contents.span.until == 0) contents.span.from = entry.window;
+        contents.span.until = entry.window + 1;
+        count(block.bytes);
+      });
+    }
+  }
+  return contents;
+}
+
+}  // namespace meridian::backup

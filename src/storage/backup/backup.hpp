@@ -1,0 +1,37 @@
+#pragma once
+
+// A backup is one copy of all that a site has saved, in a folder. docs/backup.md is the manual.
+
+#include "archive/reader/reader.hpp"
+#include "backup/backup_folder.hpp"
+
+namespace meridian::backup {
+
+struct BackupOptions {
+  bool mends = false;   // Reads all that the backup has, and fetches again what is damaged.
+  bool prunes = false;  // Removes what retention has deleted from the site.
+  double bytes_per_second_max = std::numeric_limits<double>::infinity();
+  OnDamage on_damage;
+  std::function<void(Instant reached, std::uint64_t bytes)> on_progress;
+};
+
+struct BackupResult {
+  std::uint64_t bytes_fetched = 0;
+  archive::Completeness completeness;
+};
+
+// Adds all that was saved so far. `update_folder` files the cluster's latest changes in
+// the site's folder. If this throws Error, the folder still holds the backup that it held.
+BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
+                     const std::function<Instant()>& cluster_time, const std::function<void()>& update_folder,
+                     BackupFolder& folder, const BackupOptions& options);
+
+struct Contents {
+  WindowSpan span;  // Empty if it has no archive.
+  std::uint64_t bytes = 0;
+};
+
+// Reads every byte of the backup.
+Contents verify(const BackupFolder& folder, const OnDamage& on_damage);
+
+}  // namespace meridian::backup

@@ -1,0 +1,110 @@
+#pragma once
+
+// A backup's files. docs/store-formats.md has the layout.
+//
+// The manifest names everything else, and no file that it names is ever changed. A run adds files, replaces
+// the manifest, and only then removes what is no longer named. So a run that is cut short anywhere leaves the
+// last finished backup as it was.
+
+#include <map>
+
+#include "archive/window_set.hpp"
+#include "store/read/side_files.hpp"
+
+namespace meridian::backup {
+
+using archive::Window;
+using archive::WindowSet;
+using archive::WindowSpan;
+
+struct FileCopy {
+  store::SideFile source;
+  std::vector<Digest> pieces;
+  MERIDIAN_FIELDS(source, pieces)
+};
+
+struct StoreCopy {
+  std::string name;
+  std::vector<FileCopy> side_files;
+  MERIDIAN_FIELDS(name, side_files)
+};
+
+// The stores' fingerprints of a window or a page, sorted. The backup has all that they stand for.
+using Prints = std::vector<archive::Fingerprint>;
+
+struct WindowEntry {
+  Window window = 0;
+  std::vector<std::uint32_t> generations;  // Of its segments, increasing.
+  Prints prints;
+  bool lacks_receipt = false;  // So nothing shows that its blocks are all.
+  MERIDIAN_FIELDS(window, generations, prints, lacks_receipt)
+};
+
+struct PageIndex {
+  Prints prints;
+  std::vector<WindowEntry> windows;  // Increasing.
+  MERIDIAN_FIELDS(prints, windows)
+};
+
+struct PageEntry {
+  Window page = 0;
+  std::uint64_t run = 0;  // That wrote its index.
+  MERIDIAN_FIELDS(page, run)
+};
+
+struct Manifest {
+  Digest site{};          // Of the site's first certificates.
+  std::uint64_t run = 0;  // How many have finished.
+  Instant taken;          // It has all that was saved by then.
+  std::int32_t rate = 0;
+  Slot estimates_before = 0;  // All that it has are.
+  std::vector<FileCopy> site_files;
+  std::vector<StoreCopy> stores;
+  std::vector<PageEntry> pages;  // Increasing.
+  // The receipts list all that had been saved in these, and no estimate could be added to them.
+  std::vector<WindowSpan> settled;
+  std::vector<WindowSpan> open_to_backfill;      // When they were last compared with the stores.
+  std::vector<std::vector<WindowSpan>> doubted;  // By shard, as the stores had it.
+  MERIDIAN_FIELDS(site, run, taken, rate, estimates_before, site_files, stores, pages, settled,
+                  open_to_backfill, doubted)
+
+  [[nodiscard]] std::string times_of(WindowSpan span) const;  // "from TIME to TIME"
+};
+
+// A site can't be restored without its own files, so their pieces are kept twice.
+enum class Copies : std::uint8_t { one = 1, two = 2 };
+
+// It is told of each damaged file, in a sentence that begins with its path in the backup.
+using OnDamage = std::function<void(const std::string& what)>;
+
+// Calls block, and throw Error.
+class BackupFolder {
+ public:
+  // Readers keep out only writers. For writing, a folder that is missing or empty becomes a new backup.
+  enum class Use : std::uint8_t { reading, writing };
+  BackupFolder(const std::filesystem::path& path, Use use, const OnDamage& on_damage);
+
+  [[nodiscard]] const Manifest& manifest() const { return manifest_; }
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  void commit(Manifest manifest);
+  void remove_unnamed_files();
+
+  Digest put_piece(ByteView bytes, Copies copies);
+  // Gives the pieces in order, with zeros for one that has no sound copy. False if there was such a one.
+  bool read_file(const FileCopy& file, Copies copies, const std::string& owner, const OnDamage& on_damage,
+                 const std::function<void(ByteView)>& visit) const;
+
+  static std::string folder_of_page(Window page);
+  [[nodiscard]] Disk& disk() const { return *disk_; }
+  [[nodiscard]] std::optional<PageIndex> read_index(PageEntry page) const;  // Nothing if it isn't sound.
+  [[nodiscard]] std::optional<PageIndex> read_index(PageEntry page, const OnDamage& on_damage) const;
+  void write_index(PageEntry page, const PageIndex& index);
+
+ private:
+  std::filesystem::path path_;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> lock_{nullptr, std::fclose};
+  std::unique_ptr<Disk> disk_;
+  Manifest manifest_;
+};
+
+}  // namespace meridian::backup

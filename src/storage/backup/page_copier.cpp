@@ -1,0 +1,174 @@
+#include "backup/page_copier.hpp"
+
+#include <deque>
+
+#include "archive/quorum.hpp"
+#include "archive/receipts/messages.hpp"
+
+namespace meridian::backup {
+namespace {
+
+constexpr Duration between_checkpoints = 2s;  // A run that is cut short loses no more work than this.
+constexpr int listings_max = 4;               // Of one window.
+constexpr std::size_t keys_per_fetch = 256;   // A store gives as many as fit in a reply.
+
+// As repair asks, so it takes in every kind of stream.
+archive::ListBlocks all_blocks_of(Window window) {
+  return {.range = {archive::first_slot_of(window), archive::first_slot_of(window + 1)},
+          .frames = true,
+          .estimates = true,
+          .sealed_only = true};
+}
+
+// False if a block didn't come.
+bool fetch_into(WindowCopy& copy, Window window, Sources& sources,
+                std::map<NodeId, std::deque<archive::BlockInfo>> wanted) {
+  bool has_all = true;
+  while (!wanted.empty()) {
+    std::map<NodeId, Bytes> requests;
+    for (const auto& [store, blocks] : wanted) {
+      archive::FetchBlocks request;
+      for (std::size_t at = 0; at < std::min(blocks.size(), keys_per_fetch); ++at)
+        request.keys.push_back({window, blocks[at].stream});
+      requests[store] = encode(request);
+    }
+    auto replies = sources.ask<archive::Blocks>(requests);
+    if (replies.size() < requests.size()) return false;
+    for (auto& [store, reply] : replies) {
+      for (archive::EncodedBlock& block : reply.blocks) {
+        // Without damage, a block that has changed since it was listed has only grown.
+        has_all &= !block.bytes.empty() &&
+                   (!block.damaged || block.fingerprint == wanted[store].front().fingerprint);
+        if (!block.bytes.empty()) copy.merge(std::move(block));
+        wanted[store].pop_front();
+      }
+      if (wanted[store].empty()) wanted.erase(store);
+    }
+  }
+  return has_all;
+}
+
+}  // namespace
+
+void add_prints(std::span<const archive::WindowSummary> summaries, std::map<Window, Prints>& prints) {
+  for (const archive::WindowSummary& summary : summaries) {
+    Prints& known = prints[summary.window];
+    for (const archive::Fingerprint print : summary.shards) {
+      if (print != archive::Fingerprint{} && !std::ranges::binary_search(known, print))
+        known.insert(std::ranges::upper_bound(known, print), print);
+    }
+  }
+}
+
+PageEntry PageCopier::copy(PageEntry page, const Prints& prints) {
+  const WindowSpan span{page.page, page.page + archive::page_windows};
+  const PageEntry next{page.page, folder_.manifest().run + 1};
+  const std::optional<PageIndex> committed =
+      page.run == 0 ? PageIndex{} : folder_.read_index(page, options_.on_damage);
+  if (!committed) unsettled_.add(span);
+  if (page.run > 0 && committed && std::ranges::includes(committed->prints, prints) && !options_.mends &&
+      !with_new_receipts_.overlaps(span) && (!pruned_.overlaps(span) || committed->windows.empty()))
+    return page;
+
+  std::optional<PageIndex> index = folder_.read_index(next);  // From a run that was cut short.
+  if (!index) index = committed ? *committed : index_by_segments(folder_, page.page);
+  std::map<Window, Prints> windows;
+  for (const auto& [store, reply] :
+       sources_.ask_all<archive::SurveyReply>(archive::Survey{.from = span.from, .until = span.until}))
+    add_prints(reply.windows, windows);
+  for (const WindowEntry& entry : index->windows) windows.try_emplace(entry.window);
+  for (WindowSet left = WindowSet(span).shared_with(with_new_receipts_); !left.empty();)
+    windows.try_emplace(left.take_first());
+
+  auto checkpoint = std::chrono::steady_clock::now() + between_checkpoints;
+  for (const auto& [window, at_stores] : windows) {
+    auto entry = std::ranges::lower_bound(index->windows, window, {}, &WindowEntry::window);
+    if (entry == index->windows.end() || entry->window != window)
+      entry = index->windows.insert(entry, {window});
+    if (std::ranges::includes(entry->prints, at_stores) && !options_.mends &&
+        !with_new_receipts_.contains(window) && !pruned_.contains(window))
+      continue;
+    *entry = copy_window(*entry, at_stores);
+    if (entry->generations.empty() && !entry->lacks_receipt) index->windows.erase(entry);
+    if (std::chrono::steady_clock::now() < checkpoint) continue;
+    folder_.write_index(next, *index);
+    checkpoint = std::chrono::steady_clock::now() + between_checkpoints;
+    options_.on_progress(site_.settings.rate.time_of(archive::first_slot_of(window)),
+                         sources_.bytes_received());
+  }
+  index->prints = unfinished_.overlaps(span) ? Prints{} : prints;
+  folder_.write_index(next, *index);
+  return next;
+}
+
+WindowEntry PageCopier::copy_window(const WindowEntry& before, const Prints& prints) {
+  const Window window = before.window;
+  WindowCopy copy(folder_, before, options_.on_damage);
+  if (options_.mends) copy.read_all([](const archive::EncodedBlock&) {});
+  // The receipt comes first, as a later one may list items that came after the listing.
+  const bool has_receipt = copy_receipt(window, copy);
+  std::optional<bool> has_all;
+  for (int listing = 0; listing < listings_max && !has_all; ++listing) has_all = copy_blocks(window, copy);
+
+  WindowEntry after = copy.save();
+  after.lacks_receipt &= !has_receipt;
+  after.prints = has_all.value_or(false) ? prints : Prints{};
+  if (!has_receipt && (!prints.empty() || with_new_receipts_.contains(window)))
+    unsettled_.add({window, window + 1});
+  if (!has_all.value_or(false)) unfinished_.add({window, window + 1});
+  return after;
+}
+
+// True if some store of every shard vouched for it.
+bool PageCopier::copy_receipt(Window window, WindowCopy& copy) {
+  store::CountedBlocks listed;
+  std::set<std::size_t> settled;
+  for (auto& [store, reply] :
+       sources_.ask_all<archive::Receipts>(archive::AskReceipts{all_blocks_of(window)})) {
+    for (archive::CountedWindow& receipt : reply.receipts)
+      std::ranges::move(receipt.blocks, std::back_inserter(listed));
+    for (std::size_t shard = 0; shard < reply.shards.size(); ++shard) {
+      if (reply.shards[shard].is_judged && reply.shards[shard].owed.empty() && reply.unreadable.empty())
+        settled.insert(shard);
+    }
+  }
+  copy.raise_receipt(listed);
+  if (listed.empty() && pruned_.contains(window) && copy.fingerprint_of(receipt_stream))
+    copy.forget(receipt_stream);
+  return settled.size() == site_.shards.size();
+}
+
+// Whether it now has all that was saved. Nothing if the window must be listed again.
+std::optional<bool> PageCopier::copy_blocks(Window window, WindowCopy& copy) {
+  const auto began = std::chrono::steady_clock::now();
+  const auto listings = sources_.ask_all<archive::Listing>(all_blocks_of(window));
+  // A copy could have moved from a store that was listed late to one that was listed early.
+  if (std::chrono::steady_clock::now() - began > archive::listing_spread_max) return std::nullopt;
+
+  std::map<archive::Stream, std::map<archive::Fingerprint, std::vector<NodeId>>> holders;
+  std::set<NodeId> damaged;
+  for (const auto& [store, listing] : listings) {
+    for (const archive::WindowListing& listed : listing.windows) {
+      if (listed.damaged) damaged.insert(store);
+      for (const archive::BlockInfo& block : listed.blocks) {
+        // One without a fingerprint only marks damage.
+        if (!block.open()) holders[block.stream][block.fingerprint].push_back(store);
+      }
+    }
+  }
+  for (const archive::Stream stream : copy.streams()) {
+    if (pruned_.contains(window) && stream != receipt_stream && !holders.contains(stream))
+      copy.forget(stream);
+  }
+  std::map<NodeId, std::deque<archive::BlockInfo>> wanted;
+  for (const auto& [stream, versions] : holders) {
+    for (const auto& [print, stores] : versions) {
+      if (copy.fingerprint_of(stream) != print)
+        wanted[stores[print.low % stores.size()]].push_back({stream, print});
+    }
+  }
+  if (!fetch_into(copy, window, sources_, std::move(wanted))) return std::nullopt;
+  return sources_.have_all_despite(damaged);
+}
+
+}  // namespace meridian::backup

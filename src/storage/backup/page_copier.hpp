@@ -1,0 +1,49 @@
+#pragma once
+
+#include "backup/backup.hpp"
+#include "backup/sources.hpp"
+#include "backup/window_copy.hpp"
+
+namespace meridian::backup {
+
+// Each page's or window's fingerprints, at any store and in any shard.
+void add_prints(std::span<const archive::WindowSummary> summaries, std::map<Window, Prints>& prints);
+
+// Brings a backup's pages up to date. It looks only into those whose fingerprints at the stores are new to
+// it, and likewise their windows, so a run costs what has changed.
+class PageCopier {
+ public:
+  // It also visits the windows whose receipts are new, and removes from `pruned` what no store has.
+  PageCopier(BackupFolder& folder, Sources& sources, const site::Site& site, const BackupOptions& options,
+             WindowSet with_new_receipts, WindowSet pruned)
+      : folder_(folder),
+        sources_(sources),
+        site_(site),
+        options_(options),
+        with_new_receipts_(std::move(with_new_receipts)),
+        pruned_(std::move(pruned)) {}
+
+  // A page that the manifest lacks has run 0. Returns what the next manifest is to have.
+  PageEntry copy(PageEntry page, const Prints& prints);
+
+  // The backup may lack their latest receipts.
+  [[nodiscard]] const WindowSet& unsettled() const { return unsettled_; }
+  // The stores couldn't give all of these, so the next run tries again.
+  [[nodiscard]] const WindowSet& unfinished() const { return unfinished_; }
+
+ private:
+  WindowEntry copy_window(const WindowEntry& before, const Prints& prints);
+  bool copy_receipt(Window window, WindowCopy& copy);
+  std::optional<bool> copy_blocks(Window window, WindowCopy& copy);
+
+  BackupFolder& folder_;
+  Sources& sources_;
+  const site::Site& site_;
+  const BackupOptions& options_;
+  WindowSet with_new_receipts_;
+  WindowSet pruned_;
+  WindowSet unsettled_;
+  WindowSet unfinished_;
+};
+
+}  // namespace meridian::backup

@@ -1,0 +1,169 @@
+#include "backup/restore.hpp"
+
+#include "agreement/ledger_file.hpp"
+#include "archive/quorum.hpp"
+#include "archive/reader/parallel.hpp"
+#include "archive/shards.hpp"
+#include "backup/window_copy.hpp"
+#include "site/folder.hpp"
+#include "store/receipts/coverage_file.hpp"
+
+namespace meridian::backup {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int windows_at_once = 8;  // Their syncs overlap.
+
+// Makes the folders on the way.
+fs::path place_for(const FileCopy& file, const fs::path& folder) {
+  const fs::path name = file.source.name;
+  if (name.is_absolute() || std::ranges::count(name, "..") > 0)
+    throw Error("the backup names a file outside its site: {}", name.string());
+  fs::create_directories((folder / name).parent_path());
+  return folder / name;
+}
+
+// A block goes to the first three stores of its shard, where writes put it too. All five get its receipt.
+class StoresToFill {
+ public:
+  StoresToFill(const BackupFolder& backup, const site::Site& site, const OnDamage& on_damage)
+      : backup_(backup), site_(site), on_damage_(on_damage) {}
+
+  void add(const site::NodeSpec& store, const fs::path& folder) {
+    Disk& disk = *(stores_[store.id].disk = open_disk(folder));
+    for (const StoreCopy& copy : backup_.manifest().stores) {
+      if (copy.name != store.name) continue;
+      for (const FileCopy& file : copy.side_files) {
+        place_for(file, folder);
+        backup_.read_file(
+            file, Copies::one, store.name, on_damage_,
+            [to = disk.create(file.source.name)](ByteView bytes) { to->write_at(to->size(), bytes); });
+      }
+    }
+  }
+
+  // Any thread may call it.
+  void put(const WindowEntry& entry) {
+    WindowCopy copy(backup_, entry, [this](const std::string& what) {
+      const std::scoped_lock lock(mutex_);
+      on_damage_(what);
+    });
+    std::map<NodeId, store::SegmentWriter> segments;
+    const auto is_wanted = [this](archive::Stream stream) {
+      return stream == receipt_stream ||
+             std::ranges::any_of(holders_of(stream), [this](NodeId id) { return stores_.contains(id); });
+    };
+    for (const archive::Stream stream : copy.streams()) {
+      if (!is_wanted(stream)) copy.forget(stream);
+    }
+    copy.read_all([&](const archive::EncodedBlock& block) {
+      if (block.key.stream == receipt_stream) return;
+      for (const NodeId id : holders_of(block.key.stream)) {
+        if (!stores_.contains(id)) continue;
+        segments.try_emplace(id, *stores_.at(id).disk, store::SegmentId{entry.window, 1})
+            .first->second.add(block.key.stream, block.fingerprint, block.bytes);
+      }
+    });
+    for (auto& [id, segment] : segments) segment.finish();
+
+    const store::CountedBlocks receipt = copy.read_receipt();
+    for (auto& [id, store] : stores_) {
+      store::CountedBlocks own = receipt;
+      std::erase_if(own, [this, self = id](const archive::CountedBlock& block) {
+        return !archive::is_member(site_.shards[archive::shard_of(block.stream, site_)], self);
+      });
+      if (own.empty()) continue;
+      store::write_receipt(*store.disk, entry.window, own);
+      const std::scoped_lock lock(mutex_);
+      store.receipts.add(WindowSet::of(entry.window));
+    }
+    if (entry.lacks_receipt || (copy.is_damaged() && receipt.empty()))
+      doubt({entry.window, entry.window + 1});
+  }
+
+  void doubt(WindowSpan span) {
+    const std::scoped_lock lock(mutex_);
+    doubted_.add(span);
+  }
+
+  void finish() {
+    const Manifest& manifest = backup_.manifest();
+    WindowSet owed = WindowSet(WindowSpan{0, archive::window_end}).without(WindowSet(manifest.settled));
+    owed.add(doubted_);
+    store::Statement statement{
+        .is_intact = false, .restored = manifest.open_to_backfill, .is_restored = true};
+    for (std::size_t shard = 0; shard < site_.shards.size(); ++shard)
+      statement.shards.push_back({.owed = owed.spans(), .doubted = manifest.doubted.at(shard)});
+    for (const auto& [id, store] : stores_)
+      store::save_coverage(*store.disk, {statement, store.receipts.spans()});
+  }
+
+ private:
+  struct Store {
+    std::unique_ptr<Disk> disk;
+    WindowSet receipts;
+  };
+
+  [[nodiscard]] std::span<const NodeId> holders_of(archive::Stream stream) const {
+    return std::span(site_.shards[archive::shard_of(stream, site_)].stores).first(archive::copies);
+  }
+
+  const BackupFolder& backup_;
+  const site::Site& site_;
+  const OnDamage& on_damage_;
+  std::map<NodeId, Store> stores_;
+  std::mutex mutex_;
+  WindowSet doubted_;
+};
+
+// The clocks keep a restored site from timestamps that the lost one published. This keeps it from those in
+// the backup even if every clock is wrong.
+void fence_off_the_past(const Manifest& manifest, const fs::path& folder) {
+  agreement::Ledger ledger;
+  for (agreement::Life& life : ledger.lives) life.horizon = manifest.estimates_before;
+  if (!agreement::LedgerFile(*open_disk(folder)).save(ledger))
+    throw Error("can't write a ledger in {}", folder.string());
+}
+
+}  // namespace
+
+void restore_site_files(const BackupFolder& backup, const fs::path& folder, Secrets secrets,
+                        const OnDamage& on_damage) {
+  for (const FileCopy& file : backup.manifest().site_files) {
+    const fs::path path = place_for(file, folder);
+    const bool is_credential = path.parent_path().filename() == site::credentials_name;
+    const bool is_secret = is_credential && path.extension() != ".crt";
+    if (is_credential) fs::permissions(path.parent_path(), fs::perms::owner_all);
+    if (is_secret && secrets == Secrets::left_out) continue;
+    std::string content;
+    if (!backup.read_file(file, Copies::two, "the site", on_damage,
+                          [&](ByteView bytes) { content += as_text(bytes); }))
+      throw Error("the backup has no sound copy of the site's {}", file.source.name);
+    write_file(path, content, is_secret);
+  }
+  write_file(folder / site::restored_name, format_time(backup.manifest().taken) + "\n");
+}
+
+void restore_data(const BackupFolder& backup, const site::Site& site,
+                  const std::map<NodeId, fs::path>& folders, Window from, const OnDamage& on_damage) {
+  StoresToFill stores(backup, site, on_damage);
+  for (const auto& [id, folder] : folders) {
+    const site::NodeSpec& node = *site.find_node(id);
+    node.role == Role::store ? stores.add(node, folder) : fence_off_the_past(backup.manifest(), folder);
+  }
+  stores.doubt({0, from});
+  for (const PageEntry page : backup.manifest().pages) {
+    const WindowSpan span{page.page, page.page + archive::page_windows};
+    if (span.until <= from) continue;
+    std::optional<PageIndex> index = backup.read_index(page, on_damage);
+    if (!index) stores.doubt(span);
+    if (!index) index = index_by_segments(backup, page.page);
+    archive::for_each_index(index->windows.size(), windows_at_once, [&](std::size_t at, int /*thread*/) {
+      if (index->windows[at].window >= from) stores.put(index->windows[at]);
+    });
+  }
+  stores.finish();
+}
+
+}  // namespace meridian::backup

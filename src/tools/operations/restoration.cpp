@@ -1,0 +1,120 @@
+#include "operations/restoration.hpp"
+
+#include "backup/restore.hpp"
+#include "operations/access.hpp"
+#include "operations/bundles.hpp"
+#include "site/folder.hpp"
+#include "site/gateway_list.hpp"
+#include "site/history.hpp"
+
+namespace meridian::operations {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A folder that is filled beside its place, and removed unless it gets there.
+class StagedFolder {
+ public:
+  explicit StagedFolder(const fs::path& place)
+      : place_((fs::weakly_canonical(fs::absolute(place)) / "").parent_path()),
+        path_(place_.string() + ".restoring") {
+    if (fs::exists(place_) && !(fs::is_directory(place_) && fs::is_empty(place_)))
+      throw Error("{} is not empty, and a restore replaces nothing: move it away first", place_.string());
+    fs::remove_all(path_);
+    fs::create_directories(path_);
+  }
+  StagedFolder(const StagedFolder&) = delete;
+  StagedFolder& operator=(const StagedFolder&) = delete;
+  ~StagedFolder() {
+    std::error_code left_for_the_next_run;
+    fs::remove_all(path_, left_for_the_next_run);
+  }
+
+  [[nodiscard]] const fs::path& path() const { return path_; }
+
+  void put_in_place() const {
+    open_disk(path_)->sync_all();
+    fs::rename(path_, place_);
+    open_disk(place_.parent_path())->sync_names();
+  }
+
+ private:
+  fs::path place_;
+  fs::path path_;
+};
+
+// Of every machine, if none is named.
+std::vector<std::string> restore_nodes(const backup::BackupFolder& backup, const site::Site& site,
+                                       const std::string& machine, const RestoreOptions& options) {
+  std::map<std::string, StagedFolder> staged;
+  std::map<NodeId, fs::path> folders;
+  for (const site::NodeSpec& node : site.nodes) {
+    if ((machine.empty() || node.machine == machine) &&
+        (node.role == Role::store || node.role == Role::estimator))
+      folders[node.id] = staged.try_emplace(node.name, site.data_folder(node)).first->second.path();
+  }
+  backup::restore_data(backup, site, folders, archive::window_of(site.slot_at(options.from)),
+                       options.on_damage);
+  std::vector<std::string> names;
+  for (const auto& [name, folder] : staged) {
+    folder.put_in_place();
+    names.push_back(name);
+  }
+  return names;
+}
+
+// No cluster runs that could take this change, so it goes to the nodes in their bundles.
+void move_machines(const site::SitePtr& site, const std::map<std::string, std::string>& hosts) {
+  changes::Draft draft;
+  std::vector<Applicant> applicants;
+  for (const auto& [machine, host] : hosts) {
+    if (std::ranges::count(site->nodes, machine, &site::NodeSpec::machine) == 0)
+      throw Error("no node is on a machine named {}", machine);
+    if (const auto fault = site::fault_in_host(host)) throw Error("{}", *fault);
+    for (site::NodeSpec node : site->nodes) {
+      if (node.machine != machine) continue;
+      node.host = host;
+      std::ranges::move(revocations_for(*site, node.name), std::back_inserter(draft.actions));
+      draft.actions.emplace_back(site::PutNode{node});
+      applicants.push_back(applicant_for(node));
+    }
+  }
+  issue_into(draft, *site, applicants);
+  const trust::Holder holder = load_holder(site::user_credential(*site).holder_file);
+  const Identity user = holder.facts().identity;
+  const site::ChangePtr change = site::make_change(
+      {site->history->next_sequence(), wall_clock(), user, user.name, user.role, "restored from a backup"},
+      site::with_removals_noted(*site, draft.actions), &holder);
+  site::admit_change(site, change, wall_clock());
+  site::write_change(*open_disk(site->folder / site::changes_name), *change);
+  site::write_secrets(draft.secrets);
+}
+
+}  // namespace
+
+site::SitePtr restore_site(const backup::BackupFolder& backup, const fs::path& folder,
+                           const RestoreOptions& options) {
+  const StagedFolder staged(folder);
+  backup::restore_site_files(backup, staged.path(), backup::Secrets::included, options.on_damage);
+  if (!options.hosts.empty()) move_machines(site::load_site(staged.path()), options.hosts);
+  const site::SitePtr site = site::load_site(staged.path());
+  if (!options.hosts.empty())
+    write_file(site->folder / site::gateways_name, site::format_gateway_list(*site));
+  refresh_bundles(*site);
+  if (site->trial) restore_nodes(backup, *site, "", options);
+  staged.put_in_place();
+  return site;
+}
+
+std::vector<std::string> restore_machine(const backup::BackupFolder& backup, const std::string& machine,
+                                         const fs::path& data_root, const RestoreOptions& options) {
+  const StagedFolder scratch(data_root / "roster");
+  backup::restore_site_files(backup, scratch.path(), backup::Secrets::left_out, options.on_damage);
+  site::Site site = *site::load_site(scratch.path());
+  site.data_root = fs::absolute(data_root);
+  if (std::ranges::count(site.nodes, machine, &site::NodeSpec::machine) == 0)
+    throw Error("no node is on a machine named {}", machine);
+  return restore_nodes(backup, site, machine, options);
+}
+
+}  // namespace meridian::operations
