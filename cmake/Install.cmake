@@ -57,6 +57,6 @@ set(CPACK_DEBIAN_PACKAGE_DEPENDS "passwd")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "chrony | time-daemon")
 # For programs that use the subscriber libraries.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "libevent-dev, libfmt-dev, libsodium-dev, libspdlog-dev, libssl-dev, \
-libsuitesparse-dev, libtomlplusplus-dev, libxxhash-dev, libzstd-dev, nlohmann-json3-dev, pkg-config, python3-numpy")
+libpugixml-dev, libzip-dev, libsuitesparse-dev, libtomlplusplus-dev, libxxhash-dev, libzstd-dev, nlohmann-json3-dev, pkg-config, python3-numpy")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst ${PROJECT_SOURCE_DIR}/packaging/prerm)
 include(CPack)

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "grid/case_report.hpp"
+#include "grid/equipment/equipment.hpp"
 #include "grid/model.hpp"
 #include "grid/power_flow.hpp"
 #include "support/files.hpp"
@@ -16,9 +17,9 @@ std::string raw_text(int version, const std::map<std::string, std::string>& reco
   std::string text = fmt::format("0, 100, {}, 0, 0, 50 / a comment\n\n0 is no end here\n{}{}0\n", version,
                                  version >= 34 ? "GENERAL, THRSHZ=0.0001\n0\n@! I, NAME\n" : "", three_buses);
   for (const std::string name :
-       {"load", "shunt", "generator", "branch", "switch", "transformer", "area", "dc", "vsc", "table", "mtdc",
+       {"load", "shunt", "droop", "generator", "ratings", "branch", "switch", "transformer", "area", "dc", "vsc", "table", "mtdc",
         "sections", "zone", "transfer", "owner", "facts", "switched"}) {
-    if (name == "switch" && version < 34) continue;
+    if ((name == "switch" && version < 34) || ((name == "droop" || name == "ratings") && version < 36)) continue;
     text += (records.contains(name) ? records.at(name) + '\n' : "") + "0 / end\n";
   }
   return text;
@@ -230,7 +231,24 @@ Network with_open_switch(int open) {
       .network;
 }
 
-TEST(Raw, OpenSwitchesInASubstationTakeEquipmentOutOrAreRefused) {
+TEST(Raw, Version36HasMoreSectionsAndShorterSwitchingDevices) {
+  const std::map<std::string, std::string> records{{"droop", "'Plant',1,50,-50"}, {"ratings", "'SF6',100"},
+      {"generator", "1,'1',50,5,,,1.01,0,0,,,,,,,1,,80"}, {"switch", "1,2,'*1',0.0001,'SF6',0,1,1,2,'Tie'"},
+      {"switched", "2,'1',1,0,1,1.1,0.9,0,0,100,'',20,'Bank',1,3,10"}};
+  const Network network = parse_case(raw_text(36, records) + "0\n0\n'RES'\n0\n0\n0\n1,'S',45,7\n1,'N',2,1\n0\n0\n0\n0\nQ\n", "x.raw").network;
+  EXPECT_EQ(network.generators.at(0).power_max_pu, 0.8);
+  EXPECT_FALSE(network.branches.at(0).in_service);
+  EXPECT_EQ(network.equipment->branches[0].label.name, "Tie");
+  EXPECT_EQ(network.buses[1].latitude_deg, 45);
+  EXPECT_EQ(network.equipment->shunts.at(0).sections.position, 2);
+  EXPECT_EQ(network.buses[1].shunt_range_pu, (Range{0, 0.3}));
+
+  std::string mislabelled = raw_text(35, {{"generator", "1,'1',50"}});
+  mislabelled.replace(mislabelled.find("35"), 2, "36");
+  EXPECT_REFUSED(parse_case(mislabelled, "x.raw"), "x.raw:13: version 36 has a section here");
+}
+
+TEST(Raw, OpenSwitchesInASubstationTakeEquipmentOutOrSplitABus) {
   const auto state = [](const Network& network) {
     return std::tuple(network.branches[0].in_service, network.branches[1].in_service,
                       network.buses[1].load_pu.real());
@@ -239,12 +257,14 @@ TEST(Raw, OpenSwitchesInASubstationTakeEquipmentOutOrAreRefused) {
   EXPECT_EQ(state(with_open_switch(3)), std::tuple(false, true, 0.3));
   EXPECT_EQ(state(with_open_switch(5)), std::tuple(true, false, 0.3));
   EXPECT_EQ(state(with_open_switch(6)), std::tuple(true, true, 0.1));
-  EXPECT_NE(testing::refusal_of([] { with_open_switch(2); }).find("split bus 2"), std::string::npos);
-}
+  EXPECT_TRUE(with_open_switch(3).equipment->branches[0].available);
 
-TEST(Raw, IsWhatACimFileIsToldToBecome) {
-  EXPECT_REFUSED(parse_case("<?xml version=\"1.0\"?>\n<rdf:RDF>", "EQ.xml"), "EQ.xml:1: this is XML. CGMES");
-  EXPECT_REFUSED(parse_case("PK\3\4", "grid.zip"), "grid.zip:1: this is a zip archive. CGMES");
+  const Network split = with_open_switch(2);
+  ASSERT_EQ(split.buses.size(), 4);
+  EXPECT_EQ(std::pair(split.buses[1].number, split.buses[1].load_pu.real()), std::pair(2, 0.1));
+  EXPECT_EQ(std::pair(split.buses[2].number, split.buses[2].load_pu.real()), std::pair(1'000'010'002, 0.2));
+  EXPECT_EQ(std::pair(split.branches[0].to, split.branches[1].from), std::pair(1, 2));
+  EXPECT_EQ(split.equipment->switches.size(), 5);
 }
 
 }  // namespace

@@ -1,10 +1,12 @@
 #include "grid/case_report.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "grid/base_values.hpp"
 #include "grid/controls.hpp"
 #include "grid/disjoint_sets.hpp"
+#include "grid/equipment/equipment.hpp"
 #include "grid/power_flow.hpp"
 #include "grid/topology.hpp"
 
@@ -27,6 +29,18 @@ std::string describe_contents(const Network& network) {
       network.branches.size(), count(network.branches, &Branch::transformer),
       std::ssize(network.branches) - count(network.branches, &Branch::in_service), network.generators.size(),
       count(network.generators, &Generator::in_service));
+  if (const auto& equipment = network.equipment) {
+    const Topology topology(network);
+    const auto is_fed = [&](BusIndex bus) {
+      return std::ranges::any_of(topology.ends_at(bus), [&](const BranchEnd& end) {
+        return network.branches[end.branch].in_service;
+      });
+    };
+    text += fmt::format("{} nodes and {} switches, {} of them open; {} buses have a branch in service\n",
+                        equipment->nodes.size(), equipment->switches.size(),
+                        std::ssize(equipment->switches) - count(equipment->switches, &Switch::closed),
+                        count(std::views::iota(0, static_cast<BusIndex>(network.buses.size())), is_fed));
+  }
   const std::vector<TapChanger> changers = find_tap_changers(network);
   text +=
       fmt::format("Taken to move: {} taps, {} phase shifters and {} shunts\n",

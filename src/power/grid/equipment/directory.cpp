@@ -30,6 +30,10 @@ Directory::Directory(const Network& network) {
     }
   };
   add(EquipmentKind::node, equipment.nodes, [&](const Node& node) { return &node - equipment.nodes.data(); });
+  for (NodeIndex index = 0; index < std::ssize(equipment.nodes); ++index) {
+    if (const std::string& id = equipment.nodes[index].bus_bar_id; !id.empty())
+      by_id_.emplace(plain_id(id), EquipmentRef{EquipmentKind::node, index});
+  }
   add(EquipmentKind::switching_device, equipment.switches, &Switch::from);
   add(EquipmentKind::branch, equipment.branches, &BranchNodes::from);
   add(EquipmentKind::generator, equipment.generators, &GeneratorNode::node);

@@ -24,6 +24,11 @@ bool is_sound_step(const TapStep& step) {
 
 }  // namespace
 
+Label winding_label(const Label& unit, std::size_t winding) {
+  return {fmt::format("{}-{}", unit.id, winding),
+          unit.name.empty() ? "" : fmt::format("{} winding {}", unit.name, winding)};
+}
+
 void move_tap(Branch& branch, const Tap& tap, std::int32_t step) {
   if (step == tap.steps.position) return;
   const TapStep& was = tap.steps.at(tap.steps.position);

@@ -17,6 +17,9 @@ struct Label {
   MERIDIAN_FIELDS(id, name)
 };
 
+// Of the branch from one winding of a three-winding transformer to its star. Windings count from 1.
+Label winding_label(const Label& unit, std::size_t winding);
+
 // Closed switches join nodes into a section, which takes the number and name of its first node. So nodes are
 // listed by precedence: the buses' anchors, then other bus bars, then the rest, whatever the export's order.
 // Node i is the anchor of bus i, and has its number.
@@ -27,8 +30,9 @@ struct Node {
   BusIndex bus = 0;
   std::int32_t substation = 0;  // In Equipment::substations. Bus::substation may group several of those.
   bool is_bus_bar = false;
+  std::string bus_bar_id;  // CIM gives a bus bar an mRID apart from its node's.
 
-  MERIDIAN_FIELDS(label, number, bus, substation, is_bus_bar)
+  MERIDIAN_FIELDS(label, number, bus, substation, is_bus_bar, bus_bar_id)
 };
 
 // These numbers are stored: append only. `terminal` stands for an end that the export calls disconnected.

@@ -59,8 +59,8 @@ void CaseBuilder::add_branch(Branch branch) {
   const Bus& from = network().buses[branch.from];
   const Bus& to = network().buses[branch.to];
   if (!(branch.tap > 0)) fail("a transformer's ratio is {}; it should be positive", branch.tap);
-  if (std::abs(branch.impedance_pu) < least_impedance_pu / 100) {
-    branch.impedance_pu = {0, least_impedance_pu};
+  if (const Complex usable = usable_impedance(branch.impedance_pu); usable != branch.impedance_pu) {
+    branch.impedance_pu = usable;
     note(fmt::format("a branch without impedance was given a reactance of {} pu", least_impedance_pu));
   }
   branch.in_service &= from.type != BusType::isolated && to.type != BusType::isolated;
@@ -98,7 +98,27 @@ void CaseBuilder::add_loop(const Branch& branch) {
 }
 
 void CaseBuilder::note(const std::string& text) {
-  ++notes_.try_emplace(text, Note{line_}).first->second.count;
+  Note& seen = notes_[text];
+  if (seen.count++ == 0) seen.first_place = subject_.empty() ? fmt::format("line {}", line_) : subject_;
+}
+
+void CaseBuilder::attach(Network& network, Equipment equipment) const {
+  try {
+    check_equipment(equipment, network);
+  } catch (const Error& error) {
+    throw Error("{}: {}", name_, error.what());
+  }
+  network.equipment = std::make_shared<const Equipment>(std::move(equipment));
+}
+
+Network CaseBuilder::restart() {
+  number_circuits();
+  by_number_.clear();
+  circuits_.clear();
+  const Network& built = network();
+  return std::exchange(
+      network(),
+      {.base_mva = built.base_mva, .nominal_hz = built.nominal_hz, .loops_before = built.loops_before});
 }
 
 ImportedCase CaseBuilder::finish(std::string format) {
@@ -119,7 +139,7 @@ ImportedCase CaseBuilder::finish(std::string format) {
     throw Error("{}: {}", name_, error.what());
   }
   for (const auto& [text, seen] : notes_) {
-    imported_.notes.push_back(fmt::format("line {}{}: {}", seen.first_line,
+    imported_.notes.push_back(fmt::format("{}{}: {}", seen.first_place,
                                           seen.count > 1 ? fmt::format(" and {} more", seen.count - 1) : "",
                                           text));
   }

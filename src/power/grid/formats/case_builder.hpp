@@ -6,12 +6,17 @@
 #include <unordered_map>
 
 #include "grid/case_file.hpp"
+#include "grid/equipment/equipment.hpp"
 
 namespace meridian::grid {
 
 // What a branch with no impedance gets. A real bus tie has about as much, and less would cost the
 // estimate its precision. The buses stay apart, so that the tie's current and breaker can be measured.
 constexpr double least_impedance_pu = 1e-5;
+
+inline Complex usable_impedance(Complex impedance_pu) {
+  return std::abs(impedance_pu) < least_impedance_pu / 100 ? Complex{0, least_impedance_pu} : impedance_pu;
+}
 
 constexpr std::size_t case_buses_max = 1'000'000;
 
@@ -21,7 +26,12 @@ class CaseBuilder {
   explicit CaseBuilder(std::string name) : name_(std::move(name)) {}
 
   Network& network() { return imported_.network; }
-  void set_line(int line) { line_ = line; }  // For errors.
+  // What errors and notes are about, from here on.
+  void set_line(int line) {
+    line_ = line;
+    subject_.clear();
+  }
+  void set_subject(const Label& label) { subject_ = label.name.empty() ? label.id : label.name; }
 
   // The bus is a zero-injection bus until a load or generator is added to it.
   BusIndex add_bus(Bus bus);
@@ -34,32 +44,38 @@ class CaseBuilder {
   void add_branch(Branch branch);
   void pass_over_branch();  // It keeps its row number.
 
-  // One note stands for all that share its text, with their count and the first one's line.
+  // One note stands for all that share its text, with their count and the first one's line or subject.
   void note(const std::string& text);
 
   // Puts buses that transformers or ties join in one substation.
   ImportedCase finish(std::string format);
+  // Checks the equipment against a finished network, and adds it.
+  void attach(Network& network, Equipment equipment) const;
+  // Hands over the buses and branches so far, and starts again with the same notes and bases.
+  Network restart();
+  std::string clean_name(std::string_view name);
 
   [[nodiscard]] std::int32_t whole_number(double value, std::string_view what, std::int32_t least,
                                           std::int32_t most = std::numeric_limits<std::int32_t>::max()) const;
 
   template <class... Args>
   [[noreturn]] void fail(fmt::format_string<Args...> cause, Args&&... args) const {
-    throw Error("{}:{}: {}", name_, line_, fmt::format(cause, std::forward<Args>(args)...));
+    throw Error("{}:{}: {}", name_, subject_.empty() ? std::to_string(line_) : ' ' + subject_,
+                fmt::format(cause, std::forward<Args>(args)...));
   }
 
  private:
   struct Note {
-    int first_line = 0;
+    std::string first_place;
     int count = 0;
   };
 
   void add_loop(const Branch& branch);
-  std::string clean_name(std::string_view name);
   void number_circuits();
 
   std::string name_;
   int line_ = 1;
+  std::string subject_;
   ImportedCase imported_;
   std::unordered_map<std::int32_t, BusIndex> by_number_;
   std::map<std::pair<BusIndex, BusIndex>, std::set<std::string>> circuits_;  // In lower case.

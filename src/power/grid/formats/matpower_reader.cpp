@@ -2,42 +2,12 @@
 #include <cmath>
 
 #include "grid/file_precision.hpp"
-#include "grid/formats/case_builder.hpp"
-#include "grid/formats/matlab_script.hpp"
+#include "grid/formats/equipment_tables.hpp"
 #include "grid/formats/matpower.hpp"
 #include "grid/topology.hpp"
 
 namespace meridian::grid {
 namespace {
-
-// Columns count from 1, as in MATPOWER's manual.
-class Row {
- public:
-  Row(const MatlabValue& table, std::size_t row, const CaseBuilder& builder)
-      : table_(table), row_(row), builder_(builder) {}
-
-  [[nodiscard]] std::size_t index() const { return row_; }
-  [[nodiscard]] std::size_t size() const { return table_.columns; }
-  [[nodiscard]] double unchecked(std::size_t column) const { return table_.numbers[offset(column)]; }
-  double operator[](std::size_t column) const {
-    if (!std::isfinite(unchecked(column))) builder_.fail("column {} should be a finite number", column);
-    return unchecked(column);
-  }
-  [[nodiscard]] Complex pair(std::size_t column) const { return {(*this)[column], (*this)[column + 1]}; }
-  [[nodiscard]] double limit(std::size_t column) const {
-    return std::isfinite(unchecked(column)) ? unchecked(column) : 0;
-  }
-  [[nodiscard]] std::string text(std::size_t column) const {
-    return table_.texts.empty() ? "" : table_.texts[offset(column)];
-  }
-
- private:
-  [[nodiscard]] std::size_t offset(std::size_t column) const { return row_ * table_.columns + column - 1; }
-
-  const MatlabValue& table_;
-  std::size_t row_;
-  const CaseBuilder& builder_;
-};
 
 class MatpowerReader {
  public:
@@ -67,28 +37,20 @@ class MatpowerReader {
 
     ImportedCase imported = builder_.finish("MATPOWER");
     if (!fields_.contains("nominal_hz"))
-      imported.notes.emplace_back(
-          "the grid is taken to run at 60 Hz; for 50, add the line mpc.nominal_hz = 50;");
+      imported.notes.emplace_back(std::string(note_on_frequency) +
+                                  " 60 Hz; for 50, add the line mpc.nominal_hz = 50;");
     for (const auto& [bus, substation] : substations_)
       imported.network.buses[bus].substation = -1 - substation;
     renumber_substations(imported.network);
     read_ranges(imported.network);
+    read_equipment_tables(fields_, builder_, imported.network);
     return imported;
   }
 
  private:
   template <class Visit>
   void for_each_row(std::string_view field, std::size_t columns_min, Visit visit) {
-    const auto found = fields_.find(field);
-    if (found == fields_.end()) return;
-    const MatlabValue& table = found->second;
-    for (std::size_t row = 0; row < table.rows; ++row) {
-      builder_.set_line(table.line_of(row));
-      if (table.columns < columns_min) {
-        builder_.fail("mpc.{} has {} columns; it needs at least {}", field, table.columns, columns_min);
-      }
-      visit(Row(table, row, builder_));
-    }
+    visit_rows(fields_, builder_, field, columns_min, visit);
   }
 
   [[nodiscard]] double positive(double value, std::string_view what) const {

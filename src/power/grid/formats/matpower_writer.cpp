@@ -6,82 +6,72 @@
 
 #include "grid/case_file.hpp"
 #include "grid/file_precision.hpp"
+#include "grid/formats/equipment_tables.hpp"
 
 namespace meridian::grid {
 namespace {
 
-std::string matlab_text(std::string_view text) {
-  std::string quoted = "'";
-  for (const char c : tables::printable(text)) quoted.append(c == '\'' ? 2 : 1, c);
-  return quoted + '\'';
-}
-
-class MatpowerWriter {
+class MatpowerWriter : TableWriter {
  public:
   explicit MatpowerWriter(const Network& network) : network_(network) {}
 
   std::string write() {
-    out_ = fmt::format(
+    text = fmt::format(
         "function mpc = grid\n% Written by Meridian.\nmpc.version = '2';\nmpc.baseMVA = {};\nmpc.nominal_hz "
         "= {};\n",
         network_.base_mva, network_.nominal_hz);
     write_buses();
     write_generators();
     write_branches();
-    out_ +=
+    text +=
         "\n% What MATPOWER has no column for. Rows go by bus number, and need not list every bus or branch.\n"
         "mpc.details_version = 1;\n";
     write_bus_details();
     write_branch_details();
     write_ranges();
-    return std::move(out_);
+    if (network_.equipment) write_equipment_tables(network_, *this);
+    return std::move(text);
   }
 
  private:
-  template <class... Values>
-  void row(const Values&... values) {
-    (fmt::format_to(std::back_inserter(out_), "\t{}", values), ...);
-    out_ += ";\n";
-  }
-
   [[nodiscard]] double mega(double power_pu) const { return to_file_precision(power_pu * network_.base_mva); }
   [[nodiscard]] std::int32_t number(BusIndex bus) const { return network_.buses[bus].number; }
 
   void write_buses() {
-    out_ += "\n% bus type Pd Qd Gs Bs area Vm Va baseKV zone Vmax Vmin\nmpc.bus = [\n";
+    text += "\n% bus type Pd Qd Gs Bs area Vm Va baseKV zone Vmax Vmin\nmpc.bus = [\n";
     for (const Bus& bus : network_.buses) {
       const PolarDegrees voltage = to_file_polar(bus.voltage_pu);
       row(bus.number, static_cast<int>(bus.type), mega(bus.load_pu.real()), mega(bus.load_pu.imag()),
           mega(bus.shunt_pu.real()), mega(bus.shunt_pu.imag()), bus.area, voltage.magnitude,
           voltage.angle_deg, bus.base_kv, 1, 1.1, 0.9);
     }
-    out_ += "];\n";
+    text += "];\n";
   }
 
   void write_generators() {
-    out_ += "\n% bus Pg Qg Qmax Qmin Vg mBase status Pmax Pmin\nmpc.gen = [\n";
+    text += "\n% bus Pg Qg Qmax Qmin Vg mBase status Pmax Pmin\nmpc.gen = [\n";
     for (const Generator& generator : network_.generators) {
       row(number(generator.bus), mega(generator.power_pu.real()), mega(generator.power_pu.imag()), 9999,
           -9999, generator.voltage_setpoint_pu, network_.base_mva, generator.in_service ? 1 : 0,
           mega(generator.power_max_pu), 0);
     }
-    out_ += "];\n";
+    text += "];\n";
   }
 
   void write_branches() {
-    out_ += "\n% from to r x b rateA rateB rateC ratio angle status angmin angmax\nmpc.branch = [\n";
+    text += "\n% from to r x b rateA rateB rateC ratio angle status angmin angmax\nmpc.branch = [\n";
     for (const Branch& branch : network_.branches) {
       row(number(branch.from), number(branch.to), branch.impedance_pu.real(), branch.impedance_pu.imag(),
           branch.charging_pu, branch.rating_mva, 0, 0, branch.transformer || branch.tap != 1 ? branch.tap : 0,
           to_file_precision(to_degrees(branch.shift_rad)), branch.in_service ? 1 : 0, -360, 360);
     }
-    out_ += "];\n";
+    text += "];\n";
   }
 
   void write_bus_details() {
     std::vector<bool> plainly_injects(network_.buses.size());
     for (const Generator& generator : network_.generators) plainly_injects[generator.bus] = true;
-    out_ +=
+    text +=
         "\n% bus name substation latitude longitude may_inject_though_listed_without_load\nmpc.bus_details = "
         "{\n";
     for (std::size_t index = 0; index < network_.buses.size(); ++index) {
@@ -90,11 +80,11 @@ class MatpowerWriter {
       row(bus.number, matlab_text(bus.name), bus.substation, bus.latitude_deg, bus.longitude_deg,
           hidden ? 1 : 0);
     }
-    out_ += "};\n";
+    text += "};\n";
   }
 
   void write_branch_details() {
-    out_ +=
+    text +=
         "\n% from to count_among_parallel circuit from_g from_b to_g to_b own_x "
         "of_parallel\nmpc.branch_details = {\n";
     std::map<std::pair<BusIndex, BusIndex>, std::vector<double>> reactances;
@@ -111,15 +101,7 @@ class MatpowerWriter {
       row(number(branch.from), number(branch.to), count, matlab_text(branch.circuit), from.real(),
           from.imag(), to.real(), to.imag(), std::ranges::count(parallel, x) == 1 ? x : 0, parallel.size());
     }
-    out_ += "};\n";
-  }
-
-  // A table with no rows is left out.
-  void table(std::string_view field, std::string_view columns, const auto& items, const auto& write_row) {
-    const std::size_t start = out_.size();
-    for (const auto& item : items) write_row(item);
-    if (out_.size() > start)
-      out_.insert(start, fmt::format("\n% {}\nmpc.{} = {{\n", columns, field)) += "};\n";
+    text += "};\n";
   }
 
   void write_ranges() {
@@ -143,7 +125,6 @@ class MatpowerWriter {
   }
 
   const Network& network_;
-  std::string out_;
 };
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include <cctype>
 #include <cmath>
-#include <set>
+#include <map>
 
 #include "grid/case_report.hpp"
 #include "grid/controls.hpp"
@@ -14,10 +14,8 @@ namespace {
 
 class RawReader {
  public:
-  RawReader(std::string_view text, const std::string& name, std::set<RawSubstations::Terminal> cut_off)
-      : builder_(name), lines_(text, builder_), substations_(builder_, std::move(cut_off)) {}
-
-  [[nodiscard]] const auto& cut_off() const { return substations_.cut_off(); }
+  RawReader(std::string_view text, const std::string& name)
+      : builder_(name), lines_(text, builder_), substations_(builder_) {}
 
   // Sections go by their order; the words after the 0 that ends each are only a comment.
   ImportedCase read() {
@@ -26,7 +24,9 @@ class RawReader {
     section("bus", &RawReader::read_bus);
     section("load", &RawReader::read_load);
     section("fixed shunt", &RawReader::read_fixed_shunt);
+    if (version_ >= 36) section("voltage droop control", &RawReader::pass_over_named);
     section("generator", &RawReader::read_generator);
+    if (version_ >= 36) section("switching device rating set", &RawReader::pass_over_named);
     section("branch", &RawReader::read_branch);
     if (version_ >= 34) section("switching device", &RawReader::read_switch);
     transformers.read_units(lines_);
@@ -41,11 +41,14 @@ class RawReader {
     section("switched shunt", &RawReader::read_switched_shunt);
     if (!lines_.at_end()) section("GNE", &RawReader::read_user_device);
     if (!lines_.at_end()) section("induction machine", &RawReader::read_induction_machine);
+    for (const char* name : {"load type", "interface", "interface element"}) {
+      if (version_ >= 36 && !lines_.at_end()) section(name, &RawReader::pass_over_named);
+    }
     transformers.build();
     if (!lines_.at_end()) substations_.read(lines_);
     add_switched_shunts();
     balance_terminals();
-    return builder_.finish(fmt::format("PSS/E RAW v{}", version_));
+    return substations_.finish(fmt::format("PSS/E RAW v{}", version_));
   }
 
  private:
@@ -62,6 +65,12 @@ class RawReader {
 
   // Even records that don't matter are checked, or a damaged end of section would shift all that follow.
   void pass_over(const RawRecord& record) { static_cast<void>(record.number(1)); }
+  // A file that calls itself version 36 and lacks its new sections would lose the ones that stand there.
+  void pass_over_named(const RawRecord& record) {
+    if (record.starts_with_number())
+      builder_.fail(
+          "version 36 has a section here whose records start with a name; is the file of version 35?");
+  }
   void pass_over_setting(const RawRecord& record) {
     if (std::isalpha(static_cast<unsigned char>(record.text(1, "?").front())) == 0) {
       builder_.fail("this is neither a bus nor a system-wide setting such as GENERAL");
@@ -72,9 +81,8 @@ class RawReader {
   Complex per_unit(Complex power_mva) { return power_mva / builder_.network().base_mva; }
 
   // Of equipment whose bus and id are its first fields.
-  bool is_connected(const RawRecord& record, char type, std::size_t status_field) {
-    return substations_.connects({type, record.number(1), record.text(2, "1")},
-                                 record.in_service(status_field));
+  static RawTerminal terminal_of(const RawRecord& record, char type) {
+    return {type, record.number(1), record.text(2, "1")};
   }
 
   void read_heading() {
@@ -95,13 +103,13 @@ class RawReader {
     const bool looks_like_33 = starts_with_bus && (first.size() <= 9 || first.size() == 13);
     const bool unstated = heading.text(3).empty();
     if (unstated && !looks_like_33)
-      builder_.fail("field 3 should give the version; versions 32 to 35 are read");
+      builder_.fail("field 3 should give the version; versions 32 to 36 are read");
     if (unstated) {
       version_ = 33;
       builder_.note("no version is given; the buses have the layout of version 33");
     }
-    if (version_ < 32 || version_ > 35) {
-      builder_.fail("this is RAW version {}; save it as one of versions 32 to 35", version_);
+    if (version_ < 32 || version_ > 36) {
+      builder_.fail("this is RAW version {}; save it as one of versions 32 to 36", version_);
     }
     if (version_ >= 34 && !starts_with_bus) section("system-wide", &RawReader::pass_over_setting);
   }
@@ -127,37 +135,41 @@ class RawReader {
     if (record.pair(8) != Complex{} || record.pair(10) != Complex{}) {
       builder_.note("a load that depends on voltage became constant power, as at the file's voltage");
     }
-    builder_.add_load(bus, is_connected(record, 'L', 3) ? per_unit(power) : Complex{});
+    substations_.add_load(terminal_of(record, 'L'), bus, record.in_service(3) ? per_unit(power) : Complex{});
   }
 
   void read_fixed_shunt(const RawRecord& record) {
     if (!record.in_service(3) && record.is_stray({1})) return;
     Bus& bus = bus_at(record.bus(1));
-    if (is_connected(record, 'F', 3)) bus.shunt_pu += per_unit(record.pair(4));
+    if (record.in_service(3)) bus.shunt_pu += per_unit(record.pair(4));
+    substations_.list_shunt(terminal_of(record, 'F'),
+                            {0, record.in_service(3) ? 1 : 0, {{}, per_unit(record.pair(4))}});
   }
 
   // An operator can switch a block whatever its mode and status, so all of them count towards the range.
   void read_switched_shunt(const RawRecord& record) {
     constexpr std::size_t blocks_max = 8;
-    const bool in_service = record.in_service(version_ == 35 ? 5 : 4);
+    const bool in_service = record.in_service(version_ >= 35 ? 5 : 4);
     if (!in_service && record.is_stray({1})) return;
-    const std::size_t initial = version_ == 35 ? 12 : 10;
-    const std::size_t stride = version_ == 35 ? 3 : 2;
+    const std::size_t initial = version_ >= 35 ? 12 : 10;
+    const std::size_t stride = version_ >= 35 ? 3 : 2;
     const double base_mva = builder_.network().base_mva;
     const double initial_pu = record.number(initial) / base_mva;
     Range blocks_pu;
+    std::vector<RawShuntBlock> blocks;
     for (std::size_t block = 1; block <= blocks_max; ++block) {
-      const std::size_t last = initial + block * stride;
+      const std::size_t last = initial + block * stride + (version_ >= 36 ? 1 : 0);  // Past its name.
       const double block_pu = record.number(last - 1) * record.number(last) / base_mva;
       (block_pu < 0 ? blocks_pu.least : blocks_pu.most) += block_pu;
+      blocks.push_back({record.number(last - 1), record.number(last) / base_mva});
     }
     if (blocks_pu.is_fixed()) blocks_pu = susceptance_range_pu({.shunt_pu = {0, initial_pu}});
     SwitchedShunts& shunts = switched_[record.bus(1)];
     shunts.range_pu.least += std::min(blocks_pu.least, initial_pu);
     shunts.range_pu.most += std::max(blocks_pu.most, initial_pu);
-    if (substations_.connects({'S', record.number(1), version_ == 35 ? record.text(2, "1") : "1"},
-                              in_service))
-      shunts.initial_pu += initial_pu;
+    if (in_service) shunts.initial_pu += initial_pu;
+    substations_.list_shunt({'S', record.number(1), version_ >= 35 ? record.text(2, "1") : "1"},
+                            steps_of(blocks, in_service ? initial_pu : 0));
   }
 
   void add_switched_shunts() {
@@ -170,42 +182,48 @@ class RawReader {
   }
 
   void read_generator(const RawRecord& record) {
-    const std::size_t shift = version_ == 35 ? 1 : 0;
+    const std::size_t shift = version_ >= 35 ? 1 : 0;
     if (!record.in_service(15 + shift) && record.is_stray({1})) return;
     const BusIndex bus = record.bus(1);
     const bool regulates_elsewhere = record.number(8) != 0 && record.number(8) != bus_at(bus).number;
-    builder_.add_generator(
+    substations_.add_generator(
+        terminal_of(record, 'M'),
         {.bus = bus,
          .power_pu = per_unit(record.pair(3)),
          .power_max_pu = per_unit(record.number(17 + shift)).real(),
          .voltage_setpoint_pu = regulates_elsewhere ? std::abs(bus_at(bus).voltage_pu) : record.number(7, 1),
-         .in_service = is_connected(record, 'M', 15 + shift)});
+         .in_service = record.in_service(15 + shift)});
   }
 
   // Fills in its ends and circuit.
-  void add_line(const RawRecord& record, Branch branch) {
+  void add_line(const RawRecord& record, const std::string& name, Branch branch) {
     if (!branch.in_service && record.is_stray({1, 2})) return builder_.pass_over_branch();
     branch.from = record.bus(1);
     branch.to = record.bus(2);
     branch.circuit = record.text(3, "1");
-    branch.in_service = substations_.connects_both_ends('B', record, branch.circuit, branch.in_service);
-    builder_.add_branch(std::move(branch));
+    substations_.add_branch('B', name, std::move(branch));
   }
 
   void read_branch(const RawRecord& record) {
     const std::size_t shunts = version_ >= 34 ? 20 : 10;
-    add_line(record, {.impedance_pu = {record.number(4), record.number(5, std::nullopt)},
-                      .charging_pu = record.number(6),
-                      .from_shunt_pu = record.pair(shunts),
-                      .to_shunt_pu = record.pair(shunts + 2),
-                      .in_service = record.in_service(shunts + 4),
-                      .rating_mva = record.number(version_ >= 34 ? 8 : 7)});
+    if (version_ >= 36 && record.number(shunts + 5) != 0)
+      builder_.note("a branch's bypass flag BP isn't supported, and the branch keeps its impedance");
+    add_line(record, version_ >= 34 ? record.text(7) : "",
+             {.impedance_pu = {record.number(4), record.number(5, std::nullopt)},
+              .charging_pu = record.number(6),
+              .from_shunt_pu = record.pair(shunts),
+              .to_shunt_pu = record.pair(shunts + 2),
+              .in_service = record.in_service(shunts + 4),
+              .rating_mva = record.number(version_ >= 34 ? 8 : 7)});
   }
 
   void read_switch(const RawRecord& record) {
-    add_line(record, {.impedance_pu = {0, record.number(4)},
-                      .in_service = record.code(17, "the status", 0, 2, 1) != 0,  // 2 is stuck closed.
-                      .rating_mva = record.number(5)});
+    const bool has_rating_set = version_ >= 36;  // Its name stands in place of the twelve ratings.
+    const std::size_t status = has_rating_set ? 6 : 17;
+    add_line(record, record.text(status + 4),
+             {.impedance_pu = {0, record.number(4)},
+              .in_service = record.code(status, "the status", 0, 2, 1) != 0,  // 2 is stuck closed.
+              .rating_mva = has_rating_set ? 0 : record.number(5)});
   }
 
   // Current enters the network here from something that the model has no equation for.
@@ -257,7 +275,8 @@ class RawReader {
     std::vector<double> sharers(groups.size());
     for (const auto& [bus, in_service] : terminals_) sharers[groups[bus]] += in_service ? 1 : 0;
     for (const auto& [bus, in_service] : terminals_) {
-      builder_.add_load(bus, in_service ? of_group[groups[bus]] / sharers[groups[bus]] : Complex{});
+      substations_.add_load(RawTerminal::of_devices_at(bus_at(bus).number), bus,
+                            in_service ? of_group[groups[bus]] / sharers[groups[bus]] : Complex{});
       if (sharers[groups[bus]] > 1)
         builder_.note("terminals that ties without impedance join share their load equally");
     }
@@ -274,9 +293,7 @@ class RawReader {
 }  // namespace
 
 ImportedCase parse_raw(std::string_view text, const std::string& name) {
-  RawReader first(text, name, {});
-  ImportedCase imported = first.read();
-  return first.cut_off().empty() ? std::move(imported) : RawReader(text, name, first.cut_off()).read();
+  return RawReader(text, name).read();
 }
 
 }  // namespace meridian::grid

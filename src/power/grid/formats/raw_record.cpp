@@ -51,6 +51,8 @@ RawRecord::RawRecord(std::string_view line, int line_number, CaseBuilder& builde
   }
 }
 
+bool RawRecord::starts_with_number() const { return !starts_quoted_ && tables::parse_number(text(1)); }
+
 bool RawRecord::starts_with_word(std::string_view word) const {
   return !starts_quoted_ && tables::lower_case(text(1)) == word;
 }

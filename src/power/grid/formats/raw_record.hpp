@@ -17,6 +17,8 @@ class RawRecord {
   [[nodiscard]] std::size_t size() const { return fields_.size(); }
   [[nodiscard]] bool starts_with_word(std::string_view word) const;  // In lower case; not in quotation marks.
 
+  [[nodiscard]] bool starts_with_number() const;
+
   [[nodiscard]] std::string text(std::size_t field, std::string_view if_empty = "") const;
   [[nodiscard]] double number(std::size_t field, std::optional<double> if_empty = 0) const;
   [[nodiscard]] Complex pair(std::size_t field) const { return {number(field), number(field + 1)}; }

@@ -1,48 +1,82 @@
 #pragma once
 
 #include <map>
-#include <set>
 
+#include "grid/formats/node_breaker.hpp"
 #include "grid/formats/raw_record.hpp"
 
 namespace meridian::grid {
 
-// The nodes and switches inside substations. The model has no place for them, so equipment that they cut off
-// goes out of service, and a bus that they split is refused. They come last in a file, so a file in which
-// they cut anything off is read twice.
+// Where a piece of equipment meets a bus.
+struct RawTerminal {
+  // `letter` is the file's: L, F, M, S, B, 2 or 3. A branch has a far bus, and a third winding two.
+  RawTerminal(char letter, double at, const std::string& name, double far_bus = 0, double third_bus = 0);
+  // All DC lines and other devices at a bus are one load.
+  static RawTerminal of_devices_at(double bus) { return {'D', bus, "1"}; }
+
+  auto operator<=>(const RawTerminal&) const = default;
+
+  char type;
+  double bus;
+  std::string id;
+  std::pair<double, double> far_buses;
+};
+
+struct RawShuntBlock {
+  double steps = 0;
+  double step_pu = 0;
+};
+
+// Reactors' steps count down from 0, and capacitors' up. The nearest to `present_pu` takes that value.
+Steps<Complex> steps_of(const std::vector<RawShuntBlock>& blocks, double present_pu);
+
+// The nodes and switches inside substations. They come last in a file, so the equipment is first added to the
+// file's buses, through this class, which remembers each piece's terminals.
 class RawSubstations {
  public:
-  // Where a piece of equipment meets a bus.
-  struct Terminal {
-    // `letter` is the file's: L, F, M, S, B, 2 or 3. A branch has a far bus, and a third winding two.
-    Terminal(char letter, double at, const std::string& name, double far_bus = 0, double third_bus = 0);
-    auto operator<=>(const Terminal&) const = default;
+  explicit RawSubstations(CaseBuilder& builder) : builder_(builder) {}
 
-    char type;
-    double bus;
-    std::string id;
-    std::pair<double, double> far_buses;
-  };
+  void add_load(const RawTerminal& terminal, BusIndex bus, Complex power_pu);
+  void add_generator(const RawTerminal& terminal, const Generator& generator);
+  void add_branch(char letter, const std::string& name, Branch branch, double tap_positions = 0);
+  void add_winding(const RawTerminal& terminal, const std::string& name, Branch branch, double tap_positions);
+  void list_shunt(const RawTerminal& terminal, Steps<Complex> sections);  // The caller adds it to its bus.
 
-  RawSubstations(CaseBuilder& builder, std::set<Terminal> cut_off)
-      : builder_(builder), cut_off_(std::move(cut_off)) {}
-
-  // Whether it is in service, by its own record and by the switches.
-  bool connects(const Terminal& terminal, bool in_service);
-  // The same for a branch whose buses are the first two fields of its record.
-  bool connects_both_ends(char letter, const RawRecord& record, const std::string& circuit, bool in_service);
   void read(RawLines& lines);
-  [[nodiscard]] const std::set<Terminal>& cut_off() const { return cut_off_; }
+
+  // With the buses that the switches give, if the file has any nodes.
+  ImportedCase finish(std::string format);
 
  private:
-  using Section = std::vector<Terminal>;  // Those in service that closed switches join.
+  struct ListedBranch {
+    RawTerminal from;
+    std::string name;
+    double tap_positions = 0;
+  };
 
   void read_substation(const RawRecord& heading, RawLines& lines);
-  void keep_bus_bar(const std::map<int, Section>& sections, const std::map<int, int>& node_counts);
+  void add_nodes_of_plain_buses(const Network& plain);
+  void place_branches(Network& plain);
+  NodeIndex node_of(const RawTerminal& terminal);
+  Label label_of(const RawTerminal& terminal, std::string name = "");
+  void require_fitting_terminals() const;
 
   CaseBuilder& builder_;
-  std::map<Terminal, bool> in_service_;
-  std::set<Terminal> cut_off_;
+  std::vector<ListedBranch> branches_;
+  std::vector<RawTerminal> generators_;
+  std::vector<std::pair<RawTerminal, Complex>> loads_;
+  std::vector<std::pair<RawTerminal, Steps<Complex>>> shunts_;
+
+  struct Placed {
+    NodeIndex node = 0;
+    RawRecord record;
+    bool is_used = false;
+  };
+  NodeBreakerCase found_{.open_ends_are_buses = false};  // PSS/E gives a live open end a bus number.
+  std::map<RawTerminal, Placed> terminals_;
+  std::map<double, NodeIndex> first_nodes_;  // By bus number. What has no terminal record is there.
+  std::set<double> with_unplaced_;           // The buses that have such equipment.
+  std::map<std::string, int> id_counts_;
 };
 
 }  // namespace meridian::grid

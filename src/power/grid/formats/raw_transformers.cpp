@@ -101,7 +101,7 @@ Complex RawTransformers::magnetising_of(const Unit& unit) const {
 
 Complex RawTransformers::correction_of(const Unit& unit, std::size_t winding) const {
   const RawRecord& record = unit[first_winding + winding];
-  const int number = record.code(version_ == 35   ? 24
+  const int number = record.code(version_ >= 35   ? 24
                                  : version_ == 34 ? 23
                                                   : 14,
                                  "the table", 0, table_number_max, 0);
@@ -132,7 +132,7 @@ Complex RawTransformers::correction_of(const Unit& unit, std::size_t winding) co
 void RawTransformers::add_range(const Unit& unit, std::size_t winding, Branch& branch) const {
   const RawRecord& record = unit[first_winding + winding];
   const std::size_t mode = version_ >= 34 ? 16 : 7;
-  const std::size_t most = mode + (version_ == 35 ? 3 : 2);
+  const std::size_t most = mode + (version_ >= 35 ? 3 : 2);
   const double control = std::abs(record.number(mode));
   if (control == 0) return;
   const Range written{record.number(most + 1), record.number(most)};
@@ -150,6 +150,13 @@ void RawTransformers::add_range(const Unit& unit, std::size_t winding, Branch& b
     }
   }
   builder_.note("a regulating transformer's RMA and RMI give no usable range, so it has the default one");
+}
+
+// NTP: how many positions the winding's tap changer has.
+double RawTransformers::positions_of(const Unit& unit, std::size_t winding) const {
+  constexpr double usual = 33;
+  const std::size_t field = version_ >= 35 ? 23 : version_ == 34 ? 22 : 13;
+  return tables::parse_number(unit[first_winding + winding].text(field)).value_or(usual);
 }
 
 Branch RawTransformers::branch_from(const Unit& unit, std::size_t winding, BusIndex to,
@@ -200,11 +207,12 @@ void RawTransformers::build_star(const Unit& unit) {
     }
     const Complex leg = (pairs.at(winding) + pairs.at((winding + 2) % 3) - pairs.at((winding + 1) % 3)) / 2.0;
     Branch branch = branch_from(unit, winding, star, leg);
-    branch.in_service = substations_.connects(
-        {'3', unit[heading].number(winding + 1), branch.circuit, unit[heading].number((winding + 1) % 3 + 1),
-         unit[heading].number((winding + 2) % 3 + 1)},
-        in_service(winding));
-    builder_.add_branch(std::move(branch));
+    branch.in_service = in_service(winding);
+    const RawTerminal terminal{'3', unit[heading].number(winding + 1), branch.circuit,
+                               unit[heading].number((winding + 1) % 3 + 1),
+                               unit[heading].number((winding + 2) % 3 + 1)};
+    substations_.add_winding(terminal, winding_label({.name = unit[heading].text(11)}, winding + 1).name,
+                             std::move(branch), positions_of(unit, winding));
   }
   builder_.note("a three-winding transformer became three branches to a star bus, numbered from 1000001");
 }
@@ -225,9 +233,8 @@ void RawTransformers::build() {
         branch_from(unit, 0, unit[heading].bus(2), impedance_of(unit, 0) * second_ratio * second_ratio);
     branch.tap /= second_ratio;
     if (auto& range = branch.tap_range) range = {range->least / second_ratio, range->most / second_ratio};
-    branch.in_service =
-        substations_.connects_both_ends('2', unit[heading], branch.circuit, unit[heading].in_service(12));
-    builder_.add_branch(std::move(branch));
+    branch.in_service = unit[heading].in_service(12);
+    substations_.add_branch('2', unit[heading].text(11), std::move(branch), positions_of(unit, 0));
   }
 }
 

@@ -31,6 +31,7 @@ class RawTransformers {
   [[nodiscard]] double rating_over_base(const Unit& unit, std::size_t pair) const;
   [[nodiscard]] Branch branch_from(const Unit& unit, std::size_t winding, BusIndex to,
                                    Complex impedance_pu) const;
+  [[nodiscard]] double positions_of(const Unit& unit, std::size_t winding) const;
   void add_range(const Unit& unit, std::size_t winding, Branch& branch) const;
   void build_star(const Unit& unit);
 

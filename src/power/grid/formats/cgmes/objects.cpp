@@ -1,0 +1,227 @@
+#include "grid/formats/cgmes/objects.hpp"
+
+#include <cmath>
+
+#include "grid/equipment/directory.hpp"
+#include "tables/text.hpp"
+
+namespace meridian::grid::cgmes {
+namespace {
+
+// Each tag or attribute costs up to 128 bytes once parsed. CIM has one in about 35 bytes.
+constexpr std::size_t marks_max = 64'000'000;
+constexpr std::size_t bytes_for_each_mark_min = 10;
+constexpr std::size_t label_bytes_max = 255;
+constexpr std::string_view name_property = "IdentifiedObject.name";
+
+std::string_view local_name(std::string_view name) { return name.substr(name.find(':') + 1); }
+
+std::string_view attribute_of(pugi::xml_node element, std::string_view name) {
+  for (const pugi::xml_attribute attribute : element.attributes()) {
+    if (local_name(attribute.name()) == name) return attribute.value();
+  }
+  return {};
+}
+
+std::string_view value_of(pugi::xml_node property) {
+  const std::string_view resource = attribute_of(property, "resource");
+  return tables::trim(resource.empty() ? property.child_value() : resource);
+}
+
+bool say_the_same(std::string_view one, std::string_view other) {
+  const auto number = tables::parse_number(one);
+  return plain_id(one) == plain_id(other) || (number && number == tables::parse_number(other));
+}
+
+}  // namespace
+
+std::string Document::place_of(std::ptrdiff_t offset) const {
+  return fmt::format("{}:{}", file.name, std::ranges::lower_bound(line_ends, offset) - line_ends.begin() + 1);
+}
+
+std::string_view Object::type() const {
+  return parts_.empty() ? "" : local_name(parts_.front().element.name());
+}
+
+Label Object::label() const {
+  return {std::string(id_),
+          std::string(tables::trim(tables::printable(text(name_property).substr(0, label_bytes_max))))};
+}
+
+Object::Part Object::find(std::string_view property) const {
+  Part found;
+  for (const auto& [document, element] : parts_) {
+    for (pugi::xml_node child = element.first_child(); child != nullptr; child = child.next_sibling()) {
+      if (local_name(child.name()) != property) continue;
+      if (found.document == nullptr) {
+        found = {document, child};
+      } else if (property != name_property && !say_the_same(value_of(found.element), value_of(child))) {
+        fail_at({document, child},
+                fmt::format("{} differs from that at {}; give the files of one export, for one time",
+                            property, found.document->place_of(found.element.offset_debug())));
+      }
+    }
+  }
+  return found;
+}
+
+std::string_view Object::text(std::string_view property) const { return value_of(find(property).element); }
+
+double Object::number(std::string_view property, std::optional<double> if_absent) const {
+  const Part part = find(property);
+  const std::string_view written = value_of(part.element);
+  if (written.empty()) {
+    if (!if_absent) fail("it has no {}", property);
+    return *if_absent;
+  }
+  const double value = tables::parse_number(written).value_or(no_value);
+  if (!std::isfinite(value))
+    fail_at(part, fmt::format("{} is {}; it should be a number", property, tables::excerpt(written)));
+  return value;
+}
+
+int Object::whole(std::string_view property, std::optional<int> if_absent) const {
+  const double value = number(property, if_absent);
+  if (std::abs(value) > 1e9) fail_at(find(property), fmt::format("{} is out of range", property));
+  return static_cast<int>(std::lround(value));
+}
+
+bool Object::flag(std::string_view property, bool if_absent) const {
+  const std::string word = tables::lower_case(text(property));
+  if (word.empty()) return if_absent;
+  if (word == "true" || word == "1") return true;
+  if (word == "false" || word == "0") return false;
+  fail_at(find(property),
+          fmt::format("{} is {}; it should be true or false", property, tables::excerpt(word)));
+}
+
+const Object* Object::link(std::string_view property) const {
+  const std::string_view reference = text(property);
+  return reference.empty() ? nullptr : &all_.named(reference);
+}
+
+const Object& Object::required_link(std::string_view property) const {
+  const Object* target = link(property);
+  if (target == nullptr) fail("it has no {}", property);
+  return *target;
+}
+
+void Object::fail_at(Part part, std::string_view cause) const {
+  const std::string name = label().name;
+  throw Error("{}: {} {}{}: {}",
+              part.document != nullptr ? part.document->place_of(part.element.offset_debug()) : all_.name(),
+              type().empty() ? "the missing object" : tables::printable(type()), id_,
+              name.empty() ? "" : " (" + name + ')', cause);
+}
+
+Backlinks::Backlinks(const Objects& all, std::initializer_list<std::string_view> types,
+                     std::string_view property) {
+  for (const std::string_view type : types) {
+    for (const Object* source : all.of_type(type)) {
+      if (const Object* target = source->link(property)) sources_[target].push_back(source);
+    }
+  }
+}
+
+std::span<const Object* const> Backlinks::to(const Object* target) const {
+  const auto found = sources_.find(target);
+  return found == sources_.end() ? std::span<const Object* const>{} : found->second;
+}
+
+const Object* Backlinks::only(const Object* target, std::string_view value) const {
+  const auto sources = to(target);
+  if (sources.empty()) return nullptr;
+  for (const Object* other : sources.subspan(1)) {
+    if (!say_the_same(other->text(value), sources.front()->text(value)))
+      other->fail("{} has two values of {}; give the files of one export, for one time", target->id(), value);
+  }
+  return sources.front();
+}
+
+Objects::Objects(std::vector<File> files, std::string name) : name_(std::move(name)) {
+  for (File& file : files) {
+    Document& document = documents_.emplace_back();
+    document.file = std::move(file);
+    parse(document);
+  }
+  if (version_.empty())
+    throw Error("{}: there are no CGMES files here; a zip or folder should hold the .xml files of EQ and SSH",
+                name_);
+  for (const auto& [id, object] : by_id_) by_type_[object.type()].push_back(&object);
+}
+
+void Objects::parse(Document& document) {
+  std::string& text = document.file.content;
+  for (std::size_t at = text.find('\n'); at != std::string::npos; at = text.find('\n', at + 1))
+    document.line_ends.push_back(static_cast<std::uint32_t>(at));
+  const auto marks =
+      static_cast<std::size_t>(std::ranges::count_if(text, [](char c) { return c == '<' || c == '='; }));
+  marks_ += marks;
+  if (marks_ > marks_max || marks > 100'000 + text.size() / bytes_for_each_mark_min)
+    throw Error("{}: this has more XML tags than a grid model can", document.file.name);
+
+  const pugi::xml_parse_result result = document.xml.load_buffer_inplace(
+      text.data(), text.size(),
+      pugi::parse_cdata | pugi::parse_escapes | pugi::parse_doctype | pugi::parse_embed_pcdata);
+  if (!result)
+    throw Error("{}: this XML is damaged or cut short ({})", document.place_of(result.offset),
+                result.description());
+  const pugi::xml_node root = document.xml.document_element();
+  for (const pugi::xml_node node : document.xml.children()) {
+    const std::string place = document.place_of(node.offset_debug());
+    if (node.type() == pugi::node_doctype)
+      throw Error("{}: a DOCTYPE and its entities aren't read, and CGMES has none", place);
+    if (node != root)
+      throw Error("{}: a second XML document starts here; give each a file of its own", place);
+  }
+  if (local_name(root.name()) != "RDF") return;  // A manifest, or a validator's report.
+  read_version(document);
+  for (const pugi::xml_node element : root.children()) {
+    if (local_name(element.name()) == "DifferenceModel")
+      throw Error("{}: this is a difference model; export the full one",
+                  document.place_of(element.offset_debug()));
+    const std::string_view defined = attribute_of(element, "ID");
+    const std::string_view id = defined.empty() ? attribute_of(element, "about") : defined;
+    if (id.empty()) continue;
+    Object& object = named(id);
+    // SSH files call anything Equipment if all that they say of it is whether it is in service.
+    const bool leads = !defined.empty() || object.type() == "Equipment";
+    object.parts_.insert(leads ? object.parts_.begin() : object.parts_.end(), {&document, element});
+  }
+}
+
+void Objects::read_version(const Document& document) {
+  const pugi::xml_node root = document.xml.document_element();
+  for (const pugi::xml_attribute attribute : root.attributes()) {
+    const std::string_view address = attribute.value();
+    const auto has = [&](std::string_view part) { return address.find(part) != std::string_view::npos; };
+    if (has("/CIM100#") || has("cim.ucaiug.io/ns#")) {
+      version_ = "3.0";
+    } else if (has("CIM-schema-cim16")) {
+      if (version_.empty()) version_ = "2.4.15";
+    } else if (has("CIM-schema-cim") && std::string_view(attribute.name()) == "xmlns:cim") {
+      throw Error("{}: this is CIM of the schema {}; export it as CGMES 2.4.15 or 3.0",
+                  document.place_of(root.offset_debug()), tables::printable(address));
+    }
+  }
+}
+
+Object& Objects::named(std::string_view reference) const {
+  std::string id = plain_id(reference.substr(reference.rfind('#') + 1));
+  if (const auto found = by_id_.find(id); found != by_id_.end()) return found->second;
+  if (id.size() > label_bytes_max || tables::printable(id) != id)
+    throw Error("{}: the mRID {} isn't one line of UTF-8, of up to {} bytes", name_, tables::excerpt(id),
+                label_bytes_max);
+  auto& [key, object] = *by_id_.try_emplace(std::move(id), *this).first;
+  object.id_ = key;
+  return object;
+}
+
+ObjectList Objects::of_type(std::string_view type) const {
+  const auto found = by_type_.find(type);
+  ObjectList list = found == by_type_.end() ? ObjectList{} : found->second;
+  std::ranges::sort(list, {}, &Object::id);
+  return list;
+}
+
+}  // namespace meridian::grid::cgmes

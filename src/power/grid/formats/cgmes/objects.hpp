@@ -1,0 +1,108 @@
+#pragma once
+
+// The objects of a set of CIM files. Each file adds properties to objects, which go by their mRIDs.
+
+#include <deque>
+#include <map>
+#include <pugixml.hpp>
+#include <span>
+#include <unordered_map>
+
+#include "grid/equipment/equipment.hpp"
+#include "grid/formats/cgmes/package.hpp"
+
+namespace meridian::grid::cgmes {
+
+class Objects;
+
+struct Document {
+  File file;                             // Parsed in place.
+  std::vector<std::uint32_t> line_ends;  // From before that.
+  pugi::xml_document xml;
+
+  [[nodiscard]] std::string place_of(std::ptrdiff_t offset) const;  // "EQ.xml:12"
+};
+
+// Types and properties are named without their namespace. All that reads a property throws Error, naming the
+// file, line and object, if it has a value of the wrong kind or two that differ.
+class Object {
+ public:
+  explicit Object(const Objects& all) : all_(all) {}
+
+  [[nodiscard]] std::string_view id() const { return id_; }
+  [[nodiscard]] std::string_view type() const;  // Empty if files refer to it, and none describes it.
+  [[nodiscard]] Label label() const;
+
+  [[nodiscard]] bool has(std::string_view property) const { return !text(property).empty(); }
+  [[nodiscard]] std::string_view text(std::string_view property) const;
+  [[nodiscard]] double number(std::string_view property,
+                              std::optional<double> if_absent = std::nullopt) const;
+  [[nodiscard]] int whole(std::string_view property,
+                          std::optional<int> if_absent = std::nullopt) const;  // Rounded.
+  [[nodiscard]] bool flag(std::string_view property, bool if_absent) const;
+  [[nodiscard]] const Object* link(std::string_view property) const;  // Null if it has none.
+  [[nodiscard]] const Object& required_link(std::string_view property) const;
+
+  template <class... Args>
+  [[noreturn]] void fail(fmt::format_string<Args...> cause, Args&&... args) const {
+    fail_at(parts_.empty() ? Part{} : parts_.front(), fmt::format(cause, std::forward<Args>(args)...));
+  }
+
+ private:
+  friend class Objects;
+  struct Part {
+    const Document* document = nullptr;
+    pugi::xml_node element;
+  };
+
+  [[nodiscard]] Part find(std::string_view property) const;
+  [[noreturn]] void fail_at(Part part, std::string_view cause) const;
+
+  const Objects& all_;
+  std::string_view id_;
+  std::vector<Part> parts_;  // The one that defines it comes first.
+};
+
+using ObjectList = std::vector<const Object*>;
+
+// The other way along a property: the objects that link to each one, by increasing mRID.
+class Backlinks {
+ public:
+  Backlinks(const Objects& all, std::initializer_list<std::string_view> types, std::string_view property);
+
+  [[nodiscard]] std::span<const Object* const> to(const Object* target) const;
+  // For a solved value: that of the one object that links here. Throws Error if several do, and differ.
+  [[nodiscard]] const Object* only(const Object* target, std::string_view value) const;
+
+ private:
+  std::unordered_map<const Object*, ObjectList> sources_;
+};
+
+// Not for use by several threads.
+class Objects {
+ public:
+  // `name` stands for the whole set in errors. Throws Error.
+  Objects(std::vector<File> files, std::string name);
+  Objects(const Objects&) = delete;
+  Objects& operator=(const Objects&) = delete;
+
+  [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] std::string_view version() const { return version_; }  // Of CGMES.
+  [[nodiscard]] ObjectList of_type(std::string_view type) const;       // By increasing mRID.
+
+ private:
+  friend class Object;
+
+  void parse(Document& document);
+  void read_version(const Document& document);
+  Object& named(std::string_view reference) const;
+
+  std::string name_;
+  std::string_view version_;
+  std::size_t marks_ = 0;
+  std::deque<Document> documents_;
+  mutable std::unordered_map<std::string, Object> by_id_;  // A link to an unknown mRID adds an empty one.
+  std::map<std::string_view, ObjectList> by_type_;
+};
+
+}  // namespace meridian::grid::cgmes

@@ -1,0 +1,365 @@
+#include "grid/formats/cgmes/reader.hpp"
+
+#include <numeric>
+
+#include "grid/formats/cgmes/connectivity.hpp"
+#include "grid/formats/cgmes/transformers.hpp"
+#include "grid/power_flow.hpp"
+#include "grid/topology.hpp"
+#include "tables/text.hpp"
+
+namespace meridian::grid::cgmes {
+namespace {
+
+bool is_among(std::string_view type, std::initializer_list<std::string_view> types) {
+  return std::ranges::find(types, type) != types.end();
+}
+
+std::optional<SwitchKind> switch_kind_of(std::string_view type) {
+  if (is_among(type, {"Breaker", "DisconnectingCircuitBreaker", "Recloser"})) return SwitchKind::breaker;
+  if (type == "Disconnector") return SwitchKind::disconnector;
+  if (type == "LoadBreakSwitch") return SwitchKind::load_break;
+  if (is_among(type, {"Switch", "ProtectedSwitch", "Fuse", "Jumper", "Sectionaliser"}))
+    return SwitchKind::other;
+  return std::nullopt;
+}
+
+// An SV file has no voltage for a star or for the open end of a branch, and an old one lacks new buses.
+// Sweeps of Gauss and Seidel's method find those from their neighbours'.
+void complete_voltages(ImportedCase& imported) {
+  constexpr int sweeps = 100;
+  Network& network = imported.network;
+  std::map<BusIndex, Complex> injections_pu;
+  for (BusIndex bus = 0; bus < std::ssize(network.buses); ++bus) {
+    if (network.buses[bus].voltage_pu == Complex{}) injections_pu[bus] = -network.buses[bus].load_pu;
+  }
+  for (const Generator& generator : network.generators) {
+    if (generator.in_service && injections_pu.contains(generator.bus))
+      injections_pu[generator.bus] += generator.power_pu;
+  }
+  const Topology topology(network);
+  for (int sweep = 0; sweep < sweeps; ++sweep) {
+    for (const auto& [index, power_pu] : injections_pu) {
+      Bus& bus = network.buses[index];
+      Complex own = bus.shunt_pu;
+      Complex driven = std::abs(bus.voltage_pu) > 0.5 ? std::conj(power_pu / bus.voltage_pu) : Complex{};
+      for (const BranchEnd& end : topology.ends_at(index)) {
+        if (!network.branches[end.branch].in_service || network.buses[end.far_bus].voltage_pu == Complex{}) continue;
+        const BranchAdmittance y = admittance_of(network.branches[end.branch]);
+        own += end.end == End::from ? y.ff : y.tt;
+        driven -= (end.end == End::from ? y.ft : y.tf) * network.buses[end.far_bus].voltage_pu;
+      }
+      if (std::abs(driven) < 2 * std::abs(own)) bus.voltage_pu = driven / own;
+    }
+  }
+  std::vector<std::string_view> lacking;
+  for (const auto& [index, power_pu] : injections_pu) {
+    Bus& bus = network.buses[index];
+    if (bus.voltage_pu == Complex{}) {
+      bus.voltage_pu = 1;
+    } else if (power_pu != Complex{}) {
+      lacking.push_back(bus.name);
+    }
+  }
+  if (lacking.empty()) return;
+  imported.notes.push_back(
+      fmt::format("the SV file lacks {} live buses, such as {}; it may be older than the EQ file",
+                  lacking.size(), lacking.front()));
+}
+
+// SV files often give a converter no flow, so it gets what the voltages imply.
+void balance_converters(Network& network, const std::vector<std::size_t>& converters) {
+  const std::vector<Complex> mismatches_pu = mismatches_at_stored_voltages(network);
+  std::vector<double> sharers(network.buses.size());
+  for (const std::size_t index : converters)
+    sharers[network.generators[index].bus] += network.generators[index].in_service ? 1 : 0;
+  for (const std::size_t index : converters) {
+    Generator& converter = network.generators[index];
+    if (converter.in_service) converter.power_pu -= mismatches_pu[converter.bus] / sharers[converter.bus];
+  }
+}
+
+class ModelReader {
+ public:
+  explicit ModelReader(const Objects& all) : all_(all), builder_(all.name()) {}
+
+  ImportedCase read() {
+    const ObjectList frequencies = all_.of_type("BaseFrequency");
+    builder_.network().nominal_hz =
+        frequencies.empty() ? 50 : frequencies.front()->number("BaseFrequency.frequency");
+    judge_service_flags();
+    for (const auto& [equipment, terminals] : nodes_.equipment()) {
+      has_state_ =
+          has_state_ || terminals.front()->has("ACDCTerminal.connected") || equipment->has("Switch.open");
+      add(*equipment, terminals);
+    }
+    nodes_.number_nodes();
+    ImportedCase imported = build_buses(std::move(found_), builder_, fmt::format("CGMES {}", all_.version()));
+    if (nodes_.is_solved()) {
+      complete_voltages(imported);
+      balance_converters(imported.network, converters_);
+      round_to_file_precision(imported.network);
+    }
+    if (!has_state_)
+      imported.notes.emplace_back(
+          "there is no SSH file, so switches, taps and shunts are at their normal positions");
+    if (frequencies.empty())
+      imported.notes.emplace_back(std::string(note_on_frequency) +
+                                  " 50 Hz; for 60, convert it with `meridian import --hz 60 --out`");
+    return imported;
+  }
+
+ private:
+  void add(const Object& equipment, const ObjectList& terminals) {
+    const std::string_view type = equipment.type();
+    if (type == "BusbarSection") return;
+    builder_.set_subject(equipment.label());
+    const auto with = [&](std::size_t count) -> const ObjectList& {
+      if (terminals.size() != count)
+        equipment.fail("it has {} terminals, and should have {}", terminals.size(), count);
+      return terminals;
+    };
+    if (const auto kind = switch_kind_of(type)) return add_switch(equipment, with(2), *kind);
+    if (is_among(type, {"ACLineSegment", "SeriesCompensator", "EquivalentBranch"}))
+      return add_conductor(equipment, with(2));
+    if (type == "PowerTransformer") return add_transformer(equipment);
+    // A second terminal of these is the neutral's.
+    const Object& terminal = *terminals.front();
+    if (is_among(type, {"LinearShuntCompensator", "NonlinearShuntCompensator", "EquivalentShunt"}))
+      return add_shunt(equipment, terminal);
+    if (is_among(type, {"EnergyConsumer", "ConformLoad", "NonConformLoad", "StationSupply"}))
+      return add_load(equipment, terminal, "EnergyConsumer");
+    if (type == "AsynchronousMachine") return add_load(equipment, terminal, "RotatingMachine");
+    if (type == "StaticVarCompensator") return add_load(equipment, terminal, type);
+    if (type == "SynchronousMachine") return add_generator(equipment, terminal, "RotatingMachine");
+    if (is_among(type, {"ExternalNetworkInjection", "EquivalentInjection", "PowerElectronicsConnection",
+                        "EnergySource"}))
+      return add_generator(equipment, terminal, type);
+    if (is_among(type, {"VsConverter", "CsConverter"})) {
+      builder_.note("a converter became a generator, and its DC side is left out");
+      converters_.push_back(found_.generators.size());
+      return add_generator(equipment, terminal, "ACDCConverter");
+    }
+    builder_.note(
+        fmt::format("equipment of type {} isn't supported; any current may flow at each of its terminals",
+                    tables::excerpt(type)));
+    for (const Object* one : terminals) {
+      add_load(equipment, *one, type);
+      if (terminals.size() > 1) found_.loads.back().label.id = one->id();
+    }
+  }
+
+  [[nodiscard]] bool is_in_service(const Object& equipment) const {
+    return !heeds_service_flags_ ||
+           equipment.flag("Equipment.inService", equipment.flag("Equipment.normallyInService", true));
+  }
+
+  // Some converters from CGMES 2.4.15, which has no such flag, write false throughout.
+  void judge_service_flags() {
+    const ObjectList lines = all_.of_type("ACLineSegment");
+    if (lines.size() < 10 ||
+        std::ranges::any_of(lines, [&](const Object* line) { return is_in_service(*line); }))
+      return;
+    heeds_service_flags_ = false;
+    builder_.set_subject({"Equipment.inService"});
+    builder_.note("it is false for every line, so switches and terminals alone say what is in service");
+  }
+
+  [[nodiscard]] double kv_at(NodeIndex node) const { return found_.nodes[node].bus.base_kv; }
+
+  void add_switch(const Object& device, const ObjectList& terminals, SwitchKind kind) {
+    const bool closed = !device.flag("Switch.open", device.flag("Switch.normalOpen", false)) &&
+                        is_in_service(device) && is_connected(*terminals[0]) && is_connected(*terminals[1]);
+    found_.switches.push_back(
+        {{device.label(), nodes_.node_at(*terminals[0]), nodes_.node_at(*terminals[1]), kind, closed},
+         device.flag("Switch.retained", false)});
+  }
+
+  // The least limit on current or apparent power, which is the permanent one. 0 if there is none.
+  [[nodiscard]] double rating_mva_at(const ObjectList& terminals) const {
+    double least_mva = 0;
+    for (const Object* terminal : terminals) {
+      const double mva_per_ampere = std::numbers::sqrt3 * kv_at(nodes_.node_at(*terminal)) / 1000;
+      for (const Object* set : limit_sets_.to(terminal)) {
+        for (const Object* limit : limits_.to(set)) {
+          const std::string type(limit->type());
+          const double mva = limit->number(type + ".value", limit->number(type + ".normalValue", 0)) *
+                             (type == "CurrentLimit" ? mva_per_ampere : 1);
+          if (mva > 0 && std::isfinite(mva) && (least_mva == 0 || mva < least_mva)) least_mva = mva;
+        }
+      }
+    }
+    return least_mva;
+  }
+
+  void add_branch(Label label, NodeIndex from, NodeIndex to, Branch branch, std::vector<Tap> taps = {}) {
+    if (from == to) return builder_.note("a branch from a node to itself was left out");
+    branch.from = from;
+    branch.to = to;
+    for (Tap& tap : taps) {
+      tap.branch = static_cast<BranchIndex>(found_.branches.size());
+      for (TapStep& step : tap.steps.values) step.impedance_pu = usable_impedance(step.impedance_pu);
+      found_.taps.push_back(std::move(tap));
+    }
+    found_.branches.push_back({std::move(label), std::move(branch)});
+  }
+
+  void add_conductor(const Object& line, const ObjectList& terminals) {
+    const std::string type(line.type());
+    const Complex ohms{line.number(type + ".r"), line.number(type + ".x")};
+    if (Complex{line.number("EquivalentBranch.r21", ohms.real()),
+                line.number("EquivalentBranch.x21", ohms.imag())} != ohms)
+      builder_.note(
+          "an equivalent branch has another impedance backwards, which isn't supported; it has the forward "
+          "one both ways");
+    const NodeIndex from = nodes_.connect(*terminals[0]), to = nodes_.connect(*terminals[1]);
+    Branch branch =
+        conductor_between(kv_at(from), kv_at(to), base_mva_, ohms,
+                          {line.number("ACLineSegment.gch", 0), line.number("ACLineSegment.bch", 0)});
+    branch.in_service = is_in_service(line);
+    branch.rating_mva = rating_mva_at(terminals);
+    add_branch(line.label(), from, to, std::move(branch));
+  }
+
+  void add_transformer(const Object& unit) {
+    const ObjectList ends = transformers_.ends_of(unit);
+    ObjectList terminals;
+    std::vector<NodeIndex> nodes;
+    for (const Object* end : ends) {
+      nodes.push_back(
+          nodes_.connect(*terminals.emplace_back(&end->required_link("TransformerEnd.Terminal"))));
+      if (end->whole("PowerTransformerEnd.phaseAngleClock", 0) != 0)
+        builder_.note(
+            "a winding's vector group is left out, as in a power flow; channels behind it need its angle as "
+            "their correction_angle");
+    }
+    const auto add_pair = [&](Label label, std::size_t first, const Object* second, NodeIndex to,
+                              double rating_mva) {
+      auto [branch, taps] = transformers_.between({ends[first], kv_at(nodes[first])}, {second, kv_at(to)});
+      branch.in_service = is_in_service(unit);
+      branch.rating_mva = rating_mva;
+      add_branch(std::move(label), nodes[first], to, std::move(branch), std::move(taps));
+    };
+    const Label label = unit.label();
+    if (ends.size() == 2) return add_pair(label, 0, ends[1], nodes[1], rating_mva_at(terminals));
+    const NodeIndex star = nodes_.add_node_beside(nodes[0], {label.id + "-star", label.name + " star"});
+    found_.nodes[star].bus.base_kv = 1;
+    for (std::size_t winding = 0; winding < ends.size(); ++winding)
+      add_pair(winding_label(label, winding + 1), winding, nullptr, star,
+               rating_mva_at({terminals[winding]}));
+  }
+
+  // In siemens, for no section, one section and so on.
+  [[nodiscard]] std::vector<Complex> admittances_of(const Object& shunt) const {
+    if (shunt.type() == "EquivalentShunt")
+      return {{}, {shunt.number("EquivalentShunt.g", 0), shunt.number("EquivalentShunt.b")}};
+    const bool is_linear = shunt.type() == "LinearShuntCompensator";
+    const auto points = shunt_points_.to(&shunt);
+    const std::int64_t count =
+        is_linear ? std::max(shunt.whole("ShuntCompensator.maximumSections", 1), sections_of(shunt))
+                  : std::ssize(points);
+    if (count < 0 || count >= steps_max) shunt.fail("a shunt can have at most {} sections", steps_max - 1);
+    std::vector<Complex> siemens(count + 1);
+    if (is_linear) {
+      std::fill(siemens.begin() + 1, siemens.end(),
+                Complex{shunt.number("LinearShuntCompensator.gPerSection", 0),
+                        shunt.number("LinearShuntCompensator.bPerSection")});
+    }
+    for (const Object* point : points) {
+      const int section = point->whole("NonlinearShuntCompensatorPoint.sectionNumber");
+      if (section < 1 || section > count) point->fail("its sectionNumber should be from 1 to {}", count);
+      siemens[section] = {point->number("NonlinearShuntCompensatorPoint.g", 0),
+                          point->number("NonlinearShuntCompensatorPoint.b")};
+    }
+    std::partial_sum(siemens.begin(), siemens.end(), siemens.begin());
+    return siemens;
+  }
+
+  [[nodiscard]] int sections_of(const Object& shunt) const {
+    constexpr std::string_view solved_count = "SvShuntCompensatorSections.sections";
+    if (const Object* solved = solved_sections_.only(&shunt, solved_count))
+      return solved->whole(solved_count);
+    return shunt.whole("ShuntCompensator.sections", shunt.whole("ShuntCompensator.normalSections", 1));
+  }
+
+  void add_shunt(const Object& shunt, const Object& terminal) {
+    const NodeIndex node = nodes_.connect(terminal);
+    Steps<Complex> sections{0, is_in_service(shunt) ? sections_of(shunt) : 0, admittances_of(shunt)};
+    if (!sections.has(sections.position))
+      shunt.fail("{} of its {} sections are on", sections.position, sections.values.size() - 1);
+    for (Complex& value : sections.values) value *= kv_at(node) * kv_at(node) / base_mva_;
+    found_.shunts.push_back({shunt.label(), node, std::move(sections)});
+  }
+
+  // What it takes from the grid. `holder` is the class that has its p and q.
+  [[nodiscard]] Complex demand_pu_of(const Object& equipment, const Object& terminal,
+                                     std::string_view holder) const {
+    if (const Object* solved = solved_flows_.only(&terminal, "SvPowerFlow.p"))
+      return Complex{solved->number("SvPowerFlow.p"), solved->number("SvPowerFlow.q")} / base_mva_;
+    const bool is_source = holder == "EnergySource";
+    return Complex{equipment.number(fmt::format("{}.{}", holder, is_source ? "activePower" : "p"), 0),
+                   equipment.number(fmt::format("{}.{}", holder, is_source ? "reactivePower" : "q"), 0)} /
+           base_mva_;
+  }
+
+  void add_load(const Object& load, const Object& terminal, std::string_view holder) {
+    found_.loads.push_back({load.label(), nodes_.connect(terminal),
+                            is_in_service(load) ? demand_pu_of(load, terminal, holder) : Complex{}});
+  }
+
+  // A target is of use only if it is for the generator's own voltage level.
+  [[nodiscard]] double setpoint_pu_of(const Object& source, NodeIndex node) const {
+    const Bus& bus = found_.nodes[node].bus;
+    if (nodes_.is_solved() && bus.voltage_pu != Complex{}) return std::abs(bus.voltage_pu);
+    const Object* control = source.link("RegulatingCondEq.RegulatingControl");
+    const double target_kv = control != nullptr ? control->number("RegulatingControl.targetValue", 0)
+                                                : source.number("EquivalentInjection.regulationTarget", 0);
+    return std::abs(target_kv / bus.base_kv - 1) < 0.2 ? target_kv / bus.base_kv : 1;
+  }
+
+  void add_generator(const Object& source, const Object& terminal, std::string_view holder) {
+    const NodeIndex node = nodes_.connect(terminal);
+    const Complex power_pu = -demand_pu_of(source, terminal, holder);
+    const auto own = [&](std::string_view property) {
+      return source.number(fmt::format("{}.{}", holder, property), 0);
+    };
+    const Object* unit = source.link("RotatingMachine.GeneratingUnit");
+    const double most_mw = unit != nullptr ? unit->number("GeneratingUnit.maxOperatingP", 0)
+                                           : std::max({own("maxP"), own("ratedS"), own("baseS")});
+    const bool regulates = source.flag("RegulatingCondEq.controlEnabled",
+                                       source.flag("EquivalentInjection.regulationStatus", false));
+    const bool is_reference = source.whole(fmt::format("{}.referencePriority", source.type()), 0) == 1;
+    found_.generators.push_back({source.label(),
+                                 {node, power_pu, std::max(most_mw / base_mva_, std::abs(power_pu.real())),
+                                  setpoint_pu_of(source, node), is_in_service(source)},
+                                 is_reference ? BusType::reference
+                                 : regulates  ? BusType::generator
+                                              : BusType::load});
+  }
+
+  const Objects& all_;
+  CaseBuilder builder_;
+  double base_mva_ = builder_.network().base_mva;
+  NodeBreakerCase found_;
+  Connectivity nodes_{all_, found_, builder_};
+  Transformers transformers_{all_, base_mva_};
+  Backlinks limit_sets_{all_, {"OperationalLimitSet"}, "OperationalLimitSet.Terminal"};
+  Backlinks limits_{all_, {"CurrentLimit", "ApparentPowerLimit"}, "OperationalLimit.OperationalLimitSet"};
+  Backlinks shunt_points_{
+      all_, {"NonlinearShuntCompensatorPoint"}, "NonlinearShuntCompensatorPoint.NonlinearShuntCompensator"};
+  Backlinks solved_sections_{
+      all_, {"SvShuntCompensatorSections"}, "SvShuntCompensatorSections.ShuntCompensator"};
+  Backlinks solved_flows_{all_, {"SvPowerFlow"}, "SvPowerFlow.Terminal"};
+  std::vector<std::size_t> converters_;  // Among the generators.
+  bool has_state_ = false;
+  bool heeds_service_flags_ = true;
+};
+
+}  // namespace
+
+ImportedCase read_model(std::vector<File> files, const std::string& name) {
+  const Objects all(std::move(files), name);
+  return ModelReader(all).read();
+}
+
+}  // namespace meridian::grid::cgmes
