@@ -57,6 +57,12 @@ At first each store kept the verdict that reached it first. After an outage of t
 
 A path that only asks whether the stores have a frame sends no verdict. Stores therefore vouch only for prompt copies, and a steadily late station's frames go whole on both paths. The other price is that an owned concentrator no longer has to be first to change a remark.
 
+### A verdict that only one concentrator can give
+
+A concentrator used to drop a linked station's frame if the stores were away, and an early one if the link ended, because the station would resend it. But a station that tells no ages could resend it to a spare, which presumed it good. In a test with clocks from 18 s behind to 18 s ahead, such frames lost their remarks.
+
+Concentrators could have told each other what they know of stations' clocks, but they have no links, and one may be owned. The order of verdicts already lets a live reading overrule a presumption, so the first concentrator now just keeps the frame until the stores take it. Good frames take no part in that. The frames stay in memory, since the disk spool has no place for a signature, and agents from 0.3 on don't need it.
+
 ## What failed
 
 The first classifier asked whether a verdict rests on time spent in the link by adding that time back. That is wrong for a frame with a wide range, and marked 1,567 of 3,300 good frames after an agent's reboot. It now works the range out again.

@@ -11,8 +11,8 @@ using wire::TimeQuality;
 
 // It keeps the truth about each frame of the first station, and sees what is written to the stores.
 struct Trial : Region {
-  explicit Trial(bool timed, std::size_t stations = 1)
-      : Region(std::vector(stations, grid::Signing::none), 2, 1, timed) {
+  explicit Trial(bool timed, std::size_t stations = 1, int paths = 2)
+      : Region(std::vector(stations, grid::Signing::none), paths, 1, timed) {
     station(1).before_frame = [this](Instant, Slot slot) {
       if (station(1).clock_error != 0s) station(1).measurement.phasors[0] = sample_data().phasors[0] * 1.5;
       const Bytes frame = station(1).frame_of(slot, station(1).measurement);
@@ -39,6 +39,8 @@ struct Trial : Region {
       if (timing.is_moved) moved[frame].insert(record.slot);
       (timing.is_disputed() ? marked : unmarked).insert(frame);
       judged[timing.quality].insert(frame);
+      std::uint16_t& code = holding_codes.try_emplace(frame, record.delay_ms).first->second;
+      if (wire::standing_of(record.delay_ms) < wire::standing_of(code)) code = record.delay_ms;
     }
   }
 
@@ -81,6 +83,7 @@ struct Trial : Region {
 
   std::set<Bytes> right, wrong, marked, unmarked;
   std::map<TimeQuality, std::set<Bytes>> judged;  // By any copy.
+  std::map<Bytes, std::uint16_t> holding_codes;   // Of the copy that an export gives.
   std::map<Bytes, Slot> made_in;
   std::map<Bytes, std::set<Slot>> moved;
   std::map<Slot, int> first_delays_ms;
@@ -115,6 +118,35 @@ TEST(DeviceClock, FramesALittleAheadWaitWhereTheyWereSeenToBe) {
   trial.run_with_clock(4s, 10s);
   trial.expect_true_verdicts();
   EXPECT_EQ(resent(), before);
+}
+
+// The spare sees nothing wrong with the resent frames, so the one that saw them live must save its verdict.
+TEST(DeviceClock, FramesWithNoTimingKeepTheirRemarkWhenTheyAreResentToASpare) {
+  for (const auto& [error, stores_stop] :
+       {std::pair{4s, false}, {18s, false}, {1s, true}, {-2s, true}, {-18s, true}}) {
+    SCOPED_TRACE(to_seconds(error));
+    Trial trial(false, 3, 1);
+    const auto stopped = stores_stop ? trial.hosts[Role::store] : std::vector<world::SimulatedHost*>{};
+    for (world::SimulatedHost* host : stopped) host->kill();
+    trial.run_with_clock(0s, 4s);
+    trial.run_with_clock(error, 1s);
+    trial.station(1).measuring = false;
+    trial.world.run_for(50ms);
+    trial.cut_uplink();
+    for (const int index : {0, 1, 2}) trial.concentrator(index).disconnect({Role::station, 1});
+    trial.world.run_for(std::max(error, 3s));
+    trial.world.mend_all();
+    trial.world.cut(*trial.hosts[Role::station][0], trial.concentrator(0));
+    trial.world.cut(trial.concentrator(0), *trial.hosts[Role::station][0]);
+    for (world::SimulatedHost* host : stopped) host->start();
+    trial.world.run_for(8s);
+    trial.expect_all_acknowledged(1);
+    std::set<Bytes> remarked;
+    for (const auto& [frame, code] : trial.holding_codes) {
+      if (wire::timing_in(code).quality != TimeQuality::good) remarked.insert(frame);
+    }
+    EXPECT_TRUE(remarked == trial.wrong) << remarked.size() << " of " << trial.wrong.size();
+  }
 }
 
 TEST(DeviceClock, OneThatIsWrongOnlyDuringAnOutageIsFound) {

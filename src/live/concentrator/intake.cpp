@@ -12,6 +12,8 @@ namespace {
 using estimation::Reason;
 
 constexpr Duration silence_least = 220ms;  // Each estimator speaks every 160 ms.
+constexpr Duration hold_max = 8s;          // A station turns to its spares after 10 s with no answer.
+constexpr Duration suspect_retry_interval = 500ms;
 
 node::Metric& arrivals(node::Host& host, const char* how) {
   return host.metric(node::MetricType::counter, "meridian_concentrator_frames_total", "Frames received",
@@ -66,8 +68,10 @@ void Intake::note_sockets_read(Instant now) {
 
 void Intake::review_clock(Instant now, std::span<const std::unique_ptr<Station>> stations) {
   clock_.review(now, host_.steady_time(), feed_.reaches_a_cell(now), host_.time_is_proven(), stations);
-  while (const auto early = early_.take_due(host_.steady_time()))
-    take_early(now, host_.steady_time(), *early);
+  const Duration steady = host_.steady_time();
+  while (auto kept = suspects_.take_due(steady)) {
+    if (!take_suspect(now, steady, *kept)) suspects_.add(*std::move(kept), steady + suspect_retry_interval);
+  }
 }
 
 // How long a frame that is read now may have waited for this concentrator.
@@ -129,41 +133,48 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
     station.clock->settle();
     station.note_trouble(Reason::stamp_far_from_now, settings_.rate.at_or_before(now));
   }
+  if (link != nullptr && !age.told) keep_if_suspect(now, steady, arrival, verdict, *link);
   if (verdict.route != Route::wait) return send_on(now, arrival, verdict);
 
   // A linked station resends what isn't answered.
-  if (link != nullptr && verdict.seems_ahead && !age.told) keep_early(now, steady, arrival, *link);
   if (!origin.is_plain()) return;
   const Reading reading{boot_, steady - age.least, now - age.least, age.most.value() - age.least,
                         age.archive_only};
   saver_.keep(station, {configuration, frame, std::nullopt, reading, clock_.at(now, steady).is_proven});
 }
 
-void Intake::keep_early(Instant now, Duration steady, const Arrival& arrival, StationLink& link) {
+// For a frame with no age. A resend wouldn't show what this arrival does.
+void Intake::keep_if_suspect(Instant now, Duration steady, const Arrival& arrival, const TimeVerdict& verdict,
+                             StationLink& link) {
   const auto& [station, configuration, frame, proof, placement, age, origin, live] = arrival;
-  link.ages.note_ahead(steady, origin.sequence);
-  if (live && early_.add({origin,
-                          configuration,
-                          {frame.begin(), frame.end()},
-                          {proof.begin(), proof.end()},
-                          placement,
-                          steady,
-                          age.most.value()},
-                         stamp_of(placement) - wire::feed_early_max - now))
-    link.hold(origin.sequence);
+  if (verdict.timing.quality == wire::TimeQuality::good) return;
+  if (verdict.route != Route::wait && replicator().can_save(station.id)) return;
+  if (verdict.seems_ahead) link.ages.note_ahead(steady, origin.sequence);
+  const Duration wait = stamp_of(placement) - wire::feed_early_max - now;
+  if (!live || wait > early_resent_max) return;
+  const bool is_kept = suspects_.add({origin,
+                                      configuration,
+                                      {frame.begin(), frame.end()},
+                                      {proof.begin(), proof.end()},
+                                      placement,
+                                      steady,
+                                      age.most.value()},
+                                     steady + (wait > 0us ? wait : suspect_retry_interval));
+  if (is_kept && wait > 0us && wait <= hold_max) link.hold(origin.sequence);
 }
 
-void Intake::take_early(Instant now, Duration steady, const EarlyFrames::Frame& early) {
-  Station* station = find_(early.origin.station);
-  StationLink* link = station != nullptr ? station->link_of(early.origin) : nullptr;
-  if (link == nullptr) return;
-  link->release(early.origin.sequence);
-  const Duration waited = steady - early.read_at;
-  const Arrival arrival{*station,    early.configuration, early.frame,
-                        early.proof, early.placement,     {.least = waited, .most = waited + early.doubt},
-                        early.origin};
-  if (const TimeVerdict verdict = judge(now, steady, arrival); verdict.route != Route::wait)
-    send_on(now, arrival, verdict);
+bool Intake::take_suspect(Instant now, Duration steady, const SuspectFrames::Frame& kept) {
+  Station* station = find_(kept.origin.station);
+  if (station == nullptr) return true;
+  if (StationLink* link = station->link_of(kept.origin)) link->release(kept.origin.sequence);
+  if (!saver_.has_room_for_extra(*station)) return false;
+  const Duration waited = steady - kept.read_at;
+  const Arrival arrival{*station,   kept.configuration, kept.frame,
+                        kept.proof, kept.placement,     {.least = waited, .most = waited + kept.doubt},
+                        kept.origin};
+  const TimeVerdict verdict = judge(now, steady, arrival);
+  if (verdict.route != Route::wait) send_on(now, arrival, verdict);
+  return verdict.route != Route::wait;
 }
 
 bool Intake::take_again(Instant now, const SpoolRecord& kept) {

@@ -5,7 +5,7 @@
 #include "concentrator/forward/taps.hpp"
 #include "concentrator/save/saver.hpp"
 #include "concentrator/timing/clock_trust.hpp"
-#include "concentrator/timing/early_frames.hpp"
+#include "concentrator/timing/suspect_frames.hpp"
 #include "devices/pause_watch.hpp"
 
 namespace meridian::concentrator {
@@ -63,8 +63,10 @@ class Intake {
   [[nodiscard]] Duration own_wait(Instant now, Duration steady) const;
   [[nodiscard]] TimeVerdict judge(Instant now, Duration steady, const Arrival& arrival) const;
   bool take_again(Instant now, const SpoolRecord& kept);
-  void keep_early(Instant now, Duration steady, const Arrival& arrival, StationLink& link);
-  void take_early(Instant now, Duration steady, const EarlyFrames::Frame& early);
+  void keep_if_suspect(Instant now, Duration steady, const Arrival& arrival, const TimeVerdict& verdict,
+                       StationLink& link);
+  // False if it must go on waiting.
+  bool take_suspect(Instant now, Duration steady, const SuspectFrames::Frame& kept);
   void send_on(Instant now, const Arrival& arrival, const TimeVerdict& verdict);
   void take_recent(Instant now, const Judged& arrival, SlotCopies& copies);
   void check_rival(Instant now, const Judged& arrival, const SlotCopies& copies);
@@ -93,7 +95,7 @@ class Intake {
   // Of this process, and of all that it hears, as when its machine is cut off.
   devices::PauseWatch pauses_, silences_;
   ClockTrust clock_;
-  EarlyFrames early_;
+  SuspectFrames suspects_;
   int late_balance_ = 0;
   std::array<std::uint64_t, 2> fingerprint_key_;
 

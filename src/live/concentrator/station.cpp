@@ -70,7 +70,7 @@ wire::FeedStation Station::describe(Slot current) const {
 }
 
 bool Station::pay_for_extra_frame(int frames_a_slot) {
-  if (allowance_ <= 0) return false;
+  if (!can_pay_for_extra_frame()) return false;
   allowance_ -= 1.0 / frames_a_slot;
   return true;
 }

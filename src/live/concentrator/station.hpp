@@ -65,6 +65,7 @@ class Station {
   [[nodiscard]] bool pay_for_extra_frame(const frames::StationConfiguration& configuration) {
     return pay_for_extra_frame(frames::frames_a_slot(configuration.shape.data_rate, rate_));
   }
+  [[nodiscard]] bool can_pay_for_extra_frame() const { return allowance_ > 0; }
   void top_up(int resend_credit);
   [[nodiscard]] bool pay_for_configuration();
 

@@ -63,6 +63,11 @@ void Saver::save_extra(Instant now, const Judged& frame) {
   frame.origin.is_plain() ? lose(over_limit_, station.id) : count(over_limit_);
 }
 
+bool Saver::has_room_for_extra(const Station& station) {
+  return station.frames_held < Station::extra_held_max && station.can_pay_for_extra_frame() &&
+         backlog_bytes() < backlog_bytes_max && replicator_.can_save(station.id);
+}
+
 // A frame that isn't taken goes unmentioned in receipts, and so its station resends it.
 void Saver::save(Instant now, const Judged& frame) {
   Station& station = frame.station;

@@ -42,6 +42,8 @@ class Saver {
   void save(Instant now, const Judged& frame);
   // For any but a recent slot's first frame. Its station pays for it.
   void save_extra(Instant now, const Judged& frame);
+  // Whether it would now take such a frame of a linked station.
+  [[nodiscard]] bool has_room_for_extra(const Station& station);
   // A plain device's frame that has no verdict yet.
   void keep(Station& station, const SpoolRecord& record);
   void refuse(Station& station, Origin origin);  // For good.

@@ -7,8 +7,7 @@ namespace {
 
 using wire::TimeQuality;
 
-constexpr Duration early_resent_max = 60s;  // A frame further ahead would clog its station's spool.
-constexpr int drift_divisor = 10'000;       // A free-running crystal errs by up to 100 ppm.
+constexpr int drift_divisor = 10'000;  // A free-running crystal errs by up to 100 ppm.
 // More doubt is that of a frame from before its agent's machine booted, whose stamp was near that one's
 // clock.
 constexpr Duration doubt_in_a_boot_max = 24h;

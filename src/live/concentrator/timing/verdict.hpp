@@ -48,6 +48,7 @@ TimeVerdict judge_time(const TimeEvidence& frame, const OwnClock& clock, Duratio
 
 // No device stamps a frame before it has measured it. This allows for our own clock's error.
 constexpr Duration stamp_lead_max = 20ms;
+constexpr Duration early_resent_max = 60s;  // A frame further ahead would clog its station's spool.
 constexpr Duration stamp_age_max = std::chrono::days{29};  // Stores take nothing older.
 
 // The slot for a frame that goes by its birth. Nothing if no store would take that either.

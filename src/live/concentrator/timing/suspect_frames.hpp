@@ -6,10 +6,10 @@
 
 namespace meridian::concentrator {
 
-// Live frames that are stamped a few seconds ahead, of stations that don't tell their frames' ages. They wait
-// here until the stores will take them. Left to be resent, they might go to a spare that never saw the
-// station's clock, and pass for good there.
-class EarlyFrames {
+// Live frames whose time looks wrong and that can't be saved yet, of stations that don't tell their frames'
+// ages. They wait here until the stores will take them, even if their station has left. It may resend them to
+// a spare that never saw its clock, where they pass for good. The verdict that is saved from here holds.
+class SuspectFrames {
  public:
   struct Frame {
     Origin origin;
@@ -21,11 +21,11 @@ class EarlyFrames {
     [[nodiscard]] std::size_t bytes() const { return sizeof(Frame) + frame.size() + proof.size(); }
   };
 
-  // False if it isn't kept.
-  bool add(Frame frame, Duration wait) {
-    if (wait <= 0us || wait > wait_max || bytes_ >= bytes_max) return false;
+  // False if it isn't kept. `due` is by the steady clock.
+  bool add(Frame frame, Duration due) {
+    if (bytes_ >= bytes_max) return false;
     bytes_ += frame.bytes();
-    frames_.emplace(frame.read_at + wait, std::move(frame));
+    frames_.emplace(due, std::move(frame));
     return true;
   }
 
@@ -36,7 +36,6 @@ class EarlyFrames {
   }
 
  private:
-  static constexpr Duration wait_max = 8s;  // A station turns to its spares after 10 s with no answer.
   static constexpr std::size_t bytes_max = 4 << 20;
 
   std::multimap<Duration, Frame> frames_;  // By when they are due.
