@@ -85,6 +85,18 @@ TEST_F(DecoderTest, ThreePhasesGiveTheirPositiveSequence) {
   EXPECT_TRUE(std::isnan(values[1].real()));
 }
 
+TEST_F(DecoderTest, AChannelCanBeASignedSumOfPhasors) {
+  stream.pmus[0].phasors = {{"A"}, {"B"}, {"C"}};
+  model.channels[0].terms = {{"A + B + C"}, {"B", true}};
+  model.channels[1].terms = {{"A"}, {"D"}};
+  c37118::PmuData data = sample_data();
+  const auto volts = [](double degrees) { return std::polar(132'790.56, to_radians(degrees)); };
+  data.phasors = {volts(0), volts(-120), volts(120)};
+  decode(sample_frame(stream, noon, data));
+  EXPECT_LT(std::abs(values[0] - std::polar(std::numbers::sqrt3, to_radians(30))), 1e-6);
+  EXPECT_TRUE(std::isnan(values[1].real()));
+}
+
 TEST_F(DecoderTest, OnlyCfg3ScalesFloats) {
   const Bytes frame = sample_frame(stream, noon);
   stream.type = c37118::FrameType::cfg3;

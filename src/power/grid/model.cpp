@@ -144,8 +144,8 @@ void check_network(const Network& network) {
 
 ModelPtr seal(Model model) {
   check_network(model.network);
-  if (!model.network.equipment) {
-    for (Channel& channel : model.channels) channel.node = -1;
+  for (Channel& channel : model.channels) {
+    if (!model.network.equipment || channel.node == channel.bus) channel.node = -1;
   }
   index_stations(model);
   index_channels(model);

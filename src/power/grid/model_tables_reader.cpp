@@ -2,13 +2,12 @@
 #include <map>
 #include <set>
 
-#include "grid/bus_column.hpp"
+#include "grid/channel_sums.hpp"
 #include "grid/file_precision.hpp"
 #include "grid/formats/case_builder.hpp"
 #include "grid/injection_ranges.hpp"
 #include "grid/model_tables.hpp"
-#include "grid/star.hpp"
-#include "grid/topology.hpp"
+#include "grid/table_names.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::grid {
@@ -78,86 +77,42 @@ std::vector<Station> read_stations(CsvReader table) {
   return stations;
 }
 
-// The columns by which a row of channels or breakers names a station, a bus and a branch end there.
-class PlaceColumns {
- public:
-  PlaceColumns(const CsvReader& table, const Model& model, const Topology& topology)
-      : table_(table), model_(model), topology_(topology) {}
+StationIndex station_in(const CsvReader& table, Column column, const Model& model) {
+  const auto id = static_cast<StationId>(table.integer(column, 1, station_id_max));
+  const auto found = std::ranges::lower_bound(model.stations, id, {}, &Station::id);
+  if (found == model.stations.end() || found->id != id)
+    table.fail("station {} isn't in the table of stations", id);
+  return static_cast<StationIndex>(found - model.stations.begin());
+}
 
-  [[nodiscard]] StationIndex station() const {
-    const auto id = static_cast<StationId>(table_.integer(station_, 1, station_id_max));
-    const auto found = std::ranges::lower_bound(model_.stations, id, {}, &Station::id);
-    if (found == model_.stations.end() || found->id != id) {
-      table_.fail("station {} isn't in the table of stations", id);
-    }
-    return static_cast<StationIndex>(found - model_.stations.begin());
+void require_places(const CsvReader& table) {
+  if (!table.column("bus") && !table.column("equipment"))
+    table.fail("this table needs a column named bus or equipment");
+}
+
+// The feeders that channels.csv asks for. They join the network once all its rows are read.
+class NewFeeders {
+ public:
+  void place(Channel& channel, Feeder feeder, const Network& network) {
+    const auto [entry, fresh] = rows_.emplace(std::pair(feeder.kind, feeder.index), feeders_.size());
+    if (fresh) feeders_.push_back(feeder);
+    channel.bus =
+        network.equipment ? network.equipment->nodes[node_of(*network.equipment, feeder)].bus : feeder.index;
+    channel.branch = static_cast<BranchIndex>(network.branches.size() + entry->second);
   }
 
-  [[nodiscard]] BusIndex bus() const { return bus_in(table_, bus_, topology_); }
-
-  [[nodiscard]] BranchEnd branch_end() const {
-    if (!table_.has(branch_)) return end_by_far_bus();
-    const std::vector<Branch>& branches = model_.network.branches;
-    const std::vector<BranchIndex>& loops = model_.network.loops_before;
-    const std::int64_t row = table_.integer(branch_, 1, std::ssize(branches) + std::ssize(loops));
-    auto index = static_cast<BranchIndex>(row - 1);
-    for (const BranchIndex next : loops) {
-      if (index == next) table_.fail("branch {} joins a bus to itself, or to one that the case lacks", row);
-      if (index < next) break;
-      --index;
+  void add_to(Model& model) const {
+    if (feeders_.empty()) return;
+    for (Channel& channel : model.channels) {
+      if (channel.node >= std::ssize(model.network.buses))
+        channel.node += static_cast<NodeIndex>(feeders_.size());
     }
-    const Branch& branch = branches[index];
-    const End end = branch.from == bus() ? End::from : End::to;
-    const BusIndex far_bus = bus_at(branch, opposite(end));
-    if (bus_at(branch, end) != bus() || (table_.has(to_bus_) && to_bus() != far_bus) ||
-        (table_.has(to_bus_) && table_.has(circuit_) && end_by_far_bus().branch != index)) {
-      table_.fail("branch {} is circuit {} from bus {} to bus {}, which doesn't fit the rest of this row",
-                  row, branch.circuit, model_.network.buses[branch.from].number,
-                  model_.network.buses[branch.to].number);
-    }
-    return {index, end, far_bus};
+    add_feeders(model.network, feeders_);
   }
 
  private:
-  // A star's name outlasts edits of the case, which its number doesn't.
-  [[nodiscard]] BusIndex to_bus() const {
-    if (!table_.keyword(to_bus_).starts_with("star ")) return bus_in(table_, to_bus_, topology_);
-    const std::string name =
-        std::string(star_name_prefix) + table_.keyword(to_bus_).substr(star_name_prefix.size());
-    const std::string unit = tables::lower_case(unit_of({.number = first_star_number, .name = name}));
-    for (const BranchEnd& end : topology_.ends_at(bus())) {
-      if (tables::lower_case(unit_of(model_.network.buses[end.far_bus])) == unit) return end.far_bus;
-    }
-    table_.fail_cell(
-        to_bus_, fmt::format("a bus number, or a star beside bus {} as in Star 1-2-3 1", table_.text(bus_)));
-  }
-
-  [[nodiscard]] BranchEnd end_by_far_bus() const {
-    if (!table_.has(to_bus_)) table_.fail("name the branch, by to_bus and circuit or by its row in branch");
-    const BusIndex far_bus = to_bus();
-    std::string_view circuit = table_.text(circuit_);
-    if (circuit.ends_with(".0")) circuit.remove_suffix(2);
-    if (const auto end = topology_.find_end(bus(), far_bus, circuit)) return *end;
-
-    std::string circuits;
-    for (const BranchEnd& end : topology_.ends_at(bus())) {
-      if (end.far_bus == far_bus) circuits += ", " + model_.network.branches[end.branch].circuit;
-    }
-    if (circuits.empty()) {
-      table_.fail("no branch joins bus {} to bus {}", table_.text(bus_), table_.text(to_bus_));
-    }
-    table_.fail("circuit should name a branch from bus {} to bus {}: one of {}", table_.text(bus_),
-                table_.text(to_bus_), circuits.substr(2));
-  }
-
-  const CsvReader& table_;
-  const Model& model_;
-  const Topology& topology_;
-  Column station_ = table_.column("station");
-  Column bus_ = table_.column("bus");
-  Column to_bus_ = table_.column("to_bus");
-  Column circuit_ = table_.column("circuit");
-  Column branch_ = table_.column("branch");
+  std::vector<Feeder> feeders_;
+  std::map<std::pair<EquipmentKind, std::int32_t>, std::size_t> rows_;
 };
 
 // Remembers on which line each station first used a name.
@@ -175,45 +130,68 @@ class NameLines {
   std::map<std::pair<StationIndex, std::string>, std::int64_t> lines_;
 };
 
-void read_channels(CsvReader table, Model& model, const Topology& topology) {
-  const PlaceColumns place(table, model, topology);
-  const Column name = table.column("channel"), kind = table.column("kind"), sigma = table.column("sigma"),
+void read_channels(CsvReader table, Model& model) {
+  require_places(table);
+  const PlaceColumns place(table, model.network);
+  const Column station_id = table.column("station"), name = table.column("channel"),
+               kind = table.column("kind"), sigma = table.column("sigma"),
                sigma_rel = table.column("sigma_rel"), ratio = table.column("correction_ratio"),
-               angle = table.column("correction_angle");
+               angle = table.column("correction_angle"), sum = table.column("sum");
   name_unread_columns(table);
   NameLines names;
+  NewFeeders feeders;
   while (table.next()) {
     Channel& channel = model.channels.emplace_back();
-    channel.station = place.station();
+    channel.station = station_in(table, station_id, model);
     channel.name = names.claim(table, name, channel.station);
-    channel.bus = place.bus();
     const std::string word = table.keyword(kind);
-    if (word == "i" || word == "current") {
+    if (word == "v" || word == "voltage") {
+      channel.node = place.node();
+      channel.bus = place.bus_of(channel.node);
+    } else if (word != "i" && word != "current") {
+      table.fail_cell(kind, "V or I");
+    } else if (const auto feeder = place.feeder()) {
+      channel.kind = ChannelKind::current;
+      feeders.place(channel, *feeder, model.network);
+    } else {
       const BranchEnd end = place.branch_end();
       channel.kind = ChannelKind::current;
+      channel.bus = bus_at(model.network.branches[end.branch], end.end);
       channel.branch = end.branch;
       channel.end = end.end;
-    } else if (word != "v" && word != "voltage") {
-      table.fail_cell(kind, "V or I");
     }
-    channel.sigma_pu = table.number_or(sigma, channel.sigma_pu);
-    if (channel.sigma_pu < 1e-9 || channel.sigma_pu > 1e3) table.fail_cell(sigma, "from 1e-9 to 1000 pu");
+    if (table.has(sum)) {
+      if (channel.kind != ChannelKind::current) table.fail("only a current can be a sum");
+      channel.terms = parse_sum(name_in(table, sum));
+      if (channel.terms.empty())
+        table.fail_cell(
+            sum,
+            fmt::format("2 to {} different phasors, as in CT1 + CT2, with a blank on each side of a sign",
+                        terms_max));
+    }
+
     channel.sigma_rel = table.number_or(sigma_rel, channel.sigma_rel);
     if (channel.sigma_rel < 0 || channel.sigma_rel > 1) table.fail_cell(sigma_rel, "a fraction from 0 to 1");
+    channel.sigma_pu = table.number_or(
+        sigma, channel.terms.empty() ? channel.sigma_pu : default_sigma_of_sum_pu(model.network, channel));
+    if (channel.sigma_pu < 1e-9 || channel.sigma_pu > 1e3) table.fail_cell(sigma, "from 1e-9 to 1000 pu");
     const PolarDegrees correction{table.number_or(ratio, 1), table.number_or(angle, 0)};
     if (correction.magnitude == 0) table.fail_cell(ratio, "a factor other than 0");
     channel.correction = to_file_polar(correction.value()).value();
   }
+  feeders.add_to(model);
   std::ranges::stable_sort(model.channels, {}, &Channel::station);
 }
 
-void read_breakers(CsvReader table, Model& model, const Topology& topology) {
-  const PlaceColumns place(table, model, topology);
-  const Column bit = table.column("bit"), closed_when = table.column("closed_when");
+void read_breakers(CsvReader table, Model& model) {
+  require_places(table);
+  const PlaceColumns place(table, model.network);
+  const Column station_id = table.column("station"), bit = table.column("bit"),
+               closed_when = table.column("closed_when");
   name_unread_columns(table);
   NameLines names;
   while (table.next()) {
-    const StationIndex station = place.station();
+    const StationIndex station = station_in(table, station_id, model);
     const BranchEnd end = place.branch_end();
     model.breakers.push_back({station, names.claim(table, bit, station), end.branch, end.end,
                               !table.has(closed_when) || table.integer(closed_when, 0, 1) == 1});
@@ -222,7 +200,7 @@ void read_breakers(CsvReader table, Model& model, const Topology& topology) {
 }
 
 std::vector<InjectionLimit> limits_in(CsvReader table, Network& network) {
-  const Topology topology(network);
+  const BusNames buses(table, network);
   const Column bus = table.column("bus"), p_min = table.column("p_min"), p_max = table.column("p_max"),
                q_min = table.column("q_min"), q_max = table.column("q_max");
   if (!p_min && !p_max && !q_min && !q_max)
@@ -235,7 +213,7 @@ std::vector<InjectionLimit> limits_in(CsvReader table, Network& network) {
   std::vector<InjectionLimit> limits;
   std::map<BusIndex, std::int64_t> lines;
   while (table.next()) {
-    const InjectionLimit none = InjectionLimit::none(bus_in(table, bus, topology));
+    const InjectionLimit none = InjectionLimit::none(buses.bus_in(bus));
     if (const auto [first, fresh] = lines.emplace(none.bus, table.line()); !fresh) {
       table.fail("bus {} is already on line {}", table.text(bus), first->second);
     }
@@ -287,10 +265,8 @@ class RangeColumns {
   double unit_;
 };
 
-void read_range_rows(CsvReader table, Model& model) {
-  Network& network = model.network;
-  const Topology topology(network);
-  const PlaceColumns place(table, model, topology);
+void read_range_rows(CsvReader table, Network& network) {
+  const PlaceColumns place(table, network);
   const RangeColumns tap(table, "tap", 1), shift(table, "shift", to_radians(1)),
       shunt(table, "shunt", 1 / network.base_mva);
   name_unread_columns(table);
@@ -309,7 +285,8 @@ void read_range_rows(CsvReader table, Model& model) {
       if (shunt.is_given()) continue;
       table.fail("this row needs tap_min and tap_max, shift_min and shift_max, or shunt_min and shunt_max");
     }
-    const BranchEnd end = place.branch_end();
+    const BranchEnd end =
+        network.equipment && !place.names_an_end() ? place.named_branch_end() : place.branch_end();
     Branch& branch = network.branches[end.branch];
     if (end.end != End::from)
       table.fail("the case has this branch's tap at bus {}, so give that as bus",
@@ -328,12 +305,10 @@ void read_range_rows(CsvReader table, Model& model) {
 template <class Sources, class Open>
 Model assemble_model(Network network, const Sources& sources, Open open) {
   Model model{.network = std::move(network)};
-  const Topology topology(model.network);
   model.stations = read_stations(open(sources.stations, "stations.csv", {"station"}));
-  read_channels(open(sources.channels, "channels.csv", {"station", "channel", "kind", "bus"}), model,
-                topology);
+  read_channels(open(sources.channels, "channels.csv", {"station", "channel", "kind"}), model);
   if (!sources.breakers.empty()) {
-    read_breakers(open(sources.breakers, "breakers.csv", {"station", "bit", "bus"}), model, topology);
+    read_breakers(open(sources.breakers, "breakers.csv", {"station", "bit"}), model);
   }
   if (!sources.limits.empty())
     model.limits = limits_in(open(sources.limits, "limits.csv", {"bus"}), model.network);
@@ -347,9 +322,7 @@ void read_limits(const std::filesystem::path& file, Model& model) {
 }
 
 void read_ranges(Network& network, const std::filesystem::path& file) {
-  Model bare{.network = std::move(network)};
-  read_range_rows(CsvReader(file, {"bus"}), bare);
-  network = std::move(bare.network);
+  read_range_rows(CsvReader(file, {"bus"}), network);
 }
 
 Model read_model(Network network, const TableFiles& files) {

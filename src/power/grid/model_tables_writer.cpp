@@ -1,4 +1,6 @@
 #include "base/disk.hpp"
+#include "grid/channel_sums.hpp"
+#include "grid/equipment/feeders.hpp"
 #include "grid/file_precision.hpp"
 #include "grid/model_tables.hpp"
 #include "grid/topology.hpp"
@@ -14,6 +16,15 @@ void write_branch_end(CsvWriter& table, const Network& network, BranchIndex inde
   table.cell(network.buses[bus_at(branch, end)].number);
   table.cell(network.buses[bus_at(branch, opposite(end))].number);
   table.cell(branch.circuit);
+}
+
+// The columns equipment and end, which a new export keeps.
+void write_equipment(CsvWriter& table, const Network& network, BranchIndex index, End end) {
+  const Branch& branch = network.branches[index];
+  table.cell(network.equipment   ? network.equipment->branches[index].label.id
+             : is_feeder(branch) ? branch.circuit
+                                 : "");
+  table.cell(!network.equipment ? "" : end == End::from ? "1" : "2");
 }
 
 std::string format_stations(const Model& model) {
@@ -36,8 +47,15 @@ std::string format_stations(const Model& model) {
 
 std::string format_channels(const Model& model) {
   std::string text;
-  CsvWriter table(CsvWriter::append_to(text), {"station", "channel", "kind", "bus", "to_bus", "circuit",
-                                               "sigma", "sigma_rel", "correction_ratio", "correction_angle"});
+  std::vector<std::string_view> header{"station",          "channel",         "kind",  "bus",
+                                       "to_bus",           "circuit",         "sigma", "sigma_rel",
+                                       "correction_ratio", "correction_angle"};
+  const Network& network = model.network;
+  const bool is_wide =
+      network.equipment || std::ranges::any_of(network.branches, is_feeder) ||
+      std::ranges::any_of(model.channels, [](const Channel& channel) { return !channel.terms.empty(); });
+  if (is_wide) header.insert(header.end(), {"sum", "equipment", "end"});
+  CsvWriter table(CsvWriter::append_to(text), header);
   for (const Channel& channel : model.channels) {
     table.cell(model.stations[channel.station].id);
     table.cell(channel.name);
@@ -50,7 +68,21 @@ std::string format_channels(const Model& model) {
       write_branch_end(table, model.network, channel.branch, channel.end);
     }
     const PolarDegrees correction = to_file_polar(channel.correction);
-    table.row(channel.sigma_pu, channel.sigma_rel, correction.magnitude, correction.angle_deg);
+    for (const double value :
+         {channel.sigma_pu, channel.sigma_rel, correction.magnitude, correction.angle_deg})
+      table.cell(value);
+    if (is_wide) {
+      table.cell(format_sum(channel.terms));
+      if (channel.kind == ChannelKind::current) {
+        write_equipment(table, network, channel.branch, channel.end);
+      } else {
+        table.cell(network.equipment
+                       ? network.equipment->nodes[channel.node < 0 ? channel.bus : channel.node].lasting_id()
+                       : "");
+        table.cell("");
+      }
+    }
+    table.end_row();
   }
   table.finish();
   return text;
@@ -58,12 +90,16 @@ std::string format_channels(const Model& model) {
 
 std::string format_breakers(const Model& model) {
   std::string text;
-  CsvWriter table(CsvWriter::append_to(text), {"station", "bit", "bus", "to_bus", "circuit", "closed_when"});
+  std::vector<std::string_view> header{"station", "bit", "bus", "to_bus", "circuit", "closed_when"};
+  if (model.network.equipment) header.insert(header.end(), {"equipment", "end"});
+  CsvWriter table(CsvWriter::append_to(text), header);
   for (const Breaker& breaker : model.breakers) {
     table.cell(model.stations[breaker.station].id);
     table.cell(breaker.bit_name);
     write_branch_end(table, model.network, breaker.branch, breaker.end);
-    table.row(breaker.closed_when ? 1 : 0);
+    table.cell(breaker.closed_when ? 1 : 0);
+    if (model.network.equipment) write_equipment(table, model.network, breaker.branch, breaker.end);
+    table.end_row();
   }
   table.finish();
   return text;

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "grid/bus_column.hpp"
+#include "grid/table_names.hpp"
 
 namespace meridian::grid {
 
@@ -13,11 +13,11 @@ void read_places(Network& network, const std::filesystem::path& path) {
   if (!substation && !(latitude && longitude)) {
     table.fail("this table needs a column named substation, or latitude and longitude, or all three");
   }
-  const Topology topology(network);
+  const BusNames buses(table, network);
   std::vector<bool> listed(network.buses.size());
   std::map<std::string, std::int32_t, std::less<>> substations;
   while (table.next()) {
-    const BusIndex index = bus_in(table, number, topology);
+    const BusIndex index = buses.bus_in(number);
     if (listed[index]) table.fail("bus {} is listed twice", table.text(number));
     listed[index] = true;
     Bus& bus = network.buses[index];

@@ -86,20 +86,30 @@ Decoder::Decoder(ConfigurationPtr configuration, const grid::Model& model, SlotR
           (may_be_in_correction ? part_not_in(channel.correction, stated) : stated) * weight;
       return Source{factor * channel.correction / base, phasor};
     };
-    if (const int phasor = phasors.find(channel.name); phasor >= 0) {
-      sources_.push_back(source_for(phasor, 1));
-      if (channel.sigma_rel < unbalance_sigma && names_no_positive_sequence(pmu, phasors, channel.name))
-        lone_phases_.push_back(i);
-    } else if (const auto phases = phasors.find_phases(channel.name)) {
-      sources_.push_back(source_for(phases->front(), 1.0 / 3));
-      for (const int lag : {1, 2}) {
-        later_phases_.emplace_back(i - station.first_channel,
-                                   source_for(phases->at(lag), std::polar(1.0 / 3, to_radians(120.0 * lag))));
+    std::vector<Source> parts;
+    bool has_lone_phase = false;
+    const auto add = [&](const grid::Term& term) {
+      const double sign = term.subtracted ? -1 : 1;
+      if (const int phasor = phasors.find(term.name); phasor >= 0) {
+        parts.push_back(source_for(phasor, sign));
+        has_lone_phase |=
+            channel.sigma_rel < unbalance_sigma && names_no_positive_sequence(pmu, phasors, term.name);
+        return true;
       }
-    } else {
+      const auto phases = phasors.find_phases(term.name);
+      for (int lag = 0; phases && lag < 3; ++lag)
+        parts.push_back(source_for(phases->at(lag), sign * std::polar(1.0 / 3, to_radians(120.0 * lag))));
+      return phases.has_value();
+    };
+    if (channel.terms.empty() ? !add({channel.name}) : !std::ranges::all_of(channel.terms, add)) {
       sources_.emplace_back();
       absent_channels_.push_back(i);
+      continue;
     }
+    if (has_lone_phase) lone_phases_.push_back(i);
+    sources_.push_back(parts.front());
+    for (const Source& part : std::span(parts).subspan(1))
+      later_parts_.emplace_back(i - station.first_channel, part);
   }
   channel_count_ = sources_.size();
 
@@ -133,7 +143,7 @@ Decoded Decoder::decode(const wire::FrameRecord& record, std::span<Complex> valu
     const Source& source = sources_[i];
     values_pu[i] = source.index < 0 ? no_phasor : block.unscaled_phasor(source.index) * source.to_per_unit;
   }
-  for (const auto& [channel, source] : later_phases_)
+  for (const auto& [channel, source] : later_parts_)
     values_pu[channel] += block.unscaled_phasor(source.index) * source.to_per_unit;
   Decoded decoded{objection_to(block.status(), placement->time_quality), block.status(),
                   placement->time_quality, block.frequency_hz(), block.rocof_hz_s()};

@@ -67,8 +67,8 @@ class Decoder {
   bool is_of_cfg3_;
   SlotRate rate_;
   std::uint32_t channel_count_ = 0;
-  std::vector<Source> sources_;                                // The channels, then the breakers.
-  std::vector<std::pair<std::int32_t, Source>> later_phases_;  // Added to the channel of that place.
+  std::vector<Source> sources_;                               // The channels, then the breakers.
+  std::vector<std::pair<std::int32_t, Source>> later_parts_;  // Added to the channel of that place.
 
   ConfigurationPtr configuration_;
   std::vector<grid::ChannelIndex> absent_channels_;

@@ -32,11 +32,12 @@ void require_no_sums(const grid::Model& model, const grid::Model& present) {
     const auto parts = std::ranges::distance(std::views::split(channel.name, frames::phase_separator));
     const bool is_one_label = channel.name.find('#') != std::string::npos &&
                               channel.name.find('#') > channel.name.rfind(frames::phase_separator);
-    if (parts == 1 || parts % 3 == 0 || is_one_label || known.contains({station, "channel", channel.name}))
+    if (!channel.terms.empty() || parts == 1 || parts % 3 == 0 || is_one_label ||
+        known.contains({station, "channel", channel.name}))
       continue;
     throw Error(
         "channel {} of station {} adds up {} phasors, but + only joins three phases into their positive "
-        "sequence: have the device send the sum. If this is one phasor's own label, put #1 after it",
+        "sequence: give a sum of CTs in the column sum. If this is one phasor's own label, put #1 after it",
         tables::excerpt(channel.name), station, parts);
   }
 }

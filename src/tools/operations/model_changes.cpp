@@ -136,8 +136,8 @@ void require_stageable(const site::Site& site, const grid::Model& model) {
     throw Error("nodes of release 0.1 can't read a model with limits.csv or cells; finish the upgrade first");
   if (grid::needs_format_3(model) && !site.allows(site::Release::v0_4)) {
     throw Error(
-        "nodes of release 0.3 can't use a model with ranges of taps or shunts, or with confirmed zero "
-        "injections; finish the upgrade first");
+        "nodes of release 0.3 can't use a model with ranges of taps or shunts, confirmed zero injections, "
+        "switches or sums of CTs; finish the upgrade first");
   }
   const Slot present = soon(site);
   const grid::ModelPtr active = active_model(site);

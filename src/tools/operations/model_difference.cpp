@@ -5,6 +5,9 @@
 #include <cmath>
 #include <map>
 
+#include "grid/channel_sums.hpp"
+#include "grid/equipment/equipment.hpp"
+
 namespace meridian::operations {
 namespace {
 
@@ -25,6 +28,31 @@ std::string branch_name(const grid::Network& network, grid::BranchIndex index) {
   const grid::Branch& branch = network.branches[index];
   return fmt::format("{}-{} circuit {}", network.buses[branch.from].number, network.buses[branch.to].number,
                      branch.circuit);
+}
+
+void add_equipment(Things& things, const grid::Network& network) {
+  const grid::Equipment& equipment = *network.equipment;
+  const auto node = [&](grid::NodeIndex index) { return text(equipment.nodes[index].number); };
+  const auto steps = [](const auto& all) {
+    return fmt::format("{} of table {}", all.position, to_hex(sha256(encode(all.values))).substr(0, 6));
+  };
+  const auto add = [&](std::string_view kind, const grid::Label& label, Things::mapped_type facts) {
+    facts.insert(facts.end(), {"name", label.name});
+    things[{7, 0, fmt::format("{} {}", kind, label.id)}] = std::move(facts);
+  };
+  for (const grid::Node& one : equipment.nodes)
+    add("node", one.label, {{"number", text(one.number)}, {"bus", text(network.buses[one.bus].number)}});
+  for (const grid::Switch& one : equipment.switches)
+    add("switch", one.label,
+        {{"from", node(one.from)}, {"to", node(one.to)}, {"closed", yes_no(one.closed)}});
+  for (const grid::BranchNodes& one : equipment.branches)
+    add("ends of", one.label, {{"from", node(one.from)}, {"to", node(one.to)}});
+  for (const grid::GeneratorNode& one : equipment.generators)
+    add("generator", one.label, {{"node", node(one.node)}});
+  for (const grid::Load& one : equipment.loads) add("load", one.label, {{"node", node(one.node)}});
+  for (const grid::Shunt& one : equipment.shunts)
+    add("shunt", one.label, {{"node", node(one.node)}, {"sections", steps(one.sections)}});
+  for (const grid::Tap& one : equipment.taps) add("tap changer", one.label, {{"step", steps(one.steps)}});
 }
 
 Things things_of(const grid::Model& model) {
@@ -93,6 +121,10 @@ Things things_of(const grid::Model& model) {
     things[{4, station, fmt::format("channel {} of station {}", channel.name, station)}] = {
         {"bus", text(network.buses[channel.bus].number)},
         {"measures", channel.branch < 0 ? "voltage" : "current in " + branch_name(network, channel.branch)},
+        {"node", channel.node < 0 || !network.equipment
+                     ? "the bus's"
+                     : text(network.equipment->nodes[channel.node].number)},
+        {"sum", grid::format_sum(channel.terms)},
         {"sigma", text(channel.sigma_pu)},
         {"sigma_rel", text(channel.sigma_rel)},
         {"correction", text(channel.correction)}};
@@ -112,6 +144,7 @@ Things things_of(const grid::Model& model) {
                                                               {"q_min", side(limit.q_min_mvar)},
                                                               {"q_max", side(limit.q_max_mvar)}};
   }
+  if (network.equipment) add_equipment(things, network);
   return things;
 }
 

@@ -6,6 +6,26 @@
 
 namespace meridian::grid {
 
+NodeIndex node_of(const Equipment& equipment, EquipmentRef ref) {
+  switch (ref.kind) {
+    case EquipmentKind::switching_device:
+      return equipment.switches[ref.index].from;
+    case EquipmentKind::branch:
+      return equipment.branches[ref.index].from;
+    case EquipmentKind::generator:
+      return equipment.generators[ref.index].node;
+    case EquipmentKind::load:
+      return equipment.loads[ref.index].node;
+    case EquipmentKind::shunt:
+      return equipment.shunts[ref.index].node;
+    case EquipmentKind::tap:
+      return equipment.branches[equipment.taps[ref.index].branch].from;
+    case EquipmentKind::node:
+      break;
+  }
+  return ref.index;
+}
+
 std::string plain_id(std::string_view text) {
   std::string id = tables::lower_case(tables::trim(text));
   for (const std::string_view prefix : {"#", "urn:uuid:", "_"}) {
@@ -17,30 +37,29 @@ std::string plain_id(std::string_view text) {
 Directory::Directory(const Network& network) {
   if (!network.equipment) return;
   const Equipment& equipment = *network.equipment;
-  const auto add = [&]<class Item>(EquipmentKind kind, const std::vector<Item>& items, const auto& node_of) {
+  const auto add = [&]<class Item>(EquipmentKind kind, const std::vector<Item>& items) {
     for (std::int32_t index = 0; index < std::ssize(items); ++index) {
       const Label& label = items[index].label;
       const EquipmentRef ref{kind, index};
       by_id_.emplace(plain_id(label.id), ref);
       if (label.name.empty()) continue;
-      const Bus& bus = network.buses[equipment.nodes[std::invoke(node_of, items[index])].bus];
+      const Node& node = equipment.nodes[node_of(equipment, ref)];
       by_name_.emplace(tables::lower_case(label.name), ref);
-      by_name_.emplace(tables::lower_case(equipment.substations[bus.substation].name + '/' + label.name),
+      by_name_.emplace(tables::lower_case(equipment.substations[node.substation].name + '/' + label.name),
                        ref);
     }
   };
-  add(EquipmentKind::node, equipment.nodes, [&](const Node& node) { return &node - equipment.nodes.data(); });
+  add(EquipmentKind::node, equipment.nodes);
   for (NodeIndex index = 0; index < std::ssize(equipment.nodes); ++index) {
     if (const std::string& id = equipment.nodes[index].bus_bar_id; !id.empty())
       by_id_.emplace(plain_id(id), EquipmentRef{EquipmentKind::node, index});
   }
-  add(EquipmentKind::switching_device, equipment.switches, &Switch::from);
-  add(EquipmentKind::branch, equipment.branches, &BranchNodes::from);
-  add(EquipmentKind::generator, equipment.generators, &GeneratorNode::node);
-  add(EquipmentKind::load, equipment.loads, &Load::node);
-  add(EquipmentKind::shunt, equipment.shunts, &Shunt::node);
-  add(EquipmentKind::tap, equipment.taps,
-      [&](const Tap& tap) { return equipment.branches[tap.branch].from; });
+  add(EquipmentKind::switching_device, equipment.switches);
+  add(EquipmentKind::branch, equipment.branches);
+  add(EquipmentKind::generator, equipment.generators);
+  add(EquipmentKind::load, equipment.loads);
+  add(EquipmentKind::shunt, equipment.shunts);
+  add(EquipmentKind::tap, equipment.taps);
 }
 
 std::vector<EquipmentRef> Directory::find_all(std::string_view text,

@@ -13,6 +13,9 @@ struct EquipmentRef {
   std::int32_t index = 0;  // In Equipment's list of that kind.
 };
 
+// Where it is connected. For a switch, branch or tap changer, that is at its first end.
+NodeIndex node_of(const Equipment& equipment, EquipmentRef ref);
+
 // An mRID as it is kept and compared: in lower case, and without the "#", "_" or "urn:uuid:" that RDF adds.
 std::string plain_id(std::string_view text);
 

@@ -1,7 +1,5 @@
 #include "grid/equipment/equipment.hpp"
 
-#include <unordered_set>
-
 namespace meridian::grid {
 namespace {
 
@@ -27,6 +25,20 @@ bool is_sound_step(const TapStep& step) {
 Label winding_label(const Label& unit, std::size_t winding) {
   return {fmt::format("{}-{}", unit.id, winding),
           unit.name.empty() ? "" : fmt::format("{} winding {}", unit.name, winding)};
+}
+
+std::int32_t NodeNumbers::take(std::string_view id) {
+  const Digest digest = sha256(as_bytes(id));
+  auto number = static_cast<std::int32_t>(100'000'000 + Reader(digest).read<std::uint64_t>() % 899'000'000);
+  while (!taken_.insert(number).second) ++number;
+  return number;
+}
+
+Range susceptances_of(const Shunt& shunt) {
+  Range range;
+  for (const Complex value : shunt.sections.values)
+    range = {std::min(range.least, value.imag()), std::max(range.most, value.imag())};
+  return range;
 }
 
 void move_tap(Branch& branch, const Tap& tap, std::int32_t step) {

@@ -4,6 +4,8 @@
 // Network, whose buses, taps and shunts are what the positions at import give. It never changes: where
 // switches, taps and shunts stand now is kept apart from it.
 
+#include <unordered_set>
+
 #include "grid/network.hpp"
 
 namespace meridian::grid {
@@ -31,6 +33,9 @@ struct Node {
   std::int32_t substation = 0;  // In Equipment::substations. Bus::substation may group several of those.
   bool is_bus_bar = false;
   std::string bus_bar_id;  // CIM gives a bus bar an mRID apart from its node's.
+
+  // Some exports make new mRIDs for nodes each time, and keep those of equipment.
+  [[nodiscard]] const std::string& lasting_id() const { return bus_bar_id.empty() ? label.id : bus_bar_id; }
 
   MERIDIAN_FIELDS(label, number, bus, substation, is_bus_bar, bus_bar_id)
 };
@@ -131,6 +136,19 @@ struct Equipment {
 
   MERIDIAN_FIELDS(substations, nodes, switches, branches, generators, loads, shunts, taps)
 };
+
+// Gives nine digits from an mRID, so that a number outlasts any change to the rest of the model. Of 100,000
+// nodes about five meet a number that is taken, and get the next.
+class NodeNumbers {
+ public:
+  void reserve(std::int32_t number) { taken_.insert(number); }
+  std::int32_t take(std::string_view id);
+
+ private:
+  std::unordered_set<std::int32_t> taken_;
+};
+
+Range susceptances_of(const Shunt& shunt);  // In per unit, at any position, connected or not.
 
 // Moves a branch from this tap changer's position at import to `step`, which it must have. The moves of
 // several tap changers on one branch combine.

@@ -227,9 +227,10 @@ class BusFinder {
     equipment_.taps = std::move(found_.taps);
     for (auto& [label, branch] : found_.branches) {
       const bool connected = is_on_a_bus(branch.from) && is_on_a_bus(branch.to);
-      builder_.set_subject(label);
+      const bool is_switch = equipment_.branches.size() >= own_branches_;
+builder_.set_subject(label);
       equipment_.branches.push_back(
-          {std::move(label), position_[branch.from], position_[branch.to], branch.in_service || !connected});
+          {std::move(label), position_[branch.from], position_[branch.to], branch.in_service || (!connected && !is_switch)});
       branch.in_service &= connected;
       branch.from = bus_of(branch.from);
       branch.to = bus_of(branch.to);
@@ -265,11 +266,9 @@ class BusFinder {
       } else if (sections.position == 0 && sections.has(1)) {
         sections.position = 1;  // Its breaker may be all that SCADA reports of it.
       }
-      const auto [least, most] =
-          std::ranges::minmax(sections.values, {}, [](Complex value) { return value.imag(); });
+      const Range own = susceptances_of(shunt);
       const Range so_far = bus.shunt_range_pu.value_or(Range{});
-      bus.shunt_range_pu = {so_far.least + std::min(least.imag(), 0.0),
-                            so_far.most + std::max(most.imag(), 0.0)};
+      bus.shunt_range_pu = {so_far.least + own.least, so_far.most + own.most};
       shunt.node = position_[shunt.node];
     }
     equipment_.shunts = std::move(found_.shunts);
@@ -292,7 +291,8 @@ class BusFinder {
   NodeBreakerCase found_;
   CaseBuilder& builder_;
   NodeIndex size_;
-  DisjointSets sections_{0};
+  std::size_t own_branches_ = found_.branches.size();  // Retained switches follow them.
+DisjointSets sections_{0};
   DisjointSets yards_{found_.nodes.size()};
   std::vector<bool> is_bus_;   // By section.
   std::vector<BusIndex> bus_;  // By section.

@@ -1,5 +1,7 @@
 #include "simulation/stations/framer.hpp"
 
+#include <map>
+
 #include "grid/base_values.hpp"
 
 namespace meridian::simulation {
@@ -8,6 +10,30 @@ namespace {
 constexpr std::size_t word_bits = 16;
 constexpr std::size_t cfg2_name_bytes = 16;
 constexpr std::uint32_t time_base = 1'000'000;
+
+// Of a sum, a CT that serves no other channel carries the whole current. The others follow the channels, and
+// carry none.
+void add_summed_phasors(std::span<const grid::Channel> channels, c37118::Pmu& pmu,
+                        std::span<Complex> factors) {
+  std::map<std::string, int> uses;
+  for (const grid::Channel& channel : channels) {
+    for (const grid::Term& term : channel.terms) ++uses[term.name];
+  }
+  for (std::size_t i = 0; i < channels.size(); ++i) {
+    const std::vector<grid::Term>& terms = channels[i].terms;
+    if (terms.empty() && !uses.contains(channels[i].name)) continue;
+    const auto own = std::ranges::find(terms, 1, [&](const grid::Term& term) { return uses.at(term.name); });
+    if (own == terms.end())
+      throw Error("channel {} of station {} can't be simulated: other channels use each of its CTs",
+                  channels[i].name, pmu.id);
+    pmu.phasors[i].name = own->name;
+    factors[i] *= own->subtracted ? -1 : 1;
+    uses[own->name] = 0;
+  }
+  for (const auto& [name, count] : uses) {
+    if (count > 0) pmu.phasors.push_back({name, true});
+  }
+}
 
 }  // namespace
 
@@ -23,8 +49,10 @@ Framer::Framer(const World& world, grid::StationIndex station) : rate_(world.rat
     pmu.phasors.push_back({channel.name, channel.kind == grid::ChannelKind::current});
     // The device has the very fault that the table corrects.
     from_per_unit_.push_back(base_value_of(model.network, channel) / channel.correction);
-    longest_name = std::max(longest_name, channel.name.size());
   }
+  add_summed_phasors(std::span(model.channels).subspan(spec.first_channel, spec.channel_count), pmu,
+                     from_per_unit_);
+  for (const auto& phasor : pmu.phasors) longest_name = std::max(longest_name, phasor.name.size());
   for (const grid::BreakerIndex index : world.breakers_of(station)) {
     const grid::Breaker& breaker = model.breakers[index];
     if (closed_when_.size() % word_bits == 0) pmu.digitals.emplace_back();
@@ -48,6 +76,7 @@ ByteView Framer::frame(const Report& report) const {
   block.phasors.resize(from_per_unit_.size());
   for (std::size_t i = 0; i < from_per_unit_.size(); ++i)
     block.phasors[i] = report.values_pu[i] * from_per_unit_[i];
+  block.phasors.resize(configuration_->pmu().phasors.size());
   block.digitals.assign((closed_when_.size() + word_bits - 1) / word_bits, 0);
   for (std::size_t i = 0; i < closed_when_.size(); ++i) {
     if (report.closed[i] == closed_when_[i]) block.digitals[i / word_bits] |= 1U << i % word_bits;

@@ -1,7 +1,5 @@
 #include "grid/formats/cgmes/connectivity.hpp"
 
-#include <unordered_set>
-
 namespace meridian::grid::cgmes {
 namespace {
 
@@ -268,17 +266,12 @@ NodeIndex Connectivity::add_node_beside(NodeIndex other, Label label) {
   return static_cast<NodeIndex>(found_.nodes.size() - 1);
 }
 
-// Nine digits from the mRID, so that a number outlasts any change to the rest of the model. Of 100,000 nodes
-// about five meet a number that is taken, and get the next. Bus bars choose first.
+// Bus bars choose first, since theirs are the numbers that users see.
 void Connectivity::number_nodes() {
-  std::unordered_set<std::int32_t> taken;
+  NodeNumbers numbers;
   for (const bool bus_bars : {true, false}) {
     for (auto& [node, bus] : found_.nodes) {
-      if (node.is_bus_bar != bus_bars) continue;
-      const Digest digest = sha256(as_bytes(bus_bars ? node.bus_bar_id : node.label.id));
-      node.number =
-          static_cast<std::int32_t>(100'000'000 + Reader(digest).read<std::uint64_t>() % 899'000'000);
-      while (!taken.insert(node.number).second) ++node.number;
+      if (node.is_bus_bar == bus_bars) node.number = numbers.take(node.lasting_id());
     }
   }
 }

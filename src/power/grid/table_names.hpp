@@ -1,0 +1,71 @@
+#pragma once
+
+// How the rows of users' tables name buses, nodes and branch ends.
+
+#include "grid/equipment/directory.hpp"
+#include "grid/equipment/feeders.hpp"
+#include "grid/topology.hpp"
+#include "tables/csv_reader.hpp"
+
+namespace meridian::grid {
+
+// Finds what the current row of a table names. Both must outlive it. Its calls throw Error, naming the line.
+class BusNames {
+ public:
+  BusNames(const tables::CsvReader& table, const Network& network);
+
+  // By a bus's number or name, or by the number, mRID or name of a node. Bus i's anchor is node i.
+  [[nodiscard]] NodeIndex node_in(tables::Column column) const;
+  [[nodiscard]] BusIndex bus_in(tables::Column column) const { return bus_of(node_in(column)); }
+  [[nodiscard]] BusIndex bus_of(NodeIndex node) const {
+    return network_.equipment ? network_.equipment->nodes[node].bus : node;
+  }
+
+ protected:
+  [[nodiscard]] std::vector<NodeIndex> nodes_in(tables::Column column) const;
+  [[nodiscard]] const Directory& directory() const;
+
+  const tables::CsvReader& table_;
+  const Network& network_;
+  Topology topology_;
+
+ private:
+  // Most tables need none of these, so each is made when it is first used.
+  mutable std::optional<Directory> directory_;
+  mutable std::unordered_map<std::int64_t, NodeIndex> nodes_by_number_;
+  mutable std::unordered_multimap<std::string, BusIndex> buses_by_name_;
+};
+
+// The columns bus, to_bus, circuit, branch, equipment and end.
+class PlaceColumns : public BusNames {
+ public:
+  using BusNames::BusNames;
+
+  [[nodiscard]] NodeIndex node() const;  // That of `bus`, or that which the equipment is at.
+  [[nodiscard]] BusIndex bus() const { return bus_of(node()); }
+  [[nodiscard]] BranchEnd branch_end() const;
+  // If the row names a load, generator or shunt that has no feeder in the network yet.
+  [[nodiscard]] std::optional<Feeder> feeder() const;
+  [[nodiscard]] bool names_an_end() const { return table_.has(bus_) || table_.has(end_); }
+  [[nodiscard]] BranchEnd named_branch_end() const;  // As branch_end(), but the first end if none is named.
+
+ private:
+  [[nodiscard]] bool names_equipment() const { return network_.equipment && table_.has(equipment_); }
+  [[nodiscard]] std::vector<BranchEnd> named_ends() const;
+  [[nodiscard]] std::optional<EquipmentRef> named(std::initializer_list<EquipmentKind> kinds) const;
+  [[nodiscard]] NodeIndex node_at(const BranchEnd& end) const;
+  void keep_nearest(auto& candidates, const auto& node_of) const;
+  [[nodiscard]] BusIndex to_bus() const;
+  [[nodiscard]] BranchEnd end_by_far_bus() const;
+  [[nodiscard]] BranchEnd end_by_row() const;
+  [[nodiscard]] std::optional<BranchEnd> end_of_plain_feeder() const;
+
+  tables::Column bus_ = table_.column("bus");
+  tables::Column to_bus_ = table_.column("to_bus");
+  tables::Column circuit_ = table_.column("circuit");
+  tables::Column branch_ = table_.column("branch");
+  tables::Column equipment_ = table_.column("equipment");
+  tables::Column end_ = table_.column("end");
+};
+
+}  // namespace meridian::grid
