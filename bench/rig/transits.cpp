@@ -4,8 +4,16 @@
 
 #include "base/codec.hpp"
 #include "base/disk.hpp"
+#include "simulation/stations/fleet.hpp"
 
 namespace meridian::bench {
+
+Transits::Transits(const grid::Model& model, int parts) : parts_(parts), part_of_(model.stations.size()) {
+  for (int part = 0; part < parts; ++part) {
+    for (const grid::StationIndex station : simulation::stations_of_part(model, part + 1, parts))
+      part_of_[station] = part;
+  }
+}
 
 void Transits::read(const site::Site& site, const std::string& machine, const std::filesystem::path& file) {
   constexpr std::size_t entry_bytes = 20;
@@ -35,7 +43,7 @@ void Transits::read(const site::Site& site, const std::string& machine, const st
 Instant Transits::arrival(grid::StationIndex station, NodeId concentrator, Instant left) const {
   const auto found = ways_.find(concentrator);
   if (found == ways_.end()) return left;
-  const Way& way = (*found->second)[station % parts_];
+  const Way& way = (*found->second)[part_of_[station]];
   const auto behind = std::ranges::lower_bound(way.probes, left, {}, &Probe::left);
   return std::max(left + way.least, behind == way.probes.begin() ? left : std::prev(behind)->arrived);
 }

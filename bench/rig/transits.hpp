@@ -11,7 +11,7 @@ namespace meridian::bench {
 
 class Transits {
  public:
-  explicit Transits(int parts) : parts_(parts) {}  // How many simulators share the stations.
+  Transits(const grid::Model& model, int parts);  // So many simulators share its stations.
 
   // What that machine of concentrators received. Throws Error.
   void read(const site::Site& site, const std::string& machine, const std::filesystem::path& file);
@@ -30,6 +30,7 @@ class Transits {
   };
 
   int parts_;
+  std::vector<int> part_of_;                                        // By station, from 0.
   std::map<NodeId, std::shared_ptr<const std::vector<Way>>> ways_;  // By concentrator, then part.
 };
 

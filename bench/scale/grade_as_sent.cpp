@@ -88,7 +88,7 @@ void run(const Options& options) {
   std::erase_if(all, [&](const Claims& claims) { return claims.slot < from || claims.slot >= until; });
   if (all.empty()) throw Error("{}: it has no estimate of that time", options.claims.string());
 
-  Transits transits(static_cast<int>(options.records.size()));
+  Transits transits(world->model(), static_cast<int>(options.records.size()));
   for (const auto& [machine, file] : options.transits) transits.read(*site, machine, file);
   const auto read_records = [&](const Transits* with) {
     Departures departures(*site, world, from, until, with);

@@ -80,11 +80,13 @@ class Merger:
         """Those were made by a clock that was ahead, which the gateway may have put right."""
         self._skips = [skip for skip in self._skips if skip.by != gateway or skip.until_slot <= slot + 1]
 
+    def cells_needed(self) -> set[int]:
+        """What a cell estimated before a new cut is still corrected."""
+        return {*self.cells, *filter(self._versions_of, self._versions)}
+
     def request(self, wanted: Filter, protocol: int) -> bytes:
         """What to ask of a gateway, so that it goes on from here."""
-        # What a cell estimated before a new cut is still corrected.
-        cells = sorted({*self.cells, *filter(self._versions_of, self._versions)})
-        held = {cell: self._versions_of(cell) for cell in cells if self.next_slot}
+        held = {cell: self._versions_of(cell) for cell in sorted(self.cells_needed()) if self.next_slot}
         if protocol == 1:
             return wire.subscribe(wanted, bool(self._on_correction), self.next_slot or 0, held.get(1, []))
         places = []

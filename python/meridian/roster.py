@@ -11,6 +11,7 @@ from .site import Gateway, Site
 # row. The randomness spreads a crowd that lost it at the same moment.
 REST_LEAST_S = 0.2
 REST_MAX_S = 1.6
+FAILURE_REMEMBERED_S = 10.0  # For so long after its rest, a group's gateway doesn't go first.
 
 
 class Roster:
@@ -24,9 +25,20 @@ class Roster:
         self._in_turn = [gateway for gateway in site.gateways if gateway.name not in self._shunned]
         random.shuffle(self._in_turn)
         self._in_turn.sort(key=lambda gateway: gateway.name != first_gateway)
+        self._first = first_gateway  # Until it has been taken.
+        self.needed: set[int] = set()  # Only gateways with all these cells are offered. 0 is the whole grid.
 
     def __len__(self) -> int:
-        return len(self._in_turn)
+        return len(self._covering())
+
+    def _covering(self) -> list[Gateway]:
+        return [one for one in self._in_turn if not one.cells or one.cells >= self.needed]
+
+    def _goes_first(self, gateway: Gateway) -> bool:
+        if self._first:
+            return gateway.name == self._first
+        rest = self._rests.get(gateway)
+        return bool(gateway.cells) and (not rest or time.monotonic() > rest[0] + FAILURE_REMEMBERED_S)
 
     @property
     def changes_known(self) -> int:
@@ -45,19 +57,29 @@ class Roster:
     def admits(self, gateway: Gateway, serial: str | None) -> bool:
         return gateway in self._in_turn and serial not in self._revoked_serials
 
-    def next_apart_from(self, taken: list[Gateway]) -> Gateway | None:
+    def next_apart_from(self, taken: list[Gateway], searching: bool = False) -> Gateway | None:
         """It comes from the data centre with the fewest of those taken, so that one loss spares some.
 
         With no link left, one that was serving gets one try at once: all hang up together when the
-        subscriber's own certificate is retired.
+        subscriber's own certificate is retired. A group's gateways go first, to spare the few that have
+        every cell, unless the subscriber is `searching`.
         """
         steady = time.monotonic()
         zones = [self._zones.get(one.name) for one in taken]
         resting = [one for one, (until, _) in self._rests.items() if until > steady
                    and (taken or one not in self._serving)]
-        free = (one for one in self._in_turn if one not in taken + resting)
-        gateway = min(free, key=lambda one: zones.count(self._zones.get(one.name)), default=None)
+        free = (one for one in self._covering() if one not in taken + resting)
+        best = min(free, default=None, key=lambda one: (
+            zones.count(self._zones.get(one.name)), searching or not self._goes_first(one)))
+        return self._take(best)
+
+    def next_of_a_group(self, taken: list[Gateway]) -> Gateway | None:
+        free = (one for one in self._covering() if one not in taken and self._goes_first(one))
+        return self._take(next(free, None))
+
+    def _take(self, gateway: Gateway | None) -> Gateway | None:
         if gateway:
+            self._first = None
             self._serving.discard(gateway)
             self._in_turn.remove(gateway)
             self._in_turn.append(gateway)

@@ -17,6 +17,7 @@ class Gateway(NamedTuple):
     name: str
     host: str
     port: int  # Its link port.
+    cells: frozenset[int] = frozenset()  # If it serves only a group.
 
 
 class Holder(NamedTuple):
@@ -54,14 +55,18 @@ class Site:
         user = user or os.environ.get("MERIDIAN_USER") or (credentials / "default_user").read_text().strip()
         nodes, settings = configuration["node"], configuration["settings"]
         gateways = [node for node in nodes if node["role"] == "gateway"]
+        cells = {number: frozenset(group["cells"])
+                 for number, group in enumerate(configuration.get("group", []), 1)}
         scheme = "http" if configuration.get("trial") else "https"
         site = Site(
-            [Gateway(node["name"], node["host"], node["link_port"]) for node in gateways],
+            [Gateway(node["name"], node["host"], node["link_port"], cells.get(node.get("group"), frozenset()))
+             for node in gateways],
             credentials / "authority.crt",
             Path(user) if user.endswith(".pem") else credentials / f"{user}.pem",
             settings["rate"],
             settings.get("deadline_ms", 250) / 1e3,
-            http_urls=tuple(f"{scheme}://{node['host']}:{node['http_port']}" for node in gateways),
+            http_urls=tuple(f"{scheme}://{node['host']}:{node['http_port']}" for node in gateways
+                            if "group" not in node),
             zones={n["name"]: n.get("zone", "") for n in nodes if n["role"] == "gateway"},
             relays=frozenset(n["name"] for n in nodes if n.get("relay")),
         )
@@ -76,7 +81,8 @@ class Site:
                 if "http_port" in one]
         return replace(
             site,
-            gateways=[Gateway(one["name"], one["host"], one["port"]) for one in latest["gateways"]],
+            gateways=[Gateway(one["name"], one["host"], one["port"], frozenset(one.get("cells", ())))
+                      for one in latest["gateways"] + latest.get("group_gateways", [])],
             revoked_serials=frozenset(latest["revoked_serials"]),
             changes=latest["changes"],
             http_urls=tuple(urls) or site.http_urls,

@@ -23,7 +23,7 @@ from .patience import Patience
 from .pieces import Part, PieceReader
 from .records import Estimate, Skipped
 from .roster import Roster
-from .site import Site
+from .site import Gateway, Site
 from .wire import Filter, Kind
 
 LINKS_IN_CALM = 2
@@ -43,6 +43,8 @@ HANDSHAKE_TRIAL_S = 4.0  # In a crowd, giving up a handshake wastes what the gat
 HANDSHAKE_MAX_S = 10.0  # Also for the welcome: to dial a busy gateway again would add to its work.
 CONNECT_MAX_S = 1.5  # A fresh attempt gets through a healed network sooner than TCP's retries do.
 SHARING_S = 2.0  # Two gateways that each lack other cells are both taken, or every record would need a race.
+RETURN_INTERVAL_S = 2.0  # Between steps back from gateways of the whole grid to its group's.
+ELSEWHERE_HEEDED_S = 20.0  # By then a new cut has come, and the old cells' last corrections.
 FUTURE_MAX_S = 2.0
 # A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
 STEP_BACK_WAITED_MAX_S = 12.0
@@ -84,6 +86,12 @@ class Source:
     lower_clock: tuple[float, float] | None = None  # The best offset since, and when the first came.
     tls: ssl.SSLContext | None = None  # As it was dialled.
     changes_known: int | None = None
+    of_groups: list[Gateway] = field(default_factory=list)  # For its next list of gateways.
+    was_returned_to: bool = False  # Only once, as it may be the slower.
+
+    @property
+    def is_of_a_group(self) -> bool:
+        return self.link is not None and bool(self.link.gateway.cells)
 
 
 class Subscription:
@@ -116,6 +124,10 @@ class Subscription:
         self._two_gateways = two_gateways
         self._merger = Merger(site.frames_per_second, site.deadline_s, wanted.every, on_correction)
         self._roster = Roster(site, first_gateway)
+        # Only a gateway can say which cells have a list of buses.
+        self._roster.needed = set(wanted.cells or ([] if wanted.buses or wanted.areas else [0]))
+        self._first_gateway = first_gateway
+        self._next_return = self._elsewhere_until = 0.0
         self._sources = [Source() for _ in range(LINKS_MAX)]
         self._active = self._sources[0]
         self._expected_age_s = site.deadline_s
@@ -218,12 +230,14 @@ class Subscription:
                 log.warning("%s: %s", source.link.gateway.name, cause)
         source.link, source.reasons, source.protocol, source.subscribed = None, None, 0, False
         source.offered, source.skipped_cells, source.named_missed = 0, [], False
-        source.changes_known = None
+        source.changes_known, source.of_groups, source.was_returned_to = None, [], False
         source.reports.clear()
 
-    def _dial(self, source: Source) -> None:
+    def _taken(self) -> list[Gateway]:
+        return [source.link.gateway for source in self._sources if source.link]
+
+    def _dial(self, source: Source, gateway: Gateway | None) -> None:
         source.on_trial_since = time.monotonic()
-        gateway = self._roster.next_apart_from([other.link.gateway for other in self._sources if other.link])
         if gateway is None:
             return
         try:
@@ -253,6 +267,8 @@ class Subscription:
                 for message in key.data.link.serve():
                     self._require_admitted(key.data.link)
                     self._on_message(key.data, wire.Reader(message))
+                    if not key.data.link:
+                        break
             except (OSError, *wire.MALFORMED) as error:
                 self._hang_up(key.data, error)
 
@@ -327,7 +343,17 @@ class Subscription:
             case Kind.GATEWAYS:
                 changes, gateways, revoked_serials = read.gateways()
                 source.changes_known = changes
-                self._roster.learn(changes, gateways, revoked_serials)
+                self._roster.learn(changes, gateways + source.of_groups, revoked_serials)
+                source.of_groups = []
+            case Kind.GROUP_GATEWAYS:
+                source.of_groups = read.group_gateways()
+            case Kind.ELSEWHERE:
+                earlier = self._roster.needed if time.monotonic() < self._elsewhere_until else set()
+                self._roster.needed = earlier | set(read.array("<u2").tolist())
+                self._elsewhere_until = time.monotonic() + ELSEWHERE_HEEDED_S
+                if source.link:
+                    self._roster.note_failure(source.link.gateway)
+                self._hang_up(source)
             case Kind.REFUSAL:
                 cause = read.text()
                 raise wire.Refused(cause) if self._is_last_word(source) else ConnectionError(cause)
@@ -464,6 +490,8 @@ class Subscription:
             return math.inf
         if source.protocol == 1 and not self._overdue:
             return time.monotonic() + TICK_S  # Such a standby has no way to show that it works.
+        if source.is_of_a_group and not self._overdue and len(self._linked()) > LINKS_IN_CALM:
+            return time.monotonic() + HANDSHAKE_MAX_S if self._stands_by_for_a_group(source) else 0
         return source.on_trial_since + (self._interval_s + TRIAL_S if source.reasons else HANDSHAKE_TRIAL_S)
 
     def _keep_links(self, steady: float) -> None:
@@ -487,7 +515,34 @@ class Subscription:
                 worst.clock_offset_s = None
         for source in self._sources:
             if not source.link and len(self._linked()) < wanted:
-                self._dial(source)
+                widely = searching and len(self._linked()) >= LINKS_IN_CALM
+                self._dial(source, self._roster.next_apart_from(self._taken(), widely))
+
+    def _is_a_refuge(self, source: Source) -> bool:
+        link = source.link
+        return link is not None and not link.gateway.cells and link.gateway.name != self._first_gateway
+
+    def _stands_by_for_a_group(self, source: Source) -> bool:
+        age_s = self._now_s() - source.offered / self._site.frames_per_second
+        return source.is_of_a_group and age_s < self._interval_s + self._site.deadline_s
+
+    def _return_to_a_group(self, steady: float) -> None:
+        """Or every failure would leave more subscribers with the few gateways of the whole grid.
+
+        It dials a third link, and _keep_links lets go of one once that has had its trial.
+        """
+        if steady < self._next_return or not self._merger.last_estimate:
+            return
+        self._next_return = steady + RETURN_INTERVAL_S
+        if steady > self._elsewhere_until:
+            self._roster.needed = self._merger.cells_needed()
+        for source in filter(self._stands_by_for_a_group, self._sources):
+            if self._is_a_refuge(self._active) and not source.was_returned_to:
+                self._active, source.was_returned_to = source, True
+        if len(self._linked()) == LINKS_IN_CALM and any(map(self._is_a_refuge, self._sources)):
+            if gateway := self._roster.next_of_a_group(self._taken()):
+                self._dial(next(source for source in self._sources if not source.link), gateway)
+                self._last_search = steady + self._interval_s
 
     def _files_written(self) -> list[int]:
         return [file.stat().st_mtime_ns for file in (self._site.credential, self._site.authority)]
@@ -535,6 +590,7 @@ class Subscription:
         self._return_from_the_future()
         self._overdue = self._is_overdue(running_s)
         self._renew_a_standby(steady)
+        self._return_to_a_group(steady)
         self._keep_links(steady)
         races = {source: self._race_time(source, steady) for source in self._sources if source.protocol}
         for source, race in races.items():
@@ -546,6 +602,8 @@ class Subscription:
             blind = self._overdue and (source.protocol == 1 or not started)
             wanted = source is self._active or self._two_gateways or race <= steady or blind
             wanted |= steady < source.shares_until
+            # Before a plan it may take its buses to be in cell 1, and a group's gateway would send it away.
+            wanted &= bool(source.reader.plans) or not source.is_of_a_group
             if source.link and wanted != source.subscribed:
                 source.subscribed = wanted
                 request = self._merger.request(self._wanted, source.protocol)

@@ -50,6 +50,8 @@ class Kind(enum.IntEnum):
     SKIPPED_CELLS = 0x99
     MODEL_USED = 0x9A
     TAP_PLAN = 0x9B
+    GROUP_GATEWAYS = 0x9C
+    ELSEWHERE = 0x9D
 
 
 class Refused(Exception):
@@ -168,6 +170,10 @@ class Reader:
     def _finding(self, reasons: list[str]) -> Finding:
         subject, verdict, reason, station = self.take("<BBBH")
         return Finding(SUBJECTS[subject], VERDICTS[verdict], reasons[reason], station or None, self.text())
+
+    def group_gateways(self) -> list[Gateway]:
+        return [Gateway(self.text(), self.text(), self.take("<H")[0], frozenset(self.array("<u2").tolist()))
+                for _ in range(self.count())]
 
     def gateways(self) -> tuple[int, list[Gateway], list[str]]:
         """The count of changes, the gateways, and the revoked serials."""

@@ -9,6 +9,7 @@
 #include "grid/placement.hpp"
 #include "rig/claims.hpp"
 #include "rig/grade.hpp"
+#include "simulation/stations/fleet.hpp"
 #include "simulation/stations/record_file.hpp"
 #include "support/files.hpp"
 
@@ -112,17 +113,22 @@ TEST_F(AsSent, AFrameArrivesNoSoonerThanTheProbeAheadOfItOrTheQuickest) {
   add(17ms, 25ms, 1);
   add(16ms, 15900us, 2);
   write_file(folder.path() / "probes", std::string(as_text(probes)));
-  Transits transits(2);
+  Transits transits(*model, 2);
+  const auto first_part = simulation::stations_of_part(*model, 1, 2);
+  const grid::StationIndex of_first = first_part.front(),
+                           of_second = simulation::stations_of_part(*model, 2, 2).front();
   transits.read(site, "north", folder.path() / "probes");
-  EXPECT_EQ(transits.arrival(0, 1, time + 1ms), time + 1200us);
-  EXPECT_EQ(transits.arrival(0, 1, time + 16900us), time + 17100us);
-  EXPECT_EQ(transits.arrival(0, 1, time + 18ms), time + 25ms);
-  EXPECT_EQ(transits.arrival(1, 1, time + 18ms), time + 18ms);
-  EXPECT_EQ(transits.arrival(0, 2, time + 18ms), time + 18ms);
+  EXPECT_EQ(transits.arrival(of_first, 1, time + 1ms), time + 1200us);
+  EXPECT_EQ(transits.arrival(of_first, 1, time + 16900us), time + 17100us);
+  EXPECT_EQ(transits.arrival(of_first, 1, time + 18ms), time + 25ms);
+  EXPECT_EQ(transits.arrival(of_second, 1, time + 18ms), time + 18ms);
+  EXPECT_EQ(transits.arrival(of_first, 2, time + 18ms), time + 18ms);
 
   Departures arrivals(site, world, slot, slot + 1, &transits);
   arrivals.read(record(18ms));
-  EXPECT_EQ(std::ranges::count(arrivals.on_time(slot, 0ms), 0), affected / 2);
+  EXPECT_EQ(std::ranges::count(arrivals.on_time(slot, 0ms), 0),
+            std::ranges::count_if(first_part, [](auto station) { return station < affected; }));
+  EXPECT_GT(std::ranges::count(arrivals.on_time(slot, 0ms), 0), 0);
 }
 
 TEST_F(AsSent, RecordsThatLeaveOutAStationOrTheEndAreRefused) {

@@ -46,8 +46,13 @@ class Site:
         with (self.folder / name).open(newline="") as file:
             return list(csv.DictReader(file))
 
-    def stations(self) -> NDArray[np.int64]:
-        return np.array([int(row["station"]) for row in self.table("stations.csv")])
+    def stations(self, part: int = 1, parts: int = 1) -> NDArray[np.int64]:
+        """Those that `simulate --part` plays: a block of them in the order of their first concentrators."""
+        rows = self.table("stations.csv")
+        firsts = [row.get("concentrators", "").partition(" ")[0] for row in rows]
+        order = sorted(range(len(rows)), key=lambda index: (len(firsts[index]), firsts[index]))
+        block = order[len(rows) * (part - 1) // parts:len(rows) * part // parts]
+        return np.array([int(rows[index]["station"]) for index in sorted(block)])
 
     def members(self, table: str, column: str, cell: int) -> list[int]:
         """A cell's buses or stations. A site of one cell has no table of them."""

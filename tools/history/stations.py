@@ -60,7 +60,7 @@ class FrameCheck:
     def __init__(self, site: Site, folder: Path, part: int = 1, parts: int = 1) -> None:
         self.site, self.run = site, Run(folder)
         self.records = [frames.StationRecord(file) for file in sorted(folder.glob("*.sent"))]
-        self.stations = site.stations()[part - 1::parts]
+        self.stations = site.stations(part, parts)
         self.filter = ["--stations", ",".join(map(str, self.stations))] if parts > 1 else []
 
     def check(self, jobs: int) -> Sendings:

@@ -5,6 +5,8 @@ export interface Session {
   role: string;
   gateway: string;
   gateways: string[];
+  /** From the gateway of a group. */
+  only_cells?: number[];
   trial: boolean;
   frames_per_second: number;
   deadline_ms: number;

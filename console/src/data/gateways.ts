@@ -79,7 +79,7 @@ class Gateways {
     const session = await this.get<Session>("session", {}, signal);
     this.listed = session.gateways.map((address) => new URL(address).href);
     // Once it has left the list, an address may be anyone's, and must get no token.
-    this.unlisted = this.unlisted.filter((address) => !this.listed.includes(address));
+    this.unlisted = this.unlisted.filter((address) => !this.listed.includes(address) && !session.only_cells);
     return session;
   }
 

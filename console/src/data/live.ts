@@ -21,6 +21,8 @@ export interface LiveState {
   refusal?: string;
   /** Other tabs of this browser had all the streams of a gateway, and no other has been reached since. */
   crowdedOut?: boolean;
+  /** The group's gateway that this page came from. */
+  groupGateway?: Session;
   /** The gateway's time. */
   nowMs: number;
 }
@@ -122,6 +124,7 @@ export class Live {
     try {
       expectMore();
       const session = await gateways.greet(stream.signal);
+      if (session.only_cells) return this.update({ groupGateway: session });
       prefetchGrid(stream.signal);
       const every = Math.ceil(session.frames_per_second / picturesPerSecond);
       this.intervalMs = (1000 * every) / session.frames_per_second;

@@ -70,7 +70,7 @@ export function Banner(props: { live: LiveState; events: Asked; archive: boolean
 }
 
 export function StaleNotice({ live }: { live: LiveState }) {
-  const { picture, timeliness, nowMs, crowdedOut, refusal } = live;
+  const { picture, timeliness, nowMs, crowdedOut, refusal, groupGateway, session } = live;
   const silence = refusal ? `Refused: ${refusal}.` : "No gateway answers.";
   const timeMs = picture?.estimate.timeMs;
   const skip = timeliness?.last_skip;
@@ -81,6 +81,12 @@ export function StaleNotice({ live }: { live: LiveState }) {
         {timeMs ? `No new state for ${amount((nowMs - timeMs) / 1000, 0, " s")}` : "Waiting for a state"}
       </strong>
       {timeMs && <p>What you see is from {clockTime(timeMs)} UTC. Don't act on it.</p>}
+      {groupGateway && (
+        <p>
+          {groupGateway.gateway} serves only cells {groupGateway.only_cells?.join(", ")}, so this page{" "}
+          {session ? `shows the whole grid from ${session.gateway}.` : "needs a gateway of the whole grid."}
+        </p>
+      )}
       {crowdedOut && <p>This browser has too many tabs of the console. Close one.</p>}
       <p>{!timeliness ? silence : stillSkipping && `${skip.by} skips: ${skip.reason}.`}</p>
     </div>

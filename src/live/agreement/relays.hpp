@@ -14,13 +14,19 @@ namespace meridian::agreement {
 //
 // The proposer is one of the two for the first few gateways. Its copy comes a crossing before the votes, and
 // is passed on to subscribers meanwhile.
+//
+// Where groups have gateways, one of the whole grid has a single relay: two copies of every cell would fill
+// its link.
 class Relays {
  public:
   Relays(const Seats& seats, const Peers& peers, const Line& line)
       : seats_(seats), peers_(peers), line_(line) {}
 
   void set_site(const site::Site& site) {
-    for (const site::NodeSpec& node : site.nodes) zones_[node.id] = node.zone;
+    for (const site::NodeSpec& node : site.nodes) {
+      zones_[node.id] = node.zone;
+      if (node.group != 0) of_the_group_.insert(node.id);
+    }
   }
 
   [[nodiscard]] std::vector<node::Peer> ours_among(const std::set<node::Peer>& gateways, Slot slot,
@@ -30,7 +36,8 @@ class Relays {
     const std::bitset<replica_count> fit = line_.fit(slot);
     std::vector<node::Peer> served;
     for (std::size_t rank = 0; const node::Peer gateway : gateways) {
-      const bool is_direct = rank++ < direct_max;
+      const bool is_near = of_the_group_.empty() || of_the_group_.contains(gateway.id);
+      const bool is_direct = is_near && rank++ < direct_max;
       // By way of the gateway's own data centre, a value comes no later than the votes.
       const auto preference = [&](Seat seat) {
         return std::tuple(!peers_.hears(seat), !(is_direct && seat == proposer), !fit[seat],
@@ -40,7 +47,7 @@ class Relays {
       const auto ours = preference(peers_.self());
       std::uint32_t preferred = 0;
       for (Seat seat = 0; seat < replica_count; ++seat) preferred += preference(seat) < ours;
-      if (preferred < relays) served.push_back(gateway);
+      if (preferred < (is_near ? relays : 1)) served.push_back(gateway);
     }
     return served;
   }
@@ -67,6 +74,7 @@ class Relays {
   const Peers& peers_;
   const Line& line_;
   std::map<std::uint32_t, std::string> zones_;
+  std::set<std::uint32_t> of_the_group_;
 };
 
 }  // namespace meridian::agreement

@@ -20,7 +20,7 @@ constexpr std::size_t large_grid_buses = 5000;
 std::optional<int> rank_among_gateways(const site::Site& site, const std::string& name) {
   int rank = 0;
   for (const site::NodeSpec& node : site.nodes) {
-    if (node.role != Role::gateway || node.relay) continue;
+    if (node.role != Role::gateway || node.relay || node.group != 0) continue;
     if (node.name == name && rank < watching_gateways && site.allows(site::Release::v0_4)) return rank;
     ++rank;
   }

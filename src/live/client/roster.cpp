@@ -5,7 +5,7 @@
 namespace meridian::client {
 
 Roster::Roster(site::SitePtr site, std::string first) : site_(std::move(site)), first_(std::move(first)) {
-  learn(site::list_gateways(*site_));
+  learn(site::list_gateways(*site_), site::list_group_gateways(*site_));
   if (in_turn_.empty()) throw Error("the site has no gateway");
   if (first_.empty()) return;
   const auto found = std::ranges::find(in_turn_, first_, [](const Entry& one) { return one.gateway.name; });
@@ -13,13 +13,14 @@ Roster::Roster(site::SitePtr site, std::string first) : site_(std::move(site)), 
   std::iter_swap(in_turn_.begin(), found);
 }
 
-void Roster::learn(site::GatewayList list) {
+void Roster::learn(site::GatewayList list, const site::GroupGateways& of_groups) {
   std::erase_if(list.gateways, [this](const site::GatewayAddress& gateway) {
     const site::NodeSpec* node = site_->find_node(gateway.name);
     return gateway.name != first_ && node != nullptr && node->relay;
   });
   if (list.changes < changes_known_ || list.gateways.empty()) return;
   changes_known_ = list.changes;
+  list.gateways.insert(list.gateways.end(), of_groups.gateways.begin(), of_groups.gateways.end());
   revoked_serials_.insert(list.revoked_serials.begin(), list.revoked_serials.end());
   if (std::ranges::is_permutation(in_turn_, list.gateways, {}, &Entry::gateway)) return;
   in_turn_.clear();
@@ -29,7 +30,7 @@ void Roster::learn(site::GatewayList list) {
 
 void Roster::set_site(site::SitePtr site) {
   site_ = std::move(site);
-  learn(site::list_gateways(*site_));
+  learn(site::list_gateways(*site_), site::list_group_gateways(*site_));
 }
 
 bool Roster::admits(const site::GatewayAddress& gateway, const Identity& shown) const {
@@ -42,19 +43,49 @@ std::string Roster::zone_of(const std::string& name) const {
   return node != nullptr ? node->zone : "";
 }
 
-std::optional<site::GatewayAddress> Roster::take_next(std::span<const std::string> linked, Duration steady) {
+bool Roster::covers(const Entry& entry) const {
+  return entry.gateway.cells.empty() || std::ranges::includes(entry.gateway.cells, needed_);
+}
+
+std::size_t Roster::size() const {
+  return std::ranges::count_if(in_turn_, [this](const Entry& entry) { return covers(entry); });
+}
+
+bool Roster::goes_first(const Entry& entry, Duration steady) const {
+  if (entry.gateway.name == first_ && !entry.was_taken) return true;
+  return !entry.gateway.cells.empty() &&
+         (entry.rest_limit == rest_least || steady > entry.rests_until + failure_remembered);
+}
+
+site::GatewayAddress Roster::take(std::vector<Entry>::iterator entry) {
+  entry->was_serving = false;
+  entry->was_taken = true;
+  std::rotate(entry, entry + 1, in_turn_.end());
+  return in_turn_.back().gateway;
+}
+
+std::optional<site::GatewayAddress> Roster::take_of_a_group(std::span<const std::string> linked,
+                                                            Duration steady) {
+  const auto found = std::ranges::find_if(in_turn_, [&](const Entry& entry) {
+    return covers(entry) && goes_first(entry, steady) && std::ranges::count(linked, entry.gateway.name) == 0;
+  });
+  return found != in_turn_.end() ? std::optional(take(found)) : std::nullopt;
+}
+
+std::optional<site::GatewayAddress> Roster::take_next(std::span<const std::string> linked, Duration steady,
+                                                      bool searching) {
   constexpr auto never = std::numeric_limits<std::ptrdiff_t>::max();
   const auto crowding = [&](const Entry& entry) {
     const bool rests = steady < entry.rests_until && !(linked.empty() && entry.was_serving);
-    if (rests || std::ranges::count(linked, entry.gateway.name) > 0) return never;
+    if (rests || !covers(entry) || std::ranges::count(linked, entry.gateway.name) > 0) return never;
     return std::ranges::count(linked, zone_of(entry.gateway.name),
                               [this](const std::string& name) { return zone_of(name); });
   };
-  const auto best = std::ranges::min_element(in_turn_, {}, crowding);
+  const auto best = std::ranges::min_element(in_turn_, {}, [&](const Entry& entry) {
+    return std::pair(crowding(entry), searching || !goes_first(entry, steady));
+  });
   if (crowding(*best) == never) return std::nullopt;
-  best->was_serving = false;
-  std::rotate(best, best + 1, in_turn_.end());
-  return in_turn_.back().gateway;
+  return take(best);
 }
 
 void Roster::note_failure(const std::string& name, Duration steady) {

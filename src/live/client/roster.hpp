@@ -14,16 +14,20 @@ class Roster {
   // a row. The randomness spreads a crowd that lost it at the same moment.
   static constexpr Duration rest_least = 200ms;
   static constexpr Duration rest_max = 1600ms;
+  static constexpr Duration failure_remembered =
+      10s;  // For so long after its rest, a group's gateway doesn't go first.
 
   // Throws Error if there is no gateway, or none named `first`, unless that is empty. It leaves out
   // relays other than that one, which would otherwise take in cells for strangers.
   Roster(site::SitePtr site, std::string first);
 
   // A gateway may be behind, so an older list is ignored.
-  void learn(site::GatewayList list);
+  void learn(site::GatewayList list, const site::GroupGateways& of_groups = {});
   void set_site(site::SitePtr site);
   [[nodiscard]] bool admits(const site::GatewayAddress& gateway, const Identity& shown) const;
-  [[nodiscard]] std::size_t size() const { return in_turn_.size(); }
+  // From now on it offers only gateways that have all these cells. Cell 0 stands for the whole grid.
+  void need(std::set<CellId> cells) { needed_ = std::move(cells); }
+  [[nodiscard]] std::size_t size() const;  // Of those.
   [[nodiscard]] std::uint64_t changes_known() const { return changes_known_; }
   // Empty for a gateway that was added after the subscriber read the site.
   [[nodiscard]] std::string zone_of(const std::string& name) const;
@@ -31,7 +35,11 @@ class Roster {
   // The next in turn that is neither linked nor resting. It comes from the data centre that has the fewest
   // of the links, so that the loss of one doesn't take them all. With no link left, one that was serving
   // gets one try at once: all hang up together when the subscriber's own certificate is retired.
-  std::optional<site::GatewayAddress> take_next(std::span<const std::string> linked, Duration steady);
+  // A group's gateways go first, to spare the few that have every cell, unless the subscriber is `searching`.
+  std::optional<site::GatewayAddress> take_next(std::span<const std::string> linked, Duration steady,
+                                                bool searching = false);
+  // The next, if it is a group's gateway that hasn't failed of late.
+  std::optional<site::GatewayAddress> take_of_a_group(std::span<const std::string> linked, Duration steady);
   void note_failure(const std::string& name, Duration steady);
   void note_service(const std::string& name);
 
@@ -41,9 +49,15 @@ class Roster {
     Duration rest_limit = rest_least;
     Duration rests_until{};
     bool was_serving = false;  // When it was last dialled.
+    bool was_taken = false;
   };
 
+  [[nodiscard]] bool covers(const Entry& entry) const;
+  [[nodiscard]] bool goes_first(const Entry& entry, Duration steady) const;
+  site::GatewayAddress take(std::vector<Entry>::iterator entry);
+
   site::SitePtr site_;
+  std::set<CellId> needed_;
   std::string first_;
   std::vector<Entry> in_turn_;
   std::set<std::string> revoked_serials_;

@@ -34,6 +34,10 @@ constexpr Duration trial_span = 1s;      // What a gateway is given to show that
 constexpr Duration handshake_trial_span = 4s;
 // Two gateways that each lack other cells are both taken for this long, or every record would need a race.
 constexpr Duration sharing_span = 2s;
+constexpr Duration return_interval =
+    2s;  // Between steps back from gateways of the whole grid to its group's.
+constexpr Duration elsewhere_heeded =
+    20s;  // By then a new cut has come, and the old cells' last corrections.
 constexpr Duration future_max = 2s;
 // A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
 constexpr Duration step_back_waited_max = 12s;
@@ -60,6 +64,10 @@ class Subscription::Links {
         merger_(site_->settings.rate, site_->settings.deadline, options_.filter, std::move(handlers)),
         timer_(loop, [this] { on_timer(); }) {
     if (!options_.cells.empty()) merger_.await_cells({}, options_.cells);  // Until a plan has come.
+    // Only a gateway can say which cells have a list of buses.
+    const wire::Filter& filter = options_.filter;
+    if (filter.all_buses || (filter.buses.empty() && filter.areas.empty())) roster_.need({0});
+    if (!options_.cells.empty()) roster_.need({options_.cells.begin(), options_.cells.end()});
     if (options_.from_slot > 0) merger_.start_at(options_.from_slot);
     if (options_.local_door) clock_.trust(options_.first_gateway);
     timer_.start_in(0ms);
@@ -97,6 +105,9 @@ class Subscription::Links {
     bool named_missed = false;       // Its next count of missed corrections is of those.
     net::Tls::Version credential{};  // As it was dialled.
     std::optional<std::uint64_t> changes_known;
+    site::GroupGateways of_groups;  // For its next list of gateways.
+    bool has_planned = false;
+    bool was_returned_to = false;  // Only once, as it may be the slower.
   };
 
   [[nodiscard]] Instant own_clock() const { return options_.clock ? options_.clock() : wall_clock(); }
@@ -193,10 +204,15 @@ class Subscription::Links {
       case wire::MissedCorrections::kind:
         if (std::exchange(link.named_missed, false)) return;
         return merger_.report_missed_corrections(decode<wire::MissedCorrections>(message).count);
+      case wire::Elsewhere::kind:
+        return on_elsewhere(link, decode<wire::Elsewhere>(message).cells);
+      case site::GroupGateways::kind:
+        link.of_groups = decode<site::GroupGateways>(message);
+        return;
       case site::GatewayList::kind: {
         auto list = decode<site::GatewayList>(message);
         link.changes_known = list.changes;
-        roster_.learn(std::move(list));
+        roster_.learn(std::move(list), std::exchange(link.of_groups, {}));
         for (Link& one : links_) check_admission(one);
         return advance();
       }
@@ -206,6 +222,15 @@ class Subscription::Links {
       default:
         return;  // A later release may say more.
     }
+  }
+
+  void on_elsewhere(Link& link, const std::vector<CellId>& cells) {
+    if (link.last_heard > elsewhere_until_) elsewhere_.clear();
+    elsewhere_until_ = link.last_heard + elsewhere_heeded;
+    elsewhere_.insert(cells.begin(), cells.end());
+    roster_.need(elsewhere_);
+    give_up(link);
+    advance();
   }
 
   void on_refusal(Link& link, const std::string& cause) {
@@ -270,6 +295,7 @@ class Subscription::Links {
     const Digest model = plan.model;
     link.reader.add(std::move(plan));
     if (!merger_.last_estimate()) merger_.await_cells(model, link.reader.cells_under(model));
+    if (!std::exchange(link.has_planned, true) && !link.gateway.cells.empty()) advance();
   }
 
   void on_progress(Link& link, const wire::Progress& progress) {
@@ -356,7 +382,46 @@ class Subscription::Links {
     }
     return_from_the_future(steady);
     renew_a_standby(steady);
+    return_to_a_group(steady);
     advance();
+  }
+
+  [[nodiscard]] bool is_a_refuge(const Link& link) const {
+    return link.gateway.cells.empty() && link.gateway.name != options_.first_gateway;
+  }
+
+  [[nodiscard]] bool stands_by_for_a_group(const Link& link) const {
+    return link.channel && !link.gateway.cells.empty() && link.offered > 0 && is_plausible(link.offered) &&
+           now() < site_->settings.rate.time_of(link.offered) + interval_ + site_->settings.deadline;
+  }
+
+  // Or every failure would leave more subscribers with the few gateways of the whole grid. It dials a third
+  // link, and keep_links lets go of one once that has had its trial.
+  void return_to_a_group(Duration steady) {
+    if (steady < next_return_ || !merger_.last_estimate() || active_ == nullptr) return;
+    next_return_ = steady + return_interval;
+    if (steady > elsewhere_until_) {
+      std::set<CellId> cells;
+      for (const wire::Start::Place& place : merger_.start().places) cells.insert(place.cell);
+      roster_.need(std::move(cells));
+    }
+    for (Link& link : links_) {
+      if (is_a_refuge(*active_) && stands_by_for_a_group(link) && !std::exchange(link.was_returned_to, true))
+        active_ = &link;
+    }
+    if (links_.size() != links_in_calm ||
+        std::ranges::none_of(links_, [this](const Link& one) { return is_a_refuge(one); }))
+      return;
+    if (const auto gateway = roster_.take_of_a_group(linked_names(), steady)) {
+      dial(*gateway, steady);
+      last_search_ = steady + interval_;
+    }
+  }
+
+  [[nodiscard]] std::vector<std::string> linked_names() const {
+    std::vector<std::string> linked;
+    for (const Link& link : links_) linked.push_back(link.gateway.name);
+    return linked;
   }
 
   // Gateways all hang up when a certificate is retired. By then one link must have its successor.
@@ -480,6 +545,8 @@ class Subscription::Links {
       // A standby of protocol 1 has no way to show that it works.
       if (link.channel->is_local() || (!searching && &link == active_)) return Duration::max();
       if (!searching && link.protocol == 1) return steady;
+      if (!searching && links_.size() > links_in_calm && !link.gateway.cells.empty())
+        return stands_by_for_a_group(link) ? Duration::max() - 1s : Duration{};
       return link.on_trial_since + (link.welcomed ? interval_ + trial_span : handshake_trial_span);
     };
     const std::size_t wanted = std::min(searching ? links_max : links_in_calm, roster_.size());
@@ -493,9 +560,8 @@ class Subscription::Links {
       links_.erase(worst);
     }
     while (links_.size() < wanted) {
-      std::vector<std::string> linked;
-      for (const Link& link : links_) linked.push_back(link.gateway.name);
-      const auto gateway = roster_.take_next(linked, steady);
+      const auto gateway =
+          roster_.take_next(linked_names(), steady, searching && links_.size() >= links_in_calm);
       if (!gateway) break;
       dial(*gateway, steady);
     }
@@ -538,7 +604,9 @@ class Subscription::Links {
       const bool blind = until_overdue <= 0ms && (link.protocol == 1 || !started);
       const bool wanted = &link == active_ || options_.hold_two_gateways || race <= steady || blind ||
                           steady < link.shares_until;
-      if (wanted != link.subscribed) subscribe(link, wanted);
+      // Before a plan it may take its buses to be in cell 1, and a group's gateway would send it elsewhere.
+      if (wanted != link.subscribed && (link.has_planned || link.gateway.cells.empty()))
+        subscribe(link, wanted);
     }
     return next_race;
   }
@@ -566,6 +634,9 @@ class Subscription::Links {
   Duration started_ = net::steady_clock();
   Duration last_news_ = started_;  // When any gateway last showed that it had a fresh estimate.
   Duration last_search_{};
+  Duration next_return_{};
+  std::set<CellId> elsewhere_;  // What groups' gateways have lately said that it needs.
+  Duration elsewhere_until_{};
   Duration next_credential_look_{};
   Duration last_read_ = started_;
   Duration stuck_since_ = started_;  // The record that is due has been late since then.

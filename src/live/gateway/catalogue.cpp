@@ -12,9 +12,12 @@ bool is_whole(const wire::Filter& filter) {
 
 }  // namespace
 
-Catalogue::Catalogue(grid::ModelPtr model) : model_(std::move(model)), finder_(*model_) {
+Catalogue::Catalogue(grid::ModelPtr model, const CellTest& serves)
+    : model_(std::move(model)), finder_(*model_) {
   for (CellId cell = 1; cell <= model_->cells.count(); ++cell) {
-    CellIndex& index = cells_.emplace_back(CellIndex{wire::layout_of(*model_, cell), {*model_, cell}});
+    if (serves && !serves(cell)) continue;
+    CellIndex& index =
+        cells_.emplace(cell, CellIndex{wire::layout_of(*model_, cell), {*model_, cell}}).first->second;
     index.chunk_of_row.resize(model_->cells.buses_of(cell).size());
     for (std::uint32_t chunk = 0; chunk < index.layout->size(); ++chunk) {
       for (const std::int32_t row : (*index.layout)[chunk].rows) index.chunk_of_row[row] = chunk;
@@ -23,8 +26,8 @@ Catalogue::Catalogue(grid::ModelPtr model) : model_(std::move(model)), finder_(*
 }
 
 const wire::Layout& Catalogue::layout(CellId cell) const {
-  if (cell < 1 || cell > cells_.size()) throw Malformed("an estimate is of a cell that its model lacks");
-  return *cells_[cell - 1].layout;
+  if (!cells_.contains(cell)) throw Malformed("an estimate is of a cell that its model lacks");
+  return *cells_.at(cell).layout;
 }
 
 FeedPlanPtr Catalogue::plan_for(const wire::Want& want) {
@@ -38,11 +41,13 @@ FeedPlanPtr Catalogue::plan_for(const wire::Want& want) {
 
 FeedPlan Catalogue::make_plan(const wire::Want& want) const {
   FeedPlan plan{finder_.select(want.filter, want.cells), want.filter.findings, is_whole(want.filter)};
-  std::vector<std::vector<grid::BusIndex>> by_cell(cells_.size() + 1);
+  std::vector<std::vector<grid::BusIndex>> by_cell(model_->cells.count() + 1);
   for (const grid::BusIndex bus : plan.selection.rows) by_cell[model_->cells.cell_of_bus(bus)].push_back(bus);
   wire::Plan message{model_->older_hash, model_->cells.count()};
-  for (const CellId cell : plan.selection.cells)
-    message.cells.push_back(plan_cell(cell, by_cell[cell], want.filter.all_buses, plan.cells[cell]));
+  for (const CellId cell : plan.selection.cells) {
+    if (cells_.contains(cell))
+      message.cells.push_back(plan_cell(cell, by_cell[cell], want.filter.all_buses, plan.cells[cell]));
+  }
   for (const wire::CellPlan& buses : message.cells) plan_taps(buses, plan.cells[buses.cell]);
   plan.message = std::make_shared<const Bytes>(encode(message));
   plan.bus_list = std::make_shared<const Bytes>(encode(wire::BusList{plan.selection.numbers}));
@@ -51,7 +56,7 @@ FeedPlan Catalogue::make_plan(const wire::Want& want) const {
 
 wire::CellPlan Catalogue::plan_cell(CellId cell, std::span<const grid::BusIndex> selected, bool with_far_ends,
                                     FeedPlan::Cell& plan) const {
-  const CellIndex& index = cells_[cell - 1];
+  const CellIndex& index = cells_.at(cell);
   const auto buses = model_->cells.buses_of(cell);
   wire::CellPlan message{
       cell, {}, {selected.begin(), selected.end()}, static_cast<std::uint32_t>(selected.size())};
@@ -115,7 +120,7 @@ CataloguePtr Catalogues::find(const Digest& model) {
 }
 
 CataloguePtr Catalogues::of(const grid::ModelPtr& model) {
-  if (!find(model->hash)) add(std::make_shared<Catalogue>(model));
+  if (!find(model->hash)) add(std::make_shared<Catalogue>(model, serves));
   return recent_.front();
 }
 

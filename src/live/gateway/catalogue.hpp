@@ -29,17 +29,20 @@ struct FeedPlan {
 
 using FeedPlanPtr = std::shared_ptr<const FeedPlan>;
 
+using CellTest = std::function<bool(CellId)>;
+
 // All that a gateway derives from a model. Making one takes 0.5 ms for a thousand buses.
 class Catalogue {
  public:
-  explicit Catalogue(grid::ModelPtr model);
+  // With `serves`, it has only those cells, and its plans say nothing of the others but in their selection.
+  explicit Catalogue(grid::ModelPtr model, const CellTest& serves = {});
 
   [[nodiscard]] const grid::Model& model() const { return *model_; }
   [[nodiscard]] const wire::Layout& layout(CellId cell) const;  // Throws Malformed if there is no such cell.
-  [[nodiscard]] const wire::CellTaps& taps(CellId cell) const { return cells_.at(cell - 1).taps; }
+  [[nodiscard]] const wire::CellTaps& taps(CellId cell) const { return cells_.at(cell).taps; }
   // Those who want all buses share a plan.
   FeedPlanPtr plan_for(const wire::Want& want);
-  NameBook& names(CellId cell) { return cells_.at(cell - 1).names; }
+  NameBook& names(CellId cell) { return cells_.at(cell).names; }
 
  private:
   struct CellIndex {
@@ -56,7 +59,7 @@ class Catalogue {
 
   grid::ModelPtr model_;
   BusFinder finder_;
-  std::vector<CellIndex> cells_;
+  std::map<CellId, CellIndex> cells_;
   std::map<std::pair<std::vector<CellId>, bool>, FeedPlanPtr> whole_plans_;  // By cells, and findings.
 };
 
@@ -70,6 +73,8 @@ class Catalogues {
   [[nodiscard]] CataloguePtr find(const Digest& model);  // Null if there is none.
   CataloguePtr of(const grid::ModelPtr& model);          // Makes it if need be.
   void add(CataloguePtr catalogue);
+
+  CellTest serves;  // Empty unless the gateway is a group's. Any thread may call it.
 
  private:
   std::list<CataloguePtr> recent_;  // The last used first.

@@ -23,6 +23,9 @@ constexpr Duration announcement_interval = 250ms;
 constexpr Duration unwanted_max = 5s;     // After that a relay lets go of a cell.
 constexpr int preparation_rounds = 8;     // Announcements over which a coming model's plans are sent.
 constexpr Duration retry_interval = 2ms;  // While a subscriber's link is full.
+// The pieces of a record of many cells wait this long for each other. Longer, and they would still be in the
+// way when the last one comes.
+constexpr Duration gathering_max = 2ms;
 // A new gateway serves nobody until it has heard a decision, or for this long: it would only be skipping
 // what the others deliver, by a clock that it hasn't compared yet.
 constexpr Duration warm_up_max = 1s;
@@ -48,12 +51,17 @@ class Gateway final : public node::Node {
                        fmt::format(R"(status="{}")", to_string(static_cast<estimation::BusStatus>(status))));
     }
     holdings_.gateway_name = holdings_.site->find_node(host.self())->name;
+    if (const site::GroupId group = holdings_.site->find_node(host.self())->group; group != 0) {
+      holdings_.catalogues.serves = [grouping = holdings_.site->grouping, group](CellId cell) {
+        return grouping.group_of(cell) == group;
+      };
+    }
     add_cells();
   }
 
   ~Gateway() override {
     if (door_) door_->close();
-    for (const auto& [peer, subscriber] : subscribers_) {
+    for (auto& [peer, subscriber] : subscribers_) {
       if (peer.id >= first_local_id) subscriber.outlet().hang_up();
     }
   }
@@ -103,22 +111,26 @@ class Gateway final : public node::Node {
     if (!is_open() && abs(now - started_) >= warm_up_max && !host_.time_is_in_doubt())
       open(now, rate().at_or_after(now));
     serve(now);
+    send_gathered(now);
     admit(now);
-    if (cells_.at(1).source.learner() == nullptr && abs(now - reviewed_) >= announcement_interval / 2)
+    if (cells_.begin()->second.source.learner() == nullptr &&
+        abs(now - reviewed_) >= announcement_interval / 2)
       review_intake(now);
     if (abs(now - announced_) >= announcement_interval) announce_time(now);
     host_.wake_by(announced_ + announcement_interval);
   }
 
   void on_site(Instant now, site::SitePtr site) override {
-    const site::GatewayList before = site::list_gateways(*std::exchange(holdings_.site, std::move(site)));
+    const site::SitePtr before = std::exchange(holdings_.site, std::move(site));
     add_cells();
     for (auto& [id, cell] : cells_) cell.source.on_site(holdings_.site);
     catalogue_models(now);
     if (!is_open()) return;
-    if (const site::GatewayList list = site::list_gateways(*holdings_.site); !list.says_the_same_as(before)) {
-      const auto message = std::make_shared<const Bytes>(encode(list));
-      for (const auto& [user, subscriber] : subscribers_) subscriber.outlet().send(message);
+    if (!site::list_gateways(*holdings_.site).says_the_same_as(site::list_gateways(*before)) ||
+        site::list_group_gateways(*holdings_.site).gateways != site::list_group_gateways(*before).gateways) {
+      for (const SharedBytes& list : gateway_lists()) {
+        for (auto& [user, subscriber] : subscribers_) subscriber.outlet().send(list);
+      }
     }
     add_sequences(holdings_.sequences.begin()->second.next_slot());
     serve(now);
@@ -142,11 +154,12 @@ class Gateway final : public node::Node {
         {"takes_subscribers", is_open()},
         {"last_estimate", last_estimate ? nlohmann::json(format_time(*last_estimate)) : nullptr},
         {"majority_reachable", majority_reachable},
-        {"stations_in_use", station_use_.describe(*holdings_.site->ready_model_at(rate().nearest(now)))},
         {"subscribers", running_subscriptions()},
         {"estimates", static_cast<std::uint64_t>(estimates_)},
         {"skips", static_cast<std::uint64_t>(skips_)}};
-    if (cells_.size() > 1) report.update({{"cells", taken_in}, {"silent_cells", silent}});
+    if (holdings_.site->cell_count() > 1) report.update({{"cells", taken_in}, {"silent_cells", silent}});
+    if (!holdings_.catalogues.serves)
+      report["stations_in_use"] = station_use_.describe(*holdings_.site->ready_model_at(rate().nearest(now)));
     return report;
   }
 
@@ -185,7 +198,7 @@ class Gateway final : public node::Node {
   void add_cells() {
     const site::Site& site = *holdings_.site;
     for (CellId id = 1; id <= site.cell_count(); ++id) {
-      if (cells_.contains(id)) continue;
+      if (cells_.contains(id) || (holdings_.catalogues.serves && !holdings_.catalogues.serves(id))) continue;
       const auto on_decision = [this, id](Instant now, const auto& decision) { decide(now, id, decision); };
       const auto on_proposal = [this, id](Instant, const auto& proposal) { preview(id, proposal); };
       const auto on_loss = [this, id](Instant now, Slot slot, std::uint32_t version) {
@@ -214,12 +227,15 @@ class Gateway final : public node::Node {
   void catalogue(const grid::ModelPtr& model) {
     if (holdings_.catalogues.find(model->hash) || !being_catalogued_.insert(model->hash).second) return;
     const auto made = std::make_shared<CataloguePtr>();
-    cataloguer_.submit([made, model] { *made = std::make_shared<Catalogue>(model); },
-                       [this, made](Instant now) {
-                         being_catalogued_.erase((*made)->model().hash);
-                         holdings_.catalogues.add(*made);
-                         serve(now);
-                       });
+    cataloguer_.submit(
+        [made, model, serves = holdings_.catalogues.serves] {
+          *made = std::make_shared<Catalogue>(model, serves);
+        },
+        [this, made](Instant now) {
+          being_catalogued_.erase((*made)->model().hash);
+          holdings_.catalogues.add(*made);
+          serve(now);
+        });
   }
 
   CataloguePtr find_catalogue(const wire::EstimateRecord& record) {
@@ -244,7 +260,7 @@ class Gateway final : public node::Node {
   }
 
   void add_subscriber(Instant now, node::Peer peer, const Outlet& outlet) {
-    const Subscriber& subscriber = subscribers_.try_emplace(peer, outlet, holdings_).first->second;
+    Subscriber& subscriber = subscribers_.try_emplace(peer, outlet, holdings_).first->second;
     if (is_open()) welcome(now, subscriber.outlet());
   }
 
@@ -295,7 +311,7 @@ class Gateway final : public node::Node {
     if (!is_open() || decision.version > 1 || decision.slot < sequence.next_slot()) return;
     // Neighbours overtake each other by a moment now and then, which is not worth a word.
     if (decision.slot < sequence.next_slot() + 2 && cells_.size() > 1) return;
-    for (auto& [peer, one] : subscribers_) one.note_holding(cell, decision.slot);
+    for (const auto& [number, one] : holdings_.takers[cell]) one->note_holding(cell, decision.slot);
   }
 
   void lose(Instant now, CellId cell, Slot slot, std::uint32_t version) {
@@ -310,13 +326,22 @@ class Gateway final : public node::Node {
       for (const agreement::Decision& one : std::exchange(cells_.at(id).early, {}))
         one.record ? sequence.add(now, one) : sequence.add_loss(one.slot, one.version);
     }
-    for (const auto& [user, subscriber] : subscribers_) welcome(now, subscriber.outlet());
+    for (auto& [user, subscriber] : subscribers_) welcome(now, subscriber.outlet());
   }
 
-  void welcome(Instant now, const Outlet& outlet) const {
+  void welcome(Instant now, Outlet& outlet) const {
     outlet.send(make_welcome(holdings_.site->settings, now));
-    outlet.send(site::list_gateways(*holdings_.site));
+    for (const SharedBytes& list : gateway_lists()) outlet.send(list);
     outlet.send(wire::Offer{});
+  }
+
+  [[nodiscard]] std::vector<SharedBytes> gateway_lists() const {
+    std::vector<SharedBytes> lists;
+    if (const site::GroupGateways groups = site::list_group_gateways(*holdings_.site);
+        !groups.gateways.empty())
+      lists.push_back(std::make_shared<const Bytes>(encode(groups)));
+    lists.push_back(std::make_shared<const Bytes>(encode(site::list_gateways(*holdings_.site))));
+    return lists;
   }
 
   void announce_time(Instant now) {
@@ -333,6 +358,7 @@ class Gateway final : public node::Node {
     const auto time = std::make_shared<const Bytes>(encode(wire::GatewayTime{now}));
     for (auto& [user, subscriber] : subscribers_) {
       if (subscriber.outlet().queued_bytes() > 0) continue;
+      if (subscriber.outlet().is_muted() && user.id < first_local_id) subscriber.outlet().hang_up();
       subscriber.outlet().send(time);
       // A few at a time, since plans take work and room.
       if (present && coming && (user.id + announcements_) % preparation_rounds == 0)
@@ -370,8 +396,8 @@ class Gateway final : public node::Node {
   void send_to_takers(CellId cell, const Publication* newest, const auto& send) {
     std::vector<bool> chunks;
     std::vector<Subscriber*> takers_of_rows;
-    for (auto& [peer, one] : subscribers_) {
-      if (one.takes(cell)) one.note_decoding(cell, chunks) ? takers_of_rows.push_back(&one) : send(one);
+    for (const auto& [number, one] : holdings_.takers[cell]) {
+      if (one->takes(cell)) one->note_decoding(cell, chunks) ? takers_of_rows.push_back(one) : send(*one);
     }
     flush();
     if (newest != nullptr && host_.loop() != nullptr) newest->decode_ahead(chunks, *host_.loop());
@@ -408,13 +434,23 @@ class Gateway final : public node::Node {
         newest = sequence.first_record(sequence.next_slot() - 1).estimate.get();
     }
     send_to_takers(only, newest, [&](Subscriber& one) { all_sent &= one.send_first_records(only); });
-    for (auto& [peer, one] : subscribers_) {
-      if (!one.takes(only)) continue;
-      one.send_progress();
-      all_sent &= one.send_corrections();
+    for (const auto& [number, one] : holdings_.takers[only]) {
+      if (!one->takes(only)) continue;
+      one->send_progress();
+      all_sent &= one->send_corrections();
+      if (one->outlet().has_gathered() && !gathering_since_) gathering_since_ = now;
     }
     flush(false);
+    if (gathering_since_) host_.wake_by(*gathering_since_ + gathering_max);
     if (!all_sent) retry(now);
+  }
+
+  void send_gathered(Instant now) {
+    if (!gathering_since_) return;
+    if (abs(now - *gathering_since_) < gathering_max) return host_.wake_by(*gathering_since_ + gathering_max);
+    gathering_since_.reset();
+    for (auto& [peer, one] : subscribers_) one.outlet().send_gathered();
+    flush();
   }
 
   void retry(Instant now) {
@@ -451,7 +487,7 @@ class Gateway final : public node::Node {
   // count.
   void start_over(Instant now) {
     log::warn("the cluster's time stepped back; subscribers must connect again");
-    for (const auto& [user, subscriber] : subscribers_) subscriber.outlet().hang_up();
+    for (auto& [user, subscriber] : subscribers_) subscriber.outlet().hang_up();
     subscribers_.clear();
     holdings_.sequences.clear();
     holdings_.joined.clear();
@@ -473,6 +509,7 @@ class Gateway final : public node::Node {
   IncidentLender incident_lender_{host_};
   std::uint32_t announcements_ = 0;
   bool has_backlog_ = false;
+  std::optional<Instant> gathering_since_;
   Instant started_, announced_, reviewed_;
   std::array<node::Metric*, 5> bus_counts_{};
   node::Metric &estimates_, &skips_, &corrections_, &age_sum_, &subscriber_count_;

@@ -11,10 +11,31 @@ class Outlet {
   Outlet(node::Host& host, node::Peer peer) : host_(&host), peer_(peer) {}
   explicit Outlet(net::LocalLink link) : local_(std::move(link)) {}
 
-  void send(const SharedBytes& message) const {
-    local_ ? local_->to_client->post(message, message->size()) : host_->send_shared(peer_, message);
+  void send(const SharedBytes& message) {
+    if (is_muted_) return;
+    gathered_.push_back(message);
+    gathered_bytes_ += message->size();
+    if (!is_gathering_ || gathered_bytes_ >= gathered_bytes_max) send_gathered();
   }
-  void send(const Message auto& message) const { send(std::make_shared<const Bytes>(encode(message))); }
+  void send(const Message auto& message) { send(std::make_shared<const Bytes>(encode(message))); }
+
+  // What `sending` sends waits for send_gathered(), or for the next message outside this, to share its write.
+  auto gather(const auto& sending) {
+    is_gathering_ = true;
+    const auto result = sending();
+    is_gathering_ = false;
+    return result;
+  }
+  [[nodiscard]] bool has_gathered() const { return !gathered_.empty(); }
+  void send_gathered() {
+    for (const SharedBytes& message : gathered_)
+      local_ ? local_->to_client->post(message, message->size()) : host_->send_shared(peer_, message);
+    gathered_.clear();
+    gathered_bytes_ = 0;
+  }
+
+  void mute() { is_muted_ = true; }  // For good.
+  [[nodiscard]] bool is_muted() const { return is_muted_; }
 
   [[nodiscard]] std::size_t queued_bytes() const {
     return local_ ? local_->to_client->waiting_bytes() : host_->queued_bytes(peer_);
@@ -32,9 +53,15 @@ class Outlet {
   }
 
  private:
+  static constexpr std::size_t gathered_bytes_max = 128
+                                                    << 10;  // Past this, a write's cost is all in its bytes.
+
   node::Host* host_ = nullptr;
   node::Peer peer_;
   std::optional<net::LocalLink> local_;
+  std::vector<SharedBytes> gathered_;
+  std::size_t gathered_bytes_ = 0;
+  bool is_gathering_ = false, is_muted_ = false;
 };
 
 }  // namespace meridian::gateway

@@ -1,5 +1,9 @@
 #include "gateway/subscriber.hpp"
 
+#include <fmt/format.h>
+
+#include <ranges>
+
 #include "base/time_limits.hpp"
 
 namespace meridian::gateway {
@@ -36,6 +40,10 @@ void Subscriber::on_message(ByteView message) {
   if (std::exchange(protocol_, protocol) != protocol) current_.reset();
   if (protocol == 2) {
     adopt(takes_previews_ ? wire::Want(decode<wire::WantPreviews>(message)) : decode<wire::Want>(message));
+    return;
+  }
+  if (holdings_.catalogues.serves) {
+    refuse(holdings_.gateway_name + " serves a group of cells, which needs a client that speaks protocol 2");
     return;
   }
   const bool resuming = kind == wire::Resume::kind;
@@ -100,6 +108,25 @@ bool Subscriber::refuse(std::string reason) {
   return false;
 }
 
+void Subscriber::need(std::span<const CellId> cells) {
+  holdings_.takers[0][number_] = this;
+  for (const CellId cell : cells) holdings_.takers[cell][number_] = this;
+  const CellTest& serves = holdings_.catalogues.serves;
+  if (!serves || std::ranges::all_of(cells, std::cref(serves))) return;
+  std::set<CellId> all(cells.begin(), cells.end());
+  if (current_) all.insert(current_->selection.cells.begin(), current_->selection.cells.end());
+  outlet_.send(wire::Elsewhere{{all.begin(), all.end()}});
+  outlet_.send(wire::Refusal{fmt::format(
+      "{} serves only cells {}, and this needs {}: ask a gateway of the whole grid", holdings_.gateway_name,
+      fmt::join(std::views::keys(holdings_.sequences), ", "), fmt::join(all, ", "))});
+  outlet_.send_gathered();
+  outlet_.mute();
+}
+
+void Subscriber::leave_takers() {
+  for (auto& [cell, takers] : holdings_.takers) takers.erase(number_);
+}
+
 bool Subscriber::adopt(wire::Want want) {
   if (want.filter.every == 0) return refuse("`every` must be at least 1");
   if (want.filter.buses.size() + want.filter.areas.size() + want.cells.size() > wire::Filter::entries_max) {
@@ -110,6 +137,8 @@ bool Subscriber::adopt(wire::Want want) {
   want_ = std::move(want);
   if (!same) {
     known_.clear();
+    current_.reset();
+    leave_takers();
     const Slot present = holdings_.sequences.begin()->second.next_slot();
     current_ = introduce(holdings_.catalogues.of(holdings_.site->ready_model_at(present))).plan;
   }
@@ -123,6 +152,9 @@ void Subscriber::start(const wire::Start& request) {
   Slot from_slot = request.from_slot;
   for (const auto& [cell, sequence] : holdings_.sequences) {
     if (!catching_up && current_->cells.contains(cell)) from_slot = std::max(from_slot, sequence.next_slot());
+  }
+  for (const wire::Start::Place& place : request.places) {
+    if (place.cell >= 1 && place.cell <= grid::cells_max) need(std::span(&place.cell, 1));
   }
   next_joined_ = from_slot;
   serving_ = current_->selection.cells.front();
@@ -171,6 +203,7 @@ Subscriber::Known& Subscriber::introduce(const CataloguePtr& catalogue) {
   });
   known_.push_back({catalogue, catalogue->plan_for(want_)});
   if (known_.size() > wire::Plan::kept) known_.pop_front();
+  need(known_.back().plan->selection.cells);
   if (protocol_ == 1) return known_.back();
   outlet_.send(known_.back().plan->message);
   for (const auto& [id, cell] : known_.back().plan->cells) {
@@ -280,9 +313,9 @@ bool Subscriber::send(const Publication& estimate, wire::Mark mark) {
 void Subscriber::send_preview(const Publication& proposal) {
   const auto cursor = cursors_.find(proposal.cell());
   const auto known = std::ranges::find(known_, proposal.catalogue(), &Known::catalogue);
-  if (!takes_previews_ || cursor == cursors_.end() || !cursor->second.awaits(proposal.slot()) ||
-      known == known_.end() || !known->plan->cells.contains(proposal.cell()) || !proposal.is_compact() ||
-      !has_room()) {
+  if (!takes_previews_ || takes_many_cells() || cursor == cursors_.end() ||
+      !cursor->second.awaits(proposal.slot()) || known == known_.end() ||
+      !known->plan->cells.contains(proposal.cell()) || !proposal.is_compact() || !has_room()) {
     return;
   }
   // Those of slots that were skipped.
@@ -300,7 +333,8 @@ void Subscriber::send_preview(const Publication& proposal) {
 
 void Subscriber::send_skip(CellId cell, Slot slot, Slot until_slot, const char* reason) {
   // A cell that is lost never says that the buses have left it.
-  if (protocol_ == 2 && holdings_.sequences.size() > 1 && until_slot == slot + 1) {
+  if (protocol_ == 2 && (holdings_.sequences.size() > 1 || holdings_.catalogues.serves) &&
+      until_slot == slot + 1) {
     if (const CataloguePtr catalogue =
             holdings_.catalogues.find(holdings_.site->ready_model_at(slot)->hash)) {
       const Known& known = introduce(catalogue);
@@ -348,7 +382,17 @@ bool Subscriber::send_first_records(CellId cell, Slot until_slot) {
   if (protocol_ == 1) return send_from_one_cell(until_slot);
   if (cell != 0) {
     const auto found = cursors_.find(cell);
-    return found == cursors_.end() || found->second.send_first_records(*this, until_slot);
+    const auto send = [&] {
+      return found == cursors_.end() || found->second.send_first_records(*this, until_slot);
+    };
+    if (!takes_many_cells()) return send();
+    const bool all_sent = outlet_.gather(send);
+    // The piece that completes a record never waits.
+    if (const Slot until = std::min(until_slot, released_until(completed_until_)); until > completed_until_) {
+      completed_until_ = until;
+      outlet_.send_gathered();
+    }
+    return all_sent;
   }
   bool all_sent = true;
   for (auto& [id, cursor] : cursors_) all_sent &= cursor.send_first_records(*this, until_slot);

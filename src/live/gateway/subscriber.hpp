@@ -6,6 +6,8 @@
 
 namespace meridian::gateway {
 
+class Subscriber;
+
 // What a gateway has to give.
 struct Holdings {
   site::SitePtr site;
@@ -14,6 +16,10 @@ struct Holdings {
   std::map<CellId, Sequencer> sequences;  // They must outlive the subscribers' feeds.
   // Protocol 1's newest deliveries of several whole cells, which take too long to join for each subscriber.
   std::map<std::pair<Slot, FeedPlanPtr>, SharedBytes> joined;
+  // By cell, and for cell 0 all: the subscribers whom its news may concern, in the order in which they came.
+  // They enter themselves, even while a list is being walked, and leave only at a message or their end.
+  std::map<CellId, std::map<std::uint64_t, Subscriber*>> takers;
+  std::uint64_t subscribers_seen = 0;
 };
 
 // One link's subscription, in either protocol: what it wants, what it has been told of models, and a cursor
@@ -21,8 +27,11 @@ struct Holdings {
 class Subscriber final : private Cursor::Sink {
  public:
   Subscriber(Outlet outlet, Holdings& holdings) : outlet_(std::move(outlet)), holdings_(holdings) {}
+  Subscriber(const Subscriber&) = delete;
+  Subscriber& operator=(const Subscriber&) = delete;
+  ~Subscriber() override { leave_takers(); }
 
-  [[nodiscard]] const Outlet& outlet() const { return outlet_; }
+  [[nodiscard]] Outlet& outlet() { return outlet_; }
   [[nodiscard]] bool is_running() const { return running_; }
   [[nodiscard]] bool has_plan() const { return current_ != nullptr; }
   // What it took to make and send its plan, for Admissions.
@@ -68,6 +77,11 @@ class Subscriber final : private Cursor::Sink {
   bool adopt(wire::Want want);
   void start(const wire::Start& request);
   bool refuse(std::string reason);
+  // Enters it among those cells' takers, or sends it elsewhere if this gateway lacks one.
+  void need(std::span<const CellId> cells);
+  void leave_takers();
+  // Then a write for each cell, and another for its preview, would be most of what it costs.
+  [[nodiscard]] bool takes_many_cells() const { return current_->cells.size() > 4; }
   Known& introduce(const CataloguePtr& catalogue);
   // By the site's model, for a slot that no estimate speaks for.
   FeedPlanPtr plan_at(Slot slot);
@@ -90,6 +104,7 @@ class Subscriber final : private Cursor::Sink {
 
   Outlet outlet_;
   Holdings& holdings_;
+  std::uint64_t number_ = holdings_.subscribers_seen++;
   int protocol_ = 1;
   wire::Want want_;
   std::deque<Known> known_;  // The same that the subscriber keeps.
@@ -106,6 +121,7 @@ class Subscriber final : private Cursor::Sink {
   std::set<Slot> told_missed_;  // In protocol 1, which can't name them.
   bool takes_previews_ = false;
   std::map<std::pair<Slot, CellId>, Digest> previewed_;
+  Slot completed_until_ = 0;  // If it takes many cells.
   Slot reported_ = 0;
   Slot reported_holding_ = 0;
   // Protocol 1 has one order, so only one cursor sends first records, and it last changed at this slot.

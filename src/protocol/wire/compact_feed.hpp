@@ -181,6 +181,14 @@ struct ModelUsed {
   MERIDIAN_FIELDS(slot, model)
 };
 
+// From a group's gateway: the subscription needs these cells, now or within seconds, and it lacks some. A
+// Refusal follows for clients that don't know this message, and then nothing.
+struct Elsewhere {
+  static constexpr std::uint8_t kind = 0x9D;
+  std::vector<CellId> cells;
+  MERIDIAN_FIELDS(cells)
+};
+
 // To a standby: the gateway has a first record of this slot for each cell that it wants.
 struct Progress {
   static constexpr std::uint8_t kind = 0x93;

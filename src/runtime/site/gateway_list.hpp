@@ -9,6 +9,7 @@ struct GatewayAddress {
   std::string name;
   std::string host;
   std::uint16_t port = 0;
+  std::vector<CellId> cells;  // Ascending, if it serves only a group.
   MERIDIAN_FIELDS(name, host, port)
 
   bool operator==(const GatewayAddress&) const = default;
@@ -28,7 +29,19 @@ struct GatewayList {
   }
 };
 
+// Comes just before each GatewayList, if the site has gateways for groups. That list has only those with
+// every cell, since clients before release 0.4 would ask any that it has for anything.
+struct GroupGateways {
+  static constexpr std::uint8_t kind = 0x9C;
+  struct Entry : GatewayAddress {
+    MERIDIAN_FIELDS(name, host, port, cells)
+  };
+  std::vector<Entry> gateways;
+  MERIDIAN_FIELDS(gateways)
+};
+
 GatewayList list_gateways(const Site& site);
+GroupGateways list_group_gateways(const Site& site);
 
 // The content of gateways.json, for clients that can't read changes.
 std::string format_gateway_list(const Site& site);

@@ -25,6 +25,8 @@ void add_site_options(CLI::App& app, operations::InitOptions& options) {
       ->check(CLI::Range(1, grid::cells_max));
   app.add_option("--groups", options.groups, "Of cells, each with its own stores: one for about three")
       ->check(CLI::Range(1, grid::cells_max));
+  app.add_option("--relays", options.relays, "So many of the gateways take their estimates from the others")
+      ->check(CLI::Range(0, 1000));
   app.add_option("--concentrators", options.concentrators, "One for about 80 stations, and at least 3")
       ->check(CLI::Range(2, 2000));
   app.add_option("--stores", options.stores, "One for 800 stations, and at least 5")

@@ -97,9 +97,11 @@ void lay_out(site::Site& site, const grid::Model& model, const std::vector<Machi
   counts.concentrators = options.concentrators.value_or(counts.concentrators);
   counts.stores = options.stores.value_or(counts.stores);
   if (!site.trial) counts.gateways = std::max(counts.gateways, gateways_to_outlive_two);
-  counts.gateways = options.gateways.value_or(counts.gateways);
+  counts.gateways = options.gateways.value_or(counts.gateways + options.relays);
   try {
     site.nodes = site.trial ? site::make_nodes(counts) : place_nodes(machines, counts);
+    for (auto left = std::ssize(site.nodes_with(Role::gateway)); site::NodeSpec & node : site.nodes)
+      node.relay = node.role == Role::gateway && left-- <= options.relays;
     site.shards = site::make_shards(site.nodes);
     if (counts.cells > 1) {
       if (!options.groups)

@@ -26,6 +26,7 @@ struct InitOptions {
   std::optional<int> concentrators;
   std::optional<int> stores;
   std::optional<int> gateways;
+  int relays = 0;            // Of those, the last.
   std::optional<int> paths;  // For every station.
   int station_count = 0;     // This and the next are for generated stations.
   double signed_share = 0.1;

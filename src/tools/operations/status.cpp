@@ -122,7 +122,7 @@ bool excuse_gateways(const site::Site& site, std::vector<json>& answers) {
 }
 
 bool gets_every_cell(const site::NodeSpec& node, const json& answer) {
-  return node.role == Role::gateway && !node.relay && answer.value("ready", false);
+  return node.role == Role::gateway && !node.relay && node.group == 0 && answer.value("ready", false);
 }
 
 json gather_status(const site::Site& site, node::StatusLinks& links) {
@@ -137,7 +137,7 @@ json gather_status(const site::Site& site, node::StatusLinks& links) {
     const json entry = describe_node(site, site.nodes[i], answers[i]);
     const bool serves = gets_every_cell(site.nodes[i], answers[i]);
     const int health = static_cast<int>(entry["up"].get<bool>()) + static_cast<int>(serves);
-    if (site.nodes[i].role == Role::gateway && health > best_gateway) {
+    if (site.nodes[i].role == Role::gateway && site.nodes[i].group == 0 && health > best_gateway) {
       best_gateway = health;
       status["ready"] = serves;
       status["stations"] = answers[i].value("stations_in_use", json());

@@ -1,10 +1,13 @@
 #include "web/frontend.hpp"
 
+#include <fmt/format.h>
+
 #include "alarms/entries.hpp"
 #include "alarms/watch.hpp"
 #include "gateway/node_subscription.hpp"
 #include "gateway/sequencer.hpp"
 #include "operations/status.hpp"
+#include "site/groups.hpp"
 #include "site/history.hpp"
 #include "web/event_board.hpp"
 #include "web/incident_borrower.hpp"
@@ -50,6 +53,7 @@ class Frontend final : public node::Frontend {
       : loop_(loop),
         site_(std::move(site)),
         name_(self.name),
+        group_(self.group),
         tls_(std::move(tls)),
         door_(std::move(door)),
         incident_file_(loop, incidents_, site_->data_folder(self)),
@@ -121,12 +125,43 @@ class Frontend final : public node::Frontend {
             .from_slot = from_slot};
   }
 
+  // Those of its group that the present model has. None on a gateway of the whole grid.
+  [[nodiscard]] std::vector<CellId> own_cells() const {
+    if (group_ == 0) return {};
+    std::vector<CellId> cells = site::cells_of(*site_, group_);
+    const CellId count = site_->ready_model_at(site_->settings.rate.nearest(wall_clock()))->cells.count();
+    std::erase_if(cells, [&](CellId cell) { return cell > count; });
+    return cells;
+  }
+
+  [[noreturn]] void send_elsewhere(std::string_view what) const {
+    throw HttpError(
+        421, fmt::format(
+                 "{} serves only the live estimates of cells {}. For {}, ask a gateway of the whole grid: {}",
+                 name_, fmt::join(own_cells(), ", "), what, fmt::join(whole_grid_addresses(), " or ")));
+  }
+
+  [[nodiscard]] std::vector<std::string> whole_grid_addresses() const {
+    std::vector<std::string> addresses;
+    for (const site::NodeSpec& node : site_->nodes) {
+      if (node.role == Role::gateway && node.group == 0)
+        addresses.push_back(operations::http_address(*site_, node));
+    }
+    return addresses;
+  }
+
+  [[nodiscard]] Json with_own_cells(Json answer) const {
+    if (group_ != 0) answer["only_cells"] = own_cells();
+    return answer;
+  }
+
   // For incidents and timeliness. It takes no buses, so that an idle port decodes none. A relay has to take
   // in every cell for it, so there it begins only when somebody asks.
   gateway::NodeSubscription& monitor() {
     if (monitor_) return *monitor_;
     return monitor_.emplace(
-        loop_, site_, tls_, options_for({.all_buses = false}, {}),
+        loop_, site_, tls_,
+        options_for({.all_buses = false, .findings = group_ == 0}, monitored_ = own_cells()),
         client::Handlers{.on_estimate = [this](const client::Estimate& estimate) { observe(estimate); },
                          .on_skip =
                              [this](const client::Skipped& skipped) {
@@ -139,6 +174,10 @@ class Frontend final : public node::Frontend {
   // The gateway's time has stepped back. A stream ends rather than go back with it.
   void restart_feeds() {
     feeds_.clear();
+    restart_monitor();
+  }
+
+  void restart_monitor() {
     if (!monitor_) return;
     monitor_.reset();
     monitor();
@@ -195,6 +234,8 @@ class Frontend final : public node::Frontend {
     if (count >= LiveStreams::streams_max) throw HttpError(503, "this gateway has too many live streams");
     const std::vector<CellId> cells =
         site_->cell_count() > 1 ? Rendering(request).cells() : std::vector<CellId>{};
+    if (group_ != 0 && (cells.empty() || !std::ranges::includes(own_cells(), cells)))
+      send_elsewhere("buses of other cells");
     const auto found = std::ranges::find_if(feeds_, [&](const Feed& feed) {
       const Slot next = feed.streams.next_slot();
       return feed.streams.cells() == cells && (from_slot == 0 || (next != 0 && next <= from_slot));
@@ -229,9 +270,12 @@ class Frontend final : public node::Frontend {
     const std::string call = exchange->method + " " + exchange->path;
     if (call == "GET /api/v1/session" || call == "GET /api/v1/incidents" || call == "GET /api/v1/timeliness")
       request.allow_only({});
-    if (call == "GET /api/v1/session") return respond(*exchange, describe_session(*user));
+    if (call == "GET /api/v1/session") return respond(*exchange, with_own_cells(describe_session(*user)));
     if (call == "GET /api/v1/live") return open_stream(exchange, request);
-    if (call == "GET /api/v1/timeliness") return respond(*exchange, timeliness_.describe(monitor().now()));
+    if (call == "GET /api/v1/timeliness")
+      return respond(*exchange, with_own_cells(timeliness_.describe(monitor().now())));
+    // It has no business with other groups' nodes, which would all seem to be down.
+    if (group_ != 0 && call != "GET /api/v1/model") send_elsewhere("anything else");
     if (call == "GET /api/v1/status") return statuses_.submit(exchange, std::move(request), get_status);
     // A stream needs no such check: any estimator that feeds this gateway passes on the site's changes too.
     if (is_cut_off_)
@@ -272,16 +316,12 @@ class Frontend final : public node::Frontend {
   }
 
   [[nodiscard]] Json describe_session(const Identity& user) const {
-    Json gateways = Json::array();
-    for (const site::NodeSpec& node : site_->nodes) {
-      if (node.role == Role::gateway) gateways.push_back(operations::http_address(*site_, node));
-    }
     const Instant expires = site::token_expiry(*site_, user).value_or(Instant::max());
     return {{"user", user.name},
             {"role", to_string(user.role)},
             {"token_expires", expires == Instant::max() ? Json() : Json(format_time(expires))},
             {"gateway", name_},
-            {"gateways", std::move(gateways)},
+            {"gateways", whole_grid_addresses()},
             {"trial", site_->trial},
             {"frames_per_second", site_->settings.rate.per_second},
             {"retention_s", to_seconds(site_->settings.retention)},
@@ -327,6 +367,8 @@ class Frontend final : public node::Frontend {
 
   void observe(const client::Estimate& estimate) {
     timeliness_.add(estimate, monitor_->now());
+    if (monitored_ != own_cells()) remonitor_.start_in(0ms);
+    if (group_ != 0) return;  // Incidents cross groups.
     slow_stations_.note(estimate);
     if (std::ranges::count(estimate.cells, 0U, &client::CellOutcome::version) > 0) borrower_.note_missed();
     if (abs(estimate.time - last_sampled_) < incident_sample_interval) return;
@@ -342,6 +384,7 @@ class Frontend final : public node::Frontend {
   site::SitePtr site_;
   Origins origins_{*site_};
   std::string name_;
+  site::GroupId group_;
   bool is_cut_off_ = false;
   net::TlsPtr tls_;
   std::shared_ptr<net::LocalDoor> door_;
@@ -361,7 +404,9 @@ class Frontend final : public node::Frontend {
   std::list<Feed> feeds_;  // That of no particular cells is the whole grid's.
   net::Timer hand_over_{loop_, [this] { hand_over_streams(); }};
   net::Timer restart_{loop_, [this] { restart_feeds(); }};
+  net::Timer remonitor_{loop_, [this] { restart_monitor(); }};  // Its group has gained a cell.
   net::Timer sweep_{loop_, [this] { drop_idle_feeds(); }};
+  std::vector<CellId> monitored_;
   std::optional<gateway::NodeSubscription> monitor_;
 };
 

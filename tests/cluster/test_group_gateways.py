@@ -1,0 +1,115 @@
+"""Gateways that serve a group of cells, beside those of the whole grid."""
+
+import threading
+import tomllib
+from datetime import datetime
+
+import pytest
+from harness import read_rows, wait_for, write_rows
+from http_client import Api
+
+from meridian import Estimate, Filter, Site, Subscription
+
+RATE = 10
+
+
+def slot_of(record):
+    return round(datetime.fromisoformat(record["time"]).timestamp() * RATE)
+
+
+class Grouped:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.site = Site.load(cluster.folder)
+        nodes = tomllib.loads((cluster.folder / "meridian.toml").read_text())["node"]
+        self.relay, = (node["name"] for node in nodes if node.get("relay"))
+        self.whole, self.of_1, self.of_2 = (
+            [one.name for one in self.site.gateways if one.cells == cells and one.name != self.relay]
+            for cells in (set(), {1}, {2}))
+        self.bus_in = {int(row["cell"]): int(row["bus"]) for row in read_rows(cluster.folder / "cells.csv")}
+        self.pythons = []
+        self.stopping = False
+        self.thread = threading.Thread(target=self._follow)
+
+    def _follow(self):
+        with Subscription(self.site, Filter(buses=[self.bus_in[2]])) as feed:
+            while not self.stopping:
+                self.pythons.append(next(feed))
+
+    def subscribers(self, gateways):
+        return sum(self.cluster.report(name)["subscribers"] for name in gateways)
+
+    def follow_in_both_languages(self):
+        self.thread.start()
+        self.watch = self.cluster.watch("--buses", self.bus_in[2])
+        self.await_more()
+
+    def await_more(self):
+        count = len(self.pythons)
+        wait_for(lambda: sum(isinstance(one, Estimate) for one in self.pythons[count:]) > RATE, "Python's")
+        self.watch.next(lambda record: slot_of(record) >= self.pythons[count + RATE].slot)
+
+    def expect_no_gap_or_repeat(self):
+        self.await_more()
+        watched = [record for record in self.watch.records() if "time" in record]
+        for slots in [one.slot for one in self.pythons], [slot_of(record) for record in watched]:
+            assert slots == list(range(slots[0], slots[0] + len(slots)))
+        assert all(list(one.bus) == [self.bus_in[2]] for one in self.pythons if isinstance(one, Estimate))
+        assert all(len(record["buses"]) == 1 for record in watched if record["type"] == "estimate")
+
+
+@pytest.fixture
+def grouped(make_cluster):
+    cluster = make_cluster("--buses", 300, "--cells", 2, "--groups", 2, "--gateways", 7, "--relays", 1,
+                           "--rate", RATE)
+    cluster.up()
+    cluster.simulate()
+    cluster.wait_ready()
+    site = Grouped(cluster)
+    yield site
+    site.stopping = True
+    if site.thread.is_alive():
+        site.thread.join()
+
+
+def test_subscribers_find_their_group_leave_it_when_it_fails_and_return(grouped):
+    cluster = grouped.cluster
+    links = {name for name in cluster.report(grouped.of_2[0])["links"] if name.startswith("estimator")}
+    assert links == {f"estimator-{number}" for number in range(6, 11)}
+    grouped.follow_in_both_languages()
+    wait_for(lambda: grouped.subscribers(grouped.of_2) >= 4, "both at their group's gateways")
+    cluster.kill(*grouped.of_2)
+    grouped.await_more()
+    cluster.start(*grouped.of_2)
+    cluster.wait_ready()
+    wait_for(lambda: grouped.subscribers(grouped.of_2) >= 4, "both to return")
+    grouped.expect_no_gap_or_repeat()
+
+    cluster.kill(*grouped.whole)
+    with Subscription(grouped.site, first_gateway=grouped.relay) as feed:
+        assert any(isinstance(one := next(feed), Estimate) and len(one.bus) == 300 for _ in range(30 * RATE))
+
+
+def test_subscribers_follow_their_buses_into_another_group(grouped, tmp_path):
+    cluster = grouped.cluster
+    grouped.follow_in_both_languages()
+    before = grouped.watch.next()
+    cluster.run("model export", tmp_path / "model")
+    cut = tmp_path / "model" / "cells.csv"
+    write_rows(cut, [row | {"cell": 3 - int(row["cell"])} for row in read_rows(cut)])
+    cluster.run("model stage", tmp_path / "model", "exchanged")
+
+    api = Api(cluster, grouped.of_2[0])
+    session = api.get("session")
+    assert session["only_cells"] == [2] and len(session["gateways"]) == 3
+    assert api.get("timeliness")["estimates"] > 0 and api.get("timeliness")["only_cells"] == [2]
+    assert api.open(f"live?buses={grouped.bus_in[2]}").status == 200
+    for path in "live", f"live?buses={grouped.bus_in[1]}", "status", "incidents":
+        answer = api.open(path)
+        assert answer.status == 421 and session["gateways"][0] in answer.read().decode()
+
+    cluster.run("model activate", "exchanged")
+    after = grouped.watch.next(lambda record: record["model"] != before["model"])
+    assert [cell["cell"] for cell in after["cells"]] == [1]
+    cluster.kill(*grouped.of_2)
+    grouped.expect_no_gap_or_repeat()
