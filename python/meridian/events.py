@@ -42,6 +42,7 @@ class Events:
         while True:
             now, since = datetime.now(UTC), max(start, whole_until - LATE_NEWS)
             answer = self._ask()
+            is_watched = answer["watching"]
             if answer["more"] or now - since > timedelta(hours=23):
                 answer = self._ask(**span_query(since, now + LATE_NEWS))
             events = [event for event in answer["events"] if not _ended_before(event, since)]
@@ -49,7 +50,8 @@ class Events:
                               key=lambda event: str(event["raised"]))
             seen |= {event["id"]: event for event in events if _is_news(event, seen.get(event["id"]))}
             seen = {name: event for name, event in seen.items() if not _ended_before(event, since)}
-            if answer["complete"]:
+            # After an outage, a gateway logs the events that it kept before it says that it watches.
+            if answer["complete"] and is_watched:
                 whole_until = now
             time.sleep(interval_s)
 

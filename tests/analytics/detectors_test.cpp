@@ -118,6 +118,16 @@ TEST(Islands, OneWithAnUnseenBorderShowsByItsFrequency) {
   EXPECT_NEAR(only(events).hz, 60.17, 0.01);
 }
 
+TEST(Islands, OneGoesOnWhileTheRestOfTheGridIsDark) {
+  const Event event = only(events_in(30, [](Moment& moment) {
+    moment.statuses[2] = moment.statuses[5] = unobservable;
+    if (moment.time_s > 10) moment.statuses[0] = moment.statuses[1] = unobservable;
+    moment.turns_rad[3] = moment.turns_rad[4] = turn_rad * 0.15 * std::max(moment.time_s - 4, 0.0);
+  }));
+  EXPECT_FALSE(event.ended);
+  EXPECT_EQ(event.input, Input::dark);
+}
+
 // Bus 30 is driven, and the other generators damp it: their power falls as their frequency rises.
 void oscillate(Moment& moment, double hz, double damping, double at_s = 3) {
   if (moment.time_s < at_s) return;
@@ -145,6 +155,26 @@ TEST(Oscillations, HaveTheirFrequencySizeAndSourceDespiteGaps) {
     EXPECT_EQ(event.bus, 30);
     EXPECT_EQ(event.shape.size(), 6U);
     EXPECT_FALSE(event.ended);
+  }
+}
+
+TEST(Oscillations, NoGapOrDarkBusEndsOne) {
+  for (const double gap_s : {2.9, 9.0, 40.0}) {
+    for (const unsigned dark : {0U, 0b010101U, 0b101010U}) {
+      SCOPED_TRACE(fmt::format("{} s, {:b}", gap_s, dark));
+      const Event event = only(events_in(
+          70 + gap_s,
+          [&](Moment& moment) {
+            oscillate(moment, 0.82, 0);
+            if (moment.time_s < 40 || moment.time_s > 40 + gap_s) return;
+            moment.is_skipped = dark == 0;
+            for (int place = 0; place < Ring::size; ++place) {
+              if ((dark >> place & 1) != 0) moment.statuses.at(place) = unobservable;
+            }
+          },
+          "kind\n", 15));
+      EXPECT_FALSE(event.ended);
+    }
   }
 }
 

@@ -49,6 +49,64 @@ TEST(Reporter, AnAlarmOutlastsARestartIntoTheDark) {
   EXPECT_NEAR(seconds_at(ring.told.at(id).ended.value()), 85, 0.3);
 }
 
+TEST(Reporter, OneThatStoodStillEndsNothingByWhatItSawBefore) {
+  const auto trip = [](Ring::Moment& moment) {
+    if (moment.time_s >= 8) moment.findings = {branch_is(1)};
+  };
+  Ring ring;
+  alarms::Reporter first(0), second(1);
+  ring.play(first, 0, 5, trip);
+  ring.play(second, 0, 15, trip);
+  std::erase_if(ring.told, [](const auto& entry) { return entry.second.kind != Kind::line_trip; });
+  ASSERT_EQ(ring.told.size(), 1U);
+  first.on_logged(ring.told.begin()->second);
+  ring.play(first, 15, 20, trip);
+  EXPECT_EQ(ring.told.size(), 1U);
+  EXPECT_FALSE(ring.told.begin()->second.ended);
+}
+
+TEST(Reporter, OfTwoIdsFromAnOutageOfTheStoresOneGoesOnAndBothEnd) {
+  for (const int skipper : {0, 1}) {
+    std::array<alarms::Reporter, 2> gateways{alarms::Reporter(0), alarms::Reporter(1)};
+    std::array<Ring, 2> rings;
+    std::map<std::string, Event> logbook;
+    const auto count_open = [&] {
+      return std::ranges::count_if(logbook, [](const auto& entry) { return !entry.second.ended; });
+    };
+    for (int step = 0; step < 400; ++step) {
+      for (int own = 0; own < (step < 150 ? 2 : 1); ++own) {
+        rings.at(own).play(gateways.at(own), step / 10.0, (step + 1) / 10.0, [&](Ring::Moment& moment) {
+          sag_and_trip(moment);
+          moment.is_skipped = own == skipper && std::fmod(moment.time_s, 2) < 0.25;
+        });
+        if (step < 100) continue;
+        for (const auto& [id, event] : std::exchange(rings.at(own).told, {})) {
+          if (!logbook[id].ended) gateways.at(1 - own).on_logged(logbook[id] = event);
+        }
+      }
+      ASSERT_TRUE(step != 190 || count_open() == 2) << count_open();
+    }
+    EXPECT_EQ(logbook.size(), 4U);
+    EXPECT_EQ(count_open(), 0);
+  }
+}
+
+TEST(Reporter, TwoAlarmsThatShareABusBothOutlastARestart) {
+  const auto sag_twice = [](Ring::Moment& moment) {
+    moment.vm_pu[1] = 0.88;
+    if (moment.time_s < 8 || moment.time_s > 16) moment.vm_pu[3] = 0.88;
+  };
+  Ring ring;
+  alarms::Reporter first(0), second(0);
+  ring.play(first, 0, 25, sag_twice);
+  for (const auto& [id, event] : ring.told) second.on_logged(event);
+  ring.play(second, 26, 29, sag_twice);
+  ring.play(second, 29, 40, [](Ring::Moment&) {});
+  EXPECT_EQ(ring.told.size(), 2U);
+  for (const auto& [id, event] : ring.told)
+    EXPECT_NEAR(seconds_at(event.ended.value_or(ring_start)), 34, 0.3);
+}
+
 TEST(Standby, TakesOverFromBeforeTheOtherGatewayStopped) {
   alarms::Standby standby(1);
   client::Estimate estimate;

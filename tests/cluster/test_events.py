@@ -185,6 +185,18 @@ def test_the_webhook_tries_again_and_goes_on_after_a_restart(make_cluster, tmp_p
         server.shutdown()
 
 
+def test_a_follower_gets_the_events_that_a_gateway_logs_just_after_a_long_outage():
+    start = datetime.now(UTC) - timedelta(minutes=10)
+    event = {"id": "late"} | dict.fromkeys(("raised", "updated", "ended"), start.isoformat())
+    answers = iter([{"events": [], "watching": False}, {"events": [event], "watching": True}])
+
+    class Scripted(meridian.Events):
+        def __init__(self):
+            self._ask = lambda: next(answers) | {"complete": True, "more": 0}
+
+    assert next(Scripted().follow(start, interval_s=0)) == event
+
+
 def test_the_console_leads_with_the_grid(make_cluster, tmp_path):
     cluster = start(make_cluster)
     with Browser() as browser:

@@ -13,7 +13,7 @@ using analytics::Event;
 //
 // With the same estimates they do anyway. But a gateway may have skipped some, or started later. So each
 // holds a new event back for longer than the gateway before it, and goes on with any in the logbook that is
-// the same.
+// the same. If two have told an event under different ids all the same, one of those is ended.
 class Reporter {
  public:
   static constexpr Duration turn = 500ms;
@@ -34,7 +34,8 @@ class Reporter {
   Duration delay_;
   analytics::Detectors detectors_;
   std::map<std::string, Event> logged_, held_;
-  std::set<std::string> own_;  // The logged ones that it has written a version of.
+  std::vector<Event> duplicates_;  // Still to be logged.
+  std::set<std::string> own_;      // The logged ones that it has written a version of.
 };
 
 }  // namespace meridian::alarms

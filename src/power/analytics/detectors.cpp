@@ -88,12 +88,13 @@ std::vector<Event> Detectors::add(const grid::ModelPtr& model, Instant time, Cel
   parts.last = time;
   Bulletin bulletin(time);
   if (std::exchange(parts.is_table_new, false)) fit_watches(parts.limits, parts.table, time, bulletin);
+  // After a gap that tick is old, and must not judge the events that others have told since.
+  if (parts.builder && parts.builder->index() != tick_of(time)) parts.finish_tick(bulletin);
   for (Event& event : std::exchange(parts.to_adopt, {})) {
     // Whoever told it may be ahead.
     event.updated < time ? parts.adopt(std::move(event), bulletin)
                          : parts.to_adopt.push_back(std::move(event));
   }
-  if (parts.builder && parts.builder->index() != tick_of(time)) parts.finish_tick(bulletin);
   if (!parts.builder) {
     if (!parts.equipment || parts.equipment->model->hash != model->hash) {
       parts.equipment = std::make_shared<Equipment>(model, parts.model_error);

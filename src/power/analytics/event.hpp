@@ -54,8 +54,9 @@ struct Event {
   std::vector<Swing> shape;
   std::string text;
   std::string id;
+  bool is_duplicate = false;  // It has ended only because it goes on under another id.
   MERIDIAN_FIELDS(id, kind, began, raised, updated, ended, severity, evidence, input, bus, branch, limit, mw,
-                  hz, damping, value, buses, sources, shape, text)
+                  hz, damping, value, buses, sources, shape, text, is_duplicate)
 };
 
 constexpr double one_oscillation_within_hz = 0.03;

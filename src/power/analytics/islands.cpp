@@ -175,12 +175,18 @@ class Partition {
   Column drift_rad_;  // How far each bus's angle has turned of late.
 };
 
-bool is_mostly_dark(const History& history, const std::vector<BusNumber>& numbers) {
+// An island shows only against the rest of its grid.
+bool is_in_the_dark(const History& history, const std::vector<BusNumber>& numbers) {
+  const Equipment& equipment = history.equipment();
   const Tick& now = history.newest();
-  return std::ranges::count_if(numbers, [&](BusNumber number) {
-           const BusIndex bus = history.equipment().topology.find_bus(number);
-           return bus < 0 || !std::isnan(now.vm_pu[bus]) || (now.bus_flags[bus] & bus_flag::dead) != 0;
-         }) < 2;
+  const BusIndex first = equipment.topology.find_bus(numbers.front());
+  if (first < 0) return false;
+  int inside = 0, outside = 0;
+  for (BusIndex bus = 0; bus < equipment.bus_count() && (inside < 2 || outside == 0); ++bus) {
+    if (equipment.grids[bus] == equipment.grids[first] && !now.is_dark(bus))
+      ++(std::ranges::binary_search(numbers, equipment.number_of(bus)) ? inside : outside);
+  }
+  return inside < 2 || outside == 0;
 }
 
 }  // namespace
@@ -210,7 +216,7 @@ void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
   }
   std::erase_if(watched_, [&](const Watched& one) { return one.event.id.empty() && one.last_seen != now; });
   for (auto& [event, first_seen, last_seen] : watched_) {
-    const Input input = is_mostly_dark(history, event.buses) ? Input::dark : Input::good;
+    const Input input = is_in_the_dark(history, event.buses) ? Input::dark : Input::good;
     if (input == Input::dark || follows_a_gap) last_seen = now;
     if (now - last_seen > rejoined_after) event.ended = last_seen;
     if ((std::exchange(event.input, input) != input || event.ended) && !event.id.empty())

@@ -155,7 +155,12 @@ void LimitWatch::adopt(const Event& event) {
     if (event.ended && blindness_ && is_same(*blindness_, event)) blindness_.reset();
     return;
   }
-  const auto own = std::ranges::find_if(open_, [&](const Event& one) { return is_same(one, event); });
+  // Two logged events can share a bus, if it came back and then passed the limit again.
+  auto own = std::ranges::find(open_, event.id, &Event::id);
+  if (own == open_.end()) {
+    own = std::ranges::find_if(
+        open_, [&](const Event& one) { return !adopted_.contains(one.id) && is_same(one, event); });
+  }
   if (own != open_.end()) {
     // A bus that is still outside, and isn't in an event that goes on, raises a new one.
     std::erase_if(breaches_, [&](const auto& entry) {
@@ -164,11 +169,15 @@ void LimitWatch::adopt(const Event& event) {
     });
     open_.erase(own);
   }
+  if (open_.empty()) adopted_.clear();
   if (event.ended) return;
+  adopted_.insert(event.id);
   open_.insert(std::ranges::upper_bound(open_, event.began, {}, &Event::began), event);
   for (const BusNumber bus : event.buses) {
     Breach& breach = breaches_[bus];
-    if (breach.is_raised && std::ranges::count(open_, breach.began, &Event::began) > 0) continue;
+    if (breach.is_raised && breach.began > event.began &&
+        std::ranges::count(open_, breach.began, &Event::began) > 0)
+      continue;
     breach.began = event.began;
     breach.is_raised = true;
   }

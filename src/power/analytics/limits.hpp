@@ -45,7 +45,8 @@ class LimitWatch {
   std::set<BusNumber> exempt_;
   Instant looked_at_;
   std::map<BusNumber, Breach> breaches_;
-  std::vector<Event> open_;  // Each one's `buses` are those that it has ever had.
+  std::vector<Event> open_;        // Each one's `buses` are those that it has ever had.
+  std::set<std::string> adopted_;  // By id.
   std::optional<Event> blindness_;
 };
 

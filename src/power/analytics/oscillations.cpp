@@ -8,7 +8,35 @@ namespace {
 
 constexpr double poor_damping = 0.05, alarming_damping = 0.03, driven_damping = 0.01;
 constexpr int looks_least = 3;
-constexpr Duration retold_every = 5s, gone_after = 5s;
+constexpr Duration retold_every = 5s, gone_after = 5s, bridged_gap_max = 3s;
+
+// For how long the flow of an oscillation's branch has been unknown: now, and at most in the history.
+struct Blindness {
+  Duration present{}, longest{};
+};
+
+Blindness blindness_to(const History& history, const Event& event) {
+  const Equipment& equipment = history.equipment();
+  const BusIndex bus = equipment.topology.find_bus(event.buses.front());
+  if (bus < 0) return {};
+  for (const grid::BranchEnd& end : equipment.topology.ends_at(bus)) {
+    if (equipment.name_of(end.branch) != event.branch) continue;
+    Blindness blind;
+    Instant known = tick_rate.time_of(history.newest().index - History::ticks_max);
+    for (const Tick& tick : history.aged(History::ticks_max)) {
+      blind.longest = std::max(blind.longest, tick.first - known);
+      if (!std::isnan(tick.p_from_pu[end.branch]) && !tick.has(end.branch, branch_flag::unread))
+        known = tick.first;
+    }
+    const Tick& now = history.newest();
+    blind.present = now.first - known;
+    const bool is_off = now.state_of(end.branch) == branch_flag::open ||
+                        !equipment.network.branches[end.branch].in_service ||
+                        ((now.bus_flags[bus] | now.bus_flags[end.far_bus]) & bus_flag::dead) != 0;
+    return is_off ? Blindness{} : blind;
+  }
+  return {};
+}
 
 void describe_oscillation(const History& history, const Oscillation& found, Event& event) {
   const Equipment& equipment = history.equipment();
@@ -73,14 +101,10 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Bulle
   std::erase_if(watched_, [&](const Watched& one) { return one.event.id.empty() && one.last_seen != now; });
   for (Watched& one : watched_) {
     if (one.event.id.empty()) continue;
-    const BusIndex bus = equipment.topology.find_bus(one.event.buses.front());
-    const bool is_dark = bus >= 0 && std::ranges::all_of(history.aged(15), [&](const Tick& tick) {
-                           return std::isnan(tick.vm_pu[bus]) && (tick.bus_flags[bus] & bus_flag::dead) == 0;
-                         });
-    // After a start or a gap it takes a while to find one again.
-    if (is_dark || history.aged(History::ticks_max).size() < History::ticks_max / 2 ||
-        history.aged(History::ticks_max, History::ticks_max * 3 / 4).empty())
-      one.last_seen = now;
+    const Blindness blind = blindness_to(history, one.event);
+    const bool is_dark = blind.present > 1s;
+    // None is found across a gap, or soon after a start.
+    if (is_dark || blind.longest > bridged_gap_max) one.last_seen = now;
     if (now - one.last_seen > gone_after) one.event.ended = last_end_ = one.last_seen;
     const Input input = is_dark ? Input::dark : Input::good;
     if (std::exchange(one.event.input, input) != input || one.event.ended) bulletin.tell(one.event);

@@ -49,6 +49,9 @@ struct Tick {
   [[nodiscard]] float p_pu(const grid::BranchEnd& end) const {
     return (end.end == grid::End::from ? p_from_pu : p_to_pu)[end.branch];
   }
+  [[nodiscard]] bool is_dark(BusIndex bus) const {
+    return std::isnan(vm_pu[bus]) && (bus_flags[bus] & bus_flag::dead) == 0;
+  }
   [[nodiscard]] bool has(BranchIndex branch, std::uint8_t flag) const {
     return (branch_flags[branch] & flag) != 0;
   }
