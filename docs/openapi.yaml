@@ -172,7 +172,18 @@ paths:
         - $ref: "#/components/parameters/measurements"
         - $ref: "#/components/parameters/flows"
         - $ref: "#/components/parameters/angles"
-        - $ref: "#/components/parameters/format"
+        - name: format
+          in: query
+          description: tables takes only from, to, buses, quantities and corrections, and has no limit of 3,600 timestamps.
+          schema: {type: string, enum: [json, binary, tables], default: json}
+        - name: quantities
+          in: query
+          description: For tables, any of vm, va, sigma, bound, loose_bound, mw and mvar, separated by commas.
+          schema: {type: string, default: "vm,va"}
+        - name: corrections
+          in: query
+          description: For tables, each timestamp's last version and not its first.
+          schema: {type: boolean, default: true}
         - $ref: "#/components/parameters/allow_incomplete"
         - name: scatter
           in: query
@@ -183,7 +194,7 @@ paths:
         default: {$ref: "#/components/responses/error"}
   /readings:
     get:
-      summary: Archived frames, as `meridian export` gives them. Only csv and signals take channels and units.
+      summary: Archived frames, as `meridian export` gives them. Only csv, signals and tables take channels and units.
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
@@ -191,7 +202,11 @@ paths:
         - $ref: "#/components/parameters/channels"
         - $ref: "#/components/parameters/allow_incomplete"
         - $ref: "#/components/parameters/units"
-        - {name: format, in: query, schema: {type: string, enum: [csv, signals, frames, c37118, binary], default: csv}}
+        - {name: format, in: query, schema: {type: string, enum: [csv, signals, frames, c37118, binary, tables], default: csv}}
+        - name: quantities
+          in: query
+          description: For tables, any of magnitude, angle, mw, mvar, hz and hz_per_s, separated by commas.
+          schema: {type: string, default: "magnitude,angle"}
       responses:
         "200":
           description: The export.

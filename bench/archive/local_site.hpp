@@ -34,6 +34,9 @@ struct QueryOptions {
 };
 void measure_queries(const QueryOptions& options);
 
+// Gives a site that has never run a past: all frames of these stations, and all estimates. Prints its end.
+void fill_past(const site::Site& site, Duration span, const std::vector<StationId>& stations);
+
 // Of one window of all stations.
 void measure_compression(const grid::Model& model, std::span<const archive::Block> blocks);
 

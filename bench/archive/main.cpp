@@ -21,9 +21,20 @@ int main(int argc, char** argv) {
   auto* rate = app.add_subcommand("rate", "How many new frames a second one store takes");
   rate->add_option("--rates", rates)->delimiter(',')->capture_default_str();
   rate->add_option("--seconds", seconds, "At each rate")->capture_default_str();
+
+  std::filesystem::path folder;
+  std::vector<StationId> stations;
+  auto* past = app.add_subcommand("past", "Write an archive into a new site, for data_frames.py");
+  past->add_option("SITE", folder)->required();
+  past->add_option("--seconds", seconds)->required();
+  past->add_option("--stations", stations)->delimiter(',');
   CLI11_PARSE(app, argc, argv);
 
   try {
+    if (*past) {
+      bench::fill_past(*site::load_site(folder), from_seconds(seconds), stations);
+      return 0;
+    }
     options.init_arguments = {"--buses", std::to_string(buses), "--wait-ms", "20"};
     *rate ? bench::measure_store_rate(rates, from_seconds(seconds)) : bench::measure_queries(options);
     return 0;

@@ -9,8 +9,11 @@
 #include "archive/reader/parallel.hpp"
 #include "archive/reader/trend.hpp"
 #include "archive/sample_frames.hpp"
+#include "estimation/state_estimator.hpp"
+#include "estimation/trial.hpp"
 #include "node/status_links.hpp"
 #include "store/segments/segment_store.hpp"
+#include "wire/estimate_record.hpp"
 
 namespace meridian::bench {
 namespace {
@@ -43,7 +46,8 @@ std::vector<store::Addition> few_full_blocks(const site::Site& site, Window wind
   std::normal_distribution<double> noise(0, 0.0015);
   std::vector<store::Addition> blocks;
   for (const grid::Station& station : site.models.front().model->stations) {
-    blocks.push_back({station.id, nullptr, {1, 1}, Bytes(1)});
+    blocks.push_back(
+        {station.id, nullptr, {1, 1}, archive::encode_block(archive::Block({window, station.id}))});
     if (std::ranges::count(full, station.id) == 0) continue;
     const testing::SampleStation source(site, station.id);
     archive::Block block({window, station.id});
@@ -203,6 +207,36 @@ void time_repair(LocalSite& local) {
 }
 
 }  // namespace
+
+void fill_past(const site::Site& site, Duration span, const std::vector<StationId>& stations) {
+  constexpr int distinct_estimates = 60;
+  const grid::ModelPtr model = site.models.front().model;
+  const simulation::World world(model, {}, {.seed = 1, .start = testing::trial_start});
+  estimation::StateEstimator estimator(model, {.is_steady = true});
+  const wire::EstimateEncoder encoder(model);
+  Team alone(1);
+  std::vector<Bytes> estimates;
+  estimates.reserve(distinct_estimates);
+  for (int index = 0; index < distinct_estimates; ++index) {
+    estimates.push_back(
+        encoder.encode({.format = wire::extended_format},
+                       estimator.estimate(take_snapshot(world, testing::trial_start + index).readings), alone,
+                       [] { return wire::Frequencies{}; }));
+  }
+  const Window until = archive::window_of(site.slot_at(wall_clock() - 1min));
+  shelve_past(site, until, span + 10s, [&](Window window) {
+    std::vector<store::Addition> blocks = few_full_blocks(site, window, stations);
+    for (Slot slot = archive::first_slot_of(window); slot < archive::first_slot_of(window + 1); ++slot) {
+      Bytes estimate = estimates[slot % distinct_estimates];
+      std::memcpy(&estimate[1], &slot, sizeof slot);  // It follows the format.
+      archive::Block block({window, archive::estimate_stream(slot)});
+      block.insert({slot, 1, estimate});
+      blocks.push_back({block.key().stream, nullptr, block.fingerprint(), archive::encode_block(block)});
+    }
+    return blocks;
+  });
+  fmt::print("{}\n", format_time(site.settings.rate.time_of(archive::first_slot_of(until))));
+}
 
 void measure_queries(const QueryOptions& options) {
   LocalSite local(options.init_arguments);

@@ -1,6 +1,6 @@
 """Subscribes to Meridian's checked grid states, and reads its archive. See docs/python.md."""
 
-from .archive import Archive, Incomplete, Series
+from .archive import Archive, Incomplete, Series, in_pieces
 from .events import Events
 from .records import Bus, Cell, Estimate, Finding, Frequency, Island, Skipped, Status, Transformer
 from .site import Gateway, Site
@@ -26,4 +26,5 @@ __all__ = [
     "Status",
     "Subscription",
     "Transformer",
+    "in_pieces",
 ]

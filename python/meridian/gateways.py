@@ -5,13 +5,17 @@ from __future__ import annotations
 import http.client
 import json
 import socket
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from datetime import datetime
+from typing import BinaryIO, TypeVar
 from urllib.parse import urlencode, urlsplit
 
 from .names import Lookup
 from .site import Site, holder_of
 from .wire import Refused
+
+Result = TypeVar("Result")
 
 
 class Incomplete(OSError):
@@ -31,24 +35,29 @@ class Gateways:
         self._timeout_s = timeout_s
 
     def get(self, name: str, query: dict[str, str]) -> bytes:
-        """Empty parameters are left out."""
+        return self.read(name, query, lambda body: body.read())
+
+    def read(self, name: str, query: dict[str, str], consume: Callable[[BinaryIO], Result]) -> Result:
+        """Empty parameters are left out. If an answer is cut short, `consume` gets the next gateway's."""
         path = f"/api/v1/{name}?" + urlencode({key: value for key, value in query.items() if value})
         failures = []
         for url in self._urls:
             try:
-                status, body = self._get(url, path)
+                with self._open(url, path) as response:
+                    if response.status == 200:
+                        return consume(response)
+                    status, body = response.status, response.read()
             except (OSError, http.client.HTTPException) as error:
                 failures.append(f"{url}: {error!r}")
                 continue
-            if status == 200:
-                return body
             cause = json.loads(body)["error"]
             if status < 500:
                 raise Refused(cause)
             failures.append(f"{url}: {cause}")
         raise Incomplete("; ".join(failures))
 
-    def _get(self, url: str, path: str) -> tuple[int, bytes]:
+    @contextmanager
+    def _open(self, url: str, path: str) -> Iterator[http.client.HTTPResponse]:
         address = urlsplit(url)
         tls = None if address.scheme == "http" else self._site.tls()
         connection = (http.client.HTTPSConnection(address.netloc, context=tls) if tls
@@ -62,7 +71,6 @@ class Gateways:
                 if holder.role != "gateway" or holder.serial in self._site.revoked_serials:
                     raise ConnectionError("the certificate is not a gateway's")
             connection.request("GET", path)
-            response = connection.getresponse()
-            return response.status, response.read()
+            yield connection.getresponse()
         finally:
             connection.close()

@@ -20,7 +20,8 @@ def span(start, stop):
 
 
 def wait_caught_up(cluster, key="caught_up"):
-    wait_for(lambda: all(n["detail"].get(key) for n in cluster.status()["nodes"] if n["role"] == "store"), key)
+    wait_for(lambda: all(node["detail"].get(key) for node in cluster.status()["nodes"]
+                         if node["role"] == "store"), key)
 
 
 def fetched_mb(done):
@@ -82,7 +83,8 @@ def lost(tmp_path_factory):
         kept.late = last_acknowledged - timedelta(seconds=1), last_acknowledged
         kept.after = now() + timedelta(seconds=0.2), now() + timedelta(seconds=1)
         time.sleep(1)
-        kept.frames = [cluster.run("export", *span(*s), "--format", "frames").stdout for s in (kept.early, kept.late)]
+        kept.frames = [cluster.run("export", *span(*times), "--format", "frames").stdout
+                       for times in (kept.early, kept.late)]
         kept.history = cluster.run("history", *span(*kept.early)).stdout
         assert cluster.run("export", *span(*kept.after)).stdout.count("\n") > 100
         end(simulator)

@@ -200,33 +200,40 @@ FlowColumns FlowCalculator::derive(
   const grid::CellMap& cells = model_->cells;
   MERIDIAN_CHECK(buses.size() == network.buses.size());
   const std::size_t count = network.branches.size();
-  const auto [closed, doubted, shown] = branch_states(estimate.findings);
+  const BranchStates states = branch_states(estimate.findings);
   const std::vector<const wire::TapSetting*> taps = estimate.taps.by_branch(count);
-  std::vector<Complex> voltages_pu(network.buses.size());
-  for (std::size_t bus = 0; bus < voltages_pu.size(); ++bus) voltages_pu[bus] = buses.at(bus).voltage_pu;
+  std::vector<estimation::BusState> ends(network.buses.size());
+  for (std::size_t bus = 0; bus < ends.size(); ++bus) ends[bus] = buses.at(bus);
 
-  FlowColumns flows{std::vector<std::uint8_t>(count), std::vector<float>(count, no_value),
-                    std::vector<float>(count, no_value)};
-  for (std::size_t index = 0; index < count; ++index) {
+  FlowColumns flows;
+  for (grid::BranchIndex index = 0; index < std::ssize(network.branches); ++index) {
     const grid::Branch& branch = network.branches[index];
-    const estimation::BusState to =
-        cells.cell_of_bus(branch.from) == cells.cell_of_bus(branch.to)
-            ? estimation::BusState{buses.status_at(branch.to), false, voltages_pu[branch.to]}
-            : far_end(static_cast<grid::BranchIndex>(index));
-    const bool tap_unknown = closed[index] && taps[index] != nullptr && std::isnan(taps[index]->ratio);
-    const BusStatus status =
-        std::max({buses.status_at(branch.from), tap_unknown ? BusStatus::unobservable : to.status,
-                  doubted[index] ? BusStatus::contested : BusStatus::anchored, shown[index]});
-    flows.status[index] = static_cast<std::uint8_t>(status) | (closed[index] ? 0 : FlowColumns::open_bit);
-    if (!closed[index] || status == BusStatus::unobservable) continue;
-    const grid::BranchAdmittance y =
-        taps[index] != nullptr ? admittance_at(branch, *taps[index]) : admittances_[index];
-    const Complex current_pu = y.ff * voltages_pu[branch.from] + y.ft * to.voltage_pu;
-    const Complex power_mva = voltages_pu[branch.from] * std::conj(current_pu) * network.base_mva;
-    flows.mw[index] = power_mva.real();
-    flows.mvar[index] = power_mva.imag();
+    const bool is_tie_line = cells.cell_of_bus(branch.from) != cells.cell_of_bus(branch.to);
+    add_flow(index, states, ends[branch.from], is_tie_line ? far_end(index) : ends[branch.to], taps[index],
+             flows);
   }
   return flows;
+}
+
+void FlowCalculator::add_flow(grid::BranchIndex index, const BranchStates& states,
+                              const estimation::BusState& from, const estimation::BusState& to,
+                              const wire::TapSetting* tap, FlowColumns& flows) const {
+  const grid::Network& network = model_->network;
+  const bool closed = states.closed[index];
+  const bool tap_unknown = closed && tap != nullptr && std::isnan(tap->ratio);
+  const BusStatus status =
+      std::max({from.status, tap_unknown ? BusStatus::unobservable : to.status,
+                states.doubted[index] ? BusStatus::contested : BusStatus::anchored, states.shown[index]});
+  Complex power_mva{no_value, no_value};
+  if (closed && status != BusStatus::unobservable) {
+    const grid::BranchAdmittance y =
+        tap != nullptr ? admittance_at(network.branches[index], *tap) : admittances_[index];
+    const Complex current_pu = y.ff * from.voltage_pu + y.ft * to.voltage_pu;
+    power_mva = from.voltage_pu * std::conj(current_pu) * network.base_mva;
+  }
+  flows.status.push_back(static_cast<std::uint8_t>(status) | (closed ? 0 : FlowColumns::open_bit));
+  flows.mw.push_back(static_cast<float>(power_mva.real()));
+  flows.mvar.push_back(static_cast<float>(power_mva.imag()));
 }
 
 AngleDifference angle_between(const estimation::BusState& bus, const estimation::BusState& reference,

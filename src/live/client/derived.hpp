@@ -63,13 +63,18 @@ class FlowCalculator {
   [[nodiscard]] Islands islands(const FlowColumns& flows, const std::vector<wire::NamedFinding>& findings,
                                 std::span<const CellOutcome> cells = {}) const;
 
- private:
+  // The two steps of `flows`, for a few branches.
   struct BranchStates {
     std::vector<bool> closed, doubted;
     std::vector<estimation::BusStatus> shown;  // How well the readings show that it is open or closed.
   };
 
   [[nodiscard]] BranchStates branch_states(const std::vector<wire::NamedFinding>& findings) const;
+  // Appends a row. `tap` is null unless the estimate has a setting for the branch.
+  void add_flow(grid::BranchIndex index, const BranchStates& states, const estimation::BusState& from,
+                const estimation::BusState& to, const wire::TapSetting* tap, FlowColumns& flows) const;
+
+ private:
   // `far_end(branch)` is the state of a tie line's to bus in the cell that gives its flow.
   [[nodiscard]] FlowColumns derive(
       const wire::BusColumns& buses, const wire::Delivery& estimate,

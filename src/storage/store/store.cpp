@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "agreement/spare_ledgers.hpp"
+#include "archive/bus_picker.hpp"
 #include "archive/last_estimates.hpp"
 #include "logbook/book_keeper.hpp"
 #include "store/coverage/loss_teller.hpp"
@@ -100,6 +101,7 @@ class Store final : public node::Node {
         break;
       case archive::ListBlocks::kind:
       case archive::FetchBlocks::kind:
+      case archive::FetchPicks::kind:
       case archive::AskReceipts::kind:
         if (may_read) return serve(now, from, message);
         break;

@@ -7,9 +7,6 @@
 #include "web/rendering.hpp"
 
 namespace meridian::web {
-namespace {
-
-constexpr Slot timestamps_max = 3600;
 
 archive::SlotRange range_of(const Request& request) {
   const SlotRate rate = request.site->settings.rate;
@@ -34,6 +31,10 @@ archive::Query query_of(const Request& request) {
                                        : query);
   return query;
 }
+
+namespace {
+
+constexpr Slot timestamps_max = 3600;
 
 // The same for every request, and in step with no oscillation.
 Slot scattered_offset(Slot slot, Slot every) {
@@ -94,7 +95,7 @@ void get_readings(const Request& request, Answer& answer) {
       {"c37118", {archive::export_c37118, "application/octet-stream"}},
       {"binary", {archive::export_binary, "application/octet-stream"}}};
   const auto format = formats.find(request.text("format", "csv"));
-  if (format == formats.end()) throw Error("format takes csv, signals, frames, c37118 or binary");
+  if (format == formats.end()) throw Error("format takes csv, signals, frames, c37118, binary or tables");
   const bool is_whole_frames = format->first != "csv" && format->first != "signals";
   for (const char* name : {"channels", "units"}) {
     if (is_whole_frames && request.has(name))

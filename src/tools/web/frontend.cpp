@@ -290,7 +290,11 @@ class Frontend final : public node::Frontend {
       QueryPool& pool = may_search_for_model(request) ? queries_ : models_;
       return pool.submit(exchange, std::move(request), get_model);
     }
-    if (call == "GET /api/v1/readings") return exports_.submit(exchange, std::move(request), get_readings);
+    const bool as_tables = request.text("format") == "tables";
+    if (call == "GET /api/v1/readings")
+      return exports_.submit(exchange, std::move(request), as_tables ? get_reading_tables : get_readings);
+    if (call == "GET /api/v1/estimates" && as_tables)
+      return exports_.submit(exchange, std::move(request), get_estimate_tables);
     static const std::map<std::string, Query> queries{{"GET /api/v1/estimates", get_estimates},
                                                       {"GET /api/v1/events", get_events},
                                                       {"GET /api/v1/trend", get_trend},

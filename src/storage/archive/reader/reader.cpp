@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "archive/block_codec.hpp"
+#include "archive/bus_picker.hpp"
 #include "archive/deadline.hpp"
 #include "archive/messages.hpp"
 #include "archive/quorum.hpp"
@@ -22,6 +23,7 @@ constexpr Duration short_patience = 1500ms;
 constexpr Duration long_patience = 6s;
 constexpr Duration rest_after_failure = 10s;
 constexpr std::size_t batch_bytes = 8 << 20;
+constexpr std::uint32_t picks_per_block = 8;  // So many times more are asked for at once.
 constexpr int listing_rounds_max = 3;
 constexpr int fetches_per_store = 3;
 constexpr int attempts_max = 12;  // For one batch. Each failure rules out a store or some damage.
@@ -98,7 +100,9 @@ class ArchiveReader::State {
       : site_(std::move(site)), dial_(std::move(dial)), threads_(threads) {}
 
   Completeness read(ListBlocks request, Batches batches, const OnFetched& visit,
-                    const std::set<CellId>& cells = {}, UnknownSpans* unknown = nullptr) {
+                    const std::set<CellId>& cells = {}, UnknownSpans* unknown = nullptr,
+                    const Picks* picks = nullptr) {
+    picks_ = site_->allows(site::Release::v0_4) ? picks : nullptr;
     Completeness completeness;
     cells_ = cells;
     asks_for_gaps_ = unknown != nullptr;
@@ -321,6 +325,7 @@ class ArchiveReader::State {
                                   block.open() ? store : 0}];
         version.key = {listing->window, block.stream};
         version.info = block;
+        if (picks_ != nullptr) version.info.bytes /= picks_per_block;
         version.holders.push_back(store);
         version.damage_known = listing->damaged;
       }
@@ -375,7 +380,7 @@ class ArchiveReader::State {
             request.keys.push_back(version->key);
             bytes += version->info.bytes;
           }
-          send(store, request);
+          picks_ != nullptr ? send(store, FetchPicks{request, *picks_}) : send(store, request);
         }
       }
       std::erase_if(queues, [&](auto& entry) { return entry.second.asked.empty(); });
@@ -427,6 +432,7 @@ class ArchiveReader::State {
   // Of the read in progress.
   std::set<std::size_t> shards_;
   std::set<CellId> cells_;
+  const Picks* picks_ = nullptr;
   bool asks_for_receipts_ = false;
   std::map<NodeId, Receipts> receipts_;  // From just before the last listing.
   bool asks_for_gaps_ = false;
@@ -489,6 +495,17 @@ Completeness ArchiveReader::read_estimates(SlotRange range, const OnEstimate& vi
 Completeness ArchiveReader::read_estimate_items(SlotRange range,
                                                 const std::function<void(const Item&)>& visit,
                                                 const std::set<CellId>& cells) {
+  return read_estimate_blocks(
+      range,
+      [&](const Block& block) {
+        for (std::size_t index = 0; index < block.size(); ++index) visit(block[index]);
+      },
+      cells);
+}
+
+Completeness ArchiveReader::read_estimate_blocks(SlotRange range,
+                                                 const std::function<void(const Block&)>& visit,
+                                                 const std::set<CellId>& cells, const Picks* picks) {
   UnknownSpans unknown(site(), range, cells);
   const auto visit_items = [&](std::span<const Block> blocks) {
     for (const Block& block : blocks) {
@@ -496,12 +513,12 @@ Completeness ArchiveReader::read_estimate_items(SlotRange range,
         const Item item = block[index];
         const auto version = static_cast<std::uint32_t>(item.tag);
         unknown.on_estimate(cell_of(block.key().stream), item.slot, version);
-        visit(item);
       }
+      visit(block);
     }
   };
   Completeness completeness = state_->read({.range = range, .estimates = true}, Batches::small,
-                                           decoding_for(visit_items), cells, &unknown);
+                                           decoding_for(visit_items), cells, &unknown, picks);
   completeness.doubts.merge(unknown.doubts());
   return completeness;
 }

@@ -54,6 +54,8 @@ struct FetchedBlock {
   [[nodiscard]] Block decode() const;  // Each frame once, with the verdict on its time that holds.
 };
 
+struct Picks;
+
 enum class Batches : std::uint8_t { whole_windows, small };
 
 // Merges what the stores hold. It blocks, and serves one thread at a time. It keeps its connections
@@ -85,6 +87,9 @@ class ArchiveReader {
   Completeness read_estimates(SlotRange range, const OnEstimate& visit, const std::set<CellId>& cells = {});
   Completeness read_estimate_items(SlotRange range, const std::function<void(const Item&)>& visit,
                                    const std::set<CellId>& cells = {});
+  // A block has one cell's versions of one slot. With `picks`, the stores may cut them down to those.
+  Completeness read_estimate_blocks(SlotRange range, const std::function<void(const Block&)>& visit,
+                                    const std::set<CellId>& cells, const Picks* picks = nullptr);
 
   // It is called between the steps of every read, and may throw to stop it.
   void set_checkpoint(std::function<void()> checkpoint);

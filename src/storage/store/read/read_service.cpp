@@ -119,7 +119,11 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
       return list({.id = id, .range = range, .estimates = true}, true, std::move(reply));
     }
     case archive::FetchBlocks::kind:
-      return fetch(decode<archive::FetchBlocks>(request), asker, std::move(reply));
+      return fetch(decode<archive::FetchBlocks>(request), std::nullopt, asker, std::move(reply));
+    case archive::FetchPicks::kind: {
+      auto asked = decode<archive::FetchPicks>(request);
+      return fetch(asked.blocks, std::move(asked.picks), asker, std::move(reply));
+    }
     case archive::AskReceipts::kind: {
       auto asked = decode<archive::AskReceipts>(request);
       require_sense(asked);
@@ -251,7 +255,8 @@ void ReadService::run(node::Worker& worker, std::uint64_t id, ReceiptService::Jo
       });
 }
 
-void ReadService::fetch(const archive::FetchBlocks& request, Asker asker, Reply reply) {
+void ReadService::fetch(const archive::FetchBlocks& request, std::optional<archive::Picks> picks, Asker asker,
+                        Reply reply) {
   if (request.keys.size() > archive::fetch_keys_max) throw Malformed("too many blocks are asked for at once");
   std::vector<std::pair<BlockKey, OpenBlocks::BlockPtr>> wanted;
   std::size_t shared_bytes = 0;
@@ -265,7 +270,8 @@ void ReadService::fetch(const archive::FetchBlocks& request, Asker asker, Reply 
                                                              : worker_;
   run_on(
       worker, request.id,
-      [this, id = request.id, asker, wanted = std::move(wanted)] {
+      [this, id = request.id, asker, wanted = std::move(wanted), picks = std::move(picks), site = site_] {
+        archive::BusPicker picker(picks.value_or(archive::Picks{}));
         archive::Blocks answer{id};
         std::size_t bytes = 0;
         for (const auto& [key, open] : wanted) {
@@ -278,7 +284,9 @@ void ReadService::fetch(const archive::FetchBlocks& request, Asker asker, Reply 
           }
           answer.blocks.back().damaged = segment_store_.is_damaged(key) ||
                                          segment_store_.has_dropped(key.window, asker.drops_at_listing);
-          bytes += answer.blocks.back().bytes.size();
+          Bytes& block = answer.blocks.back().bytes;
+          if (picks && !block.empty()) block = picker.pick_block(*site, block);
+          bytes += block.size();
           if (bytes >= archive::fetch_reply_bytes) break;
         }
         return encode(answer);

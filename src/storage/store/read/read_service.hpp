@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/bus_picker.hpp"
 #include "store/coverage/origins.hpp"
 #include "store/keeper.hpp"
 #include "store/read/estimate_gaps.hpp"
@@ -37,7 +38,8 @@ class ReadService {
   void receipts(const archive::AskReceipts& request, Reply reply);
   void run(node::Worker& worker, std::uint64_t id, ReceiptService::Job job, Reply reply);
   void list(const archive::ListBlocks& request, bool with_gaps, Reply reply);
-  void fetch(const archive::FetchBlocks& request, Asker asker, Reply reply);
+  void fetch(const archive::FetchBlocks& request, std::optional<archive::Picks> picks, Asker asker,
+             Reply reply);
   void outline(const archive::AskOutline& request, Reply reply);
   void check(const archive::CheckBlocks& request, Reply reply);
   void survey(Instant now, const archive::Survey& request, Reply reply);
