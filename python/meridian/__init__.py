@@ -2,7 +2,9 @@
 
 from .archive import Archive, Incomplete, Series, in_pieces
 from .events import Events
-from .records import Bus, Cell, Estimate, Finding, Frequency, Island, Skipped, Status, Transformer
+from .records import (
+    Bus, Cell, Estimate, Finding, Frequency, Island, MovedEnd, Section, Skipped, Status, Transformer,
+)
 from .site import Gateway, Site
 from .subscription import Subscription
 from .wire import Filter, Refused
@@ -19,7 +21,9 @@ __all__ = [
     "Gateway",
     "Incomplete",
     "Island",
+    "MovedEnd",
     "Refused",
+    "Section",
     "Series",
     "Site",
     "Skipped",

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from .compact import Array, ChunkDecoder, ChunkLayout, Columns, TapDecoder, TapLayout, decode_findings
-from .records import Cell, Estimate, Finding, Frequency, Island, Status, Transformer
+from .records import Cell, Estimate, Finding, Frequency, Island, MovedEnd, Section, Status, Transformer
 from .wire import SUBJECTS, VERDICTS, Reader, time_of
 
 COMPACT_FORMAT, EXTENDED_FORMAT = 2, 3
@@ -143,12 +143,25 @@ class PieceReader:
             slot, time_of(slot, frames_per_second), version, digest.hex(), estimator, model.hex(),
             dict(zip(Status, counts)), frequencies, findings, own.numbers[near],
             **columns.take(near)._asdict(), cells=[outcome] if plan.cell_count > 1 else [],
-            islands=Reader(added[0], offset=0).islands() if added else [],
         )
+        if added:
+            estimate = with_island_section(estimate, Reader(added[0], offset=0))
         if taps:
             ratio, shift = taps.decoder.decode(added[1:])
             estimate = replace(estimate, transformers=taps.transformers, ratio=ratio, shift=shift)
         return Part(estimate, own.positions if plan.cell_count > 1 else None, tuple(plan.cells))
+
+
+def with_island_section(estimate: Estimate, read: Reader) -> Estimate:
+    islands = read.islands()
+    for _lone_copies in range(read.count()):
+        read.take("<H")
+        read.array("<u2")
+    code = read.blob()
+    rows = [read.take("<iiB4f") for _ in range(read.count())]
+    sections = [Section(number, bus, Status(status), *values) for number, bus, status, *values in rows]
+    moved_ends = [MovedEnd(*read.take("<i?i")) for _ in range(read.count())]
+    return replace(estimate, islands=islands, switching_code=code, sections=sections, moved_ends=moved_ends)
 
 
 def held_against(one: Frequency, other: Frequency) -> Frequency:
@@ -201,6 +214,9 @@ def join(parts: Sequence[Part], skipped: Sequence[Cell]) -> Estimate:
         counts={status: sum(one.counts[status] for one in estimates) for status in Status},
         frequencies=frequencies,
         islands=islands,
+        switching_code=b"".join(one.switching_code for one in estimates),
+        sections=[section for one in estimates for section in one.sections],
+        moved_ends=[end for one in estimates for end in one.moved_ends],
         transformers=[transformer for one in estimates for transformer in one.transformers],
         ratio=np.concatenate([one.ratio for one in estimates]),
         shift=np.concatenate([one.shift for one in estimates]),

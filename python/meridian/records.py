@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import enum
+import hashlib
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -45,6 +46,26 @@ class Island(NamedTuple):
 
     frequency: Frequency
     buses: list[int]  # Empty for the rest of the area.
+
+
+class Section(NamedTuple):
+    """A part that open switches have split from one of the model's buses."""
+
+    number: int
+    bus: int
+    status: Status
+    vm: float
+    va: float
+    sigma: float
+    bound: float
+
+
+class MovedEnd(NamedTuple):
+    """A branch's end that is at another bus or section than in the model."""
+
+    branch: int  # Its row in the model, from 0.
+    is_to_end: bool
+    number: int
 
 
 class Transformer(NamedTuple):
@@ -128,6 +149,14 @@ class Estimate(Record):
     transformers: Sequence[Transformer] = ()
     ratio: NDArray[np.float64] = field(default_factory=no_values)
     shift: NDArray[np.float64] = field(default_factory=no_values)  # Degrees.
+    switching_code: bytes = b""  # The state that it was solved with: see docs/estimate-format.md.
+    sections: Sequence[Section] = ()
+    moved_ends: Sequence[MovedEnd] = ()
+
+    @property
+    def switching(self) -> str | None:
+        """The digest of its switching state. None if all is as the model has it."""
+        return hashlib.sha256(self.switching_code).hexdigest() if self.switching_code else None
 
     def at(self, bus: int) -> Bus:
         """A bus that the record lacks, as when its cell was skipped, is unobservable."""

@@ -42,6 +42,10 @@ def wait_for(probe: Callable[[], T | None], what: str, timeout: float = PATIENCE
     return found
 
 
+def basis_of(record: Json) -> tuple[str, str | None]:
+    return record["model"], record.get("switching")
+
+
 def read_rows(file: Path) -> list[dict[str, str]]:
     with file.open(newline="") as table:
         return list(csv.DictReader(table))
@@ -225,6 +229,14 @@ class Cluster:
     def restart(self, *names: str) -> None:
         self.kill(*names)
         self.start(*names)
+
+    def change_model(self) -> None:
+        """To one that differs only in a station's name."""
+        self.run("model export", self.logs / "renamed")
+        first, *others = read_rows(self.logs / "renamed" / "stations.csv")
+        write_rows(self.logs / "renamed" / "stations.csv", [first | {"name": "Renamed"}, *others])
+        self.run("model stage", self.logs / "renamed", "renamed")
+        self.run("model activate", "renamed")
 
     def data_folder(self, name: str) -> Path:
         return self.folder / "data" / name

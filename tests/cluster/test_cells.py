@@ -120,7 +120,7 @@ def test_a_switch_reaches_a_cell_that_is_far_from_it(make_cluster, tmp_path):
     near, far = (cluster.watch("--buses", bus) for bus in (1, 60))
     first = near.next()["model"]
     far.next()
-    cluster.run("switch", 1, 2, "open")
+    cluster.change_model()
     opened = near.next(lambda record: record["model"] != first)["model"]
     far.next(lambda record: record["model"] == opened, "the far cell to name the new model")
 

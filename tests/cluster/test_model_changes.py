@@ -4,7 +4,7 @@ import json
 import shutil
 from datetime import datetime, timedelta, timezone
 
-from harness import Cluster, Watch, read_rows, write_rows
+from harness import Cluster, Watch, basis_of, read_rows, write_rows
 
 
 def some_branch(cluster: Cluster) -> list[str]:
@@ -17,27 +17,27 @@ def wait_for_model(watch: Watch, command_output: str) -> dict:
     return watch.next(lambda record: record["model"].startswith(model), f"the model {model}")
 
 
-def test_a_switch_changes_the_model_at_its_timestamp_and_outlives_every_disk_but_the_stores(cluster):
+def test_a_switch_holds_from_its_timestamp_and_outlives_every_disk_but_the_stores(cluster):
     watch = cluster.watch("--buses", "none")
-    first = watch.next()["model"]
+    first = basis_of(watch.next())
     at = (datetime.now(timezone.utc) + timedelta(seconds=5)).strftime("%Y-%m-%dT%H:%M:%S.000000Z")
     cluster.run("switch", *some_branch(cluster), "open", "--at", at, "--note", "line work", user="operator")
-    opened = watch.next(lambda record: record["time"] >= at)["model"]
-    assert opened != first
+    opened = basis_of(watch.next(lambda record: record["time"] >= at))
+    assert opened != first and opened[0] == first[0]
     for record in watch.records():
-        assert record["type"] == "skipped" or record["model"] == (opened if record["time"] >= at else first)
+        assert record["type"] == "skipped" or basis_of(record) == (opened if record["time"] >= at else first)
 
     shutil.rmtree(cluster.folder / "changes")
     cluster.kill("estimator-1")
     shutil.rmtree(cluster.data_folder("estimator-1"))
     cluster.start("estimator-1")
-    assert watch.next(lambda record: record["estimator"] == "estimator-1")["model"] == opened
+    assert basis_of(watch.next(lambda record: record["estimator"] == "estimator-1")) == opened
 
     [entry] = map(json.loads, cluster.run("audit", "--json", user="viewer").stdout.splitlines())
     assert (entry["user"], entry["note"]) == ("operator", "line work")
     assert entry["actions"][0].startswith("open ")
     cluster.run("switch", *some_branch(cluster), "release")
-    watch.next(lambda record: record["model"] == first, "the first model again")
+    watch.next(lambda record: basis_of(record) == first, "the release")
 
 
 def test_changes_that_make_no_sense_are_refused_with_the_reason(idle_cluster):

@@ -56,8 +56,7 @@ def test_tshark_reads_chosen_buses_and_sees_what_is_invalid(cluster, tmp_path):
 
     # Nothing is valid until the output has learned of this model.
     model = api.get("model")
-    ends = (model["buses"]["number"][model["branches"][end][-1]] for end in ("from", "to"))
-    cluster.run("switch", *ends, "open", "--circuit", model["branches"]["circuit"][-1])
+    cluster.change_model()
     watch.next(lambda record: record["model"] != model["hash"], "the new model")
 
     with socket.create_connection(("127.0.0.1", port), PATIENCE_S) as link, link.makefile("rb") as stream:

@@ -17,7 +17,7 @@ from pathlib import Path
 
 import pytest
 from circuit import chain, iso
-from harness import BINARY, Cluster, read_rows, wait_for, write_rows
+from harness import BINARY, Cluster, basis_of, read_rows, wait_for, write_rows
 from meter import Meter
 
 FIRST_GROUP = 40_000  # Each node runs in a group of its own, by which the firewall knows its packets.
@@ -193,10 +193,10 @@ class Site(Cluster):
         self.run("model stage", self.logs / name, name)
 
     def change_model(self, command, *arguments):
-        """Runs the command, and waits for a whole estimate by another model."""
-        before = self.feed.next()["model"]
+        """Runs the command, and waits for a whole estimate by another model or switching state."""
+        before = basis_of(self.feed.next())
         self.run(command, *arguments)
-        return self.feed.next(lambda one: is_whole(one) and one["model"] != before and one["version"] == 1)
+        return self.feed.next(lambda one: is_whole(one) and basis_of(one) != before and one["version"] == 1)
 
     def activate_without_notice(self, name):
         """A command gives two seconds' notice by its own clock, so that is put back by as much."""

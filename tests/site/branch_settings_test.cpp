@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "site/orders.hpp"
 #include "site/small_site.hpp"
 
 namespace meridian::site {
@@ -71,6 +72,30 @@ TEST_F(SetBranches, ASwitchStaysWhenCircuitsAreAdded) {
   EXPECT_EQ(states(), "-o") << "the new circuit's row comes first";
   admit({SetSwitch{slot, name("2"), {}}});
   EXPECT_EQ(states(), "--");
+}
+
+TEST_F(SetBranches, AnOrderMakesNoModelAndFollowsItsCircuitAllTheSame) {
+  activate({line("1")});
+  const grid::ModelPtr before = site->model_at(slot);
+  admit({as_order(*site, SetSwitch{++slot, name(), false}), as_order(*site, SetTap{slot, name(), 1.02})});
+  EXPECT_EQ(site->model_at(slot), before);
+  EXPECT_TRUE(site->history->models->orders_at(slot - 1, *before).empty());
+  activate({line("1", 0.3), line("2")});
+  const grid::SwitchingState orders(site->history->models->orders_at(slot, *site->model_at(slot)));
+  const auto second = static_cast<grid::BranchIndex>(first->network.branches.size() + 1);
+  ASSERT_EQ(orders.positions().size(), 2U);
+  EXPECT_FALSE(orders.find(grid::Device::branch, second)->is_closed());
+  EXPECT_EQ(orders.find(grid::Device::tap, second)->value, 1.02);
+  EXPECT_NE(error_of([&] { activate({line("1", 0.7)}); }).find("Release it"), std::string::npos);
+}
+
+TEST_F(SetBranches, AReleaseEndsWhatAnEarlierReleaseSetInTheModel) {
+  activate({line("1")});
+  admit({SetSwitch{slot, name(), false}});
+  admit({as_order(*site, SetSwitch{++slot, name(), {}})});
+  EXPECT_EQ(states(), "-");
+  EXPECT_TRUE(std::holds_alternative<OrderSwitch>(as_order(*site, SetSwitch{++slot, name(), false})));
+  EXPECT_TRUE(std::holds_alternative<SetTap>(as_order(*site, SetTap{slot, name(), 1.4})));
 }
 
 TEST_F(SetBranches, AScheduledSwitchMeansWhatItsAuthorSaw) {

@@ -112,7 +112,7 @@ let prefetching: Promise<unknown> | undefined;
 
 /** Loads the present model while the first estimate is on its way. If that fails, pictureOf() asks again. */
 export function prefetchGrid(signal: AbortSignal) {
-  prefetching ??= gateways.get<ModelTables>("model", {}, signal).then(
+  prefetching ??= gateways.get<ModelTables>("model", { orders: "false" }, signal).then(
     (tables) => grids.set(tables.hash, new Grid(tables)),
     () => {},
   );

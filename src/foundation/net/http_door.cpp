@@ -111,6 +111,15 @@ bool HttpDoor::admit(bufferevent* socket) {
   return true;
 }
 
+bufferevent* HttpDoor::guest_with(const evbuffer* input) const {
+  for (const auto* guests : {&strangers_, &admitted_}) {
+    for (const Guest& guest : *guests) {
+      if (bufferevent_get_input(guest.socket.get()) == input) return guest.socket.get();
+    }
+  }
+  return nullptr;
+}
+
 void HttpDoor::next_round() {
   const auto has_left = [](const Guest& guest) { return is_abandoned(guest.socket.get()); };
   admitted_.remove_if(has_left);

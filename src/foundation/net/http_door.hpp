@@ -8,6 +8,7 @@
 #include "net/tls.hpp"
 
 struct bufferevent;
+struct evbuffer;
 struct evconnlistener;
 
 namespace meridian::net {
@@ -35,6 +36,7 @@ class HttpDoor {
   void guard(evconnlistener* listener) { listener_ = listener; }
   void enter(bufferevent* socket);
   bool admit(bufferevent* socket);
+  [[nodiscard]] bufferevent* guest_with(const evbuffer* input) const;  // Null if there is none.
 
  private:
   using Held = std::unique_ptr<bufferevent, int (*)(bufferevent*)>;  // Its descriptor stays open meanwhile.

@@ -197,8 +197,31 @@ std::size_t HttpExchange::queued_bytes() const {
   return is_open() ? evbuffer_get_length(bufferevent_get_output(socket_of(request_))) : 0;
 }
 
-HttpServer::HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler handler)
-    : tls_(std::move(tls)),
+// libevent 2.1 has no hook between a request's headers and its body. This sees what has come before libevent
+// does, which takes only whole lines away.
+void HttpServer::look_for_credential(evbuffer* input) {
+  std::array<char, 8 << 10> start;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const std::string_view text(start.data(),
+                              std::max<ev_ssize_t>(0, evbuffer_copyout(input, start.data(), start.size())));
+  constexpr std::string_view scheme = "Bearer ";
+  const std::size_t at = text.find(scheme);
+  const std::string_view rest = at == std::string_view::npos ? "" : text.substr(at + scheme.size());
+  bufferevent* socket = rest.empty() && !text.starts_with("POST ") ? nullptr : door_.guest_with(input);
+  if (socket == nullptr) return;
+  void* connection = nullptr;
+  bufferevent_getcb(socket, nullptr, nullptr, nullptr, &connection);
+  const SSL* session = bufferevent_openssl_get_ssl(socket);
+  if (connection == nullptr || !may_send_much_(rest.substr(0, rest.find_first_of(" \r\n")),
+                                               session != nullptr ? peer_identity(session) : std::nullopt))
+    return;
+  evhttp_connection_set_max_body_size(static_cast<evhttp_connection*>(connection), large_body_bytes_max);
+  bufferevent_setwatermark(socket, EV_READ, 0, large_body_bytes_max + header_bytes_max);
+}
+
+HttpServer::HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler handler,
+                       MaySendMuch may_send_much)
+    : may_send_much_(std::move(may_send_much)),
+      tls_(std::move(tls)),
       handler_(std::move(handler)),
       door_(loop, tls_),
       http_(evhttp_new(loop.base()), evhttp_free) {
@@ -212,6 +235,10 @@ HttpServer::HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler h
     // libevent goes on reading while it answers, and would hoard whatever a client sends.
     bufferevent_setwatermark(socket, EV_READ, 0, 2 * header_bytes_max);
     bufferevent_set_max_single_write(socket, 1 << 20);  // The default is 16 kB.
+    const auto on_input = [](evbuffer* input, const evbuffer_cb_info* change, void* owner) {
+      if (change->n_added > 0) static_cast<HttpServer*>(owner)->look_for_credential(input);
+    };
+    if (server.may_send_much_) evbuffer_add_cb(bufferevent_get_input(socket), on_input, self);
     server.door_.enter(socket);
     return socket;
   };

@@ -71,9 +71,18 @@ class HttpServer {
   static constexpr std::size_t header_bytes_max = 128 << 10;
   static constexpr std::size_t body_bytes_max = 64 << 10;
 
-  HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler handler);  // Throws Error.
+  static constexpr std::size_t large_body_bytes_max = 16 << 20;
+  // Whether a connection that has shown this token or certificate may send large bodies. A body is in memory
+  // before its request is handled, so a stranger's must be small.
+  using MaySendMuch = std::function<bool(std::string_view token, const std::optional<Identity>& peer)>;
+
+  // Throws Error.
+  HttpServer(Loop& loop, const Address& address, TlsPtr tls, Handler handler, MaySendMuch may_send_much = {});
 
  private:
+  void look_for_credential(evbuffer* input);
+
+  MaySendMuch may_send_much_;
   TlsPtr tls_;
   Handler handler_;
   HttpDoor door_;

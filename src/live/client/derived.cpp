@@ -45,7 +45,7 @@ std::vector<BusStatus> shown_by_currents(const grid::Model& model,
 
 }  // namespace
 
-FlowCalculator::FlowCalculator(grid::ModelPtr model) : model_(std::move(model)) {
+FlowCalculator::FlowCalculator(grid::ModelPtr model) : model_(std::move(model)), topology_(model_->network) {
   const auto& branches = model_->network.branches;
   for (grid::BranchIndex branch = 0; branch < std::ssize(branches); ++branch) {
     admittances_.push_back(grid::admittance_of(branches[branch]));
@@ -129,8 +129,28 @@ FlowColumns FlowCalculator::flows(const Estimate& estimate) const {
   });
 }
 
+// A tie line's flow comes from one cell's voltages, so one whose far end has moved stays in doubt.
+std::map<grid::BranchIndex, FlowCalculator::MovedEnds> FlowCalculator::moved_ends(
+    const wire::Switched& switched, const wire::BusColumns& buses) const {
+  std::map<grid::BranchIndex, MovedEnds> moved;
+  for (const auto& [index, end, number] : switched.moved_ends) {
+    if (static_cast<std::size_t>(index) >= admittances_.size()) continue;
+    const auto section = std::ranges::find(switched.sections, number, &wire::BusSection::number);
+    const grid::BusIndex bus = topology_.find_bus(number);
+    estimation::BusState state = section != switched.sections.end() ? section->state()
+                                 : bus >= 0                         ? buses.at(bus)
+                                                                    : estimation::BusState{};
+    if (model_->cells.cell_of_bus(bus_at(model_->network.branches[index], end)) !=
+        model_->cells.cell_of_branch(index))
+      state.status = std::max(state.status, BusStatus::contested);
+    moved[index][end == grid::End::from ? 0 : 1] = state;
+  }
+  return moved;
+}
+
 FlowCalculator::BranchStates FlowCalculator::branch_states(
-    const std::vector<wire::NamedFinding>& findings) const {
+    const std::vector<wire::NamedFinding>& findings,
+    const std::map<grid::BranchIndex, MovedEnds>& moved) const {
   const grid::Network& network = model_->network;
   const grid::CellMap& cells = model_->cells;
   const std::size_t count = network.branches.size();
@@ -143,6 +163,8 @@ FlowCalculator::BranchStates FlowCalculator::branch_states(
       if (finding.cell != 0 && finding.cell != cells.cell_of_branch(entry->second)) continue;
       const bool says_closed = finding.reason == estimation::Reason::branch_closed;
       const bool switched = says_closed || finding.reason == estimation::Reason::branch_open;
+      if (!switched && finding.verdict == estimation::Verdict::missing && moved.contains(entry->second))
+        continue;
       switched ? closed[entry->second] = says_closed : doubted[entry->second] = true;
     }
   }
@@ -200,7 +222,8 @@ FlowColumns FlowCalculator::derive(
   const grid::CellMap& cells = model_->cells;
   MERIDIAN_CHECK(buses.size() == network.buses.size());
   const std::size_t count = network.branches.size();
-  const BranchStates states = branch_states(estimate.findings);
+  const std::map<grid::BranchIndex, MovedEnds> moved = moved_ends(estimate.switched, buses);
+  const BranchStates states = branch_states(estimate.findings, moved);
   const std::vector<const wire::TapSetting*> taps = estimate.taps.by_branch(count);
   std::vector<estimation::BusState> ends(network.buses.size());
   for (std::size_t bus = 0; bus < ends.size(); ++bus) ends[bus] = buses.at(bus);
@@ -209,8 +232,9 @@ FlowColumns FlowCalculator::derive(
   for (grid::BranchIndex index = 0; index < std::ssize(network.branches); ++index) {
     const grid::Branch& branch = network.branches[index];
     const bool is_tie_line = cells.cell_of_bus(branch.from) != cells.cell_of_bus(branch.to);
-    add_flow(index, states, ends[branch.from], is_tie_line ? far_end(index) : ends[branch.to], taps[index],
-             flows);
+    const MovedEnds now = moved.contains(index) ? moved.at(index) : MovedEnds{};
+    add_flow(index, states, now[0].value_or(ends[branch.from]),
+             now[1].value_or(is_tie_line ? far_end(index) : ends[branch.to]), taps[index], flows);
   }
   return flows;
 }

@@ -8,6 +8,7 @@
 
 #include "client/record.hpp"
 #include "grid/model.hpp"
+#include "grid/topology.hpp"
 
 namespace meridian::client {
 
@@ -63,24 +64,31 @@ class FlowCalculator {
   [[nodiscard]] Islands islands(const FlowColumns& flows, const std::vector<wire::NamedFinding>& findings,
                                 std::span<const CellOutcome> cells = {}) const;
 
-  // The two steps of `flows`, for a few branches.
+  using MovedEnds = std::array<std::optional<estimation::BusState>, 2>;  // Where each end is now.
+
+  // The two steps of `flows`, for a few branches. One whose end has moved is in doubt unless it is in
+  // `moved`.
   struct BranchStates {
     std::vector<bool> closed, doubted;
     std::vector<estimation::BusStatus> shown;  // How well the readings show that it is open or closed.
   };
 
-  [[nodiscard]] BranchStates branch_states(const std::vector<wire::NamedFinding>& findings) const;
+  [[nodiscard]] BranchStates branch_states(const std::vector<wire::NamedFinding>& findings,
+                                           const std::map<grid::BranchIndex, MovedEnds>& moved = {}) const;
   // Appends a row. `tap` is null unless the estimate has a setting for the branch.
   void add_flow(grid::BranchIndex index, const BranchStates& states, const estimation::BusState& from,
                 const estimation::BusState& to, const wire::TapSetting* tap, FlowColumns& flows) const;
 
  private:
+  [[nodiscard]] std::map<grid::BranchIndex, MovedEnds> moved_ends(const wire::Switched& switched,
+                                                                  const wire::BusColumns& buses) const;
   // `far_end(branch)` is the state of a tie line's to bus in the cell that gives its flow.
   [[nodiscard]] FlowColumns derive(
       const wire::BusColumns& buses, const wire::Delivery& estimate,
       const std::function<estimation::BusState(grid::BranchIndex)>& far_end) const;
 
   grid::ModelPtr model_;
+  grid::Topology topology_;
   std::vector<grid::BranchAdmittance> admittances_;
   std::unordered_multimap<std::string, grid::BranchIndex> by_name_;
   // The branch of each signed current and breaker bit, as findings name them.

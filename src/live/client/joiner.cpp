@@ -110,6 +110,7 @@ Estimate Joiner::join(std::vector<Estimate> parts, std::vector<CellOutcome> skip
       joined.counts[status] += part.counts[status];
     std::ranges::move(part.findings, std::back_inserter(joined.findings));
     std::ranges::move(part.lone_copies, std::back_inserter(joined.lone_copies));
+    joined.switched.add(part.switched);
     std::ranges::move(part.cells, std::back_inserter(joined.cells));
   }
   joined.digest = parts.size() == 1 ? first.digest : sha256(digests);

@@ -49,6 +49,18 @@ Json describe(const wire::AreaFrequency& area) {
       {"area", area.area}, {"status", to_string(area.status)}, {"hz", area.hz}, {"hz_per_s", area.hz_per_s}};
 }
 
+Json describe(std::span<const wire::BusSection> sections) {
+  Json list = Json::array();
+  for (const wire::BusSection& section : sections) {
+    Json& entry = list.emplace_back(Json{
+        {"number", section.number}, {"bus", section.bus}, {"status", to_string(section.state().status)}});
+    if (section.status >= BusStatus::unobservable) continue;
+    entry.update({{"vm", section.magnitude_pu}, {"va", section.angle_deg}, {"sigma", section.sigma_pu}});
+    if (std::isfinite(section.bound_pu)) entry["bound"] = section.bound_pu;
+  }
+  return list;
+}
+
 void append_taps(const wire::Taps& taps, fmt::memory_buffer& text) {
   const auto out = fmt::appender(text);
   for (std::size_t row = 0; row < taps.settings.size(); ++row) {
@@ -95,6 +107,7 @@ std::string to_json(const Estimate& estimate) {
             {"digest", to_hex(estimate.digest)},
             {"estimator", estimate.estimator},
             {"model", to_hex(estimate.model)}};
+  if (!estimate.switched.code.empty()) head["switching"] = to_hex(sha256(estimate.switched.code));
   if (estimate.mark == wire::Mark::correction) head["correction"] = true;
   if (estimate.mark == wire::Mark::late) head["late"] = true;
   for (const CellOutcome& cell : estimate.cells) head["cells"].push_back(describe(cell));
@@ -107,6 +120,7 @@ std::string to_json(const Estimate& estimate) {
     Json& entry = head["islands"].emplace_back(describe(part));
     if (!part.buses.empty()) entry["buses"] = part.buses;
   }
+  if (!estimate.switched.sections.empty()) head["sections"] = describe(estimate.switched.sections);
   Json& measurements = head["measurements"] = Json::array();
   for (const wire::NamedFinding& finding : estimate.findings) measurements.push_back(describe(finding));
 
@@ -120,6 +134,8 @@ std::string to_json(const Estimate& estimate) {
   text.append(std::string_view("]}"));
   return fmt::to_string(text);
 }
+
+std::string to_json(std::span<const wire::BusSection> sections) { return dump(describe(sections)); }
 
 std::string to_json(const Skipped& skipped) {
   return dump({{"type", "skipped"},

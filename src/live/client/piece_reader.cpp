@@ -142,6 +142,7 @@ Estimate PieceReader::read(wire::Piece piece) {
   if (record.is_extended()) {
     wire::IslandSection section = wire::decode_island_section(next_body(record.island_section()), head.cell);
     estimate.islands = std::move(section.islands);
+    estimate.switched = std::move(section.switched);
     estimate.lone_copies = std::move(section.lone_copies);
   }
   if (record.has_taps() && cell.transformers) {

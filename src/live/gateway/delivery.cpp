@@ -69,6 +69,7 @@ client::Estimate make_delivery(wire::EstimateRecord record, const Digest& digest
   estimate.bus_numbers = share(numbers);
   estimate.buses = record.buses.take(own_rows);
   estimate.taps = std::move(record.taps);
+  estimate.switched = std::move(record.switched);
   estimate.lone_copies = std::move(record.lone_copies);
   if (!of_several) return estimate;
   estimate.bus_positions = share(own_positions);
@@ -80,6 +81,7 @@ client::Estimate make_delivery(wire::EstimateRecord record, const Digest& digest
 client::Estimate narrow(const client::Estimate& whole, const Selection& selection, const grid::Model& model,
                         bool with_findings) {
   client::Estimate part{{static_cast<const wire::Summary&>(whole)}, whole.time};
+  part.switched = whole.switched;
   if (with_findings) part.findings = whole.findings;
   for (const client::CellOutcome& one : whole.cells)
     part.cells.push_back({one.cell, one.version, one.digest, one.by, one.skip_reason});

@@ -1,1 +1,1 @@
-meridian_library(replica meridian_agreement meridian_archive meridian_estimation meridian_frames PkgConfig::sodium)
+meridian_library(replica meridian_agreement meridian_archive meridian_estimation meridian_frames meridian_switching PkgConfig::sodium)

@@ -8,10 +8,14 @@
 #include "base/precedence.hpp"
 #include "estimation/cell_state.hpp"
 #include "replica/save/saver.hpp"
+#include "replica/solve/changeover.hpp"
+#include "replica/solve/ordered_branches.hpp"
 #include "replica/solve/store_inquiry.hpp"
 #include "replica/turns/corrections.hpp"
 #include "replica/turns/first_versions.hpp"
+#include "site/orders.hpp"
 #include "site/silence.hpp"
+#include "switching/follower.hpp"
 
 namespace meridian::estimator {
 namespace {
@@ -52,13 +56,15 @@ class Estimator final : public node::Node {
                  [this](Key key) { saver_.on_saved_elsewhere(key); }}),
         feeds_(host, site_, member_.watch(), member_.peers()),
         intake_(
-            host, site_, member_, feeds_, slots_, [this](Slot slot) { return model_for(slot); },
+            host, site_, member_, feeds_, slots_,
+            [this](Slot slot) { return setting_of(model_for(slot), slot); },
             [this](Instant now) {
               member_.advance(now);
               first_versions_.advance();
             }),
         recollection_(host, settings_.rate),
         inquiry_(host, site_, recollection_),
+        follower_(host, site_),
         steps_(host),
         // The solver's threads start on this one, and take its priority.
         setup_{
@@ -68,7 +74,7 @@ class Estimator final : public node::Node {
             recollection_,
             steps_,
             format_for(*site_),
-            [this](Slot slot, const grid::Model& model) { return is_confirmed(slot, model); },
+            [this](Slot slot, const switching::Setting& setting) { return is_confirmed(slot, setting); },
             host.metric(node::MetricType::counter, "meridian_estimator_solves_total",
                         "Versions that this replica solved and checked, whether or not they were decided")},
         bases_(host, member_, slots_),
@@ -91,6 +97,7 @@ class Estimator final : public node::Node {
     member_.on_link_up(peer);
     saver_.on_link_up(now, peer);
     inquiry_.on_link_up(peer);
+    follower_.forget(peer);
     if (peer.role == Role::concentrator) feeds_.on_link_up(peer.id);
   }
 
@@ -99,6 +106,7 @@ class Estimator final : public node::Node {
     member_.on_link_down(peer);
     saver_.on_link_down(now, peer);
     inquiry_.on_link_down(peer);
+    follower_.forget(peer);
     if (peer.role == Role::concentrator) {
       feeds_.on_link_down(peer.id);
       intake_.on_link_down(peer.id);
@@ -116,7 +124,7 @@ class Estimator final : public node::Node {
       return;
     } else if (from.role != Role::store || kind_of(message) == agreement::StoreWitnessed::kind) {
       member_.on_message(from, message);
-    } else if (!inquiry_.on_message(from, message)) {
+    } else if (!follower_.on_message(from, message) && !inquiry_.on_message(from, message)) {
       throw Malformed("a store sent a message of unknown kind {}", kind_of(message));
     }
   }
@@ -155,8 +163,7 @@ class Estimator final : public node::Node {
     feeds_.on_tick(member_.slot_at(0s));
     keep_models();
     // Without a solver it would take turns only to lose them.
-    member_.set_concentrators_heard(first_versions_.lane().is_ready_for(*in_use_) ? feeds_.count_heard() : 0,
-                                    feeds_.lacks_stations());
+    member_.set_concentrators_heard(can_solve() ? feeds_.count_heard() : 0, feeds_.lacks_stations());
     report_pressure();
     saver_.on_tick();
     inquiry_.on_tick(member_);
@@ -187,9 +194,47 @@ class Estimator final : public node::Node {
     return in_use_;
   }
 
-  [[nodiscard]] bool is_confirmed(Slot slot, const grid::Model& model) const {
-    return slot <= last_confirmed_ &&
-           (site_->model_at(slot)->hash == model.hash || !site_->allows(site::Release::v0_4));
+  [[nodiscard]] bool is_confirmed(Slot slot, const switching::Setting& setting) const {
+    const bool is_due = site_->model_at(slot)->hash == setting.model->hash &&
+                        setting.orders == site::lineage_of_orders(*site_, slot) && setting.has_all_reports;
+    return slot <= last_confirmed_ && (is_due || !site_->allows(site::Release::v0_4));
+  }
+
+  [[nodiscard]] switching::SettingPtr setting_of(const grid::ModelPtr& model, Slot slot) const {
+    if (const auto found = changeovers_.find(model->hash); found != changeovers_.end())
+      return found->second.at(slot);
+    return std::make_shared<const switching::Setting>(
+        switching::Setting{.model = model, .has_all_reports = !follower_.has_seen_reports()});
+  }
+
+  // After a start, the others take its turns until it has the switching state too.
+  [[nodiscard]] bool can_solve() {
+    const switching::SettingPtr setting = setting_of(in_use_, member_.slot_at(0s));
+    return first_versions_.lane().is_ready_for(*setting) &&
+           (setting->has_all_reports || !follower_.is_worth_waiting_for());
+  }
+
+  void keep_solvers(const std::vector<grid::ModelPtr>& models) {
+    follower_.on_tick(member_.now(), models);
+    std::erase_if(changeovers_, [&](const auto& one) {
+      return std::ranges::count(models, one.first, &grid::Model::hash) == 0;
+    });
+    const Slot first = member_.slot_at(-settings_.deadline);
+    std::vector<switching::SettingPtr> wanted;
+    for (const grid::ModelPtr& model : models) {
+      const auto planned = follower_.settings_of(*model);
+      if (planned.empty()) continue;
+      Changeover& changeover = changeovers_[model->hash];
+      changeover.advance(planned, member_.slot_at(-agreement::proposing_window), first,
+                         std::bind_front(&SolverLane::is_ready_for, &first_versions_.lane()));
+      changeover.add_wanted(wanted);
+    }
+    for (auto& [slot, open] : std::ranges::subrange(slots_.upper_bound(first), slots_.end())) {
+      if (!open.readings) open.setting = setting_of(open.model, slot);
+      wanted.push_back(open.setting);
+    }
+    first_versions_.lane().keep_solvers(wanted);
+    corrections_.prompt_lane().keep_solvers(wanted);
   }
 
   void keep_models() {
@@ -207,20 +252,23 @@ class Estimator final : public node::Node {
     };
     std::vector<grid::ModelPtr> current =
         models_between(member_.slot_at(-settings_.deadline), member_.slot_at(model_lead));
+    const auto add = [&](const grid::ModelPtr& model) {
+      if (std::ranges::count(current, model->hash, &grid::Model::hash) == 0) current.push_back(model);
+    };
     for (auto open = slots_.upper_bound(member_.slot_at(-settings_.deadline)); open != slots_.end(); ++open)
-      current.push_back(open->second.model);
-    if (in_use_) current.push_back(in_use_);
+      add(open->second.model);
+    if (in_use_) add(in_use_);
+    keep_solvers(current);
     std::erase_if(ready_, [&](const Digest& hash) {
       return std::ranges::count(current, hash, &grid::Model::hash) == 0;
     });
     // One at a time, as a feed keeps the decoders of only three.
     const auto next =
         std::ranges::find_if(current, [&](const auto& model) { return !ready_.contains(model->hash); });
-    if (next != current.end() && feeds_.get_ready_for(*next) && first_versions_.lane().is_ready_for(**next))
+    if (next != current.end() && feeds_.get_ready_for(*next) &&
+        first_versions_.lane().is_ready_for(*setting_of(*next, member_.slot_at(0s))))
       ready_.insert((*next)->hash);
     in_use_ = model_for(member_.slot_at(0s));
-    first_versions_.lane().keep_models(current);
-    corrections_.prompt_lane().keep_models(current);
     corrections_.late_lane().drop_models_except(
         models_between(member_.slot_at(-agreement::proposing_window), member_.slot_at(0s)));
   }
@@ -237,7 +285,8 @@ class Estimator final : public node::Node {
     std::vector<estimation::Finding> findings;
     if (const grid::ModelPtr model = has_its_model ? found->second.model : site_->find_model(record.model)) {
       findings = estimation::findings_in(*model, {record.findings.begin(), record.findings.end()});
-      recollection_.on_decided(*model, settings_.rate.time_of(key.slot), findings);
+      recollection_.on_decided(*model, settings_.rate.time_of(key.slot), findings,
+                               ordered_.of(*model, record.switched));
     }
     if (found != slots_.end()) {
       const site::NodeSpec* author = site_->find_node(record.estimator);
@@ -255,7 +304,11 @@ class Estimator final : public node::Node {
   }
 
   void note_model_used(const Digest& model, Slot slot) {
-    last_uses_[model] = std::max(last_uses_[model], slot);
+    const auto changeover = changeovers_.find(model);
+    const Digest orders = changeover != changeovers_.end() ? changeover->second.at(slot)->orders
+                                                           : lineage_of_orders(*site_, slot);
+    Slot& last = last_uses_[{model, orders}];
+    last = std::max(last, slot);
     if (last_uses_.size() > models_reported_max)
       last_uses_.erase(std::ranges::min_element(last_uses_, {}, [](const auto& use) { return use.second; }));
   }
@@ -274,6 +327,7 @@ class Estimator final : public node::Node {
   Intake intake_;
   Recollection recollection_;
   StoreInquiry inquiry_;
+  switching::Follower follower_;
   StepStore steps_;
   SolverLane::Setup setup_;
   Bases bases_;
@@ -283,13 +337,16 @@ class Estimator final : public node::Node {
 
   std::set<Digest> ready_;  // Models that have their solver and decoders.
   grid::ModelPtr in_use_;
+  std::map<Digest, Changeover> changeovers_;  // By model.
+  OrderedBranches ordered_;
   Duration next_tick_at_{};
   wire::Pressure reported_ = wire::Pressure::calm;  // To the stores.
   Duration reported_at_{};
   std::vector<Slot> finished_;  // To be dropped at the next tick, away from any loop over the slots.
   Slot latest_decided_ = 0;
   Slot last_confirmed_ = 0;
-  std::map<Digest, Slot> last_uses_;  // By model, so that `status` can tell of a late changeover.
+  // By model and orders, so that `status` can tell of a late changeover.
+  std::map<std::pair<Digest, Digest>, Slot> last_uses_;
 
   node::Metric& pressure_ =
       host_.metric(node::MetricType::gauge, "meridian_estimator_pressure",
@@ -300,7 +357,7 @@ class Estimator final : public node::Node {
   node::Metric& corrections_decided_ = decided_counter("correction");
 };
 
-nlohmann::json Estimator::status(Instant /*now*/) const {
+nlohmann::json Estimator::status(Instant now) const {
   const agreement::Health& health = member_.health();
   const agreement::Fence& fence = member_.fence();
   const Slot present = member_.slot_at(0s);
@@ -336,8 +393,9 @@ nlohmann::json Estimator::status(Instant /*now*/) const {
   const bool flowing =
       std::max(latest_decided_, intake_.first_slot()) >= member_.slot_at(-site::silence_max(settings_));
   nlohmann::json models_used = nlohmann::json::object();
-  for (const auto& [model, slot] : last_uses_)
-    models_used[to_hex(model)] = format_time(settings_.rate.time_of(slot));
+  for (const auto& [use, slot] : last_uses_)
+    models_used[to_hex(use.first) + (use.second == Digest{} ? "" : to_hex(use.second))] =
+        format_time(settings_.rate.time_of(slot));
   return {
       {"ready", awaits_a_station || (health.voting && health.concentrators > 0 && flowing)},
       {"awaits_a_station", awaits_a_station},
@@ -348,6 +406,7 @@ nlohmann::json Estimator::status(Instant /*now*/) const {
       {"round_trip_ms", to_milliseconds(member_.peers().round_trip())},
       {"solve_ms", to_milliseconds(first_versions_.typical_solve())},
       {"models_used_until", models_used},
+      {"scada", follower_.status(now)},
       {"open_slots", slots_.size()},
       {"can_save", saver_.can_save()},
       {"latest_decided",

@@ -125,7 +125,7 @@ Bytes EstimateEncoder::encode(EstimateRecord label, const estimation::State& sta
     label.frequencies = std::move(measured.areas);
     for (const std::int32_t row : own_rows_)
       ++label.counts[static_cast<std::size_t>(published.buses[row].status)];
-    IslandSection body{std::move(measured.islands)};
+    IslandSection body{std::move(measured.islands), {}, std::move(label.switched)};
     for (const estimation::LoneCopies& copies : published.lone_copies) body.lone_copies.push_back({copies});
     return meridian::encode(body);
   };
@@ -209,6 +209,7 @@ EstimateRecord decode_without_buses(ByteView bytes) {
   if (compact.is_extended()) {
     IslandSection section = decode_island_section(bodies[compact.island_section()], compact.summary.cell);
     compact.summary.islands = std::move(section.islands);
+    compact.summary.switched = std::move(section.switched);
     compact.summary.lone_copies = std::move(section.lone_copies);
   }
   return std::move(compact.summary);

@@ -10,6 +10,7 @@
 #include "base/team.hpp"
 #include "estimation/revision.hpp"
 #include "wire/layout.hpp"
+#include "wire/switched.hpp"
 #include "wire/tap_code.hpp"
 
 namespace meridian::wire {
@@ -53,7 +54,8 @@ struct Frequencies {
 struct IslandSection {
   std::vector<IslandFrequency> islands;
   std::vector<LoneCopiesRecord> lone_copies;
-  MERIDIAN_FIELDS(islands, lone_copies)
+  Switched switched;
+  MERIDIAN_FIELDS(islands, lone_copies, switched)
 };
 
 IslandSection decode_island_section(ByteView body, CellId cell);  // Throws Malformed.
@@ -81,6 +83,7 @@ struct EstimateRecord {
   std::vector<IslandFrequency> islands;
   std::vector<LoneCopiesRecord> lone_copies;
   Taps taps;
+  Switched switched;
   MERIDIAN_FIELDS(format, slot, version, estimator, model, counts[0], counts[1], counts[2], counts[3],
                   counts[4], findings, frequencies, buses)
 };
@@ -94,8 +97,9 @@ class EstimateEncoder {
  public:
   explicit EstimateEncoder(grid::ModelPtr model);  // Takes milliseconds.
 
-  // `label` gives the format, revision, slot, version and estimator. `frequencies` runs on the team beside
-  // the rest. A cell's estimate is always compact, and a compact one of a model of format 3 always extended.
+  // `label` gives the format, revision, slot, version, estimator and `switched`. `frequencies` runs on the
+  // team beside the rest. A cell's estimate is always compact, and a compact one of a model of format 3
+  // always extended.
   [[nodiscard]] Bytes encode(EstimateRecord label, const estimation::State& state, Team& team,
                              const std::function<Frequencies()>& frequencies) const;
 

@@ -124,7 +124,8 @@ struct Delivery : Summary {
   std::vector<NamedFinding> findings;
   BusColumns buses;
   Taps taps;  // Of the transformers between these buses. Protocol 1 has `tap_moved` findings in their place.
-  std::vector<LoneCopiesRecord> lone_copies;  // Protocol 1 lacks them.
+  std::vector<LoneCopiesRecord> lone_copies;  // Protocol 1 lacks these two.
+  Switched switched;
 
   auto fields() { return std::tuple_cat(Summary::fields(), std::tie(findings, buses)); }
   [[nodiscard]] auto fields() const { return std::tuple_cat(Summary::fields(), std::tie(findings, buses)); }

@@ -8,7 +8,17 @@ namespace {
 
 constexpr Duration between_checks = 200ms;
 
+Digest lineage_at(const site::Site& site, Slot slot) {
+  Digest lineage = site.ready_model_at(slot)->lineage;
+  site::toggle(lineage, site.history->models->lineage_of_orders(slot));
+  return lineage;
+}
+
 }  // namespace
+
+bool agrees_with(const site::Site& site, const ModelCheck& check) {
+  return lineage_at(site, check.slot) == check.lineage;
+}
 
 void Confirmation::ask(Instant now, const site::Site& site, const std::set<node::Peer>& compared) {
   // Stores of an earlier release can't answer, and its gateways have no words for the finding.
@@ -21,7 +31,7 @@ void Confirmation::ask(Instant now, const site::Site& site, const std::set<node:
         std::min(last_slot_, slot);  // The upgrade may be just finished, or the time have stepped back.
     for (auto& [store, agreed] : agreed_) agreed = std::min(agreed, slot);
     for (const node::Peer peer : compared) {
-      if (peer.role == Role::store) host_.send(peer, ModelCheck{slot, site.ready_model_at(slot)->lineage});
+      if (peer.role == Role::store) host_.send(peer, ModelCheck{slot, lineage_at(site, slot)});
     }
   }
   host_.wake_by(now + (next_check_ - steady));

@@ -3,10 +3,10 @@
 // An estimator that is cut off can't know of a change of the model, and must go on. So it has the stores
 // confirm its model a little ahead, and an estimate past that says `model unconfirmed`.
 //
-// It names the lineage that it has for a slot `confirmation_life` ahead, which stands for every step up to
-// there. A store agrees if it has the same, and is sure to have forgotten no change (see recall.hpp). All but
-// two machines' stores include a holder of each change that was saved before the asking. One that is saved
-// later names a later slot, as commands give `notice_least`.
+// It names the lineage that it has for a slot `confirmation_life` ahead, which stands for every step and
+// order up to there. A store agrees if it has the same, and is sure to have forgotten no change (see
+// recall.hpp). All but two machines' stores include a holder of each change that was saved before the asking.
+// One that is saved later names a later slot, as commands give `notice_least`.
 //
 // A change that isn't due yet alters no lineage, so fetching or building a large one holds nothing up.
 
@@ -17,9 +17,7 @@
 
 namespace meridian::changes {
 
-inline bool agrees_with(const site::Site& site, const ModelCheck& check) {
-  return site.ready_model_at(check.slot)->lineage == check.lineage;
-}
+bool agrees_with(const site::Site& site, const ModelCheck& check);
 
 class Confirmation {
  public:

@@ -1,6 +1,7 @@
 #include "node/http_port.hpp"
 
 #include "net/run_on.hpp"
+#include "site/history.hpp"
 
 namespace meridian::node {
 
@@ -8,8 +9,13 @@ HttpPort::HttpPort(site::SitePtr site, const site::NodeSpec& self, const net::Tl
                    const MakeFrontend& make_frontend)
     : site_(std::move(site)), metrics_(metrics) {
   net::run_on(thread_.loop(), [&] {
-    server_.emplace(thread_.loop(), net::listening_address(self.host, self.http_port),
-                    site_->trial ? nullptr : tls, [this](const auto& exchange) { serve(exchange); });
+    const auto may_send_scans = [this](std::string_view token, const std::optional<Identity>& peer) {
+      const std::optional<Identity> user = token.empty() ? peer : site::authenticate_token(*site_, token);
+      return frontend_ && user && may_report(*site_, *user) && is_in_force(*site_, *user, wall_clock());
+    };
+    server_.emplace(
+        thread_.loop(), net::listening_address(self.host, self.http_port), site_->trial ? nullptr : tls,
+        [this](const auto& exchange) { serve(exchange); }, may_send_scans);
     if (make_frontend) frontend_ = make_frontend(thread_.loop(), site_, self, tls);
     if (frontend_) frontend_->start(metrics_);
   }).get();

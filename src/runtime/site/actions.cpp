@@ -70,10 +70,15 @@ struct Describer {
     return fmt::format("certificate {} of {} {}", holder.serial, to_string(holder.role), holder.name);
   }
 
-  std::string operator()(const SetSwitch& action) const {
+  [[nodiscard]] std::string switching(const auto& action, const std::string& what) const {
     const char* verb = !action.closed ? "release the switch of" : *action.closed ? "close" : "open";
-    return fmt::format("{} {} from {}", verb, name(action.branch), time(action.from_slot));
+    return fmt::format("{} {} from {}", verb, what, time(action.from_slot));
   }
+  std::string operator()(const SetSwitch& action) const { return switching(action, name(action.branch)); }
+  std::string operator()(const OrderDevice& action) const {
+    return switching(action, fmt::format("{} ({})", action.name, action.id));
+  }
+  std::string operator()(const AllowReports& /*action*/) const { return "let that token report switches"; }
   std::string operator()(const SetTap& action) const {
     return fmt::format("set the tap of {} to {}{} from {}", name(action.branch),
                        action.tap ? fmt::to_string(*action.tap) : "the model's",
@@ -180,8 +185,9 @@ Action decode_action(ByteView bytes, Role signer) {
 Role role_needed(const Action& action) {
   return std::visit(
       []<class T>(const T&) {
-        constexpr bool routine = is_one_of<T, SetSwitch, SetTap, ActivateModel, SetDraining, SetBanned,
-                                           AcknowledgeIncident, SetHold, EndModelChange>;
+        constexpr bool routine =
+            is_one_of<T, SetSwitch, SetTap, OrderSwitch, OrderTap, OrderDevice, ActivateModel, SetDraining,
+                      SetBanned, AcknowledgeIncident, SetHold, EndModelChange>;
         return routine ? Role::operator_ : Role::administrator;
       },
       action);
@@ -190,8 +196,10 @@ Role role_needed(const Action& action) {
 Release release_needed(const Action& action) {
   return std::visit(
       []<class T>(const T&) {
-        return is_one_of<T, RemoveHolder, ReleaseSpan, SetRetention, SetKindRetention> ? Release::v0_4
-                                                                                       : Release::v0_1;
+        return is_one_of<T, OrderSwitch, OrderTap, OrderDevice, AllowReports, RemoveHolder, ReleaseSpan,
+                         SetRetention, SetKindRetention>
+                   ? Release::v0_4
+                   : Release::v0_1;
       },
       action);
 }
@@ -199,7 +207,8 @@ Release release_needed(const Action& action) {
 std::optional<Slot> effective_slot(const Action& action) {
   return std::visit(
       []<class T>(const T& chosen) -> std::optional<Slot> {
-        if constexpr (is_one_of<T, SetSwitch, SetTap, ActivateModel>) return chosen.from_slot;
+        if constexpr (is_one_of<T, SetSwitch, SetTap, ActivateModel, OrderSwitch, OrderTap, OrderDevice>)
+          return chosen.from_slot;
         return std::nullopt;
       },
       action);

@@ -239,12 +239,39 @@ struct SetKindRetention {
   MERIDIAN_FIELDS(is_of_summaries, retention)
 };
 
-using Action =
-    std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard, SetDraining,
-                 SetBanned, AddStationKey, EndStationKey, NoteCertificate, RevokeCertificate, GrantToken,
-                 RevokeToken, AcknowledgeIncident, SetHold, ReleaseHold, NoteRestart, NoteMacSecret,
-                 NoteAuthority, JoinCell, FinishUpgrade, EndModelChange, RemoveHolder, NoteRemovals,
-                 ReleaseSpan, SetRetention, SetKindRetention>;
+// See orders.hpp. Programs of earlier releases pass over them, and so have the models that estimates name.
+struct OrderSwitch : SetSwitch {
+  static constexpr std::uint8_t kind = 60;
+};
+
+struct OrderTap : SetTap {
+  static constexpr std::uint8_t kind = 61;
+};
+
+// For one of the equipment's switches. It holds in every model that has the mRID.
+struct OrderDevice {
+  static constexpr std::uint8_t kind = 62;
+  static constexpr std::size_t text_bytes_max = 104;
+  Slot from_slot = 0;
+  std::string id;
+  std::string name;  // Only for the audit record.
+  std::optional<bool> closed;
+  MERIDIAN_FIELDS(from_slot, id, name, closed)
+};
+
+// Beside the grant of a viewer's token: it may also report switches, as SCADA does.
+struct AllowReports {
+  static constexpr std::uint8_t kind = 63;
+  Digest token{};
+  MERIDIAN_FIELDS(token)
+};
+
+using Action = std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard,
+                            SetDraining, SetBanned, AddStationKey, EndStationKey, NoteCertificate,
+                            RevokeCertificate, GrantToken, RevokeToken, AcknowledgeIncident, SetHold,
+                            ReleaseHold, NoteRestart, NoteMacSecret, NoteAuthority, JoinCell, FinishUpgrade,
+                            EndModelChange, RemoveHolder, NoteRemovals, ReleaseSpan, SetRetention,
+                            SetKindRetention, OrderSwitch, OrderTap, OrderDevice, AllowReports>;
 
 // The name of a holder's file, as Site::credential_of takes it.
 inline std::string holder_name(const Identity& identity) {
@@ -260,7 +287,7 @@ Role role_needed(const Action& action);
 // Nodes of an earlier one would take the action, and ignore it.
 Release release_needed(const Action& action);
 
-// Nothing unless the action changes the model.
+// Nothing unless the action changes the model, or is an order.
 std::optional<Slot> effective_slot(const Action& action);
 
 // For the audit record: "open 7-9 circuit 1 from 2027-01-05T12:00:00.000000Z".

@@ -40,6 +40,8 @@ class Judge {
     require(std::abs(action.shift_rad.value_or(0)) <= std::numbers::pi,
             "a shift is from -180 to 180 degrees");
   }
+  void operator()(const OrderSwitch& action) const { (*this)(static_cast<const SetSwitch&>(action)); }
+  void operator()(const OrderTap& action) const { (*this)(static_cast<const SetTap&>(action)); }
   void operator()(const StageModel& action) const {
     require_none(fault_in_name("model name", action.name));
     require(std::ranges::count(site_.history->models->staged(), action.name, &StageModel::name) == 0,
@@ -180,6 +182,7 @@ void require_no_new_doubt(const Site& before, const Site& next, const Change& ch
     if (!std::holds_alternative<ActivateModel>(action)) continue;
     for (const ModelVersion& version : next.models.from(*from))
       slots.insert(std::max(*from, version.from_slot));
+    for (const Slot slot : models.order_slots(*from, std::numeric_limits<Slot>::max())) slots.insert(slot);
   }
   for (const Slot slot : slots) {
     const Fault doubt = models.doubt_in_settings(slot);

@@ -257,6 +257,22 @@ std::vector<std::string> BranchSettings::idle() const {
   return lines;
 }
 
+std::vector<grid::Position> BranchSettings::positions() const {
+  std::vector<grid::Position> positions;
+  const auto add = [&](grid::Device device, grid::BranchIndex index, double value) {
+    positions.push_back({.device = device, .index = index, .value = value, .is_signed = true});
+  };
+  for (const grid::BranchIndex index : switched_)
+    add(grid::Device::branch, index, network_.branches[index].in_service ? 1 : 0);
+  for (const grid::BranchIndex index : tapped_) {
+    const grid::Branch& branch = network_.branches[index];
+    add(grid::Device::tap, index, branch.tap);
+    if (branch.shift_rad != base_.branches[index].shift_rad)
+      add(grid::Device::shift, index, branch.shift_rad);
+  }
+  return positions;
+}
+
 Fault BranchSettings::doubt() const {
   return in_doubt_.empty() ? Fault{} : words_of_doubt(*in_doubt_.begin());
 }

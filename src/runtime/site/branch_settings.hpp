@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 
+#include "grid/switching.hpp"
 #include "grid/topology.hpp"
 #include "site/actions.hpp"
 #include "site/rules.hpp"
@@ -90,6 +91,7 @@ class BranchSettings {
   [[nodiscard]] Fault doubt_of_rerouting(const grid::Network& next) const;
   // In words, those that are set just as the model has them. They differ from nothing, but bind later models.
   [[nodiscard]] std::vector<std::string> idle() const;
+  [[nodiscard]] std::vector<grid::Position> positions() const;  // Of all that are set.
 
  private:
   void set(const Action& setting, grid::BranchIndex index, bool is_turned);

@@ -180,6 +180,7 @@ class Fold {
   void apply(const GrantToken& action) {
     if (!overlooks_a_removal(action.name)) history_.tokens[action.name] = {action, expiry_of_a_new_token()};
   }
+  void apply(const AllowReports& action) { history_.reporting_tokens.insert(action.token); }
   void apply(const RevokeToken& action) { history_.tokens.erase(action.name); }
   void apply(const SetRetention& action) {
     site_.settings.retention = retention_after(action, history_.origin->settings.retention);
@@ -318,6 +319,12 @@ std::optional<Instant> token_expiry(const Site& site, const Identity& user) {
   const auto token = site.history->tokens.find(user.name);
   if (token == site.history->tokens.end() || serial_of(token->second) != user.serial) return std::nullopt;
   return token->second.expires;
+}
+
+bool may_report(const Site& site, const Identity& user) {
+  return user.role >= Role::operator_ ||
+         (token_expiry(site, user) &&
+          site.history->reporting_tokens.contains(site.history->tokens.at(user.name).digest));
 }
 
 bool is_in_force(const Site& site, const Identity& user, Instant now) {

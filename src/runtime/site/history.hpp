@@ -21,6 +21,7 @@ struct History {
       void_changes;  // With the reason: each clashed with one made at the same time.
   std::set<std::string, std::less<>> overruled;   // Ids in hexadecimal, also of changes that it lacks.
   std::map<std::string, Token> tokens;            // By name. Expired ones too.
+  std::set<Digest> reporting_tokens;              // See AllowReports.
   std::map<std::string, std::uint32_t> removals;  // How many RemoveHolder each name has had.
   std::map<std::string, ChangePtr> acknowledged_incidents;
   std::vector<NoteCertificate> certificates;                     // Issued since `init`, oldest first.
@@ -90,5 +91,8 @@ Slot slot_for_commands(const Site& site, Instant now);
 
 // The time of a scheduled model that isn't in force yet, but will be by that slot.
 std::optional<Slot> scheduled_before_commands(const Site& site, Instant now);
+
+// Whether the user may report where switches stand, as SCADA does.
+bool may_report(const Site& site, const Identity& user);
 
 }  // namespace meridian::site

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "grid/equipment/equipment.hpp"
 #include "grid/model_codec.hpp"
 #include "grid/topology.hpp"
 
@@ -79,16 +80,86 @@ ModelHistory::ModelHistory(grid::ModelPtr first, const std::vector<Entry>& entri
       if (only_stations ? activation == nullptr : !is_staged && !is_among(staged_in_void_changes_)) continue;
       Bytes name;
       Writer{name}(change->id, index);
-      steps_.push_back({{.id = sha256(name),
-                         .slot = *slot,
-                         .order = steps_.size(),
-                         .in_force = in_force && is_staged,
-                         .raced = with_sequence[change->by.sequence] > 1},
-                        &action,
-                        follows_branches});
+      const Action* plain = &action;
+      if (const SetSwitch* order = std::get_if<OrderSwitch>(&action))
+        plain = &ordered_settings_.emplace_back(*order);
+      if (const SetTap* order = std::get_if<OrderTap>(&action))
+        plain = &ordered_settings_.emplace_back(*order);
+      std::vector<Step>& list =
+          plain != &action || std::holds_alternative<OrderDevice>(action) ? orders_ : steps_;
+      list.push_back({{.id = sha256(name),
+                       .slot = *slot,
+                       .order = steps_.size() + orders_.size(),
+                       .in_force = in_force && is_staged,
+                       .raced = with_sequence[change->by.sequence] > 1},
+                      plain,
+                      follows_branches});
     }
   }
   std::ranges::stable_sort(steps_, {}, &Step::slot);
+  std::ranges::stable_sort(orders_, {}, &Step::slot);
+  for (const Step& order : orders_)
+    toggle(order_lineages_.emplace_back(Digest{order_lineages_.back()}), order.id);
+}
+
+std::span<const ModelHistory::Step> ModelHistory::orders_until(Slot slot) const {
+  return {orders_.begin(), std::ranges::upper_bound(orders_, slot, {}, &Step::slot)};
+}
+
+Digest ModelHistory::lineage_of_orders(Slot slot) const { return order_lineages_[orders_until(slot).size()]; }
+
+std::vector<Slot> ModelHistory::order_slots(Slot after, Slot last) const {
+  std::vector<Slot> slots;
+  for (const Step& order : orders_until(std::max(after, last)).subspan(orders_until(after).size())) {
+    if (slots.empty() || slots.back() != order.slot) slots.push_back(order.slot);
+  }
+  return slots;
+}
+
+ModelHistory::Steps ModelHistory::steps_and_orders(Slot slot) const {
+  Steps steps = steps_of(slot);
+  for (const Step& order : orders_until(slot)) {
+    if (order.in_force && branch_named_by(*order.action) != nullptr) steps.push_back(&order);
+  }
+  std::ranges::sort(steps, {}, [](const Step* step) { return std::pair(step->slot, step->order); });
+  return steps;
+}
+
+std::vector<grid::Position> ModelHistory::orders_at(Slot slot, const grid::Model& model) const {
+  if (orders_until(slot).empty()) return {};
+  grid::Network network{.branches = model.network.branches};
+  std::vector<grid::Position> positions =
+      edit(network, model.network, steps_and_orders(slot), false).positions();
+  std::map<std::string_view, std::optional<bool>> by_id;
+  for (const Step& order : orders_until(slot)) {
+    if (const auto* device = std::get_if<OrderDevice>(order.action); device != nullptr && order.in_force)
+      by_id[device->id] = device->closed;
+  }
+  if (by_id.empty() || !model.network.equipment) return positions;
+  const std::vector<grid::Switch>& switches = model.network.equipment->switches;
+  for (grid::SwitchIndex index = 0; index < std::ssize(switches); ++index) {
+    if (const auto found = by_id.find(switches[index].label.id); found != by_id.end() && found->second)
+      positions.push_back(
+          {grid::Device::switch_, index, *found->second ? 1.0 : 0.0, grid::Quality::good, true});
+  }
+  return positions;
+}
+
+grid::ModelPtr ModelHistory::as_ordered(Slot slot) const { return build(steps_and_orders(slot)); }
+
+bool ModelHistory::may_have_set(const Action& setting) const {
+  const BranchName& name = *branch_named_by(setting);
+  std::set<std::string> circuits;
+  for (const Step& step : steps_) {
+    if (step.action->index() != setting.index()) continue;
+    const BranchName& other = *branch_named_by(*step.action);
+    // A star may have had another number, which is the higher of the two.
+    if (std::min(other.bus, other.to_bus) != std::min(name.bus, name.to_bus)) continue;
+    const std::string circuit = fmt::format("{}/{}", std::max(other.bus, other.to_bus), other.circuit);
+    is_release(*step.action) && step.slot <= effective_slot(setting) ? void(circuits.erase(circuit))
+                                                                     : void(circuits.insert(circuit));
+  }
+  return !circuits.empty();
 }
 
 ModelHistory::Steps ModelHistory::steps_of(Slot slot, const Departures& departures) const {
@@ -280,12 +351,12 @@ grid::ModelPtr ModelHistory::at(Slot slot) const { return build_once(steps_of(sl
 
 grid::ModelPtr ModelHistory::with_settings(const grid::ModelPtr& base, Slot slot) const {
   grid::Model model = *base;
-  edit(model.network, base->network, steps_of(slot), true);
+  edit(model.network, base->network, steps_and_orders(slot), true);
   return grid::seal(std::move(model));
 }
 
 Fault ModelHistory::doubt_in_settings(Slot slot) const {
-  const Steps steps = steps_of(slot);
+  const Steps steps = steps_and_orders(slot);
   const grid::ModelPtr base = base_of(steps);
   grid::Network network = base->network;
   if (Fault doubt = edit(network, base->network, steps, false).doubt()) return doubt;
@@ -307,7 +378,7 @@ Fault ModelHistory::doubt_in_settings(Slot slot) const {
 }
 
 std::vector<std::string> ModelHistory::idle_settings(Slot slot) const {
-  const Steps steps = steps_of(slot);
+  const Steps steps = steps_and_orders(slot);
   const grid::ModelPtr base = base_of(steps);
   grid::Network network = base->network;
   return edit(network, base->network, steps, false).idle();

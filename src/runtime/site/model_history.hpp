@@ -59,6 +59,14 @@ class ModelHistory {
   [[nodiscard]] Fault doubt_in_settings(Slot slot) const;
   [[nodiscard]] std::vector<std::string> idle_settings(Slot slot) const;  // See BranchSettings::idle.
 
+  // Orders are no steps of any model: see orders.hpp. `model` must be the whole one of `slot`.
+  [[nodiscard]] std::vector<grid::Position> orders_at(Slot slot, const grid::Model& model) const;
+  [[nodiscard]] Digest lineage_of_orders(Slot slot) const;  // It stands for all that have begun by then.
+  [[nodiscard]] std::vector<Slot> order_slots(Slot after, Slot last) const;  // At which some begin.
+  [[nodiscard]] grid::ModelPtr as_ordered(Slot slot) const;
+  // Whether a step of this setting's kind, between its buses, may hold at its time or later.
+  [[nodiscard]] bool may_have_set(const Action& setting) const;
+
  private:
   struct Step : StepFacts {
     const Action* action = nullptr;
@@ -74,6 +82,8 @@ class ModelHistory {
   };
 
   [[nodiscard]] Steps steps_of(Slot slot, const Departures& departures = {}) const;
+  [[nodiscard]] Steps steps_and_orders(Slot slot) const;  // The orders for branches.
+  [[nodiscard]] std::span<const Step> orders_until(Slot slot) const;
   [[nodiscard]] grid::ModelPtr build(const Steps& steps) const;
   [[nodiscard]] grid::ModelPtr build_once(const Steps& steps) const;
   [[nodiscard]] grid::ModelPtr search_for(const Digest& hash, Slot used_at, Search search) const;
@@ -91,7 +101,9 @@ class ModelHistory {
   grid::ModelPtr first_;
   std::vector<StageModel> staged_;
   std::vector<StageModel> staged_in_void_changes_;
-  std::vector<Step> steps_;  // By slot, then order.
+  std::vector<Step> steps_, orders_;       // By slot, then order.
+  std::deque<Action> ordered_settings_;    // The SetSwitch or SetTap of each order for a branch.
+  std::vector<Digest> order_lineages_{1};  // Of the first so many orders.
   std::shared_ptr<Cache> cache_;
   // Under the cache's mutex.
   mutable std::deque<grid::ModelPtr> lately_built_;

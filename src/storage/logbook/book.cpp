@@ -1,9 +1,19 @@
 #include "logbook/book.hpp"
 
+#include "logbook/reports.hpp"
+
 namespace meridian::logbook {
 
 bool Book::merge(const Entry& entry) {
-  if (const Entry* old = find(entry.key()); old != nullptr && !entry.supersedes(*old)) return false;
+  const Entry* old = find(entry.key());
+  if (entry.topic == Topic::reports) {
+    if (old != nullptr && old->body == entry.body) return false;
+    const Entry joined = join_reports(old != nullptr ? *old : entry, entry);
+    if (old != nullptr && old->body == joined.body) return false;
+    insert(joined);
+    return true;
+  }
+  if (old != nullptr && !entry.supersedes(*old)) return false;
   insert(entry);
   if (bytes_ > bytes_max_) make_room();
   return true;

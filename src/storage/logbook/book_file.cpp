@@ -5,7 +5,7 @@
 namespace meridian::logbook {
 namespace {
 
-constexpr const char* book_name = "logbook";
+constexpr const char* name_of(Volume volume) { return volume == Volume::events ? "logbook" : "switching"; }
 constexpr std::uint8_t book_format = 1;
 constexpr std::string_view entry_mark = "MRDNNOTE";  // By which reading goes on after damage.
 
@@ -22,8 +22,8 @@ Bytes encode_entries(std::span<const Entry> entries) {
 
 }  // namespace
 
-BookFile read_book(Disk& disk) {
-  const std::optional<Bytes> bytes = disk.read_whole(book_name);
+BookFile read_book(Disk& disk, Volume volume) {
+  const std::optional<Bytes> bytes = disk.read_whole(name_of(volume));
   if (!bytes) return {};
   BookFile file;
   const std::string_view text = as_text(*bytes);
@@ -50,13 +50,13 @@ BookFile read_book(Disk& disk) {
   return file;
 }
 
-void replace_book(Disk& disk, std::span<const Entry> entries) {
-  disk.replace_whole(book_name, encode_entries(entries));
+void replace_book(Disk& disk, std::span<const Entry> entries, Volume volume) {
+  disk.replace_whole(name_of(volume), encode_entries(entries));
 }
 
-void append_to_book(Disk& disk, std::span<const Entry> entries) {
-  const std::shared_ptr<File> file = disk.open(book_name);
-  if (!file) throw DiskError("the file '{}' has gone", book_name);
+void append_to_book(Disk& disk, std::span<const Entry> entries, Volume volume) {
+  const std::shared_ptr<File> file = disk.open(name_of(volume));
+  if (!file) throw DiskError("the file '{}' has gone", name_of(volume));
   file->write_at(file->size(), encode_entries(entries));
   file->sync();
 }

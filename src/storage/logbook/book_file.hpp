@@ -1,10 +1,10 @@
 #pragma once
 
-// A store's file `logbook`: each entry as an archive::record_file_of, after a mark and its size. All three
-// calls block, and throw DiskError.
+// A store's file `logbook` or `switching`: each entry as an archive::record_file_of, after a mark and its
+// size. All three calls block, and throw DiskError.
 
 #include "base/disk.hpp"
-#include "logbook/entry.hpp"
+#include "logbook/messages.hpp"
 
 namespace meridian::logbook {
 
@@ -13,8 +13,8 @@ struct BookFile {
   bool is_sound = false;       // It is there and whole, so it can be appended to.
 };
 
-BookFile read_book(Disk& disk);  // Also throws archive::NewerFormat.
-void replace_book(Disk& disk, std::span<const Entry> entries);
-void append_to_book(Disk& disk, std::span<const Entry> entries);
+BookFile read_book(Disk& disk, Volume volume = {});  // Also throws archive::NewerFormat.
+void replace_book(Disk& disk, std::span<const Entry> entries, Volume volume = {});
+void append_to_book(Disk& disk, std::span<const Entry> entries, Volume volume = {});
 
 }  // namespace meridian::logbook

@@ -10,13 +10,19 @@ constexpr Duration disk_retry_interval = 10s;
 
 }  // namespace
 
-bool BookKeeper::is_keeper() const {
-  return site_->allows(site::Release::v0_4) && std::ranges::count(keepers_of(*site_), host_.self()) > 0;
+std::vector<const site::Shard*> BookKeeper::own_shards() const {
+  std::vector<const site::Shard*> shards;
+  if (!site_->allows(site::Release::v0_4)) return shards;
+  for (const site::Shard& shard :
+       std::span(site_->shards).first(volume_ == Volume::events ? 1 : site_->shards.size())) {
+    if (std::ranges::count(shard.stores, host_.self()) > 0) shards.push_back(&shard);
+  }
+  return shards;
 }
 
 void BookKeeper::on_message(node::Peer from, ByteView message) {
   const std::uint8_t kind = kind_of(message);
-  if (kind == Ask::kind && (from.role == Role::store || is_user(from.role))) {
+  if (kind == Ask::kind && (from.role == Role::store || from.role == Role::estimator || is_user(from.role))) {
     waiting_[from] = {decode<Ask>(message), host_.steady_time()};
   } else if (kind == Page::kind && from.role == Role::store) {
     on_page(static_cast<NodeId>(from.id), decode<Page>(message));
@@ -30,7 +36,9 @@ void BookKeeper::on_put(node::Peer from, const Put& put) {
   const Identity* writer = host_.identity_of(from);
   const Role role = writer != nullptr ? writer->role : from.role;
   const Topic topic = put.entry.topic;
-  const bool may = role == Role::gateway
+  const bool may = volume_ == Volume::switching
+                       ? topic == Topic::reports && (role == Role::gateway || role >= Role::operator_)
+                   : role == Role::gateway
                        ? topic == Topic::event || topic == Topic::watch || topic == Topic::duty
                        : topic == Topic::limits && is_user(role) && role != Role::viewer;
   if (!may || put.entry.bytes() > Entry::bytes_max)
@@ -59,6 +67,7 @@ void BookKeeper::forget(node::Peer peer) {
 void BookKeeper::on_tick() {
   if (!is_keeper()) {
     is_caught_up_ = false;
+    place_when_read_.reset();
     return followed_.clear();
   }
   if (life_ == 0) return load();
@@ -75,16 +84,25 @@ void BookKeeper::on_loss(Span span) {
                .updated = span.until});
 }
 
-void BookKeeper::follow() {
+bool BookKeeper::has_read(const site::Shard& shard) {
   std::size_t read = 0, caught_up = 0;
-  for (const NodeId keeper : keepers_of(*site_)) {
+  for (const NodeId keeper : shard.stores) {
     if (keeper == host_.self()) continue;
     Followed& peer = followed_[keeper];
-    if (!peer.is_asked) peer.is_asked = host_.send({Role::store, keeper}, Ask{{}, peer.cursor});
+    if (!peer.is_asked) peer.is_asked = host_.send({Role::store, keeper}, Ask{{}, peer.cursor, volume_});
     read += peer.is_read ? 1 : 0;
     caught_up += peer.was_caught_up ? 1 : 0;
   }
-  if (is_caught_up_ || !knows_losses_ || (caught_up < copies && read + 1 < keepers_of(*site_).size())) return;
+  return caught_up >= copies || read + 1 == shard.stores.size();
+}
+
+void BookKeeper::follow() {
+  // Lost reports leave no mark, as SCADA's next scan brings them again.
+  bool has_all = knows_losses_ || volume_ == Volume::switching;
+  for (const site::Shard* shard : own_shards()) has_all &= has_read(*shard);
+  if (is_caught_up_ || !has_all) return;
+  if (!place_when_read_) place_when_read_ = book_.last_place();
+  if (shows_only_synced() && saved_place_ < *place_when_read_) return;
   is_caught_up_ = true;
   answer(true);
 }
@@ -95,7 +113,8 @@ void BookKeeper::answer(bool even_without_news) {
     const auto one = next++;
     auto& [ask, since] = one->second;
     const bool is_first = ask.after.life != life_;
-    Page page = book_.page(ask.span, is_first ? 0 : ask.after.place);
+    Page page = (shows_only_synced() ? synced_ : book_).page(ask.span, is_first ? 0 : ask.after.place);
+    page.volume = volume_;
     page.end.life = life_;
     page.is_caught_up = is_caught_up_;
     ask.after = page.end;
@@ -114,9 +133,9 @@ void BookKeeper::load() {
   if (worker_ == nullptr) worker_ = &host_.make_worker("logbook", 1, node::Priority::normal);
   const auto file = std::make_shared<std::optional<BookFile>>();
   worker_->submit(
-      [file, &disk = host_.disk()] {
+      [file, volume = volume_, &disk = host_.disk()] {
         try {
-          *file = read_book(disk);
+          *file = read_book(disk, volume);
         } catch (const FileUnusable& error) {
           log::warn("its logbook is lost, and will be copied from the others: {}", error.what());
           file->emplace();
@@ -138,6 +157,7 @@ void BookKeeper::load() {
         }
         if ((*file)->is_sound) file_bytes_ = bytes;
         saved_place_ = book_.last_place();
+        if (shows_only_synced()) synced_ = book_;
         for (const auto& [place, entry] : early.by_place()) book_.merge(entry);
         life_ = host_.random() | 1;
         on_tick();
@@ -152,21 +172,21 @@ void BookKeeper::save() {
   for (const auto& [peer, number] : std::exchange(unsaved_puts_, {})) saving_puts_[peer] = number;
   const bool appends = file_bytes_ && *file_bytes_ < 2 * book_.bytes() + (1 << 20);
   std::size_t bytes = appends ? *file_bytes_ : 0;
-  std::vector<Entry> entries;
+  const auto entries = std::make_shared<std::vector<Entry>>();
   for (auto next = book_.by_place().upper_bound(appends ? saved_place_ : 0); next != book_.by_place().end();
        ++next)
-    bytes += entries.emplace_back(next->second).bytes();
+    bytes += entries->emplace_back(next->second).bytes();
   const auto is_saved = std::make_shared<bool>();
   worker_->submit(
-      [is_saved, appends, entries = std::move(entries), &disk = host_.disk()] {
+      [is_saved, appends, entries, volume = volume_, &disk = host_.disk()] {
         try {
-          appends ? append_to_book(disk, entries) : replace_book(disk, entries);
+          appends ? append_to_book(disk, *entries, volume) : replace_book(disk, *entries, volume);
           *is_saved = true;
         } catch (const DiskError& error) {
           log::warn("can't save the logbook: {}", error.what());
         }
       },
-      [this, is_saved, bytes, place = book_.last_place()](Instant) {
+      [this, is_saved, entries, bytes, place = book_.last_place()](Instant) {
         is_busy_ = false;
         if (!*is_saved) {
           file_bytes_.reset();  // After a failed sync, nothing in it can be relied on.
@@ -176,6 +196,10 @@ void BookKeeper::save() {
         }
         file_bytes_ = bytes;
         saved_place_ = place;
+        if (shows_only_synced()) {
+          for (const Entry& entry : *entries) synced_.merge(entry);
+          answer();
+        }
         for (const auto& [peer, number] : std::exchange(saving_puts_, {})) host_.send(peer, Synced{number});
         save();
       });

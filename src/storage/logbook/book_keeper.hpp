@@ -11,10 +11,12 @@ namespace meridian::logbook {
 class BookKeeper {
  public:
   // `site` is the store's own, which it keeps up to date.
-  BookKeeper(node::Host& host, const site::SitePtr& site) : host_(host), site_(site) {}
+  BookKeeper(node::Host& host, const site::SitePtr& site, Volume volume = {})
+      : host_(host), site_(site), volume_(volume) {}
 
-  static bool takes(ByteView message) {
-    return kind_of(message) >= Ask::kind && kind_of(message) <= Synced::kind;
+  [[nodiscard]] bool takes(ByteView message) const {
+    return kind_of(message) >= Ask::kind && kind_of(message) <= Put::kind &&
+           Reader(message.subspan(1)).read<Volume>() == volume_;
   }
   void on_message(node::Peer from, ByteView message);
   void forget(node::Peer peer);  // When its link comes or goes.
@@ -35,7 +37,11 @@ class BookKeeper {
     Duration since{};
   };
 
-  [[nodiscard]] bool is_keeper() const;
+  [[nodiscard]] std::vector<const site::Shard*> own_shards() const;  // That keep this volume.
+  [[nodiscard]] bool is_keeper() const { return !own_shards().empty(); }
+  // Estimators count the stores that show them a report, so none is shown before it is synced.
+  [[nodiscard]] bool shows_only_synced() const { return volume_ == Volume::switching; }
+  [[nodiscard]] bool has_read(const site::Shard& shard);
   void load();
   void on_put(node::Peer from, const Put& put);
   void on_page(NodeId from, const Page& page);
@@ -45,9 +51,11 @@ class BookKeeper {
 
   node::Host& host_;
   const site::SitePtr& site_;
+  Volume volume_;
   node::Worker* worker_ = nullptr;
-  Book book_;
-  std::uint64_t life_ = 0;  // Until the file is loaded.
+  Book book_, synced_;
+  std::optional<std::uint64_t> place_when_read_;  // When it had read all that the others have.
+  std::uint64_t life_ = 0;                        // Until the file is loaded.
   bool is_busy_ = false, is_caught_up_ = false, knows_losses_ = false;
   Duration retry_at_{};
 

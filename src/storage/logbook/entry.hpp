@@ -15,6 +15,7 @@ enum class Topic : std::uint8_t {
   limits,   // alarms.csv.
   dropped,  // Entries up to its end may have gone for lack of room, or with three disks.
   duty,     // As `watch`, but of any part of the grid.
+  reports,  // SCADA's: see reports.hpp.
 };
 
 struct Entry {

@@ -9,7 +9,8 @@ namespace meridian::logbook {
 
 constexpr int copies = 3;
 
-inline const std::vector<NodeId>& keepers_of(const site::Site& site) { return site.shards.at(0).stores; }
+// The first shard keeps the events. Every shard keeps SCADA's reports, for the estimators that use it.
+enum class Volume : std::uint8_t { events, switching };
 
 // How far a reader has come in one start of one store.
 struct Cursor {
@@ -24,7 +25,8 @@ struct Ask {
   static constexpr Duration heartbeat = 2s;
   Span span;
   Cursor after;
-  MERIDIAN_FIELDS(span, after)
+  Volume volume{};
+  MERIDIAN_FIELDS(volume, span, after)
 };
 
 struct Page {
@@ -33,14 +35,16 @@ struct Page {
   Cursor end;
   bool is_last = false;
   bool is_caught_up = false;  // The store has all that it said was saved before this start.
-  MERIDIAN_FIELDS(entries, end, is_last, is_caught_up)
+  Volume volume{};
+  MERIDIAN_FIELDS(volume, entries, end, is_last, is_caught_up)
 };
 
 struct Put {
   static constexpr std::uint8_t kind = 0xB2;
   std::uint64_t number = 0;  // Rising on each link.
   Entry entry;
-  MERIDIAN_FIELDS(number, entry)
+  Volume volume{};
+  MERIDIAN_FIELDS(volume, number, entry)
 };
 
 // Every Put of this link up to that one is synced.

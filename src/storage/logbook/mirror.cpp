@@ -12,17 +12,23 @@ constexpr std::size_t outbox_max = 20'000;
 }  // namespace
 
 Mirror::Mirror(net::Loop& loop, site::SitePtr site, net::TlsPtr tls, Span span,
-               std::function<void(const Entry&)> on_news)
-    : loop_(loop), site_(std::move(site)), tls_(std::move(tls)), span_(span), on_news_(std::move(on_news)) {
+               std::function<void(const Entry&)> on_news, Volume volume, std::size_t shard)
+    : loop_(loop),
+      site_(std::move(site)),
+      tls_(std::move(tls)),
+      span_(span),
+      on_news_(std::move(on_news)),
+      volume_(volume),
+      shard_(shard) {
   tend();
 }
 
 void Mirror::tend() {
   timer_.start_in(redial_interval);
   if (!site_->allows(site::Release::v0_4)) return;
-  std::erase_if(links_,
-                [&](const auto& entry) { return std::ranges::count(keepers_of(*site_), entry.first) == 0; });
-  for (const NodeId keeper : keepers_of(*site_)) {
+  const std::vector<NodeId>& keepers = site_->shards.at(shard_).stores;
+  std::erase_if(links_, [&](const auto& entry) { return std::ranges::count(keepers, entry.first) == 0; });
+  for (const NodeId keeper : keepers) {
     if (Link& link = links_[keeper]; net::steady_clock() >= link.next_dial)
       dial(*site_->find_node(keeper), link);
   }
@@ -33,8 +39,9 @@ void Mirror::dial(const site::NodeSpec& store, Link& link) {
   const auto on_open = [this, &link, name = store.name, id = store.id] {
     if (!site::identifies(link.stream->peer(), Role::store, name, site_->revoked_serials)) return drop(id);
     link.is_ready = true;
-    link.stream->send(encode(Ask{span_, link.cursor}));
-    for (const auto& [number, unsaved] : outbox_) link.stream->send(encode(Put{number, unsaved.entry}));
+    link.stream->send(encode(Ask{span_, link.cursor, volume_}));
+    for (const auto& [number, unsaved] : outbox_)
+      link.stream->send(encode(Put{number, unsaved.entry, volume_}));
   };
   link.next_dial = net::steady_clock() + keeper_silence_max;
   link.stream = std::make_unique<net::Stream>(
@@ -67,18 +74,22 @@ void Mirror::on_message(NodeId store, Link& link, ByteView message) {
   link.next_dial = net::steady_clock() + keeper_silence_max;
   link.is_read |= page.is_last;
   if (page.is_last) link.is_caught_up = page.is_caught_up;
-  link.stream->send(encode(Ask{span_, link.cursor}));
+  link.stream->send(encode(Ask{span_, link.cursor, volume_}));
   for (const Entry& entry : page.entries) {
     if (book_.merge(entry) && on_news_) on_news_(entry);
   }
 }
 
+bool Mirror::has_room_for(std::size_t entries) const { return outbox_.size() + entries <= outbox_max; }
+
 void Mirror::put(const Entry& entry) {
   if (entry.bytes() > Entry::bytes_max) return log::warn("'{}' is too large for the logbook", entry.name);
-  if (!book_.merge(entry)) return;
-  std::erase_if(outbox_, [&](const auto& old) {
-    return old.second.entry.topic == entry.topic && old.second.entry.name == entry.name;
-  });
+  if (volume_ == Volume::events) {
+    if (!book_.merge(entry)) return;
+    std::erase_if(outbox_, [&](const auto& old) {
+      return old.second.entry.topic == entry.topic && old.second.entry.name == entry.name;
+    });
+  }
   if (outbox_.size() == outbox_max) {
     log::warn("the stores haven't saved '{}' in the logbook, and it is given up",
               outbox_.begin()->second.entry.name);
@@ -86,7 +97,7 @@ void Mirror::put(const Entry& entry) {
   }
   outbox_[++last_number_] = {entry};
   for (auto& [store, link] : links_) {
-    if (link.is_ready) link.stream->send(encode(Put{last_number_, entry}));
+    if (link.is_ready) link.stream->send(encode(Put{last_number_, entry, volume_}));
   }
 }
 

@@ -12,7 +12,7 @@ class Mirror {
  public:
   // `on_news` is called on the loop for each entry that another has written, and may be empty.
   Mirror(net::Loop& loop, site::SitePtr site, net::TlsPtr tls, Span span,
-         std::function<void(const Entry&)> on_news = {});
+         std::function<void(const Entry&)> on_news = {}, Volume volume = {}, std::size_t shard = 0);
 
   void set_site(site::SitePtr site) { site_ = std::move(site); }
   [[nodiscard]] const Book& book() const { return book_; }
@@ -20,6 +20,12 @@ class Mirror {
   // It is offered until three keepers have synced it.
   void put(const Entry& entry);
   [[nodiscard]] std::size_t unsaved() const { return outbox_.size(); }
+  [[nodiscard]] bool has_room_for(std::size_t entries) const;  // Otherwise the oldest are given up.
+  [[nodiscard]] std::uint64_t last_put() const { return last_number_; }
+  // Only for SCADA's reports, of which none takes another's place.
+  [[nodiscard]] bool has_saved_through(std::uint64_t put) const {
+    return outbox_.empty() || outbox_.begin()->first > put;
+  }
 
   [[nodiscard]] bool has_heard() const;   // All that some keeper has.
   [[nodiscard]] bool is_whole() const;    // It has every entry that is saved.
@@ -50,6 +56,8 @@ class Mirror {
   net::TlsPtr tls_;
   Span span_;
   std::function<void(const Entry&)> on_news_;
+  Volume volume_;
+  std::size_t shard_;
   Book book_;
   std::map<std::uint64_t, Unsaved> outbox_;  // By the number of its Put.
   std::uint64_t last_number_ = 0;

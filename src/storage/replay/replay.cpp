@@ -57,6 +57,7 @@ struct Job {
   std::vector<Had> had;                       // Empty: take all there is.
   std::map<StationId, std::size_t> picks;     // Which of conflicting frames it had; else the first to come.
   std::map<StationId, NodeId> lone_paths;  // Where the estimate says whose copy it used, no pick is needed.
+  switching::SettingPtr setting;           // Of a published estimate.
   // Results.
   std::shared_ptr<const estimator::SlotInput> input;
   bool has_frames = false;
@@ -121,6 +122,7 @@ class Gatherer {
                               Job& job = jobs[index];
                               if (!job.model) return;
                               estimator::SlotReadings readings(job.model, job.slot, rate_);
+                              if (job.setting) readings.set(job.setting);
                               for (const Block& block : blocks) {
                                 const grid::StationIndex station =
                                     job.model->find_station(static_cast<StationId>(block.key().stream));
@@ -147,15 +149,15 @@ class Solver {
  public:
   explicit Solver(estimation::EstimatorOptions options) : options_(options) {}
 
-  estimation::StateEstimator& of(const grid::ModelPtr& model) {
-    if (!estimator_ || hash_ != model->hash) estimator_.emplace(model, options_);
-    hash_ = model->hash;
+  estimation::StateEstimator& of(const switching::Setting& setting) {
+    if (std::exchange(key_, setting.key()) != setting.key() || !estimator_)
+      estimator_.emplace(setting.model, options_, setting.arrangement);
     return *estimator_;
   }
 
  private:
   estimation::EstimatorOptions options_;
-  Digest hash_{};
+  switching::Setting::Key key_;
   std::optional<estimation::StateEstimator> estimator_;
 };
 
@@ -172,8 +174,16 @@ class CellModels {
     return whole ? last = grid::make_cell_model(whole, record.cell) : nullptr;
   }
 
+  switching::SettingPtr setting_of(const grid::ModelPtr& model, const wire::Switched& switched) {
+    if (!setting_ || setting_->model != model || setting_->state.code() != switched.code)
+      setting_ = std::make_shared<const switching::Setting>(switching::Setting{
+          model, switched.state(), switched.arrangement_of(*model, site_.settings.model_error == 0)});
+    return setting_;
+  }
+
  private:
   const site::Site& site_;
+  switching::SettingPtr setting_;
   std::map<CellId, grid::ModelPtr> last_;
 };
 
@@ -219,8 +229,10 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
   const grid::Model& whole = grid::whole_of(*job.model);
   const wire::EstimateRecord record = wire::decode_estimate(archived.bytes, whole);
   const auto recompute = [&](bool all_steady) {
-    return published_state(*job.model,
-                           solver.of(job.model).recompute(job.input->readings, job.findings, all_steady));
+    estimation::State state =
+        solver.of(*job.setting).recompute(job.input->readings, job.findings, all_steady);
+    if (job.setting->arrangement) wire::restate_for_model(*job.model, *job.setting->arrangement, state);
+    return published_state(*job.model, state);
   };
   const estimation::State state = recompute(true);
   const std::vector<estimation::BusState>& again = state.buses;
@@ -249,6 +261,14 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
     }
     valued_in_one += std::isnan(before.sigma_pu) != std::isnan(after.sigma_pu) ? 1 : 0;
     is_near = is_near && !(difference > older_release_sigmas * before.sigma_pu + voltage_tolerance_pu);
+  }
+  for (const wire::BusSection& section : record.switched.sections) {
+    const auto found = std::ranges::find(state.sections, section.number, &estimation::SectionState::number);
+    result.buses_differing +=
+        found == state.sections.end() || std::abs(section.state().voltage_pu - found->state.voltage_pu) >
+                                             voltage_tolerance_pu + wire::float_error_pu
+            ? 1
+            : 0;
   }
   if (result.buses_differing == 0) result.buses_differing = count_taps_differing(record, whole, state);
   return is_near && valued_in_one <= std::max(1.0, older_release_share * static_cast<double>(again.size()));
@@ -347,7 +367,7 @@ class Trials {
     std::map<StationId, std::size_t> picks;
     for (const auto& [station, pick] : job.other_picks | std::views::take(rival_trials_max)) {
       if (best.outcome != Outcome::ambiguous) break;
-      Job other{job.slot, job.model, job.findings, job.had, picks, job.lone_paths};
+      Job other{job.slot, job.model, job.findings, job.had, picks, job.lone_paths, job.setting};
       other.picks[station] = pick;
       gatherer_.gather(blocks, {&other, 1});
       const Confirmation result = judge(archived, other, solvers_for(model_error));
@@ -400,6 +420,7 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
         const wire::EstimateRecord& head = records[at].head;
         Job& job = jobs.emplace_back(Job{head.slot, models.of(head)});
         if (!job.model) continue;
+        job.setting = models.setting_of(job.model, head.switched);
         job.findings = estimation::findings_in(*job.model, {head.findings.begin(), head.findings.end()});
         job.had = frames_of(job.findings, *job.model);
         for (const wire::LoneCopiesRecord& copies : head.lone_copies) {

@@ -73,7 +73,8 @@ class Store final : public node::Node {
   }
 
   void on_message(Instant now, node::Peer from, ByteView message) override {
-    if (logbook::BookKeeper::takes(message)) return logbook_.on_message(from, message);
+    if (logbook_.takes(message)) return logbook_.on_message(from, message);
+    if (switching_.takes(message)) return switching_.on_message(from, message);
     const bool from_store = from.role == Role::store;
     const bool may_read = from_store || from.role == Role::gateway || is_user(from.role);
     const bool may_back_up = from.role == Role::administrator;
@@ -200,6 +201,7 @@ class Store final : public node::Node {
         logbook_.on_store_caught_up();
       }
       logbook_.on_tick();
+      switching_.on_tick();
       loss_teller_.tell();
       repair_.note_lost_disks(origins_.still_behind());
       repair_.on_tick(now, pressure_.read(host_.steady_time()));
@@ -317,6 +319,7 @@ class Store final : public node::Node {
     writers_.on_link_down(peer);
     reads_by_peer_.erase(peer);
     logbook_.forget(peer);
+    switching_.forget(peer);
     coverage_.on_link_down(peer);
     if (peer.role == Role::estimator) keeper_.accounts().linked.erase(static_cast<NodeId>(peer.id));
     if (peer.role != Role::store) return;
@@ -359,7 +362,7 @@ class Store final : public node::Node {
   Surplus surplus_;
   Repair repair_;
   agreement::SpareLedgers ledgers_;
-  logbook::BookKeeper logbook_{host_, site_};
+  logbook::BookKeeper logbook_{host_, site_}, switching_{host_, site_, logbook::Volume::switching};
   archive::Deadline next_tick_;
   std::optional<Slot> slow_untold_;
   Slot slow_told_ = 0;

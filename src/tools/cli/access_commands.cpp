@@ -31,9 +31,10 @@ std::string expiry_date(const site::Token& token) {
 
 void add_user(const Options& options) {
   changes::Desk desk = changes::open_desk(options.folder);
-  const Role role = *parse_role(options.role);
-  if (options.token) {
-    operations::grant_token(desk, options.name, role, options.note, print_line);
+  const bool reports = options.role == "scada";
+  const Role role = reports ? Role::viewer : *parse_role(options.role);
+  if (options.token || reports) {
+    operations::grant_token(desk, options.name, role, options.note, print_line, reports);
     fmt::print(stderr, "This is the only time that the token is shown. It expires: {}.\n",
                expiry_date(desk.site()->history->tokens.at(options.name)));
   } else {
@@ -52,7 +53,9 @@ void list_credentials(const Options& options, bool users_only) {
                format_time(expires).substr(0, 10));
   }
   for (const auto& [name, grant] : site->history->tokens)
-    fmt::print(row, name, to_string(grant.role), "(token)", expiry_date(grant));
+    fmt::print(row, name,
+               site->history->reporting_tokens.contains(grant.digest) ? "scada" : to_string(grant.role),
+               "(token)", expiry_date(grant));
 }
 
 void add_revoking(Verbs& verbs, const std::shared_ptr<Options>& options, const char* verb,
@@ -75,8 +78,9 @@ const Command user("user", "Add, list and remove users", [](CLI::App& app) {
   adding.add_option("NAME", options->name, "As the audit record will show it")->required();
   adding
       .add_option("--role", options->role,
-                  "A viewer reads, an operator also switches, an administrator does all")
-      ->transform(CLI::IsMember({"viewer", "operator", "administrator"}, CLI::ignore_case));
+                  "A viewer reads, an operator also switches, an administrator does all. A scada token "
+                  "reads, and reports switches.")
+      ->transform(CLI::IsMember({"viewer", "operator", "administrator", "scada"}, CLI::ignore_case));
   adding.add_flag("--token", options->token,
                   "Print a token for the gateways' HTTP ports, in place of a certificate");
   options->add_site(

@@ -2,10 +2,12 @@
 
 #include "archive/reader/reader.hpp"
 #include "cli/change_options.hpp"
+#include "grid/equipment/equipment.hpp"
 #include "operations/model_changes.hpp"
 #include "operations/model_difference.hpp"
 #include "operations/shadow.hpp"
 #include "site/folder.hpp"
+#include "site/orders.hpp"
 
 namespace meridian::cli::model_command {
 namespace {
@@ -69,14 +71,26 @@ void list_models(const Options& options) {
   }
   const Slot present = site::slot_for_commands(*site, wall_clock());
   std::vector<std::string> printed;
-  for (const site::ModelVersion& version : site->models.from(present)) {
+  const site::ModelHistory& models = *site->history->models;
+  std::set<Slot> slots;
+  for (const site::ModelVersion& version : site->models.from(present))
+    slots.insert(std::max(present, version.from_slot));
+  for (const Slot slot : models.order_slots(present, std::numeric_limits<Slot>::max())) slots.insert(slot);
+  for (const Slot slot : slots) {
+    const grid::ModelPtr model = site->model_at(slot);
     auto settings =
-        operations::model_difference(*operations::staged_at(*site, version.from_slot), *version.model);
-    std::ranges::move(site->history->models->idle_settings(version.from_slot), std::back_inserter(settings));
+        operations::model_difference(*operations::staged_at(*site, slot), *model_as_ordered(*site, slot));
+    std::ranges::move(models.idle_settings(slot), std::back_inserter(settings));
+    for (const grid::Position& order : models.orders_at(slot, *model)) {
+      if (order.device != grid::Device::switch_) continue;
+      const grid::Label& label = model->network.equipment->switches[order.index].label;
+      settings.push_back(
+          fmt::format("~ switch {} ({}): {}", label.name, label.id, order.is_closed() ? "closed" : "open"));
+    }
     if (std::exchange(printed, settings) == settings) continue;
-    if (version.from_slot > present) fmt::print("From {}: ", format_time(rate.time_of(version.from_slot)));
+    if (slot > present) fmt::print("From {}: ", format_time(rate.time_of(slot)));
     fmt::print("With {} switches and taps it is {}{}\n", settings.empty() ? "no" : "these",
-               site::abbreviate(version.model->hash), settings.empty() ? "." : ":");
+               site::abbreviate(model->hash), settings.empty() ? "." : ":");
     for (const std::string& line : settings) print_line(line);
   }
 }

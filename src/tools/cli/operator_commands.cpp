@@ -8,7 +8,9 @@
 #include "operations/bundles.hpp"
 #include "operations/holds.hpp"
 #include "site/folder.hpp"
+#include "site/orders.hpp"
 #include "site/retention.hpp"
+#include "tables/text.hpp"
 
 namespace meridian::cli::operator_commands {
 namespace {
@@ -16,7 +18,7 @@ namespace {
 struct Options : ChangeOptions {
   site::BranchName branch;
   std::string at;
-  std::string state;
+  std::vector<std::string> words;
   std::optional<double> ratio;
   std::optional<double> shift_deg;
   std::string name;
@@ -31,6 +33,9 @@ struct Options : ChangeOptions {
     add_site_and_note(app);
     app.add_option("BUS", branch.bus, "One end's bus number")->required();
     app.add_option("TO_BUS", branch.to_bus, "The other end's")->required();
+    add_circuit_and_time(app);
+  }
+  void add_circuit_and_time(CLI::App& app) {
     app.add_option("--circuit", branch.circuit, "Which of several parallel branches");
     app.add_option("--at", at, "The time from which it holds (three seconds from now)");
   }
@@ -60,19 +65,30 @@ Command::Run committing(const std::shared_ptr<Options>& options,
   };
 }
 
-const Command switch_branch("switch", "Tell the model that a branch is open or closed", [](CLI::App& app) {
+const Command switch_branch("switch", "Enter that a branch or a switch is open or closed", [](CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  options->add_branch(app);
-  app.add_option("STATE", options->state, "open, closed, or release to leave it to the model again")
+  options->add_site_and_note(app);
+  app.add_option("WORDS", options->words,
+                 "A branch's two bus numbers, or a switch's mRID or name. Then open, closed, or release to "
+                 "leave it to SCADA and the model again.")
       ->required()
-      ->transform(CLI::IsMember({"open", "close", "closed", "release"}, CLI::ignore_case));
+      ->expected(2, 3);
+  options->add_circuit_and_time(app);
   return committing(options, [](const Options& given, const site::Site& site) -> site::Action {
-    const auto closed = given.state == "release" ? std::nullopt : std::optional(given.state != "open");
-    return site::SetSwitch{given.effective_slot(site), given.branch, closed};
+    const std::string state = tables::lower_case(given.words.back());
+    if (state != "open" && state != "close" && state != "closed" && state != "release")
+      throw Error("STATE is open, closed or release, and not {}", tables::excerpt(state));
+    const auto closed = state == "release" ? std::nullopt : std::optional(state != "open");
+    if (given.words.size() == 2) return order_for(site, given.effective_slot(site), given.words[0], closed);
+    site::BranchName branch = given.branch;
+    if (!CLI::detail::lexical_cast(given.words[0], branch.bus) ||
+        !CLI::detail::lexical_cast(given.words[1], branch.to_bus))
+      throw Error("a branch goes by two bus numbers; put a switch's name in quotes if it has a space");
+    return as_order(site, site::SetSwitch{given.effective_slot(site), branch, closed});
   });
 });
 
-const Command tap("tap", "Tell the model a transformer's tap or phase shift", [](CLI::App& app) {
+const Command tap("tap", "Enter a transformer's tap or phase shift", [](CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->add_branch(app);
   auto* ratio = app.add_option("--ratio", options->ratio, "Per unit, on the model's from side");
@@ -81,7 +97,7 @@ const Command tap("tap", "Tell the model a transformer's tap or phase shift", []
   return committing(options, [](const Options& given, const site::Site& site) -> site::Action {
     if (!given.ratio && !given.shift_deg && !given.undo) throw Error("give --ratio, --shift or --release");
     const auto shift_rad = given.shift_deg ? std::optional(to_radians(*given.shift_deg)) : std::nullopt;
-    return site::SetTap{given.effective_slot(site), given.branch, given.ratio, shift_rad};
+    return as_order(site, site::SetTap{given.effective_slot(site), given.branch, given.ratio, shift_rad});
   });
 });
 

@@ -6,6 +6,7 @@
 #include "grid/generator.hpp"
 #include "grid/model_tables.hpp"
 #include "planning/report.hpp"
+#include "site/orders.hpp"
 #include "site/site.hpp"
 
 namespace meridian::cli::plan_command {
@@ -37,7 +38,10 @@ site::SitePtr current_site(const std::filesystem::path& folder) {
 }
 
 grid::Model existing_model(const Options& options) {
-  if (!options.site.empty()) return *current_site(options.site)->ready_model_at(wall_clock());
+  if (!options.site.empty()) {
+    const site::SitePtr site = current_site(options.site);
+    return *model_as_ordered(*site, site->slot_at(wall_clock()));
+  }
   grid::Network network = options.grid.empty() ? grid::generate_network(options.buses, options.seed)
                                                : grid::read_case(options.grid);
   if (!options.tables.stations.empty()) return grid::read_model(std::move(network), options.tables);

@@ -198,10 +198,12 @@ std::filesystem::path add_user(changes::Desk& desk, const std::string& name, Rol
 }
 
 void grant_token(changes::Desk& desk, const std::string& name, Role role, const std::string& note,
-                 const Progress& show) {
+                 const Progress& show, bool may_report) {
   require_free_user_name(*desk.site(), name, role);
   const std::string token = "meridian_" + to_hex(trust::random_secret());
-  desk.commit({{site::GrantToken{name, role, sha256(as_bytes(token))}}, note});
+  changes::Draft draft{{site::GrantToken{name, role, sha256(as_bytes(token))}}, note};
+  if (may_report) draft.actions.emplace_back(site::AllowReports{sha256(as_bytes(token))});
+  desk.commit(draft);
   show(token);
   wait_or_warn_until_spread(desk);
 }

@@ -26,7 +26,7 @@ std::filesystem::path add_user(changes::Desk& desk, const std::string& name, Rol
 // Shows the token as soon as it is saved, since the site keeps only a digest. It takes the place of any under
 // that name.
 void grant_token(changes::Desk& desk, const std::string& name, Role role, const std::string& note,
-                 const Progress& show);
+                 const Progress& show, bool may_report = false);
 
 // The same tokens then last for site::token_life from now, even if they had expired.
 void renew_tokens(changes::Desk& desk, const std::vector<std::string>& names, const std::string& note);

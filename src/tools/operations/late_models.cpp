@@ -1,6 +1,6 @@
 #include "operations/late_models.hpp"
 
-#include "site/actions.hpp"
+#include "site/orders.hpp"
 
 namespace meridian::operations {
 
@@ -20,7 +20,8 @@ json late_models(const site::Site& site, const json& nodes, Instant now) {
   for (const auto& [use, time] : last_uses) {
     if (time < now - told_for) continue;
     const Digest due = site.model_at(site.settings.rate.nearest(time))->hash;
-    if (to_hex(due) == use.second) continue;
+    const Digest orders = lineage_of_orders(site, site.settings.rate.nearest(time));
+    if (to_hex(due) + (orders == Digest{} ? "" : to_hex(orders)) == use.second) continue;
     late.push_back({{"cell", use.first},
                     {"model", use.second.substr(0, site::abbreviate(due).size())},
                     {"until", format_time(time)},
@@ -32,9 +33,10 @@ json late_models(const site::Site& site, const json& nodes, Instant now) {
 std::string describe_late_models(const json& late) {
   std::string text;
   for (const json& one : late) {
-    text += fmt::format(
-        "A change of model is late in cell {}: estimates up to {} used {}, when {} was due.\n",
-        one.value("cell", 1), one.value("until", ""), one.value("model", ""), one.value("replaced_by", ""));
+    text +=
+        fmt::format("A change of model is late in cell {}: estimates up to {} used {}, when {} was due.\n",
+                    one.value("cell", 1), one.value("until", ""), one.value("model", ""),
+                    one["replaced_by"] == one["model"] ? "a switch or tap" : one.value("replaced_by", ""));
   }
   return text;
 }

@@ -7,6 +7,7 @@
 #include "archive/reader/reader.hpp"
 #include "estimation/state_estimator.hpp"
 #include "site/history.hpp"
+#include "site/orders.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -140,7 +141,7 @@ std::string named_only_by(const char* title, const ShadowScore& worse, const Sha
 ShadowReport try_every(Slot step, const site::SitePtr& site, const grid::ModelPtr& candidate,
                        archive::SlotRange range, bool needs_frames = true) {
   archive::ArchiveReader reader(site, archive::dial_with(site, site::user_credential(*site)));
-  Trial active(reader, site->model_at(range.from));
+  Trial active(reader, model_as_ordered(*site, range.from));
   Trial tried(reader, site->history->models->with_settings(candidate, range.from));
   ShadowReport report;
   const auto completeness = reader.read_frames(range, {}, [&](std::span<const archive::Block> rest) {

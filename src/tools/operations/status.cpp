@@ -89,6 +89,13 @@ std::string remarks_on(const json& status) {
     text += usable == 0 ? fmt::format("They are empty: none of the {} stations sends usable frames.\n", total)
                         : fmt::format("{} of {} stations send usable frames.\n", usable, total);
   }
+  if (const json scada = status.value("scada", json()); scada.is_object()) {
+    text +=
+        fmt::format("{} last heard at {}.\n",
+                    scada.value("stale", false) ? "The switches may be out of date: SCADA is stale, and was"
+                                                : "SCADA was",
+                    scada.value("heard", ""));
+  }
   std::set<std::string> advice;
   for (const json& node : status["nodes"]) {
     if (node.contains("advice") && advice.insert(node["advice"]).second)
@@ -143,6 +150,9 @@ json gather_status(const site::Site& site, node::StatusLinks& links) {
       status["stations"] = answers[i].value("stations_in_use", json());
       status["console"] = http_address(site, site.nodes[i]);
     }
+    if (const json scada = answers[i].value("scada", json());
+        scada.is_object() && scada.value("heard", "") > status.value("/scada/heard"_json_pointer, ""))
+      status["scada"] = scada;
     status["nodes"].push_back(entry);
   }
   if (site.cell_count() > 1) {

@@ -7,6 +7,7 @@
 #include "base/disk.hpp"
 #include "base/log.hpp"
 #include "net/loop.hpp"
+#include "site/orders.hpp"
 
 namespace meridian::simulation {
 namespace {
@@ -46,7 +47,7 @@ Script::Script(const site::Site& site, const GridChoice& grid, Scenario scenario
     : folder_(site.folder / disturbances_name),
       scenario_(std::move(scenario)),
       since_(site.settings.rate.nearest(since)) {
-  world_ = std::make_shared<World>(site.model_at(since_), Scenario{},
+  world_ = std::make_shared<World>(model_as_ordered(site, since_), Scenario{},
                                    WorldOptions{.seed = site.settings.seed,
                                                 .rate = site.settings.rate,
                                                 .links = scenario_.links.value_or(links),

@@ -3,6 +3,7 @@
 #include "alarms/event_json.hpp"
 #include "changes/audit.hpp"
 #include "changes/desk.hpp"
+#include "site/orders.hpp"
 #include "tables/text.hpp"
 #include "web/queries.hpp"
 
@@ -13,15 +14,6 @@ namespace {
 template <class T>
 std::optional<T> value_or_null(const Json& value) {
   return value.is_null() ? std::nullopt : std::optional(value.get<T>());
-}
-
-// A plain conversion would take 7.5 or 2^32 + 7 for bus 7.
-std::int32_t bus_number(const Json& body, const char* name) {
-  const Json& value = body.at(name);
-  if (!value.is_number_unsigned() || value.get<std::uint64_t>() > std::numeric_limits<std::int32_t>::max()) {
-    throw Error("{} takes a bus number", name);
-  }
-  return value;
 }
 
 // Copying a deeply nested value would overflow the stack, and no change has any nesting.
@@ -56,15 +48,19 @@ site::Action action_of(const Json& body, const site::Site& site) {
     if (body.contains("event")) return alarms::acknowledgement_of(body.at("event"));
     return site::AcknowledgeIncident{body.at("incident")};
   }
+  if (action == "switch" && body.contains("id")) {
+    allow_only(body, {"id", "time", "closed"});
+    return site::order_for(site, from_slot(), body.at("id"), value_or_null<bool>(body.at("closed")));
+  }
   if (action == "switch") {
     allow_only(body, {"bus", "to_bus", "circuit", "time", "closed"});
-    return site::SetSwitch{from_slot(), branch(), value_or_null<bool>(body.at("closed"))};
+    return as_order(site, site::SetSwitch{from_slot(), branch(), value_or_null<bool>(body.at("closed"))});
   }
   if (action == "tap") {
     allow_only(body, {"bus", "to_bus", "circuit", "time", "tap", "shift_degrees"});
     const auto shift_deg = value_or_null<double>(body.value("shift_degrees", Json()));
-    return site::SetTap{from_slot(), branch(), value_or_null<double>(body.at("tap")),
-                        shift_deg ? std::optional(to_radians(*shift_deg)) : std::nullopt};
+    return as_order(site, site::SetTap{from_slot(), branch(), value_or_null<double>(body.at("tap")),
+                                       shift_deg ? std::optional(to_radians(*shift_deg)) : std::nullopt});
   }
   if (action != "drain" && action != "ban")
     throw Error("action takes acknowledge, switch, tap, drain or ban");
@@ -74,6 +70,15 @@ site::Action action_of(const Json& body, const site::Site& site) {
 }
 
 }  // namespace
+
+// A plain conversion would take 7.5 or 2^32 + 7 for bus 7.
+std::int32_t bus_number(const Json& body, const char* name) {
+  const Json& value = body.at(name);
+  if (!value.is_number_unsigned() || value.get<std::uint64_t>() > std::numeric_limits<std::int32_t>::max()) {
+    throw Error("{} takes a bus number", name);
+  }
+  return value;
+}
 
 void get_changes(const Request& request, Answer& answer) {
   request.allow_only({"last"});

@@ -18,6 +18,7 @@
 #include "web/queries.hpp"
 #include "web/slow_stations.hpp"
 #include "web/timeliness.hpp"
+#include "web/topology_queries.hpp"
 
 namespace meridian::web {
 namespace {
@@ -63,7 +64,8 @@ class Frontend final : public node::Frontend {
         statuses_(loop, site_->credential_of(name_), 1),
         queries_(loop, site_->credential_of(name_), 4, Precedence::low, 4),
         exports_(loop, site_->credential_of(name_), 4, Precedence::background, 4),
-        changes_(loop, site_->credential_of(name_), 1) {
+        changes_(loop, site_->credential_of(name_), 1),
+        reports_(loop, site_->credential_of(name_), 4, Precedence::low) {
     if (!self.relay) monitor();
   }
 
@@ -83,10 +85,12 @@ class Frontend final : public node::Frontend {
     incidents_text_.reset();
     // A change that is under way may have been taken, and gets its true answer. One that waits is refused in
     // its turn.
-    for (QueryPool* pool : {&models_, &statuses_, &queries_, &exports_}) pool->drop_revoked(*site_);
+    for (QueryPool* pool : {&models_, &statuses_, &queries_, &exports_, &reports_})
+      pool->drop_revoked(*site_);
     hand_over_streams();
     if (watch_) watch_->set_site(site_);
     if (board_) board_->set_site(site_);
+    topology_.set_site(site_);
     if (monitor_) monitor_->set_site(site_);
     for (Feed& feed : feeds_) feed.subscription.set_site(site_);
     close_streams_of_former_users();
@@ -265,7 +269,7 @@ class Frontend final : public node::Frontend {
       throw HttpError(401,
                       "this token has expired: an administrator can renew it with `meridian user renew`");
     exchange->admit();
-    Request request{site_, *user, exchange->query, exchange->body};
+    Request request{site_, *user, exchange->query, std::move(exchange->body)};
     if (monitor_) request.asked_at = monitor_->now();
     const std::string call = exchange->method + " " + exchange->path;
     if (call == "GET /api/v1/session" || call == "GET /api/v1/incidents" || call == "GET /api/v1/timeliness")
@@ -301,12 +305,21 @@ class Frontend final : public node::Frontend {
                                                       {"GET /api/v1/changes", get_changes},
                                                       {"GET /api/v1/completeness", get_completeness}};
     if (queries.contains(call)) return queries_.submit(exchange, std::move(request), queries.at(call));
-    if (call != "POST /api/v1/changes") throw HttpError(404, "there is nothing at this address");
+    if (call == "GET /api/v1/topology")
+      return queries_.submit(exchange, std::move(request),
+                             std::bind_front(&TopologyQueries::get, &topology_));
+    const bool reports = call == "POST /api/v1/topology";
+    if (!reports && call != "POST /api/v1/changes") throw HttpError(404, "there is nothing at this address");
     // No other site's page can send this type without a preflight, which only gateways are granted.
     if (!header(*exchange, "content-type").starts_with("application/json")) {
       throw HttpError(415, "the body must be application/json");
     }
-    changes_.submit(exchange, std::move(request), post_change);
+    if (!reports && request.body.size() > net::HttpServer::body_bytes_max)
+      throw HttpError(413, "the body is too long");
+    if (!reports) return changes_.submit(exchange, std::move(request), post_change);
+    if (!may_report(*site_, *user))
+      throw HttpError(403, "this needs an operator, or a token from `meridian user add --role scada`");
+    reports_.submit(exchange, std::move(request), std::bind_front(&TopologyQueries::post, &topology_));
   }
 
   // Every console asks every second, and a storm makes the list long.
@@ -403,8 +416,9 @@ class Frontend final : public node::Frontend {
   net::SharedText incidents_text_;
   Duration incidents_described_{};
   Timeliness timeliness_;
+  TopologyQueries topology_{site_, tls_};
   // Apart, so that no export and no frozen node holds up a console or an operator.
-  QueryPool models_, statuses_, queries_, exports_, changes_;
+  QueryPool models_, statuses_, queries_, exports_, changes_, reports_;
   std::list<Feed> feeds_;  // That of no particular cells is the whole grid's.
   net::Timer hand_over_{loop_, [this] { hand_over_streams(); }};
   net::Timer restart_{loop_, [this] { restart_feeds(); }};

@@ -72,6 +72,7 @@ std::optional<Incidents::Kind> Incidents::kind_of(const wire::NamedFinding& find
   if (finding.subject != Subject::station && finding.subject != Subject::channel) return Kind::model;
   switch (finding.reason) {
     case Reason::not_due:
+    case Reason::disconnected:
       return std::nullopt;
     case Reason::no_frame:
       return Kind::link;
@@ -150,7 +151,9 @@ void Incidents::observe(const client::Estimate& estimate, const grid::ModelPtr& 
   if (abs(estimate.time - std::exchange(last_sample_, estimate.time)) > quiet_span)
     watched_since_ = estimate.time;
   ++samples_;
-  findings.insert(findings.end(), estimate.findings.begin(), estimate.findings.end());
+  expected_.follow(estimate.switched, *model);
+  std::ranges::remove_copy_if(estimate.findings, std::back_inserter(findings),
+                              [&](const auto& finding) { return expected_.has(finding); });
   for (const wire::NamedFinding& finding : findings) {
     const auto trouble = trouble_of(finding);
     if (!trouble) continue;

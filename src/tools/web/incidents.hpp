@@ -6,6 +6,7 @@
 
 #include "client/record.hpp"
 #include "site/change.hpp"
+#include "web/expected_findings.hpp"
 #include "web/request.hpp"
 
 namespace meridian::web {
@@ -138,6 +139,7 @@ class Incidents {
   std::list<Incident> incidents_;                         // Newest first.
   mutable std::shared_ptr<const site::History> history_;  // Which `acknowledgements_` were read from.
   mutable Acknowledgements acknowledgements_;
+  ExpectedFindings expected_;
 };
 
 }  // namespace meridian::web

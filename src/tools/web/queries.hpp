@@ -23,6 +23,7 @@ void get_events(const Request& request, Answer& answer);
 void get_trend(const Request& request, Answer& answer);
 void get_completeness(const Request& request, Answer& answer);
 
+std::int32_t bus_number(const Json& body, const char* name);
 void get_changes(const Request& request, Answer& answer);
 void post_change(const Request& request, Answer& answer);
 

@@ -1,6 +1,7 @@
 #include "grid/coverage.hpp"
 #include "grid/geography.hpp"
 #include "operations/status.hpp"
+#include "site/orders.hpp"
 #include "trust/hex.hpp"
 #include "web/queries.hpp"
 #include "wire/estimate_record.hpp"
@@ -27,11 +28,11 @@ int count_covered_buses(const grid::Model& model) {
   return count;
 }
 
-std::string describe_model(const grid::Model& model) {
+std::string describe_model(const grid::Model& model, const Digest& hash) {
   const grid::Network& network = model.network;
   const std::vector<grid::MapPoint> positions = grid::map_positions(network);
   const auto rounded = [](double value) { return std::round(value * 1000) / 1000; };
-  return to_text({{"hash", to_hex(model.hash)},
+  return to_text({{"hash", to_hex(hash)},
                   {"base_mva", network.base_mva},
                   {"nominal_hz", network.nominal_hz},
                   {"covered_buses", count_covered_buses(model)},
@@ -113,7 +114,7 @@ bool may_search_for_model(const Request& request) {
 }
 
 void get_model(const Request& request, Answer& answer) {
-  request.allow_only({"time", "hash"});
+  request.allow_only({"time", "hash", "orders"});
   const Slot slot =
       request.site->settings.rate.nearest(request.has("time") ? request.time("time") : wall_clock());
   grid::ModelPtr model = request.site->model_at(slot);
@@ -126,7 +127,12 @@ void get_model(const Request& request, Answer& answer) {
     if (!model) throw HttpError(404, "no model with that hash was in use at that time");
   }
   static Memo memo;
-  answer.give("application/json", memo.get(to_hex(model->hash), [&] { return describe_model(*model); }));
+  const Digest orders = request.flag("orders", true) && !request.has("hash")
+                            ? lineage_of_orders(*request.site, slot)
+                            : Digest{};
+  answer.give("application/json", memo.get(to_hex(model->hash) + to_hex(orders), [&] {
+    return describe_model(orders == Digest{} ? *model : *model_as_ordered(*request.site, slot), model->hash);
+  }));
 }
 
 void get_status(const Request& request, Answer& answer) {

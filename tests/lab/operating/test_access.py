@@ -39,10 +39,10 @@ def test_a_wrong_model_hash_does_not_hold_up_others(lab):
     api = Api(site, token=operator_token(site))
     model = api.get("model")
     numbers, branches = model["buses"]["number"], model["branches"]
-    for row in range(14):
-        assert api.change(action="switch", bus=numbers[branches["from"][row]],
+    for row in [row for row, is_one in enumerate(branches["transformer"]) if is_one][:14]:
+        assert api.change(action="tap", bus=numbers[branches["from"][row]],
                           to_bus=numbers[branches["to"][row]], circuit=branches["circuit"][row],
-                          closed=False).status == 200
+                          tap=1.5).status == 200  # Beyond its range, so each makes a model.
     time.sleep(4)
     api.get("model")
     gateway = Path(f"/proc/{site.running['gateway-1'].pid}/stat")

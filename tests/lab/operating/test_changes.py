@@ -7,7 +7,7 @@ import time
 
 import pytest
 from circuit import chain, iso
-from harness import read_rows, wait_for, write_rows
+from harness import basis_of, read_rows, wait_for, write_rows
 from http_client import Api
 from lab import edit_rows, estimates, is_whole, let_pass, time_of
 
@@ -134,7 +134,7 @@ def test_two_old_disks_hide_no_saved_change(lab):
     site.kill(*machines(1, 2, 4, 5), *site.role("gateway", "concentrator"))
     for name in machines(1, 2):
         shutil.copytree(site.data_folder(name), site.logs / name)
-    older = next(one["model"] for one in site.feed.records() if is_whole(one))
+    older = next(basis_of(one) for one in site.feed.records() if is_whole(one))
     site.start(*machines(1, 2))
     wait_for(lambda: site.run("switch", 2, 3, "open", check=False).returncode == 0, "the change to be saved")
     site.wipe(*machines(1, 2))
@@ -146,8 +146,8 @@ def test_two_old_disks_hide_no_saved_change(lab):
     site.launch(*site.nodes.keys() - machines(3))
     site.feed.next(lambda one: is_whole(one) and time_of(one) > start + 2)
     site.start(*machines(3))
-    site.feed.next(lambda one: is_whole(one) and one["model"] != older and not is_unconfirmed(one))
-    lacking = [one for one in estimates(site.feed.records(), start) if one["model"] == older]
+    site.feed.next(lambda one: is_whole(one) and basis_of(one) != older and not is_unconfirmed(one))
+    lacking = [one for one in estimates(site.feed.records(), start) if basis_of(one) == older]
     assert lacking and all(map(is_unconfirmed, lacking))
 
 
@@ -173,11 +173,11 @@ def test_neither_a_rolling_restart_nor_two_lost_machines_costs_a_confirmation_or
 
 def test_a_change_at_short_notice_is_put_off_until_every_estimate_can_have_it(lab):
     site = lab.wired().begin()
-    older = site.feed.next()["model"]
+    older = basis_of(site.feed.next())
     told = time_of({"time": site.run("switch", 2, 3, "open", "--at", "now").stdout.split()[-1].rstrip(".")})
     site.feed.next(lambda one: time_of(one) > told + 0.5)
     for one in estimates(site.feed.records()):
-        assert (one["model"] == older) == (time_of(one) < told) or is_unconfirmed(one)
+        assert (basis_of(one) == older) == (time_of(one) < told) or is_unconfirmed(one)
 
 
 def test_the_retention_time_changes_without_a_restart(lab):

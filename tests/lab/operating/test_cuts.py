@@ -3,6 +3,7 @@
 import time
 
 from circuit import chain, iso
+from harness import basis_of
 from lab import edit_rows, is_whole, promise
 
 
@@ -29,12 +30,12 @@ def test_parts_of_different_models_are_not_joined(lab):
 def test_an_estimator_that_boots_with_its_clock_ahead_uses_no_future_model(lab):
     site = lab.wired(chain(4))
     set_ahead = site.give_clocks("estimator-1")
-    model = site.begin().feed.next()["model"]
+    model = basis_of(site.begin().feed.next())
     site.run("switch", 2, 3, "open", "--at", iso(time.time() + 1800))
     site.kill("estimator-1")
     set_ahead(3600)
     site.start("estimator-1")
     time.sleep(2)
     set_ahead(0)
-    used = site.feed.next(lambda record: record["estimator"] == "estimator-1")["model"]
+    used = basis_of(site.feed.next(lambda record: record["estimator"] == "estimator-1"))
     promise(used == model, "it publishes by the model that is due in half an hour")

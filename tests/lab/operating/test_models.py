@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from circuit import LINE, Circuit, behind_a_breaker, chain, edit_branches, is_misleading, iso, tripped
-from harness import read_rows, wait_for, write_rows
+from harness import basis_of, read_rows, wait_for, write_rows
 from http_client import Api, operator_token
 from lab import built, bus_of, following, is_whole, lacks_a_station, let_pass, next_second, promise, rows_of
 from lab import time_of
@@ -223,15 +223,15 @@ def test_estimating_afresh_remembers_an_open_breaker_through_a_change_of_model(l
 
 def test_status_tells_of_estimates_that_a_change_came_too_late_for(lab):
     site = lab.wired().begin()
-    old = site.change_model("switch", 2, 3, "open", "--at", iso(time.time() + 6))["model"]
+    old = site.change_model("switch", 2, 3, "open", "--at", iso(time.time() + 6))
     assert site.status()["late_models"] == []
     site.cut(site.role("estimator"), site.role("store", "gateway"))
     site.spawn("switch", 2, 3, "release")
     late = wait_for(lambda: site.status()["late_models"], "status to tell")
-    assert old.startswith(late[0]["model"])
+    assert old["model"].startswith(late[0]["model"])
     assert "A change of model is late" in site.run("status", check=False).stdout
     lab.heal()
-    site.feed.next(lambda one: is_whole(one) and one["model"] != old)
+    site.feed.next(lambda one: is_whole(one) and basis_of(one) != basis_of(old))
     assert site.status()["late_models"][0]["model"] == late[0]["model"]
 
 
@@ -241,8 +241,13 @@ def test_http_gives_the_model_of_an_estimate_that_lacked_many_changes(lab):
     model = api.get("model")
     numbers, branches = model["buses"]["number"], model["branches"]
 
-    def switch(row):
-        assert api.change(action="switch", bus=numbers[branches["from"][row]], closed=False,
+    transformers = [row for row, is_one in enumerate(branches["transformer"]) if is_one]
+
+    def switch(count):
+        """A tap beyond its range makes a new model."""
+        row = transformers[count % len(transformers)]
+        assert api.change(action="tap", bus=numbers[branches["from"][row]], tap=1.9 - count % 2 - count / 200,
+                          shift_degrees=31 + count * 40 % 140,
                           to_bus=numbers[branches["to"][row]], circuit=branches["circuit"][row]).status == 200
 
     switch(0)

@@ -58,11 +58,11 @@ void note_unheard(OpenSlot& open, NodeId concentrator) {
 }  // namespace
 
 Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& member, Feeds& feeds,
-               OpenSlots& slots, ModelFor model_for, std::function<void(Instant now)> on_proofs)
+               OpenSlots& slots, SettingFor setting_for, std::function<void(Instant now)> on_proofs)
     : member_(member),
       feeds_(feeds),
       slots_(slots),
-      model_for_(std::move(model_for)),
+      setting_for_(std::move(setting_for)),
       usual_(site->settings.rate),
       fingerprinter_{host.random(), host.random()},
       live_proofs_(host.make_worker("proofs", proof_threads(*site), node::Priority::live),
@@ -124,8 +124,9 @@ bool Intake::on_message(NodeId concentrator, ByteView message) {
 
 OpenSlot& Intake::open(Slot slot) {
   const auto [entry, is_new] = slots_.try_emplace(slot);
-  if (is_new) entry->second = {++openings_, model_for_(slot)};
-  return entry->second;
+  if (!is_new) return entry->second;
+  const switching::SettingPtr setting = setting_for_(slot);
+  return entry->second = {++openings_, setting->model, setting};
 }
 
 // A frame's stamp opens a slot only near our own time, and only one that we asked for.
@@ -204,7 +205,7 @@ bool Intake::on_batch(NodeId via, Feed& feed, const wire::FeedBatch& batch) {
 void Intake::read(Slot slot, OpenSlot& open) {
   if (open.readings) return;
   slots_read_ += 1;
-  open.readings.emplace(open.model, slot, site_->settings.rate);
+  open.readings.emplace(open.model, slot, site_->settings.rate).set(open.setting);
   for (const Bytes& block : std::exchange(open.unread, {})) {
     for (Reader reader(block); !reader.done();) {
       const auto via = reader.read<NodeId>();

@@ -11,11 +11,11 @@ namespace meridian::estimator {
 // Takes frames from the concentrators into open slots, and says when a slot may close.
 class Intake {
  public:
-  using ModelFor = std::function<grid::ModelPtr(Slot)>;
+  using SettingFor = std::function<switching::SettingPtr(Slot)>;
 
   // `on_proofs` is called, as an event of its own, whenever some signatures have been checked.
   Intake(node::Host& host, site::SitePtr site, const agreement::Member& member, Feeds& feeds,
-         OpenSlots& slots, ModelFor model_for, std::function<void(Instant now)> on_proofs);
+         OpenSlots& slots, SettingFor setting_for, std::function<void(Instant now)> on_proofs);
 
   void on_site(site::SitePtr site);
   // It has no model for an earlier slot. If the cell is new, other cells had its buses then.
@@ -56,7 +56,7 @@ class Intake {
   const agreement::Member& member_;
   Feeds& feeds_;
   OpenSlots& slots_;
-  ModelFor model_for_;
+  SettingFor setting_for_;
   std::uint64_t openings_ = 0;
   Allowance late_frames_{2s};
   std::size_t signatures_ = 0;  // In one slot.

@@ -52,6 +52,11 @@ SlotReadings::SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate) : cop
   stations_absent_ = stations_due_;
 }
 
+void SlotReadings::set(switching::SettingPtr setting) {
+  writable().readings.arrangement = setting->arrangement;
+  writable().setting = std::move(setting);
+}
+
 std::shared_ptr<const SlotInput> SlotReadings::snapshot() {
   shared_ = true;
   return input_;

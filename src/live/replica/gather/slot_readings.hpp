@@ -3,6 +3,7 @@
 #include <array>
 
 #include "frames/decoder.hpp"
+#include "switching/setting.hpp"
 
 namespace meridian::estimator {
 
@@ -28,6 +29,7 @@ struct SlotInput {
   grid::ModelPtr model;
   estimation::Readings readings;
   std::vector<StationFrequency> frequencies;  // By station.
+  switching::SettingPtr setting{};            // Only at a replica.
 };
 
 // Turns the frames of one slot into Readings, as they come. Frames are decoded at once and not kept, so its
@@ -35,6 +37,7 @@ struct SlotInput {
 class SlotReadings {
  public:
   SlotReadings(grid::ModelPtr model, Slot slot, SlotRate rate);
+  void set(switching::SettingPtr setting);  // It must be of this model.
 
   // The decoder must be for this model. The caller has verified a signed station's frame; the first such
   // frame stands. An unsigned station's differing frames become rivals. `via` is 0 if paths don't count.

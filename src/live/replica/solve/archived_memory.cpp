@@ -2,6 +2,7 @@
 
 #include "estimation/cell_state.hpp"
 #include "grid/topology.hpp"
+#include "replica/solve/ordered_branches.hpp"
 #include "site/history.hpp"
 
 namespace meridian::estimator {
@@ -42,12 +43,14 @@ std::vector<estimation::BranchMemory::Name> memory_in(const site::Site& site,
   for (auto record = records.begin(); record != records.end();) {
     const auto end = std::ranges::upper_bound(records, record->cell, {}, &wire::EstimateRecord::cell);
     estimation::BranchMemory memory;
+    OrderedBranches ordered;
     for (grid::ModelPtr model; record != end; ++record) {
       if (record->slot + rate.per_second < std::prev(end)->slot) continue;
       if (!model || grid::whole_of(*model).hash != record->model) model = model_of(site, *record);
       if (!model) continue;
       memory.learn(*model, rate.time_of(record->slot),
-                   estimation::findings_in(*model, {record->findings.begin(), record->findings.end()}));
+                   estimation::findings_in(*model, {record->findings.begin(), record->findings.end()}),
+                   ordered.of(*model, record->switched));
     }
     std::ranges::move(memory.standing(), std::back_inserter(names));
   }

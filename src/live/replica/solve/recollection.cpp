@@ -60,8 +60,9 @@ Recollection::Recollection(node::Host& host, SlotRate rate)
 }
 
 void Recollection::on_solved(const grid::Model& model, Instant time,
-                             std::span<const estimation::Finding> findings) {
-  memory_.learn(model, time, findings);
+                             std::span<const estimation::Finding> findings,
+                             estimation::BranchMemory::Switched switched) {
+  memory_.learn(model, time, findings, switched);
   const auto [entry, is_new] = silent_.try_emplace(rate_.nearest(time));
   if (!is_new) return;
   for (const estimation::Finding& finding : findings) {
@@ -76,10 +77,11 @@ void Recollection::on_solved(const grid::Model& model, Instant time,
 }
 
 void Recollection::on_decided(const grid::Model& model, Instant time,
-                              std::span<const estimation::Finding> findings) {
-  on_solved(model, time, findings);
+                              std::span<const estimation::Finding> findings,
+                              estimation::BranchMemory::Switched switched) {
+  on_solved(model, time, findings, switched);
   if (missed_from_ && rate_.nearest(time) >= *missed_from_) {
-    memory_.branches().doubt_unheard(model, time, findings);
+    memory_.branches().doubt_unheard(model, time, findings, switched);
     missed_from_.reset();
   }
   first_decided_ = std::min(first_decided_.value_or(time), time);

@@ -28,8 +28,10 @@ class Recollection {
   void on_missed(Slot slot) { missed_from_ = slot; }
 
   // Ours, which the next timestamp may need before it is decided.
-  void on_solved(const grid::Model& model, Instant time, std::span<const estimation::Finding> findings);
-  void on_decided(const grid::Model& model, Instant time, std::span<const estimation::Finding> findings);
+  void on_solved(const grid::Model& model, Instant time, std::span<const estimation::Finding> findings,
+                 estimation::BranchMemory::Switched switched = {});
+  void on_decided(const grid::Model& model, Instant time, std::span<const estimation::Finding> findings,
+                  estimation::BranchMemory::Switched switched = {});
 
   // Whether so many stations have just fallen silent that the estimate would be spoilt without the earlier
   // ones, which have their last words and are still to come.

@@ -22,8 +22,11 @@ estimation::StatePtr with_unconfirmed_model(estimation::State state) {
 
 // Used only on the lane's worker, but for the head start of the signed solve.
 struct SolverLane::Engine {
-  Engine(const grid::ModelPtr& model, estimation::EstimatorOptions options)
-      : revision(options.revision), estimator(model, options), frequencies(*model), encoder(model) {}
+  Engine(const switching::Setting& setting, estimation::EstimatorOptions options)
+      : revision(options.revision),
+        estimator(setting.model, options, setting.arrangement),
+        frequencies(*setting.model),
+        encoder(setting.model) {}
 
   // The value of `state`. One that was made ahead serves again, if nothing in it has changed.
   agreement::Value pack(agreement::Key key, wire::EstimateRecord label, estimation::StatePtr state,
@@ -34,8 +37,15 @@ struct SolverLane::Engine {
     label.revision = revision;
     label.slot = key.slot;
     label.version = key.version;
+    std::optional<estimation::State> restated;
+    if (const grid::ArrangementPtr& arrangement = input.setting->arrangement) {
+      label.switched = wire::describe_switched(*input.model, input.setting->state, *arrangement, *state);
+      if (wire::needs_restating(*arrangement))
+        wire::restate_for_model(*input.model, *arrangement, restated.emplace(*state));
+    }
+    const estimation::State& published = restated ? *restated : *state;
     packed.record = std::make_shared<const Bytes>(encoder.encode(
-        std::move(label), *state, estimator.team(), [&] { return frequencies.of(input, *state); }));
+        std::move(label), published, estimator.team(), [&] { return frequencies.of(input, published); }));
     packed.digest = sha256(*packed.record);
     packed_state = std::move(state);
     packed_key = key;
@@ -72,15 +82,15 @@ estimation::EstimatorOptions SolverLane::options() const {
       setup_.format == wire::extended_format ? estimation::Revision::current : estimation::Revision::v0_3};
 }
 
-bool SolverLane::is_outdated(const Digest& model) const {
-  const auto entry = engines_.find(model);
+bool SolverLane::is_outdated(const EngineKey& key) const {
+  const auto entry = engines_.find(key);
   return entry != engines_.end() && entry->second && entry->second->revision != options().revision &&
-         !renewing_.contains(model);
+         !renewing_.contains(key);
 }
 
-void SolverLane::drop_models_except(const std::vector<grid::ModelPtr>& models) {
+void SolverLane::drop_unless(const std::function<bool(const EngineKey&)>& is_wanted) {
   for (auto entry = engines_.begin(); entry != engines_.end();) {
-    if (std::ranges::any_of(models, [&](const auto& model) { return model->hash == entry->first; })) {
+    if (is_wanted(entry->first)) {
       ++entry;
       continue;
     }
@@ -90,35 +100,44 @@ void SolverLane::drop_models_except(const std::vector<grid::ModelPtr>& models) {
   }
 }
 
-void SolverLane::keep_models(const std::vector<grid::ModelPtr>& models) {
-  drop_models_except(models);
-  for (const grid::ModelPtr& model : models) {
-    if (is_outdated(model->hash)) {
-      renewing_.insert(model->hash);
-    } else if (!engines_.try_emplace(model->hash).second) {
+void SolverLane::drop_models_except(const std::vector<grid::ModelPtr>& models) {
+  drop_unless([&](const EngineKey& key) {
+    return std::ranges::count(models, key.first, &grid::Model::hash) > 0 &&
+           (key.first != last_used_.first || key == last_used_);
+  });
+}
+
+void SolverLane::keep_solvers(const std::vector<switching::SettingPtr>& settings) {
+  drop_unless(
+      [&](const EngineKey& key) { return std::ranges::count(settings, key, &switching::Setting::key) > 0; });
+  for (const switching::SettingPtr& setting : settings) {
+    const EngineKey key = setting->key();
+    if (is_outdated(key)) {
+      renewing_.insert(key);
+    } else if (!engines_.try_emplace(key).second) {
       continue;
     }
     auto built = std::make_shared<EnginePtr>();
     builder_.submit(
-        [built, model, options = options()] { *built = std::make_shared<Engine>(model, options); },
-        [this, built, model](Instant) {
-          const auto entry = engines_.find(model->hash);
-          const bool renews = renewing_.erase(model->hash) > 0;
+        [built, setting, options = options()] { *built = std::make_shared<Engine>(*setting, options); },
+        [this, built, key](Instant) {
+          const auto entry = engines_.find(key);
+          const bool renews = renewing_.erase(key) > 0;
           if (entry != engines_.end() && (!entry->second || renews)) std::swap(entry->second, *built);
           if (*built) builder_.submit([built] { built->reset(); }, {});
         });
   }
 }
 
-bool SolverLane::is_ready_for(const grid::Model& model) const {
-  const auto entry = engines_.find(model.hash);
+bool SolverLane::is_ready_for(const switching::Setting& setting) const {
+  const auto entry = engines_.find(setting.key());
   return entry != engines_.end() && entry->second;
 }
 
-void SolverLane::start_ahead(node::Worker& worker, const grid::Model& model, bool& running,
+void SolverLane::start_ahead(node::Worker& worker, const switching::Setting& setting, bool& running,
                              std::function<void(Engine&)> step) {
-  if (!is_ready_for(model) || std::exchange(running, true)) return;
-  worker.submit([step = std::move(step), engine = engines_[model.hash]] { step(*engine); },
+  if (!is_ready_for(setting) || std::exchange(running, true)) return;
+  worker.submit([step = std::move(step), engine = engines_[setting.key()]] { step(*engine); },
                 [&running](Instant) { running = false; });
 }
 
@@ -127,7 +146,7 @@ void SolverLane::solve_ahead(Slot slot, const std::shared_ptr<const SlotInput>& 
   ahead_input_ = input;
   stop_ahead_ = {};
   start_ahead(
-      worker_, *input->model, ahead_,
+      worker_, *input->setting, ahead_,
       [this, slot, input, remembered = recall_for(*input), stop = stop_ahead_.get_token()](Engine& engine) {
         engine.catch_up(setup_.steps, input->readings.time);
         const estimation::StatePtr state = engine.estimator.solve_ahead(input->readings, &remembered, stop);
@@ -136,9 +155,10 @@ void SolverLane::solve_ahead(Slot slot, const std::shared_ptr<const SlotInput>& 
 }
 
 void SolverLane::solve_signed_ahead(node::Worker& beside, const std::shared_ptr<const SlotInput>& input) {
-  start_ahead(beside, *input->model, signed_ahead_, [input, remembered = recall_for(*input)](Engine& engine) {
-    engine.estimator.solve_signed_ahead(input->readings, &remembered);
-  });
+  start_ahead(beside, *input->setting, signed_ahead_,
+              [input, remembered = recall_for(*input)](Engine& engine) {
+                engine.estimator.solve_signed_ahead(input->readings, &remembered);
+              });
 }
 
 void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> input) {
@@ -156,14 +176,15 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
     agreement::Value value;
     estimation::StatePtr state;
   };
-  if (is_outdated(input->model->hash)) drop_models_except({});
-  EnginePtr engine = engines_[input->model->hash];
+  last_used_ = input->setting->key();
+  if (is_outdated(last_used_)) drop_models_except({});
+  EnginePtr engine = engines_[last_used_];
   auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), {}, {}});
   worker_.submit_with_epilogue(
       [this, job, key, remembered = recall_for(*job->input),
-       is_confirmed = setup_.is_confirmed(key.slot, *job->input->model)] {
+       is_confirmed = setup_.is_confirmed(key.slot, *job->input->setting)] {
         const SlotInput& slot = *job->input;
-        if (!job->engine) job->engine = std::make_shared<Engine>(slot.model, options());
+        if (!job->engine) job->engine = std::make_shared<Engine>(*slot.setting, options());
         job->engine->catch_up(setup_.steps, slot.readings.time);
         job->state = job->engine->estimator.conclude(slot.readings, &remembered);
         job->value = job->engine->pack(key, label(),
@@ -171,9 +192,10 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
       },
       [this, job, key](Instant now) {
         busy_ = false;
-        EnginePtr& kept = engines_[job->input->model->hash];
+        EnginePtr& kept = engines_[job->input->setting->key()];
         if (!kept) kept = job->engine;
-        recollection_.on_solved(*job->input->model, job->input->readings.time, job->state->findings);
+        recollection_.on_solved(*job->input->model, job->input->readings.time, job->state->findings,
+                                job->input->readings.switched());
         on_solved_(now, key, job->value);
         setup_.steps.save_if_due();
       },

@@ -14,7 +14,7 @@
 
 namespace meridian::estimator {
 
-// One solve at a time on a worker of its own, with a StateEstimator for each model in use.
+// One solve at a time on a worker of its own, with a StateEstimator for each layout of buses in use.
 class SolverLane {
  public:
   using OnSolved = std::function<void(Instant now, agreement::Key, const agreement::Value&)>;
@@ -26,18 +26,18 @@ class SolverLane {
     Recollection& recollection;
     StepStore& steps;
     std::atomic<std::uint8_t> format;  // Of its records. It changes when the site's upgrade is finished.
-    std::function<bool(Slot, const grid::Model&)> is_confirmed;  // As the site's model for that slot.
+    std::function<bool(Slot, const switching::Setting&)> is_confirmed;  // As the site's for that slot.
     node::Metric& checks;
   };
 
   // `setup` must outlive it.
   SolverLane(node::Worker& worker, const Setup& setup, int threads, OnSolved on_solved);
 
-  // Keeps StateEstimators for exactly these models, and starts building those that it lacks.
-  void keep_models(const std::vector<grid::ModelPtr>& models);
-  void drop_models_except(const std::vector<grid::ModelPtr>& models);
+  // Keeps StateEstimators for exactly these settings, and starts building those that it lacks.
+  void keep_solvers(const std::vector<switching::SettingPtr>& settings);
+  void drop_models_except(const std::vector<grid::ModelPtr>& models);  // Of those, it keeps the last used.
 
-  [[nodiscard]] bool is_ready_for(const grid::Model& model) const;
+  [[nodiscard]] bool is_ready_for(const switching::Setting& setting) const;
   [[nodiscard]] bool busy() const { return busy_; }
   // Builds the StateEstimator first if it isn't ready. The lane must not be busy.
   void solve(agreement::Key key, std::shared_ptr<const SlotInput> input);
@@ -51,6 +51,7 @@ class SolverLane {
  private:
   struct Engine;
   using EnginePtr = std::shared_ptr<Engine>;
+  using EngineKey = switching::Setting::Key;
 
   estimation::Remembered recall_for(const SlotInput& input) {
     return recollection_.recall(*input.model, input.readings);
@@ -59,8 +60,9 @@ class SolverLane {
     return {.format = setup_.format, .estimator = setup_.author};
   }
   [[nodiscard]] estimation::EstimatorOptions options() const;
-  [[nodiscard]] bool is_outdated(const Digest& model) const;
-  void start_ahead(node::Worker& worker, const grid::Model& model, bool& running,
+  [[nodiscard]] bool is_outdated(const EngineKey& key) const;
+  void drop_unless(const std::function<bool(const EngineKey&)>& is_wanted);
+  void start_ahead(node::Worker& worker, const switching::Setting& setting, bool& running,
                    std::function<void(Engine&)> step);
 
   node::Worker& worker_;
@@ -69,8 +71,9 @@ class SolverLane {
   const Setup& setup_;
   int threads_;
   OnSolved on_solved_;
-  std::map<Digest, EnginePtr> engines_;  // Null while being built.
-  std::set<Digest> renewing_;  // Those of an older revision, which serve until their successors are built.
+  std::map<EngineKey, EnginePtr> engines_;  // Null while being built.
+  std::set<EngineKey> renewing_;  // Those of an older revision, which serve until their successors are built.
+  EngineKey last_used_;
   bool busy_ = false;
   bool ahead_ = false;
   std::shared_ptr<const SlotInput> ahead_input_;  // Of that head start.

@@ -47,6 +47,7 @@ bool has_subject(const grid::Model& model, const Finding& finding) {
 }
 
 std::vector<Finding> findings_in(const grid::Model& model, std::vector<Finding> findings) {
+  std::erase_if(findings, restates_switching);
   if (!model.part) return findings;
   for (Finding& finding : findings) {
     if (const auto* rows = rows_of(*model.part, finding.subject))

@@ -91,6 +91,11 @@ constexpr bool names_a_bus(const Finding& finding) {
          (finding.reason == Reason::impossible_injection || finding.reason == Reason::switches_disagree);
 }
 
+// It is no verdict on any reading: it tells the switching state to readers that know only the model.
+constexpr bool restates_switching(const Finding& finding) {
+  return finding.subject == Subject::branch && finding.verdict == Verdict::missing;
+}
+
 // Whether a finding is about a frame that was refused beside the one in use. Anyone can cause such a
 // finding, so it must not count against the genuine frame.
 bool concerns_refused_copy(const Finding& finding);

@@ -1,0 +1,1 @@
+meridian_library(switching meridian_logbook)

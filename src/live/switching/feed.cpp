@@ -1,0 +1,83 @@
+#include "switching/feed.hpp"
+
+#include <thread>
+
+#include "net/run_on.hpp"
+
+namespace meridian::switching {
+
+Feed::Feed(const site::SitePtr& site, const net::TlsPtr& tls) {
+  if (!site->allows(site::Release::v0_4))
+    throw Error("SCADA's reports need the upgrade to release 0.4 to be finished: see `meridian upgrade`");
+  net::run_on(thread_.loop(), [&] {
+    for (std::size_t shard = 0; shard < site->shards.size(); ++shard)
+      shards_.emplace_back(thread_.loop(), site, tls, logbook::Span{}, nullptr, logbook::Volume::switching,
+                           shard);
+  }).get();
+}
+
+Feed::~Feed() {
+  net::run_on(thread_.loop(), [this] { shards_.clear(); }).wait();
+  thread_.join();
+}
+
+void Feed::set_site(site::SitePtr site) {
+  thread_.loop().post([this, site = std::move(site)] {
+    for (logbook::Mirror& shard : shards_) shard.set_site(site);
+  });
+}
+
+bool Feed::wait_for(Duration patience, const std::function<bool()>& condition) {
+  for (const Duration end = net::steady_clock() + patience;; std::this_thread::sleep_for(4ms)) {
+    bool holds = false;
+    net::run_on(thread_.loop(), [&] { holds = condition(); }).get();
+    if (holds || net::steady_clock() >= end) return holds;
+  }
+}
+
+bool Feed::save(std::vector<Report> reports, Duration patience) {
+  const std::vector<logbook::Entry> entries = logbook::entries_of(std::move(reports));
+  std::map<const logbook::Mirror*, std::uint64_t> last_puts;
+  // A shard that is lost must not keep reports from the others.
+  net::run_on(thread_.loop(), [&] {
+    for (logbook::Mirror& shard : shards_) {
+      if (!shard.has_room_for(entries.size())) continue;
+      for (const logbook::Entry& entry : entries) shard.put(entry);
+      last_puts[&shard] = shard.last_put();
+    }
+  }).get();
+  if (last_puts.empty()) throw Error("the stores have yet to save too many earlier reports");
+  const auto is_saved = [](const auto& put) { return put.first->has_saved_through(put.second); };
+  return wait_for(patience, [&] { return std::ranges::all_of(last_puts, is_saved); }) &&
+         last_puts.size() == shards_.size();
+}
+
+std::vector<Report> Feed::read(Duration patience) {
+  wait_for(patience, [&] {
+    return std::ranges::any_of(shards_, &logbook::Mirror::is_whole) ||
+           std::ranges::all_of(shards_, &logbook::Mirror::is_settled);
+  });
+  std::vector<Report> held;
+  net::run_on(thread_.loop(), [&] {
+    const logbook::Mirror& best = *std::ranges::max_element(shards_, {}, &logbook::Mirror::is_whole);
+    for (std::size_t bucket = 0; bucket < 1U << logbook::bucket_bits; ++bucket) {
+      if (const logbook::Entry* entry = best.book().find({logbook::Topic::reports, std::to_string(bucket)}))
+        std::ranges::copy(reports_in(*entry), std::back_inserter(held));
+    }
+  }).get();
+  return held;
+}
+
+int date_no_later_than(Instant now, std::span<Report> reports) {
+  constexpr Duration clock_error_max = 500ms;
+  std::vector<Report*> ahead;
+  for (Report& report : reports) {
+    if (report.time > now + clock_error_max) ahead.push_back(&report);
+  }
+  // They keep their order, as of a trip and its reclosing.
+  std::ranges::stable_sort(ahead, {}, &Report::time);
+  for (Report* report : ahead) report->time = now += 1us;
+  return static_cast<int>(ahead.size());
+}
+
+}  // namespace meridian::switching

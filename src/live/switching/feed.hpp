@@ -1,0 +1,37 @@
+#pragma once
+
+#include <list>
+
+#include "logbook/mirror.hpp"
+#include "net/loop.hpp"
+#include "switching/points.hpp"
+
+namespace meridian::switching {
+
+// Writes SCADA's reports to the stores of every shard, and reads them. It has a thread of its own, and its
+// calls block. Any thread may make them. The credential must be a gateway's or an operator's to write.
+class Feed {
+ public:
+  Feed(const site::SitePtr& site, const net::TlsPtr& tls);
+  ~Feed();
+
+  void set_site(site::SitePtr site);
+
+  // False if some shard has not synced them on three machines in time. They are still offered, and take
+  // effect if that happens. Throws Error, and takes none, while too many earlier ones wait.
+  bool save(std::vector<Report> reports, Duration patience);
+
+  std::vector<Report> read(Duration patience);  // By point: all that the stores have told by then.
+
+ private:
+  bool wait_for(Duration patience, const std::function<bool()>& condition);
+
+  net::LoopThread thread_{"switching"};
+  std::list<logbook::Mirror> shards_;  // Used on that thread.
+};
+
+// A report that is dated ahead would hold against every true one until that time. This dates those that are
+// more than a moment ahead `now`, and returns how many they were.
+int date_no_later_than(Instant now, std::span<Report> reports);
+
+}  // namespace meridian::switching

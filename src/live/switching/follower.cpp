@@ -1,0 +1,140 @@
+#include "switching/follower.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "base/log.hpp"
+#include "site/orders.hpp"
+
+namespace meridian::switching {
+namespace {
+
+constexpr Duration order_lead = 1500ms;  // Time enough to build the solver of a split.
+constexpr Duration start_patience = 5s;
+
+// A model that is still to come is planned for from its own first slot.
+Slot first_slot_for(const site::Site& site, const grid::Model& model, Slot present) {
+  for (const site::ModelVersion& version : site.models.from(present)) {
+    if (version.model->hash == model.hash) return std::max(version.from_slot, present);
+  }
+  return present;
+}
+
+// A cell whose cut was overruled has a model from the highest slot there is.
+Slot last_slot_for(const site::Site& site, Slot first) {
+  return first + std::min(site.settings.rate.slots_in(order_lead), std::numeric_limits<Slot>::max() - first);
+}
+
+}  // namespace
+
+Follower::Follower(node::Host& host, const site::SitePtr& site)
+    : host_(host),
+      site_(site),
+      worker_(host.make_worker("switching", 1, node::Priority::normal)),
+      started_at_(host.steady_time()) {}
+
+const std::vector<NodeId>& Follower::own_stores() const {
+  const site::GroupId group = site_->grouping.group_of(site_->find_node(host_.self())->cell);
+  return site_->shards.at(group == 0 ? 0 : site_->grouping.groups[group - 1].shards.front()).stores;
+}
+
+void Follower::forget(node::Peer peer) {
+  if (const auto store = stores_.find(static_cast<NodeId>(peer.id));
+      peer.role == Role::store && store != stores_.end())
+    store->second = {store->second.cursor};
+}
+
+// A report that is saved is on three of the five stores. So any three that have caught up show it, and any
+// three at all show whether there are reports, unless a disk was lost.
+bool Follower::on_message(node::Peer from, ByteView message) {
+  if (from.role != Role::store || kind_of(message) != logbook::Page::kind) return false;
+  const auto store = stores_.find(static_cast<NodeId>(from.id));
+  if (store == stores_.end()) return true;
+  const logbook::Page& page = pages_.emplace_back(store->first, decode<logbook::Page>(message)).second;
+  store->second = {page.end, false, page.is_last, page.is_last && page.is_caught_up};
+  has_seen_reports_ |= !page.entries.empty();
+  is_whole_ |= std::ranges::count_if(stores_, [&](const auto& one) {
+                 return has_seen_reports_ ? one.second.is_caught_up : one.second.is_read;
+               }) >= logbook::copies;
+  return true;
+}
+
+void Follower::ask_stores() {
+  if (!site_->allows(site::Release::v0_4)) return void(is_whole_ = true);
+  const std::vector<NodeId>& own = own_stores();
+  std::erase_if(stores_, [&](const auto& one) { return std::ranges::count(own, one.first) == 0; });
+  for (const NodeId id : own) {
+    if (Store& store = stores_[id]; !store.is_asked)
+      store.is_asked =
+          host_.send({Role::store, id}, logbook::Ask{{}, store.cursor, logbook::Volume::switching});
+  }
+}
+
+void Follower::on_tick(Instant now, const std::vector<grid::ModelPtr>& models) {
+  if (plans_.heartbeat) {
+    if (silence_ == nullptr) {
+      silence_ = &host_.metric(node::MetricType::gauge, "meridian_estimator_scada_silence_seconds",
+                               "Time since the last report of SCADA's that this replica has");
+      is_stale_ = &host_.metric(node::MetricType::gauge, "meridian_estimator_scada_stale",
+                                "1 while SCADA has been silent for longer than it said it would be");
+    }
+    *silence_ = to_seconds(now - plans_.heartbeat->time);
+    *is_stale_ = is_stale(*plans_.heartbeat, now) ? 1 : 0;
+  }
+  if (is_busy_) return;
+  ask_stores();
+  const Slot present = site_->slot_at(now - site_->settings.deadline);  // The oldest that may be unsolved.
+  Bytes inputs{static_cast<std::uint8_t>(is_whole_)};
+  for (const grid::ModelPtr& model : models) {
+    const Slot first = first_slot_for(*site_, *model, present);
+    Writer{inputs}(model->hash, first == present ? 0 : first,
+                   lineage_of_orders(*site_, last_slot_for(*site_, first)));
+  }
+  const bool must_plan = std::exchange(planned_for_, inputs) != inputs;
+  if (!must_plan && pages_.empty()) return;
+  is_busy_ = true;
+  const auto job = std::make_shared<Job>(
+      Job{site_, present, models, std::exchange(pages_, {}), own_stores(), is_whole_, must_plan});
+  worker_.submit([this, job] { work(*job); },
+                 [this, job](Instant) {
+                   is_busy_ = false;
+                   if (job->plans) plans_ = *std::move(job->plans);
+                 });
+}
+
+void Follower::work(Job& job) {
+  saved_.keep_stores(job.stores);
+  if (job.is_whole) saved_.note_whole();
+  bool has_news = job.must_plan;
+  for (const auto& [store, page] : std::exchange(job.pages, {})) {
+    try {
+      for (const logbook::Entry& entry : page.entries) has_news |= saved_.add(store, entry);
+    } catch (const Malformed& error) {
+      log::warn("a store's reports of switches can't be read: {}", error.what());
+    }
+  }
+  if (!has_news) return;
+  job.plans = {.heartbeat = saved_.heartbeat()};
+  for (const grid::ModelPtr& model : job.models) {
+    const Slot first = first_slot_for(*job.site, *model, job.present);
+    job.plans->settings[model->hash] =
+        planners_.try_emplace(model->hash, model)
+            .first->second.plan(*job.site, saved_, first, last_slot_for(*job.site, first));
+  }
+  std::erase_if(planners_, [&](const auto& one) { return !job.plans->settings.contains(one.first); });
+}
+
+std::span<const SettingPtr> Follower::settings_of(const grid::Model& model) const {
+  const auto found = plans_.settings.find(model.hash);
+  return found != plans_.settings.end() ? std::span(found->second) : std::span<const SettingPtr>{};
+}
+
+bool Follower::is_worth_waiting_for() const {
+  return is_whole_ || (has_seen_reports_ && host_.steady_time() < started_at_ + start_patience);
+}
+
+nlohmann::json Follower::status(Instant now) const {
+  if (!plans_.heartbeat) return nullptr;
+  return {{"heard", format_time(plans_.heartbeat->time)}, {"stale", is_stale(*plans_.heartbeat, now)}};
+}
+
+}  // namespace meridian::switching

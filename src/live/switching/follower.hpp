@@ -1,0 +1,66 @@
+#pragma once
+
+#include "logbook/messages.hpp"
+#include "node/node.hpp"
+#include "switching/planner.hpp"
+
+namespace meridian::switching {
+
+// An estimator's part: it reads SCADA's reports from its shard's stores, and keeps the settings of the next
+// moments worked out, away from the node's thread.
+class Follower {
+ public:
+  // `site` is the replica's own, which it keeps up to date.
+  Follower(node::Host& host, const site::SitePtr& site);
+
+  void forget(node::Peer peer);                        // When its link comes or goes.
+  bool on_message(node::Peer from, ByteView message);  // False if it is no concern of this.
+  void on_tick(Instant now, const std::vector<grid::ModelPtr>& models);
+
+  // By their first slots. None until they have been worked out for that model.
+  [[nodiscard]] std::span<const SettingPtr> settings_of(const grid::Model& model) const;
+  [[nodiscard]] bool has_seen_reports() const { return has_seen_reports_; }
+  // For a moment after a start, while stores that are linked have yet to tell what they hold.
+  [[nodiscard]] bool is_worth_waiting_for() const;
+  [[nodiscard]] nlohmann::json status(Instant now) const;  // Null if no feed was ever heard.
+
+ private:
+  struct Store {
+    logbook::Cursor cursor;
+    bool is_asked = false, is_read = false, is_caught_up = false;
+  };
+  struct Plans {
+    std::map<Digest, std::vector<SettingPtr>> settings;  // By model.
+    std::optional<Report> heartbeat;
+  };
+  struct Job {
+    site::SitePtr site;
+    Slot present = 0;
+    std::vector<grid::ModelPtr> models;
+    std::vector<std::pair<NodeId, logbook::Page>> pages;
+    std::vector<NodeId> stores;
+    bool is_whole = false, must_plan = false;
+    std::optional<Plans> plans{};  // Its result, if there is any news.
+  };
+
+  [[nodiscard]] const std::vector<NodeId>& own_stores() const;
+  void ask_stores();
+  void work(Job& job);
+
+  node::Host& host_;
+  const site::SitePtr& site_;
+  node::Worker& worker_;
+  Duration started_at_;
+  std::map<NodeId, Store> stores_;
+  std::vector<std::pair<NodeId, logbook::Page>> pages_;  // At most one of each store.
+  bool has_seen_reports_ = false, is_whole_ = false, is_busy_ = false;
+  Bytes planned_for_;  // All but the reports that the plans depend on.
+  Plans plans_;
+  node::Metric *silence_ = nullptr, *is_stale_ = nullptr;
+
+  // Only on the worker.
+  SavedReports saved_;
+  std::map<Digest, Planner> planners_;
+};
+
+}  // namespace meridian::switching

@@ -1,0 +1,56 @@
+#include "switching/planner.hpp"
+
+#include "grid/cell_model.hpp"
+#include "site/history.hpp"
+#include "site/orders.hpp"
+
+namespace meridian::switching {
+
+bool Planner::sees(const grid::Position& position) const {
+  if (!model_->part) return true;
+  if (position.device != grid::Device::switch_)
+    return std::ranges::binary_search(model_->part->branches, position.index);
+  const grid::Equipment& equipment = *model_->part->whole->network.equipment;
+  const auto has = [&](grid::NodeIndex node) {
+    return std::ranges::binary_search(model_->part->buses, equipment.nodes[node].bus);
+  };
+  return has(equipment.switches[position.index].from) || has(equipment.switches[position.index].to);
+}
+
+std::vector<SettingPtr> Planner::plan(const site::Site& site, const SavedReports& reports, Slot first,
+                                      Slot last) {
+  const grid::Model& whole = whole_of(*model_);
+  if (points_.empty() && !reports.empty()) points_ = points_of(whole.network);
+  const std::vector<grid::Position> reported = reports.departures(points_);
+
+  std::vector<Slot> slots =
+      site.history ? site.history->models->order_slots(first, last) : std::vector<Slot>{};
+  slots.insert(slots.begin(), first);
+  std::map<Digest, std::vector<grid::Position>> orders;
+  std::vector<SettingPtr> planned;
+  for (const Slot slot : slots) {
+    Digest lineage = lineage_of_orders(site, slot);
+    // Orders go by the circuits of their own slot's model. One that serves past its time keeps what it had.
+    if (!orders_.contains(lineage) && site.ready_model_at(slot)->hash != model_->hash) {
+      if (!planned.empty()) break;
+      lineage = planned_.empty() ? Digest{} : planned_.back()->orders;
+    } else if (!orders_.contains(lineage) && lineage != Digest{}) {
+      orders_[lineage] = site.history->models->orders_at(slot, whole);
+    }
+    std::vector<grid::Position> positions = orders[lineage] = orders_[lineage];
+    positions.insert(positions.end(), reported.begin(), reported.end());
+    std::erase_if(positions, [&](const grid::Position& position) { return !sees(position); });
+    Setting setting{
+        model_, grid::SwitchingState(std::move(positions)), nullptr, slot, lineage, reports.is_whole()};
+    const auto same = std::ranges::find(planned_, setting.state, &Setting::state);
+    if (!setting.state.empty())
+      setting.arrangement = same != planned_.end()
+                                ? (*same)->arrangement
+                                : grid::arrange(*model_, setting.state, site.settings.model_error == 0);
+    planned.push_back(std::make_shared<const Setting>(std::move(setting)));
+  }
+  orders_ = std::move(orders);
+  return planned_ = std::move(planned);
+}
+
+}  // namespace meridian::switching

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "switching/points.hpp"
+
+namespace meridian::switching {
+
+// What a shard's stores have synced, and from that what is saved: for each point, the newest report that
+// three of them have, or have a newer one than. It never goes back, even if a store does.
+class SavedReports {
+ public:
+  // Whether more is saved now. Throws Malformed.
+  bool add(NodeId store, const logbook::Entry& entry);
+  void keep_stores(std::span<const NodeId> stores);
+  void note_whole() { is_whole_ = true; }  // It has been given all that was saved before it began.
+
+  [[nodiscard]] bool is_whole() const { return is_whole_; }
+  [[nodiscard]] std::optional<Report> heartbeat() const;
+  [[nodiscard]] bool empty() const { return empty_; }
+  [[nodiscard]] std::vector<grid::Position> departures(
+      std::span<const Point> points) const;  // From points_of.
+
+ private:
+  struct Bucket {
+    std::vector<Report> saved;
+    std::map<NodeId, std::vector<Report>> newer;  // Than those, by the store that has them.
+  };
+  std::vector<Bucket> buckets_{std::size_t{1} << logbook::bucket_bits};
+  bool empty_ = true, is_whole_ = false;
+};
+
+}  // namespace meridian::switching

@@ -1,0 +1,119 @@
+#include "wire/switched.hpp"
+
+#include <set>
+
+#include "grid/cell_model.hpp"
+
+namespace meridian::wire {
+namespace {
+
+using grid::Structure;
+
+// Buses that the operator has joined both have the value, so an end that moves between them is as it was.
+bool moves_an_end(const Structure& structure, const Structure::Move& move) {
+  return move.item <= Structure::Item::to_end &&
+         std::ranges::count(structure.merged, Structure::Pair{move.to, move.from}) == 0;
+}
+
+}  // namespace
+
+estimation::BusState BusSection::state() const {
+  if (status >= estimation::BusStatus::unobservable) return {};
+  return {status, false, std::polar<double>(magnitude_pu, to_radians(angle_deg)), sigma_pu, bound_pu};
+}
+
+grid::ArrangementPtr Switched::arrangement_of(const grid::Model& model, bool is_exact) const {
+  return code.empty() ? nullptr : grid::arrange(model, state(), is_exact);
+}
+
+void Switched::add(const Switched& of_other_cell) {
+  std::ranges::copy(of_other_cell.code, std::back_inserter(code));
+  std::ranges::copy(of_other_cell.moved_ends, std::back_inserter(moved_ends));
+  std::ranges::copy(of_other_cell.sections, std::back_inserter(sections));
+}
+
+Switched describe_switched(const grid::Model& model, const grid::SwitchingState& switching,
+                           const grid::Arrangement& arrangement, const estimation::State& state) {
+  const grid::CellMap& cells = whole_of(model).cells;
+  const std::vector<grid::Bus>& buses = model.network.buses;
+  Switched switched{switching.code()};
+  for (const auto& [number, bus, own] : state.sections) {
+    if (model.part && cells.cell_of_bus(model.part->buses[bus]) != model.part->cell) continue;
+    const auto narrow = [](double value) { return static_cast<float>(value); };
+    switched.sections.push_back({number, buses[bus].number, own.status, narrow(std::abs(own.voltage_pu)),
+                                 narrow(to_degrees(std::arg(own.voltage_pu))), narrow(own.sigma_pu),
+                                 narrow(own.bound_pu + float_error_pu)});
+  }
+  const Structure& structure = arrangement.structure;
+  for (const Structure::Move& move : structure.moves) {
+    if (!moves_an_end(structure, move)) continue;
+    const grid::BranchIndex branch = model.part ? model.part->branches[move.index] : move.index;
+    if (cells.cell_of_branch(branch) != cell_of(model)) continue;
+    switched.moved_ends.push_back({branch,
+                                   move.item == Structure::Item::from_end ? grid::End::from : grid::End::to,
+                                   number_of(model, arrangement, move.to)});
+  }
+  return switched;
+}
+
+std::int32_t number_of(const grid::Model& model, const grid::Arrangement& arrangement,
+                       grid::BusIndex bus_or_section) {
+  const std::vector<grid::Bus>& buses = model.network.buses;
+  return bus_or_section < std::ssize(buses)
+             ? buses[bus_or_section].number
+             : arrangement.structure.sections[bus_or_section - buses.size()].number;
+}
+
+std::optional<grid::Report> report_on(const grid::Arrangement& arrangement, grid::BranchIndex branch) {
+  const auto found =
+      std::ranges::equal_range(arrangement.reported, branch, {}, [](const auto& one) { return one.first; });
+  return found.empty() ? std::nullopt : std::optional(found.front().second);
+}
+
+bool follows_from(const grid::Arrangement& arrangement, const estimation::Finding& finding) {
+  using enum estimation::Reason;
+  constexpr std::array reasons{branch_open, branch_closed, branch_in_doubt};  // By grid::Report.
+  if (finding.subject != estimation::Subject::branch) return false;
+  const std::optional<grid::Report> report = report_on(arrangement, finding.index);
+  return restates_switching(finding) ||
+         (report && finding.reason == reasons.at(static_cast<std::size_t>(*report)));
+}
+
+void restate_for_model(const grid::Model& model, const grid::Arrangement& arrangement,
+                       estimation::State& state) {
+  const auto voltage_at = [&](std::size_t bus) {
+    return (bus < state.buses.size() ? state.buses[bus] : state.sections.at(bus - state.buses.size()).state)
+        .voltage_pu;
+  };
+  for (const Structure::Move& move : arrangement.structure.moves) {
+    const auto changer =
+        std::ranges::equal_range(model.tap_changers, move.index, {}, &grid::TapChanger::branch);
+    if (move.item == Structure::Item::from_end && !changer.empty() && !state.inner_voltages_pu.empty())
+      state.inner_voltages_pu[changer.begin() - model.tap_changers.begin()] *=
+          voltage_at(move.from) / voltage_at(move.to);
+  }
+
+  std::vector<estimation::Finding>& findings = state.findings;
+  using enum estimation::Reason;
+  constexpr auto of_branch = estimation::Subject::branch;
+  std::set<grid::BranchIndex> settled, elsewhere;
+  for (const estimation::Finding& finding : findings) {
+    if (finding.subject == of_branch && (finding.reason == branch_open || finding.reason == branch_closed))
+      settled.insert(finding.index);
+  }
+  for (const grid::BranchIndex branch : arrangement.switched) {
+    if (settled.contains(branch)) continue;
+    findings.push_back({of_branch, branch, estimation::Verdict::missing,
+                        model.network.branches[branch].in_service ? branch_open : branch_closed});
+  }
+  for (const Structure::Move& move : arrangement.structure.moves) {
+    if (moves_an_end(arrangement.structure, move)) elsewhere.insert(move.index);
+  }
+  for (const Structure::Setting& setting : arrangement.structure.settings) {
+    if (setting.device != grid::Device::shunt) elsewhere.insert(setting.index);
+  }
+  for (const grid::BranchIndex branch : elsewhere)
+    findings.push_back({of_branch, branch, estimation::Verdict::missing, branch_in_doubt});
+}
+
+}  // namespace meridian::wire

@@ -1,0 +1,48 @@
+#include "logbook/reports.hpp"
+
+#include <cmath>
+
+#include "base/time_limits.hpp"
+
+namespace meridian::logbook {
+
+std::vector<Entry> entries_of(std::vector<Report> reports) {
+  if (!std::ranges::is_sorted(reports, {}, &Report::rank)) std::ranges::sort(reports, {}, &Report::rank);
+  std::vector<Entry> entries;
+  Bytes body;
+  for (auto report = reports.begin(); report != reports.end(); ++report) {
+    const auto next = std::next(report);
+    if (next != reports.end() && next->point == report->point) continue;
+    Writer{body}(*report);
+    if (next != reports.end() && bucket_of(next->point) == bucket_of(report->point)) continue;
+    entries.push_back({.topic = Topic::reports,
+                       .name = std::to_string(bucket_of(report->point)),
+                       .body = std::string(as_text(body))});
+    body.clear();
+  }
+  return entries;
+}
+
+std::vector<Report> reports_in(const Entry& entry) {
+  std::vector<Report> reports;
+  for (Reader in(as_bytes(entry.body)); !in.done();) {
+    const auto report = in.read<Report>();
+    if ((!reports.empty() && report.point <= reports.back().point) || !std::isfinite(report.value) ||
+        report.quality > grid::Quality::invalid || !is_plausible(report.time))
+      throw Malformed("a report of SCADA's is out of order or out of range");
+    reports.push_back(report);
+  }
+  if (reports.empty() || bucket_of(reports.front().point) != bucket_of(reports.back().point) ||
+      entry.name != std::to_string(bucket_of(reports.front().point)))
+    throw Malformed("reports of SCADA's are in the wrong entry");
+  return reports;
+}
+
+Entry join_reports(const Entry& one, const Entry& other) {
+  std::vector<Report> all;
+  std::ranges::merge(reports_in(one), reports_in(other), std::back_inserter(all), {}, &Report::rank,
+                     &Report::rank);
+  return std::move(entries_of(std::move(all)).front());
+}
+
+}  // namespace meridian::logbook

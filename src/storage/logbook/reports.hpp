@@ -1,0 +1,36 @@
+#pragma once
+
+// What SCADA last said of each of its points. Of two reports of one point everybody keeps the same one, so
+// they may come in any order, twice, and through any gateway. The book of them is its own snapshot: its size
+// goes by the points, and not by how often they change.
+
+#include "grid/switching.hpp"
+#include "logbook/entry.hpp"
+
+namespace meridian::logbook {
+
+using PointId = std::uint64_t;  // A hash of the equipment's name, so it outlasts a model.
+
+struct Report {
+  PointId point = 0;
+  Instant time;  // At its source.
+  float value = 0;
+  grid::Quality quality{};
+  MERIDIAN_FIELDS(point, time, value, quality)
+
+  // By point, and then the one that holds comes last.
+  [[nodiscard]] auto rank() const {
+    return std::tuple(point, time, quality, std::bit_cast<std::uint32_t>(value));
+  }
+  bool operator==(const Report& other) const { return rank() == other.rank(); }
+};
+
+// Points share an entry by the top bits of their ids, so a change sends about a thousandth of them on.
+constexpr int bucket_bits = 10;
+constexpr std::size_t bucket_of(PointId point) { return point >> (64 - bucket_bits); }
+
+std::vector<Entry> entries_of(std::vector<Report> reports);
+std::vector<Report> reports_in(const Entry& entry);        // By point, and never none. Throws Malformed.
+Entry join_reports(const Entry& one, const Entry& other);  // Of one key.
+
+}  // namespace meridian::logbook

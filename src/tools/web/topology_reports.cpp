@@ -1,0 +1,183 @@
+#include <fmt/format.h>
+
+#include "base/time_limits.hpp"
+#include "site/history.hpp"
+#include "tables/text.hpp"
+#include "web/topology_queries.hpp"
+
+namespace meridian::web {
+namespace {
+
+using switching::Kind;
+
+constexpr std::size_t unknown_listed_max = 20;
+constexpr Duration saving_patience = 2s;
+
+void require_only(const Json& object, std::initializer_list<std::string_view> names) {
+  if (!object.is_object()) throw Error("it must be a JSON object");
+  for (const auto& [name, value] : object.items()) {
+    if (std::ranges::find(names, name) == names.end())
+      throw Error("{} is not one of {}", tables::excerpt(name), fmt::join(names, ", "));
+  }
+}
+
+Instant source_time(const Json& object, Instant otherwise) {
+  if (!object.contains("time")) return otherwise;
+  const auto time = object["time"].is_string() ? parse_time(object["time"].get<std::string>()) : std::nullopt;
+  if (!time || !is_plausible(*time)) throw Error("time takes a time like 2027-01-05T12:00:00Z");
+  return *time;
+}
+
+// One entry of `points`, before the model is asked what it names.
+struct PostedPoint {
+  Kind kind{};
+  switching::Report report;
+  std::optional<std::string> id;
+  site::BranchName branch;
+};
+
+PostedPoint read_entry(const Json& json, Instant usual_time) {
+  require_only(json, {"id", "bus", "to_bus", "circuit", "closed", "position", "ratio", "quality", "time"});
+  PostedPoint entry{.report = {.time = source_time(json, usual_time)}};
+  if (json.contains("id") ? json.contains("bus") || !json["id"].is_string()
+                          : !json.contains("bus") || !json.contains("to_bus"))
+    throw Error("give either an id, as text, or bus and to_bus");
+  if (json.contains("id")) {
+    entry.id = json["id"].get<std::string>();
+  } else {
+    const Json circuit = json.value("circuit", Json(""));
+    entry.branch = {bus_number(json, "bus"), bus_number(json, "to_bus"),
+                    circuit.is_string() ? circuit.get<std::string>() : circuit.dump()};
+  }
+
+  constexpr std::array qualities{"good", "doubtful", "invalid"};
+  const auto* quality = std::ranges::find_if(
+      qualities, [given = json.value("quality", Json("good"))](const char* name) { return given == name; });
+  if (quality == qualities.end()) throw Error("quality takes good, doubtful or invalid");
+  entry.report.quality = static_cast<grid::Quality>(quality - qualities.begin());
+
+  if (json.count("closed") + json.count("position") + json.count("ratio") != 1)
+    throw Error("give one of closed, position and ratio");
+  if (json.contains("closed")) {
+    const Json& closed = json["closed"];
+    if (!closed.is_boolean() && !closed.is_null())
+      throw Error("closed takes true, false, or null if it is unknown");
+    entry.kind = Kind::branch;
+    entry.report.value = closed == true ? 1 : 0;
+    if (closed.is_null()) entry.report.quality = grid::Quality::invalid;
+  } else if (json.contains("position")) {
+    const Json& position = json["position"];
+    if (!entry.id || !position.is_number_integer() || std::abs(position.get<double>()) > 10'000)
+      throw Error("position takes a whole number, and the id of a tap changer or shunt");
+    entry.kind = Kind::tap;
+    entry.report.value = position;
+  } else {
+    const Json& ratio = json["ratio"];
+    if (entry.id || !ratio.is_number() || ratio < 0.5 || ratio > 2)
+      throw Error("ratio takes a number from 0.5 to 2, and a transformer's bus and to_bus");
+    entry.kind = Kind::ratio;
+    entry.report.value = ratio;
+  }
+  return entry;
+}
+
+// Deep nesting would take gigabytes to parse, and the parser's own hook takes quadratic time on a long list.
+void require_shallow(std::string_view text) {
+  int depth = 0;
+  bool is_quoted = false, is_escaped = false;
+  for (const char letter : text) {
+    if (std::exchange(is_escaped, !is_escaped && letter == '\\')) continue;
+    is_quoted ^= letter == '"';
+    if (is_quoted) continue;
+    if (letter == ']' || letter == '}') --depth;
+    if ((letter == '[' || letter == '{') && ++depth > 3)
+      throw Error("a point must be an object of plain values");
+  }
+}
+
+}  // namespace
+
+void TopologyQueries::set_site(const site::SitePtr& site) {
+  const std::scoped_lock lock(feed_mutex_);
+  site_ = site;
+  if (feed_) feed_->set_site(site);
+}
+
+switching::Feed& TopologyQueries::feed() {
+  const std::scoped_lock lock(feed_mutex_);
+  return feed_ ? *feed_ : feed_.emplace(site_, tls_);
+}
+
+std::shared_ptr<const switching::Points> TopologyQueries::points_of(const grid::ModelPtr& model) {
+  const std::scoped_lock lock(points_mutex_);
+  if (!points_ || points_->model().hash != model->hash)
+    points_ = std::make_shared<const switching::Points>(model);
+  return points_;
+}
+
+void TopologyQueries::post(const Request& request, Answer& answer) {
+  request.allow_only({});
+  const Instant now = request.asked_at.value_or(wall_clock());
+  require_shallow(request.body);
+  const Json body = Json::parse(request.body);
+  require_only(body, {"time", "stale_after_s", "points"});
+  if (!body.contains("points") || !body["points"].is_array())
+    throw Error("points takes a list, which may be empty");
+  const Json stale_after_s = body.value("stale_after_s", Json(to_seconds(switching::usual_stale_after)));
+  if (!stale_after_s.is_number() || stale_after_s < 1 || stale_after_s > 86'400)
+    throw Error("stale_after_s is from 1 to 86400");
+  const Instant usual_time = source_time(body, now);
+
+  const auto points = points_of(request.site->ready_model_at(now));
+  std::vector<switching::Report> reports;
+  std::unordered_map<switching::PointId, Instant> last_times;
+  Json unknown = Json::array();
+  std::size_t number = 0;
+  for (const Json& json : body["points"]) {
+    ++number;
+    PostedPoint entry;
+    try {
+      entry = read_entry(json, usual_time);
+    } catch (const Error& error) {
+      throw Error("nothing was saved. Point {}: {}", number, error.what());
+    }
+    // SCADA has points that a model lacks, and one of those must not cost the whole scan.
+    try {
+      const auto& [bus, to_bus, circuit] = entry.branch;
+      entry.report.point =
+          (entry.id ? points->find(*entry.id, entry.kind) : points->find(bus, to_bus, circuit, entry.kind))
+              .id;
+    } catch (const Error& error) {
+      if (unknown.size() < unknown_listed_max)
+        unknown.push_back({{"point", number}, {"reason", error.what()}});
+      continue;
+    }
+    // With no times of their own, a point's reports go by their order in the list.
+    if (!json.contains("time"))
+      entry.report.time = last_times.try_emplace(entry.report.point, usual_time - 1us).first->second += 1us;
+    reports.push_back(entry.report);
+  }
+  if (reports.empty() && !unknown.empty())
+    throw Error("nothing was saved, as the model has none of the points. Point 1: {}",
+                unknown[0]["reason"].get<std::string>());
+
+  const Json outcome{{"saved", reports.size()},
+                     {"ahead_of_clock", switching::date_no_later_than(now, reports)},
+                     {"unknown_count", number - reports.size()},
+                     {"unknown", std::move(unknown)}};
+  reports.push_back(switching::heartbeat(now, from_seconds(stale_after_s.get<double>())));
+  switching::Feed& stores = feed();
+  bool is_saved = false;
+  try {
+    is_saved = stores.save(std::move(reports), saving_patience);
+  } catch (const Error& error) {
+    throw HttpError(503, error.what());
+  }
+  if (!is_saved)
+    throw HttpError(504,
+                    "three stores have not saved these reports yet. They may still take effect, and it is "
+                    "safe to send them again");
+  answer.write(outcome);
+}
+
+}  // namespace meridian::web

@@ -1,0 +1,1 @@
+meridian_tests(switching meridian_switching)
