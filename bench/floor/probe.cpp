@@ -1,7 +1,10 @@
 #include "floor/probe.hpp"
 
+#include <ranges>
+
 #include "agreement/line.hpp"
 #include "base/team.hpp"
+#include "site/groups.hpp"
 
 namespace meridian::bench {
 namespace {
@@ -13,22 +16,28 @@ using enum Note::Kind;
 
 constexpr Duration solve_time = 3ms;
 constexpr std::size_t frame_bytes = 138;  // With its header.
-constexpr double halo_share = 1.3;
-constexpr std::size_t concentrators_of_a_cell = 60;
+constexpr int as_a_relay = -1;            // In place of a subscriber's number.
+
+// In one slot, by concentrator and cell.
+std::map<std::string, std::map<CellId, std::size_t>> frame_bytes_of(const site::Site& site) {
+  std::map<std::string, std::map<CellId, std::size_t>> bytes;
+  for (const grid::Station& station : site.models.front().model->stations) {
+    for (const std::string& name : station.concentrators | std::views::take(station.paths)) {
+      for (const CellId cell : station.cells) bytes[name][cell] += frame_bytes;
+      if (station.cells.empty()) bytes[name][1] += frame_bytes;
+    }
+  }
+  return bytes;
+}
 
 // Sends a slot's frames in three batches. The last leaves 1 ms before t + W, as on the slowest link.
 class Feeder final : public Player {
  public:
   Feeder(site::SitePtr site, const ProbeOptions& options, const site::NodeSpec& self)
-      : Player(std::move(site), options) {
-    const std::size_t index = std::ranges::find(concentrators_, &self) - concentrators_.begin();
-    for (const grid::Station& station : site_->models.front().model->stations)
-      bytes_ += station.paths * frame_bytes;
-    if (cell_count() > 1) bytes_ = static_cast<std::size_t>(halo_share * static_cast<double>(bytes_));
-    bytes_ /= cell_count() * feeders_of_a_cell();
-    thread_.loop().post([this, index] {
-      for (CellId cell = 1; cell <= cell_count(); ++cell) {
-        for (int seat = 0; seat < replica_count && feeds(index, cell); ++seat)
+      : Player(std::move(site), options), bytes_(frame_bytes_of(*site_)[self.name]) {
+    thread_.loop().post([this] {
+      for (const auto& [cell, bytes] : bytes_) {
+        for (int seat = 0; seat < replica_count; ++seat)
           links_[cell].push_back(dial(*replicas_[cell - 1][seat]));
       }
       plan(options_.from);
@@ -40,19 +49,20 @@ class Feeder final : public Player {
 
   void plan(Slot slot) {
     const Duration wait = site_->settings.wait;
-    at(time_of(slot) + wait / 2, [=, this] { send_batch({frames, slot}, bytes_ / 2); });
-    at(time_of(slot) + wait * 3 / 4, [=, this] { send_batch({frames, slot}, bytes_ * 5 / 16); });
-    at(time_of(slot) + wait - 1ms, [=, this] { send_batch({last_frames, slot}, bytes_ * 3 / 16); });
+    at(time_of(slot) + wait / 2, [=, this] { send_batch({frames, slot}, 8); });
+    at(time_of(slot) + wait * 3 / 4, [=, this] { send_batch({frames, slot}, 5); });
+    at(time_of(slot) + wait - 1ms, [=, this] { send_batch({last_frames, slot}, 3); });
     if (slot + 1 < options_.until) at(time_of(slot), [=, this] { plan(slot + 1); });
   }
 
-  void send_batch(const Note& note, std::size_t bytes) {
+  void send_batch(const Note& note, std::size_t sixteenths) {
     for (const auto& [cell, links] : links_) {
-      for (const int place : {0, 1}) send(links[in_line(agreement::seat_of(note.slot), place)], note, bytes);
+      for (const int place : {0, 1})
+        send(links[in_line(agreement::seat_of(note.slot), place)], note, bytes_[cell] * sixteenths / 16);
     }
   }
 
-  std::size_t bytes_ = 0;  // For one cell and slot.
+  std::map<CellId, std::size_t> bytes_;  // For one slot.
   std::map<CellId, std::vector<net::Stream*>> links_;
 };
 
@@ -62,6 +72,7 @@ class Replica final : public Player {
       : Player(std::move(site), options), cell_(self.cell), rounds_(options.until - options.from) {
     const auto& seats = replicas_[cell_ - 1];
     seat_ = static_cast<int>(std::ranges::find(seats, &self) - seats.begin());
+    for (const auto& [name, bytes] : frame_bytes_of(*site_)) feeders_ += bytes.count(cell_);
     const bool one_zone = std::ranges::count(seats, self.zone, &site::NodeSpec::zone) == replica_count;
     patience_ = one_zone ? 5ms : 3ms + 2 * site_->settings.hop;
     thread_.loop().post([this, &self, &seats] {
@@ -70,12 +81,14 @@ class Replica final : public Player {
         if (seat != seat_) peers_[seat] = {dial(*seats[seat]), dial(*seats[seat])};
       }
       for (const site::NodeSpec* gateway : gateways_) {
+        if (gateway->relay || !site::serves(*site_, *gateway, cell_)) continue;
+        const int copies = gateway->group == gateway_for(cell_, 0).group ? 2 : 1;
         const auto preference = [&](int seat) {
           return std::pair(seats[seat]->zone != gateway->zone, (seat + 2 * gateway->id) % replica_count);
         };
         int preferred = 0;
         for (int seat = 0; seat < replica_count; ++seat) preferred += preference(seat) < preference(seat_);
-        learners_.push_back({preferred < 2 ? dial(*gateway) : nullptr, dial(*gateway)});
+        learners_.push_back({preferred < copies ? dial(*gateway) : nullptr, dial(*gateway)});
       }
     });
   }
@@ -92,11 +105,10 @@ class Replica final : public Player {
 
   void on_note(net::Stream& /*from*/, const Note& note) override {
     Round& round = rounds_.at(note.slot - options_.from);
-    if (note.kind == last_frames && ++round.feeds + 1 >= feeders_of_a_cell()) {
+    if (note.kind == last_frames && ++round.feeds + 1 >= feeders_) {
       // With two paths, one concentrator may be missing at t + W + hop.
       const Instant latest = time_of(note.slot) + site_->settings.wait + site_->settings.hop;
-      at(round.feeds == feeders_of_a_cell() ? wall_clock() : latest,
-         [=, this, &round] { close(note.slot, round); });
+      at(round.feeds == feeders_ ? wall_clock() : latest, [=, this, &round] { close(note.slot, round); });
     } else if (note.kind == prepare) {
       round.promised = true;
       const Links& to = peers_[note.seat];
@@ -136,6 +148,7 @@ class Replica final : public Player {
 
   CellId cell_;
   int seat_ = 0;
+  std::size_t feeders_ = 0;
   Duration patience_{};
   std::vector<Round> rounds_;
   agreement::BySeat<Links> peers_;
@@ -150,6 +163,8 @@ class Gateway final : public Player {
       senders_.emplace(std::min(4U, std::thread::hardware_concurrency()));
       thread_.loop().in_parallel = [this](int count, const auto& task) { senders_->run(count, task); };
       listen(self);
+      for (CellId cell = 1; self.relay && cell <= cell_count(); ++cell)
+        dial(gateway_for(cell, self.id + cell), Note{hello, 0, cell, as_a_relay});
     });
   }
 
@@ -160,10 +175,14 @@ class Gateway final : public Player {
   };
 
   void on_note(net::Stream& from, const Note& note) override {
+    if (note.kind == hello && note.number == as_a_relay) return relays_[note.cell].push_back(&from);
     if (note.kind == hello) return void(subscribers_.emplace(note.number, &from));
     Poll& poll = polls_.at((note.slot - options_.from) * cell_count() + note.cell - 1);
+    if (note.number == as_a_relay) poll.votes[0] = majority;
     note.kind == vote ? void(++poll.votes.at(note.number)) : void(poll.held = true);
     if (!poll.held || std::ranges::max(poll.votes) < majority || std::exchange(poll.released, true)) return;
+    for (net::Stream* relay : relays_[note.cell])
+      send(relay, {value, note.slot, note.cell, as_a_relay}, estimate_bytes());
     for (const auto& [number, link] : subscribers_) {
       if (const std::size_t bytes = bytes_for(number, note.cell, note.slot))
         send(link, {value, note.slot, note.cell, number}, bytes);
@@ -173,6 +192,7 @@ class Gateway final : public Player {
 
   std::vector<Poll> polls_;
   std::map<int, net::Stream*> subscribers_;
+  std::map<CellId, std::vector<net::Stream*>> relays_;
   std::optional<Team> senders_;
 };
 
@@ -181,7 +201,6 @@ class Gateway final : public Player {
 Player::Player(site::SitePtr site, const ProbeOptions& options) : site_(std::move(site)), options_(options) {
   for (const site::NodeSpec& node : site_->nodes) {
     if (node.role == Role::gateway) gateways_.push_back(&node);
-    if (node.role == Role::concentrator) concentrators_.push_back(&node);
     if (node.role != Role::estimator) continue;
     replicas_.resize(std::max<std::size_t>(replicas_.size(), node.cell));
     replicas_[node.cell - 1].push_back(&node);
@@ -199,13 +218,13 @@ std::size_t Player::bytes_for(int subscriber, CellId cell, Slot slot) const {
   return slot % 6 == 0 ? 8'000 : 0;
 }
 
-std::size_t Player::feeders_of_a_cell() const {
-  return cell_count() == 1 ? concentrators_.size() : std::min(concentrators_.size(), concentrators_of_a_cell);
-}
-
-bool Player::feeds(std::size_t concentrator, CellId cell) const {
-  return (concentrator + cell * concentrators_.size() / cell_count()) % concentrators_.size() <
-         feeders_of_a_cell();
+const site::NodeSpec& Player::gateway_for(CellId cell, int turn) const {
+  std::map<site::GroupId, std::vector<const site::NodeSpec*>> by_group;
+  for (const site::NodeSpec* one : gateways_) {
+    if (!one->relay && site::serves(*site_, *one, cell)) by_group[one->group].push_back(one);
+  }
+  const auto& nearest = by_group.rbegin()->second;
+  return *nearest[turn % nearest.size()];
 }
 
 net::Stream::Handlers Player::handlers_for(std::optional<net::Stream>& stream) {
@@ -269,8 +288,14 @@ Listeners::Listeners(site::SitePtr site, const ProbeOptions& options, const std:
     : Player(std::move(site), options) {
   for (const int number : subscribers) arrivals[number].resize(options.until - options.from);
   thread_.loop().post([this, subscribers] {
-    for (const int number : subscribers)
-      dial(*gateways_[number % gateways_.size()], Note{hello, 0, 1, number});
+    std::vector<const site::NodeSpec*> whole = gateways_;
+    std::erase_if(whole, [](const site::NodeSpec* one) { return one->group != 0; });
+    for (const int number : subscribers) {
+      const site::NodeSpec& own =
+          gateway_for(static_cast<CellId>(number % cell_count() + 1), number / cell_count());
+      dial(number >= options_.taking_everything && own.group != 0 ? own : *whole[number % whole.size()],
+           Note{hello, 0, 1, number});
+    }
   });
 }
 

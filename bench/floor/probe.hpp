@@ -51,13 +51,13 @@ class Player {
 
   [[nodiscard]] Instant time_of(Slot slot) const { return site_->settings.rate.time_of(slot); }
   [[nodiscard]] std::size_t estimate_bytes() const;
-  [[nodiscard]] bool feeds(std::size_t concentrator, CellId cell) const;
-  [[nodiscard]] std::size_t feeders_of_a_cell() const;
+  // Of its group, if that has gateways.
+  [[nodiscard]] const site::NodeSpec& gateway_for(CellId cell, int turn) const;
 
   site::SitePtr site_;
   ProbeOptions options_;
   std::vector<std::vector<const site::NodeSpec*>> replicas_;  // By cell, from 1, and seat.
-  std::vector<const site::NodeSpec*> gateways_, concentrators_;
+  std::vector<const site::NodeSpec*> gateways_;
   net::LoopThread thread_{"floor", Precedence::delivering};
 
  private:

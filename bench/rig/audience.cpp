@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "gateway/selection.hpp"
 #include "net/run_on.hpp"
 
 namespace meridian::bench {
@@ -41,34 +42,43 @@ void choose_filter(const grid::Model& model, Dice dice, bool few_buses, client::
   }
 }
 
+// Whether it can be left to find its group's gateways.
+bool fits_a_group(const site::Site& site, const gateway::BusFinder& finder, const client::Options& options) {
+  const std::vector<CellId> cells = finder.select(options.filter, options.cells).cells;
+  const site::GroupId group = site.grouping.group_of(cells.front());
+  return group != 0 && std::ranges::count(site.nodes, group, &site::NodeSpec::group) > 0 &&
+         std::ranges::all_of(cells, [&](CellId cell) { return site.grouping.group_of(cell) == group; });
+}
+
 }  // namespace
 
 class Audience::Subscriber {
  public:
   Subscriber(Audience& audience, net::Loop& loop, const site::SitePtr& site, const net::TlsPtr& tls,
-             int number, const client::Options& options, Judge* judge)
+             int number, const client::Options& options, Judge* judge, int turn, int judges)
       : audience_(audience),
         every_(options.filter.every),
-        subscription_(
-            loop, site, tls, options,
-            {.on_estimate =
-                 [this, number, judge, filters = !options.filter.all_buses || !options.cells.empty()](
-                     const client::Estimate& estimate) {
-                   if (!note(estimate)) return;
-                   if (!std::exchange(served_, true)) ++audience_.served_;
-                   if (judge == nullptr) return;
-                   if (number == 0) judge->submit(estimate);
-                   if (filters && (estimate.slot + number) % sample_period == 0)
-                     judge->submit_sample(estimate);
-                 },
-             .on_skip =
-                 [this, rate = site->settings.rate](const client::Skipped& skipped) {
-                   keep({.slot = skipped.slot,
-                         .age = wall_clock() - rate.time_of(skipped.slot),
-                         .is_skip = true});
-                   skip_reasons_[skipped.slot] = skipped.reason;
-                 },
-             .on_correction = [](const client::Estimate&) {}}) {}
+        subscription_(loop, site, tls, options,
+                      {.on_estimate =
+                           [this, number, judge, turn, judges,
+                            filters = !options.filter.all_buses ||
+                                      !options.cells.empty()](const client::Estimate& estimate) {
+                             if (!note(estimate)) return;
+                             if (!std::exchange(served_, true)) ++audience_.served_;
+                             if (judge == nullptr || estimate.slot % judges != turn) return;
+                             if (number == turn) judge->submit(estimate);
+                             if (filters &&
+                                 (estimate.slot / judges + number) % std::max(sample_period / judges, 1) == 0)
+                               judge->submit_sample(estimate);
+                           },
+                       .on_skip =
+                           [this, rate = site->settings.rate](const client::Skipped& skipped) {
+                             keep({.slot = skipped.slot,
+                                   .age = wall_clock() - rate.time_of(skipped.slot),
+                                   .is_skip = true});
+                             skip_reasons_[skipped.slot] = skipped.reason;
+                           },
+                       .on_correction = [](const client::Estimate&) {}}) {}
 
   void add_to(std::vector<Reception>& receptions, Slot from) const {
     for (Slot i = 0; i < std::ssize(receptions); ++i)
@@ -79,6 +89,7 @@ class Audience::Subscriber {
       reception.last_record = std::max(reception.last_record, arrival.age);
       if (arrival.is_skip) {
         ++reception.skips;
+        reception.skips_in_one_cell += takes_one_cell_ ? 1 : 0;
         reception.skip_reason = skip_reasons_.at(arrival.slot);
         continue;
       }
@@ -104,6 +115,7 @@ class Audience::Subscriber {
   // False if a cell was skipped.
   bool note(const client::Estimate& estimate) {
     Arrival arrival{estimate.slot, wall_clock() - estimate.time, estimate.cells.size() == 1};
+    takes_one_cell_ = arrival.of_one_cell;
     if (estimate.cells.empty()) arrival.digests = {{1, Reader(estimate.digest).read<std::uint64_t>()}};
     for (const client::CellOutcome& cell : estimate.cells) {
       arrival.digests.emplace_back(cell.cell, Reader(cell.digest).read<std::uint64_t>());
@@ -123,6 +135,7 @@ class Audience::Subscriber {
   Audience& audience_;
   Slot every_;
   bool served_ = false;
+  bool takes_one_cell_ = true;  // Until an estimate shows otherwise.
   std::deque<Arrival> arrivals_;
   std::map<Slot, std::string> skip_reasons_;
   client::Subscription subscription_;
@@ -145,7 +158,9 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
   while (std::ssize(threads_) <= shared) threads_.push_back(std::make_unique<Thread>());
 
   const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
-  const std::vector<NodeId> gateways = site->nodes_with(Role::gateway);
+  std::vector<NodeId> gateways = site->nodes_with(Role::gateway);
+  std::erase_if(gateways, [&](NodeId id) { return site->find_node(id)->group != 0; });
+  const gateway::BusFinder finder(*site->models.front().model);
   for (int number = options.part - 1; number < options.subscribers; number += options.parts) {
     ++subscribers_;
     client::Options subscription{.hold_two_gateways = options.two_gateways,
@@ -154,10 +169,12 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
       choose_filter(*site->models.front().model, Dice(site->settings.seed)(number), options.few_buses,
                     subscription);
     }
-    Thread& own = *threads_[number == 0 ? 0 : 1 + number / options.parts % shared];
+    if (fits_a_group(*site, finder, subscription)) subscription.first_gateway.clear();
+    Thread& own = *threads_[number < options.judges ? 0 : 1 + number / options.parts % shared];
     net::run_on(own.thread.loop(), [&] {
-      own.subscribers.push_back(
-          std::make_unique<Subscriber>(*this, own.thread.loop(), site, tls, number, subscription, judge));
+      own.subscribers.push_back(std::make_unique<Subscriber>(*this, own.thread.loop(), site, tls, number,
+                                                             subscription, judge, options.part - 1,
+                                                             options.judges));
     }).get();
   }
 }

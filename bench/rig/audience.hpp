@@ -13,6 +13,7 @@ struct AudienceOptions {
   int threads = 0;  // 0: chosen from the subscribers and cores.
   // Of an audience on several machines, this one has every Nth subscriber, from the Ith.
   int part = 1, parts = 1;
+  int judges = 1;  // So many of the first parts take turns with the timestamps.
 };
 
 // How one timestamp reached all who subscribe to it.
@@ -23,6 +24,7 @@ struct Reception {
   Duration last_record{};            // When the last of them had an estimate or a skip.
   int estimates = 0;
   int skips = 0;  // Of any cell that a subscriber takes.
+  int skips_in_one_cell = 0;
   int expected = 0;
   std::map<CellId, std::uint64_t> digests;  // Their first eight bytes.
   bool digests_differ = false;
@@ -36,7 +38,7 @@ struct Reception {
 // hands its estimates to the judge.
 class Audience {
  public:
-  // Only the first part needs a judge.
+  // Only the first `judges` parts need a judge.
   Audience(const site::SitePtr& site, const AudienceOptions& options, Judge* judge);
   Audience(const site::SitePtr& site, const AudienceOptions& options, Judge& judge)
       : Audience(site, options, &judge) {}

@@ -16,14 +16,15 @@ std::pair<std::string, int> commonest(const std::map<std::string, int>& counts) 
 }  // namespace
 
 Departures::Departures(const site::Site& site, simulation::WorldPtr world, Slot from, Slot until,
-                       const Transits* transits)
+                       const Transits* transits, int stride)
     : site_(site),
       world_(std::move(world)),
       from_(from),
       until_(until),
       transits_(transits),
+      stride_(stride),
       record_of_(world_->model().stations.size()),
-      frames_(place_of(until, 0)) {
+      frames_(place_of(until + stride - 1, 0)) {
   for (const auto& plot : world_->plots()) {
     if (plot->event.what == simulation::What::own_concentrator)
       outages_.push_back({site.find_node(plot->concentrator)->id, plot->from, plot->until});
@@ -35,7 +36,7 @@ void Departures::strike(NodeId concentrator, Instant from, Instant until) {
   outages_.push_back({concentrator, rate.at_or_after(from - site_.settings.wait), rate.at_or_after(until)});
 }
 
-void Departures::read(const std::filesystem::path& record) {
+void Departures::read(const std::filesystem::path& record, bool is_known_whole) {
   Slot first = std::numeric_limits<Slot>::max();
   Slot last = 0;
   simulation::read_record(record, [&](const simulation::Sighting& sighting) {
@@ -47,7 +48,8 @@ void Departures::read(const std::filesystem::path& record) {
     last = std::max(last, sighting.slot);
     note(station, sighting);
   });
-  if (first > from_ || last < until_ - 1) throw Error("{}: it doesn't span the run", record.string());
+  if (!is_known_whole && (first > from_ || last < until_ - 1))
+    throw Error("{}: it doesn't span the run", record.string());
 }
 
 void Departures::note(grid::StationIndex station, const simulation::Sighting& departure) {

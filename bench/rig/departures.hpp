@@ -21,15 +21,16 @@ class Departures {
     Duration median{};  // After t.
   };
 
-  // With `transits`, a frame's time is that of its arrival.
+  // With `transits`, a frame's time is that of its arrival. The records may have only one slot in each
+  // `stride`.
   Departures(const site::Site& site, simulation::WorldPtr world, Slot from, Slot until,
-             const Transits* transits = nullptr);
+             const Transits* transits = nullptr, int stride = 1);
 
   // Before any read(): a concentrator doesn't work for the timestamps that are open at any time in this span.
   // One that the scenario's attacker owns is struck already.
   void strike(NodeId concentrator, Instant from, Instant until);
   // A frame that no record has is not owed, so these two throw Error unless the records are whole.
-  void read(const std::filesystem::path& record);
+  void read(const std::filesystem::path& record, bool is_known_whole = false);
   void require_every_station() const;
 
   // By station: whether a frame that is `transit` on its way arrived by t + W.
@@ -49,13 +50,14 @@ class Departures {
 
   void note(grid::StationIndex station, const simulation::Sighting& departure);
   [[nodiscard]] std::size_t place_of(Slot slot, grid::StationIndex station) const {
-    return (slot - from_) * record_of_.size() + station;
+    return (slot - from_) / stride_ * record_of_.size() + station;
   }
 
   const site::Site& site_;
   simulation::WorldPtr world_;
   Slot from_, until_;
   const Transits* transits_;
+  int stride_;
   std::vector<Outage> outages_;
   std::vector<std::string> record_of_;  // By station.
   std::vector<Frame> frames_;

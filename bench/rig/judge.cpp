@@ -19,10 +19,11 @@ std::optional<Recomputer> recomputer_for(const site::SitePtr& site, Slot slot, c
 
 }  // namespace
 
-Judge::Judge(simulation::WorldPtr world, const site::Site& site, const Ledger* ledger, ClaimsWriter* claims)
+Judge::Judge(simulation::WorldPtr world, const site::Site& site, const Ledger* ledger, ClaimsWriter* claims,
+             int judges)
     : world_(std::move(world)), site_(std::make_shared<const site::Site>(site)), claims_(claims) {
   const Duration wait = site.settings.wait;
-  const std::size_t count = world_->model().network.buses.size() / buses_per_thread + 1;
+  const std::size_t count = world_->model().network.buses.size() / buses_per_thread / judges + 1;
   while (threads_.size() < count) threads_.emplace_back([=, this] { work(wait, ledger); });
 }
 

@@ -16,9 +16,9 @@ namespace meridian::bench {
 // and no subscriber waits for it. One in about two seconds is also worked out again.
 class Judge {
  public:
-  // `ledger` may be null. `claims` gets each estimate, for grading again later.
+  // `ledger` may be null. `claims` gets each estimate, for grading again later. So many `judges` take turns.
   Judge(simulation::WorldPtr world, const site::Site& site, const Ledger* ledger,
-        ClaimsWriter* claims = nullptr);
+        ClaimsWriter* claims = nullptr, int judges = 1);
   ~Judge();
 
   void set_world(simulation::WorldPtr world);

@@ -5,4 +5,10 @@ add_executable(grade_bench grade_as_sent.cpp)
 target_link_libraries(grade_bench PRIVATE meridian_rig)
 
 add_executable(feed_bench feed_load.cpp)
-target_link_libraries(feed_bench PRIVATE meridian_simulation meridian_concentrator meridian_node)
+target_link_libraries(feed_bench PRIVATE meridian_rig meridian_concentrator meridian_node)
+
+add_executable(sendings_bench sendings_part.cpp)
+target_link_libraries(sendings_bench PRIVATE meridian_rig)
+
+add_executable(decisions_bench recorded_decisions.cpp)
+target_link_libraries(decisions_bench PRIVATE meridian_rig meridian_agreement meridian_changes)

@@ -14,7 +14,7 @@ constexpr Duration settling = 1s;  // For the last timestamp's records, after it
 struct Options {
   std::filesystem::path site, file, claims;
   std::optional<Instant> from;
-  double seconds = 60;
+  double seconds = 60, warm_up_s = 0;
   std::vector<int> part{1, 1};
   simulation::WorldChoice world;
   AudienceOptions audience;
@@ -33,21 +33,47 @@ std::string grade_columns(const std::map<Slot, Grade>& grades, Slot slot, const 
                      simulation::unshown_share_max(world->model().network));
 }
 
+std::string table_of(Audience& audience, std::optional<Judge>& judge, const simulation::WorldPtr& world,
+                     SlotRate rate, Slot from, Slot until) {
+  const std::vector<Reception> receptions = audience.receptions(from, until);
+  const std::map<Slot, Grade> grades = judge ? judge->grades(from, until) : std::map<Slot, Grade>{};
+  std::string text =
+      "slot,first_ms,last_ms,expected,estimates,skips,digest,usable,missing,outside_bound,beyond_six_"
+      "sigmas,unlike_their_findings,wrong_flows,unshown_share,unshown_share_max,last_of_one_cell_ms,skips_of_"
+      "one_cell,at_s\n";
+  Slot slot = from;
+  for (const Reception& reception : receptions) {
+    const bool any = reception.estimates > 0;
+    std::string digests;
+    for (const auto& [cell, digest] : reception.digests) digests += fmt::format("{}:{:x} ", cell, digest);
+    text += fmt::format("{},{:.2f},{:.2f},{},{},{},{},{},{:.2f},{},{:.2f}\n", slot,
+                        any ? to_milliseconds(reception.best_age) : no_value,
+                        any ? to_milliseconds(reception.worst_age) : no_value, reception.expected,
+                        reception.estimates, reception.skips, reception.digests_differ ? "differs" : digests,
+                        grade_columns(grades, slot, world), to_milliseconds(reception.worst_age_in_one_cell),
+                        reception.skips_in_one_cell, static_cast<double>(slot - from) / rate.per_second);
+    ++slot;
+  }
+  return text;
+}
+
 int run(Options options) {
   options.audience.part = options.part[0];
   options.audience.parts = options.part[1];
   if (options.part[0] > std::min(options.part[1], options.audience.subscribers))
     throw Error("--part I/N needs I from 1 to N, and a subscriber for each part");
+  if (options.audience.judges > std::min(options.part[1], std::max(options.audience.taking_everything, 1)))
+    throw Error("each of the --judges needs a part, and a subscriber who takes everything");
   if (!options.world.scenario.empty() && !options.world.start)
     throw Error("--scenario needs the simulator's --start");
   const site::SitePtr site = site::load_site(options.site);
   std::optional<ClaimsWriter> claims;
   std::optional<Judge> judge;
   simulation::WorldPtr world;
-  if (options.audience.part == 1) {
+  if (options.audience.part <= options.audience.judges) {
     world = options.world.script_for(*site, wall_clock()).world();
     if (!options.claims.empty()) claims.emplace(options.claims);
-    judge.emplace(world, *site, nullptr, claims ? &*claims : nullptr);
+    judge.emplace(world, *site, nullptr, claims ? &*claims : nullptr, options.audience.judges);
   }
   Audience audience(site, options.audience, judge ? &*judge : nullptr);
   if (wall_clock() > *options.from) throw Error("--from has passed before the subscribers were made");
@@ -56,26 +82,13 @@ int run(Options options) {
   const Slot from = rate.at_or_after(*options.from);
   const Slot until = from + rate.slots_in(from_seconds(options.seconds));
   std::this_thread::sleep_until(rate.time_of(until) + site->settings.deadline + settling);
-  const std::vector<Reception> receptions = audience.receptions(from, until);
-  const std::map<Slot, Grade> grades = judge ? judge->grades(from, until) : std::map<Slot, Grade>{};
-  if (claims) claims->flush();
-
-  std::string text =
-      "slot,first_ms,last_ms,expected,estimates,skips,digest,usable,missing,outside_bound,beyond_six_"
-      "sigmas,unlike_their_findings,wrong_flows,unshown_share,unshown_share_max,last_of_one_cell_ms\n";
-  Slot slot = from;
-  for (const Reception& reception : receptions) {
-    const bool any = reception.estimates > 0;
-    std::string digests;
-    for (const auto& [cell, digest] : reception.digests) digests += fmt::format("{}:{:x} ", cell, digest);
-    text += fmt::format("{},{:.2f},{:.2f},{},{},{},{},{},{:.2f}\n", slot,
-                        any ? to_milliseconds(reception.best_age) : no_value,
-                        any ? to_milliseconds(reception.worst_age) : no_value, reception.expected,
-                        reception.estimates, reception.skips, reception.digests_differ ? "differs" : digests,
-                        grade_columns(grades, slot, world), to_milliseconds(reception.worst_age_in_one_cell));
-    ++slot;
+  write_file(options.file, table_of(audience, judge, world, rate, from, until));
+  if (options.warm_up_s > 0) {
+    write_file(
+        std::filesystem::path(options.file).replace_extension("start"),
+        table_of(audience, judge, world, rate, from - rate.slots_in(from_seconds(options.warm_up_s)), from));
   }
-  write_file(options.file, text);
+  if (claims) claims->flush();
   const std::int64_t differing = judge ? judge->samples_differing() : 0;
   if (audience.out_of_order() == 0 && differing == 0) return 0;
   fmt::print("BROKEN: {} records out of order, {} filtered copies that differ from the whole estimate\n",
@@ -100,7 +113,10 @@ int main(int argc, char** argv) {
       ->expected(2)
       ->allow_extra_args(false)
       ->check(CLI::PositiveNumber);
-  app.add_option("--claims", options.claims, "Part 1 writes what grade_bench needs of each estimate here");
+  app.add_option("--judges", options.audience.judges, "So many parts take turns with that")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--warm-up", options.warm_up_s, "Rows for so many seconds before go to FILE, as .start");
+  app.add_option("--claims", options.claims, "A judge writes what grade_bench needs of each estimate here");
   app.add_option("--subscribers", options.audience.subscribers, "In all parts")
       ->check(CLI::Range(1, 100'000))
       ->capture_default_str();

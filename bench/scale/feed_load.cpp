@@ -2,18 +2,13 @@
 // full load for a fraction of the cores. Frames are the simulator's, signatures and link delays included, and
 // go up through the concentrator's own feed and pacing. Nothing is saved. docs/scale.md is the reference.
 
-#include <sys/prctl.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
-#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "cli/world_options.hpp"
 #include "concentrator/forward/feed.hpp"
 #include "concentrator/forward/pacer.hpp"
 #include "frames/proof.hpp"
-#include "node/process.hpp"
+#include "scale/stand_ins.hpp"
 #include "simulation/stations/framer.hpp"
 
 namespace meridian::bench {
@@ -121,19 +116,12 @@ class StandIn final : public node::Node {
   Slot made_through_ = 0, complete_through_ = 0;
 };
 
-// A process for each, forked so that all share one world. Returns when any of them ends.
 void run(const site::SitePtr& site, const simulation::WorldChoice& choice, const std::string& machine) {
   const simulation::WorldPtr world = choice.script_for(*site, wall_clock()).world();
   const auto make_node = [&](node::Host& host, const site::SitePtr& /*the same*/) {
     return std::make_unique<StandIn>(host, *site, *world);
   };
-  for (const site::NodeSpec& node : site->nodes) {
-    if (node.role != Role::concentrator || (!machine.empty() && node.machine != machine)) continue;
-    if (fork() != 0) continue;
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    return node::run_node(site, node.name, {make_node});
-  }
-  wait(nullptr);
+  run_stand_ins(site, Role::concentrator, machine, {make_node});
 }
 
 }  // namespace

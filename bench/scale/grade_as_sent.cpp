@@ -23,6 +23,7 @@ struct Options {
   std::vector<std::filesystem::path> records;
   std::optional<Instant> from;
   double seconds = 60;
+  int share_of = 0;
   std::vector<std::tuple<std::string, double, double>> struck;
   std::vector<std::pair<std::string, std::string>> transits;
   simulation::WorldChoice world;
@@ -91,10 +92,11 @@ void run(const Options& options) {
   Transits transits(world->model(), static_cast<int>(options.records.size()));
   for (const auto& [machine, file] : options.transits) transits.read(*site, machine, file);
   const auto read_records = [&](const Transits* with) {
-    Departures departures(*site, world, from, until, with);
+    Departures departures(*site, world, from, until, with, std::max(options.share_of, 1));
     strike_concentrators(*site, options, departures);
-    for (const std::filesystem::path& record : options.records) departures.read(record);
-    departures.require_every_station();
+    for (const std::filesystem::path& record : options.records) departures.read(record, options.share_of > 0);
+    // A share has only what was in time. Frames that it lacks count as tardy, and too many void the run.
+    if (options.share_of == 0) departures.require_every_station();
     return departures;
   };
   auto reading = std::async(std::launch::async, read_records, nullptr);
@@ -139,6 +141,9 @@ int main(int argc, char** argv) {
   app.add_option("RECORD", options.records, "From every part's simulate --record")->required();
   cli::add_time_option(app, "--from", options.from, "As for audience_bench")->required();
   app.add_option("--seconds", options.seconds)->check(CLI::Range(1.0, 7200.0))->capture_default_str();
+  app.add_option("--share-of", options.share_of,
+                 "The records are one of so many judges', from sendings_bench")
+      ->check(CLI::PositiveNumber);
   app.add_option("--struck", options.struck,
                  "A concentrator or machine, and from and until when it didn't work, in seconds after --from")
       ->allow_extra_args(false);

@@ -1,76 +1,75 @@
-#!/usr/bin/python3
-"""Prints, as JSON, what this machine is and what it and its Meridian processes used over a span of time."""
+"""What this machine is, and what it and some of its processes use over a span of time."""
 
-import argparse
-import json
+import fcntl
 import os
 import re
+import socket
+import struct
 import time
 from collections import Counter
-from datetime import datetime
+from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 TICKS = os.sysconf("SC_CLK_TCK")
+SIOCGIFADDR = 0x8915
 
 
-def find_processes() -> dict[Path, str]:
-    """The folder in /proc of each node, simulator and audience, with its role."""
-    roles = {}
+def find_processes(groups: list[int]) -> dict[Path, str]:
+    """The folder in /proc of each node, simulator and audience in these process groups, with its name."""
+    names = {}
     for folder in Path("/proc").glob("[0-9]*"):
-        try:
+        with suppress(OSError):
             words = (folder / "cmdline").read_text().split("\0")
-        except OSError:
-            continue
-        if words[0].endswith("audience_bench"):
-            roles[folder] = "subscribers"
-        elif words[0].endswith("feed_bench"):
-            roles[folder] = "stand-ins"
-        elif words[0].endswith("meridian") and words[1] in ("node", "simulate"):
-            roles[folder] = words[3].split("-")[0] if words[1] == "node" else "stations"
-    return roles
+            if os.getpgid(int(folder.name)) not in groups:
+                continue
+            if words[0].endswith("_bench"):
+                names[folder] = "subscribers" if words[0].endswith("audience_bench") else "standins"
+            elif words[0].endswith("meridian"):
+                owned = words[3] == "--as-concentrator"
+                names[folder] = words[3] if words[1] == "node" else words[4] if owned else "stations"
+    return names
+
+
+def interface_of(host: str) -> str:
+    address = socket.inet_aton(socket.gethostbyname(host))
+    with socket.socket() as probe:
+        for _, name in socket.if_nameindex():
+            with suppress(OSError):
+                if fcntl.ioctl(probe, SIOCGIFADDR, struct.pack("256s", name.encode()))[20:24] == address:
+                    return name
+    return "lo"
 
 
 def sample(processes: dict[Path, str], interface: str) -> Counter[str]:
-    """Running totals: processor ticks of the machine and of each kind of thread, and bytes."""
+    """Running totals: processor ticks of the machine and of each thread, bytes and packets."""
     user, nice, system, _, _, irq, softirq, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
     totals = Counter(busy=user + nice + system + irq + softirq, stolen=stolen)
-    for way in ("rx", "tx"):
-        totals[way] = int(Path(f"/sys/class/net/{interface}/statistics/{way}_bytes").read_text())
-    for folder, role in processes.items():
+    counts = re.findall(rf"^ *{interface}:(.*)", Path("/proc/net/dev").read_text(), re.MULTILINE)[0].split()
+    totals.update(rx=int(counts[0]), tx=int(counts[8]), packets=int(counts[1]) + int(counts[9]))
+    for folder, process in processes.items():
         for task in folder.glob("task/*"):
-            try:
+            with suppress(OSError):
                 name, _, rest = (task / "stat").read_text().partition("(")[2].rpartition(")")
-            except OSError:
-                continue
-            thread = "main" if task.name == folder.name else name
-            totals[f"{role}/{thread}"] += sum(map(int, rest.split()[11:13]))
+                thread = "main" if task.name == folder.name else name
+                totals[f"{process}/{thread}/{task.name}"] = sum(map(int, rest.split()[11:13]))
     return totals
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--from", dest="start", type=datetime.fromisoformat, required=True)
-    parser.add_argument("--seconds", type=float, default=60)
-    parser.add_argument("--interface", default="eth0")
-    options = parser.parse_args()
-
-    time.sleep(max(options.start.timestamp() - time.time(), 0))
-    processes = find_processes()
-    before, began = sample(processes, options.interface), time.monotonic()
-    time.sleep(options.seconds)
-    change, span = sample(processes, options.interface) - before, time.monotonic() - began
+def measure(groups: list[int], host: str, seconds: float) -> dict[str, Any]:
+    processes, interface = find_processes(groups), interface_of(host)
+    before, began = sample(processes, interface), time.monotonic()
+    time.sleep(seconds)
+    change, span = sample(processes, interface) - before, time.monotonic() - began
     pages = [int((folder / "statm").read_text().split()[1]) for folder in processes if folder.exists()]
-    print(json.dumps({
+    return {
         "processor": re.findall(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())[0],
         "cores": os.cpu_count(),
-        "roles": sorted(processes.values()),
+        "roles": sorted(name.split("-")[0] for name in processes.values()),
         "busy": change["busy"] / TICKS / span,
         "stolen": change["stolen"] / TICKS / span,
         "threads": {name: ticks / TICKS / span for name, ticks in change.items() if "/" in name},
         "largest_mb": max(pages, default=0) * os.sysconf("SC_PAGE_SIZE") / 1e6,
+        "packets_s": change["packets"] / span,
         "in_mbit_s": change["rx"] * 8e-6 / span,
-        "out_mbit_s": change["tx"] * 8e-6 / span}))
-
-
-if __name__ == "__main__":
-    main()
+        "out_mbit_s": change["tx"] * 8e-6 / span}

@@ -1,53 +1,103 @@
 #!/usr/bin/python3
-"""Merges a run on many machines: *.csv from audience_bench and grade_bench, and *.json from meter.py."""
+"""Merges the results of a run on many machines, as kit.py leaves them."""
 
 import argparse
 import csv
 import json
+import lzma
 import math
 import sys
+from bisect import bisect_left
 from collections import Counter, defaultdict
+from itertools import accumulate
 from pathlib import Path
-from statistics import mean
 from typing import Any
 
 Row = dict[str, str]
 
+SHARES = {"median": 0.5, "p99": 0.99, "p99.9": 0.999, "worst": 1}
+TARDY_SHARE_MAX = 0.05  # An estimate owes nothing to a late frame, so stations that lag make its job easier.
 COMMON_SHARE = 0.8  # Of an estimate's missing frames, for one machine to be named as their source or path.
 
 
 def quantiles(ages_ms: list[float]) -> str:
     """By nearest rank, as age_bench has them."""
     ages_ms = sorted(ages_ms) or [math.nan]
-    shares = {"median": 0.5, "p99": 0.99, "p99.9": 0.999, "worst": 1}
     return ", ".join(f"{name} {ages_ms[math.ceil(share * len(ages_ms)) - 1]:.1f}"
-                     for name, share in shares.items())
+                     for name, share in SHARES.items())
 
 
-def print_load(files: list[Path]) -> None:
+def print_cores(machines: list[dict[str, Any]]) -> None:
+    roles: dict[str, float] = defaultdict(float)
+    threads: dict[str, float] = defaultdict(float)
+    for machine in machines:
+        for key, used in machine["threads"].items():
+            process, thread, _ = key.split("/")
+            role = process.split("-")[0]
+            roles[role] += used
+            threads[f"{role}/{thread}"] = max(threads[f"{role}/{thread}"], used)
+    nodes = sum(roles.get(role, 0) for role in ("concentrator", "estimator", "store", "gateway"))
+    print(f"Cores of all nodes: {nodes:.1f};",
+          ", ".join(f"{role} {used:.1f}" for role, used in sorted(roles.items())))
+    print("Busiest threads:",
+          ", ".join(f"{name} {used:.2f}" for name, used in sorted(threads.items()) if used > 0.1))
+
+
+def print_load(machines: list[dict[str, Any]]) -> bool:
+    """False if a machine's results are missing, or one of its programs failed."""
     groups: dict[str, list[dict[str, Any]]] = defaultdict(list)
-    machines = [json.loads(file.read_text()) for file in files]
     for machine in machines:
         groups["+".join(sorted(set(machine["roles"]))) or "idle"].append(machine)
     for processor, count in Counter(machine["processor"] for machine in machines).most_common():
         print(f"{count} machines: {processor}")
-    print("role               machines cores  busy stolen  ours  busy %: mean most  most MB"
-          "  Mbit/s each: in   out")
+    print("role         machines cores  busy stolen  most: busy %    MB  packets/s  Mbit/s in   out"
+          "  past limits")
     for role, group in sorted(groups.items()):
-        cores, busy, stolen, into, out = (sum(machine[key] for machine in group)
-                                          for key in ("cores", "busy", "stolen", "in_mbit_s", "out_mbit_s"))
-        ours = sum(sum(machine["threads"].values()) for machine in group)
-        loads = [100 * machine["busy"] / machine["cores"] for machine in group]
-        print(f"{role:20}{len(group):7}{cores:6}{busy:6.1f}{stolen:7.1f}{ours:6.1f}{mean(loads):14.0f}"
-              f"{max(loads):5.0f}{max(machine['largest_mb'] for machine in group):9.0f}"
-              f"{into / len(group):17.0f}{out / len(group):6.0f}")
-    threads: dict[str, list[float]] = defaultdict(list)
-    for machine in machines:
-        for name, used in machine["threads"].items():
-            threads[name].append(used)
-    print("Cores by thread on one machine, mean (most):", ", ".join(
-        f"{name} {mean(used):.2f} ({max(used):.2f})"
-        for name, used in sorted(threads.items()) if max(used) > 0.05))
+        cores, busy, stolen = (sum(machine[key] for machine in group) for key in ("cores", "busy", "stolen"))
+        mb, packets, into, out = (max(machine[key] for machine in group)
+                                  for key in ("largest_mb", "packets_s", "in_mbit_s", "out_mbit_s"))
+        past = sum(one["packets_s"] > one["limits"]["packets_s"]
+                   or max(one["in_mbit_s"], one["out_mbit_s"]) > one["limits"]["mbit_s"] for one in group)
+        print(f"{role:14}{len(group):7}{cores:6}{busy:6.1f}{stolen:7.1f}"
+              f"{max(100 * one['busy'] / one['cores'] for one in group):14.0f}{mb:6.0f}{packets:11.0f}"
+              f"{into:11.0f}{out:6.0f}{past:13}")
+    print_cores(machines)
+    errors_ms = [error for machine in machines for error in machine["clock_errors_ms"]]
+    print(f"Clocks' errors ({errors_ms.count(None)} readings failed):",
+          quantiles([abs(error) for error in errors_ms if error is not None]), "ms")
+    failed = [f"{name} on {machine['machine']}" for machine in machines for name in machine["failed"]]
+    if missing := machines[0]["of_machines"] - len({machine["machine"] for machine in machines}):
+        failed.append(f"{missing} machines gave no results")
+    if failed:
+        print("FAILED:", ", ".join(failed))
+    return not failed
+
+
+def print_saved(parts: list[dict[str, Any]], expected: int) -> bool:
+    acknowledged, lost, doubled, unanswered = (sum(part[key] for part in parts)
+                                               for key in ("acknowledged", "lost", "doubled", "unanswered"))
+    counts: Counter[int] = Counter()
+    for part in parts:
+        counts.update(dict(part["delays_ms"]))
+    delays_ms = sorted(counts)
+    ranks = list(accumulate(counts[delay] for delay in delays_ms))
+    if ranks:
+        print("Acknowledged after:", ", ".join(f"{name} {delays_ms[bisect_left(ranks, share * ranks[-1])]}"
+                                               for name, share in SHARES.items()),
+              f"ms; {unanswered / (unanswered + ranks[-1]):.3%} of the live copies never, on their path")
+    sound = len(parts) == expected and acknowledged > 0 and lost + doubled == 0
+    print(f"Archive{'' if sound else ' FAILED'}: of {acknowledged} acknowledged frames, {lost} are lost and "
+          f"{doubled} doubled; {len(parts)} of {expected} stations' machines checked")
+    return bool(sound)
+
+
+def print_start(parts: list[list[Row]]) -> None:
+    slots = list(zip(*parts, strict=True))
+    delivered = [all(row["estimates"] == row["expected"] for row in rows) for rows in slots]
+    usable = [whole and any(row["usable"] == "1" for row in rows) for whole, rows in zip(delivered, slots)]
+    for what, flags in ("an estimate", delivered), ("a usable one", usable):
+        after = f"{float(slots[flags.index(True)][0]['at_s']):.1f} s" if any(flags) else "over the warm-up"
+        print(f"From the cold start until every subscriber has {what}: {after}")
 
 
 def whose(grade: Row) -> str:
@@ -57,11 +107,11 @@ def whose(grade: Row) -> str:
     return "no one machine" if int(grade["stations_lacked"]) else "none"
 
 
-def print_grades(basis: str, grades: list[Row], ages_ms: dict[str, float], slots: int) -> None:
-    """`ages_ms` has the timestamps that reached every subscriber, of `slots` in all."""
+def print_grades(basis: str, grades: list[Row], ages_ms: dict[str, float], slots: int) -> bool:
+    """`ages_ms` has the timestamps that reached every subscriber, of `slots`. False if the run is void."""
     grades = [grade for grade in grades if grade["slot"] in ages_ms and grade["basis"] == basis]
     if not grades:
-        return
+        return True
     unusable = [grade for grade in grades if grade["fails"]]
     due, tardy = (sum(int(grade[column]) for grade in grades) for column in ("frames_due", "frames_tardy"))
     print(f"As {basis}: {len(unusable)} unusable, {len(ages_ms) - len(grades)} ungraded; "
@@ -76,6 +126,19 @@ def print_grades(basis: str, grades: list[Row], ages_ms: dict[str, float], slots
         proviso = f", if a frame takes {transit_ms:g} ms more" if transit_ms else ""
         print(f"usable state age as {basis}{proviso} ({len(ages_ms) - len(usable)} unusable): "
               f"{quantiles(usable + [math.inf] * (slots - len(usable)))} ms")
+    if lagged := basis == "sent" and tardy > TARDY_SHARE_MAX * due:
+        print("VOID: the stations sent too many frames late")
+    return not lagged
+
+
+def print_one_cell(ages_ms: dict[str, float], grades: list[Row], slots: int) -> None:
+    """The grades are of the whole grid's estimate, so a timestamp that any cell skipped has none."""
+    print(f"Delivered, usable or not, to the last who takes one cell ({slots - len(ages_ms)} skipped):",
+          quantiles(list(ages_ms.values())), "ms")
+    if grades:
+        usable = [ages_ms.get(grade["slot"], math.inf) for grade in grades if not grade["fails"]]
+        print("usable state age as sent, for those who take one cell:",
+              quantiles(usable + [math.inf] * (slots - len(usable))), "ms")
 
 
 def total(rows: tuple[Row, ...], column: str) -> int:
@@ -94,12 +157,12 @@ def print_unshown(rows: list[Row]) -> bool:
     return share <= limit
 
 
-def print_ages(files: list[Path]) -> bool:
+def print_ages(tables: list[list[Row]]) -> bool:
     """False if a promise was broken."""
-    tables = [list(csv.DictReader(file.read_text().splitlines())) for file in files]
     parts = [table for table in tables if not table or "fails" not in table[0]]
     grades = [row for table in tables for row in table if "fails" in row]
-    first, last, last_of_one_cell, usable = [], [], [], []
+    first, last, usable = [], [], []
+    one_cell_ms: dict[str, float] = {}
     delivered_ms: dict[str, float] = {}
     ungraded = 0
     breaches: Counter[str] = Counter()
@@ -122,15 +185,16 @@ def print_ages(files: list[Path]) -> bool:
             last.append(max(float(row["last_ms"]) for row in served))
             delivered_ms[rows[0]["slot"]] = last[-1]
             ungraded += not any(row["usable"] for row in rows)
-            last_of_one_cell.append(max(float(row.get("last_of_one_cell_ms", 0)) for row in served))
+        if delivered or all(row.get("skips_of_one_cell") == "0" for row in rows):
+            one_cell_ms[rows[0]["slot"]] = max(float(row["last_of_one_cell_ms"]) for row in rows)
         usable.append(last[-1] if delivered and any(row["usable"] == "1" for row in rows) else math.inf)
     if not usable:
         sys.exit("no subscriber's file has a timestamp")
     skipped = len(usable) - len(last)
     print(f"Delivered, usable or not, to the first subscriber: {quantiles(first)} ms")
     print(f"Delivered, usable or not, to the last subscriber:  {quantiles(last)} ms")
-    if any(last_of_one_cell):
-        print(f"Delivered, usable or not, to the last who takes one cell: {quantiles(last_of_one_cell)} ms")
+    if any(one_cell_ms.values()):
+        print_one_cell(one_cell_ms, [grade for grade in grades if grade["basis"] == "sent"], len(usable))
     subscribers = sum(max(int(row["expected"]) for row in part) for part in parts)
     print(f"{len(parts)} parts, {subscribers} subscribers; "
           f"timestamps: {len(usable)}, skipped {skipped}, "
@@ -140,16 +204,31 @@ def print_ages(files: list[Path]) -> bool:
     print("promises:", f"BROKEN: {broken}" if broken else "kept")
     print(f"usable state age by schedule: {quantiles(usable)} ms")
     for basis in "sent", "arrived":
-        print_grades(basis, grades, delivered_ms, len(usable))
+        counts &= print_grades(basis, grades, delivered_ms, len(usable))
     return counts and not broken
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("files", nargs="+", type=Path)
-    files = parser.parse_args().files
-    print_load([file for file in files if file.suffix == ".json"])
-    sys.exit(0 if print_ages([file for file in files if file.suffix == ".csv"]) else 1)
+    parser.add_argument("paths", nargs="+", type=Path, help="each machine's folder of one run, or files")
+    # A machine's folder may have been collected twice.
+    files = {file.name if path.is_dir() else str(file): file for path in parser.parse_args().paths
+             for file in (path.iterdir() if path.is_dir() else [path])}
+
+    def texts(ending: str) -> list[str]:
+        return [lzma.decompress(file.read_bytes()).decode() if file.suffix == ".xz" else file.read_text()
+                for name, file in sorted(files.items()) if name.removesuffix(".xz").endswith(ending)]
+
+    def tables(ending: str) -> list[list[Row]]:
+        return [list(csv.DictReader(text.splitlines())) for text in texts(ending)]
+
+    sound = True
+    if machines := list(map(json.loads, texts("load.json"))):
+        sound = print_load(machines) & print_saved(list(map(json.loads, texts("saved.json"))),
+                                                   sum("stations" in one["roles"] for one in machines))
+    if starts := tables(".start"):
+        print_start(starts)
+    sys.exit(0 if print_ages(tables(".csv")) and sound else 1)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,116 @@
+#!/usr/bin/python3
+"""Runs all a large site's gateways and many subscribers on this machine, on recorded decisions.
+
+It fails if a gateway's thread passes half a core, a timestamp is skipped, or subscribers disagree.
+"""
+
+import argparse
+import csv
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+from collections import defaultdict
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import meter
+import summary
+from machine import iso, sleep_until
+
+THREAD_CORES_MAX = 0.5
+
+
+def print_gateways(site: Path, load: dict[str, Any], traffic: list[dict[str, Any]], seconds: float) -> float:
+    """Returns the cores of the busiest thread."""
+    kinds = {node["name"]: "relay" if node.get("relay") else "group" if node.get("group") else "whole grid"
+             for node in tomllib.loads((site / "meridian.toml").read_text())["node"]
+             if node["role"] == "gateway"}
+    threads: dict[tuple[str, str], float] = defaultdict(float)
+    for key, cores in load["threads"].items():
+        name, thread, _ = key.split("/")
+        if name in kinds:
+            threads[kinds[name], thread] = max(threads[kinds[name], thread], cores)
+    for kind in sorted(set(kinds.values())):
+        names = [name for name in kinds if kinds[name] == kind]
+        total = sum(cores for key, cores in load["threads"].items() if key.split("/")[0] in names)
+        into, out, sends = (max(traffic[1][name].get(count, 0) - traffic[0][name].get(count, 0)
+                                for name in names) / seconds
+                            for count in ("bytes_received", "bytes_sent", "sends"))
+        print(f"{len(names)} of the kind {kind}: {total:.2f} cores in all. At most {8e-6 * into:.0f} Mbit/s "
+              f"in, {8e-6 * out:.0f} out, {sends:.0f} writes/s, and by thread:", ", ".join(
+                  f"{thread} {cores:.2f}" for (its, thread), cores in threads.items()
+                  if its == kind and cores > 0.01))
+    return max(threads.values())
+
+
+def run(options: argparse.Namespace, site: Path, running: list[subprocess.Popen[bytes]]) -> bool:
+    def start(program: str, *arguments: object) -> subprocess.Popen[bytes]:
+        with options.log.open("ab") as log:
+            words = ["timeout", options.seconds + 300, options.programs / program, *arguments]
+            running.append(subprocess.Popen(list(map(str, words)), stderr=log, start_new_session=True))
+        return running[-1]
+
+    def reports(*arguments: str) -> dict[str, Any]:
+        status = subprocess.run([options.programs / "meridian", "status", site, "--json", *arguments],
+                                capture_output=True).stdout
+        return {node["name"]: node["detail"] for node in json.loads(status)["nodes"]}
+
+    start("decisions_bench", site, "--links", "lab",
+          *(["--scenario", options.scenario, "--corrections"] if options.scenario else []))
+    for node in tomllib.loads((site / "meridian.toml").read_text())["node"]:
+        if node["role"] in ("store", "gateway"):
+            start("meridian", "node", site, node["name"])
+    reports("--wait", "120")
+    begin = time.time() + options.warm_up
+    audience = start("audience_bench", site, site / "ages.csv", "--from", iso(begin), "--judges", 0,
+                     "--seconds", options.seconds, "--subscribers", options.subscribers,
+                     "--taking-everything", options.taking_everything)
+    sleep_until(begin)
+    traffic, began = [reports()], time.time()
+    load = meter.measure([one.pid for one in running], "127.0.0.1", options.seconds / 2)
+    traffic.append(reports())
+    busiest = print_gateways(site, load, traffic, time.time() - began)
+    summary.print_cores([load])
+    if audience.wait() != 0:
+        return False
+    rows = list(csv.DictReader((site / "ages.csv").read_text().splitlines()))
+    kept = summary.print_ages([[row | {"usable": "1"} for row in rows]])
+    return kept and busiest <= THREAD_CORES_MAX and all(row["skips"] == "0" for row in rows)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--buses", type=int, default=82_000)
+    parser.add_argument("--subscribers", type=int, default=500)
+    parser.add_argument("--taking-everything", type=int, default=10)
+    parser.add_argument("--seconds", type=int, default=30)
+    parser.add_argument("--warm-up", type=int, default=25)
+    parser.add_argument("--scenario", help="such as storm; every estimate then has a correction too")
+    parser.add_argument("--init", default="", help="more options for `meridian init`")
+    parser.add_argument("--log", type=Path, default=Path(os.devnull))
+    parser.add_argument("--programs", type=Path, default=Path(__file__).resolve().parents[2] / "build")
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    running: list[subprocess.Popen[bytes]] = []
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
+        site = Path(scratch, "site")
+        subprocess.run([options.programs / "meridian", "init", site, "--buses", str(options.buses),
+                        "--wait-ms", "20", *options.init.split()], check=True, stdout=subprocess.PIPE)
+        try:
+            passed = run(options, site, running)
+        finally:
+            for process in running:
+                with suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)
+    print("PASSED" if passed else "FAILED")
+    sys.exit(0 if passed else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,104 @@
+"""How many machines of each role a generated site needs. docs/sizing.md says where the figures come from."""
+
+import math
+from dataclasses import dataclass
+
+STATIONS_PER_BUS = 3200 / 11000
+FEED_MBIT_PER_BUS = 4.2 * 8 * 60e-6  # With a storm's findings.
+# Of the subscribers who filter, a tenth take the whole grid at every 6th or 60th timestamp.
+FEEDS_PER_FILTER = 0.05 / 6 + 0.05 / 60
+FILTER_MBIT = 3.0
+
+
+@dataclass(frozen=True)
+class Load:
+    """Of one station, node or subscriber. Packets count both ways, and bytes the busier way."""
+
+    packets_s: float
+    mbit_s: float
+
+
+@dataclass(frozen=True)
+class Tier:
+    role: str
+    machines: int
+    cores: int  # Of each machine.
+    count: int  # Stations, nodes or subscribers on all of them.
+    packets_s: float  # Expected on the fullest machine.
+    mbit_s: float
+
+
+@dataclass(frozen=True)
+class Size:
+    buses: int
+    subscribers: int
+    taking_everything: int
+    station_machines: int = 0  # 0: as few as will do, and their stations share packets.
+    packets_s: float = 60_000
+    mbit_s: float = 300
+    cells: int = 0  # 0: as `init` has it, like the next.
+    groups: int = 0
+
+
+class Plan:
+    def __init__(self, size: Size) -> None:
+        self._size = size
+        self.cells = size.cells or (1 if size.buses <= 15_000 else round(size.buses / 4850))
+        self.groups = size.groups or max(1, (self.cells + 1) // 3)
+        self.relays = 0
+        stations = round(size.buses * STATIONS_PER_BUS)
+        station = Load(152 if size.station_machines else 55, 0.2)
+        halo = 1 if self.cells == 1 else 1.35
+        concentrators = max(math.ceil(stations / 80), 4 * self.cells)
+        stores = max(math.ceil(stations / 800 / self.groups - 0.5), 5) * self.groups
+        feed_mbit = size.buses * FEED_MBIT_PER_BUS
+        filters = size.subscribers - size.taking_everything
+        wide_mbit = (size.taking_everything + filters * FEEDS_PER_FILTER) * feed_mbit
+        # A machine that takes or gives whole feeds keeps a fifth of its bytes for the rest.
+        wide_least = math.ceil(size.taking_everything / max(0.8 * size.mbit_s // feed_mbit, 1))
+        per_concentrator = stations / concentrators
+        self.tiers = [
+            self._tier("store", stores, Load(4000, 0.24 * stations / stores), 3, least=stores),
+            self._tier("estimator", 5 * self.cells, Load(12_000, 0.068 * halo * stations / self.cells), 8,
+                       least=max(5, math.ceil(5 * self.cells / 2))),
+            self._tier("concentrator", concentrators,
+                       Load(per_concentrator * station.packets_s + 3000, 0.48 * halo * per_concentrator), 3,
+                       least=3),
+            self._gateways(wide_mbit, wide_least, filters * FILTER_MBIT),
+            self._tier("subscribers", size.subscribers,
+                       Load(400, (wide_mbit + filters * FILTER_MBIT) / size.subscribers), 4,
+                       least=wide_least),
+            self._tier("stations", stations, station, 3, least=size.station_machines)]
+
+    def _tier(self, role: str, count: int, each: Load, cores: int, least: int) -> Tier:
+        most = max(min(self._size.packets_s // each.packets_s, self._size.mbit_s // each.mbit_s), 1)
+        machines = max(math.ceil(count / most), least)
+        fullest = math.ceil(count / machines)
+        cores = 1 if role == "stations" and fullest <= 20 else cores
+        return Tier(role, machines, cores, count, fullest * each.packets_s, fullest * each.mbit_s)
+
+    def _gateways(self, wide_mbit: float, wide_least: int, narrow_mbit: float) -> Tier:
+        """One to a machine, and enough for the rest to carry the subscribers of one that fails."""
+        size = self._size
+        if self.groups == 1:
+            count = max(math.ceil((wide_mbit + narrow_mbit) / size.mbit_s) + 1, 3)
+            mbit_s = (wide_mbit + narrow_mbit) / count
+        else:
+            wide = max(math.ceil(wide_mbit / size.mbit_s) + 1, wide_least)
+            group_mbit = (narrow_mbit + max(wide - 3, 0) * size.buses * FEED_MBIT_PER_BUS) / self.groups
+            each = max(math.ceil(group_mbit / size.mbit_s) + 1, 3)  # `init` gives the whole grid as many.
+            self.relays = max(wide - each, 0)
+            count = each * (self.groups + 1) + self.relays
+            mbit_s = max(group_mbit / each, wide_mbit / (each + self.relays))
+        return Tier("gateway", count, 2, count, 1100 * self.cells + 400 * size.subscribers / count, mbit_s)
+
+    def __str__(self) -> str:
+        lines = ["first index  role          machines  cores each  holding  packets/s  Mbit/s"]
+        index = 0
+        for tier in self.tiers:
+            lines.append(f"{index:11}  {tier.role:13}{tier.machines:9}{tier.cores:12}{tier.count:9}"
+                         f"{tier.packets_s:11.0f}{tier.mbit_s:8.0f}")
+            index += tier.machines
+        cores = sum(tier.machines * tier.cores for tier in self.tiers)
+        return "\n".join([*lines, f"{index} machines with {cores} cores; {self.cells} cells in {self.groups} "
+                                  f"groups; {self.relays} of the gateways are relays"])
