@@ -176,6 +176,11 @@ Column CsvReader::column(std::string_view name) const {
   return found;
 }
 
+void CsvReader::warn_of_unread_columns() const {
+if (const std::string names = unread_columns(); !names.empty())
+fmt::print(stderr, "meridian: {}: these columns are unknown, and ignored: {}\n", where(), names);
+}
+
 std::string CsvReader::unread_columns() const {
   std::vector<std::string> names;
   for (int i = 0; i < std::ssize(state_->header); ++i) {

@@ -40,17 +40,13 @@ Signing signing_in(const CsvReader& table, Column column) {
   return word == "ed25519" || (!word.empty() && table.yes_no(column)) ? Signing::ed25519 : Signing::none;
 }
 
-// A column under a name of the user's own would otherwise leave its default in force without a word.
-void name_unread_columns(const CsvReader& table) {
-  if (const std::string names = table.unread_columns(); !names.empty())
-    fmt::print(stderr, "meridian: {}: these columns are unknown, and ignored: {}\n", table.where(), names);
-}
+
 
 std::vector<Station> read_stations(CsvReader table) {
   const Column id = table.column("station"), name = table.column("name"), signing = table.column("signed"),
                address = table.column("address"), rate = table.column("rate"), paths = table.column("paths"),
                concentrators = table.column("concentrators");
-  name_unread_columns(table);
+  table.warn_of_unread_columns();
   std::vector<Station> stations;
   std::map<StationId, std::int64_t> lines;
   while (table.next()) {
@@ -137,7 +133,7 @@ void read_channels(CsvReader table, Model& model) {
                kind = table.column("kind"), sigma = table.column("sigma"),
                sigma_rel = table.column("sigma_rel"), ratio = table.column("correction_ratio"),
                angle = table.column("correction_angle"), sum = table.column("sum");
-  name_unread_columns(table);
+  table.warn_of_unread_columns();
   NameLines names;
   NewFeeders feeders;
   while (table.next()) {
@@ -188,7 +184,7 @@ void read_breakers(CsvReader table, Model& model) {
   const PlaceColumns place(table, model.network);
   const Column station_id = table.column("station"), bit = table.column("bit"),
                closed_when = table.column("closed_when");
-  name_unread_columns(table);
+  table.warn_of_unread_columns();
   NameLines names;
   while (table.next()) {
     const StationIndex station = station_in(table, station_id, model);
@@ -205,7 +201,7 @@ std::vector<InjectionLimit> limits_in(CsvReader table, Network& network) {
                q_min = table.column("q_min"), q_max = table.column("q_max");
   if (!p_min && !p_max && !q_min && !q_max)
     table.fail("this table needs a column named p_min, p_max, q_min or q_max");
-  name_unread_columns(table);
+  table.warn_of_unread_columns();
   const auto limit_in = [&](Column column, double none) {
     if (!table.has(column)) return no_value;
     return table.keyword(column) == "none" ? none : table.quantity(column) + 0.0;  // Never minus zero.
@@ -269,7 +265,7 @@ void read_range_rows(CsvReader table, Network& network) {
   const PlaceColumns place(table, network);
   const RangeColumns tap(table, "tap", 1), shift(table, "shift", to_radians(1)),
       shunt(table, "shunt", 1 / network.base_mva);
-  name_unread_columns(table);
+  table.warn_of_unread_columns();
   std::map<const void*, std::int64_t> lines;
   const auto set = [&](std::optional<Range>& setting, Range range) {
     if (const auto [first, fresh] = lines.emplace(&setting, table.line()); !fresh)

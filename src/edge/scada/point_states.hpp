@@ -1,0 +1,56 @@
+#pragma once
+
+#include <ranges>
+#include <set>
+#include <map>
+
+#include "grid/switching.hpp"
+#include "scada/point_table.hpp"
+
+namespace meridian::scada {
+
+// What the server last said of each point, and which of that the site has yet to save. Only a point's last
+// report is kept, so no outage makes this grow.
+class PointStates {
+ public:
+  using Batch = std::vector<std::size_t>;  // Of rows.
+
+  // `utc_offset` is that of the server's clock in winter.
+  PointStates(std::vector<PointRow> rows, Duration utc_offset, Instant now);
+
+  [[nodiscard]] std::vector<iec104::CommonAddress> stations() const;
+  [[nodiscard]] const PointRow& row(std::size_t index) const { return points_[index].row; }
+
+  void take(Instant now, const iec104::Asdu& asdu);
+  void begin_scan(iec104::CommonAddress station);
+  // The points that haven't come since it began are returned, and their last values become doubtful.
+  Batch end_scan(Instant now, iec104::CommonAddress station);
+
+  [[nodiscard]] bool has_unsent() const { return !changed_.empty() || !repeated_.empty(); }
+  Batch take_unsent(std::size_t most);  // Changes go before what a scan only repeats.
+  void put_back(const Batch& batch);
+  [[nodiscard]] nlohmann::json reports_of(const Batch& batch) const;
+
+ private:
+  struct Point {
+    PointRow row;
+    Instant time;
+    const char* field = nullptr;  // "closed", "position" or "ratio". Null until the first report.
+    nlohmann::json value;
+    grid::Quality quality{};
+    bool is_scanned = false;
+  };
+  using Key = std::pair<iec104::CommonAddress, iec104::ObjectAddress>;
+
+  [[nodiscard]] auto rows_of(iec104::CommonAddress station) const {
+    return std::ranges::subrange(by_address_.lower_bound({station, 0}), by_address_.upper_bound({station, iec104::object_address_max}));
+  }
+  static void interpret(Point& point, const iec104::Reading& reading);
+
+  std::vector<Point> points_;
+  std::map<Key, std::size_t> by_address_;
+  std::set<std::size_t> changed_, repeated_;
+  Duration utc_offset_;
+};
+
+}  // namespace meridian::scada

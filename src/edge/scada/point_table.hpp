@@ -1,0 +1,26 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "iec104/asdu.hpp"
+#include "tables/csv_reader.hpp"
+
+namespace meridian::scada {
+
+// One row of points.csv: a point of the SCADA server, and the equipment that it is of.
+struct PointRow {
+  iec104::CommonAddress station = 1;
+  iec104::ObjectAddress address = 0;
+  nlohmann::json equipment;  // As POST /api/v1/topology names it.
+  bool inverted = false;     // On means open.
+  double scale = 1;          // A position or ratio is value × scale + offset.
+  double offset = 0;
+  std::string where;  // "points.csv:17"
+};
+
+inline const std::vector<std::string_view> required_point_columns{"ioa"};
+
+// Throws Error, naming the file, line and cause.
+std::vector<PointRow> read_points(tables::CsvReader table);
+
+}  // namespace meridian::scada

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "net/stream.hpp"
+#include "scada/point_states.hpp"
+#include "site/site.hpp"
+
+namespace meridian::scada {
+
+struct PosterOptions {
+  net::TlsPtr tls;    // Null for a trial site, whose gateways speak plain HTTP.
+  std::string token;  // May be empty if the certificate is an operator's.
+  Duration stale_after = 60s;
+};
+
+// Sends unsent reports to POST /api/v1/topology, one request at a time. When a gateway fails or is slow, the
+// next one gets them, which is safe since a report that comes twice changes nothing.
+class Poster {
+ public:
+  Poster(net::Loop& loop, const site::Site& site, PosterOptions options, PointStates& states);
+
+  // Call it after news, and a few times a second. While `is_current`, the site is told that the feed lives.
+  // If the credential is refused before anything is saved, an Error leaves the loop.
+  void offer(bool is_current);
+
+ private:
+  void post();
+  void take_answer(const std::string& cause_of_end);
+  void note_unknown(const nlohmann::json& answer);
+  void try_another(const std::string& cause);
+  void end_request(Duration pause);
+
+  net::Loop& loop_;
+  PosterOptions options_;
+  PointStates& states_;
+  std::vector<site::NodeSpec> gateways_;  // The one in use comes first.
+
+  std::unique_ptr<net::Stream> stream_;
+  PointStates::Batch batch_;
+  std::string answer_;
+  net::Timer deadline_, pause_;
+  bool is_busy_ = false;  // With a request, or the pause after it.
+
+  std::optional<Duration> saved_at_;
+  std::size_t failures_ = 0;  // In a row.
+  std::set<std::string> failures_told_;
+  std::set<std::size_t> unknown_rows_;
+};
+
+}  // namespace meridian::scada

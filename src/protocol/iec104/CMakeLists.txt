@@ -1,0 +1,1 @@
+meridian_library(iec104 meridian_base)

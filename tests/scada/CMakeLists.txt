@@ -1,0 +1,1 @@
+meridian_tests(scada meridian_scada)
