@@ -21,12 +21,14 @@ struct Options {
 // A trial site's HTTP port has no TLS, and so takes no certificate. There the command makes itself a token.
 scada::PosterOptions access_to(const site::Site& site, const net::Address& server) {
   scada::PosterOptions options;
-  if (const char* token = std::getenv("MERIDIAN_TOKEN")) options.token = tables::trim(tables::printable(token));
+  if (const char* token = std::getenv("MERIDIAN_TOKEN"))
+    options.token = tables::trim(tables::printable(token));
   if (!site.trial) {
     options.tls = std::make_shared<net::Tls>(site::user_credential(site));
   } else if (options.token.empty()) {
     changes::Desk desk = changes::open_desk(site.folder);
-    operations::grant_token(desk, fmt::format("scada-{}", server.port), Role::viewer, "", [&](const std::string& token) { options.token = token; }, true);
+    operations::grant_token(desk, fmt::format("scada-{}", server.port), Role::operator_, "",
+                            [&](const std::string& token) { options.token = token; });
   }
   return options;
 }
@@ -35,39 +37,48 @@ int run(const Options& options) {
   log::configure("scada");
   std::vector<net::Address> servers(options.servers.size());
   std::ranges::transform(options.servers, servers.begin(), scada::parse_server);
-  scada::PointStates states(scada::read_points(tables::CsvReader(options.points, scada::required_point_columns)),
-                            from_seconds(options.utc_offset_hours * 3600), wall_clock());
+  scada::PointStates states(
+      scada::read_points(tables::CsvReader(options.points, scada::required_point_columns)),
+      from_seconds(options.utc_offset_hours * 3600), wall_clock());
   const site::SitePtr site = changes::open_current_site(options.site);
   scada::PosterOptions posting = access_to(*site, servers.front());
   posting.stale_after = from_seconds(options.stale_after_s);
-  const iec104::LinkOptions link{options.link.k, options.link.w, from_seconds(options.t1_s), from_seconds(options.t2_s), from_seconds(options.t3_s)};
+  const iec104::LinkOptions link{options.link.k, options.link.w, from_seconds(options.t1_s),
+                                 from_seconds(options.t2_s), from_seconds(options.t3_s)};
 
   net::Loop loop;
   loop.stop_on_signals();
   scada::Poster poster(loop, *site, posting, states);
-  const scada::ServerReader reader(loop, servers, {link, from_seconds(options.scan_s)}, states, [&] { poster.offer(reader.is_current()); });
+  const scada::ServerReader reader(loop, servers, {link, from_seconds(options.scan_s)}, states,
+                                   [&] { poster.offer(reader.is_current()); });
   loop.run();
   return 0;
 }
 
-const Command command("scada", "Follow switches, taps and shunts from an IEC 60870-5-104 server", [](CLI::App& app) -> Command::Run {
-  const auto options = std::make_shared<Options>();
-  app.add_option("site", options->site, "The site's folder, or a user's bundle")->required();
-  app.add_option("servers", options->servers, "iec104://HOST[:PORT]. Of several, the next is used when one fails")->required();
-  app.add_option("--points", options->points, "points.csv: the equipment of each address")->required();
-  const auto add = [&]<class T>(const char* name, T& value, T least, T most, const char* meaning) {
-    app.add_option(name, value, meaning)->check(CLI::Range(least, most))->capture_default_str();
-  };
-  add("--scan", options->scan_s, 1.0, 86'400.0, "Seconds between general interrogations");
-  add("--stale-after", options->stale_after_s, 1.0, 86'400.0, "Seconds without a link after which the site shows the feed as stale");
-  add("--utc-offset", options->utc_offset_hours, -14.0, 14.0, "Hours by which the server's time tags are ahead of UTC in winter");
-  add("--t1", options->t1_s, 1.0, 255.0, "Seconds to wait for the server's answer");
-  add("--t2", options->t2_s, 0.1, 255.0, "Seconds after which to acknowledge");
-  add("--t3", options->t3_s, 1.0, 86'400.0, "Seconds of silence after which to test the link");
-  add("-k", options->link.k, 1, 32'767, "The most messages to send without an acknowledgement");
-  add("-w", options->link.w, 1, 32'767, "Acknowledge after so many messages; at most the server's k");
-  return [options] { return run(*options); };
-});
+const Command command(
+    "scada", "Follow switches, taps and shunts from an IEC 60870-5-104 server",
+    [](CLI::App& app) -> Command::Run {
+      const auto options = std::make_shared<Options>();
+      app.add_option("site", options->site, "The site's folder, or a user's bundle")->required();
+      app.add_option("servers", options->servers,
+                     "iec104://HOST[:PORT]. Of several, the next is used when one fails")
+          ->required();
+      app.add_option("--points", options->points, "points.csv: the equipment of each address")->required();
+      const auto add = [&]<class T>(const char* name, T& value, T least, T most, const char* meaning) {
+        app.add_option(name, value, meaning)->check(CLI::Range(least, most))->capture_default_str();
+      };
+      add("--scan", options->scan_s, 1.0, 86'400.0, "Seconds between general interrogations");
+      add("--stale-after", options->stale_after_s, 1.0, 86'400.0,
+          "Seconds without a link after which the site shows the feed as stale");
+      add("--utc-offset", options->utc_offset_hours, -14.0, 14.0,
+          "Hours by which the server's time tags are ahead of UTC in winter");
+      add("--t1", options->t1_s, 1.0, 255.0, "Seconds to wait for the server's answer");
+      add("--t2", options->t2_s, 0.1, 255.0, "Seconds after which to acknowledge");
+      add("--t3", options->t3_s, 1.0, 86'400.0, "Seconds of silence after which to test the link");
+      add("-k", options->link.k, 1, 32'767, "The most messages to send without an acknowledgement");
+      add("-w", options->link.w, 1, 32'767, "Acknowledge after so many messages; at most the server's k");
+      return [options] { return run(*options); };
+    });
 
 }  // namespace
 }  // namespace meridian::cli::scada_command

@@ -1,6 +1,7 @@
 #include "grid/formats/cgmes/objects.hpp"
 
 #include <cmath>
+#include <pugixml.hpp>
 
 #include "grid/equipment/directory.hpp"
 #include "tables/text.hpp"
@@ -23,14 +24,10 @@ std::string_view attribute_of(pugi::xml_node element, std::string_view name) {
   return {};
 }
 
-std::string_view value_of(pugi::xml_node property) {
-  const std::string_view resource = attribute_of(property, "resource");
-  return tables::trim(resource.empty() ? property.child_value() : resource);
-}
-
 bool say_the_same(std::string_view one, std::string_view other) {
   const auto number = tables::parse_number(one);
-  return plain_id(one) == plain_id(other) || (number && number == tables::parse_number(other));
+  return tables::lower_case(one) == tables::lower_case(other) ||
+         (number && number == tables::parse_number(other));
 }
 
 }  // namespace
@@ -39,50 +36,48 @@ std::string Document::place_of(std::ptrdiff_t offset) const {
   return fmt::format("{}:{}", file.name, std::ranges::lower_bound(line_ends, offset) - line_ends.begin() + 1);
 }
 
-std::string_view Object::type() const {
-  return parts_.empty() ? "" : local_name(parts_.front().element.name());
-}
-
 Label Object::label() const {
   return {std::string(id_),
           std::string(tables::trim(tables::printable(text(name_property).substr(0, label_bytes_max))))};
 }
 
-Object::Part Object::find(std::string_view property) const {
-  Part found;
-  for (const auto& [document, element] : parts_) {
-    for (pugi::xml_node child = element.first_child(); child != nullptr; child = child.next_sibling()) {
-      if (local_name(child.name()) != property) continue;
-      if (found.document == nullptr) {
-        found = {document, child};
-      } else if (property != name_property && !say_the_same(value_of(found.element), value_of(child))) {
-        fail_at({document, child},
-                fmt::format("{} differs from that at {}; give the files of one export, for one time",
-                            property, found.document->place_of(found.element.offset_debug())));
-      }
+const Object::Property& Object::find(std::string_view property) const {
+  static const Property none;
+  const Property* found = &none;
+  const auto name = all_.names_.find(property);
+  if (name == all_.names_.end()) return none;
+  for (const Property& one : properties_) {
+    if (one.name != name->data()) continue;
+    if (found == &none) {
+      found = &one;
+    } else if (property != name_property &&
+               (one.target != nullptr ? one.target != found->target
+                                      : !say_the_same(found->value, one.value))) {
+      fail_at(one.place, fmt::format("{} differs from that at {}; give the files of one export, for one time",
+                                     property, found->place.document->place_of(found->place.offset)));
     }
   }
-  return found;
+  return *found;
 }
 
-std::string_view Object::text(std::string_view property) const { return value_of(find(property).element); }
+std::string_view Object::text(std::string_view property) const { return find(property).value; }
 
 double Object::number(std::string_view property, std::optional<double> if_absent) const {
-  const Part part = find(property);
-  const std::string_view written = value_of(part.element);
+  const std::string_view written = text(property);
   if (written.empty()) {
     if (!if_absent) fail("it has no {}", property);
     return *if_absent;
   }
   const double value = tables::parse_number(written).value_or(no_value);
   if (!std::isfinite(value))
-    fail_at(part, fmt::format("{} is {}; it should be a number", property, tables::excerpt(written)));
+    fail_at(find(property).place,
+            fmt::format("{} is {}; it should be a number", property, tables::excerpt(written)));
   return value;
 }
 
 int Object::whole(std::string_view property, std::optional<int> if_absent) const {
   const double value = number(property, if_absent);
-  if (std::abs(value) > 1e9) fail_at(find(property), fmt::format("{} is out of range", property));
+  if (std::abs(value) > 1e9) fail_at(find(property).place, fmt::format("{} is out of range", property));
   return static_cast<int>(std::lround(value));
 }
 
@@ -91,14 +86,11 @@ bool Object::flag(std::string_view property, bool if_absent) const {
   if (word.empty()) return if_absent;
   if (word == "true" || word == "1") return true;
   if (word == "false" || word == "0") return false;
-  fail_at(find(property),
+  fail_at(find(property).place,
           fmt::format("{} is {}; it should be true or false", property, tables::excerpt(word)));
 }
 
-const Object* Object::link(std::string_view property) const {
-  const std::string_view reference = text(property);
-  return reference.empty() ? nullptr : &all_.named(reference);
-}
+const Object* Object::link(std::string_view property) const { return find(property).target; }
 
 const Object& Object::required_link(std::string_view property) const {
   const Object* target = link(property);
@@ -106,10 +98,10 @@ const Object& Object::required_link(std::string_view property) const {
   return *target;
 }
 
-void Object::fail_at(Part part, std::string_view cause) const {
+void Object::fail_at(Place place, std::string_view cause) const {
   const std::string name = label().name;
   throw Error("{}: {} {}{}: {}",
-              part.document != nullptr ? part.document->place_of(part.element.offset_debug()) : all_.name(),
+              place.document != nullptr ? place.document->place_of(place.offset) : all_.name(),
               type().empty() ? "the missing object" : tables::printable(type()), id_,
               name.empty() ? "" : " (" + name + ')', cause);
 }
@@ -147,11 +139,12 @@ Objects::Objects(std::vector<File> files, std::string name) : name_(std::move(na
   if (version_.empty())
     throw Error("{}: there are no CGMES files here; a zip or folder should hold the .xml files of EQ and SSH",
                 name_);
-  for (const auto& [id, object] : by_id_) by_type_[object.type()].push_back(&object);
+  for (const Object& object : objects_) by_type_[object.type()].push_back(&object);
 }
 
 void Objects::parse(Document& document) {
   std::string& text = document.file.content;
+
   for (std::size_t at = text.find('\n'); at != std::string::npos; at = text.find('\n', at + 1))
     document.line_ends.push_back(static_cast<std::uint32_t>(at));
   const auto marks =
@@ -160,14 +153,17 @@ void Objects::parse(Document& document) {
   if (marks_ > marks_max || marks > 100'000 + text.size() / bytes_for_each_mark_min)
     throw Error("{}: this has more XML tags than a grid model can", document.file.name);
 
-  const pugi::xml_parse_result result = document.xml.load_buffer_inplace(
+  const auto tree = std::make_shared<pugi::xml_document>();
+  pugi::xml_document& xml = *tree;
+  const pugi::xml_parse_result result = xml.load_buffer_inplace(
       text.data(), text.size(),
       pugi::parse_cdata | pugi::parse_escapes | pugi::parse_doctype | pugi::parse_embed_pcdata);
   if (!result)
     throw Error("{}: this XML is damaged or cut short ({})", document.place_of(result.offset),
                 result.description());
-  const pugi::xml_node root = document.xml.document_element();
-  for (const pugi::xml_node node : document.xml.children()) {
+  if (result.encoding != pugi::encoding_utf8) document.converted = tree;
+  const pugi::xml_node root = xml.document_element();
+  for (const pugi::xml_node node : xml.children()) {
     const std::string place = document.place_of(node.offset_debug());
     if (node.type() == pugi::node_doctype)
       throw Error("{}: a DOCTYPE and its entities aren't read, and CGMES has none", place);
@@ -175,23 +171,35 @@ void Objects::parse(Document& document) {
       throw Error("{}: a second XML document starts here; give each a file of its own", place);
   }
   if (local_name(root.name()) != "RDF") return;  // A manifest, or a validator's report.
-  read_version(document);
-  for (const pugi::xml_node element : root.children()) {
-    if (local_name(element.name()) == "DifferenceModel")
-      throw Error("{}: this is a difference model; export the full one",
-                  document.place_of(element.offset_debug()));
-    const std::string_view defined = attribute_of(element, "ID");
-    const std::string_view id = defined.empty() ? attribute_of(element, "about") : defined;
-    if (id.empty()) continue;
-    Object& object = named(id);
-    // SSH files call anything Equipment if all that they say of it is whether it is in service.
-    const bool leads = !defined.empty() || object.type() == "Equipment";
-    object.parts_.insert(leads ? object.parts_.begin() : object.parts_.end(), {&document, element});
+  read_version(document, root);
+  for (const pugi::xml_node element : root.children()) read_element(document, element);
+}
+
+void Objects::read_element(const Document& document, const pugi::xml_node& element) {
+  const auto name_of = [&](pugi::xml_node node) { return *names_.insert(local_name(node.name())).first; };
+  if (name_of(element) == "DifferenceModel")
+    throw Error("{}: this is a difference model; export the full one",
+                document.place_of(element.offset_debug()));
+  const std::string_view defined = attribute_of(element, "ID");
+  const std::string_view id = defined.empty() ? attribute_of(element, "about") : defined;
+  if (id.empty()) return;
+  Object& object = named(id);
+  // SSH files call anything Equipment if all that they say of it is whether it is in service.
+  if (!defined.empty() || object.type_.empty() || object.type_ == "Equipment") {
+    object.type_ = name_of(element);
+    object.place_ = {&document, element.offset_debug()};
+  }
+  object.properties_.reserve(std::distance(element.begin(), element.end()));
+  for (const pugi::xml_node child : element.children()) {
+    const std::string_view resource = attribute_of(child, "resource");
+    object.properties_.push_back({name_of(child).data(),
+                                  tables::trim(resource.empty() ? child.child_value() : resource),
+                                  resource.empty() ? nullptr : &named(resource),
+                                  {&document, child.offset_debug()}});
   }
 }
 
-void Objects::read_version(const Document& document) {
-  const pugi::xml_node root = document.xml.document_element();
+void Objects::read_version(const Document& document, const pugi::xml_node& root) {
   for (const pugi::xml_attribute attribute : root.attributes()) {
     const std::string_view address = attribute.value();
     const auto has = [&](std::string_view part) { return address.find(part) != std::string_view::npos; };
@@ -206,14 +214,14 @@ void Objects::read_version(const Document& document) {
   }
 }
 
-Object& Objects::named(std::string_view reference) const {
+Object& Objects::named(std::string_view reference) {
   std::string id = plain_id(reference.substr(reference.rfind('#') + 1));
-  if (const auto found = by_id_.find(id); found != by_id_.end()) return found->second;
+  if (const auto found = by_id_.find(id); found != by_id_.end()) return *found->second;
   if (id.size() > label_bytes_max || tables::printable(id) != id)
     throw Error("{}: the mRID {} isn't one line of UTF-8, of up to {} bytes", name_, tables::excerpt(id),
                 label_bytes_max);
-  auto& [key, object] = *by_id_.try_emplace(std::move(id), *this).first;
-  object.id_ = key;
+  Object& object = objects_.emplace_back(*this, std::move(id));
+  by_id_.emplace(object.id(), &object);
   return object;
 }
 

@@ -2,14 +2,19 @@
 
 // The objects of a set of CIM files. Each file adds properties to objects, which go by their mRIDs.
 
+#include <tsl/robin_map.h>
+
 #include <deque>
 #include <map>
-#include <pugixml.hpp>
 #include <span>
 #include <unordered_map>
 
 #include "grid/equipment/equipment.hpp"
 #include "grid/formats/cgmes/package.hpp"
+
+namespace pugi {
+class xml_node;
+}
 
 namespace meridian::grid::cgmes {
 
@@ -18,7 +23,7 @@ class Objects;
 struct Document {
   File file;                             // Parsed in place.
   std::vector<std::uint32_t> line_ends;  // From before that.
-  pugi::xml_document xml;
+  std::shared_ptr<void> converted;       // Holds its strings instead, if it isn't in UTF-8.
 
   [[nodiscard]] std::string place_of(std::ptrdiff_t offset) const;  // "EQ.xml:12"
 };
@@ -27,10 +32,11 @@ struct Document {
 // file, line and object, if it has a value of the wrong kind or two that differ.
 class Object {
  public:
-  explicit Object(const Objects& all) : all_(all) {}
+  Object(const Objects& all, std::string id) : all_(all), id_(std::move(id)) {}
 
   [[nodiscard]] std::string_view id() const { return id_; }
-  [[nodiscard]] std::string_view type() const;  // Empty if files refer to it, and none describes it.
+  // Empty if files refer to it, and none describes it.
+  [[nodiscard]] std::string_view type() const { return type_; }
   [[nodiscard]] Label label() const;
 
   [[nodiscard]] bool has(std::string_view property) const { return !text(property).empty(); }
@@ -45,22 +51,31 @@ class Object {
 
   template <class... Args>
   [[noreturn]] void fail(fmt::format_string<Args...> cause, Args&&... args) const {
-    fail_at(parts_.empty() ? Part{} : parts_.front(), fmt::format(cause, std::forward<Args>(args)...));
+    fail_at(place_, fmt::format(cause, std::forward<Args>(args)...));
   }
 
  private:
   friend class Objects;
-  struct Part {
+  struct Place {
     const Document* document = nullptr;
-    pugi::xml_node element;
+    std::ptrdiff_t offset = 0;
+  };
+  // Walking the XML for each look-up took three times as long: see journal/cgmes.md.
+  struct Property {
+    const char* name = nullptr;  // Objects::names_ has one address for each.
+    std::string_view value;
+    const Object* target = nullptr;
+    Place place;
   };
 
-  [[nodiscard]] Part find(std::string_view property) const;
-  [[noreturn]] void fail_at(Part part, std::string_view cause) const;
+  [[nodiscard]] const Property& find(std::string_view property) const;  // An empty one if it has none.
+  [[noreturn]] void fail_at(Place place, std::string_view cause) const;
 
   const Objects& all_;
-  std::string_view id_;
-  std::vector<Part> parts_;  // The one that defines it comes first.
+  std::string id_;
+  std::string_view type_;
+  Place place_;  // Where it is defined.
+  std::vector<Property> properties_;
 };
 
 using ObjectList = std::vector<const Object*>;
@@ -78,7 +93,6 @@ class Backlinks {
   std::unordered_map<const Object*, ObjectList> sources_;
 };
 
-// Not for use by several threads.
 class Objects {
  public:
   // `name` stands for the whole set in errors. Throws Error.
@@ -94,14 +108,17 @@ class Objects {
   friend class Object;
 
   void parse(Document& document);
-  void read_version(const Document& document);
-  Object& named(std::string_view reference) const;
+  void read_version(const Document& document, const pugi::xml_node& root);
+  void read_element(const Document& document, const pugi::xml_node& element);
+  Object& named(std::string_view reference);
 
   std::string name_;
   std::string_view version_;
   std::size_t marks_ = 0;
   std::deque<Document> documents_;
-  mutable std::unordered_map<std::string, Object> by_id_;  // A link to an unknown mRID adds an empty one.
+  std::deque<Object> objects_;  // A link to an unknown mRID adds an empty one.
+  tsl::robin_map<std::string_view, Object*> by_id_;
+  std::unordered_set<std::string_view> names_;  // Of types and properties.
   std::map<std::string_view, ObjectList> by_type_;
 };
 
