@@ -153,11 +153,11 @@ void replace_file(const fs::path& file, std::string_view content) {
   fs::rename(draft, file);
 }
 
-grid::Model read_model_files(const fs::path& folder) {
+grid::Model read_model_files(const fs::path& folder, const char* case_file) {
   const auto if_present = [&](const char* name) {
     return fs::exists(folder / name) ? folder / name : fs::path{};
   };
-  grid::Network network = grid::read_case(folder / case_name);
+  grid::Network network = grid::read_case(folder / case_file);
   if (fs::exists(folder / cells_name)) grid::read_cells(network, folder / cells_name);
   return grid::read_model(std::move(network),
                           {folder / stations_name, folder / channels_name, if_present(breakers_name),

@@ -40,7 +40,7 @@ std::string read_marker(const std::filesystem::path& file);
 void replace_file(const std::filesystem::path& file, std::string_view content);
 
 // The case and tables of a folder. The model is not yet sealed.
-grid::Model read_model_files(const std::filesystem::path& folder);
+grid::Model read_model_files(const std::filesystem::path& folder, const char* case_file = case_name);
 void write_model_files(const std::filesystem::path& folder, const grid::Model& model);
 
 // Everything but credentials and changes.

@@ -19,28 +19,37 @@ constexpr std::ptrdiff_t past_versions_max = 3;
 constexpr std::size_t quick_tries = 24;
 constexpr std::size_t thorough_tries = 5'000;
 
-}  // namespace
-
-Bytes pack_model(const grid::Model& model) {
-  const auto [plain, added] = grid::split_model(model);
+Bytes pack_part(ByteView plain) {
   Bytes packed(ZSTD_compressBound(plain.size()));
   packed.resize(ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), packing_level));
-  // Subscribers and agents of release 0.3 unpack staged models too, and so get the part that they know.
-  if (!added.empty()) Writer{packed}(std::uint32_t{ZSTD_MAGIC_SKIPPABLE_START}, added);
   return packed;
 }
 
-grid::ModelPtr unpack_model(ByteView packed) {
+Bytes unpack_part(ByteView packed) {
   const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
   if (size > model_bytes_max)
     throw Malformed("a packed model is damaged, or over {} MB", model_bytes_max >> 20);
   Bytes plain(size);
-  if (ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) != size) {
+  if (ZSTD_decompress(plain.data(), plain.size(), packed.data(), packed.size()) != size)
     throw Malformed("a packed model is damaged");
-  }
+  return plain;
+}
+
+}  // namespace
+
+Bytes pack_model(const grid::Model& model) {
+  const auto [plain, added] = grid::split_model(model);
+  Bytes packed = pack_part(plain);
+  // Subscribers and agents of release 0.3 unpack staged models too, and so get the part that they know.
+  if (!added.empty()) Writer{packed}(std::uint32_t{ZSTD_MAGIC_SKIPPABLE_START}, pack_part(added));
+  return packed;
+}
+
+grid::ModelPtr unpack_model(ByteView packed) {
+  const Bytes plain = unpack_part(packed);
   Reader skipped(packed.subspan(ZSTD_findFrameCompressedSize(packed.data(), packed.size())));
   const bool has_more = !skipped.done() && skipped.read<std::uint32_t>() == ZSTD_MAGIC_SKIPPABLE_START;
-  return grid::decode_model(plain, has_more ? skipped.read<ByteView>() : ByteView{});
+  return grid::decode_model(plain, has_more ? unpack_part(skipped.read<ByteView>()) : Bytes{});
 }
 
 grid::ModelPtr only_stations(std::vector<grid::Station> stations) {

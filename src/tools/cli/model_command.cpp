@@ -167,7 +167,8 @@ const Command model("model", "Check, compare, stage, try, activate and roll back
   options->add_site_and_note(staging);
   staging
       .add_option("FOLDER", options->files,
-                  "grid.m, stations.csv, channels.csv and perhaps breakers.csv, limits.csv and ranges.csv")
+                  "grid.m (or grid.zip or grid.raw), stations.csv, channels.csv and perhaps breakers.csv, "
+                  "limits.csv and ranges.csv")
       ->required();
   staging.add_option("NAME", options->model, "What it will be known by")->required();
 

@@ -27,8 +27,9 @@ scada::PosterOptions access_to(const site::Site& site, const net::Address& serve
     options.tls = std::make_shared<net::Tls>(site::user_credential(site));
   } else if (options.token.empty()) {
     changes::Desk desk = changes::open_desk(site.folder);
-    operations::grant_token(desk, fmt::format("scada-{}", server.port), Role::operator_, "",
-                            [&](const std::string& token) { options.token = token; });
+    operations::grant_token(
+        desk, fmt::format("scada-{}", server.port), Role::viewer, "",
+        [&](const std::string& token) { options.token = token; }, true);
   }
   return options;
 }

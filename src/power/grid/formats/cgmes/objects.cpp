@@ -69,7 +69,8 @@ double Object::number(std::string_view property, std::optional<double> if_absent
     return *if_absent;
   }
   const double value = tables::parse_number(written).value_or(no_value);
-  if (!std::isfinite(value))
+  // Some writers put the largest float for "no limit". Anything greater could overflow later.
+  if (!(std::abs(value) < 1e39))
     fail_at(find(property).place,
             fmt::format("{} is {}; it should be a number", property, tables::excerpt(written)));
   return value;
