@@ -37,11 +37,12 @@ Three pairs of runs of 15 s, with 1,500 swinging buses on a busy machine, show n
 
 ## What an independent test found
 
-A model that hadn't written the code read it and struck it. The first fault showed on running processes, and the others in scripted estimates.
+A model that hadn't written the code read it and struck it. The first two faults showed on running processes, and the others in scripted estimates.
 
 | Fault | Result | Cure |
 |---|---|---|
 | The first gateway stands still for 11 s while lines trip | On waking it ended all 14 trips that the second had logged, 3 s before they began. It had judged them by the tick that it was building when it stopped. | That tick is finished before anything is adopted. |
+| The first gateway is cut off for 45 s, and reaches the estimators again before the stores | It ended a loss again, and so moved its recorded end by 16 s. | Of two ends the earlier stands. |
 | Two gateways tell one event while the stores are away, and date it differently | Each took the other's id, so the first's stayed open for ever once the second stood down. | Both keep the one that was raised first, and end the other. |
 | A gateway restarts while two alarms of one limit share a bus | The second replaced the first, which stayed open for ever. | A logged event never replaces another logged one. |
 | No estimates, or a dark branch, for 9 s | An oscillation was ended, and raised again under a new id. | It ends only if its branch's flow has had no gap of over 3 s in the history. |

@@ -15,10 +15,12 @@ Entry event_at(int second, bool is_final = true) {
 }
 
 TEST(Book, KeepsTheSameVersionInAnyOrder) {
-  std::array<Entry, 4> versions{event_at(1, false), event_at(1, false), event_at(1), event_at(1)};
+  std::array<Entry, 5> versions{event_at(1, false), event_at(1, false), event_at(1), event_at(1),
+                                event_at(1)};
   versions[1].updated += 1s;
   versions[3].body = "text too";
-  for (std::array order{0, 1, 2, 3}; std::ranges::next_permutation(order).found;) {
+  versions[4].updated += 1s;  // A second end.
+  for (std::array order{0, 1, 2, 3, 4}; std::ranges::next_permutation(order).found;) {
     Book book;
     for (const int index : order) book.merge(versions.at(index));
     EXPECT_EQ(book.find(versions[0].key())->body, "text too");

@@ -33,7 +33,9 @@ struct Entry {
   using Key = std::pair<Topic, std::string>;
   [[nodiscard]] Key key() const { return {topic, name}; }
   [[nodiscard]] std::size_t bytes() const { return 200 + name.size() + body.size(); }  // In memory, roughly.
+  // The first end stands. A later one comes from a writer that was away, and hadn't heard of it.
   [[nodiscard]] bool supersedes(const Entry& other) const {
+    if (is_final && other.is_final && updated != other.updated) return updated < other.updated;
     return std::tie(is_final, updated, body) > std::tie(other.is_final, other.updated, other.body);
   }
 };
