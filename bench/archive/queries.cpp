@@ -28,7 +28,7 @@ void shelve_past(const site::Site& site, Window until, Duration span,
     const Window window = until - 1 - static_cast<Window>(index);
     std::map<NodeId, std::vector<store::Addition>> additions;
     for (const store::Addition& block : blocks_of(window)) {
-      const site::Shard& shard = site.shards[archive::shard_of(block.stream, site)];
+      const site::Shard& shard = site.shards[archive::shard_of({window, block.stream}, site)];
       for (const NodeId id : std::span(shard.stores).first(3)) additions[id].push_back(block);
     }
     for (auto& [id, blocks] : additions) {

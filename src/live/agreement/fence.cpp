@@ -89,6 +89,26 @@ bool Fence::disks_have_stalled() {
   return !stores_.empty() && watch_.since(synced_at_) > stall_least;
 }
 
+void Fence::set_stores(std::vector<std::vector<NodeId>> shards) {
+  shards_ = std::move(shards);
+  stores_.clear();
+  for (const std::vector<NodeId>& shard : shards_) {
+    std::ranges::copy_if(shard, std::back_inserter(stores_),
+                         [&](NodeId store) { return std::ranges::count(stores_, store) == 0; });
+  }
+}
+
+bool Fence::are_most_stores(const std::function<bool(node::Peer)>& counts) const {
+  return !shards_.empty() && std::ranges::all_of(shards_, [&](const std::vector<NodeId>& shard) {
+    return std::ranges::count_if(shard, [&](NodeId store) { return counts({Role::store, store}); }) >=
+           majority;
+  });
+}
+
+bool Fence::has_read_the_stores() const {
+  return are_most_stores([this](node::Peer store) { return stores_read_.contains(store); });
+}
+
 void Fence::ask_stores(Slot horizon) {
   for (const NodeId store : stores_) host_.send({Role::store, store}, StoreClaim{peers_.self(), horizon});
 }
@@ -116,8 +136,10 @@ void Fence::on_store_witnessed(node::Peer store, const StoreWitnessed& answer) {
   }
   if (began_together_at_) note_unwitnessed();
   on_stores_[store] = std::max(on_stores_[store], answer.horizon);
-  const auto has_it = [&](const auto& entry) { return entry.second >= answer.horizon; };
-  if (settled_ && std::ranges::count_if(on_stores_, has_it) >= majority)
+  const auto has_it = [&](node::Peer one) {
+    return on_stores_.contains(one) && on_stores_.at(one) >= answer.horizon;
+  };
+  if (settled_ && are_most_stores(has_it))
     horizon_ = std::max(horizon_, std::min(answer.horizon, horizon_by(notes_)));
 }
 
@@ -218,13 +240,12 @@ void Fence::note_unwitnessed() {
 }
 
 std::optional<Slot> Fence::horizon_on_the_stores() const {
-  if (stores_read_.size() < majority) return std::nullopt;
+  if (!has_read_the_stores()) return std::nullopt;
   return stalled_lives_.lives[peers_.self()].horizon;
 }
 
 std::pair<Slot, Slot> Fence::perhaps_voted_on() const {
-  if (!began_together_at_ || unwitnessed_below_ == 0 || stores_.empty() || stores_read_.size() >= majority)
-    return {};
+  if (!began_together_at_ || unwitnessed_below_ == 0 || stores_.empty() || has_read_the_stores()) return {};
   return {unwitnessed_below_, first_floor_};
 }
 

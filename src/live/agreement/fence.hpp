@@ -26,7 +26,8 @@ class Fence {
   Fence(node::Host& host, const Seats& seats, const Peers& peers, const Stopwatch& watch, SlotRate rate);
 
   void start();
-  void set_stores(std::vector<NodeId> stores) { stores_ = std::move(stores); }  // None before release 0.3.
+  // Each shard's five, so that any three that are read include one of any three that were written.
+  void set_stores(std::vector<std::vector<NodeId>> shards);
   void on_link_up(Seat seat);
   void on_claim(Seat from, const Claim& claim);
   void on_witnessed(Seat from, const Witnessed& answer);
@@ -71,6 +72,8 @@ class Fence {
   [[nodiscard]] Slot horizon_by(const Answers& answers) const;
   bool disks_have_stalled();
   void ask_stores(Slot horizon);
+  [[nodiscard]] bool are_most_stores(const std::function<bool(node::Peer)>& counts) const;  // Of each shard.
+  [[nodiscard]] bool has_read_the_stores() const;
   void note_unwitnessed();
   bool cover_what_disks_may_lack();  // False if it can't yet.
   void try_to_settle();
@@ -95,7 +98,8 @@ class Fence {
   Life claim_;
   Answers answers_;
   Answers notes_;
-  std::vector<NodeId> stores_;
+  std::vector<std::vector<NodeId>> shards_;
+  std::vector<NodeId> stores_;            // Of them all.
   std::map<node::Peer, Slot> on_stores_;  // Our horizon that each has synced.
   Ledger stores_ledger_;                  // All that they have shown.
   Slot synced_horizon_ = 0;               // On the replicas' disks.

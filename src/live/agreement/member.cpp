@@ -2,6 +2,7 @@
 
 #include "agreement/timing.hpp"
 #include "base/log.hpp"
+#include "site/groups.hpp"
 
 namespace meridian::agreement {
 
@@ -34,8 +35,10 @@ void Member::advance(Instant now) {
 void Member::on_site(const site::Site& site) {
   relays_.set_site(site);
   voter_.set_site(site);
-  // A shard's five, so that any three that are read include one of any three that were written.
-  fence_.set_stores(site.shards.at(0).stores);
+  std::vector<std::vector<NodeId>> shards;
+  for (const std::size_t shard : site::ledger_shards_of(site, site.find_node(host_.self())->cell))
+    shards.push_back(site.shards.at(shard).stores);
+  fence_.set_stores(std::move(shards));
 }
 
 void Member::on_link_up(node::Peer peer) {

@@ -154,8 +154,10 @@ class Concentrator final : public node::Node {
     const Slot current = rate().at_or_before(now);
     nlohmann::json troubles = nlohmann::json::array();
     int awaited = 0;
+    std::vector<StationId> heard;
     for (const auto& station : stations_) {
       const wire::FeedStation described = station->describe(current);
+      if (station->is_heard(current)) heard.push_back(station->id);
       awaited += described.awaited ? 1 : 0;
       if (described.trouble != estimation::Reason::no_frame) {
         troubles.push_back({{"station", station->id}, {"reason", to_string(described.trouble)}});
@@ -165,6 +167,7 @@ class Concentrator final : public node::Node {
             {"state", states.at(static_cast<std::size_t>(
                           state(feed_.reaches_a_cell(now), intake_.replicator().can_save())))},
             {"stations", static_cast<int>(stations_heard_)},
+            {"station_ids", heard},
             {"stations_on_time", awaited},
             {"troubled_stations", troubles},
             {"troubled_devices", devices_ ? devices_->troubles() : nlohmann::json::array()},

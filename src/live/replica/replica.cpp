@@ -409,6 +409,8 @@ nlohmann::json Estimator::status(Instant now) const {
       {"scada", follower_.status(now)},
       {"open_slots", slots_.size()},
       {"can_save", saver_.can_save()},
+      {"needs_other_groups",
+       !site_->grouping.is_apart && !saver_.has_saved_all_before(site_->grouping.from_slot)},
       {"latest_decided",
        latest_decided_ > 0 ? nlohmann::json(format_time(settings_.rate.time_of(latest_decided_))) : nullptr}};
 }

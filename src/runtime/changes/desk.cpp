@@ -8,6 +8,7 @@
 
 #include "changes/exchange.hpp"
 #include "changes/pending_secrets.hpp"
+#include "changes/quorum.hpp"
 #include "node/session.hpp"
 #include "site/folder.hpp"
 #include "site/gateway_list.hpp"
@@ -70,8 +71,9 @@ std::vector<site::NodeSpec> Desk::nodes_to_try() const {
   std::ranges::copy_if(site_->nodes, std::back_inserter(nodes), [&](const auto& node) {
     return is_source(node.role) && (one_cell || node.role != Role::estimator);
   });
-  std::ranges::stable_sort(nodes, {},
-                           [&](const auto& node) { return std::pair{node.id != last_helpful_, node.role}; });
+  std::ranges::stable_sort(nodes, {}, [&](const auto& node) {
+    return std::tuple{node.id != last_helpful_, node.role, !can_take_the_floor(*site_, node)};
+  });
   return nodes;
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/log.hpp"
 #include "base/version.hpp"
+#include "changes/canvass.hpp"
 #include "changes/confirmation.hpp"
 #include "changes/cut_off.hpp"
 #include "changes/disk_probe.hpp"
@@ -14,6 +15,7 @@
 #include "changes/floor.hpp"
 #include "changes/leave.hpp"
 #include "changes/quorum.hpp"
+#include "changes/ring_links.hpp"
 #include "changes/roll.hpp"
 #include "changes/waiting_role.hpp"
 #include "site/cell_view.hpp"
@@ -29,7 +31,6 @@ namespace {
 using node::Peer;
 
 constexpr std::size_t submissions_max = 16;
-constexpr Duration submission_patience = 5s;
 // How long a starting estimator that has heard from enough nodes waits for the rest. Enough is enough
 // unless a second machine has lost its disk too.
 constexpr Duration wait_for_all = 400ms;
@@ -117,7 +118,9 @@ class Keeper final : public node::Node {
     leave_.forget(peer);
     roll_.forget(peer);
     exchange_.on_link_up(peer);
-    role_.on_link_up(now, peer);
+    canvass_.forget(peer);
+    ring_.on_link_up(*site_, peer);
+    if (!ring_.has(peer)) role_.on_link_up(now, peer);
   }
 
   void on_link_down(Instant now, Peer peer) override {
@@ -126,7 +129,8 @@ class Keeper final : public node::Node {
     leave_.forget(peer);
     roll_.forget(peer);
     exchange_.on_link_down(peer);
-    role_.on_link_down(now, peer);
+    if (!ring_.has(peer)) role_.on_link_down(now, peer);
+    ring_.on_link_down(peer);
     cut_off_.forget(peer);
     if (!is_source(peer.role)) return;
     note_links();
@@ -136,7 +140,7 @@ class Keeper final : public node::Node {
   void on_message(Instant now, Peer from, ByteView message) override {
     const std::uint8_t kind = kind_of(message);
     if (is_user(from.role) && is_for_readers(kind) && !cut_off_.admits(from)) return;
-    if (!is_change_message(kind)) return role_.on_message(now, from, message);
+    if (!is_change_message(kind)) return ring_.has(from) ? void() : role_.on_message(now, from, message);
     if (kind == Submit::kind) {
       on_submit(now, from, decode<Submit>(message).record, "", {});
     } else if (kind == SubmitInFull::kind) {
@@ -154,6 +158,8 @@ class Keeper final : public node::Node {
     } else if (kind == LeaveGrant::kind && from.role == Role::store && self_.role == Role::store) {
       leave_.on_grant(from, decode<LeaveGrant>(message));
       recall_.on_notice(from, {.is_sure = true});  // Stores of release 0.3 say it only this way.
+    } else if (kind == GroupsHolding::kind && is_source(from.role) && is_source(self_.role)) {
+      canvass_.on_message(from, decode<GroupsHolding>(message));
     } else if (kind == RecallNotice::kind && is_source(from.role)) {
       recall_.on_notice(from, decode<RecallNotice>(message));
     } else if (kind == ModelCheck::kind && from.role == Role::estimator && self_.role == Role::store) {
@@ -236,7 +242,8 @@ class Keeper final : public node::Node {
     site::SitePtr judged_on;
     Built judged;  // While its intent is being noted.
     std::set<NodeId> holders;
-    std::optional<Duration> saved_at;  // By steady time. It may lie ahead.
+    std::optional<std::uint64_t> round;  // Of the canvass.
+    std::optional<Duration> saved_at;    // By steady time. It may lie ahead.
     std::optional<Outcome> refusal;
   };
 
@@ -295,6 +302,7 @@ class Keeper final : public node::Node {
     if (has_applied_all()) recall_.advance(*site_, exchange_.compared());
     if (self_.role == Role::store && role_.started() != nullptr) seek_leave(now);
     if (self_.role == Role::estimator) seek_confirmation(now);
+    canvass_.advance(now, *site_);
     const bool has_work = role_.started() == nullptr || !submissions_.empty();
     if (!has_work) return;
     const bool current = !building_ && unapplied_.empty() && is_in_touch();
@@ -424,6 +432,8 @@ class Keeper final : public node::Node {
       host_.send(from, Outcome{change->id, Result::refused, *fault});
     } else if (!is_source(self_.role)) {
       take_revocation(from, change);
+    } else if (site::must_be_judged_in_turn(*change) && !can_take_the_floor(*site_, self_)) {
+      host_.send(from, Outcome{change->id, Result::unavailable, "only the first group judges such a change"});
     } else if (submissions_.size() == submissions_max) {
       host_.send(from, Outcome{change->id, Result::unavailable, "too many changes are under way"});
     } else {
@@ -555,6 +565,7 @@ class Keeper final : public node::Node {
   }
 
   void on_saved(NodeId holder, const Digest& id) {
+    canvass_.on_saved(holder, id);
     for (Submission& submission : submissions_) {
       if (submission.change->id == id) submission.holders.insert(holder);
     }
@@ -577,12 +588,22 @@ class Keeper final : public node::Node {
     return {id, Result::saved, ""};
   }
 
+  site::Fault count_holders(Submission& submission, Instant now) {
+    if (site_->grouping.groups.size() <= 1)
+      return shortfall_of(*site_, submission.holders, exchange_.compared());
+    if (submission.stage == Submission::spreading && !submission.round) {
+      submission.round = canvass_.begin(submission.change->id);
+      canvass_.advance(now, *site_);
+    }
+    return canvass_.shortfall(*site_, submission.round);
+  }
+
   std::optional<Outcome> outcome_of(Submission& submission, Instant now) {
     const Digest& id = submission.change->id;
     if (submission.refusal) return submission.refusal;
     const bool keeps_data =
         submission.change->has_any<site::SetHold, site::SetRetention, site::SetKindRetention>();
-    site::Fault shortfall = shortfall_of(*site_, submission.holders, exchange_.compared());
+    site::Fault shortfall = count_holders(submission, now);
     if (!shortfall && needs_floor(submission) && !knows_every_intent(submission))
       shortfall = "too few stores confirm that it stands";
     if (submission.stage == Submission::spreading && !shortfall && !submission.saved_at)
@@ -647,6 +668,8 @@ class Keeper final : public node::Node {
   Intents intents_;
   Floor floor_;
   Exchange exchange_;
+  Canvass canvass_{host_, self_, exchange_};
+  RingLinks ring_{host_, self_};
   Instant started_;
   Instant built_at_;
   std::map<decltype(Peer::id), std::string> station_serials_;

@@ -132,6 +132,15 @@ struct ModelCheck {
   MERIDIAN_FIELDS(slot, lineage)
 };
 
+// Between stores, and between them and a gateway that judges, on a site of several groups: see canvass.hpp.
+struct GroupsHolding {
+  static constexpr std::uint8_t kind = 0xAF;
+  std::uint64_t round = 0;  // Random.
+  Digest id{};
+  std::vector<std::uint16_t> groups;  // That have saved the change, as far as the sender knows.
+  MERIDIAN_FIELDS(round, id, groups)
+};
+
 // What a RollCall wants of a store: see floor.hpp.
 enum class FloorWish : std::uint8_t { none, take, keep };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "site/groups.hpp"
 #include "site/roster.hpp"
 
 namespace meridian::changes {
@@ -21,17 +22,25 @@ int machines_holding(const site::Site& site, const std::vector<NodeId>& nodes,
   return static_cast<int>(machines.size());
 }
 
+bool in_any_group(const site::Site& site, const std::function<bool(site::GroupId)>& holds) {
+  if (!site.grouping.keeps_links_apart()) return holds(0);
+  for (site::GroupId group = 1; group <= site.grouping.groups.size(); ++group) {
+    if (holds(group)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 site::Fault shortfall_of(const site::Site& site, const std::set<NodeId>& holders,
-                         const std::set<node::Peer>& reached) {
-  const int stores = machines_holding(site, site.nodes_with(Role::store), holders);
-  const CellId cells = site.cell_count();
+                         const std::set<node::Peer>& reached, site::GroupId group) {
+  const int stores = machines_holding(site, site::stores_of(site, group), holders);
+  const std::vector<CellId> cells = site::cells_of(site, group);
   int cells_holding = 0;
   int least = site::estimator_count;
   CellId least_cell = 1;
   bool awaited = false;
-  for (CellId cell = 1; cell <= cells; ++cell) {
+  for (const CellId cell : cells) {
     const std::vector<NodeId> estimators = site.estimators_of(cell);
     const int holding = machines_holding(site, estimators, holders);
     cells_holding += holding >= site::copies ? 1 : 0;
@@ -39,21 +48,30 @@ site::Fault shortfall_of(const site::Site& site, const std::set<NodeId>& holders
               (holding < site::copies && count_among(estimators, Role::estimator, reached) >= site::copies);
     if (holding < least) std::tie(least, least_cell) = std::pair{holding, cell};
   }
-  if (stores >= site::copies && 2 * cells_holding >= cells && !awaited) return {};
+  if (stores >= site::copies && 2 * cells_holding >= std::ssize(cells) && !awaited) return {};
   return fmt::format("only {} stores and {} estimators{} have saved it", stores, least,
-                     cells == 1 ? "" : fmt::format(" of cell {}", least_cell));
+                     cells.size() == 1 ? "" : fmt::format(" of cell {}", least_cell));
 }
 
 bool stores_include_a_holder(const site::Site& site, const std::set<node::Peer>& heard) {
-  const std::vector<NodeId> stores = site.nodes_with(Role::store);
-  std::set<NodeId> unheard(stores.begin(), stores.end());
-  std::erase_if(unheard, [&](NodeId store) { return heard.contains({Role::store, store}); });
-  return machines_holding(site, stores, unheard) < site::copies;
+  return in_any_group(site, [&](site::GroupId group) {
+    const std::vector<NodeId> stores = site::stores_of(site, group);
+    std::set<NodeId> unheard(stores.begin(), stores.end());
+    std::erase_if(unheard, [&](NodeId store) { return heard.contains({Role::store, store}); });
+    return machines_holding(site, stores, unheard) < site::copies;
+  });
+}
+
+bool can_take_the_floor(const site::Site& site, const site::NodeSpec& node) {
+  const site::GroupId group = group_with_the_floor(site);
+  if (group == 0) return true;
+  if (node.role == Role::store) return std::ranges::count(site::stores_of(site, group), node.id) > 0;
+  return node.role == Role::gateway && (node.group == 0 || node.group == group);
 }
 
 bool are_most_stores(const site::Site& site, const std::function<bool(NodeId)>& counts) {
   std::map<std::string_view, std::pair<int, int>> by_machine;  // Those that count, and all.
-  for (const NodeId store : site.nodes_with(Role::store)) {
+  for (const NodeId store : site::stores_of(site, group_with_the_floor(site))) {
     auto& [counted, all] = by_machine[site.find_node(store)->machine];
     counted += counts(store) ? 1 : 0;
     ++all;
@@ -72,10 +90,10 @@ bool includes_a_holder(const site::Site& site, const site::NodeSpec& self,
     return count_among(site.estimators_of(cell), Role::estimator, heard) >= site::copies;
   };
   if (self.role == Role::estimator) return hears(self.cell);
-  const CellId cells = site.cell_count();
-  int cells_heard = 0;
-  for (CellId cell = 1; cell <= cells; ++cell) cells_heard += hears(cell) ? 1 : 0;
-  return 2 * cells_heard > cells;
+  return in_any_group(site, [&](site::GroupId group) {
+    const std::vector<CellId> cells = site::cells_of(site, group);
+    return 2 * std::ranges::count_if(cells, hears) > std::ssize(cells);
+  });
 }
 
 std::set<node::Peer> founders_among(const site::Site& site, const std::set<node::Peer>& blank) {

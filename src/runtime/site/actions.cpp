@@ -100,6 +100,17 @@ struct Describer {
   std::string operator()(const JoinCell& action) const {
     return fmt::format("have node {} solve cell {}", action.estimator, action.cell);
   }
+  std::string operator()(const FoundGroup& action) const {
+    return fmt::format("give group {} the cells [{}] and the shards [{}]", action.id,
+                       fmt::join(action.group.cells, ", "), fmt::join(action.group.shards, ", "));
+  }
+  std::string operator()(const KeepByGroup& action) const {
+    return "keep each cell's estimates in its group from " + time(action.from_slot);
+  }
+  std::string operator()(const PartGroups& /*action*/) const { return "end the links between groups"; }
+  std::string operator()(const JoinGroup& action) const {
+    return fmt::format("have node {} serve group {}", action.gateway, action.group);
+  }
   std::string operator()(const RemoveNode& action) const { return "remove " + action.name; }
   std::string operator()(const SetShard& action) const {
     return fmt::format("keep shard {} on the nodes {}", action.shard, fmt::join(action.stores, ", "));
@@ -196,8 +207,8 @@ Role role_needed(const Action& action) {
 Release release_needed(const Action& action) {
   return std::visit(
       []<class T>(const T&) {
-        return is_one_of<T, OrderSwitch, OrderTap, OrderDevice, AllowReports, RemoveHolder, ReleaseSpan,
-                         SetRetention, SetKindRetention>
+        return is_one_of<T, FoundGroup, KeepByGroup, PartGroups, JoinGroup, OrderSwitch, OrderTap,
+                         OrderDevice, AllowReports, RemoveHolder, ReleaseSpan, SetRetention, SetKindRetention>
                    ? Release::v0_4
                    : Release::v0_1;
       },

@@ -239,6 +239,35 @@ struct SetKindRetention {
   MERIDIAN_FIELDS(is_of_summaries, retention)
 };
 
+// A site with no groups gets them in one change: a FoundGroup for each, and then KeepByGroup. One that
+// names the last group again adds to it, as a wrapped action is small.
+struct FoundGroup {
+  static constexpr std::uint8_t kind = 40;
+  GroupId id = 0;
+  Group group;
+  MERIDIAN_FIELDS(id, group.cells, group.shards)
+};
+
+struct KeepByGroup {
+  static constexpr std::uint8_t kind = 41;
+  Slot from_slot = 0;  // The first of one of the archive's windows.
+  MERIDIAN_FIELDS(from_slot)
+};
+
+// Ends the links between groups, for good.
+struct PartGroups {
+  static constexpr std::uint8_t kind = 42;
+  MERIDIAN_FIELDS()
+};
+
+// With the PutNode that adds a gateway, and after it.
+struct JoinGroup {
+  static constexpr std::uint8_t kind = 43;
+  NodeId gateway = 0;
+  GroupId group = 0;
+  MERIDIAN_FIELDS(gateway, group)
+};
+
 // See orders.hpp. Programs of earlier releases pass over them, and so have the models that estimates name.
 struct OrderSwitch : SetSwitch {
   static constexpr std::uint8_t kind = 60;
@@ -266,12 +295,13 @@ struct AllowReports {
   MERIDIAN_FIELDS(token)
 };
 
-using Action = std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard,
-                            SetDraining, SetBanned, AddStationKey, EndStationKey, NoteCertificate,
-                            RevokeCertificate, GrantToken, RevokeToken, AcknowledgeIncident, SetHold,
-                            ReleaseHold, NoteRestart, NoteMacSecret, NoteAuthority, JoinCell, FinishUpgrade,
-                            EndModelChange, RemoveHolder, NoteRemovals, ReleaseSpan, SetRetention,
-                            SetKindRetention, OrderSwitch, OrderTap, OrderDevice, AllowReports>;
+using Action =
+    std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard, SetDraining,
+                 SetBanned, AddStationKey, EndStationKey, NoteCertificate, RevokeCertificate, GrantToken,
+                 RevokeToken, AcknowledgeIncident, SetHold, ReleaseHold, NoteRestart, NoteMacSecret,
+                 NoteAuthority, JoinCell, FinishUpgrade, EndModelChange, RemoveHolder, NoteRemovals,
+                 ReleaseSpan, SetRetention, SetKindRetention, FoundGroup, KeepByGroup, PartGroups, JoinGroup,
+                 OrderSwitch, OrderTap, OrderDevice, AllowReports>;
 
 // The name of a holder's file, as Site::credential_of takes it.
 inline std::string holder_name(const Identity& identity) {

@@ -12,7 +12,9 @@ namespace {
 bool belongs(const Site& site, const NodeSpec& node, CellId cell) {
   if (node.role == Role::estimator) return node.cell == cell;
   if (node.role == Role::gateway) return serves(site, node, cell);
-  return node.role != Role::concentrator || site.feeds(node.id, cell);
+  if (node.role == Role::concentrator) return site.feeds(node.id, cell);
+  return !site.grouping.keeps_links_apart() ||
+         std::ranges::count(groups_of(site, node), site.grouping.group_of(cell)) > 0;
 }
 
 std::shared_ptr<Site> keep_nodes_of(Site view, const Site& site, CellId cell) {
@@ -90,8 +92,12 @@ bool have_business(const Site& site, const NodeSpec& one, const NodeSpec& other)
   if (one.role == Role::estimator) return belongs(site, other, one.cell);
   if (other.role == Role::estimator) return belongs(site, one, other.cell);
   const auto [writer, store] = one.role == Role::store ? std::pair{&other, &one} : std::pair{&one, &other};
+  if (store->role != Role::store) return true;
+  if (site.grouping.keeps_links_apart())
+    return share_a_group(site, one, other) ||
+           (one.role == other.role && are_joined_in_ring(site, one, other));
   const auto outlets = site.outlets.find(writer->id);
-  if (outlets == site.outlets.end() || store->role != Role::store) return true;
+  if (outlets == site.outlets.end()) return true;
   return std::ranges::any_of(outlets->second.shards, [&, id = store->id](std::size_t shard) {
     return std::ranges::count(site.shards[shard].stores, id) > 0;
   });

@@ -6,8 +6,8 @@
 
 namespace meridian::site {
 
-// The cell's five estimators, the concentrators that feed it, the gateways that serve it, and the stores. It
-// has no models, keys or history, and is cheap to make.
+// The cell's five estimators, the concentrators that feed it, the gateways that serve it, and its group's
+// stores. It has no models, keys or history, and is cheap to make.
 SitePtr roster_of_cell(const Site& site, CellId cell);
 
 // What a replica runs on: the same with the keys and the cell's models. It estimates no slot before the
@@ -20,7 +20,8 @@ SitePtr view_of_cell(const Site& site, CellId cell, const Site* before = nullptr
 std::map<NodeId, Outlets> find_outlets(const Site& site);
 
 // An estimator has no link to other cells' estimators, nor to a concentrator that doesn't feed its own. A
-// concentrator has none to a store that is in none of its shards, and a relay none to estimators.
+// concentrator has none to a store that is in none of its shards, and a relay none to estimators. For groups,
+// see groups.hpp.
 bool have_business(const Site& site, const NodeSpec& one, const NodeSpec& other);
 
 }  // namespace meridian::site

@@ -56,7 +56,8 @@ class Fold {
   Fault change_roster(const Change& change) {
     if (!changes_roster(change)) return {};
     last_id_before_ = history_.last_node_id;
-    const auto before = std::tuple{site_.nodes, site_.shards, history_.last_node_id};
+    const auto before = std::tuple{site_.nodes, site_.shards, history_.last_node_id, site_.grouping};
+    had_groups_ = !site_.grouping.groups.empty();
     Fault fault;
     for (const Action& action : change.actions) {
       if (!fault)
@@ -70,8 +71,10 @@ class Fold {
       std::erase_if(others.nodes, [&](const NodeSpec& other) { return other.id == put->node.id; });
       fault = fault_in(put->node, others);
     }
+    if (!fault && !had_groups_ && !site_.grouping.groups.empty() && site_.grouping.is_apart)
+      fault = "new groups need a time from which they keep their estimates";
     if (!fault) fault = fault_in_layout(site_);
-    if (fault) std::tie(site_.nodes, site_.shards, history_.last_node_id) = before;
+    if (fault) std::tie(site_.nodes, site_.shards, history_.last_node_id, site_.grouping) = before;
     for (const NodeSpec& node : std::get<0>(before)) {
       if (site_.find_node(node.id) == nullptr) history_.removed_nodes[node.id] = node.name;
     }
@@ -120,6 +123,35 @@ class Fold {
         action.cell < 2 || action.cell > grid::cells_max)
       return fmt::format("only a new estimator can join a cell, from 2 to {}", grid::cells_max);
     node->cell = action.cell;
+    return {};
+  }
+  Fault attempt(const FoundGroup& action, const std::vector<Shard>& /*before*/) {
+    std::vector<Group>& groups = site_.grouping.groups;
+    if (!site_.allows(Release::v0_4)) return "a site can't have groups until its upgrade is finished";
+    if (had_groups_) return "the site has groups already";
+    if (action.id == groups.size() + 1) groups.emplace_back();
+    if (groups.empty() || action.id != groups.size()) return "groups are founded in order, from 1";
+    std::ranges::copy(action.group.cells, std::back_inserter(groups.back().cells));
+    std::ranges::copy(action.group.shards, std::back_inserter(groups.back().shards));
+    return {};
+  }
+  Fault attempt(const KeepByGroup& action, const std::vector<Shard>& /*before*/) {
+    if (had_groups_ || site_.grouping.groups.empty())
+      return "only new groups can begin to keep their estimates";
+    site_.grouping.from_slot = action.from_slot;
+    site_.grouping.is_apart = false;
+    return {};
+  }
+  Fault attempt(const PartGroups& /*action*/, const std::vector<Shard>& /*before*/) {
+    if (!had_groups_) return "the site has no groups to part";
+    site_.grouping.is_apart = true;
+    return {};
+  }
+  Fault attempt(const JoinGroup& action, const std::vector<Shard>& /*before*/) {
+    const auto node = std::ranges::find(site_.nodes, action.gateway, &NodeSpec::id);
+    if (node == site_.nodes.end() || node->id <= last_id_before_)
+      return "only a new gateway can join a group";
+    node->group = action.group;
     return {};
   }
   static Fault attempt(const auto& /*other*/, const std::vector<Shard>& /*before*/) { return {}; }
@@ -205,6 +237,7 @@ class Fold {
   // Of the change at hand.
   const Change* change_ = nullptr;
   NodeId last_id_before_ = 0;
+  bool had_groups_ = false;
   std::map<std::string, std::uint32_t> removals_seen_;
 };
 

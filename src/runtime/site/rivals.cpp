@@ -42,7 +42,8 @@ ChangePtr find_rival_up_to(std::uint64_t sequence, const Site& site, const Chang
 }  // namespace
 
 bool changes_roster(const Change& change) {
-  return change.has_any<PutNode, RemoveNode, SetShard, JoinCell>();
+  return change
+      .has_any<PutNode, RemoveNode, SetShard, JoinCell, FoundGroup, KeepByGroup, PartGroups, JoinGroup>();
 }
 
 bool must_be_judged_in_turn(const Change& change) {

@@ -38,6 +38,9 @@ bool Site::feeds(NodeId concentrator, CellId cell) const {
 }
 
 bool Site::uses_shard(NodeId node, std::size_t shard) const {
+  const NodeSpec* spec = grouping.keeps_links_apart() ? find_node(node) : nullptr;
+  if (spec != nullptr && spec->role == Role::estimator)
+    return std::ranges::count(grouping.groups[grouping.group_of(spec->cell) - 1].shards, shard) > 0;
   const auto found = outlets.find(node);
   return found == outlets.end() || std::ranges::binary_search(found->second.shards, shard);
 }

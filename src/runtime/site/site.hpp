@@ -67,6 +67,7 @@ struct Grouping {
 
   // 0 if there are no groups. A cell's group never changes, and cells that are added go round the groups.
   [[nodiscard]] GroupId group_of(CellId cell) const;
+  [[nodiscard]] bool keeps_links_apart() const { return is_apart && groups.size() > 1; }
 };
 
 // Which shard keeps each station's frames. That never changes.
@@ -82,6 +83,7 @@ struct ShardMap {
 
   std::size_t count = 1;
   std::vector<std::uint16_t> listed{};
+  Grouping grouping{};  // For estimates: see archive/shards.hpp.
 };
 
 // What a concentrator's stations need, each ascending.
@@ -152,6 +154,7 @@ struct Site {
   [[nodiscard]] bool allows(Release since) const { return release >= since; }
 
   [[nodiscard]] const NodeSpec* find_node(NodeId id) const {
+    if (id >= 1 && id <= nodes.size() && nodes[id - 1].id == id) return &nodes[id - 1];
     for (const NodeSpec& node : nodes) {
       if (node.id == id) return &node;
     }
@@ -173,7 +176,7 @@ struct Site {
   [[nodiscard]] CellId cell_count() const;  // The highest cell that has estimators.
   [[nodiscard]] std::vector<NodeId> estimators_of(CellId cell) const;
   [[nodiscard]] bool feeds(NodeId concentrator, CellId cell) const;
-  // Whether the node has any use for the shard. Only a concentrator may have none.
+  // Whether the node has any use for the shard. Only a concentrator or an estimator may have none.
   [[nodiscard]] bool uses_shard(NodeId node, std::size_t shard) const;
 
   // A model older than `models` is built afresh, which takes milliseconds: too long for a gateway's or a
@@ -198,7 +201,7 @@ struct Site {
   [[nodiscard]] std::size_t shard_of(StationId station) const {
     return ShardMap::shard_of(station, station_shards, shards.size());
   }
-  [[nodiscard]] ShardMap shard_map() const { return {shards.size(), station_shards}; }
+  [[nodiscard]] ShardMap shard_map() const { return {shards.size(), station_shards, grouping}; }
 
   [[nodiscard]] std::filesystem::path data_folder(const NodeSpec& node) const {
     return folder / (data_root.empty() ? "data" : data_root) / node.name;

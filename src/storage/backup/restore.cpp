@@ -50,16 +50,17 @@ class StoresToFill {
       on_damage_(what);
     });
     std::map<NodeId, store::SegmentWriter> segments;
-    const auto is_wanted = [this](archive::Stream stream) {
+    const auto is_wanted = [&](archive::Stream stream) {
       return stream == receipt_stream ||
-             std::ranges::any_of(holders_of(stream), [this](NodeId id) { return stores_.contains(id); });
+             std::ranges::any_of(holders_of({entry.window, stream}),
+                                 [this](NodeId id) { return stores_.contains(id); });
     };
     for (const archive::Stream stream : copy.streams()) {
       if (!is_wanted(stream)) copy.forget(stream);
     }
     copy.read_all([&](const archive::EncodedBlock& block) {
       if (block.key.stream == receipt_stream) return;
-      for (const NodeId id : holders_of(block.key.stream)) {
+      for (const NodeId id : holders_of(block.key)) {
         if (!stores_.contains(id)) continue;
         segments.try_emplace(id, *stores_.at(id).disk, store::SegmentId{entry.window, 1})
             .first->second.add(block.key.stream, block.fingerprint, block.bytes);
@@ -70,8 +71,9 @@ class StoresToFill {
     const store::CountedBlocks receipt = copy.read_receipt();
     for (auto& [id, store] : stores_) {
       store::CountedBlocks own = receipt;
-      std::erase_if(own, [this, self = id](const archive::CountedBlock& block) {
-        return !archive::is_member(site_.shards[archive::shard_of(block.stream, site_)], self);
+      std::erase_if(own, [&, self = id](const archive::CountedBlock& block) {
+        return !archive::is_member(site_.shards[archive::shard_of({entry.window, block.stream}, site_)],
+                                   self);
       });
       if (own.empty()) continue;
       store::write_receipt(*store.disk, entry.window, own);
@@ -105,8 +107,8 @@ class StoresToFill {
     WindowSet receipts;
   };
 
-  [[nodiscard]] std::span<const NodeId> holders_of(archive::Stream stream) const {
-    return std::span(site_.shards[archive::shard_of(stream, site_)].stores).first(archive::copies);
+  [[nodiscard]] std::span<const NodeId> holders_of(archive::BlockKey key) const {
+    return std::span(site_.shards[archive::shard_of(key, site_)].stores).first(archive::copies);
   }
 
   const BackupFolder& backup_;

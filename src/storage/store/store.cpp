@@ -217,6 +217,7 @@ class Store final : public node::Node {
     const site::SitePtr before = std::exchange(site_, std::move(site));
     keeper_.retention().on_site(*site_);
     intake_.on_site();
+    segment_store_.set_shards(site_->shard_map());
     if (fingerprint_of_shards(*before) != fingerprint_of_shards(*site_)) surplus_.void_evidence();
     repair_.on_site(*before);
   }

@@ -1,6 +1,7 @@
 #include "cli/change_options.hpp"
 #include "operations/handover.hpp"
 #include "operations/machines.hpp"
+#include "operations/regroup.hpp"
 #include "operations/roster_changes.hpp"
 
 namespace meridian::cli::roster_command {
@@ -11,6 +12,8 @@ struct Options : ChangeOptions {
   std::string name;
   operations::Place place;
   bool force = false;
+  std::optional<int> groups;
+  bool drops_old_paths = false;
   std::vector<std::string> names;
   double pause_s = 2;
 
@@ -54,6 +57,8 @@ const Command roster("roster", "Add and remove nodes, and replace machines", [](
       ->transform(CLI::IsMember({"concentrator", "store", "gateway"}, CLI::ignore_case));
   adding.add_option("--machine", options->place.machine, "One of the site's, or a new one");
   options->add_place(adding);
+  adding.add_option("--group", options->place.group, "The group of cells that a store or gateway is for")
+      ->check(CLI::Range(1, grid::cells_max));
 
   CLI::App& growing =
       verbs.add("add-cell", "Add five estimators, for `meridian model recut` to use", [options] {
@@ -83,6 +88,21 @@ const Command roster("roster", "Add and remove nodes, and replace machines", [](
     fmt::print("Every shard is spread as well as the stores allow.\n");
     warn_of_zones(*desk.site());
   }));
+
+  CLI::App& regrouping = verbs.add(
+      "regroup", "Give each cell its own concentrators, and each group of cells its own stores", [options] {
+        changes::Desk desk = changes::open_desk(options->folder);
+        if (options->drops_old_paths) return operations::drop_old_paths(desk, options->note, print_line);
+        operations::regroup(desk, options->groups, options->note, print_line);
+        fmt::print(
+            "Saved. Copy the machines' and the agents' bundles over, and then run this with "
+            "--drop-old-paths.\n");
+      });
+  options->add_site_and_note(regrouping);
+  regrouping.add_option("--groups", options->groups, "One for about three cells, as far as the stores allow")
+      ->check(CLI::Range(1, grid::cells_max));
+  regrouping.add_flag("--drop-old-paths", options->drops_old_paths,
+                      "The last step, for the stations that have moved");
 
   CLI::App& replacing = verbs.add("replace", "Put a dead machine's nodes on a new one", [options] {
     changes::Desk desk = changes::open_desk(options->folder);

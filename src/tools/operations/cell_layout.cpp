@@ -104,7 +104,7 @@ std::map<CellId, Row> concentrators_by_cell(const grid::Model& model, const site
          model.stations[i].concentrators | std::views::take(model.stations[i].paths))
       ++paths[name][homes[i]];
   }
-  if (stations.empty()) return {};
+  if (stations.empty() || site.grouping.groups.empty()) return {};
   const Row all = row_of(site, Role::concentrator);
   std::map<CellId, Row> own;
   Row unused;

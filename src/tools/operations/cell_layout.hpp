@@ -28,7 +28,8 @@ void deal_stores(site::Site& site);
 std::map<NodeId, site::GroupId> deal_gateways(const site::Site& site, std::size_t groups);
 
 // Each cell's own concentrators. One that is on stations' paths is of the cell that has most of those, and
-// the others go where they are needed most. Empty if that leaves a cell with too few.
+// the others go where they are needed most. Empty if that leaves a cell with too few, or the site has no
+// groups.
 std::map<CellId, std::vector<const site::NodeSpec*>> concentrators_by_cell(const grid::Model& model,
                                                                            const site::Site& site);
 

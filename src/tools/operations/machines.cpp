@@ -100,8 +100,7 @@ std::vector<std::string> interleaved_names(const Row& concentrators) {
 
 // A station whose list has begun stays in the pool of its first concentrator.
 std::vector<grid::Pool> pools_of(const grid::Model& model, const site::Site& site) {
-  std::map<CellId, Row> own;
-  if (!site.grouping.groups.empty()) own = concentrators_by_cell(model, site);
+  std::map<CellId, Row> own = concentrators_by_cell(model, site);
   std::vector<CellId> homes = home_cells(model);
   if (own.empty()) {
     std::ranges::fill(homes, 1);

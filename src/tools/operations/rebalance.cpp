@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
+#include "operations/cell_layout.hpp"
 #include "operations/shared_streams.hpp"
+#include "site/groups.hpp"
 #include "site/roster.hpp"
 #include "site/rules.hpp"
 
@@ -48,16 +51,34 @@ Stores with_first_three_spread(const site::Site& site, Stores stores) {
   return stores;
 }
 
+// 0 if there aren't several.
+site::GroupId group_of_shard(const site::Site& site, std::size_t shard) {
+  const std::vector<site::Group>& groups = site.grouping.groups;
+  if (groups.size() < 2) return 0;
+  const auto has_it = [&](const site::Group& group) { return std::ranges::count(group.shards, shard) > 0; };
+  return std::ranges::find_if(groups, has_it) - groups.begin() + 1;
+}
+
+site::GroupId neediest_group(const site::Site& site) {
+  const std::vector<site::Group>& groups = site.grouping.groups;
+  if (groups.size() < 2) return 0;
+  return std::ranges::min(std::views::iota(std::size_t{1}, groups.size() + 1), {}, [&](std::size_t group) {
+    return static_cast<double>(site::stores_of(site, group).size()) /
+           static_cast<double>(groups[group - 1].shards.size());
+  });
+}
+
 // The shard with another store at that rank: the least busy of those that spread it best.
 std::optional<Stores> with_successor(const site::Site& site, const std::vector<site::Shard>& shards,
-                                     const Stores& stores, std::size_t rank) {
+                                     std::size_t shard, std::size_t rank) {
+  const Stores& stores = shards[shard].stores;
   std::map<NodeId, int> loads =
       store_loads(shards, rank < site::copies ? site::copies : site::stores_per_shard);
   const auto cost = [&](const Stores& option) {
     return std::pair(crowding(site, option), loads[option[rank]]);
   };
   std::optional<Stores> best;
-  for (const NodeId candidate : site.nodes_with(Role::store)) {
+  for (const NodeId candidate : site::stores_of(site, group_of_shard(site, shard))) {
     Stores option = stores;
     if (std::exchange(option[rank], candidate) == candidate || !is_on_five_machines(site, option)) continue;
     if (!best || cost(option) < cost(*best)) best = std::move(option);
@@ -86,17 +107,24 @@ std::vector<site::SetShard> changes_between(const std::vector<site::Shard>& befo
 
 }  // namespace
 
-std::vector<site::SetShard> shards_with(const site::Site& site, const site::NodeSpec& store) {
+std::vector<site::SetShard> shards_with(const site::Site& site, const site::NodeSpec& store,
+                                        site::GroupId group) {
   std::vector<site::Shard> shards = site.shards;
-  const std::size_t share =
-      std::max<std::size_t>(site::copies * shards.size() / site.nodes_with(Role::store).size(), 1);
+  if (group == 0 || site.grouping.groups.size() < 2) group = neediest_group(site);
+  const auto [shard_count, store_count] =
+      group == 0
+          ? std::pair{shards.size(), site.nodes_with(Role::store).size()}
+          : std::pair{site.grouping.groups[group - 1].shards.size(), site::stores_of(site, group).size() + 1};
+  const std::size_t share = std::max<std::size_t>(site::copies * shard_count / store_count, 1);
   for (std::size_t taken = 0; taken < share; ++taken) {
     std::map<NodeId, int> loads = store_loads(shards, site::copies);
     site::Shard* best = nullptr;
     Stores best_stores;
     std::tuple<bool, bool, bool, int> best_merit;
     for (site::Shard& shard : shards) {
-      if (std::ranges::count(shard.stores, store.id) > 0) continue;
+      if (std::ranges::count(shard.stores, store.id) > 0 ||
+          group_of_shard(site, &shard - shards.data()) != group)
+        continue;
       const auto before = crowding(site, shard.stores);
       for (std::size_t rank = 0; rank < site::copies; ++rank) {
         const NodeId displaced = shard.stores[rank];
@@ -125,11 +153,12 @@ std::vector<site::SetShard> shards_without(const site::Site& site, const site::N
   for (site::Shard& shard : shards) {
     const auto place = std::ranges::find(shard.stores, store.id);
     if (place == shard.stores.end()) continue;
-    auto stores = with_successor(site, shards, shard.stores, place - shard.stores.begin());
+    auto stores = with_successor(site, shards, &shard - shards.data(), place - shard.stores.begin());
     if (!stores) {
+      const site::GroupId group = group_of_shard(site, &shard - shards.data());
       throw Error(
-          "without {}, a shard would be on four machines: add a store first, or replace this one's machine",
-          store.name);
+          "without {}, a shard would be on four machines: add a store{} first, or replace this one's machine",
+          store.name, group == 0 ? "" : fmt::format(" with --group {}", group));
     }
     shard.stores = *std::move(stores);
   }
@@ -142,7 +171,7 @@ std::vector<site::SetShard> shards_spread(const site::Site& site) {
     Stores best = with_first_three_spread(site, shard.stores);
     // From the last, who has the least to hand over.
     for (std::size_t rank = shard.stores.size(); rank-- > 0;) {
-      auto option = with_successor(site, shards, shard.stores, rank);
+      auto option = with_successor(site, shards, &shard - shards.data(), rank);
       if (option && crowding(site, *option) < crowding(site, best)) best = *std::move(option);
     }
     shard.stores = std::move(best);
@@ -152,12 +181,19 @@ std::vector<site::SetShard> shards_spread(const site::Site& site) {
 
 void add_to_paths(grid::Model& model, const site::Site& site, const site::NodeSpec& concentrator) {
   std::map<std::string, std::vector<std::pair<grid::Station*, int>>> paths;
+  std::set<std::string_view> pool;
+  for (const NodeId id : site.nodes_with(Role::concentrator)) pool.insert(site.find_node(id)->name);
+  for (const auto& [cell, own] : concentrators_by_cell(model, site)) {
+    if (std::ranges::count(own, concentrator.id, &site::NodeSpec::id) > 0) continue;
+    for (const site::NodeSpec* other : own) pool.erase(other->name);
+  }
   std::size_t total = 0;
   for (grid::Station& station : model.stations) {
+    if (!pool.contains(station.concentrators.front())) continue;
     for (int path = 0; path < station.paths; ++path, ++total)
       paths[station.concentrators[path]].emplace_back(&station, path);
   }
-  const std::size_t share = total / site.nodes_with(Role::concentrator).size();
+  const std::size_t share = total / pool.size();
   const std::vector<std::vector<grid::Station*>> streams = shared_streams(model);
   std::map<const grid::Station*, std::span<grid::Station* const>> mates;
   for (const std::vector<grid::Station*>& stream : streams) {

@@ -151,10 +151,15 @@ site::NodeSpec add_node(changes::Desk& desk, Role role, const Place& place, cons
   site::Site with = *desk.site();
   with.nodes.push_back(node);
   changes::Draft draft{{site::PutNode{node}}, note};
+  if (place.group > with.grouping.groups.size()) throw Error("the site has no group {}", place.group);
+  if (place.group != 0 && role == Role::concentrator)
+    throw Error("a concentrator takes no --group: it joins the cell that needs it most");
+  if (place.group != 0 && role == Role::gateway)
+    draft.actions.emplace_back(site::JoinGroup{node.id, place.group});
   issue_into(draft, with, {applicant_for(node)});
   if (role == Role::store) {
     wait_until_no([&] { return objection_to_another_store(desk); }, 30s);
-    const std::vector<site::SetShard> shards = shards_with(with, node);
+    const std::vector<site::SetShard> shards = shards_with(with, node, place.group);
     if (shards.empty()) throw Error("every shard already has a store on {}", node.machine);
     draft.actions.insert(draft.actions.end(), shards.begin(), shards.end());
   }

@@ -12,6 +12,7 @@ struct Place {
   std::string host;
   std::string zone;
   std::optional<std::uint16_t> first_port;
+  site::GroupId group = 0;  // Of a store or gateway. 0: wherever a store is needed; the whole grid.
 };
 
 // Adds the five estimators of one more cell, which stay idle until the model is cut anew. `machines` are five

@@ -57,10 +57,11 @@ class SimulatedStoreLink final : public archive::StoreLink {
 
 }  // namespace
 
-std::optional<changes::Result> Cluster::commit(SimulatedHost& store, const site::Action& action) {
+std::optional<changes::Result> Cluster::commit_all(SimulatedHost& store,
+                                                   const std::vector<site::Action>& actions) {
   try {
     SimulatedStoreLink link(world, store.self(), Role::administrator);
-    link.send(submission_of(action), {});
+    link.send(submission_of(actions), {});
     return decode<changes::Outcome>(link.receive(20s)).result;
   } catch (const Error&) {
     return std::nullopt;

@@ -8,7 +8,7 @@
 #include "gateway/gateway.hpp"
 #include "replica/replica.hpp"
 #include "site/cell_view.hpp"
-#include "site/change.hpp"
+#include "site/history.hpp"
 #include "site/in_memory.hpp"
 #include "store/store.hpp"
 #include "world/cluster/tiny_grid.hpp"
@@ -17,6 +17,17 @@ namespace meridian::world {
 namespace {
 
 constexpr int zones = 3;
+
+void give_groups_their_own_nodes(site::Site& site) {
+  auto store = std::ranges::find(site.nodes, Role::store, &site::NodeSpec::role);
+  auto gateway = std::ranges::find(site.nodes, Role::gateway, &site::NodeSpec::role) + 2;
+  site.shards.clear();
+  for (site::GroupId id = 1; const site::Group& group : site.grouping.groups) {
+    const auto first = std::exchange(store, store + std::ssize(group.shards));
+    std::ranges::copy(site::make_shards({first, store}), std::back_inserter(site.shards));
+    gateway++->group = id++;
+  }
+}
 
 site::SitePtr make_site(std::uint64_t seed, const Layout& layout) {
   grid::Model model = make_ring(layout.stations);
@@ -36,23 +47,40 @@ site::SitePtr make_site(std::uint64_t seed, const Layout& layout) {
   }
 
   // Each cell has three concentrators and a shard of its own.
-  site::NodeCounts counts{.concentrators = 3 * layout.cells, .stores = layout.stores, .cells = layout.cells};
+  const site::NodeCounts counts{.concentrators = 3 * layout.cells,
+                                .stores = layout.stores * std::max(layout.groups, 1),
+                                .cells = layout.cells,
+                                .gateways = 2 + (layout.groups > 1 ? layout.groups : 0)};
+  const site::Grouping grouping{even_groups(layout.groups, layout.cells, counts.stores)};
   std::vector<std::uint16_t> shards{site::ShardMap::unlisted};
   for (int index = 0; index < layout.stations; ++index) {
     const int arc = index * layout.cells / layout.stations;
     model.network.buses[index].cell = static_cast<CellId>(arc + 1);
-    shards.push_back(static_cast<std::uint16_t>(arc * layout.stores / layout.cells));
+    shards.push_back(layout.groups == 0
+                         ? static_cast<std::uint16_t>(arc * layout.stores / layout.cells)
+                         : grouping.groups[grouping.group_of(arc + 1) - 1].shards[arc % layout.stores]);
     for (int path = 0; path < 3; ++path)
       model.stations[index].concentrators.push_back(
           site::node_name(Role::concentrator, 3 * arc + (index + path) % 3 + 1));
   }
   const auto site = std::make_shared<site::Site>(site::make_in_memory(model, settings, counts));
   site->station_shards = std::move(shards);
+  site->grouping = grouping;
+  if (layout.groups > 1) give_groups_their_own_nodes(*site);
   site->outlets = site::find_outlets(*site);
   return site;
 }
 
 }  // namespace
+
+std::vector<site::Group> even_groups(int count, int cells, int shards) {
+  std::vector<site::Group> groups(count);
+  for (int cell = 0; cell < cells && count > 0; ++cell)
+    groups[cell * count / cells].cells.push_back(cell + 1);
+  for (int shard = 0; shard < shards && count > 0; ++shard)
+    groups[shard * count / shards].shards.push_back(shard);
+  return groups;
+}
 
 Cluster::Cluster(std::uint64_t seed, const Layout& its_layout)
     : layout(its_layout), site(make_site(seed, layout)), world(seed), audit(world, site) {
@@ -60,11 +88,6 @@ Cluster::Cluster(std::uint64_t seed, const Layout& its_layout)
   world.on_send = [this](const SimulatedHost& from, node::Peer, ByteView message) {
     audit.on_send(from, message);
   };
-  if (layout.cells > 1) {
-    world.may_link = [this](NodeId one, NodeId other) {
-      return site::have_business(*site, *site->find_node(one), *site->find_node(other));
-    };
-  }
   world.on_malformed = [this](const SimulatedHost& host, node::Peer from, const Malformed& error) {
     audit.violation("{} {} took {} {} for a liar: {}", to_string(host.peer().role), host.self(),
                     to_string(from.role), from.id, error.what());
@@ -79,6 +102,7 @@ Cluster::Cluster(std::uint64_t seed, const Layout& its_layout)
     hosts_[Role::station].push_back(&host);
   }
   for (const SimulatedHost* gateway : with(Role::gateway)) {
+    if (site->find_node(gateway->self())->group != 0) continue;
     SimulatedHost& host = world.add({Role::viewer, gateway->self()}, [this](SimulatedHost& self) {
       return std::make_unique<Watcher>(self, site, self.self(), audit);
     });
@@ -140,14 +164,16 @@ void Cluster::tell_node(SimulatedHost& host, Bytes message) {
   });
 }
 
-Bytes Cluster::submission_of(const site::Action& action) {
+Bytes Cluster::submission_of(const std::vector<site::Action>& actions) {
   const site::Authorship by{
-      ++changes_, world.now(), {Role::administrator, "admin"}, "admin", Role::administrator};
-  return encode(changes::Submit{site::make_change(by, {action}, nullptr)->record});
+      changes_.size() + 1, world.now(), {Role::administrator, "admin"}, "admin", Role::administrator};
+  return encode(changes::Submit{changes_.emplace_back(site::make_change(by, actions, nullptr))->record});
 }
 
+site::SitePtr Cluster::changed_site() const { return site::apply_changes(site, changes_, world.now()); }
+
 void Cluster::change_site(SimulatedHost& host, const site::Action& action) {
-  tell_node(host, submission_of(action));
+  tell_node(host, submission_of({action}));
 }
 
 bool Cluster::is_ready(const SimulatedHost& host) {

@@ -2,7 +2,7 @@
 
 #include "archive/reader/reader.hpp"
 #include "changes/messages.hpp"
-#include "site/actions.hpp"
+#include "site/change.hpp"
 #include "world/cluster/clients.hpp"
 
 namespace meridian::world {
@@ -19,8 +19,12 @@ struct Layout {
   int stores = 5;
   Duration retention{0};
   site::Release release = site::Release::current;
-  int cells = 1;  // Equal arcs of the ring. With its halo each lacks some stations if it has over 12.
+  int cells = 1;   // Equal arcs of the ring. With its halo each lacks some stations if it has over 12.
+  int groups = 0;  // Each has `stores` stores, and if there are several, a gateway.
 };
+
+// Runs of cells and of shards, as even as can be.
+std::vector<site::Group> even_groups(int count, int cells, int shards);
 
 // Every role's real Node on simulated machines, with stations, and a subscriber at each gateway.
 class Cluster {
@@ -46,8 +50,12 @@ class Cluster {
   static void tell_node(SimulatedHost& host, Bytes message);
   void change_site(SimulatedHost& host, const site::Action& action);
   // The same over a link to a store, running the world until the answer comes. Nothing if none does.
-  std::optional<changes::Result> commit(SimulatedHost& store, const site::Action& action);
-  archive::ArchiveReader reader();  // Its calls run the world while they wait.
+  std::optional<changes::Result> commit(SimulatedHost& store, const site::Action& action) {
+    return commit_all(store, {action});
+  }
+  std::optional<changes::Result> commit_all(SimulatedHost& store, const std::vector<site::Action>& actions);
+  [[nodiscard]] site::SitePtr changed_site() const;  // With every change that was submitted.
+  archive::ArchiveReader reader();                   // Its calls run the world while they wait.
 
   [[nodiscard]] static bool is_ready(const SimulatedHost& host);
   // Runs until every node says that it is ready. Notes a violation if that takes longer than `limit`.
@@ -70,10 +78,10 @@ class Cluster {
 
  private:
   [[nodiscard]] Slot last_due() const;
-  Bytes submission_of(const site::Action& action);
+  Bytes submission_of(const std::vector<site::Action>& actions);
 
   std::map<Role, std::vector<SimulatedHost*>> hosts_;
-  std::uint64_t changes_ = 0;
+  std::vector<site::ChangePtr> changes_;
 };
 
 }  // namespace meridian::world

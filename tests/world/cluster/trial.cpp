@@ -3,13 +3,14 @@
 namespace meridian::world {
 namespace {
 
-Layout choose_layout(Random& random, bool drill, int cells) {
+Layout choose_layout(Random& random, bool drill, int cells, int groups) {
   Layout layout;
   layout.frames_per_second = drill ? 60 : random.pick<int>({10, 10, 10, 12, 25});
   layout.wait = random.pick<Duration>({20ms, 20ms, 80ms});
   layout.between_zones = random.pick<Duration>({100us, 4ms, 8ms});
   layout.solve_time = random.pick<Duration>({1ms, 4ms, 8ms});
   layout.cells = cells;
+  layout.groups = groups;
   layout.stations = cells == 1 ? 4 : 14 * cells;
   layout.paths = drill || random.chance(0.7) ? 2 : 1;
   layout.stores = random.pick<int>({5, 5, 5, 6});
@@ -18,10 +19,10 @@ Layout choose_layout(Random& random, bool drill, int cells) {
 
 }  // namespace
 
-Trial run_trial(std::uint64_t seed, int cells) {
+Trial run_trial(std::uint64_t seed, int cells, int groups) {
   const bool drill = seed % 3 == 0;
   Random random(~seed);
-  Cluster cluster(seed, choose_layout(random, drill, cells));
+  Cluster cluster(seed, choose_layout(random, drill, cells, groups));
   Trial trial;
   const Story tell = [&](const std::string& line) {
     trial.story.push_back(

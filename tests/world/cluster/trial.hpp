@@ -15,7 +15,7 @@ struct Trial {
 
 // One seed's whole life of a cluster: a layout, faults, healing, and the checks. Every third seed is a drill,
 // and the rest are storms.
-Trial run_trial(std::uint64_t seed, int cells = 1);
+Trial run_trial(std::uint64_t seed, int cells = 1, int groups = 0);
 
 using Story = std::function<void(const std::string& line)>;
 

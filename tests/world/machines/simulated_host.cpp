@@ -1,5 +1,6 @@
 #include "world/machines/simulated_host.hpp"
 
+#include "site/cell_view.hpp"
 #include "world/machines/world.hpp"
 
 namespace meridian::world {
@@ -77,6 +78,15 @@ void SimulatedHost::dial(node::Peer peer) { world_.dial(*this, peer); }
 std::uint64_t SimulatedHost::random() { return world_.random().next(); }
 
 // As in a process, a request becomes a delay on the steady clock.
+void SimulatedHost::adopt_site(site::SitePtr site) {
+  strangers_.assign(site->nodes.back().id + 1, false);
+  for (const site::NodeSpec& node : site->nodes)
+    strangers_[node.id] = !site::have_business(*site, *site->find_node(self()), node);
+  for (const auto& [peer, link] : std::map(links_)) {
+    if (!admits(peer)) disconnect(peer);
+  }
+}
+
 void SimulatedHost::wake_by(Instant time) {
   const Instant due = world_.now() + std::max(time - now(), 10us);
   if (wake_at_ && *wake_at_ <= due) return;

@@ -32,6 +32,7 @@ class SimulatedHost final : public node::Host {
   [[nodiscard]] bool time_is_proven() const override { return cluster_clock_.is_proven(); }
   [[nodiscard]] bool time_is_in_doubt() const override { return cluster_clock_.is_in_doubt(steady()); }
   void disconnect(node::Peer peer) override;
+  void adopt_site(site::SitePtr site) override;
   void wake_by(Instant time) override;
   [[nodiscard]] Duration steady_time() const override { return steady(); }
   node::Worker& make_worker(const std::string& name, int threads, node::Priority priority) override;
@@ -66,6 +67,7 @@ class SimulatedHost final : public node::Host {
   [[nodiscard]] node::Peer peer() const { return peer_; }
   [[nodiscard]] bool running() const { return node_ != nullptr; }
   [[nodiscard]] bool responsive() const { return running() && !frozen_; }
+  [[nodiscard]] std::size_t link_count() const { return links_.size(); }
   [[nodiscard]] int starts() const { return starts_; }
   [[nodiscard]] node::Node& node() const { return *node_; }
   [[nodiscard]] Duration clock_error() const { return clock_error_; }
@@ -76,6 +78,9 @@ class SimulatedHost final : public node::Host {
   friend class World;
   class Worker;
 
+  [[nodiscard]] bool admits(node::Peer peer) const {
+    return !is_node(peer.role) || peer.id >= strangers_.size() || !strangers_[peer.id];
+  }
   [[nodiscard]] Instant machine_clock() const;
   [[nodiscard]] Duration steady() const;
   // Like post, after a delay, and only in the present life.
@@ -98,6 +103,7 @@ class SimulatedHost final : public node::Host {
   std::list<Worker> workers_;
   std::vector<Instant> cores_busy_until_;
   std::map<node::Peer, std::shared_ptr<Link>> links_;
+  std::vector<bool> strangers_;  // By id: the nodes that it has no business with.
   std::unique_ptr<node::Node> node_;
 
   int starts_ = 0;

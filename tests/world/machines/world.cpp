@@ -291,8 +291,8 @@ void World::tend_links(SimulatedHost& host) {
   for (const SimulatedHost& other : hosts_) {
     const node::Peer peer = other.peer();
     const bool dials = is_node(role) && node::dials(role, peer.role) &&
-                       (role != peer.role || host.self() < peer.id) &&
-                       (!may_link || may_link(host.self(), other.self()));
+                       (role != peer.role || host.self() < peer.id) && host.admits(peer) &&
+                       other.admits(host.peer());
     if (dials && !host.links_.contains(peer)) {
       host.post_after(random_.between(1ms, 20ms), [this, &host, peer](Instant) {
         if (!host.links_.contains(peer)) connect(host, peer);

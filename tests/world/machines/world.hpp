@@ -57,7 +57,6 @@ class World : public Scheduler {
   std::function<void(const SimulatedHost& from, node::Peer to, Bytes& message)> tamper;
   // A Node threw Malformed, and its link was dropped.
   std::function<void(const SimulatedHost& host, node::Peer from, const Malformed& error)> on_malformed;
-  std::function<bool(NodeId, NodeId)> may_link;  // If it is empty, any two nodes may.
 
  private:
   friend class SimulatedHost;

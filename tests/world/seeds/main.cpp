@@ -13,9 +13,9 @@ namespace {
 
 using namespace meridian;
 
-bool run_and_report(std::uint64_t seed, int cells, bool holds, bool verbose) {
+bool run_and_report(std::uint64_t seed, int cells, int groups, bool holds, bool verbose) {
   log::configure("world", verbose ? log::Level::info : log::Level::silent);
-  const world::Trial trial = holds ? world::run_hold_trial(seed) : world::run_trial(seed, cells);
+  const world::Trial trial = holds ? world::run_hold_trial(seed) : world::run_trial(seed, cells, groups);
   if (verbose) {
     for (const std::string& line : trial.story) fmt::print("{}\n", line);
     fmt::print("{:.1f} s simulated, {} estimates, {} frames acknowledged, history {}\n",
@@ -35,6 +35,7 @@ int main(int argc, char** argv) {
   std::uint64_t last = 0;
   std::size_t jobs = 1;
   int cells = 1;
+  int groups = 0;
   bool holds = false;
   bool verbose = false;
   bool stop = false;
@@ -43,11 +44,12 @@ int main(int argc, char** argv) {
   app.add_option("last", last, "The last seed; by default the first");
   app.add_option("-j,--jobs", jobs, "How many seeds run at once")->check(CLI::PositiveNumber);
   app.add_option("--cells", cells, "How many cells the site has")->check(CLI::Range(1, 8));
+  app.add_option("--groups", groups, "How many groups those are in")->check(CLI::Range(0, 8));
   app.add_flag("--holds", holds, "Make holds on a site with retention, while stores are in trouble");
   app.add_flag("-v,--verbose", verbose, "Print each fault, and the nodes' logs");
   app.add_flag("--stop", stop, "Start no more seeds once one has failed");
   CLI11_PARSE(app, argc, argv);
-  if (last <= first) return run_and_report(first, cells, holds, verbose) ? 0 : 1;
+  if (last <= first) return run_and_report(first, cells, groups, holds, verbose) ? 0 : 1;
 
   std::map<pid_t, std::uint64_t> running;
   std::uint64_t failures = 0;
@@ -59,7 +61,7 @@ int main(int argc, char** argv) {
       if (child == 0) {
         constexpr unsigned hung_after_seconds = 600;
         alarm(hung_after_seconds);
-        return run_and_report(seed, cells, holds, verbose) ? 0 : 1;
+        return run_and_report(seed, cells, groups, holds, verbose) ? 0 : 1;
       }
       running[child] = seed++;
       continue;

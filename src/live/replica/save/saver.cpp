@@ -137,7 +137,21 @@ void Saver::add_gap(const archive::Gap& gap) {
   }
 }
 
+// The groups' links were parted only once no replica had anything left for the other groups' shards. So this
+// comes from an old disk, and the stores have it.
+bool Saver::is_from_before_the_groups(const Subject& subject) const {
+  return site_->grouping.keeps_links_apart() && subject.slot < site_->grouping.from_slot;
+}
+
+bool Saver::has_saved_all_before(Slot slot) const {
+  const Slot closed_below = member_.slot_at(-agreement::voting_window - on_disk_within);
+  const auto is_before = [&](const auto& entry) { return entry.first.slot < slot; };
+  return has_looked_back_ && slot <= closed_below && !spool_.is_reading() && !spool_.parked_span() &&
+         span_in_doubt().until == 0 && std::ranges::none_of(waiting_, is_before);
+}
+
 void Saver::keep_gap(const Subject& subject) {
+  if (is_from_before_the_groups(subject)) return;
   const Spool::Entry entry{subject, std::make_shared<const Bytes>()};
   if (!waiting_.contains(subject))
     waiting_[subject] = {entry.record, 0, spool_.add(entry, member_.slot_at(0s))};
@@ -146,6 +160,7 @@ void Saver::keep_gap(const Subject& subject) {
 
 void Saver::on_loaded(const Spool::SheetPtr& sheet, const std::vector<Spool::Entry>& entries) {
   for (const auto& [subject, record, model_error] : entries) {
+    if (is_from_before_the_groups(subject)) continue;
     if (const auto known = waiting_.find(subject); known != waiting_.end()) forget(known);
     waiting_[subject] = {record, model_error, sheet, archive::Offer::backlog, turn_to_step_in(subject.slot)};
     waiting_bytes_ += cost_of(subject, *record);

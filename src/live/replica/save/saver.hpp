@@ -34,6 +34,7 @@ class Saver {
   void on_saved_elsewhere(agreement::Key key);
 
   [[nodiscard]] bool can_save() const { return replicator_.can_save(); }
+  [[nodiscard]] bool has_saved_all_before(Slot slot) const;  // And will have no more.
 
  private:
   struct Waiting {
@@ -47,6 +48,7 @@ class Saver {
   };
   using Queue = std::map<Subject, Waiting>;
 
+  [[nodiscard]] bool is_from_before_the_groups(const Subject& subject) const;
   void add_gap(const archive::Gap& gap);
   void keep_gap(const Subject& subject);
   void on_loaded(const Spool::SheetPtr& sheet, const std::vector<Spool::Entry>& entries);

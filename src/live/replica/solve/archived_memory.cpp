@@ -57,17 +57,22 @@ std::vector<estimation::BranchMemory::Name> memory_in(const site::Site& site,
   return names;
 }
 
-std::map<Slot, CellId> gains_of_cell(const site::Site& site, CellId cell, Slot after) {
+std::map<Slot, std::vector<CellId>> gains_of_cell(const site::Site& site, CellId cell, Slot after) {
   const site::ModelHistory& history = *site.history->models;
   const std::vector<site::ActivateModel> activations = history.activations_from(after);
-  std::map<Slot, CellId> gains;
+  std::map<Slot, std::vector<CellId>> gains;
   grid::ModelPtr later = history.staged_model(activations.back().hash);
   // Backwards, as the models from before the cell was made don't matter, and may be many.
   for (std::size_t index = activations.size() - 1; index > 0; --index) {
     if (later->cells.count() < std::max<CellId>(cell, 2)) break;
     grid::ModelPtr earlier = history.staged_model(activations[index - 1].hash);
-    if (!std::ranges::includes(branches_of(*earlier, cell), branches_of(*later, cell)))
-      gains[activations[index].from_slot] = earlier->cells.count();
+    auto gained = branches_of(*later, cell);
+    for (const auto& branch : branches_of(*earlier, cell)) gained.erase(branch);
+    for (CellId other = 1; !gained.empty() && other <= earlier->cells.count(); ++other) {
+      if (std::ranges::any_of(branches_of(*earlier, other),
+                              [&](const auto& one) { return gained.contains(one); }))
+        gains[activations[index].from_slot].push_back(other);
+    }
     later = std::move(earlier);
   }
   return gains;

@@ -13,8 +13,7 @@ namespace meridian::estimator {
 std::vector<estimation::BranchMemory::Name> memory_in(const site::Site& site,
                                                       std::vector<wire::EstimateRecord> records);
 
-// The slots after `after` at which a model gives the cell branches that it didn't have, each with the number
-// of cells until then.
-std::map<Slot, CellId> gains_of_cell(const site::Site& site, CellId cell, Slot after);
+// The slots after `after` at which a model gives the cell branches that others had, each with those cells.
+std::map<Slot, std::vector<CellId>> gains_of_cell(const site::Site& site, CellId cell, Slot after);
 
 }  // namespace meridian::estimator

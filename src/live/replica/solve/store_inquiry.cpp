@@ -1,5 +1,7 @@
 #include "replica/solve/store_inquiry.hpp"
 
+#include <ranges>
+
 #include "archive/last_estimates.hpp"
 #include "archive/messages.hpp"
 #include "archive/quorum.hpp"
@@ -59,21 +61,20 @@ void StoreInquiry::on_tick(const agreement::Member& member) {
       (present < next_round_at_ && present >= next_round_at_ - rate.slots_in(lead)))
     return;
   next_round_at_ = present + at_least_a_slot(rate, between_rounds);
-  std::vector<CellId> others;
-  for (CellId cell = 1; cell <= gains_.begin()->second; ++cell) {
-    if (cell != cell_) others.push_back(cell);
-  }
-  begin(gains_.begin()->first, others);
+  begin(gains_.begin()->first, gains_.begin()->second);
 }
 
 void StoreInquiry::begin(std::optional<Slot> gain, const std::vector<CellId>& cells) {
   round_ = Round{gain, present_};
   for (const CellId cell : cells) {
     round_->newest[cell] = 0;
+    // Another group's stores are out of reach, so what its cell knew counts as missed.
+    const site::Grouping& grouping = site_->grouping;
+    if (grouping.keeps_links_apart() && grouping.group_of(cell) != grouping.group_of(cell_)) continue;
     Question& question = round_->open[next_id_++] = {cell};
     for (const node::Peer store : stores_) question.due[store] = 0;
   }
-  cells.empty() ? conclude(*round_) : ask(*round_);
+  round_->open.empty() ? conclude(*round_) : ask(*round_);
 }
 
 void StoreInquiry::ask(Round& round) {
@@ -105,13 +106,15 @@ bool StoreInquiry::on_message(node::Peer from, ByteView message) {
     newest = std::max(newest, record.slot);
   }
   question.answered.insert(from);
-  const auto is_covered = [&](const site::Shard& shard) {
-    return archive::covers_all_saved(shard, [&](NodeId store) {
-      return question.answered.contains({Role::store, store}) ? archive::Witness::sure
-                                                              : archive::Witness::silent;
-    });
+  const auto is_covered = [&](std::size_t shard) {
+    return !site_->uses_shard(host_.self(), shard) ||
+           archive::covers_all_saved(site_->shards[shard], [&](NodeId store) {
+             return question.answered.contains({Role::store, store}) ? archive::Witness::sure
+                                                                     : archive::Witness::silent;
+           });
   };
-  if (std::ranges::all_of(site_->shards, is_covered)) round_->open.erase(id);
+  if (std::ranges::all_of(std::views::iota(std::size_t{0}, site_->shards.size()), is_covered))
+    round_->open.erase(id);
   if (round_->open.empty()) conclude(*round_);
   return true;
 }
@@ -174,7 +177,7 @@ void StoreInquiry::survey(Slot after) {
     surveyed_changes_ = changes;
     return tell_recollection();
   }
-  const auto gains = std::make_shared<std::map<Slot, CellId>>();
+  const auto gains = std::make_shared<std::map<Slot, std::vector<CellId>>>();
   is_busy_ = true;
   worker_.submit(
       [site = site_, cell = cell_, after, gains] {

@@ -56,9 +56,9 @@ class StoreInquiry {
   std::uint64_t next_id_ = 0;
   std::optional<Round> round_;
   Slot next_round_at_ = 0;
-  bool is_busy_ = false;          // The worker has a job.
-  std::optional<Slot> settled_;   // No gain up to here needs a round. Nothing until the start's has ended.
-  std::map<Slot, CellId> gains_;  // Those after it, as gains_of_cell gives them.
+  bool is_busy_ = false;         // The worker has a job.
+  std::optional<Slot> settled_;  // No gain up to here needs a round. Nothing until the start's has ended.
+  std::map<Slot, std::vector<CellId>> gains_;    // Those after it, as gains_of_cell gives them.
   std::optional<std::size_t> surveyed_changes_;  // How many the site had when `gains_` was made.
   std::vector<Digest> surveyed_activations_;
 };

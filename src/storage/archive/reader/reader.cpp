@@ -12,6 +12,7 @@
 #include "archive/reader/parallel.hpp"
 #include "archive/reader/receipt_check.hpp"
 #include "archive/reader/unknown_spans.hpp"
+#include "archive/shards.hpp"
 #include "node/link_messages.hpp"
 #include "node/session.hpp"
 
@@ -110,8 +111,7 @@ class ArchiveReader::State {
     request.range.until = std::min(request.range.until, first_slot_of(window_end));
     shards_.clear();
     for (const StationId station : request.stations) shards_.insert(site_->shard_of(station));
-    for (std::size_t shard = 0; request.stations.empty() && shard < site_->shards.size(); ++shard)
-      shards_.insert(shard);
+    if (request.stations.empty()) shards_ = shards_with_estimates(*site_, cells, request.range.from);
     patience_ = short_patience;
     batches_ = batches;
     visited_.reset();

@@ -32,6 +32,7 @@ struct PendingParcel {
   Urgency urgency{};
   Deadline held_back;
   Deadline fresh;
+  BlockKey block;              // Of an estimate or a gap.
   Bytes items;                 // Frames are here only if it asks.
   std::size_t item_bytes = 0;  // In that form, either way.
   bool asks = false;           // The stores probably have these frames from their other path.

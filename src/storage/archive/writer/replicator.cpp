@@ -127,7 +127,9 @@ class Replicator::State {
     if (is_full(urgency)) return false;
     const CellId cell = site_->find_node(host_.self())->cell;
     const Stream stream = content == Content::gap ? gap_stream(cell) : estimate_stream(item.slot, cell);
-    PendingParcel& parcel = new_parcel(now, shard_of(stream, *site_), urgency);
+    const BlockKey block{window_of(item.slot), stream};
+    PendingParcel& parcel = new_parcel(now, shard_of(block, *site_), urgency);
+    parcel.block = block;
     parcel.content = content;
     parcel.items = encode(item);
     parcel.item_bytes = parcel.items.size();
@@ -229,6 +231,7 @@ class Replicator::State {
     site_ = std::move(site);
     for (StationRoute& route : routes_) route.is_known = false;
     for (auto& [id, parcel] : parcels_) {
+      if (parcel.content != Content::frames) parcel.shard = shard_of(parcel.block, *site_);
       std::erase_if(parcel.attempts, [&, shard = parcel.shard](const Attempt& attempt) {
         return !is_member(site_->shards[shard], attempt.store);
       });

@@ -5,6 +5,7 @@
 #include "archive/quorum.hpp"
 #include "archive/record_file.hpp"
 #include "base/log.hpp"
+#include "site/groups.hpp"
 #include "store/jobs.hpp"
 #include "store/segments/segment.hpp"
 #include "store/unusable_files.hpp"
@@ -475,7 +476,7 @@ bool Origins::awaits_others() const {
   };
   return !own_.has_caught_up && host_.steady_time() < started_ + others_awaited_for &&
          std::ranges::count_if(std::views::values(others_), has_heard) + 1 <
-             std::ssize(site_->nodes_with(Role::store));
+             std::ssize(site::fellows_of(*site_, host_.self(), Role::store));
 }
 
 WindowSet Origins::wiped(const std::optional<WindowSet>& doubted) const {

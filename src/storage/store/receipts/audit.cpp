@@ -68,7 +68,7 @@ std::map<Window, WindowReports> reports_of(const Audit& audit, const WindowSet& 
         if (!heard.contains(window)) continue;
         WindowReports& reports = windows[window];
         for (const CountedBlock& block : blocks) {
-          const std::size_t shard = archive::shard_of(block.stream, *audit.site);
+          const std::size_t shard = archive::shard_of({window, block.stream}, *audit.site);
           if (!audit.shards[shard].is_own) continue;
           if (!is_held) reports[block.stream].receipt.raise_to(block);
           if (is_held && archive::is_member(audit.site->shards[shard], store))
@@ -111,7 +111,7 @@ Audit::Outcome Audit::conclude(Disk& disk) const {
       const CountedBlock on_three = block.what_three_hold(stream, *site);
       block.receipt.raise_to(on_three);
       if (block.receipt.runs != on_three.runs) outcome.on_three.remove({window, window + 1});
-      const std::size_t shard = archive::shard_of(stream, *site);
+      const std::size_t shard = archive::shard_of({window, stream}, *site);
       std::vector<NodeId> stores = shards[shard].sure;
       std::erase_if(stores, [&](NodeId store) { return !counted[store].contains(window); });
       if (!block.lists_all_of(stores, *site)) outcome.settled[shard].remove({window, window + 1});

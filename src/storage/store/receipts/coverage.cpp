@@ -2,6 +2,7 @@
 
 #include "archive/quorum.hpp"
 #include "base/log.hpp"
+#include "site/groups.hpp"
 #include "store/jobs.hpp"
 
 namespace meridian::store {
@@ -90,9 +91,9 @@ void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> stan
   const auto is_judged = [this](std::size_t shard) { return statements_.doubts_of(shard).has_value(); };
   const std::vector<std::size_t> unsure = unsure_shards();
   has_saved_as_sure_ &= unsure.empty();
-  if (unsure.empty() && std::ranges::all_of(site_->nodes_with(Role::estimator), [this](NodeId estimator) {
-        return estimators_heard_.contains(estimator);
-      })) {
+  if (unsure.empty() &&
+      std::ranges::all_of(site::fellows_of(*site_, host_.self(), Role::estimator),
+                          [this](NodeId estimator) { return estimators_heard_.contains(estimator); })) {
     for (ShardStatement& shard : own.shards) shard.at_risk.clear();
     own.risked_at = {};
   }
@@ -117,7 +118,7 @@ void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
   ShardStatement& own = statements_.own().shards[shard];
   if (doubts->spans() != own.doubted) {
     // Another estimator may know of more late writes.
-    if (estimators_heard_.size() < site_->nodes_with(Role::estimator).size() &&
+    if (estimators_heard_.size() < site::fellows_of(*site_, host_.self(), Role::estimator).size() &&
         statements_.sure_members_of(shard).empty() &&
         host_.steady_time() < last_new_estimator_ + estimators_gather_within)
       return;

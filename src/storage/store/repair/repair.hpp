@@ -155,7 +155,7 @@ class Repair {
                                                  bool all_are_listed) const;
   void weigh_expired(const std::map<NodeId, archive::Outline>& outlines);
   void check_regaining(Difference& difference, const std::map<NodeId, archive::Listing>& listings) const;
-  // Whether every shard has three such members that have caught up.
+  // Whether every shard of its groups has three such members that have caught up.
   [[nodiscard]] bool are_whole_by(
       const std::function<bool(NodeId store, std::size_t shard)>& is_witness) const;
   void survey_next(Instant now);

@@ -26,11 +26,11 @@ void Repair::plan_fetches(Instant now, const std::map<NodeId, RepairListing>& li
   std::deque<archive::WindowSummary> listed;
   Summaries summaries;
   for (const auto& [store, listing] : listings) {
-    summaries[store] =
-        &listed.emplace_back(listing.window, listing.damaged, segment_store_.prints_of(listing.blocks));
+    summaries[store] = &listed.emplace_back(listing.window, listing.damaged,
+                                            segment_store_.prints_of(listing.window, listing.blocks));
     if (listing.damaged) damaged.insert(store);
     for (const archive::BlockInfo& block : listing.blocks) {
-      if (!difference.shards.contains(archive::shard_of(block.stream, *site_))) continue;
+      if (!difference.shards.contains(archive::shard_of({difference.window, block.stream}, *site_))) continue;
       Version& version = versions[{block.stream, block.fingerprint}];
       version.bytes = block.bytes;
       version.holders.push_back(store);
@@ -56,7 +56,8 @@ void Repair::plan_fetches(Instant now, const std::map<NodeId, RepairListing>& li
   std::set<Stream> concluded;
   for (const auto& [identity, version] : versions) {
     const Stream stream = identity.first;
-    if (is_conclusive(archive::shard_of(stream, *site_), version.holders, any_holders[stream], damaged))
+    if (is_conclusive(archive::shard_of({difference.window, stream}, *site_), version.holders,
+                      any_holders[stream], damaged))
       concluded.insert(stream);
   }
   if (difference.regains) concluded.clear();  // A store that has deleted a block lacks more than it seems to.
@@ -73,12 +74,13 @@ void Repair::plan_fetches(Instant now, const std::map<NodeId, RepairListing>& li
     const bool mends = difference.is_widely_damaged && damaged.contains(host_.self()) &&
                        listings.at(host_.self()).is_damaged_in(stream);
     if (!takes_all && !mends &&
-        (concluded.contains(stream) || held_by_three(archive::shard_of(stream, *site_), version.holders)))
+        (concluded.contains(stream) ||
+         held_by_three(archive::shard_of({difference.window, stream}, *site_), version.holders)))
       continue;
     const NodeId source =
         std::ranges::min(version.holders, {}, [&](NodeId store) { return assigned_bytes[store]; });
     assigned_bytes[source] += version.bytes;
-    pass_->shards_to_fetch.insert(archive::shard_of(stream, *site_));
+    pass_->shards_to_fetch.insert(archive::shard_of({difference.window, stream}, *site_));
     pass_->to_fetch[source].push_back({stream, fingerprint, version.bytes});
   }
 }
@@ -91,7 +93,7 @@ bool Repair::covers_own_damage(const std::map<NodeId, RepairListing>& listings) 
     for (const auto& [store, listing] : listings) {
       if (listing.is_damaged_in(stream)) damaged.insert(store);
     }
-    const std::size_t shard = archive::shard_of(stream, *site_);
+    const std::size_t shard = archive::shard_of({own->second.window, stream}, *site_);
     return !pass_->duties[shard].member || covers(shard, damaged);
   });
 }

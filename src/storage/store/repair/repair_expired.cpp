@@ -4,6 +4,7 @@
 // the span is deleted. Three members that have caught up and don't list it include a holder of every saved
 // item, so they prove their shard whole there.
 
+#include "site/groups.hpp"
 #include "store/repair/repair.hpp"
 
 namespace meridian::store {
@@ -14,7 +15,11 @@ constexpr int regained_per_pass_max = 64;
 }  // namespace
 
 bool Repair::are_whole_by(const std::function<bool(NodeId store, std::size_t shard)>& is_witness) const {
+  const std::vector<NodeId> fellows = site::fellows_of(*site_, host_.self(), Role::store);
+  const auto is_fellow = [&](NodeId store) { return std::ranges::count(fellows, store) > 0; };
   for (std::size_t shard = 0; shard < standing_.size(); ++shard) {
+    // It is no witness for other groups' shards, whatever it lists.
+    if (!std::ranges::all_of(site_->shards[shard].stores, is_fellow)) continue;
     std::vector<NodeId> witnesses;
     for (const auto& [store, roll] : pass_->present) {
       if (roll.shards[shard].caught_up && is_witness(store, shard)) witnesses.push_back(store);

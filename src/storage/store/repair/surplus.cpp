@@ -60,7 +60,7 @@ bool Surplus::put_last(std::set<NodeId> stores) {
 bool Surplus::is_giving_up(Window window, std::span<const Stream> streams) const {
   const auto shards = giving_up_.find(window);
   return shards != giving_up_.end() && std::ranges::any_of(streams, [&](Stream stream) {
-           return shards->second.contains(archive::shard_of(stream, *site_));
+           return shards->second.contains(archive::shard_of({window, stream}, *site_));
          });
 }
 
@@ -105,7 +105,7 @@ void Surplus::examine_next(Instant now) {
     std::map<NodeId, std::vector<Stream>> witnesses;
     for (const BlockInfo& block : blocks) {
       for (const NodeId store : witnesses_of(block, listings)) witnesses[store].push_back(block.stream);
-      giving_up_[window].insert(archive::shard_of(block.stream, *site_));
+      giving_up_[window].insert(archive::shard_of({window, block.stream}, *site_));
     }
     if (witnesses.empty()) {
       examining_.reset();
@@ -150,7 +150,7 @@ void Surplus::ask(Instant now, const std::map<NodeId, std::vector<Stream>>& chec
 }
 
 std::vector<NodeId> Surplus::witnesses_of(const BlockInfo& block, Listings& listings) const {
-  return three_ahead(archive::shard_of(block.stream, *site_),
+  return three_ahead(archive::shard_of({examining_.value_or(0), block.stream}, *site_),
                      [&](NodeId store) { return includes(listings[store], block); });
 }
 

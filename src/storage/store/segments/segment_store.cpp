@@ -157,10 +157,11 @@ archive::WindowListing SegmentStore::listing_of(Window window, std::span<const S
   return listing;
 }
 
-ShardPrints SegmentStore::prints_of(std::span<const archive::BlockInfo> blocks) const {
-  std::vector<Bytes> contents(shards_.count);
+ShardPrints SegmentStore::prints_of(Window window, std::span<const archive::BlockInfo> blocks) const {
+  const auto shards = shards_.load();
+  std::vector<Bytes> contents(shard_count_);
   for (const archive::BlockInfo& block : blocks)
-    Writer{contents[archive::shard_of(block.stream, shards_)]}(block.stream, block.fingerprint);
+    Writer{contents[archive::shard_of({window, block.stream}, *shards)]}(block.stream, block.fingerprint);
   return fingerprints_of(contents);
 }
 
@@ -168,7 +169,7 @@ const ShardPrints& SegmentStore::summary_of(Window window, Shelved& shelved) {
   if (shelved.summary.empty()) {
     std::vector<archive::BlockInfo> blocks;
     for (const Location& at : index_of(window)->all()) blocks.push_back({at.stream, at.fingerprint});
-    shelved.summary = prints_of(blocks);
+    shelved.summary = prints_of(window, blocks);
   }
   return shelved.summary;
 }
@@ -176,7 +177,7 @@ const ShardPrints& SegmentStore::summary_of(Window window, Shelved& shelved) {
 archive::WindowSummary SegmentStore::summarize(Window window) {
   const std::scoped_lock lock(mutex_);
   Shelved* shelved = catalogue_.find(window);
-  if (shelved == nullptr) return {window, false, ShardPrints(shards_.count)};
+  if (shelved == nullptr) return {window, false, ShardPrints(shard_count_)};
   const ShardPrints& summary = summary_of(window, *shelved);
   return {window, shelved->is_damaged(), summary};
 }
@@ -191,11 +192,11 @@ archive::WindowSummary SegmentStore::summarize_page(Window page) {
   const std::uint64_t as_of = catalogue_.changes();
   lock.unlock();
 
-  std::vector<Bytes> contents(shards_.count);
+  std::vector<Bytes> contents(shard_count_);
   for (const Window window : shelved) {
     const archive::WindowSummary summary = summarize(window);
     whole.damaged |= summary.damaged;
-    for (std::size_t shard = 0; shard < shards_.count; ++shard) {
+    for (std::size_t shard = 0; shard < shard_count_; ++shard) {
       if (summary.shards[shard] != Fingerprint{}) Writer{contents[shard]}(window, summary.shards[shard]);
     }
   }
@@ -207,6 +208,13 @@ archive::WindowSummary SegmentStore::summarize_page(Window page) {
 
 void SegmentStore::outline(std::uint64_t since, archive::Outline& outline) {
   std::unique_lock lock(mutex_);
+  // A store that heard of the groups late has summarized some windows by the earlier rule.
+  if (const auto shards = shards_.load(); !shards->grouping.is_apart && !has_summarized_by_group_) {
+    for (const Window window :
+         catalogue_.windows(archive::window_of(shards->grouping.from_slot), archive::window_end, SIZE_MAX))
+      catalogue_.note_change(window);
+    has_summarized_by_group_ = true;
+  }
   outline.changes = catalogue_.changes();
   const std::vector<Window> pages = catalogue_.pages_changed(since);
   lock.unlock();
@@ -289,7 +297,7 @@ bool SegmentStore::add(Window window, std::vector<Addition> additions, std::set<
     for (const Merger& merger : batch) {
       if (merger.block.bytes.empty()) continue;
       if (!writer) writer.emplace(disk_, id = next_segment(window));
-      if (grown != nullptr) grown->insert(archive::shard_of(merger.block.key.stream, shards_));
+      if (grown != nullptr) grown->insert(archive::shard_of(merger.block.key, *shards_.load()));
       writer->add(merger.block.key.stream, merger.block.fingerprint, merger.block.bytes);
     }
     batch.clear();

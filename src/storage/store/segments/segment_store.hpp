@@ -55,7 +55,14 @@ struct Evidence {
 class SegmentStore {
  public:
   SegmentStore(Disk& disk, site::ShardMap shards)
-      : disk_(disk), shards_(std::move(shards)), catalogue_(disk, shards_.count) {}
+      : disk_(disk), shard_count_(shards.count), catalogue_(disk, shard_count_) {
+    set_shards(std::move(shards));
+  }
+
+  // Their number stays. It doesn't block.
+  void set_shards(site::ShardMap shards) {
+    shards_ = std::make_shared<const site::ShardMap>(std::move(shards));
+  }
 
   // Reading.
   [[nodiscard]] std::vector<Window> windows(Window from, Window until, std::size_t count_max) const;
@@ -110,7 +117,7 @@ class SegmentStore {
 
   // These don't block.
   // What the summary of a window with these blocks is. They are by stream.
-  [[nodiscard]] ShardPrints prints_of(std::span<const archive::BlockInfo> blocks) const;
+  [[nodiscard]] ShardPrints prints_of(Window window, std::span<const archive::BlockInfo> blocks) const;
   // Of the windows whose blocks have gone to files of other names since the last call.
   Window take_oldest_moved() { return oldest_moved_.exchange(archive::window_end); }
   Losses& losses() { return losses_; }
@@ -143,7 +150,8 @@ class SegmentStore {
   void note_damage(Window window, std::uint32_t generation, const std::optional<IndexEntry>& block);
   void load_damage();
   void publish_damage(Window window, bool stands);
-  [[nodiscard]] bool is_lost(const Shelved& shelved, const Damage& known, const Evidence& evidence) const;
+  [[nodiscard]] bool is_lost(Window window, const Shelved& shelved, const Damage& known,
+                             const Evidence& evidence) const;
   std::vector<Bytes> sound_blocks_in(File& file, SegmentId id);  // It takes the mutex itself.
   void note_made_good(Window window, Shelved& shelved);
   void settle(Window window, Damage& known);
@@ -162,7 +170,9 @@ class SegmentStore {
   void tidy(Window window);
 
   Disk& disk_;
-  site::ShardMap shards_;
+  std::size_t shard_count_;
+  std::atomic<std::shared_ptr<const site::ShardMap>> shards_;
+  bool has_summarized_by_group_ = false;
   mutable std::mutex mutex_;
   mutable Catalogue catalogue_;
   std::deque<std::pair<Window, std::shared_ptr<const WindowIndex>>>

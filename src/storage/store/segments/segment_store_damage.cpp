@@ -140,12 +140,13 @@ std::size_t SegmentStore::lost_windows() const {
 // The items of a damaged block can't be looked for. But a block that includes them is that very one, or a
 // larger one; and where its holder has damage too, that may be backfill which lacks them just the same. After
 // two other faults any store's may be that, or a stand-in's part, so only the very same will do.
-bool SegmentStore::is_lost(const Shelved& shelved, const Damage& known, const Evidence& evidence) const {
+bool SegmentStore::is_lost(Window window, const Shelved& shelved, const Damage& known,
+                           const Evidence& evidence) const {
   const auto is_third_fault = [&](std::size_t shard) {
     return known.number <= evidence.third_fault_through.at(shard);
   };
   if (const std::optional<IndexEntry>& lost = known.block) {
-    const std::size_t shard = archive::shard_of(lost->stream, shards_);
+    const std::size_t shard = archive::shard_of({window, lost->stream}, *shards_.load());
     // Where this run would have seen two other faults, all that was saved has a sound copy. The block may
     // have been larger by items that never were.
     const bool may_be_smaller = evidence.covers_all_saved && known.number > damage_of_earlier_runs_;
@@ -165,7 +166,7 @@ bool SegmentStore::is_lost(const Shelved& shelved, const Damage& known, const Ev
     if (shard >= before.size()) return is_third_fault(shard);
     if (before[shard] == Fingerprint{}) return false;
     return std::ranges::none_of(evidence.listings, [&](const RepairListing& listing) {
-      const Fingerprint held = prints_of(listing.blocks)[shard];
+      const Fingerprint held = prints_of(window, listing.blocks)[shard];
       return is_third_fault(shard) ? held == before[shard] : held != Fingerprint{};
     });
   });
@@ -189,7 +190,7 @@ void SegmentStore::judge_damage(Window window, std::uint64_t damage_count, const
   bool has_loss = false;
   for (Damage& known : shelved->damage) {
     if (known.standing && known.loss == 0 && known.number <= damage_count &&
-        is_lost(*shelved, known, evidence)) {
+        is_lost(window, *shelved, known, evidence)) {
       log::warn("no store can make good the damage in {}", SegmentId{window, known.generation}.name());
       known.loss = loss_id;
       ++damage_changes_;
@@ -237,9 +238,10 @@ std::vector<Bytes> SegmentStore::sound_blocks_in(File& file, SegmentId id) {
   if (shelved == nullptr || found.index.empty()) return {};
   if (shelved->summary_before_damage.empty()) {
     // Unproved blocks still show which shards had something. These marks equal no fingerprint of theirs.
-    shelved->summary_before_damage.resize(shards_.count);
+    shelved->summary_before_damage.resize(shard_count_);
     for (const IndexEntry& entry : found.index)
-      shelved->summary_before_damage[archive::shard_of(entry.stream, shards_)] = archive::fingerprint_of({});
+      shelved->summary_before_damage[archive::shard_of({id.window, entry.stream}, *shards_.load())] =
+          archive::fingerprint_of({});
     ++damage_changes_;
     return {};
   }
@@ -256,7 +258,7 @@ std::vector<Bytes> SegmentStore::sound_blocks_in(File& file, SegmentId id) {
   std::vector<archive::BlockInfo> blocks;
   blocks.reserve(latest.size());
   for (const auto& [stream, fingerprint] : latest) blocks.push_back({stream, fingerprint});
-  return std::ranges::equal(shelved->summary_before_damage, prints_of(blocks), is_back)
+  return std::ranges::equal(shelved->summary_before_damage, prints_of(id.window, blocks), is_back)
              ? proved
              : std::vector<Bytes>{};
 }

@@ -121,6 +121,9 @@ void Intake::take_estimate(Instant now, node::Peer from, const archive::Parcel& 
   if (estimator == nullptr) return answer_now(from, parcel.id, Answer::unavailable);
   const Stream stream =
       is_gap ? archive::gap_stream(estimator->cell) : archive::estimate_stream(item.slot, estimator->cell);
+  // One of the two hasn't heard yet that the site has groups.
+  if (archive::shard_of({archive::window_of(item.slot), stream}, *site_) != parcel.shard)
+    return answer_now(from, parcel.id, Answer::unavailable);
   // Estimates aren't capped, so an earlier copy that is already sealed can be left for the next sealing to
   // find.
   const archive::Block* block = open_.find({archive::window_of(item.slot), stream});
