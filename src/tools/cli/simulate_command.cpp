@@ -75,6 +75,9 @@ bool play(const site::SitePtr& site, const Options& options, operations::Childre
 
 int run(Options options) {
   log::configure("simulator");
+  for (const CellId cell : options.fleet.cells) {
+    if (cell < 1 || cell > site->cell_count()) throw Error("the site has no cell {}", cell);
+  }
   options.fleet.part = options.part[0];
   options.fleet.parts = options.part[1];
   if (options.fleet.part > options.fleet.parts) throw Error("--part I/N needs I from 1 to N");
@@ -102,6 +105,8 @@ const Command simulate("simulate", "Play a site's stations and attackers", [](CL
   const auto options = std::make_shared<Options>();
   app.add_option("SITE", options->folder, "A site")->required();
   add_world_options(app, options->world);
+  app.add_option("--cells", options->fleet.cells, "Play only the stations that these cells use: 2,3")
+      ->delimiter(',');
   app.add_option("--part", options->part, "Play one block of neighbouring stations: I/N, with I from 1")
       ->delimiter('/')
       ->expected(2)

@@ -47,6 +47,11 @@ Fleet::Fleet(const site::SitePtr& site, const WorldPtr& world, const FleetOption
   allow_many_files();
   if (site->trial) share_machine_with_site();
   auto stations = stations_of_part(world->model(), options.part, options.parts);
+  std::erase_if(stations, [&](grid::StationIndex station) {
+    const std::vector<CellId>& cells = world->model().stations[station].cells;
+    return !options.cells.empty() && !cells.empty() &&
+           std::ranges::find_first_of(cells, options.cells) == cells.end();
+  });
   const std::size_t fitting =
       std::min<std::size_t>(stations.size() / stations_per_thread + 1, std::thread::hardware_concurrency());
   threads_.resize(options.threads > 0 ? options.threads : fitting);

@@ -7,7 +7,8 @@ namespace meridian::simulation {
 struct FleetOptions {
   int part = 1;  // From 1. Each plays a block of neighbours.
   int parts = 1;
-  int threads = 0;  // 0: chosen from the stations and cores.
+  std::vector<CellId> cells;  // If any, it plays only the stations that these use.
+  int threads = 0;            // 0: chosen from the stations and cores.
   bool datagrams = true;
   // Each thread's stations share packets, as those behind one agent do. That cuts the packets to a fraction.
   // It is off because most real stations have a link of their own, so it flatters the concentrators. Turn it
