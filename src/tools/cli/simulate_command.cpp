@@ -40,6 +40,9 @@ void report(const FleetFigures& figures, Duration span) {
 
 // False if an attacker's process failed, so that the scenario was not played as written.
 bool play(const site::SitePtr& site, const Options& options, operations::Children& children) {
+  for (const CellId cell : options.fleet.cells) {
+    if (cell < 1 || cell > site->cell_count()) throw Error("the site has no cell {}", cell);
+  }
   simulation::Simulation simulation(site, options.world, options.fleet);
   const Duration began = net::steady_clock();
   Duration reported = began;
@@ -75,9 +78,6 @@ bool play(const site::SitePtr& site, const Options& options, operations::Childre
 
 int run(Options options) {
   log::configure("simulator");
-  for (const CellId cell : options.fleet.cells) {
-    if (cell < 1 || cell > site->cell_count()) throw Error("the site has no cell {}", cell);
-  }
   options.fleet.part = options.part[0];
   options.fleet.parts = options.part[1];
   if (options.fleet.part > options.fleet.parts) throw Error("--part I/N needs I from 1 to N");

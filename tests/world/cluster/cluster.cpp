@@ -25,7 +25,7 @@ void give_groups_their_own_nodes(site::Site& site) {
   for (site::GroupId id = 1; const site::Group& group : site.grouping.groups) {
     const auto first = std::exchange(store, store + std::ssize(group.shards));
     std::ranges::copy(site::make_shards({first, store}), std::back_inserter(site.shards));
-    gateway++->group = 0 * id++;
+    gateway++->group = id++;
   }
 }
 
