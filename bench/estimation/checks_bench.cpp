@@ -16,9 +16,11 @@
 #include "estimation/state_estimator.hpp"
 #include "estimation/trial.hpp"
 #include "grid/case_file.hpp"
+#include "grid/synthetic/substations.hpp"
 #include "largest_residual.hpp"
 #include "rig/recomputation.hpp"
 #include "simulation/script.hpp"
+#include "simulation/world/scada.hpp"
 #include "wire/estimate_record.hpp"
 
 namespace meridian::bench {
@@ -38,6 +40,7 @@ struct Options {
   int seeds = 1;
   double stations_per_bus = 0;
   bool single_bus = false;
+  bool substations = false;
   int threads = 1;
   double from_s = 2;
   double seconds = 1;
@@ -161,6 +164,7 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, Estimato
     for (estimation::StationReading& station : snapshot.readings.stations) {
       if (std::bernoulli_distribution(options.absent)(random)) station = {};
     }
+    if constexpr (requires { estimator.rearrange({}); }) estimator.rearrange(snapshot.readings.arrangement);
     // The kernel stops a real-time thread that never rests, for 50 ms in every second.
     if (sched_getscheduler(0) != SCHED_OTHER) std::this_thread::sleep_for(4ms);
     const auto add_stage_times = [&](double sign) {
@@ -184,7 +188,8 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, Estimato
     result.cpu_ms += 1e3 * static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC;
     result.wall_ms.push_back(took.count());
     result.solves += estimator.solves();
-    const Answer answer(state, world.model());
+    Answer answer(state, world.model());
+    if (model->network.equipment) answer.switching = reported_state(world, slot);
     Grade grade = grader.grade(world, slot, answer);
     if (std::is_same_v<Estimator, estimation::StateEstimator> && options.recompute_every > 0 &&
         result.all.slots % options.recompute_every == 0)
@@ -199,6 +204,7 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, Estimato
 grid::ModelPtr model_for(const Options& options, std::uint64_t seed) {
   grid::Network network =
       options.grid.empty() ? grid::generate_network(options.buses, seed) : grid::read_case(options.grid);
+  if (options.substations) grid::add_substations(network);
   const auto stations =
       static_cast<int>(options.stations_per_bus * static_cast<double>(network.buses.size()));
   return testing::trial_model(std::move(network), seed,
@@ -262,6 +268,7 @@ int main(int argc, char** argv) {
                  "Stations for each bus; by default as init places them")
       ->check(CLI::Range(0.01, 1.0));
   app.add_flag("--single-bus", options.single_bus, "A station measures at one bus, not a whole substation");
+  app.add_flag("--substations", options.substations, "Give the grid nodes and switches, and a SCADA feed");
   app.add_option("--threads", options.threads)->check(CLI::Range(1, 64));
   app.add_option("--from", options.from_s, "The second of the scenario at which scoring starts");
   app.add_option("--seconds", options.seconds);

@@ -43,13 +43,27 @@ bool grade_bus(const estimation::BusState& bus, Complex truth, Grade& grade) {
   return wrong;
 }
 
+grid::Model as_wired(grid::Model model, const simulation::Flow& flow) {
+  simulation::rewire(model.network, flow.toggled);
+  for (grid::Channel& channel : model.channels) {
+    const grid::BusIndex bus = channel.branch < 0
+                                   ? flow.wiring.bus_of(channel)
+                                   : bus_at(model.network.branches[channel.branch], channel.end);
+    if (bus >= 0) channel.bus = bus;
+  }
+  return model;
+}
+
 }  // namespace
 
 Answer::Answer(const wire::Delivery& delivery, const grid::Model& model)
     : model_hash(delivery.model),
+      switching(delivery.switched.state()),
       findings(delivery.findings),
       lone_copies(delivery.lone_copies),
       channels(model.channels.size()) {
+  for (const wire::BusSection& section : delivery.switched.sections)
+    sections[section.number] = section.state();
   buses.reserve(delivery.buses.size());
   for (std::size_t row = 0; row < delivery.buses.size(); ++row) buses.push_back(delivery.buses.at(row));
   for (std::size_t row = 0; row < delivery.taps.settings.size(); ++row)
@@ -73,6 +87,7 @@ Answer::Answer(const wire::Delivery& delivery, const grid::Model& model)
 
 Answer::Answer(const estimation::State& state, const grid::Model& model)
     : model_hash(model.hash), buses(state.buses), channels(model.channels.size()) {
+  for (const estimation::SectionState& section : state.sections) sections[section.number] = section.state;
   for (const estimation::LoneCopies& copies : state.lone_copies) lone_copies.push_back({copies});
   for (std::size_t row = 0; row < state.inner_voltages_pu.size(); ++row) {
     const grid::Branch& modelled = model.network.branches[model.tap_changers[row].branch];
@@ -302,9 +317,23 @@ solver::Flags Grader::near_moved_buses(const World& world, const Moment& moment,
 }
 
 Grade Grader::grade(const World& world, Slot slot, const Answer& answer, const solver::Flags& on_time) {
-  on_time_ = on_time;
-  lacked_.clear();
   const Moment moment = world.at(slot);
+  if (std::exchange(toggled_, moment.flow->toggled) != moment.flow->toggled) {
+    rewired_ = toggled_.empty()
+                   ? nullptr
+                   : std::make_unique<Grader>(as_wired(world.model(), *moment.flow), wait_, ledger_);
+  }
+  Grader& grader = rewired_ ? *rewired_ : *this;
+  grader.on_time_ = on_time;
+  grader.lacked_.clear();
+  Grade grade = grader.grade_as_wired(world, moment, answer);
+  if (rewired_) lacked_ = rewired_->lacked_;
+  for (const auto& [number, state] : answer.sections)
+    grade_bus(state, moment.voltage_at_node(world.model().network, number), grade);
+  return grade;
+}
+
+Grade Grader::grade_as_wired(const World& world, const Moment& moment, const Answer& answer) {
   Grade grade{.slots = 1, .other_findings = answer.other_findings};
   grade_channels(world, moment, answer, grade);
   count_distant(world, moment, answer, grade);
@@ -312,7 +341,7 @@ Grade Grader::grade(const World& world, Slot slot, const Answer& answer, const s
   solver::Flags open;
   for (const grid::Branch& branch : moment.flow->network.branches) open.push_back(branch.in_service ? 0 : 1);
   const solver::Flags& determined = observability_.analyse(present_, open);
-  MERIDIAN_CHECK(answer.buses.size() == determined.size());
+  MERIDIAN_CHECK(answer.buses.size() == world.model().network.buses.size());
   solver::Flags named(layout_.bus_count);
   for (grid::ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
     if (answer.channels[channel] == Use::flagged || answer.channels[channel] == Use::excluded)
@@ -331,7 +360,7 @@ Grade Grader::grade(const World& world, Slot slot, const Answer& answer, const s
       unshown_.find(moment, {present_.begin(), present_.begin() + layout_.channel_count});
   std::vector<grid::BusIndex> lost;
   std::vector<grid::BusIndex> contested;
-  for (grid::BusIndex bus = 0; bus < std::ssize(determined); ++bus) {
+  for (grid::BusIndex bus = 0; bus < std::ssize(answer.buses); ++bus) {
     const Complex truth = moment.voltage_pu(bus);
     const estimation::BusStatus status = answer.buses[bus].status;
     if (grade_bus(answer.buses[bus], truth, grade) && status == estimation::BusStatus::unchecked)
@@ -361,7 +390,7 @@ Grade Grader::grade(const World& world, Slot slot, const Answer& answer, const s
   }
 
   for (const auto& plot : world.plots()) {
-    if (plot->event.what == simulation::What::own_concentrator && plot->active(slot)) {
+    if (plot->event.what == simulation::What::own_concentrator && plot->active(moment.slot)) {
       grade.accusations += answer.accused.contains(plot->concentrator) ? 1 : 0;
     }
   }

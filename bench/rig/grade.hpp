@@ -26,7 +26,9 @@ enum class Use : std::uint8_t { used, flagged, excluded, missing };
 struct Answer {
   Digest model_hash{};
   std::vector<estimation::BusState> buses;
-  std::map<grid::BranchIndex, wire::TapSetting> taps;  // Empty if they are taken as modelled.
+  grid::SwitchingState switching;
+  std::map<std::int32_t, estimation::BusState> sections;  // By number.
+  std::map<grid::BranchIndex, wire::TapSetting> taps;     // Empty if they are taken as modelled.
   std::vector<wire::NamedFinding> findings;
   std::vector<wire::LoneCopiesRecord> lone_copies;
   std::vector<Use> channels;
@@ -117,6 +119,8 @@ class Grader {
   [[nodiscard]] const std::vector<grid::StationIndex>& stations_lacked() const { return lacked_; }
 
  private:
+  Grade grade_as_wired(const simulation::World& world, const simulation::Moment& moment,
+                       const Answer& answer);
   [[nodiscard]] std::uint8_t marks_of(const simulation::World& world, const simulation::Moment& moment,
                                       grid::StationIndex station);
   [[nodiscard]] bool due_in_time(const simulation::World& world, grid::StationIndex station, Slot slot) const;
@@ -143,6 +147,9 @@ class Grader {
   simulation::UnshownBuses unshown_;
   solver::Flags present_;
   simulation::Report sent_, sound_;
+  // For the grid as it really is with these switches moved.
+  simulation::Switches toggled_;
+  std::unique_ptr<Grader> rewired_;
 };
 
 }  // namespace meridian::bench

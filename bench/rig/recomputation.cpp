@@ -6,6 +6,7 @@
 #include "grid/cell_model.hpp"
 #include "grid/controls.hpp"
 #include "grid/power_flow.hpp"
+#include "grid/restructured.hpp"
 #include "rig/least_squares.hpp"
 #include "simulation/world/snapshot.hpp"
 
@@ -28,15 +29,18 @@ struct Grounds {
 
 class GroundsReader {
  public:
-  explicit GroundsReader(const grid::Model& model) : model_(model), topology_(model.network) {
+  // `model` is `unsplit` as the arrangement has it.
+  GroundsReader(const grid::Network& unsplit, const grid::Arrangement& arrangement, const grid::Model& model)
+      : model_(model), topology_(model.network) {
     const grid::Network& network = model.network;
     grounds_.full.channels.assign(model.channels.size(), true);
     for (const grid::Bus& bus : network.buses) grounds_.full.zero_injections.push_back(bus.zero_injection);
-    for (const grid::Branch& branch : network.branches) {
+    for (grid::BranchIndex index = 0; const grid::Branch& branch : unsplit.branches) {
       branches_[fmt::format("{}-{}/{}", network.buses[branch.from].number, network.buses[branch.to].number,
-                            branch.circuit)] = std::ssize(grounds_.full.closed);
-      grounds_.full.closed.push_back(branch.in_service);
+                            branch.circuit)] = index++;
     }
+    for (const grid::Branch& branch : network.branches) grounds_.full.closed.push_back(branch.in_service);
+    for (const grid::BranchIndex branch : arrangement.switched) grounds_.full.closed[branch].flip();
     grounds_.signed_only = grounds_.full;
     for (std::size_t channel = 0; channel < model.channels.size(); ++channel)
       grounds_.signed_only.channels[channel] = model.stations[model.channels[channel].station].is_signed();
@@ -56,7 +60,9 @@ class GroundsReader {
       if (finding.subject == Subject::station || finding.subject == Subject::channel) read_channels(finding);
       if (finding.subject == Subject::zero_injection && finding.name.starts_with("ZI"))
         read_zero_injection(finding);
-      if (finding.subject == Subject::branch) read_branch(finding);
+      if (finding.subject == Subject::branch &&
+          !estimation::restates_switching({finding.subject, 0, finding.verdict}))
+        read_branch(finding);
     }
     for (int hop = 0; hop < 3; ++hop) {
       const std::vector<bool> before = grounds_.unfinished;
@@ -120,18 +126,25 @@ class GroundsReader {
   Grounds grounds_;
 };
 
+grid::Model with_taps_and_sections(const grid::Model& model, const grid::Arrangement& arrangement) {
+  grid::Structure structure = arrangement.structure;
+  std::ranges::copy(arrangement.taps, std::back_inserter(structure.settings));
+  return restructured(model, structure);
+}
+
 // One cell's share of one estimate.
 class CellCheck {
  public:
-  CellCheck(const grid::Model& model, const simulation::World& world, const simulation::Moment& moment,
-            const Answer& answer, const Recomputer::IdOf& id_of)
+  CellCheck(const grid::Model& model, const grid::Arrangement& arrangement, const simulation::World& world,
+            const simulation::Moment& moment, const Answer& answer, const Recomputer::IdOf& id_of)
       : model_(model),
         world_(world),
         moment_(moment),
         answer_(answer),
-        grounds_(GroundsReader(model).read(answer)),
+        arranged_(with_taps_and_sections(model, arrangement)),
+        grounds_(GroundsReader(model.network, arrangement, arranged_).read(answer)),
         values_pu_(readings_pu(id_of)),
-        full_(model, grounds_.full, values_pu_) {}
+        full_(arranged_, grounds_.full, values_pu_) {}
 
   void check_buses(Grade& grade) {
     for (grid::BusIndex bus = 0; bus < std::ssize(model_.network.buses); ++bus) {
@@ -165,6 +178,14 @@ class CellCheck {
           whole.cells.cell_of_bus(branch.to) != cell_of(model_) ||
           std::max(answer_.buses[branch.from].status, answer_.buses[branch.to].status) >=
               BusStatus::contested)
+        continue;
+      const auto has_moved = [&](const grid::Branch& now) {
+        return now.from != branch.from || now.to != branch.to;
+      };
+      const grid::Branch& solved = arranged_.network.branches[index];
+      if (has_moved(moment_.flow->network.branches[row]) ||
+          solved.from != model_.network.branches[index].from ||
+          solved.to != model_.network.branches[index].to)
         continue;
       ++grade.flows;
       const grid::BranchAdmittance y = admittance_at(branch, setting);
@@ -226,7 +247,7 @@ class CellCheck {
     if (std::isnan(state.bound_pu) || !has_signed_value) return {gap_pu, true};
 
     // The signed solve weighs the same rows more warily, so the two agree only within their errors.
-    if (!signed_only_) signed_only_.emplace(model_, signed_basis(), values_pu_);
+    if (!signed_only_) signed_only_.emplace(arranged_, signed_basis(), values_pu_);
     const double signed_gap_pu = std::abs(state.voltage_pu - signed_only_->voltage_pu(bus));
     return {signed_gap_pu, signed_gap_pu > 3 * std::min(state.sigma_pu, 0.01)};
   }
@@ -263,6 +284,7 @@ class CellCheck {
   const simulation::World& world_;
   const simulation::Moment& moment_;
   const Answer& answer_;
+  grid::Model arranged_;
   Grounds grounds_;
   std::vector<Complex> values_pu_;
   LeastSquares full_;
@@ -287,7 +309,7 @@ void Recomputer::check(const simulation::World& world, Slot slot, const Answer& 
     throw Error("an estimate can be worked out again only on the model that it names");
   const simulation::Moment moment = world.at(slot);
   for (const grid::ModelPtr& cell : cells_) {
-    CellCheck check(*cell, world, moment, answer, id_of_);
+    CellCheck check(*cell, *arrange(*cell, answer.switching), world, moment, answer, id_of_);
     check.check_buses(grade);
     check.check_flows(grade);
   }

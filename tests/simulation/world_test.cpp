@@ -6,6 +6,7 @@
 #include "grid/generator.hpp"
 #include "grid/placement.hpp"
 #include "grid/power_flow.hpp"
+#include "grid/synthetic/substations.hpp"
 #include "simulation/stations/framer.hpp"
 #include "simulation/world/snapshot.hpp"
 #include "solver/solver.hpp"
@@ -16,12 +17,16 @@ namespace {
 constexpr Slot start = 1'800'000'000LL * 60;
 constexpr Slot during = start + 123;  // The shipped scenarios begin at 2 s.
 
+grid::ModelPtr make_model(bool has_substations) {
+  grid::Network network = grid::generate_network(1000, 3);
+  if (has_substations) add_substations(network);
+  grid::Model placed = grid::place_stations(std::move(network));
+  assign_concentrators(placed, {"a", "b", "c", "d"}, 3);
+  return grid::seal(std::move(placed));
+}
+
 const grid::ModelPtr& model() {
-  static const grid::ModelPtr made = [] {
-    grid::Model placed = grid::place_stations(grid::generate_network(1000, 3));
-    assign_concentrators(placed, {"a", "b", "c", "d"}, 3);
-    return grid::seal(std::move(placed));
-  }();
+  static const grid::ModelPtr made = make_model(false);
   return made;
 }
 
@@ -29,7 +34,8 @@ std::filesystem::path scenarios() { return MERIDIAN_SOURCE_DIR "/scenarios"; }
 
 World world_of(const std::string& name, std::uint64_t seed = 5) {
   const Scenario scenario = name.empty() ? Scenario{} : read_scenario(scenarios() / (name + ".toml"));
-  return {model(), scenario, {.seed = seed, .start = start}};
+  const bool splits = std::ranges::count(scenario.events, What::bus_split, &Event::what) > 0;
+  return {splits ? make_model(true) : model(), scenario, {.seed = seed, .start = start}};
 }
 
 solver::Solution textbook_solution(const Snapshot& snapshot) {
@@ -61,7 +67,9 @@ TEST(World, EveryShippedScenarioChangesSomethingAndKeepsZeroInjections) {
     const World world = world_of(file.path().stem());
     const Snapshot snapshot = take_snapshot(world, during);
     const What what = world.plots().front()->event.what;
-    if (what != What::forge_breakers && what != What::bad_signatures && what != What::flap) {
+    if (world.model().network.equipment) {
+      EXPECT_GT(snapshot.voltages_pu.size(), quiet.voltages_pu.size());
+    } else if (what != What::forge_breakers && what != What::bad_signatures && what != What::flap) {
       EXPECT_NE(snapshot.readings.values_pu, quiet.readings.values_pu);
     }
     if (what == What::fault) continue;

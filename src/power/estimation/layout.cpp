@@ -261,6 +261,12 @@ void mark_places(const Layout& layout, solver::FlagsView channels, Flags& marks)
   for (const std::int32_t place : layout.places) marked[place] |= *channel++;
 }
 
+bool is_alike_in(const Layout& one, const Layout& other, BusIndex bus) {
+  constexpr auto branch = &grid::BranchEnd::branch;
+  return bus < std::min(one.bus_count, other.bus_count) &&
+         std::ranges::equal(one.topology.ends_at(bus), other.topology.ends_at(bus), {}, branch, branch);
+}
+
 void mark_around(const Layout& layout, const std::vector<BusIndex>& centres, int hops, Flags& marks) {
   marks.assign(layout.bus_count, 0);
   std::vector<BusIndex> marked;

@@ -204,6 +204,9 @@ struct Layout {
 // Marks each branch and bus, as in Layout::places, that has one of these channels.
 void mark_places(const Layout& layout, solver::FlagsView channels, Flags& marks);
 
+// For two structures of one model: the bus has the same branches in both.
+bool is_alike_in(const Layout& one, const Layout& other, BusIndex bus);
+
 // Marks these buses, and those up to so many branches away.
 void mark_around(const Layout& layout, const std::vector<BusIndex>& centres, int hops, Flags& marks);
 

@@ -15,10 +15,10 @@ bool is_about_delivery(const Finding& finding) {
 }
 
 struct StateEstimator::Parts {
-  Parts(const grid::ModelPtr& model, const EstimatorOptions& options, const grid::ArrangementPtr& arrangement)
-      : analysis(analysis_of(model, options.model_error, options.revision,
+  Parts(const grid::ModelPtr& model, const EstimatorOptions& given, const grid::ArrangementPtr& arrangement)
+      : options(given),
+        analysis(analysis_of(model, options.model_error, options.revision,
                              arrangement ? arrangement->structure : grid::Structure{})),
-        is_steady(options.is_steady),
         team(options.threads),
         check(*analysis, options.model_error, team),
         scheduler(analysis->layout, check, team) {
@@ -49,18 +49,18 @@ struct StateEstimator::Parts {
     if (shared != nullptr) return *shared;
     const std::scoped_lock lock(memory_mutex);
     Remembered own = own_memory.recall(*analysis->model, readings);
-    if (is_steady) own.nearby.clear();
+    if (options.is_steady) own.nearby.clear();
     return own;
   }
 
   void learn(const Readings& readings, const State& state) {
     const std::scoped_lock lock(memory_mutex);
     own_memory.learn(*analysis->model, readings.time, state.findings, readings.switched());
-    if (!is_steady) own_memory.learn(*analysis->model, readings);
+    if (!options.is_steady) own_memory.learn(*analysis->model, readings);
   }
 
+  EstimatorOptions options;
   std::shared_ptr<const Analysis> analysis;
-  bool is_steady;
   Team team;
   Check check;
   Scheduler scheduler;
@@ -111,6 +111,21 @@ LearntSteps StateEstimator::learnt_steps() {
 void StateEstimator::adopt_steps(const LearntSteps& steps, Instant now) {
   remember();
   if (parts_->check.usual_steps().adopt(steps, now)) parts_->scheduler.forget_state();
+}
+
+void StateEstimator::take_over_from(StateEstimator& other) {
+  remember();
+  other.remember();
+  parts_->check.take_over_from(other.parts_->check);
+  parts_->scheduler.take_over_from(other.parts_->scheduler);
+}
+
+void StateEstimator::rearrange(const grid::ArrangementPtr& arrangement) {
+  if ((arrangement ? arrangement->key : Digest{}) == parts_->analysis->structure.key()) return;
+  StateEstimator next(parts_->analysis->model, parts_->options, arrangement);
+  next.take_over_from(*this);
+  next.parts_->own_memory = std::move(parts_->own_memory);
+  parts_.swap(next.parts_);
 }
 
 std::vector<BranchMemory::Name> StateEstimator::switched_branches() const {

@@ -64,6 +64,11 @@ class StateEstimator {
   LearntSteps learnt_steps();
   void adopt_steps(const LearntSteps& steps, Instant now);
 
+  // Goes on from the history of one that has the same model and another structure. Neither may be in use.
+  void take_over_from(StateEstimator& other);
+  // For callers that can wait: builds itself anew if the arrangement has another key, and keeps its memory.
+  void rearrange(const grid::ArrangementPtr& arrangement);
+
   // So that the solver of another model can go on from this one's own memory.
   [[nodiscard]] std::vector<BranchMemory::Name> switched_branches() const;
   void adopt_switched_branches(std::span<const BranchMemory::Name> names);

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "grid/coverage.hpp"
+#include "grid/equipment/equipment.hpp"
 #include "grid/topology.hpp"
 
 namespace meridian::grid {
@@ -85,6 +86,17 @@ std::vector<BusSet> choose_substations(const Network& network, const PlacementOp
   return groups;
 }
 
+// By bus: its bus bars other than its anchor.
+std::vector<std::vector<NodeIndex>> further_bars(const Network& network) {
+  std::vector<std::vector<NodeIndex>> bars(network.buses.size());
+  if (!network.equipment) return bars;
+  const std::vector<Node>& nodes = network.equipment->nodes;
+  for (auto node = static_cast<NodeIndex>(bars.size()); node < std::ssize(nodes); ++node) {
+    if (nodes[node].is_bus_bar) bars[nodes[node].bus].push_back(node);
+  }
+  return bars;
+}
+
 std::size_t share_of_stations(const Model& model, double share) {
   return std::lround(std::clamp(share, 0.0, 1.0) * static_cast<double>(model.stations.size()));
 }
@@ -117,12 +129,19 @@ Model equip_stations(Network network, const std::vector<BusSet>& groups) {
   if (groups.size() > station_id_max) throw Error("a site can have at most {} stations", station_id_max);
   Model model{.network = std::move(network)};
   const Topology topology(model.network);
+  const std::vector<std::vector<NodeIndex>> bars = further_bars(model.network);
   for (const BusSet& buses : groups) {
     const auto station = static_cast<StationIndex>(model.stations.size());
     const auto first_channel = static_cast<ChannelIndex>(model.channels.size());
     for (const BusIndex bus : buses) {
       model.channels.push_back(
           {station, fmt::format("V{}", model.network.buses[bus].number), ChannelKind::voltage, bus});
+      for (const NodeIndex bar : bars[bus]) {
+        model.channels.push_back({.station = station,
+                                  .name = fmt::format("V{}", model.network.equipment->nodes[bar].number),
+                                  .bus = bus,
+                                  .node = bar});
+      }
       for (const BranchEnd& end : topology.ends_at(bus)) {
         model.channels.push_back({station, name_at_end('I', model.network, end.branch, end.end),
                                   ChannelKind::current, bus, end.branch, end.end});

@@ -60,7 +60,8 @@ int run(const Options& options) {
       print_unshown(*world, slot, *finder);
       continue;
     }
-    const std::vector<Complex> voltages = world->at(slot).voltages_pu();
+    std::vector<Complex> voltages = world->at(slot).voltages_pu();
+    voltages.resize(world->model().network.buses.size());
     if (options.binary) {
       std::cout << as_text(encode(std::int64_t{slot})) << as_text(encode(voltages));
       continue;

@@ -76,6 +76,7 @@ site::SitePtr prepare_site(DemoOptions& options) {
   const fs::path& folder = options.site.folder;
   if (!fs::exists(folder / site::config_name)) {
     if (!options.sized) options.site.buses = buses_for_this_machine();
+    options.site.substations |= options.site.grid.empty();
     fmt::print("Making the site {} ...\n", folder.string());
     const NewSite made = init_site(options.site);
     for (const std::string& note : made.notes) fmt::print("Note: {}\n", note);
@@ -127,7 +128,7 @@ void announce(const site::SitePtr& site, const DemoOptions& options, const nlohm
   for (const std::string& word : options.grid_arguments) grid += ' ' + word;
   fmt::print(
       "\nEstimates flow. Ctrl-C stops everything.\n  Console:  {0}\n  Records:  meridian watch {1}\n"
-      "  Trouble:  meridian disturb {1} line-trip|lost-links|replay|bent-concentrator{2}\n"
+      "  Trouble:  meridian disturb {1} line-trip|bus-split|lost-links|replay|bent-concentrator{2}\n"
       "  Nodes:    meridian status {1}\n  Logs:     {1}/logs\n\n",
       address_for_operator(site, status), site->folder.string(), grid);
 }

@@ -8,6 +8,7 @@
 #include "grid/generator.hpp"
 #include "grid/model_tables.hpp"
 #include "grid/placement.hpp"
+#include "grid/synthetic/substations.hpp"
 #include "operations/base_voltages.hpp"
 #include "operations/bundles.hpp"
 #include "operations/cell_layout.hpp"
@@ -62,6 +63,7 @@ grid::Model make_model(const InitOptions& options, std::vector<std::string>& not
     if (const auto note = grid::note_on_mismatch(network)) notes.push_back(*note);
   }
   if (!options.ranges.empty()) grid::read_ranges(network, options.ranges);
+  if (options.substations) grid::add_substations(network);
   grid::Model model =
       options.stations.empty()
           ? grid::place_stations(std::move(network), {.stations = options.station_count,

@@ -32,10 +32,13 @@ const std::vector<Kind>& kinds() {
       {"generator-trip", false, {"bus"}},
       {"fault", false, {"bus", "percent"}},
       {"island", false, {"bus", "buses", "hz"}},
+      {"bus-split", false, {"bus", "splits", "reported"}},
       {"tap-move", true, {"bus", "to_bus", "circuit", "branches", "percent"}},
       {"wrong-impedances", false, {"percent"}},
       {"loads", false, {"least_percent", "most_percent"}},
       {"swing", false, {"degrees", "hz"}},
+      {"switching", false, {"changes_per_s"}},
+      {"wrong-scada", false, {"switches", "splits"}},
       {"bias", true, {"percent", "channels"}},
       {"reverse", true, {"channels"}},
       {"freeze", true, {"channels"}},
@@ -172,6 +175,9 @@ void read_setting(const std::string& key, const Value& value, Event& event) {
   if (key == "channels") event.channels = value.whole(1, 1000);
   if (key == "path") event.path = value.whole(1, 2);
   if (key == "copies") event.copies = value.whole(1, 100);
+  if (key == "splits") event.splits = value.whole(event.what == What::bus_split ? 1 : 0, 1000);
+  if (key == "switches") event.switches = value.whole(0, 1'000'000);
+  if (key == "changes_per_s") event.changes_per_s = value.number(0.01, 1000);
   if (key == "delay_ms") event.delay_ms = value.number(0, 60'000);
   if (key == "period_s") event.period_s = value.number(0.05, 3600);
   if (key == "down_s") event.down_s = value.number(0.01, 3600);
@@ -230,8 +236,8 @@ Event read_event(const Value& table) {
   }
 
   const Selection& selection = event.selection;
-  if (!changes_grid(event.what) && selection.ids.empty() && !selection.count && !selection.share &&
-      selection.region.empty()) {
+  if (!changes_grid(event.what) && !is_of_scada(event.what) && selection.ids.empty() && !selection.count &&
+      !selection.share && selection.region.empty()) {
     table.refuse("needs stations or region");
   }
   if (has(keys, "shift_us") && event.shift_us == 0 && event.drift_us_per_s == 0) {

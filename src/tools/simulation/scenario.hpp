@@ -23,10 +23,14 @@ enum class What {
   generator_trip,
   fault,
   island,
+  bus_split,
   tap_move,
   wrong_impedances,
   loads,
   swing,
+  // SCADA.
+  switching,
+  wrong_scada,
   // Sensors.
   bias,
   reverse,
@@ -45,6 +49,7 @@ enum class What {
 
 constexpr bool touches_links(What what) { return what <= What::flap; }
 constexpr bool changes_grid(What what) { return what >= What::line_trip && what <= What::swing; }
+constexpr bool is_of_scada(What what) { return what == What::switching || what == What::wrong_scada; }
 constexpr bool spoils_sensor(What what) { return what >= What::bias && what <= What::clock_drift; }
 constexpr bool is_attack(What what) { return what >= What::replay; }
 
@@ -92,6 +97,9 @@ struct Event {
   int channels = 0;  // At each station; 0 for all.
   int path = 0;      // From 1; 0 for all.
   int copies = 1;
+  int splits = 1;
+  int switches = 10;
+  double changes_per_s = 10;
   double delay_ms = 50;
   double period_s = 2;
   double down_s = 0.5;

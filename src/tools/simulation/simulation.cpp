@@ -31,19 +31,26 @@ Simulation::Simulation(site::SitePtr site, WorldChoice choice, const FleetOption
       choice_(std::move(choice)),
       script_(choice_.script_for(*site_, wall_clock())),
       fleet_(site_, script_.world(), options),
-      changes_seen_(last_change(*site_)) {}
+      changes_seen_(last_change(*site_)) {
+  if (options.part != 1 || !script_.world()->model().network.equipment) return;
+  try {
+    scada_.emplace(site_, script_.world());
+  } catch (const Error& error) {
+    log::warn("no SCADA feed is played: {}", error.what());
+  }
+}
 
 void Simulation::begin_scenario() {
   if (script_.start()) return;
   script_.begin(script_.earliest_start());
-  fleet_.set_world(script_.world());
+  follow_script();
   choice_.start = site_->settings.rate.time_of(*script_.start());
   if (!choice_.scenario.empty()) log::info("the scenario starts at {}", format_time(*choice_.start));
 }
 
 std::vector<Takeover> Simulation::tend() {
   follow_site();
-  if (script_.read_disturbances()) fleet_.set_world(script_.world());
+  if (script_.read_disturbances()) follow_script();
   std::vector<Takeover> takeovers;
   const World& world = *script_.world();
   world.prepare(world.rate().nearest(wall_clock()));
@@ -67,12 +74,18 @@ Takeover Simulation::takeover_of(const std::string& concentrator) const {
   return takeover;
 }
 
+void Simulation::follow_script() {
+  fleet_.set_world(script_.world());
+  if (scada_) scada_->set_world(script_.world());
+}
+
 void Simulation::follow_site() {
   const auto changed = last_change(*site_);
   if (std::exchange(changes_seen_, changed) == changed) return;
   try {
     site_ = site::load_site(site_->folder);
     fleet_.set_site(site_);
+    if (scada_) scada_->set_site(site_);
   } catch (const Error& error) {
     log::warn("{}", error.what());
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/scada_feed.hpp"
 #include "simulation/script.hpp"
 #include "simulation/stations/fleet.hpp"
 #include "simulation/stations/record_file.hpp"
@@ -39,6 +40,7 @@ class Simulation {
   [[nodiscard]] const Script& script() const { return script_; }
 
  private:
+  void follow_script();
   void follow_site();
   [[nodiscard]] Takeover takeover_of(const std::string& concentrator) const;
 
@@ -46,6 +48,7 @@ class Simulation {
   WorldChoice choice_;
   Script script_;
   Fleet fleet_;
+  std::optional<ScadaFeed> scada_;
   std::filesystem::file_time_type changes_seen_;
   std::size_t plots_announced_ = 0;
   std::set<std::string> taken_over_;

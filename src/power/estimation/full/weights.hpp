@@ -30,6 +30,10 @@ class Weights {
   void set_flow(BranchIndex branch, double flow_squared, double share);
   // Multiplies the sigma of a branch whose flow stays a guess.
   void scale_error(BranchIndex branch, double factor) { flows_[branch + 1].variance *= factor * factor; }
+  // One of its ends may be off its bus's voltage, with this variance.
+  void loosen(BranchIndex branch, double variance) {
+    flows_[branch + 1].variance += variance * layout_.branches[branch].series_squared;
+  }
   // Leaves a closed branch out, on the ground that it carries no more than this.
   void cut(BranchIndex branch, double flow_squared);
 

@@ -32,7 +32,7 @@ void LooseBounds::enclose_as_signed(const SignedSolve& signed_solve, const Posit
 void LooseBounds::enclose_as_estimated(const SignedSolve& signed_solve, const Positions& positions,
                                        Flags branch_open) {
   for (const auto& [branch, report] : positions.reports) {
-    if (report != grid::Report::open && positions.branches.open[branch] != 0) branch_open[branch] = 0;
+    branch_open[branch] = 1 - positions.branches.open[branch];
   }
   branches_differ_ = !rearranged_.empty() || branch_open != as_signed_.branch_open();
   if (branches_differ_ &&

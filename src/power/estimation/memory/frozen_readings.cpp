@@ -135,4 +135,9 @@ void widen_bounds_on_frozen(const Layout& layout, const Selection& selection, st
   }
 }
 
+void FrozenReadings::take_over_from(const FrozenReadings& other) {
+  watches_ = other.watches_;
+  named_ = other.named_;
+}
+
 }  // namespace meridian::estimation

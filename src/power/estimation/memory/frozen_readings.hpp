@@ -24,6 +24,7 @@ class FrozenReadings {
   // Only for a timestamp later than all before it.
   void remember(Instant time, std::span<const Complex> values_pu, const Selection& delivered,
                 std::span<const FrozenChannel> found);
+  void take_over_from(const FrozenReadings& other);
 
  private:
   struct Watch {

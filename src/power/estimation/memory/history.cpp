@@ -61,4 +61,17 @@ void History::remember(Instant time, const Selection& judged, const Culprits& co
   keep_fringe(judged, rows_.held_at(time + 1us));
 }
 
+void History::take_over_from(const History& other) {
+  bends_ = other.bends_;
+  latest_ = other.latest_;
+  open_branches_ = other.open_branches_;
+  doubtful_branches_ = other.doubtful_branches_;
+  // The zero injections may be others.
+  std::copy_n(other.grounds_.begin(), layout_.channel_count, grounds_.begin());
+  fringe_ = other.fringe_;
+  std::erase_if(fringe_, [&](RowIndex row) { return !layout_.is_channel(row); });
+  rows_ = other.rows_;
+  rows_.forget_from(layout_.channel_count);
+}
+
 }  // namespace meridian::estimation

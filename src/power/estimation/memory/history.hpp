@@ -20,6 +20,7 @@ class History {
   // False for a correction, which may be judged by what is remembered but must not add to it.
   [[nodiscard]] bool is_new(Instant time) const { return time > latest_; }
   void remember(Instant time, const Selection& judged, const Culprits& convicted);
+  void take_over_from(const History& other);
 
  private:
   void keep_fringe(const Selection& judged, std::span<const RowIndex> held);

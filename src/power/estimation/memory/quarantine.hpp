@@ -18,6 +18,10 @@ class Quarantine {
   void clear(std::int32_t index, Instant now);
   // Before release_due, which then lets it go.
   void pardon(std::int32_t index, Instant now) { records_[index].release = now; }
+  void forget_from(std::int32_t first) {
+    std::erase_if(records_, [&](const auto& record) { return record.first >= first; });
+    std::erase_if(held_, [&](std::int32_t index) { return index >= first; });
+  }
 
   [[nodiscard]] std::vector<std::int32_t> held_at(Instant time) const;
 

@@ -204,4 +204,10 @@ void UsualSteps::remember(Instant time, const State& state, const Flags& disturb
   }
 }
 
+void UsualSteps::take_over_from(const UsualSteps& other) {
+  if (other.last_ == Instant::min()) return;
+  last_ = Instant::min();
+  adopt(other.learnt(), other.last_);
+}
+
 }  // namespace meridian::estimation

@@ -43,6 +43,7 @@ class UsualSteps {
   // Goes on from another solver's, as if this one had paused since then. It does so, and returns true, only
   // if they are well ahead of its own and still hold at `now`. Where the models differ, it keeps its own.
   bool adopt(const LearntSteps& learnt, Instant now);
+  void take_over_from(const UsualSteps& other);
 
  private:
   struct Memory {

@@ -5,6 +5,7 @@
 #include "estimation/state_estimator.hpp"
 #include "estimation/status/inner_voltages.hpp"
 #include "estimation/switching/reports.hpp"
+#include "estimation/switching/shown_splits.hpp"
 #include "estimation/topology/last_words.hpp"
 #include "estimation/topology/line_faults.hpp"
 #include "estimation/topology/rival_branches.hpp"
@@ -78,7 +79,8 @@ const SignedSolve::Verdicts& Check::anchor(const SignedSolve::Inputs& inputs) {
 void Check::solve(const SignedSolve::Verdicts& verdicts, const std::atomic<bool>& is_anchored) {
   const StageTimes::Timer timer(times_, Stage::solve);
   selection_ = delivered_;
-  leave_out_detached(layout_, *positions_, intake_.values_pu(), selection_);
+  leave_out_detached(*positions_, intake_.values_pu(), selection_);
+  loosen_split_buses(*positions_, intake_.values_pu(), model_error_, selection_);
   verdicts.apply_to(selection_);
   branches_.read(intake_.bits(), silent_breakers_, intake_.values_pu(), selection_);
   hear_reports(layout_, *positions_, intake_.values_pu(), selection_);
@@ -269,6 +271,17 @@ bool Check::remember(const State& concluded) {
     if (task == 3) fault_draws_.remember(time_);
   });
   return true;
+}
+
+void Check::take_over_from(const Check& other) {
+  MERIDIAN_CHECK(analysis_.model->hash == other.analysis_.model->hash);
+  usual_steps_.take_over_from(other.usual_steps_);
+  frozen_readings_.take_over_from(other.frozen_readings_);
+  history_.take_over_from(other.history_);
+  lost_flows_.take_over_from(other.lost_flows_);
+  past_trips_.take_over_from(other.past_trips_);
+  inferred_flows_.take_over_from(other.inferred_flows_);
+  fault_draws_.take_over_from(other.fault_draws_);
 }
 
 State Check::recompute(const Readings& readings, PositionsPtr positions, const std::vector<Finding>& findings,

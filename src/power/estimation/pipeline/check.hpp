@@ -51,6 +51,8 @@ class Check {
 
   // Remember: the only stage that changes what later timestamps go by. False for a correction, which doesn't.
   bool remember(const State& concluded);
+  // In place of all that it has remembered. The other has the same model.
+  void take_over_from(const Check& other);
 
   // In place of all the stages: see StateEstimator::recompute.
   State recompute(const Readings& readings, PositionsPtr positions, const std::vector<Finding>& findings,

@@ -23,6 +23,10 @@ class Scheduler {
   void remember();
   // The next run begins anew.
   void forget_state() { state_.reset(); }
+  void take_over_from(const Scheduler& other) {
+    forget_state();
+    usual_paths_ = other.usual_paths_;
+  }
 
   // From one more thread, at any time.
   void anchor_ahead(const Readings& readings, Remembered remembered, const Positions& positions);

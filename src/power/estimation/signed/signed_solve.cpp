@@ -126,6 +126,9 @@ SignedSolve::Inputs SignedSolve::pick(std::span<const Complex> values_pu, Branch
   for (RowIndex& row : inputs.joins.unjoined) row = part_.own_rows[row];
   std::erase(inputs.joins.unjoined, -1);
   for (auto& [bus, spread_pu] : inputs.joins.spreads_pu) bus = SignedPart::find(part_.buses, bus);
+  for (auto& [branch, variance] : inputs.joins.gap_variances)
+    branch = SignedPart::find(part_.branches, branch);
+  std::erase_if(inputs.joins.gap_variances, [](const auto& gap) { return gap.first < 0; });
   return inputs;
 }
 
@@ -138,6 +141,7 @@ void SignedSolve::start_selection() {
 // With no allowance for taps, so that one that has moved far is found here, and not blamed on a sensor later.
 void SignedSolve::compare_neighbours(Selection& selection) {
   view_weights_.measure_flows(selection, inputs_.values_pu);
+  for (const auto& [branch, variance] : inputs_.joins.gap_variances) view_weights_.loosen(branch, variance);
   view_weights_.fill(selection, inputs_.values_pu, view_problem_);
   neighbour_test_.among_signed(view_problem_, selection);
 }
@@ -309,6 +313,7 @@ void SignedSolve::fit(const std::stop_token& stop) {
   if (stop.stop_requested()) return;
   weigh_unmeasured_branches(*first_solution_);
   if (stop.stop_requested()) return;
+  for (const auto& [branch, variance] : inputs_.joins.gap_variances) weights_.loosen(branch, variance);
   weights_.fill(selection_, inputs_.values_pu, problem_);
   solution_ = &solver_.solve(problem_);
   publish(*solution_, state_);

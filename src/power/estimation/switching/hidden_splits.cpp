@@ -1,96 +1,98 @@
 #include "estimation/switching/hidden_splits.hpp"
 
 #include "estimation/signed/signed_state.hpp"
+#include "estimation/switching/shown_splits.hpp"
 #include "estimation/topology/branch_states.hpp"
 
 namespace meridian::estimation {
 
-// Whatever the tests have made of them: they blame the readings of one section or the other.
-bool HiddenSplits::views_disagree(BusIndex bus, const Selection& selection,
-                                  std::span<const Complex> values_pu) const {
-  struct Glimpse {
-    Complex value_pu;
-    double variance;
+bool HiddenSplits::is_view(ChannelIndex viewer, const solver::Solution& solution) const {
+  return solution.used[viewer] != 0 && solution.used[layout_.sights[viewer].voltage] != 0;
+}
+
+// Returns whether any of its branches may end at another voltage than the solve gives it.
+bool HiddenSplits::examine(BusIndex bus, const Yards& yards, const Selection& selection,
+                           std::span<const Complex> values_pu, const solver::Solution& solution) {
+  const Yards::Shown shown = yards.show(bus, selection, values_pu);
+  const auto is_in_doubt = [&](const grid::BranchEnd& end) {
+    return selection.branch(end.branch) == BranchState::in_doubt;
   };
-  const auto glimpse_by = [&](ChannelIndex current) -> std::optional<Glimpse> {
-    const Meter& meter = layout_.meters[current];
-    if (!meter.is_current() || !selection.was_delivered(current) || !selection.was_delivered(meter.voltage) ||
-        std::norm(values_pu[current]) <= layout_.idle_limits[current])
-      return std::nullopt;
-    const Sight& sight = layout_.sights[current];
-    const Complex current_pu = values_pu[current], voltage_pu = values_pu[meter.voltage];
-    return Glimpse{
-        Complex(sight.per_reading) * current_pu + Complex(sight.per_voltage) * voltage_pu,
-        sight.reading_gain * (meter.variance_of(current_pu) + std::norm(model_error_ * current_pu)) +
-            sight.voltage_gain * layout_.meters[meter.voltage].variance_of(voltage_pu) + sight.tap_variance};
-  };
-  const auto viewers = layout_.viewers_of[bus];
-  for (std::size_t at = 1; at < viewers.size(); ++at) {
-    const auto one = glimpse_by(viewers[at]);
-    const auto contradicts = [&](ChannelIndex viewer) {
-      const auto other = glimpse_by(viewer);
-      return other &&
-             std::norm(one->value_pu - other->value_pu) > alarm_score * (one->variance + other->variance);
-    };
-    if (one && std::ranges::any_of(viewers.first(at), contradicts)) return true;
+  if (yards.can_split(bus) && !shown.is_whole &&
+      (shown.is_parted ||
+       ((!lies_are_widespread_ || std::ranges::any_of(layout_.topology.ends_at(bus), is_in_doubt)) &&
+        views_disagree(layout_, bus, values_pu, model_error_, selection))))
+    named_.push_back(bus);
+
+  constexpr double gap_min_pu = 0.006;
+  double gap_pu = 0;
+  for (const ChannelIndex voltage : yards.voltages_at(bus)) {
+    if (selection.was_delivered(voltage) && !shown.is_parted &&
+        size_of(values_pu[voltage]) > live_voltage_min_pu)
+      gap_pu = std::fmax(gap_pu, size_of(values_pu[voltage] - solution.voltages_pu[bus]));
   }
-  return false;
+  if (gap_pu > gap_min_pu && yards.can_split(bus) &&
+      std::ranges::any_of(yards.voltages_at(bus),
+                          [&](ChannelIndex voltage) { return selection.in_use(voltage); }))
+    gaps_pu_.emplace_back(bus, gap_pu);
+
+  // A view from a branch's other end shows the voltage of the very node that the branch ends at.
+  const auto has_view = [&](const auto& is_such) {
+    return std::ranges::any_of(layout_.viewers_of[bus], [&](ChannelIndex viewer) {
+      return is_such(viewer) && is_view(viewer, solution);
+    });
+  };
+  // A tap changer would hide the pull of a voltage channel that is not on the bus at all.
+  const auto locates = [&](ChannelIndex viewer) {
+    return layout_.meters[viewer].is_current() &&
+           flow_at(layout_, selection, values_pu, viewer) == Flow::flowing &&
+           (yards.voltages_at(bus).empty() || layout_.sights[viewer].tap_variance == 0);
+  };
+  const bool is_located = shown.reference >= 0 || (!yards.is_rearranged(bus) && has_view(locates));
+  bool is_shaky = !is_located;
+  for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
+    const auto is_confirmed = [&] {
+      if (yards.joins(shown, end.branch, end.end)) return is_located;
+      if (!selection.closed(end.branch)) return shown.reference >= 0 || selection.as_modelled(end.branch);
+      return has_view([&](ChannelIndex viewer) { return layout_.places[viewer] == end.branch; });
+    };
+    if (is_confirmed()) continue;
+    is_shaky = true;
+    unconfirmed_[2 * end.branch + static_cast<int>(end.end)] = 1;
+  }
+  if (is_shaky && shown.reference < 0) exposed_[bus] = 1;
+  return is_shaky;
+}
+
+// One split can't spoil the views from two buses alike.
+bool HiddenSplits::is_surely_seen(BusIndex bus, const solver::Solution& solution) const {
+  BusIndex first = -1;
+  return std::ranges::any_of(layout_.viewers_of[bus], [&](ChannelIndex viewer) {
+    if (!is_view(viewer, solution)) return false;
+    const Meter& meter = layout_.meters[viewer];
+    if (first < 0) first = meter.bus;
+    return !meter.is_current() || first != meter.bus ||
+           unconfirmed_[2 * meter.branch + static_cast<int>(meter.end)] == 0;
+  });
 }
 
 void HiddenSplits::find(const Yards& yards, const Selection& selection, std::span<const Complex> values_pu,
                         const solver::Solution& solution) {
-  const auto is_view = [&](ChannelIndex viewer) {
-    return solution.used[viewer] != 0 && solution.used[layout_.sights[viewer].voltage] != 0;
-  };
-  // A view from the branch's other end shows the voltage of the very node that the branch ends at.
-  const auto is_confirmed = [&](BusIndex bus, const grid::BranchEnd& end) {
-    if (yards.joins(shown_[bus], end.branch, end.end)) return true;
-    if (!selection.closed(end.branch))
-      return selection.as_modelled(end.branch) ||
-             is_witnessed(layout_, selection, values_pu, end.branch, Flow::like_open);
-    return std::ranges::any_of(layout_.viewers_of[bus], [&](ChannelIndex viewer) {
-      return layout_.places[viewer] == end.branch && is_view(viewer);
-    });
-  };
-  shown_.resize(layout_.bus_count);
   named_.clear();
+  gaps_pu_.clear();
+  exposed_.assign(layout_.bus_count, 0);
+  unconfirmed_.assign(2 * layout_.branches.size(), 0);
+  lies_are_widespread_ = selection.accused_stations() >= widespread_liars(layout_.model->stations.size());
   std::vector<BusIndex> shaky;
-  bases_.assign(layout_.bus_count, inferred);
   for (const BusIndex bus : yards.buses()) {
-    const Yards::Shown shown = shown_[bus] = yards.show(bus, selection, values_pu);
-    if (yards.can_split(bus) && !shown.is_whole &&
-        (shown.is_parted || views_disagree(bus, selection, values_pu)))
-      named_.push_back(bus);
-    if (std::ranges::all_of(layout_.topology.ends_at(bus), std::bind_front(is_confirmed, bus))) continue;
-    shaky.push_back(bus);
-    if (shown.reference < 0) bases_[bus] = exposed;
+    if (examine(bus, yards, selection, values_pu, solution)) shaky.push_back(bus);
   }
 
-  // One split can't spoil the views from two buses alike.
-  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
-    if (bases_[bus] == exposed) continue;
-    BusIndex first = -1;
-    const auto settles = [&](ChannelIndex viewer) {
-      if (!is_view(viewer)) return false;
-      const Meter& meter = layout_.meters[viewer];
-      if (first < 0) first = meter.bus;
-      return !meter.is_current() || first != meter.bus || is_confirmed(meter.bus, {meter.branch, meter.end});
-    };
-    bases_[bus] = std::ranges::any_of(layout_.viewers_of[bus], settles) ? sure
-                  : first >= 0                                          ? exposed
-                                                                        : inferred;
-    if (bases_[bus] == exposed) shaky.push_back(bus);
-  }
-  spread_doubt(std::move(shaky), solution);
-}
-
-// A bus that no view shows has its value from the others in its rows.
-void HiddenSplits::spread_doubt(std::vector<BusIndex> shaky, const solver::Solution& solution) {
+  // A bus that no sure view shows has its value from the others in its rows.
   const auto spread_through = [&](RowIndex row) {
     if (row < 0 || solution.used[row] == 0) return;
     for (const solver::Term& term : layout_.rows->terms(row)) {
-      if (bases_[term.bus] != inferred) continue;
-      bases_[term.bus] = exposed;
+      if (exposed_[term.bus] != 0 || is_surely_seen(term.bus, solution)) continue;
+      exposed_[term.bus] = 1;
       shaky.push_back(term.bus);
     }
   };
@@ -111,16 +113,27 @@ void HiddenSplits::append_findings(std::vector<Finding>& findings) const {
 
 void HiddenSplits::claim_less(std::span<BusState> states) const {
   const auto is_open_to_doubt = [&](BusIndex bus) {
-    return bases_[bus] == exposed && !std::isnan(states[bus].loose_bound_pu);
+    return exposed_[bus] != 0 && !std::isnan(states[bus].loose_bound_pu);
   };
-  for (BusIndex bus = 0; bus < std::ssize(bases_); ++bus) {
+  for (BusIndex bus = 0; bus < std::ssize(exposed_); ++bus) {
     if (!is_open_to_doubt(bus)) continue;
     BusState& state = states[bus];
     state.status = std::max(state.status, BusStatus::unchecked);
     state.loose_bound_pu = std::max(state.loose_bound_pu, size_of(state.voltage_pu) + voltage_max_pu);
   }
+  for (const auto& [centre, gap_pu] : gaps_pu_) {
+    const auto widen = [&, gap_pu = gap_pu](BusIndex bus) {
+      BusState& state = states[bus];
+      state.sigma_pu = std::max(state.sigma_pu, std::min(gap_pu / 3, observable_sigma_max_pu));
+      if (state.status == BusStatus::checked && gap_pu > checked_shift_max_pu)
+        state.status = BusStatus::unchecked;
+    };
+    widen(centre);
+    std::ranges::for_each(layout_.neighbours_of[centre], widen);
+  }
   const auto contest = [&](BusIndex bus) {
-    if (is_open_to_doubt(bus)) states[bus].status = BusStatus::contested;
+    if (states[bus].status == BusStatus::checked) states[bus].status = BusStatus::unchecked;
+    if (is_open_to_doubt(bus) && !lies_are_widespread_) states[bus].status = BusStatus::contested;
   };
   for (const BusIndex bus : named_) {
     contest(bus);

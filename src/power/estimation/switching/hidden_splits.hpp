@@ -19,16 +19,19 @@ class HiddenSplits {
   void claim_less(std::span<BusState> states) const;
 
  private:
-  [[nodiscard]] bool views_disagree(BusIndex bus, const Selection& selection,
-                                    std::span<const Complex> values_pu) const;
-  void spread_doubt(std::vector<BusIndex> shaky, const solver::Solution& solution);
+  [[nodiscard]] bool is_view(ChannelIndex viewer, const solver::Solution& solution) const;
+  [[nodiscard]] bool is_surely_seen(BusIndex bus, const solver::Solution& solution) const;
+  bool examine(BusIndex bus, const Yards& yards, const Selection& selection,
+               std::span<const Complex> values_pu, const solver::Solution& solution);
 
   const Layout& layout_;
   double model_error_;
-  std::vector<Yards::Shown> shown_;  // By bus, for Yards::buses().
-  enum Basis : std::uint8_t { inferred, sure, exposed };
-  std::vector<Basis> bases_;  // By bus.
+  bool lies_are_widespread_ = false;  // Views that disagree are then likelier to be lies.
+  Flags unconfirmed_;                 // By branch end: nothing shows it joined to its bus.
+  Flags exposed_;                     // By bus: its value rests on such an end.
   std::vector<BusIndex> named_;
+  // How far a bus's value is from voltage channels that agree. It may have split by that much.
+  std::vector<std::pair<BusIndex, double>> gaps_pu_;
 };
 
 }  // namespace meridian::estimation

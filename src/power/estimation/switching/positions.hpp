@@ -11,6 +11,13 @@ struct Positions {
   // The arrangement has the analysis's structure. What `earlier` has that still holds is shared.
   Positions(const Analysis& analysis, grid::ArrangementPtr arranged, const Positions* earlier);
 
+  // Readings show this voltage channel in its bus. Only signed ones have a say on a signed channel.
+  [[nodiscard]] bool shows_joined(ChannelIndex voltage, const Selection& selection,
+                                  std::span<const Complex> values_pu) const {
+    const Yards& by = yards->layout().meters[voltage].is_signed ? *signed_yards : *yards;
+    return by.joins(by.show(by.layout().meters[voltage].bus, selection, values_pu), voltage, values_pu);
+  }
+
   grid::ArrangementPtr arrangement;
   BranchWords branches;
   // The arrangement's, and then one for each tie. Those are always left in doubt until the tests are done.

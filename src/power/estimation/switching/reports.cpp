@@ -15,12 +15,11 @@ void hear_reports(const Layout& layout, const Positions& positions, std::span<co
   }
 }
 
-void leave_out_detached(const Layout& layout, const Positions& positions, std::span<const Complex> values_pu,
+void leave_out_detached(const Positions& positions, std::span<const Complex> values_pu,
                         Selection& selection) {
   std::vector<ChannelIndex> apart;
   std::ranges::copy_if(positions.arrangement->detached, std::back_inserter(apart), [&](ChannelIndex voltage) {
-    const Yards& yards = layout.meters[voltage].is_signed ? *positions.signed_yards : *positions.yards;
-    return selection.in_use(voltage) && !yards.shows_joined(voltage, selection, values_pu);
+    return selection.in_use(voltage) && !positions.shows_joined(voltage, selection, values_pu);
   });
   for (const ChannelIndex voltage : apart)
     selection.demote(voltage, Standing::excluded, Reason::disconnected);

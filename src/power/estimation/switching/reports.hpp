@@ -15,8 +15,7 @@ void hear_reports(const Layout& layout, const Positions& positions, std::span<co
                   Selection& selection);
 
 // Leaves out the voltage channels that are said to be in no bus, unless readings show them in theirs.
-void leave_out_detached(const Layout& layout, const Positions& positions, std::span<const Complex> values_pu,
-                        Selection& selection);
+void leave_out_detached(const Positions& positions, std::span<const Complex> values_pu, Selection& selection);
 
 // The reports that the solve contradicts: a current flows, the ends differ, or the buses at the ends can't
 // balance without the branch.

@@ -6,26 +6,29 @@ SignedJoins find_signed_joins(const Yards& yards, const Selection& delivered,
                               std::span<const Complex> values_pu) {
   const Layout& layout = yards.layout();
   SignedJoins joins;
-  const auto radius_of = [&](ChannelIndex channel) {
-    return alarm_sigmas * std::sqrt(layout.meters[channel].variance_of(values_pu[channel]));
+  const auto sigma_of = [&](ChannelIndex channel) {
+    return std::sqrt(layout.meters[channel].variance_of(values_pu[channel]));
   };
-  std::vector<ChannelIndex> joined;
   for (const BusIndex bus : yards.buses()) {
     const Yards::Shown shown = yards.show(bus, delivered, values_pu);
-    joined.clear();
-    for (const ChannelIndex voltage : yards.voltages_at(bus)) {
-      if (delivered.in_use(voltage))
-        (yards.joins(shown, voltage, values_pu) ? joined : joins.unjoined).push_back(voltage);
-    }
     double spread_pu = 0;
-    for (const ChannelIndex one : joined) {
-      for (const ChannelIndex other : joined)
-        spread_pu = std::max(spread_pu,
-                             size_of(values_pu[one] - values_pu[other]) + radius_of(other) - radius_of(one));
+    double gap_variance = 0;
+    for (const ChannelIndex voltage : yards.voltages_at(bus)) {
+      if (!delivered.in_use(voltage) || yards.is_at_reference(shown, voltage)) continue;
+      joins.unjoined.push_back(voltage);
+      if (!shown.is_whole || !yards.can_split(bus) || !yards.joins(shown, voltage, values_pu)) continue;
+      const double gap_pu = size_of(values_pu[voltage] - values_pu[shown.reference]);
+      spread_pu =
+          std::max(spread_pu, gap_pu + alarm_sigmas * (sigma_of(voltage) - sigma_of(shown.reference)));
+      gap_variance = std::max({gap_variance, square(gap_pu) / 2, square(sigma_of(voltage))});
     }
     if (spread_pu > 0) joins.spreads_pu.emplace_back(bus, spread_pu);
     for (const auto& [branch, end, far_bus] : layout.topology.ends_at(bus)) {
-      if (yards.joins(shown, branch, end)) continue;
+      if (yards.joins(Yards::Shown{}, branch, end)) continue;
+      if (yards.joins(shown, branch, end)) {
+        joins.gap_variances.emplace_back(branch, gap_variance);
+        continue;
+      }
       for (const ChannelIndex current : layout.currents_on[branch]) {
         if (layout.meters[current].is_signed) joins.unjoined.push_back(current);
       }

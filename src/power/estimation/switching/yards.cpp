@@ -56,7 +56,8 @@ Yards::Yards(const Layout& layout, const grid::Model& model, const grid::Structu
       signed_only_(signed_only),
       holds_(2 * layout.branches.size()),
       seats_(layout.channel_count, elsewhere),
-      can_split_(layout.bus_count) {
+      can_split_(layout.bus_count),
+      is_rearranged_(layout.bus_count) {
   const grid::Network& whole = grid::whole_of(model).network;
   const grid::Equipment& equipment = *whole.equipment;
   grid::DisjointSets held(equipment.nodes.size());
@@ -82,9 +83,8 @@ Yards::Yards(const Layout& layout, const grid::Model& model, const grid::Structu
   }
   voltages_at_ = Lists(voltages);
 
-  Flags is_rearranged(layout.bus_count);
   for (const grid::Structure::Move& move : structure.moves)
-    is_rearranged[move.from] = is_rearranged[move.to] = 1;
+    is_rearranged_[move.from] = is_rearranged_[move.to] = 1;
   const Flags by_anchor = fenced_nodes(whole, held, anchors), by_channels = fenced_nodes(whole, held, read);
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
     for (const auto& [branch, end, far_bus] : layout.topology.ends_at(bus)) {
@@ -94,7 +94,7 @@ Yards::Yards(const Layout& layout, const grid::Model& model, const grid::Structu
       if (by_anchor[node] == 0) {
         can_split_[bus] = 1;
         holds_[2 * branch + static_cast<int>(end)] =
-            by_channels[node] > is_rearranged[bus] ? Hold::by_channels : Hold::none;
+            by_channels[node] > is_rearranged_[bus] ? Hold::by_channels : Hold::none;
         continue;
       }
       for (const ChannelIndex channel : voltages[bus]) {
@@ -103,7 +103,8 @@ Yards::Yards(const Layout& layout, const grid::Model& model, const grid::Structu
       }
     }
     const auto is_off_anchor = [&](ChannelIndex channel) { return seats_[channel] != at_anchor; };
-    if (can_split(bus) || std::ranges::any_of(voltages[bus], is_off_anchor)) buses_.push_back(bus);
+    if (can_split(bus) || is_rearranged(bus) || std::ranges::any_of(voltages[bus], is_off_anchor))
+      buses_.push_back(bus);
   }
 }
 
@@ -114,8 +115,8 @@ bool Yards::agree(ChannelIndex one, ChannelIndex other, std::span<const Complex>
 }
 
 bool Yards::joins(const Shown& shown, ChannelIndex voltage, std::span<const Complex> values_pu) const {
-  return shown.reference >= 0 && ((seats_[voltage] == at_anchor && seats_[shown.reference] == at_anchor) ||
-                                  agree(voltage, shown.reference, values_pu));
+  return is_at_reference(shown, voltage) ||
+         (shown.reference >= 0 && agree(voltage, shown.reference, values_pu));
 }
 
 Yards::Shown Yards::show(BusIndex bus, const Selection& selection, std::span<const Complex> values_pu) const {

@@ -35,15 +35,16 @@ class Yards {
   }
   [[nodiscard]] bool joins(const Shown& shown, ChannelIndex voltage,
                            std::span<const Complex> values_pu) const;
-  [[nodiscard]] bool shows_joined(ChannelIndex voltage, const Selection& selection,
-                                  std::span<const Complex> values_pu) const {
-    return joins(show(layout_.meters[voltage].bus, selection, values_pu), voltage, values_pu);
+  [[nodiscard]] bool is_at_reference(const Shown& shown, ChannelIndex voltage) const {
+    return voltage == shown.reference ||
+           (shown.reference >= 0 && seats_[voltage] == at_anchor && seats_[shown.reference] == at_anchor);
   }
 
   [[nodiscard]] const Layout& layout() const { return layout_; }
   // In increasing order. Every node of any other bus is joined to it whenever that matters.
   [[nodiscard]] std::span<const BusIndex> buses() const { return buses_; }
   [[nodiscard]] bool can_split(BusIndex bus) const { return can_split_[bus] != 0; }
+  [[nodiscard]] bool is_rearranged(BusIndex bus) const { return is_rearranged_[bus] != 0; }
   [[nodiscard]] std::span<const ChannelIndex> voltages_at(BusIndex bus) const { return voltages_at_[bus]; }
 
  private:
@@ -58,7 +59,7 @@ class Yards {
   std::vector<std::int32_t>
       seats_;          // By voltage channel: the branch at whose end it is, or one of the above.
   Lists voltages_at_;  // By bus.
-  Flags can_split_;    // By bus.
+  Flags can_split_, is_rearranged_;  // By bus.
   std::vector<BusIndex> buses_;
 };
 

@@ -199,4 +199,9 @@ void FaultDraws::remember(Instant time) {
   if (std::exchange(time_, Instant::min()) == time) std::swap(memories_, seen_);
 }
 
+void FaultDraws::take_over_from(const FaultDraws& other) {
+  for (BusIndex bus = 0; bus < std::ssize(memories_); ++bus)
+    memories_[bus] = is_alike_in(layout_, other.layout_, bus) ? other.memories_[bus] : Memory{};
+}
+
 }  // namespace meridian::estimation

@@ -27,6 +27,7 @@ class FaultDraws {
   void doubt(std::span<const BranchIndex> lines, Selection& selection) const;
   // Keeps what the last `find` saw. Only for a timestamp later than all before it.
   void remember(Instant time);
+  void take_over_from(const FaultDraws& other);
 
  private:
   struct Memory {

@@ -256,4 +256,14 @@ void InferredFlows::remember(Instant time) {
   for (const auto& [index, memory] : seen_) legs_[index].memory = memory;
 }
 
+void InferredFlows::take_over_from(const InferredFlows& other) {
+  last_ = other.last_;
+  for (Leg& leg : legs_) {
+    for (const Leg& known : std::ranges::equal_range(other.legs_, leg.bus, {}, &Leg::bus)) {
+      if (known.end.branch == leg.end.branch && is_alike_in(layout_, other.layout_, leg.bus))
+        leg.memory = known.memory;
+    }
+  }
+}
+
 }  // namespace meridian::estimation

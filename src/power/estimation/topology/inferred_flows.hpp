@@ -22,6 +22,7 @@ class InferredFlows {
   void doubt(Instant time, const Solved& solved, Selection& selection);
   // Keeps what the last `doubt` saw. Only for a timestamp later than all before it.
   void remember(Instant time);
+  void take_over_from(const InferredFlows& other);
 
  private:
   struct Sum {

@@ -246,4 +246,9 @@ void LostFlows::doubt_beside_misfits(const Solved& solved, Selection& selection)
   }
 }
 
+void LostFlows::take_over_from(const LostFlows& other) {
+  flows_ = other.flows_;
+  last_ = other.last_;
+}
+
 }  // namespace meridian::estimation

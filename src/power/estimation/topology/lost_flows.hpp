@@ -38,6 +38,7 @@ class LostFlows {
   // After the solve: puts in doubt the branches that were excused although a voltage or zero injection at one
   // end doesn't fit. Solve again if that changes the selection.
   void doubt_beside_misfits(const Solved& solved, Selection& selection) const;
+  void take_over_from(const LostFlows& other);
 
  private:
   [[nodiscard]] FlowMemories::Seen classify(ChannelIndex small, std::span<const Complex> values_pu,

@@ -141,4 +141,14 @@ std::vector<BranchIndex> UnmeteredTrips::suspects_at(Instant time) const {
   return branches;
 }
 
+void UnmeteredTrips::take_over_from(const UnmeteredTrips& other) {
+  suspects_ = other.suspects_;
+  for (Memory& memory : memories_) {
+    const auto [from, to] = layout_->rows->ends_of(memory.branch);
+    if (!is_alike_in(*layout_, *other.layout_, from) || !is_alike_in(*layout_, *other.layout_, to)) continue;
+    for (const Memory& known : std::ranges::equal_range(other.memories_, memory.branch, {}, &Memory::branch))
+      memory = known;
+  }
+}
+
 }  // namespace meridian::estimation

@@ -23,6 +23,7 @@ class UnmeteredTrips {
   void follow(Instant time, const solver::Solution& solution, const BusInjections& injections,
               const Selection& selection, Team& team);
   [[nodiscard]] std::vector<BranchIndex> suspects_at(Instant time) const;
+  void take_over_from(const UnmeteredTrips& other);
 
  private:
   // As powers, in which the grid's turning cancels.

@@ -36,8 +36,11 @@ class Caster {
         topology_(network) {}
 
   void cast() {
-    if (changes_grid(event_.what)) {
+    if (is_of_scada(event_.what) || event_.what == What::bus_split) {
+      cast_switches();
+    } else if (changes_grid(event_.what)) {
       cast_grid_event();
+      if (model_.network.equipment && event_.what != What::tap_move) list_opened_switches();
     } else if (event_.what == What::own_concentrator) {
       cast_concentrator();
     } else if (event_.what == What::blame) {
@@ -251,6 +254,61 @@ class Caster {
       if (grid::PowerFlow().solve(changed, voltages_pu_).converged) return;
     }
     refuse(fmt::format("the power flow has no solution for any of {} choices", attempts_max));
+  }
+
+  void list_opened_switches() {
+    const grid::Equipment& equipment = *model_.network.equipment;
+    std::set<grid::NodeIndex> ends;
+    for (const BranchIndex branch : plot_.branches)
+      ends.insert({equipment.branches[branch].from, equipment.branches[branch].to});
+    ends.erase(ends.begin(), ends.lower_bound(static_cast<grid::NodeIndex>(network_.buses.size())));
+    for (grid::SwitchIndex index = 0; index < std::ssize(equipment.switches); ++index) {
+      const grid::Switch& device = equipment.switches[index];
+      if (device.closed && (ends.contains(device.from) || ends.contains(device.to)))
+        plot_.switches.push_back(index);
+    }
+  }
+
+  // No operator splits a bus so that the grid parts or collapses.
+  [[nodiscard]] bool is_bearable(const Switches& cut) const {
+    grid::Network changed = network_;
+    const Wiring wiring = rewire(changed, cut);
+    return std::ranges::max(find_islands(changed)) == std::ranges::max(find_islands(network_)) &&
+           grid::PowerFlow()
+               .solve(changed, wiring.spread(std::vector(voltages_pu_.begin(), voltages_pu_.end())))
+               .converged;
+  }
+
+  void choose_splits() {
+    const std::vector<Switches> switches = switches_by_bus(model_.network);
+    std::vector<BusIndex> buses(switches.size());
+    std::iota(buses.begin(), buses.end(), 0);
+    plot_.dice(4).shuffle(buses);
+    if (event_.bus != 0) buses.assign(attempts_max, named_bus(event_.bus));
+    const std::size_t wanted = event_.bus != 0 ? 1 : event_.splits;
+    for (std::size_t at = 0; at < buses.size() && plot_.buses.size() < wanted; ++at) {
+      const Switches cut = draw_split(model_.network, buses[at], switches[buses[at]], plot_.dice(5, at));
+      if (cut.empty() || (event_.what == What::bus_split && !is_bearable(cut))) continue;
+      plot_.buses.push_back(buses[at]);
+      plot_.switches.insert(plot_.switches.end(), cut.begin(), cut.end());
+    }
+    if (plot_.buses.size() < wanted)
+      refuse("too few buses have two bars that can be parted with the grid left whole");
+  }
+
+  void cast_switches() {
+    if (!model_.network.equipment) refuse("the model has no switches; `init --substations` gives it some");
+    const grid::Equipment& equipment = *model_.network.equipment;
+    const bool is_routine = event_.what == What::switching;
+    plot_.switches = is_routine ? spare_switches(equipment) : Switches(equipment.switches.size());
+    if (!is_routine) std::iota(plot_.switches.begin(), plot_.switches.end(), 0);
+    plot_.dice(6).shuffle(plot_.switches);
+    if (is_routine && plot_.switches.empty())
+      refuse("the model has no open switch that can close to no effect");
+    if (is_routine) return;
+    plot_.switches.resize(
+        event_.what == What::bus_split ? 0 : std::min<std::size_t>(event_.switches, plot_.switches.size()));
+    choose_splits();
   }
 
   Plot& plot_;

@@ -71,7 +71,10 @@ void add_modes(Flow& flow, grid::PowerFlow& power_flow, Dice dice) {
 }
 
 Flow::Signal signal_of(const grid::Channel& channel, const Flow& flow) {
-  if (channel.kind == grid::ChannelKind::voltage) return flow.buses[channel.bus];
+  if (channel.kind == grid::ChannelKind::voltage) {
+    const grid::BusIndex bus = flow.wiring.bus_of(channel);
+    return bus < 0 ? Flow::Signal{.group = flow.buses[channel.bus].group} : flow.buses[bus];
+  }
   Flow::Signal current{.group = flow.buses[channel.bus].group};
   const grid::Branch& branch = flow.network.branches[channel.branch];
   if (!branch.in_service) return current;
@@ -88,6 +91,8 @@ Flow::Signal signal_of(const grid::Channel& channel, const Flow& flow) {
 }
 
 void derive_channels(const grid::Model& model, Flow& flow) {
+  for (std::size_t row = 0; const grid::BusIndex bus : flow.wiring.bus_of_row)
+    flow.buses[row++] = flow.buses[bus];
   flow.channels.clear();
   for (const grid::Channel& channel : model.channels) {
     Flow::Signal& signal = flow.channels.emplace_back(signal_of(channel, flow));
@@ -154,6 +159,13 @@ std::vector<Complex> Moment::voltages_pu() const {
   return voltages;
 }
 
+Complex Moment::voltage_at_node(const grid::Network& modelled, std::int32_t number) const {
+  const std::vector<grid::Node>& nodes = modelled.equipment->nodes;
+  const auto node =
+      static_cast<grid::NodeIndex>(std::ranges::find(nodes, number, &grid::Node::number) - nodes.begin());
+  return value_of(signal_of({.bus = nodes.at(node).bus, .node = node}, *flow));
+}
+
 GridTruth::GridTruth(grid::ModelPtr model, const GridOptions& options, SlotRate rate, Dice dice)
     : model_(std::move(model)), rate_(rate), dice_(dice) {
   grid::Network network = options.second_case.value_or(model_->network);
@@ -191,10 +203,17 @@ FlowPtr GridTruth::solve(Slot slot) const {
     flow->groups.push_back({island});
   for (const std::int32_t island : islands) flow->buses.push_back({.group = island});
 
-  for (const Plot* plot : active) apply(*plot, flow->network);
+  for (const Plot* plot : active) {
+    apply(*plot, flow->network);
+    if (plot->event.what == What::bus_split)
+      std::ranges::copy(plot->switches, std::back_inserter(flow->toggled));
+  }
+  std::ranges::sort(flow->toggled);
+  flow->wiring = rewire(flow->network, flow->toggled);
+  flow->buses = flow->wiring.spread(std::move(flow->buses));
   grid::PowerFlow power_flow;
   grid::PowerFlowResult result = power_flow.solve(
-      flow->network, slot == dawn ? std::span<const Complex>() : std::span(undisturbed().voltages_pu));
+      flow->network, slot == dawn ? std::vector<Complex>() : flow->wiring.spread(undisturbed().voltages_pu));
   if (!result.converged) throw Error("the grid's power flow has no solution");
   flow->voltages_pu = std::move(result.voltages_pu);
   add_modes(*flow, power_flow, dice_(0));
@@ -212,7 +231,10 @@ FlowPtr GridTruth::solve(Slot slot) const {
       flow->groups.push_back({islands[plot->buses.front()], plot->event.hz, plot->from});
     }
   }
-  for (std::size_t bus = 0; bus < islands.size(); ++bus) flow->buses[bus].solved_pu = flow->voltages_pu[bus];
+  for (std::size_t bus = islands.size(); const grid::BusIndex parent : flow->wiring.parents)
+    flow->buses[bus++].group = flow->buses[parent].group;
+  for (std::size_t bus = 0; bus < flow->buses.size(); ++bus)
+    flow->buses[bus].solved_pu = flow->voltages_pu[bus];
   derive_channels(*model_, *flow);
   for (const grid::Breaker& breaker : model_->breakers) {
     flow->breakers_closed.push_back(flow->network.branches[breaker.branch].in_service ||

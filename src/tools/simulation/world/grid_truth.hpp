@@ -48,7 +48,9 @@ struct Flow {
     float relative_variance = 0;
   };
 
-  grid::Network network;
+  grid::Network network;  // Sections that have split off follow the model's buses.
+  Switches toggled;
+  Wiring wiring;
   std::vector<Complex> voltages_pu;  // As solved.
   std::vector<Signal> buses;
   // These two follow from the buses, but a station reads them from one stretch of memory.
@@ -81,7 +83,8 @@ struct Moment {
     return spins[flow->channels[channel].group];
   }
   [[nodiscard]] Complex voltage_pu(grid::BusIndex bus) const { return value_of(flow->buses[bus]); }
-  [[nodiscard]] std::vector<Complex> voltages_pu() const;  // 0 where the bus is dead.
+  [[nodiscard]] std::vector<Complex> voltages_pu() const;  // Of Flow::network; 0 where the bus is dead.
+  [[nodiscard]] Complex voltage_at_node(const grid::Network& modelled, std::int32_t number) const;
 
   [[nodiscard]] Complex value_of(const Flow::Signal& signal) const {
     Complex value = signal.solved_pu;

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "simulation/world/scada.hpp"
+
 namespace meridian::simulation {
 namespace {
 
@@ -112,6 +114,8 @@ Snapshot take_snapshot(const World& world, Slot slot, Duration wait, const IsLos
     take_copies(world, station, copies, snapshot.readings);
     for (const Copy& copy : copies) grade_copy(world, moment, station, copy.report, snapshot);
   }
+  if (model.network.equipment)
+    snapshot.readings.arrangement = grid::arrange(model, reported_state(world, slot));
   return snapshot;
 }
 

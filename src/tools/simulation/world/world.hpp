@@ -40,6 +40,8 @@ class World {
   World(grid::ModelPtr model, const Scenario& scenario, const WorldOptions& options);
   // Adds events whose times count from `start`. Earlier slots stay as they were.
   void add(const std::vector<Event>& events, Slot start);
+  // An event of the grid's whose choices the caller has made.
+  void add(const Plot& plot) { grid_.add(plots_.emplace_back(std::make_shared<Plot>(plot))); }
 
   [[nodiscard]] const grid::Model& model() const { return *model_; }
   [[nodiscard]] SlotRate rate() const { return rate_; }
