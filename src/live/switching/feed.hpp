@@ -30,8 +30,6 @@ class Feed {
   std::list<logbook::Mirror> shards_;  // Used on that thread.
 };
 
-// A report that is dated ahead would hold against every true one until that time. This dates those that are
-// more than a moment ahead `now`, and returns how many they were.
-int date_no_later_than(Instant now, std::span<Report> reports);
+using logbook::date_no_later_than;
 
 }  // namespace meridian::switching

@@ -43,18 +43,16 @@ void Follower::forget(node::Peer peer) {
     store->second = {store->second.cursor};
 }
 
-// A report that is saved is on three of the five stores. So any three that have caught up show it, and any
-// three at all show whether there are reports, unless a disk was lost.
+// A store that has caught up has synced every report that was saved before its start.
 bool Follower::on_message(node::Peer from, ByteView message) {
   if (from.role != Role::store || kind_of(message) != logbook::Page::kind) return false;
   const auto store = stores_.find(static_cast<NodeId>(from.id));
   if (store == stores_.end()) return true;
   const logbook::Page& page = pages_.emplace_back(store->first, decode<logbook::Page>(message)).second;
-  store->second = {page.end, false, page.is_last, page.is_last && page.is_caught_up};
+  store->second = {page.end, false, page.is_last && page.is_caught_up};
   has_seen_reports_ |= !page.entries.empty();
-  is_whole_ |= std::ranges::count_if(stores_, [&](const auto& one) {
-                 return has_seen_reports_ ? one.second.is_caught_up : one.second.is_read;
-               }) >= logbook::copies;
+  is_whole_ |= std::ranges::count_if(stores_, [](const auto& one) { return one.second.is_caught_up; }) >=
+               logbook::copies;
   return true;
 }
 

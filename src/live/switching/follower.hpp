@@ -27,7 +27,7 @@ class Follower {
  private:
   struct Store {
     logbook::Cursor cursor;
-    bool is_asked = false, is_read = false, is_caught_up = false;
+    bool is_asked = false, is_caught_up = false;
   };
   struct Plans {
     std::map<Digest, std::vector<SettingPtr>> settings;  // By model.

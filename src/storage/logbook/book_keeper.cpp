@@ -2,6 +2,7 @@
 
 #include "base/log.hpp"
 #include "logbook/book_file.hpp"
+#include "logbook/reports.hpp"
 
 namespace meridian::logbook {
 namespace {
@@ -20,19 +21,19 @@ std::vector<const site::Shard*> BookKeeper::own_shards() const {
   return shards;
 }
 
-void BookKeeper::on_message(node::Peer from, ByteView message) {
+void BookKeeper::on_message(Instant now, node::Peer from, ByteView message) {
   const std::uint8_t kind = kind_of(message);
   if (kind == Ask::kind && (from.role == Role::store || from.role == Role::estimator || is_user(from.role))) {
     waiting_[from] = {decode<Ask>(message), host_.steady_time()};
   } else if (kind == Page::kind && from.role == Role::store) {
     on_page(static_cast<NodeId>(from.id), decode<Page>(message));
   } else {
-    on_put(from, decode<Put>(message));
+    on_put(now, from, decode<Put>(message));
   }
   on_tick();
 }
 
-void BookKeeper::on_put(node::Peer from, const Put& put) {
+void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
   const Identity* writer = host_.identity_of(from);
   const Role role = writer != nullptr ? writer->role : from.role;
   const Topic topic = put.entry.topic;
@@ -43,6 +44,10 @@ void BookKeeper::on_put(node::Peer from, const Put& put) {
                        : topic == Topic::limits && is_user(role) && role != Role::viewer;
   if (!may || put.entry.bytes() > Entry::bytes_max)
     throw Malformed("a {} may not write that in the logbook", to_string(role));
+  if (topic == Topic::reports) {
+    std::vector<Report> reports = reports_in(put.entry);  // The writer's own clock may be wrong.
+    if (date_no_later_than(now, reports) > 0) put.entry = entries_of(std::move(reports)).front();
+  }
   book_.merge(put.entry);
   unsaved_puts_[from] = put.number;
 }

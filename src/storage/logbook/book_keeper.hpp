@@ -18,7 +18,7 @@ class BookKeeper {
     return kind_of(message) >= Ask::kind && kind_of(message) <= Put::kind &&
            Reader(message.subspan(1)).read<Volume>() == volume_;
   }
-  void on_message(node::Peer from, ByteView message);
+  void on_message(Instant now, node::Peer from, ByteView message);
   void forget(node::Peer peer);  // When its link comes or goes.
   void on_tick();
   // Until the store has caught up, it may not know that three disks were lost, and with them what came
@@ -43,7 +43,7 @@ class BookKeeper {
   [[nodiscard]] bool shows_only_synced() const { return volume_ == Volume::switching; }
   [[nodiscard]] bool has_read(const site::Shard& shard);
   void load();
-  void on_put(node::Peer from, const Put& put);
+  void on_put(Instant now, node::Peer from, Put put);
   void on_page(NodeId from, const Page& page);
   void follow();
   void answer(bool even_without_news = false);

@@ -45,4 +45,16 @@ Entry join_reports(const Entry& one, const Entry& other) {
   return std::move(entries_of(std::move(all)).front());
 }
 
+int date_no_later_than(Instant now, std::span<Report> reports) {
+  constexpr Duration clock_error_max = 500ms;
+  std::vector<Report*> ahead;
+  for (Report& report : reports) {
+    if (report.time > now + clock_error_max) ahead.push_back(&report);
+  }
+  // They keep their order, as of a trip and its reclosing.
+  std::ranges::stable_sort(ahead, {}, &Report::time);
+  for (Report* report : ahead) report->time = now += 1us;
+  return static_cast<int>(ahead.size());
+}
+
 }  // namespace meridian::logbook

@@ -33,4 +33,8 @@ std::vector<Entry> entries_of(std::vector<Report> reports);
 std::vector<Report> reports_in(const Entry& entry);        // By point, and never none. Throws Malformed.
 Entry join_reports(const Entry& one, const Entry& other);  // Of one key.
 
+// A report that is dated ahead would hold against every true one until that time. This dates those that are
+// more than a moment ahead `now`, and returns how many they were.
+int date_no_later_than(Instant now, std::span<Report> reports);
+
 }  // namespace meridian::logbook

@@ -73,8 +73,8 @@ class Store final : public node::Node {
   }
 
   void on_message(Instant now, node::Peer from, ByteView message) override {
-    if (logbook_.takes(message)) return logbook_.on_message(from, message);
-    if (switching_.takes(message)) return switching_.on_message(from, message);
+    if (logbook_.takes(message)) return logbook_.on_message(now, from, message);
+    if (switching_.takes(message)) return switching_.on_message(now, from, message);
     const bool from_store = from.role == Role::store;
     const bool may_read = from_store || from.role == Role::gateway || is_user(from.role);
     const bool may_back_up = from.role == Role::administrator;
@@ -230,7 +230,7 @@ class Store final : public node::Node {
                           {"accepting", !problem},
                           {"caught_up", has_caught_up()},
                           {"three_copies", has_three_copies()},
-                          {"logbook_caught_up", logbook_.is_caught_up()},
+                          {"logbook_caught_up", logbook_.is_caught_up() && switching_.is_caught_up()},
                           {"repair_done", repair_.is_done()},
                           {"repair_lacks_room", repair_.lacks_room()},
                           {"receipts_done", auditor_.is_done(now)},

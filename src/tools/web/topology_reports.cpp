@@ -162,7 +162,7 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
                 unknown[0]["reason"].get<std::string>());
 
   const Json outcome{{"saved", reports.size()},
-                     {"ahead_of_clock", switching::date_no_later_than(now, reports)},
+                     {"ahead_of_clock", date_no_later_than(now, reports)},
                      {"unknown_count", number - reports.size()},
                      {"unknown", std::move(unknown)}};
   reports.push_back(switching::heartbeat(now, from_seconds(stale_after_s.get<double>())));

@@ -246,8 +246,7 @@ def test_http_gives_the_model_of_an_estimate_that_lacked_many_changes(lab):
     def switch(count):
         """A tap beyond its range makes a new model."""
         row = transformers[count % len(transformers)]
-        assert api.change(action="tap", bus=numbers[branches["from"][row]], tap=1.9 - count % 2 - count / 200,
-                          shift_degrees=31 + count * 40 % 140,
+        assert api.change(action="tap", bus=numbers[branches["from"][row]], tap=1.3 + count / 250,
                           to_bus=numbers[branches["to"][row]], circuit=branches["circuit"][row]).status == 200
 
     switch(0)
