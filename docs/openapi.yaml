@@ -122,6 +122,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/time"
         - {name: hash, in: query, description: An estimate's model. Give that estimate's time too., schema: {type: string}}
+        - {name: orders, in: query, description: "Without hash: whether branches are as the operator has switched them.", schema: {type: boolean, default: true}}
       responses:
         "200":
           description: Each table is an object of equally long arrays. Tables refer to each other by row, from 0.
@@ -273,6 +274,61 @@ paths:
                       required: [station, due, present, unusable, conflicts, late, longest_gap_s,
                                  delay_median_ms, delay_p99_ms]
         default: {$ref: "#/components/responses/error"}
+  /topology:
+    get:
+      summary: An estimate's switching state, and where the readings disagree with it
+      parameters:
+        - $ref: "#/components/parameters/time"
+        - {name: substation, in: query, description: Its name or mRID. It gives all its points and nodes., schema: {type: string}}
+        - {name: all, in: query, description: Also the points that are as the model has them., schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: See docs/topology.md.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [time, model, switching, feed, points, substations, sections, disagreements]
+                properties:
+                  feed: {type: object, nullable: true, required: [heard, stale]}
+                  points: {type: array, items: {type: object, required: [kind, name, from, to, source, quality, time]}}
+                  nodes: {type: array, items: {type: object, required: [number, name, kv, bus_bar, bus]}}
+                  disagreements: {type: array, items: {type: object, required: [kind, name, reported, readings]}}
+        default: {$ref: "#/components/responses/error"}
+    post:
+      summary: A scan or a batch of changes from SCADA, of up to 16 MB
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [points]
+              properties:
+                time: {type: string, description: For the points that have none. The default is now.}
+                stale_after_s: {type: number, minimum: 1, maximum: 86400, default: 60}
+                points:
+                  type: array
+                  items:
+                    type: object
+                    description: An id or a branch, and one of closed, position and ratio.
+                    properties:
+                      id: {type: string, description: "An mRID, a name, or SUBSTATION/NAME."}
+                      bus: {type: integer}
+                      to_bus: {type: integer}
+                      circuit: {type: string}
+                      closed: {type: boolean, nullable: true}
+                      position: {type: integer, description: "A tap changer's step, or a shunt's sections."}
+                      ratio: {type: number, description: Only in a bus-branch model.}
+                      quality: {type: string, enum: [good, doubtful, invalid], default: good}
+                      time: {type: string}
+      responses:
+        "200":
+          description: Three stores of every shard have synced the reports.
+          content:
+            application/json:
+              schema: {type: object, required: [saved, ahead_of_clock, unknown_count, unknown]}
+        default: {$ref: "#/components/responses/error"}
   /changes:
     get:
       summary: The audit record, newest first
@@ -301,6 +357,7 @@ paths:
                 note: {type: string}
                 incident: {type: string, description: "acknowledge: the incident's id."}
                 event: {type: string, description: "acknowledge: an event's id, in place of that."}
+                id: {type: string, description: "switch: a switch's mRID or name, in place of a branch."}
                 bus: {type: integer, description: "switch and tap: one end of the branch."}
                 to_bus: {type: integer}
                 circuit: {type: string}
@@ -410,6 +467,11 @@ components:
           items:
             type: object
             required: [area, status, hz, hz_per_s]
+        switching: {type: string, description: "The digest of the switching state, unless all is as the model has it."}
+        sections:
+          type: array
+          description: The parts that have split from buses.
+          items: {type: object, required: [number, bus, status]}
         islands:
           type: array
           description: The parts of areas that have split. One with no buses is the rest of its area.

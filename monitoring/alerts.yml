@@ -74,6 +74,10 @@ groups:
         expr: increase(meridian_estimator_unsaved_total[5m]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} gave up saving estimates."}
+      - alert: ScadaStale
+        expr: max(meridian_estimator_scada_stale) > 0
+        labels: {severity: warning}
+        annotations: {summary: "SCADA has stopped reporting, so the switches may be out of date."}
       - alert: StoreTakesNoWrites
         expr: meridian_store_accepting == 0
         for: 30s

@@ -1,0 +1,43 @@
+# The switching state's way through the system
+
+## The problem
+
+Every switch or tap was a signed change that made a new whole model. Each replica of each cell then built its solvers again, and each gateway its catalogue and every subscriber's plan. A review entered 300 taps: the estimators stayed on stale models for 40 s, and half a second of that history took over 12 s to read. A dozen entered trips cost 201 skips at 11,000 buses. A control centre's switches move thousands of times a day.
+
+## How an estimate names its state
+
+Reports are late and come in any order, so an estimator can hold any subset of them.
+
+| Option | Why not, or why |
+|---|---|
+| A lineage, as models have | Solving for the subset works for 224 unknown steps, which is 22 s of a busy feed. A reader needs every batch since a snapshot. |
+| A digest, with the states in the archive | The state must be saved before each estimate that names it, by each replica. Retention, holds and backups must then keep it, and a reader makes a second read. |
+| **The estimate carries it** | Only what differs from the model is listed: 1,000 switches of 50,000 take 2 KB. Nothing can be missing, and retention needs no rule. |
+
+Only the third was built; the others were argued. Its cost grows with the distance between the grid and its last export, and every subscriber pays it. SCADA's taps and shunts are left out, since each solve has them as unknowns. They would have been most of the bytes.
+
+## What a split does to the published buses
+
+The first plan was a model for each layout, known by its hash. A gateway would have had to build that model and its catalogue when the first estimate named it, on the estimate's path, and released clients could never have built it. Cells that don't see the split would have named another model than those that do.
+
+So the published rows never change. Sections are an extra list, and findings with the verdict `missing` tell older readers which flows not to trust. Gateways, filters, history and summaries needed no change.
+
+## Three copies
+
+The archive's blocks hold a stream, so a start would need snapshots, and those a writer. The logbook already had catch-up and followers, and only needed a second volume. An entry for each point would take 12 MB and 50,000 messages for a scan. So points share 1,024 entries by a hash of their mRID, and entries merge point by point, by source time. The book is then its own snapshot: 21 bytes a point, however often they change. The price is that only the newest source time of a point is kept.
+
+A store shows only what it has synced, and an estimator takes the third newest of the five stores' reports. So "saved before it takes effect" needs no second round, and a gateway's death in between changes nothing.
+
+Dropping the reports of a scan that repeat a point's value would save nearly all the traffic. It is wrong: a change that is older than the scan, and comes later, would then win.
+
+## Operators' orders stay site changes
+
+They need a signature, the audit record, a time of effect, and the rules by which a setting follows its circuit into a later model. Site changes have all four, so orders are new kinds of action that make no model. Programs of release 0.3 pass over those kinds, and so still build the models that estimates name. Orders therefore still count toward a site's 200,000 changes.
+
+A tap beyond its range stays a change of the model, as no estimate has a setting for it, and subscribers' flows would be wrong.
+
+## Wrong guesses
+
+- A starting estimator first took three stores that showed no report as proof that there is none. Two new disks and a store that was down do just that. It now wants three that have caught up, or three that have shown none for 2 s, by when they have read their peers.
+- Only the gateway put back reports that were dated ahead. A writer with a wrong clock that goes straight to the stores would have fixed a point for years. The stores now do it too.
+- The new messages shifted the seeded simulation's random stream, and a test of overload failed: gateways sent 52 fetches after a pause, against a limit of 51. Twelve seeds gave 14 to 52, one fetch for each estimate that was decided before the gateway had dialled again. A backlog is now asked for six at a time.
