@@ -36,6 +36,7 @@ class Learner::Impl {
         rate_(site.settings.rate),
         window_(site.settings.rate.slots_in(voting_window + 1s)),
         deadline_(site.settings.rate.slots_in(site.settings.deadline)),
+        may_fetch_several_(site.allows(site::Release::v0_4)),
         released_(site.settings.rate),
         given_up_(site.settings.rate),
         on_decision_(std::move(on_decision)),
@@ -45,7 +46,15 @@ class Learner::Impl {
                              "Requests for a decided estimate that no relay had passed on")) {}
 
   void on_link_down(node::Peer peer) {
-    if (const std::optional<Seat> seat = seats_.find(peer)) replicas_[*seat].voting = false;
+    const std::optional<Seat> seat = seats_.find(peer);
+    if (!seat) return;
+    replicas_[*seat].voting = false;
+    unlinked_.set(*seat);
+  }
+
+  void on_link_up(Instant now, node::Peer peer) {
+    if (const std::optional<Seat> seat = seats_.find(peer)) unlinked_.reset(*seat);
+    on_wake(now);
   }
 
   void on_wake(Instant now) {
@@ -139,6 +148,7 @@ class Learner::Impl {
   struct Instance {
     Tally tally;
     bool delivered = false;
+    bool is_of_backlog = false;
     std::bitset<replica_count> holders;  // Whoever spoke of it most likely has the value.
     Seat asked = -1;
     Duration ask_at{};
@@ -260,25 +270,38 @@ class Learner::Impl {
     }
   }
 
+  // A backlog is asked for in one message, and the next only once that is answered or overdue.
   void fetch_lacking() {
+    std::array<FetchSeveral, replica_count> asks;
+    bool awaits_newer = false;
     for (const Key key : std::views::reverse(lacking_) | std::views::take(fetches_max)) {
       Instance& instance = instances_.at(key);
       const bool is_old = key.slot < floor_ + window_ - deadline_;
-      if (instance.ask_at <= watch_.steady()) {
+      const bool is_due = instance.ask_at <= watch_.steady();
+      if (is_due && awaits_newer && instance.asked < 0) break;
+      if (is_due) {
         instance.ask_at = watch_.steady() + wait_for_value(fetch_retry);
         // Two at once, since any one of them may be a replica that can't hear us. But a backlog, as
         // after a pause, isn't fetched twice over.
-        const int at_once = is_old || lacking_.size() > replica_count ? 1 : 2;
-        for (int step = 0, sent = 0; step < replica_count && sent < at_once; ++step) {
+        instance.is_of_backlog = is_old || lacking_.size() > replica_count;
+        for (int step = 0, left = instance.is_of_backlog ? 1 : 2; step < replica_count && left > 0; ++step) {
           instance.asked = (instance.asked + 1) % replica_count;
-          sent +=
-              instance.holders[instance.asked] &&
-              host_.send_control(seats_.peer(instance.asked), encode(Fetch{key, *instance.tally.decision()}));
+          if (!instance.holders[instance.asked] || unlinked_[instance.asked]) continue;
+          asks[instance.asked].fetches.push_back({key, *instance.tally.decision()});
+          --left;
         }
         fetches_ += 1;
       }
+      awaits_newer |= !is_due && instance.is_of_backlog;
       watch_.wake_at(instance.ask_at);
-      if (is_old) return;
+      if (is_old) break;
+    }
+    for (Seat seat = 0; seat < replica_count; ++seat) {
+      if (may_fetch_several_ && asks[seat].fetches.size() > 1) {
+        host_.send_control(seats_.peer(seat), encode(asks[seat]));
+        continue;
+      }
+      for (const Fetch& fetch : asks[seat].fetches) host_.send_control(seats_.peer(seat), encode(fetch));
     }
   }
 
@@ -288,6 +311,8 @@ class Learner::Impl {
   SlotRate rate_;
   Slot window_;
   Slot deadline_;
+  bool may_fetch_several_;  // A gateway that started before the upgrade goes on without.
+  std::bitset<replica_count> unlinked_;
   Released released_;
   GivenUp given_up_;
   OnDecision on_decision_;
@@ -316,7 +341,7 @@ Learner::Learner(node::Host& host, site::SitePtr site, OnDecision on_decision, O
 
 Learner::~Learner() = default;
 
-void Learner::on_link_up(Instant now, node::Peer /*peer*/) { impl_->on_wake(now); }
+void Learner::on_link_up(Instant now, node::Peer peer) { impl_->on_link_up(now, peer); }
 void Learner::on_link_down(Instant /*now*/, node::Peer peer) { impl_->on_link_down(peer); }
 void Learner::on_wake(Instant now) { impl_->on_wake(now); }
 void Learner::on_message(Instant now, node::Peer from, ByteView message) {

@@ -59,6 +59,10 @@ void Member::on_link_down(node::Peer peer) {
 void Member::on_message(node::Peer from, ByteView message) {
   const std::uint8_t kind = kind_of(message);
   if (kind == Fetch::kind && from.role == Role::gateway) return voter_.on_fetch(from, decode<Fetch>(message));
+  if (kind == FetchSeveral::kind && from.role == Role::gateway) {
+    for (const Fetch& fetch : decode<FetchSeveral>(message).fetches) voter_.on_fetch(from, fetch);
+    return;
+  }
   if (kind == DeclareDead::kind) return on_declaration(from, decode<DeclareDead>(message));
   if (kind == StoreWitnessed::kind && from.role == Role::store)
     return fence_.on_store_witnessed(from, decode<StoreWitnessed>(message));

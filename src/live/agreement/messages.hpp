@@ -110,6 +110,13 @@ struct Fetch {
   MERIDIAN_FIELDS(key, digest)
 };
 
+// Only once the site's upgrade to release 0.4 is finished.
+struct FetchSeveral {
+  static constexpr std::uint8_t kind = 0x79;
+  std::vector<Fetch> fetches;
+  MERIDIAN_FIELDS(fetches)
+};
+
 // The answer. A replica also sends it unasked, to the gateways whose relay it is.
 struct Fetched {
   static constexpr std::uint8_t kind = 0x67;
