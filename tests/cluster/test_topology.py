@@ -64,7 +64,7 @@ def test_reports_go_by_their_times_through_any_gateway_and_replay_confirms_them(
     post(other, line | {"closed": False}, line | {"closed": True}, stale_after_s=1)
     wait_for_open(one, second)
     assert one.get("topology", time=record["time"])["switching"] == record["switching"]
-    cluster.run("switch", second["bus"], second["to_bus"], "closed", "--circuit", second["circuit"], "--at=now")
+    cluster.run("switch", second["bus"], second["to_bus"], "closed", "--circuit", second["circuit"])
     assert [point["source"] for point in wait_for_open(one)["points"]] == ["operator"]
 
     assert one.get("topology")["feed"]["stale"] and "SCADA" in cluster.run("status").stdout
@@ -72,7 +72,7 @@ def test_reports_go_by_their_times_through_any_gateway_and_replay_confirms_them(
     assert b"scada_stale 1" in opener.open(cluster.node("estimator-1")["metrics"]).read()
     start = datetime.fromisoformat(view["time"]) - timedelta(seconds=1)
     replayed = cluster.run("replay", "--from", start.isoformat(), "--to", record["time"])
-    assert "confirmed" in replayed.stdout + replayed.stderr
+    assert {row.split(",")[2] for row in replayed.stdout.splitlines()[-10:]} == {"confirmed"}
     assert len(cluster.run("audit", "--json").stdout.splitlines()) == 2
 
 

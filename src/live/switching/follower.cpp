@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration order_lead = 1500ms;  // Time enough to build the solver of a split.
 constexpr Duration start_patience = 5s;
+constexpr Duration spreading_time = 2s;  // By then stores that are up have read each other.
 
 // A model that is still to come is planned for from its own first slot.
 Slot first_slot_for(const site::Site& site, const grid::Model& model, Slot present) {
@@ -49,7 +50,7 @@ bool Follower::on_message(node::Peer from, ByteView message) {
   const auto store = stores_.find(static_cast<NodeId>(from.id));
   if (store == stores_.end()) return true;
   const logbook::Page& page = pages_.emplace_back(store->first, decode<logbook::Page>(message)).second;
-  store->second = {page.end, false, page.is_last && page.is_caught_up};
+  store->second = {page.end, false, page.is_last, page.is_last && page.is_caught_up};
   has_seen_reports_ |= !page.entries.empty();
   is_whole_ |= std::ranges::count_if(stores_, [](const auto& one) { return one.second.is_caught_up; }) >=
                logbook::copies;
@@ -60,6 +61,10 @@ void Follower::ask_stores() {
   if (!site_->allows(site::Release::v0_4)) return void(is_whole_ = true);
   const std::vector<NodeId>& own = own_stores();
   std::erase_if(stores_, [&](const auto& one) { return std::ranges::count(own, one.first) == 0; });
+  // A site without SCADA mustn't be in doubt for as long as its stores can't catch up.
+  if (std::ranges::count_if(stores_, [](const auto& one) { return one.second.is_read; }) < logbook::copies)
+    last_unread_at_ = host_.steady_time();
+  is_whole_ |= !has_seen_reports_ && host_.steady_time() > last_unread_at_ + spreading_time;
   for (const NodeId id : own) {
     if (Store& store = stores_[id]; !store.is_asked)
       store.is_asked =

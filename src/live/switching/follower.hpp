@@ -27,7 +27,7 @@ class Follower {
  private:
   struct Store {
     logbook::Cursor cursor;
-    bool is_asked = false, is_caught_up = false;
+    bool is_asked = false, is_read = false, is_caught_up = false;
   };
   struct Plans {
     std::map<Digest, std::vector<SettingPtr>> settings;  // By model.
@@ -51,6 +51,7 @@ class Follower {
   const site::SitePtr& site_;
   node::Worker& worker_;
   Duration started_at_;
+  Duration last_unread_at_ = started_at_;  // When fewer than three stores had been read.
   std::map<NodeId, Store> stores_;
   std::vector<std::pair<NodeId, logbook::Page>> pages_;  // At most one of each store.
   bool has_seen_reports_ = false, is_whole_ = false, is_busy_ = false;
