@@ -46,5 +46,6 @@ A model that hadn't written the code read it and struck it. The first two faults
 | Two gateways tell one event while the stores are away, and date it differently | Each took the other's id, so the first's stayed open for ever once the second stood down. | Both keep the one that was raised first, and end the other. |
 | A gateway restarts while two alarms of one limit share a bus | The second replaced the first, which stayed open for ever. | A logged event never replaces another logged one. |
 | No estimates, or a dark branch, for 9 s | An oscillation was ended, and raised again under a new id. | It ends only if its branch's flow has had no gap of over 3 s in the history. |
+| A value is back inside for a moment on each side of a gap in the estimates | The gap counted towards the delay, and the alarm was ended. | A gap of over 2 s starts that delay again. |
 | The rest of the grid goes dark | An island was ended. | It is then `dark`. |
 | The stores return after over 2 minutes | The webhook could move on before a gateway had logged what it kept. | It also waits for that gateway's note. |

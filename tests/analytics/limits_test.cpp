@@ -36,6 +36,14 @@ TEST(Limits, NeitherTheDeadbandNorABadInputClearsAnAlarm) {
   }
 }
 
+TEST(Limits, TimeWithNoEstimatesDoesNotCountAsTimeBackInside) {
+  const Event event = only(events_in(25, [](Ring::Moment& moment) {
+    if (moment.time_s < 9.5 || moment.time_s > 20.5) moment.vm_pu[1] = 0.86;
+    moment.is_skipped = moment.time_s > 10 && moment.time_s < 20;
+  }));
+  EXPECT_FALSE(event.ended);
+}
+
 TEST(Limits, OneThatCantBeWatchedSaysSo) {
   const Event event = only(events_in(
       12,

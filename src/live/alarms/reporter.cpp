@@ -4,7 +4,8 @@ namespace meridian::alarms {
 
 void Reporter::on_logged(const Event& event) {
   const auto [entry, is_new] = logged_.try_emplace(event.id, event);
-  if (entry->second.is_duplicate || (entry->second = event).is_duplicate) return;
+  if (!entry->second.is_duplicate) entry->second = event;
+  if (entry->second.is_duplicate) return;
   const auto twin = std::ranges::find_if(logged_, [&](const auto& other) {
     return own_.contains(other.first) && !other.second.ended && is_same(other.second, event);
   });

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration joining_span = 5s;
 constexpr Duration blind_after = 5s;
+constexpr Duration gap_max = 2s;  // In the estimates. A longer one counts as a dark input.
 constexpr Slot all_buses_every_ticks = 3;
 
 grid::Range range_at(const Limit& limit, const grid::Network& network, BusIndex bus) {
@@ -55,7 +56,7 @@ void LimitWatch::look_at(const History& history, BusNumber number, const Gauge& 
     // Noise around the limit doesn't start the delay afresh, and nor does a short gap.
     if (excess < -limit_.deadband || (!(excess > 0) && now - breach.began > limit_.delay + 1s))
       breaches_.erase(found);
-  } else if (gauge.input() != Input::good || excess > -limit_.deadband) {
+  } else if (gauge.input() != Input::good || excess > -limit_.deadband || now - looked_at_ > gap_max) {
     breach.back_since.reset();
   } else if (breach.back_since = breach.back_since.value_or(now); now - *breach.back_since >= limit_.delay) {
     breaches_.erase(found);
