@@ -100,6 +100,13 @@ bool FirstVersions::is_saturated(Slot slot) const {
   return fit[member_.peers().self()] && takes_over(static_cast<Slot>(fit.count()));
 }
 
+// A demoted replica's turns go to the rest, each with its correction. If that left them no slack they would
+// be late in their turn, and the demotions would go round for ever.
+bool FirstVersions::can_spare_a_replica(Slot slot) const {
+  const auto left = static_cast<Slot>(member_.line().fit(slot).count()) - 1;
+  return 3 * typical_solve_ <= settings_.rate.time_of(left) - settings_.rate.time_of(0);
+}
+
 bool FirstVersions::can_finish(Slot slot, Duration work) const {
   return std::max(member_.now(), settings_.rate.time_of(slot)) + work + member_.peers().round_trip() / 2 +
              finishing_lead <
@@ -135,8 +142,9 @@ bool FirstVersions::is_ours_to_propose(Slot slot) const {
 
 bool FirstVersions::waits_as_twin(Slot slot, const OpenSlot& open) const {
   const bool is_dear = open.model->network.buses.size() > eager_buses_max || typical_solve_ > eager_solve_max;
-  // A takeover after the wait must leave the third in line its time.
-  const Duration takeover = 2 * (typical_solve_ + member_.peers().round_trip());
+  // A takeover after the wait must leave the third in line its time. But solves that have grown slow are no
+  // reason to make twice as many.
+  const Duration takeover = 2 * (std::min(typical_solve_, timetable_step) + member_.peers().round_trip());
   const bool has_time = settings_.wait + 2 * takeover + finishing_lead < settings_.deadline;
   return is_dear && has_time && !twin_wait_.is_eager(member_.watch().steady()) &&
          member_.line().awaited_ahead(slot) > 0;
@@ -302,7 +310,7 @@ void FirstVersions::on_decided(Slot slot, const OpenSlot& open, bool ours) {
   // demoted.
   if (ours && member_.now() > intake_.latest_close(slot) + typical_solve_ + member_.voter().patience() +
                                   member_.peers().round_trip()) {
-    member_.note_win(slot);
+    if (can_spare_a_replica(slot)) member_.note_win(slot);
     if (place(slot) > 0) twin_wait_.note_win(member_.watch().steady());
   }
   if (open.closed_at && place(slot) == 1 && waits_as_twin(slot, open))

@@ -49,6 +49,7 @@ class FirstVersions {
   [[nodiscard]] Instant start_time(Slot slot, int place) const;
   [[nodiscard]] bool has_time_as_twin(Slot slot) const;
   [[nodiscard]] bool is_saturated(Slot slot) const;
+  [[nodiscard]] bool can_spare_a_replica(Slot slot) const;
   [[nodiscard]] bool can_finish(Slot slot, Duration work) const;
   [[nodiscard]] bool has_backlog(Duty of) const;
   [[nodiscard]] bool awaits_solve(Slot slot, const OpenSlot& open) const;
