@@ -507,6 +507,28 @@ TEST(Recollection, AnySolverIsToldTheSignedReadingsBesideItsTimestamp) {
   EXPECT_EQ(beside(*second, 2000), estimation::Nearby::unknown_pu);
 }
 
+TEST(Recollection, AStationThatIsAlwaysLateIsNotUnreadAfterALateEstimateHadIt) {
+  Cluster cluster(1, Layout{.frames_per_second = 60, .stations = 20});
+  const grid::Model& model = *cluster.site->model_at(0);
+  const SlotRate rate = cluster.site->settings.rate;
+  estimator::Recollection recollection(*cluster.with(Role::gateway).front(), rate);
+  const auto without = [&](Slot slot, int absent) {
+    estimation::Readings readings(model, rate.time_of(slot));
+    for (auto& station : std::span(readings.stations).subspan(absent)) station.unusable.reset();
+    return readings;
+  };
+  for (Slot slot = 100; slot < 120; ++slot) {
+    recollection.on_closed(model, without(slot, 10));
+    recollection.on_solved(model, rate.time_of(slot), {});
+  }
+  recollection.on_restored();
+  EXPECT_FALSE(recollection.lacks_many_last_words(model, without(121, 10)));
+
+  // Two more fall silent after a timestamp whose estimate is still to come.
+  for (const Slot slot : {121, 122, 123}) recollection.on_closed(model, without(slot, 12));
+  EXPECT_EQ(recollection.recall(model, without(123, 12)).unread, (std::vector<grid::StationIndex>{10, 11}));
+}
+
 TEST(Recollection, StationsThatFallSilentTogetherAreUnreadToo) {
   Cluster cluster(1, Layout{.frames_per_second = 60, .stations = 20});
   const grid::Model& model = *cluster.site->model_at(0);

@@ -59,6 +59,20 @@ Recollection::Recollection(node::Host& host, SlotRate rate)
   }
 }
 
+void Recollection::on_closed(const grid::Model& model, const estimation::Readings& readings) {
+  const Slot slot = rate_.nearest(readings.time);
+  absences_.resize(std::max(absences_.size(), model.by_id.size()));
+  for (std::size_t station = 0; station < model.stations.size(); ++station) {
+    Absence& absence = absences_[model.stations[station].id];
+    const std::optional<estimation::Reason> why = readings.stations[station].unusable;
+    if (!why) {
+      absence = {};
+    } else if (why != estimation::Reason::not_due && std::exchange(absence.has_begun, true)) {
+      absence.second = std::min(absence.second, slot);
+    }
+  }
+}
+
 void Recollection::on_solved(const grid::Model& model, Instant time,
                              std::span<const estimation::Finding> findings,
                              estimation::BranchMemory::Switched switched) {
@@ -121,7 +135,14 @@ std::vector<grid::StationIndex> Recollection::find_unread(const grid::Model& mod
   while (unknown < present && silent_.contains(unknown)) ++unknown;
   const auto after = silent_.lower_bound(unknown);
   if (unknown == present || after == silent_.begin()) return {};
-  return silent_stations(model, readings, std::prev(after)->second);
+  std::vector<grid::StationIndex> unread = silent_stations(model, readings, std::prev(after)->second);
+  // A station that is always late is in a first version only if that was late too. It hasn't fallen silent,
+  // and to wait on its account would make every later version as late.
+  std::erase_if(unread, [&](grid::StationIndex station) {
+    const StationId id = model.stations[station].id;
+    return id < absences_.size() && absences_[id].second < unknown;
+  });
+  return unread;
 }
 
 bool Recollection::lacks_many_last_words(const grid::Model& model,

@@ -27,6 +27,8 @@ class Recollection {
   // switched.
   void on_missed(Slot slot) { missed_from_ = slot; }
 
+  // The frames that a slot had when it closed on time.
+  void on_closed(const grid::Model& model, const estimation::Readings& readings);
   // Ours, which the next timestamp may need before it is decided.
   void on_solved(const grid::Model& model, Instant time, std::span<const estimation::Finding> findings,
                  estimation::BranchMemory::Switched switched = {});
@@ -47,6 +49,12 @@ class Recollection {
  private:
   using Names = std::vector<estimation::BranchMemory::Name>;
 
+  // A station's present run of slots that closed on time without it.
+  struct Absence {
+    bool has_begun = false;
+    Slot second = std::numeric_limits<Slot>::max();
+  };
+
   void save(Instant time);
   [[nodiscard]] std::vector<grid::StationIndex> find_unread(const grid::Model& model,
                                                             const estimation::Readings& readings) const;
@@ -61,7 +69,8 @@ class Recollection {
   std::optional<Slot> missed_from_;  // Until an estimate has told which stations are silent.
   std::optional<Names> saved_;
   std::map<Slot, std::vector<StationId>>
-      silent_;  // In each of the last estimates known, in increasing order.
+      silent_;                     // In each of the last estimates known, in increasing order.
+  std::vector<Absence> absences_;  // By StationId.
   std::optional<Instant> first_decided_;
   Instant saved_at_;
   Instant latest_decided_;

@@ -251,7 +251,10 @@ void FirstVersions::advance() {
       break;
     }
     if (!open.readings || is_given_up(slot)) continue;
+    const bool was_closed = open.closed_at.has_value();
     intake_.try_to_close(slot, open, typical_solve_);
+    if (!was_closed && open.closed_at && *open.closed_at < intake_.latest_close(slot) + timetable_step / 2)
+      recollection_.on_closed(*open.model, open.readings->so_far());
     if (!awaits_solve(slot, open)) continue;
     const Duty ours = duty(slot, place(slot));
     if (ours == Duty::twin && waits_as_twin(slot, open) && !has_waited(open)) continue;

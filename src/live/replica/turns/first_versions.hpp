@@ -69,7 +69,7 @@ class FirstVersions {
   Intake& intake_;
   OpenSlots& slots_;
   const Bases& bases_;
-  const Recollection& recollection_;
+  Recollection& recollection_;
   node::Worker& signed_worker_;
   SolverLane lane_;
   TwinWait twin_wait_;
