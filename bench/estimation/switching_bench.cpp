@@ -38,13 +38,13 @@ void run(int buses, int splits) {
   const grid::ModelPtr model = testing::trial_model(std::move(network), 1);
   std::string scenario = "[[event]]\nwhat='switching'\n";
   for (int split = 1; split <= splits; ++split)
-    scenario += fmt::format("[[event]]\nwhat='bus-split'\nat_s={}\n", split);
+    scenario += fmt::format("[[event]]\nwhat='bus-split'\nat_s={}\n", 2 * split);
   const simulation::World world(model, simulation::parse_scenario(scenario, "splits"),
                                 {.start = testing::trial_start});
   std::array<std::unique_ptr<estimation::StateEstimator>, 3> estimators;
   for (int split = 0; split <= splits; ++split) {
-    fmt::print("{} buses split\n", split);
-    const Slot slot = testing::trial_start + 60 * (split + 1);
+    fmt::print("{} buses split\n", 2 * split);
+    const Slot slot = testing::trial_start + 60 * (2 * split + 1);
     const estimation::Readings readings = take_snapshot(world, slot).readings;
     const estimation::Readings next_readings = take_snapshot(world, slot + 1).readings;
     measure("arranging", [&] { grid::arrange(*model, reported_state(world, slot)); });

@@ -27,11 +27,11 @@ Analysis::Analysis(grid::ModelPtr sealed, double model_error, Revision revision,
                  ? model
                  : std::make_shared<grid::Model>(grid::restructured(*model, structure)),
              revision, model_error == 0),
-      feeds(fault_feeds(layout)),
+      feeds(unsplit ? unsplit->feeds : fault_feeds(layout)),
       spurs(spur_widths(layout, joinable_buses(*model))),
       signed_part(unsplit ? unsplit->signed_part
                           : std::make_shared<SignedPart>(layout, spurs, joinable_buses(*model))),
-      taps(layout, model_error),
+      taps(unsplit ? Taps(layout, unsplit->taps) : Taps(layout, model_error)),
       series_rows(series_rows_of(*layout.model, layout.rows->inner_nodes())),
       injections(layout),
       witnesses(layout, model_error) {}

@@ -28,7 +28,7 @@ struct Analysis {
   grid::Structure structure;
   std::shared_ptr<const Analysis> unsplit;
   Layout layout;
-  std::vector<double> feeds;
+  std::vector<double> feeds;  // Of base().
   std::vector<std::int32_t> spurs;
   std::shared_ptr<const SignedPart> signed_part;  // Of base().
   Taps taps;

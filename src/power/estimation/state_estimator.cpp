@@ -30,8 +30,8 @@ struct StateEstimator::Parts {
     if (positions && arrangement == arranged) return positions;
     MERIDIAN_CHECK((arrangement ? arrangement->key : Digest{}) == analysis->structure.key());
     arranged = arrangement;
-    positions = std::make_shared<Positions>(
-        *analysis, arrangement ? arrangement : grid::arrange(*analysis->model, {}), positions.get());
+    positions = std::make_shared<Positions>(*analysis,
+                                            arrangement ? arrangement : grid::arrange(*analysis->model, {}));
     return positions;
   }
 

@@ -61,8 +61,8 @@ void NormalEquations::for_each_four(int task, const Inputs& inputs, const Visit&
       const auto go_through = [&](auto rows, auto buses) {
         RowGroups<Quad, rows, decltype(buses)> four{buses,
                                                     run.variance_min,
-                                                    row_numbers_.data() + run.first_row,
-                                                    places_.data() + run.first_place,
+                                                    tables_->row_numbers.data() + run.first_row,
+                                                    tables_->places.data() + run.first_place,
                                                     coefficients_.data() + run.first_coefficient,
                                                     readings};
         for (int index = 0; index < run.fours; ++index) {
@@ -119,7 +119,7 @@ void NormalEquations::add_residuals(int task, const Inputs& inputs) {
     Pair residual = to_pair(inputs.problem.values_pu[star.row]);
     for (int i = 0; i < star.size * lanes; i += lanes) {
       const Pair coefficient = coefficients_[star.first_coefficient + i];
-      const Offset slot = places_[star.first_place + i];
+      const Offset slot = tables_->places[star.first_place + i];
       residual -= times(at(results, slot).value)(coefficient);
       at(vector, slot).value -= conjugate_times(multiplier)(coefficient);
     }
@@ -183,7 +183,7 @@ Flags NormalEquations::find_stale_tasks(const Inputs& inputs) const {
   if (all) return stale;
   const Pattern& pattern = factor_.pattern();
   const auto mark_row = [&](RowIndex row) {
-    if (task_of_[row] >= 0) stale[task_of_[row]] = 1;
+    if (tables_->task_of[row] >= 0) stale[tables_->task_of[row]] = 1;
   };
   for_each_flag(inputs.changed, 1, mark_row);
   for_each_difference(inputs.used, factored_rows_, mark_row);
@@ -277,7 +277,7 @@ std::vector<BusIndex> NormalEquations::solve(const Inputs& inputs, Solution& sol
 }
 
 Complex NormalEquations::inverse_across(BranchIndex branch) const {
-  const auto [entry, imaginary_sign] = crossings_[branch];
+  const auto [entry, imaginary_sign] = tables_->crossings[branch];
   if (entry < 0) return factor_.inverse_entry(rows_->from_node(branch), rows_->ends_of(branch).second);
   return to_complex(factor_.inverse()[entry] * Pair{1, imaginary_sign});
 }

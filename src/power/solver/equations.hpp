@@ -79,8 +79,20 @@ class NormalEquations {
     Entry entry;
     float imaginary_sign;
   };
+  // Equations with one pattern share these, and only lay_out() writes them.
+  struct Tables {
+    Stream<RowIndex> row_numbers;
+    Stream<Offset> places;
+    std::vector<std::array<Star, 2>> stars_on_branch;  // At its ends; of size 0 where there is none.
+    Stream<Crossing> crossings;                        // By branch.
+    std::vector<int> task_of;                          // By row; -1 outside the subset.
+    // What each starts with.
+    std::vector<Share> shares;
+    Stream<Pair> coefficients;
+  };
   struct Group;
 
+  void lay_out(const SolverOptions& options);
   [[nodiscard]] std::vector<Group> group_rows(const SolverOptions& options) const;
   void list_dependencies(std::span<const Group> groups);
   void list_crossings();
@@ -103,16 +115,12 @@ class NormalEquations {
   Team& team_;
   VectorWidth width_;
   Factor factor_;
+  std::shared_ptr<Tables> tables_ = std::make_shared<Tables>();
   std::vector<Share> shares_;  // By task.
-  Stream<RowIndex> row_numbers_;
-  Stream<Offset> places_;
   Stream<Pair> coefficients_;
-  std::vector<std::array<Star, 2>> stars_on_branch_;  // At its ends; of size 0 where there is none.
-  Stream<Crossing> crossings_;                        // By branch.
-  Flags branch_open_;                                 // What the stars' coefficients stand for.
-  Stream<Head> correction_;                           // By slot.
+  Flags branch_open_;        // What the stars' coefficients stand for.
+  Stream<Head> correction_;  // By slot.
   bool refined_ = false;
-  std::vector<int> task_of_;             // By row; -1 outside the subset.
   Flags factored_rows_, factored_pins_;  // Inputs::used and pinned, for the factor. Empty if that is spoilt.
 };
 

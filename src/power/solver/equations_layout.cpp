@@ -77,9 +77,20 @@ NormalEquations::NormalEquations(RowsPtr rows, const SolverOptions& options, Tea
       width_(width),
       factor_(pattern_of(*rows_, options), width),
       shares_(factor_.pattern().tasks.size()),
-      stars_on_branch_(rows_->branch_count()),
-      branch_open_(rows_->out_of_service()),
-      task_of_(rows_->size_with_weak_rows(), -1) {
+      branch_open_(rows_->out_of_service()) {
+  // Whoever holds tables holds their pattern too.
+  static SharedResults<const Pattern*, Tables> in_use;
+  tables_ = std::const_pointer_cast<Tables>(in_use.get(&factor_.pattern(), [&] {
+    lay_out(options);
+    return tables_;
+  }));
+  shares_ = tables_->shares;
+  coefficients_ = tables_->coefficients;
+}
+
+void NormalEquations::lay_out(const SolverOptions& options) {
+  tables_->stars_on_branch.resize(rows_->branch_count());
+  tables_->task_of.assign(rows_->size_with_weak_rows(), -1);
   std::vector<Group> groups = group_rows(options);
   list_dependencies(groups);
   std::ranges::stable_sort(groups, {}, [](const Group& g) { return std::pair{g.kind(), -g.buses()}; });
@@ -91,11 +102,13 @@ NormalEquations::NormalEquations(RowsPtr rows, const SolverOptions& options, Tea
     place_four({first, end}, first->is_star ? star_variance_min : 0);
     first = end;
   }
-  row_numbers_.resize(row_numbers_.size() + rows_ahead);
-  row_numbers_.shrink_to_fit();
-  places_.shrink_to_fit();
+  tables_->row_numbers.resize(tables_->row_numbers.size() + rows_ahead);
+  tables_->row_numbers.shrink_to_fit();
+  tables_->places.shrink_to_fit();
   coefficients_.shrink_to_fit();
   list_crossings();
+  tables_->shares = shares_;
+  tables_->coefficients = coefficients_;
 }
 
 std::vector<NormalEquations::Group> NormalEquations::group_rows(const SolverOptions& options) const {
@@ -125,8 +138,8 @@ std::vector<NormalEquations::Group> NormalEquations::group_rows(const SolverOpti
 
 void NormalEquations::list_dependencies(std::span<const Group> groups) {
   for (const Group& group : groups) {
-    task_of_[group.row] = group.at.task;
-    if (group.twin >= 0) task_of_[group.twin] = group.at.task;
+    tables_->task_of[group.row] = group.at.task;
+    if (group.twin >= 0) tables_->task_of[group.twin] = group.at.task;
   }
   // A ghost entry's column is among the ghost slots.
   const Pattern& pattern = factor_.pattern();
@@ -141,11 +154,12 @@ void NormalEquations::list_dependencies(std::span<const Group> groups) {
 
 void NormalEquations::list_crossings() {
   const Pattern& pattern = factor_.pattern();
-  crossings_.resize(rows_->branch_count());
+  tables_->crossings.resize(rows_->branch_count());
   for (BranchIndex branch = 0; branch < rows_->branch_count(); ++branch) {
     const Slot from = pattern.slot_of[rows_->from_node(branch)];
     const Slot to = pattern.slot_of[rows_->ends_of(branch).second];
-    crossings_[branch] = {pattern.find(std::max(from, to), std::min(from, to)), from > to ? 1.0F : -1.0F};
+    tables_->crossings[branch] = {pattern.find(std::max(from, to), std::min(from, to)),
+                                  from > to ? 1.0F : -1.0F};
   }
 }
 
@@ -157,8 +171,8 @@ void NormalEquations::place_four(std::span<const Group> groups, double variance_
                  first.rows(),
                  1,
                  variance_min,
-                 static_cast<int>(row_numbers_.size()),
-                 static_cast<int>(places_.size()),
+                 static_cast<int>(tables_->row_numbers.size()),
+                 static_cast<int>(tables_->places.size()),
                  static_cast<int>(coefficients_.size())};
   std::vector<Run>& runs = shares_[first.at.task].runs;
   if (!runs.empty() && runs.back().buses == four.buses && runs.back().rows == four.rows &&
@@ -173,17 +187,17 @@ void NormalEquations::place_four(std::span<const Group> groups, double variance_
   };
   for (int i = 0; i < four.buses; ++i) {
     for (int lane = 0; lane < lanes; ++lane)
-      places_.push_back(reaches(lane, i) ? groups[lane].at.slots[i] : task.spare_slot(lane));
+      tables_->places.push_back(reaches(lane, i) ? groups[lane].at.slots[i] : task.spare_slot(lane));
   }
   for (int j = 0; j < four.buses; ++j) {
     for (int i = j + 1; i < four.buses; ++i) {
       for (int lane = 0; lane < lanes; ++lane)
-        places_.push_back(reaches(lane, i) ? groups[lane].at.entry(i, j) : task.spare_entry(lane));
+        tables_->places.push_back(reaches(lane, i) ? groups[lane].at.entry(i, j) : task.spare_entry(lane));
     }
   }
   for (int index = 0; index < four.rows * lanes; ++index) {
     const Group& group = reaches(index % lanes, 0) ? groups[index % lanes] : first;
-    row_numbers_.push_back(index < lanes ? group.row : group.twin);
+    tables_->row_numbers.push_back(index < lanes ? group.row : group.twin);
   }
 
   coefficients_.resize(coefficients_.size() + four.rows * four.buses * lanes);
@@ -203,11 +217,11 @@ void NormalEquations::place_four(std::span<const Group> groups, double variance_
 void NormalEquations::place_star(const Group& group, const Star& star) {
   for (const Term& term : rows_->terms(group.row)) {
     if (term.branch < 0 || term.bus == rows_->bus_of(group.row)) continue;
-    std::array<Star, 2>& ends = stars_on_branch_[term.branch];
+    std::array<Star, 2>& ends = tables_->stars_on_branch[term.branch];
     ends[ends[0].size == 0 ? 0 : 1] = star;
   }
   if (group.multiplier < 0) return;
-  std::vector<Node> nodes = group.at.nodes;
+  std::vector<Node> nodes(group.at.nodes.begin(), group.at.nodes.end());
   nodes.push_back(group.multiplier);
   const Pattern::Placement at = factor_.pattern().place(nodes);
   const auto own = static_cast<int>(std::ranges::find(at.nodes, group.multiplier) - at.nodes.begin());
@@ -221,7 +235,7 @@ void NormalEquations::place_star(const Group& group, const Star& star) {
 void NormalEquations::set_coefficients(const Star& star) {
   const bool is_channel = star.row < rows_->channel_count();
   for (int i = 0; i < star.size * lanes; i += lanes) {
-    const Node node = factor_.pattern().node_at[index_of<Head>(places_[star.first_place + i])];
+    const Node node = factor_.pattern().node_at[index_of<Head>(tables_->places[star.first_place + i])];
     Complex sum;
     for (const Term& term : rows_->terms(star.row)) {
       if (term.node == node && (is_channel || term.applies(branch_open_))) sum += term.coefficient;
@@ -233,7 +247,7 @@ void NormalEquations::set_coefficients(const Star& star) {
 void NormalEquations::follow_branches(const Flags& branch_open) {
   for_each_difference(branch_open, branch_open_, [&](BranchIndex branch) {
     branch_open_[branch] = branch_open[branch];
-    for (const Star& star : stars_on_branch_[branch]) {
+    for (const Star& star : tables_->stars_on_branch[branch]) {
       if (star.size > 0) shares_[star.task].switched.push_back(star);
     }
   });

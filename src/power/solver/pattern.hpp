@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <vector>
 
 #include "solver/memory.hpp"
@@ -74,9 +75,9 @@ struct Pattern {
   // Where a clique of the graph is worked on: in the task of its first column.
   struct Placement {
     int task = 0;
-    std::vector<Node> nodes;      // In order of elimination.
-    std::vector<Offset> slots;    // Of those nodes.
-    std::vector<Offset> entries;  // Among them, by columns.
+    boost::container::small_vector<Node, 4> nodes;      // In order of elimination.
+    boost::container::small_vector<Offset, 4> slots;    // Of those nodes.
+    boost::container::small_vector<Offset, 6> entries;  // Among them, by columns.
 
     [[nodiscard]] Offset entry(int row, int column) const {
       return entries[column * (2 * nodes.size() - column - 1) / 2 + row - column - 1];

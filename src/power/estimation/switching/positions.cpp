@@ -2,12 +2,26 @@
 
 #include <map>
 
+#include "base/shared_results.hpp"
 #include "estimation/analysis.hpp"
 #include "grid/cell_model.hpp"
 
 namespace meridian::estimation {
+namespace {
 
-Positions::Positions(const Analysis& analysis, grid::ArrangementPtr arranged, const Positions* earlier)
+// Whoever holds them holds their analysis too.
+std::shared_ptr<const Yards> yards_of(const Analysis& analysis,
+                                      const std::vector<grid::SwitchIndex>& held_closed, bool signed_only) {
+  static SharedResults<std::tuple<const Analysis*, std::vector<grid::SwitchIndex>, bool>, Yards> in_use;
+  return in_use.get({&analysis, held_closed, signed_only}, [&] {
+    return std::make_shared<const Yards>(analysis.layout, *analysis.model, analysis.structure, held_closed,
+                                         signed_only);
+  });
+}
+
+}  // namespace
+
+Positions::Positions(const Analysis& analysis, grid::ArrangementPtr arranged)
     : arrangement(std::move(arranged)),
       branches(analysis.layout.words.with(*analysis.layout.model, arrangement->switched)),
       reports(arrangement->reported) {
@@ -29,14 +43,9 @@ Positions::Positions(const Analysis& analysis, grid::ArrangementPtr arranged, co
   }
   inner_factors.assign(factors.begin(), factors.end());
 
-  if (earlier != nullptr && earlier->arrangement->held_closed == arrangement->held_closed) {
-    yards = earlier->yards;
-    signed_yards = earlier->signed_yards;
-  } else if (grid::whole_of(model).network.equipment) {
-    yards = std::make_shared<Yards>(analysis.layout, model, structure, arrangement->held_closed, false);
-    signed_yards = std::make_shared<Yards>(analysis.base().layout, model, grid::Structure{},
-                                           arrangement->held_closed, true);
-  }
+  if (!grid::whole_of(model).network.equipment) return;
+  yards = yards_of(analysis, arrangement->held_closed, false);
+  signed_yards = yards_of(analysis.base(), arrangement->held_closed, true);
 }
 
 }  // namespace meridian::estimation

@@ -8,8 +8,8 @@ struct Analysis;
 
 // An arrangement as the checks need it. Immutable.
 struct Positions {
-  // The arrangement has the analysis's structure. What `earlier` has that still holds is shared.
-  Positions(const Analysis& analysis, grid::ArrangementPtr arranged, const Positions* earlier);
+  // The arrangement has the analysis's structure.
+  Positions(const Analysis& analysis, grid::ArrangementPtr arranged);
 
   // Readings show this voltage channel in its bus. Only signed ones have a say on a signed channel.
   [[nodiscard]] bool shows_joined(ChannelIndex voltage, const Selection& selection,

@@ -60,6 +60,31 @@ Taps::Taps(const Layout& layout, double model_error) : layout_(layout), exposure
   find_exposures(pulls, solver, solution, unseen_tap_error * model_error);
 }
 
+Taps::Taps(const Layout& layout, const Taps& unsplit) : layout_(layout), exposures_(unsplit.exposures_) {
+  const Layout& before = unsplit.layout_;
+  for (Transformer transformer : unsplit.transformers_) {
+    const auto [from, to] = before.rows->ends_of(transformer.branch);
+    for (Miss& miss : transformer.misses) {
+      if (!before.is_channel(miss.row))
+        miss.row = layout.rows->zero_injection_row(before.rows->bus_of(miss.row));
+    }
+    if (is_alike_in(layout, before, from) && is_alike_in(layout, before, to) &&
+        std::ranges::count(transformer.misses, -1, &Miss::row) == 0)
+      transformers_.push_back(transformer);
+  }
+  // Such a bus may now hang on one transformer, and have the whole of its error.
+  exposures_.resize(layout.bus_count);
+  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
+    const auto ends = layout.topology.ends_at(bus);
+    if (is_alike_in(layout, before, bus) || ends.empty() ||
+        ends.front().branch >= before.rows->branch_count())
+      continue;
+    exposures_[bus] =
+        unsplit.exposures_[bus_at(before.model->network.branches[ends.front().branch], ends.front().end)];
+    exposures_[bus].sigma_min_pu = exposures_[bus].sigma_max_pu;
+  }
+}
+
 // To first order, a tap scales the voltage that the transformer sees at its from end.
 void Taps::list_transformers(const solver::Problem& usual) {
   for (BranchIndex branch = 0; branch < std::ssize(layout_.branches); ++branch) {

@@ -16,6 +16,8 @@ class Taps {
  public:
   // Solves once with every row present, which is too slow for the estimate's path.
   Taps(const Layout& layout, double model_error);
+  // For the same model with buses split or joined. Its transformers at those buses go untested.
+  Taps(const Layout& layout, const Taps& unsplit);
 
   struct Move {
     BranchIndex branch = 0;
