@@ -127,6 +127,13 @@ TEST_F(Groups, EachDeletesWithoutTheOthersAndKeepsWhatIsHeld) {
   const std::vector<SimulatedHost*>& stores = cluster.with(Role::store);
   const archive::Window window = archive::window_of(cluster.present());
   ASSERT_EQ(cluster.commit(*stores[0], hold_on(window)), Result::saved);
+  for (SimulatedHost* host : cluster.nodes()) host->shut_down();
+  for (SimulatedHost* host : cluster.nodes()) {
+    if (host->peer().role != Role::estimator) host->start();
+  }
+  cluster.world.run_for(1s);
+  for (const SimulatedHost* store : stores) EXPECT_EQ(status_of(store)["site"]["sure"], true);
+  for (SimulatedHost* host : cluster.with(Role::estimator)) host->start();
   const Fault cut = cut_off(cluster, {stores.begin(), stores.begin() + 5});
   cluster.world.run_for(time_of_expiry(cluster, window + 1) + 5s - cluster.world.now());
   EXPECT_EQ(count_stores_with(cluster, window + 1), 0);

@@ -5,7 +5,7 @@
 // it has applied all that one of these has told of:
 //
 // - Sure nodes that must include a holder of each saved change.
-// - Every other store, or every other estimator of its cell, as at most two machines are lost at a time.
+// - Every other store of its group, or estimator of its cell, as at most two machines are lost at a time.
 // - Enough nodes to found a site, if it and all that it hears began on empty disks.
 
 #include <map>
