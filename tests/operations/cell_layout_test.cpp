@@ -6,6 +6,7 @@
 #include "grid/generator.hpp"
 #include "grid/placement.hpp"
 #include "operations/machines.hpp"
+#include "site/cell_view.hpp"
 #include "site/config_file.hpp"
 #include "site/groups.hpp"
 
@@ -13,13 +14,13 @@ namespace meridian::operations {
 namespace {
 
 // Seven cells in two groups, on twelve machines in three zones.
-site::Site laid_out_by_cell(int concentrators) {
+site::Site laid_out_by_cell(int concentrators, int buses = 700) {
   std::vector<Machine> machines(12);
   for (int i = 0; i < std::ssize(machines); ++i)
     machines[i] = {fmt::format("m{}", i), fmt::format("10.0.0.{}", i), std::to_string(i % 3)};
   site::Site site{.nodes = place_nodes(
                       machines, {.concentrators = concentrators, .stores = 10, .cells = 7, .gateways = 10})};
-  grid::Model model = grid::place_stations(grid::generate_network(700, 1));
+  grid::Model model = grid::place_stations(grid::generate_network(buses, 1));
   cells::cut_into_cells(model.network, 7);
   site.grouping.groups = group_cells(model.network, usual_group_count(7));
   deal_stores(site);
@@ -66,6 +67,12 @@ TEST(CellLayout, ACellOwnsItsConcentratorsAndAGroupItsStoresAndGateways) {
   const site::Site read = site::parse_config(site::format_config(site), "meridian.toml");
   EXPECT_EQ(read.grouping, site.grouping);
   EXPECT_EQ(site::format_config(read), site::format_config(site));
+}
+
+TEST(CellLayout, OnlyTheConcentratorsOfACellsBorderFeedOtherCells) {
+  const site::Site site = laid_out_by_cell(7 * 24, 7000);
+  const auto feeds_one = [](const auto& entry) { return entry.second.cells.size() == 1; };
+  EXPECT_GE(std::ranges::count_if(site::find_outlets(site), feeds_one), 6 * concentrators_per_cell_least);
 }
 
 TEST(CellLayout, TooFewConcentratorsAreSharedByAllCells) {

@@ -19,6 +19,7 @@ using wire::ConcentratorState;
 
 constexpr int frames_a_look_max = 200;
 constexpr int intervals_a_loss_report = 10s / wire::link_receipt_interval;
+constexpr Duration look_with_no_station = 40ms;
 constexpr Duration look_under_attack = 500us;
 constexpr Duration look_for_stand_in =
     4ms;  // Its answer is the last thing that an acknowledgement has time for.
@@ -138,6 +139,7 @@ class Concentrator final : public node::Node {
                                   : intake_.is_under_attack(now)    ? look_under_attack
                                   : awaits_stand_in_ || was_hurried ? look_for_stand_in
                                                                     : Pacer::gap_max));
+    if (stations_.empty() && site_->grouping.keeps_links_apart()) wake_asked_ = now + look_with_no_station;
     wake_asked_ = std::min(wake_asked_, intake_.replicator().next_due());
     host_.wake_by(wake_asked_);
   }

@@ -14,6 +14,9 @@ namespace meridian::wire {
 constexpr int feed_turns = 5;
 // A concentrator sends each replica a FeedBatch at least this often, if only an empty one.
 constexpr Duration feed_heartbeat = 50ms;
+// On a site of several groups, a feed whose FeedStations are empty is *quiet*: no slot waits for it, and this
+// is its heartbeat.
+constexpr Duration quiet_feed_heartbeat = 250ms;
 // Frames of newly wanted slots are resent this far back: long enough for the last replica in line to ask.
 constexpr Duration feed_resend_span_least = 300ms;
 constexpr Duration resend_span(Duration wait, Duration hop, Duration deadline) {

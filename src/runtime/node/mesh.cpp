@@ -74,6 +74,7 @@ Mesh::Mesh(net::Loop& loop, site::SitePtr site, site::NodeSpec self, net::TlsPtr
 
 void Mesh::start(Node& node) {
   node_ = &node;
+  adopt_site(site_);
   tick_timer_.start_in(0ms);
 }
 
@@ -141,6 +142,10 @@ void Mesh::disconnect(Peer peer) {
 
 void Mesh::adopt_site(site::SitePtr site) {
   site_ = std::move(site);
+  to_dial_.clear();
+  for (const site::NodeSpec& node : site_->nodes) {
+    if (should_dial(node)) to_dial_.push_back(node.id);
+  }
   close_links_no_longer_admitted();
 }
 
@@ -157,6 +162,15 @@ bool Mesh::should_dial(const site::NodeSpec& node) const {
 
 // A relay has no link to an estimator, so the stores pass the cluster's time on to it.
 bool Mesh::takes_time_from(Role role) const { return role == (self_.relay ? Role::store : Role::estimator); }
+
+// Where a node hears several cells, it asks their estimators in turn once its time is settled: each once a
+// second.
+bool Mesh::is_due_to_tell_time(const Link& link) const {
+  constexpr std::uint64_t turns = 4;
+  const bool takes_turns =
+      site_->grouping.keeps_links_apart() && self_.role != Role::estimator && !clock_.is_tentative();
+  return takes_time_from(link.peer.role) && (!takes_turns || (ticks_ + link.peer.id) % turns == 0);
+}
 
 bool Mesh::asks_all_for_time() const { return self_.role == Role::estimator && clock_.is_tentative(); }
 
@@ -496,19 +510,20 @@ void Mesh::tick() {
     if (to_node && (link.suspect_since || steady - link.last_heard > node_silence_max))
       on_silence(link, steady);
     if (to_node && link.up &&
-        (!std::exchange(link.written, false) || takes_time_from(link.peer.role) || asks_all_for_time())) {
+        (!std::exchange(link.written, false) || is_due_to_tell_time(link) || asks_all_for_time())) {
       // Any message shows that we are alive, but only an answer tells the time.
       link.stream->send(encode(Ping{unslewed_.now()}));
     }
   }
-  for (const site::NodeSpec& node : site_->nodes) {
-    if (should_dial(node) && !dialled_.contains(node.id)) dialled_[node.id] = dial(node).id;
+  for (const NodeId id : to_dial_) {
+    if (!dialled_.contains(id)) dialled_[id] = dial(*site_->find_node(id)).id;
   }
   for (const auto& [id, link_id] : dialled_) {
     Link& link = links_.at(link_id);
     if (link.up && !link.closing && link.partner == nullptr && carries_votes(self_.role, link.peer.role))
       dial_control(link);
   }
+  ++ticks_;
   tick_timer_.start_in(tick_interval);
 }
 

@@ -97,6 +97,7 @@ class Mesh {
 
   [[nodiscard]] bool should_dial(const site::NodeSpec& node) const;
   [[nodiscard]] bool takes_time_from(Role role) const;
+  [[nodiscard]] bool is_due_to_tell_time(const Link& link) const;
   [[nodiscard]] bool asks_all_for_time() const;
   void answer_ping(Link& link, const Ping& ping);
   void on_pong(Link& link, const Pong& pong, ClusterClock::Standing standing);
@@ -140,9 +141,11 @@ class Mesh {
   tsl::robin_map<Peer, Link*, PeerHash> up_;
   std::size_t users_ = 0;
   tsl::robin_map<std::uint64_t, Link*> by_session_;
+  std::vector<NodeId> to_dial_;
   std::map<NodeId, LinkId> dialled_;
   std::set<NodeId> refused_as_old_;  // Each is logged once.
   Duration last_tick_{};
+  std::uint64_t ticks_ = 0;
   net::Tls::Version judged_by_{};  // The credential that the open links were last checked against.
   Bytes opened_, sealed_;
   std::vector<const Link*> previewed_;  // Reused, like the next.

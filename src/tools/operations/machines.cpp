@@ -7,6 +7,7 @@
 #include <ranges>
 #include <regex>
 
+#include "grid/cell_model.hpp"
 #include "grid/placement.hpp"
 #include "operations/cell_layout.hpp"
 #include "operations/free_ports.hpp"
@@ -98,24 +99,50 @@ std::vector<std::string> interleaved_names(const Row& concentrators) {
   return names;
 }
 
+// The stations in other cells' halos get concentrators of their own, if the cell has enough for two pools.
+// Otherwise their second paths would have nearly all of the cell's feed each neighbour.
+int count_for_border(const grid::Model& model, const std::vector<CellId>& homes, CellId cell,
+                     std::size_t concentrators) {
+  const auto count = static_cast<int>(concentrators);
+  if (count < 2 * concentrators_per_cell_least) return 0;
+  int all = 0, shared = 0;
+  for (std::size_t i = 0; i < homes.size(); ++i) {
+    all += homes[i] == cell ? 1 : 0;
+    shared += homes[i] == cell && model.stations[i].cells.size() > 1 ? 1 : 0;
+  }
+  if (shared == 0) return 0;
+  const int share = std::max((count * shared + all - 1) / all, concentrators_per_cell_least);
+  return count - share >= concentrators_per_cell_least ? share : 0;
+}
+
 // A station whose list has begun stays in the pool of its first concentrator.
 std::vector<grid::Pool> pools_of(const grid::Model& model, const site::Site& site) {
   std::map<CellId, Row> own = concentrators_by_cell(model, site);
   std::vector<CellId> homes = home_cells(model);
-  if (own.empty()) {
+  const bool by_cell = !own.empty();
+  if (!by_cell) {
     std::ranges::fill(homes, 1);
     for (const NodeId id : site.nodes_with(Role::concentrator)) own[1].push_back(site.find_node(id));
   }
   std::vector<grid::Pool> pools;
   std::map<std::string_view, std::size_t> pool_of;
+  std::map<std::pair<CellId, bool>, std::size_t> pool_for;  // By home, and whether other cells use it too.
   for (const auto& [cell, nodes] : own) {
-    for (const site::NodeSpec* node : nodes) pool_of[node->name] = pools.size();
-    pools.push_back({interleaved_names(nodes), {}});
+    std::vector<std::string> names = interleaved_names(nodes);
+    const auto inner = names.begin() + (by_cell ? count_for_border(model, homes, cell, names.size()) : 0);
+    pool_for[{cell, true}] = pools.size();
+    if (inner != names.begin()) pools.push_back({{names.begin(), inner}, {}});
+    pool_for[{cell, false}] = pools.size();
+    pools.push_back({{inner, names.end()}, {}});
+  }
+  for (std::size_t pool = 0; pool < pools.size(); ++pool) {
+    for (const std::string& name : pools[pool].concentrators) pool_of[name] = pool;
   }
   for (grid::StationIndex i = 0; i < std::ssize(homes); ++i) {
     const std::vector<std::string>& list = model.stations[i].concentrators;
     const bool has_begun = !list.empty() && pool_of.contains(list.front());
-    pools[pool_of[has_begun ? list.front() : own.at(homes[i]).front()->name]].stations.push_back(i);
+    pools[has_begun ? pool_of[list.front()] : pool_for.at({homes[i], model.stations[i].cells.size() > 1})]
+        .stations.push_back(i);
   }
   return pools;
 }
@@ -189,6 +216,10 @@ std::vector<site::NodeSpec> place_nodes(const std::vector<Machine>& machines,
 void assign_paths(grid::Model& model, const site::Site& site, bool may_reorder) {
   std::map<std::string, const site::NodeSpec*> nodes;
   for (const site::NodeSpec& node : site.nodes) nodes[node.name] = &node;
+  if (!site.grouping.groups.empty()) {
+    model.cells = grid::CellMap(model.network);
+    grid::note_cells_of_stations(model);
+  }
   const std::vector<grid::Pool> pools = pools_of(model, site);
   std::vector<const grid::Pool*> pool_of(model.stations.size());
   for (const grid::Pool& pool : pools) {

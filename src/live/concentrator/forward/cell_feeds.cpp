@@ -89,7 +89,10 @@ void CellFeeds::set_stations(const std::vector<wire::FeedStation>& stations) {
   for (const wire::FeedStation& station : stations) {
     for (const Feed* feed : feeds_of(station.station)) heard[feed].push_back(station);
   }
-  for (auto& [cell, feed] : feeds_) feed.set_stations(std::move(heard[&feed]));
+  for (auto& [cell, feed] : feeds_) {
+    feed.may_be_quiet = site_->grouping.keeps_links_apart();
+    feed.set_stations(std::move(heard[&feed]));
+  }
 }
 
 void CellFeeds::tell_lead(std::vector<Duration> leads) {

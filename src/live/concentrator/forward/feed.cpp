@@ -110,6 +110,7 @@ void Feed::add(Instant now, const wire::FrameRecord& record, bool on_time) {
 }
 
 void Feed::begin_run(Instant now, RecentSlot& recent, bool on_time) {
+  last_run_at_ = now;
   recent.last_run = run_;
   recent.place = {};
   const Slot slot = recent.slot;
@@ -169,6 +170,9 @@ void Feed::send_due(Instant now, Slot complete_through, Flush flush) {
   const Instant open_since = rate_.time_of(complete_through + 1);
   const bool may_flush =
       flush == Flush::all || (flush == Flush::many && stations_.stations.size() > few_stations);
+  const bool is_quiet =
+      may_be_quiet && stations_.stations.empty() && waited(last_run_at_, wire::quiet_feed_heartbeat);
+  const Duration heartbeat = is_quiet ? wire::quiet_feed_heartbeat : wire::feed_heartbeat;
   for (auto& [estimator, replica] : replicas_) {
     if (!has_room(now, estimator, replica)) continue;
     bool completes_a_turn = false;
@@ -182,8 +186,8 @@ void Feed::send_due(Instant now, Slot complete_through, Flush flush) {
         may_flush && pressing &&
         waited(std::max(replica.flushed, std::min(now, open_since)), replica.wanted.batch_gap);
     if (flushes) replica.flushed = now;
-    if (std::exchange(replica.urgent, false) || completes_a_turn || flushes || now >= replica.due ||
-        waited(replica.last_sent, wire::feed_heartbeat * 4 / 5)) {
+    if (std::exchange(replica.urgent, false) || (completes_a_turn && !is_quiet) || flushes ||
+        now >= replica.due || waited(replica.last_sent, heartbeat * 4 / 5)) {
       send(now, estimator, replica, replica.live);
     }
     if (replica.due - now < wire::feed_heartbeat) host_.wake_by(replica.due);

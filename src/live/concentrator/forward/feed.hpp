@@ -40,6 +40,8 @@ class Feed {
 
   [[nodiscard]] std::size_t replicas_reached(Instant now) const;
 
+  bool may_be_quiet = false;  // See wire::quiet_feed_heartbeat.
+
  private:
   struct Tail {
     Slot slot = 0;
@@ -78,6 +80,7 @@ class Feed {
   node::Host& host_;
   SlotRate rate_;
   Duration resend_span_;
+  Instant last_run_at_;
   Duration prompt_cutoff_;  // After a slot's time.
   // What every replica has been sent of each station, oldest first.
   std::map<StationId, std::vector<frames::ConfigurationPtr>> configurations_;

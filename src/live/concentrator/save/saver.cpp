@@ -205,7 +205,7 @@ void Saver::on_receipts(Instant now, std::span<const archive::Receipt> receipts)
     const Held held = tickets_[receipt.ticket];
     free_tickets_.push_back(receipt.ticket);
     if (held.copy != nullptr) held.copy->ticket.reset();
-    if (held.live_since) tempo_.note_save(std::max(now - *held.live_since, 0us));
+    if (held.live_since) tempo_.note_save(std::max(now - *held.live_since - replicator_.added_wait(), 0us));
     const std::optional<Outcome> outcome = receipt.outcome == Outcome::too_old && held.lead
                                                ? file_by_birth(now, receipt, held)
                                                : receipt.outcome;
@@ -246,7 +246,7 @@ void Saver::answer_linked(Instant now, Outcome outcome, const Held& held) {
   StationLink* link = station->link_of(held.origin);
   if (outcome == Outcome::saved) {
     count(saved_);
-    const Duration took = std::max(now - held.live_since.value_or(now), 0us);
+    const Duration took = std::max(now - held.live_since.value_or(now) - replicator_.added_wait(), 0us);
     const bool in_time = held.live_since && took < report_overdue;
     has_pressing_news_ |= in_time && took > report_within;
     if (link != nullptr)

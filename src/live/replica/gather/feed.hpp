@@ -43,7 +43,10 @@ class Feed {
   bool make_routes(const grid::ModelPtr& model, int count);
 
   [[nodiscard]] bool is_listed_by(const grid::Station& station) const;
-  [[nodiscard]] bool is_complete(Slot slot) const { return complete_through_[slot % cycle] >= slot; }
+  [[nodiscard]] bool is_complete(Slot slot) const {
+    return complete_through_[slot % cycle] >= slot || is_quiet();
+  }
+  [[nodiscard]] bool is_quiet() const { return may_be_quiet && linked_ && stations_.empty(); }
   [[nodiscard]] Slot told_complete() const { return told_complete_; }  // Its time, less W at most.
   [[nodiscard]] bool was_heard() const { return heard_at_ != Duration{}; }
   [[nodiscard]] bool linked() const { return linked_; }
@@ -63,10 +66,11 @@ class Feed {
   // What it may send for one slot, repeats and forgeries included.
   [[nodiscard]] int records_per_slot_max() const { return 4 * stations_listed + 256; }
 
-  int stations_listed = 0;   // That have it among their concentrators.
-  bool covering = false;     // It is live, and frames::Cover has been told its present stations.
-  Duration stations_lead{};  // As in wire::FeedLead.
-  Duration lag{};            // By how much its first unfinished slot was overdue, at its last batch.
+  bool may_be_quiet = false;  // See wire::quiet_feed_heartbeat.
+  int stations_listed = 0;    // That have it among their concentrators.
+  bool covering = false;      // It is live, and frames::Cover has been told its present stations.
+  Duration stations_lead{};   // As in wire::FeedLead.
+  Duration lag{};             // By how much its first unfinished slot was overdue, at its last batch.
   Allowance graces{2s};
   Allowance late_frames{2s};
 

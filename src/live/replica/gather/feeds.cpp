@@ -60,7 +60,10 @@ void Feeds::on_site(site::SitePtr site) {
     forget_cover(entry.first);
     return true;
   });
-  for (const NodeId id : site_->nodes_with(Role::concentrator)) find(id);
+  // Before the groups are apart, so that every replica is ready for it by then.
+  for (const NodeId id : site_->nodes_with(Role::concentrator)) {
+    if (Feed* feed = find(id)) feed->may_be_quiet = site_->grouping.groups.size() > 1;
+  }
 }
 
 Feed* Feeds::find(NodeId concentrator) {
@@ -113,14 +116,15 @@ void Feeds::set_wanted(std::uint8_t turns, wire::Shed shed, wire::Pressure press
   for (const auto& [id, feed] : feeds_) host_.send(peer_of(id), wanted_);
 }
 
-Duration Feeds::silence_max() const {
+Duration Feeds::silence_max(const Feed& feed) const {
+  if (feed.is_quiet()) return 2 * wire::quiet_feed_heartbeat;
   return wanted_.pressure == wire::Pressure::calm ? calm_silence_max : agreement::strained_silence_max;
 }
 
 void Feeds::measure_lag() {
   std::vector<Duration> lags;
   for (const auto& [id, feed] : feeds_) {
-    if (is_live(feed)) lags.push_back(feed.lag);
+    if (is_live(feed) && !feed.is_quiet()) lags.push_back(feed.lag);
   }
   const auto middle = lags.begin() + (std::ssize(lags) - 1) / 2;
   std::ranges::nth_element(lags, middle);
@@ -128,10 +132,10 @@ void Feeds::measure_lag() {
 }
 
 bool Feeds::is_live(const Feed& feed) const {
-  return feed.linked() && watch_.since(feed.heard_at()) <= silence_max();
+  return feed.linked() && watch_.since(feed.heard_at()) <= silence_max(feed);
 }
 
-bool Feeds::is_silent(const Feed& feed) const { return counted_at_ - feed.heard_at() > silence_max(); }
+bool Feeds::is_silent(const Feed& feed) const { return counted_at_ - feed.heard_at() > silence_max(feed); }
 
 // Unless it may be silent only to us.
 bool Feeds::is_gone(const Feed& feed) const { return is_silent(feed) && !others_hear_more_ && !relinking_; }

@@ -68,7 +68,7 @@ class Feeds {
   [[nodiscard]] bool is_silent(const Feed& feed) const;
   [[nodiscard]] bool is_gone(const Feed& feed) const;
   [[nodiscard]] bool hears_fewer() const;
-  [[nodiscard]] Duration silence_max() const;
+  [[nodiscard]] Duration silence_max(const Feed& feed) const;
   void count_live();
   void measure_lag();
   void judge_the_time();

@@ -24,8 +24,9 @@ namespace {
 
 // A message costs as much as a hundred frames in it. All writers tick together, so that a store wakes, and
 // syncs, once for all of them. Where each writer has dozens of stores, the messages themselves are the load,
-// and a tick is longer.
+// and a tick is longer. On a site of several groups, a longer one halves the stations' receipts too.
 Duration tick_of(const site::Site& site, Duration asked) {
+  if (site.grouping.keeps_links_apart()) return 2 * asked;
   if (!site.station_shards.empty()) return asked;
   return asked + 25ms * std::clamp(static_cast<int>(site.shards.size()) / 10 - 1, 0, 2);
 }
@@ -55,6 +56,7 @@ class Replicator::State {
       : host_(host),
         site_(std::move(site)),
         on_receipts_(std::move(on_receipts)),
+        tick_asked_(tick),
         tick_(tick_of(*site_, tick)),
         queues_(site_->shards.size()),
         healths_(site_->shards.size()) {
@@ -218,6 +220,7 @@ class Replicator::State {
 
   [[nodiscard]] bool is_in_a_hurry(Instant now) const { return !hurry_.passed(now); }
   [[nodiscard]] Instant next_due() const { return std::min(next_tick(), next_overdue()); }
+  [[nodiscard]] Duration added_wait() const { return tick_ - tick_asked_; }
   void set_patience(Duration least) { patience_least_ = least; }
   [[nodiscard]] Instant next_tick() const { return next_tick_ ? next_tick_->time() : Instant::max(); }
 
@@ -229,6 +232,7 @@ class Replicator::State {
 
   void on_site(site::SitePtr site) {
     site_ = std::move(site);
+    tick_ = tick_of(*site_, tick_asked_);
     for (StationRoute& route : routes_) route.is_known = false;
     for (auto& [id, parcel] : parcels_) {
       if (parcel.content != Content::frames) parcel.shard = shard_of(parcel.block, *site_);
@@ -502,6 +506,7 @@ class Replicator::State {
   node::Host& host_;
   site::SitePtr site_;
   OnReceipts on_receipts_;
+  Duration tick_asked_;
   Duration tick_;
   std::map<NodeId, WriterLink> links_;  // Those that are up.
   Parcels parcels_;
@@ -575,6 +580,7 @@ bool Replicator::on_message(Instant now, node::Peer from, ByteView message) {
 void Replicator::on_wake(Instant now) { state_->on_wake(now); }
 void Replicator::send_due(Instant now) { state_->send_due(now); }
 void Replicator::set_patience(Duration least) { state_->set_patience(least); }
+Duration Replicator::added_wait() const { return state_->added_wait(); }
 Instant Replicator::next_due() const { return state_->next_due(); }
 bool Replicator::is_in_a_hurry(Instant now) const { return state_->is_in_a_hurry(now); }
 void Replicator::expect(StationId station) const { state_->expect(station); }

@@ -79,6 +79,7 @@ class Replicator {
   void set_patience(Duration least);
   void on_site(Instant now, site::SitePtr site);
 
+  [[nodiscard]] Duration added_wait() const;  // By which a large site's tick is longer than was asked.
   [[nodiscard]] bool can_save() const;  // Each of its shards has three working stores on three machines.
   [[nodiscard]] bool can_save(StationId station) const;
   [[nodiscard]] std::size_t backlog_bytes() const;
