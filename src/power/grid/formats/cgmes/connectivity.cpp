@@ -165,7 +165,7 @@ double Connectivity::kv_of(const Object* base_voltage) {
   if (base_voltage == nullptr) return 0;
   if (!base_voltage->type().empty()) {
     const double kv = base_voltage->number("BaseVoltage.nominalVoltage");
-    if (kv <= 0 || kv > 2000) base_voltage->fail("its nominalVoltage is {}; it should be in kV", kv);
+    if (kv < 0.001 || kv > 2000) base_voltage->fail("its nominalVoltage is {}; it should be in kV", kv);
     return kv;
   }
   if (!windings_) windings_.emplace(Backlinks(all_, {"PowerTransformerEnd"}, "TransformerEnd.BaseVoltage"));
