@@ -31,6 +31,23 @@ TEST(SmallNetwork, AVoltageDoesNotLinkBuses) {
   }
 }
 
+TEST(SmallNetwork, TheFeederOfAGeneratorThatIsOffRaisesNoFinding) {
+  Sketch sketch({1, 0.0005, 0.0005});
+  sketch.line(0, 1);
+  sketch.line(1, 2);
+  grid::Network& network = sketch.draft.network;
+  network.branches[0].in_service = false;
+  network.branches[1] = {.from = 1, .to = 2, .circuit = "generator", .impedance_pu = {0, 1e-5}};
+  network.buses[1].zero_injection = true;
+  network.generators = {{.bus = 0}, {.bus = 2, .power_max_pu = 1, .in_service = false}};
+  sketch.station();
+  sketch.voltage(0);
+  sketch.voltage(1);
+  sketch.current(1, 1);
+  const auto model = grid::seal(sketch.draft);
+  EXPECT_TRUE(StateEstimator(model, testing::steady).estimate(sketch.read(*model)).findings.empty());
+}
+
 TEST(SmallNetwork, WithNoReadingsEverythingIsMissingAndUnobservable) {
   const auto& model = testing::trial_grid();
   const State state = StateEstimator(model, testing::steady).estimate(Readings(*model));

@@ -6,6 +6,7 @@
 #include "estimation/limits.hpp"
 #include "estimation/status/ties.hpp"
 #include "estimation/topology/branch_states.hpp"
+#include "grid/equipment/feeders.hpp"
 
 namespace meridian::estimation {
 
@@ -197,6 +198,8 @@ void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) 
   std::vector<std::pair<BranchIndex, BranchState>> outcomes;
   for (const BranchIndex branch : lost_) {
     if (!selection.closed(branch)) continue;
+    // A feeder is idle whenever its load or generator is off, and its two buses are one place.
+    if (fall_of(branch) == Fall::unseen && grid::is_feeder(layout_.model->network.branches[branch])) continue;
     const BranchState outcome = outcome_for(branch, inquest, values_pu);
     if (outcome == BranchState::closed) continue;
     // If only the case says that it should carry a flow, the load or plant beyond may be off today.

@@ -144,7 +144,8 @@ void add_feeders(Network& network, std::span<const Feeder> feeders) {
 }
 
 bool is_feeder(const Branch& branch) {
-  return branch.circuit == "load" || branch.circuit == "generator" || branch.circuit == "shunt";
+  return branch.impedance_pu == Complex{0, least_impedance_pu} &&
+         (branch.circuit == "load" || branch.circuit == "generator" || branch.circuit == "shunt");
 }
 
 }  // namespace meridian::grid

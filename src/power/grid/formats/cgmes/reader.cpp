@@ -44,12 +44,13 @@ void complete_voltages(ImportedCase& imported) {
       Complex own = bus.shunt_pu;
       Complex driven = std::abs(bus.voltage_pu) > 0.5 ? std::conj(power_pu / bus.voltage_pu) : Complex{};
       for (const BranchEnd& end : topology.ends_at(index)) {
-        if (!network.branches[end.branch].in_service || network.buses[end.far_bus].voltage_pu == Complex{}) continue;
+        if (!network.branches[end.branch].in_service || network.buses[end.far_bus].voltage_pu == Complex{})
+          continue;
         const BranchAdmittance y = admittance_of(network.branches[end.branch]);
         own += end.end == End::from ? y.ff : y.tt;
         driven -= (end.end == End::from ? y.ft : y.tf) * network.buses[end.far_bus].voltage_pu;
       }
-      if (std::abs(driven) < 2 * std::abs(own)) bus.voltage_pu = driven / own;
+      if (std::abs(driven / own) < 2) bus.voltage_pu = driven / own;
     }
   }
   std::vector<std::string_view> lacking;
