@@ -60,7 +60,7 @@ class Object {
     const Document* document = nullptr;
     std::ptrdiff_t offset = 0;
   };
-  // Walking the XML for each look-up took three times as long: see journal/cgmes.md.
+  // Walking the XML for each look-up took 1.6 times as long: see journal/cgmes.md.
   struct Property {
     const char* name = nullptr;  // Objects::names_ has one address for each.
     std::string_view value;

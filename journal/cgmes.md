@@ -1,0 +1,59 @@
+# Reading an EMS's model
+
+A utility's model is node-breaker CIM. Release 0.3 refused it, and dropped the switches of a RAW file.
+
+## Which sections are buses
+
+Svedala's TP file has 237 topological nodes, and only 118 of them have a voltage. The rest are spare bars and stubs between open switches.
+
+| Option | Result |
+|---|---|
+| Every section is a bus | Half of the buses would be unobservable for ever. Not built. |
+| Only live sections | A dead voltage level's equipment has no bus to hang on, and a branch needs two. Not built. |
+| Live sections, and one for each voltage level that is all dead | 118 + 5 buses. Chosen. |
+
+Both readers fill one `NodeBreakerCase`, and one function finds the buses. Svedala taught two rules. 46 of its switches are closed but out of service, and its TP file has them open. One closed breaker is retained, and
+has a topological node on each side. It became a branch without impedance, which the model already had for RAW. The same serves for a closed bypass, since a branch can't have one bus at both ends.
+
+A RAW file's branch that is open at one end first got a bus there too. That turned a 14-bus file with two such lines into 16 buses, with 76 MVA of mismatch at voltages that the file doesn't have. It is out of service again, as before.
+
+## Numbers
+
+Numbering buses in order would renumber them all when a substation is added. A table kept by the site would be the most stable, but then `import`, `estimate` and `plan` would give other numbers than the site.
+So a number is a hash of an mRID, and that of the bus bar where there is one, since exports are more careful with equipment's mRIDs than with nodes'. The cost is nine digits, and that a bus whose first bar is out of service in a new export gets its next bar's number.
+
+## Mismatch at the solved voltages
+
+The largest, in MVA. Each column adds one change to the one before.
+
+| Model | First try | Magnetising split; converters by their voltages | Phase shifters from x; missing voltages filled in |
+|---|---|---|---|
+| Svedala | 0.72 | 0.72 | |
+| Belgovia, Galia | 1.02, 6.5 | 0.57, 0.24 | |
+| Britheim | 111 | 0.03 | |
+| MicroGrid 2.4.15 assembled, and 3.0.2 | 6.7, 7.2 | 0.26, 0.07 | |
+| MiniGrid 2.4.15 and 3.0; Portheim | 0.01 | 0.01 | |
+| SmallGrid 2.4.15 | 2.3 | 0.17 | |
+| MicroGrid type 2 | 144 | 2.1 | 2.1 |
+| MicroGrid type 4 | refused | 38 | 1.3 |
+| The Nordheim to Galia DC link | 71 | 14 | 3.4 |
+| Espheim | 5,802 | 5,802 | 18 |
+| SmallGrid with HVDC | 162 | 53 | 53 |
+| Early 3.0 conversions of SmallGrid, MicroGrid and Svedala | 33, 83, 902 | 33, 83, 426 | 33, 83, 426 |
+
+The files list a transformer's magnetising admittance at its first winding, but were solved with half at each end. Their SV files give converters a flow of zero, or none. Type 4's `xMin` contradicts its winding's reactance.
+Espheim's SV file lacks two live buses. Starting those from zero made it worse, 9,880 MVA, because a tie converges slowly; they now start from their neighbours.
+
+Two of the last row contradict themselves: SmallGrid's SV file has one section of a shunt on and the flow of five, and MicroGrid's flows fit a winding angle of 5° where its EQ file says 30°. That Svedala has every line out of service, and 67 kV on a 50 kV bus.
+What is left in the other rows was not traced.
+
+## Speed
+
+94 copies of Svedala: 695 MiB of XML, on one core of a machine with a load of about 50. One run each.
+
+| Design | Time | Memory |
+|---|---|---|
+| Keep every file's XML tree, and walk an object's elements for each property | 35 s | 2.07 GB |
+| Copy each object's properties into one list, resolve links once, and free the tree | 21 s | 2.01 GB |
+
+In the first, 56% of the time was cache misses in the tree and in looking up mRIDs again. The site's grid.m for that model has 28 MB, and takes 1.2 s and 240 MB to read.
