@@ -22,6 +22,7 @@ from pathlib import Path
 
 ESTIMATE = re.compile(r"(\S+) v1  (\d+) anchored, (\d+) checked, (\d+) unchecked, (\d+) contested, "
                       r"(\d+) unobservable; (\d+) named; (\d+) ms old$")
+Totals = Counter[tuple[str, str]]
 Processes = dict[str, subprocess.Popen[bytes]]
 
 
@@ -43,7 +44,8 @@ def choose_nodes(site: Path, kind: str) -> tuple[list[str], list[int]]:
     names |= {store for row in read_table(site / "station_shards.csv") if row["station"] in stations
               for store in config["shard"][int(row["shard"])]["stores"]}
     if kind == "cells":
-        names |= {node["name"] for node in config["node"] if node.get("cell") in cells or node.get("group") == 1}
+        names |= {node["name"] for node in config["node"]
+                  if node.get("cell") in cells or node.get("group") == 1}
     return sorted(names), cells
 
 
@@ -51,9 +53,9 @@ def role_of(name: str) -> str:
     return name.split("-")[0]
 
 
-def sample(processes: Processes) -> Counter[tuple[str, str]]:
+def sample(processes: Processes) -> Totals:
     """Running totals of processor nanoseconds by role and thread, and of this network's packets."""
-    totals: Counter[tuple[str, str]] = Counter()
+    totals: Totals = Counter()
     for name, process in processes.items():
         for task in Path(f"/proc/{process.pid}/task").iterdir():
             try:
@@ -72,8 +74,8 @@ def count_lost_links(logs: Path, names: list[str]) -> Counter[str]:
     return lost
 
 
-def report_roles(processes: Processes, spent: Counter[tuple[str, str]], span: float, lost: Counter[str]) -> None:
-    print(f"{'role':<13}{'count':>6}{'cores':>7}{'MB each':>9}{'most sockets':>14}{'lost links':>12}  busiest threads")
+def report_roles(processes: Processes, spent: Totals, span: float, lost: Counter[str]) -> None:
+    print("role          count  cores  MB each  most sockets  lost links  busiest threads")
     pids = defaultdict(list)
     for name, process in processes.items():
         pids[role_of(name)].append(Path(f"/proc/{process.pid}"))
@@ -81,14 +83,16 @@ def report_roles(processes: Processes, spent: Counter[tuple[str, str]], span: fl
         cores = Counter({thread: ns / 1e9 / span for (owner, thread), ns in spent.items() if owner == role})
         pages = sum(int((folder / "statm").read_text().split()[1]) for folder in folders) / len(folders)
         sockets = max(sum(file.is_socket() for file in (folder / "fd").iterdir()) for folder in folders)
-        print(f"{role:<13}{len(folders):>6}{cores.total():>7.2f}{pages * os.sysconf('SC_PAGE_SIZE') / 1e6:>9.0f}"
-              f"{sockets:>14}{lost[role]:>12}  " + ", ".join(f"{name} {n:.2f}" for name, n in cores.most_common(4)))
+        megabytes = pages * os.sysconf("SC_PAGE_SIZE") / 1e6
+        busiest = ", ".join(f"{thread} {share:.2f}" for thread, share in cores.most_common(4))
+        print(f"{role:<13}{len(folders):>6}{cores.total():>7.2f}{megabytes:>9.0f}{sockets:>14}"
+              f"{lost[role]:>12}  {busiest}")
     nodes = sum(ns for (role, _), ns in spent.items() if role not in ("", "stations", "watch"))
     print(f"All nodes: {nodes / 1e9 / span:.2f} cores. Packets: {spent['', 'packets'] / span:.0f} a second.")
 
 
 def report_estimates(log: Path, started: float, measured_from: float, until: float, rate: int) -> None:
-    """An estimate is *full* if it has every cell, names few readings, and doubts or lacks under 0.5% of its buses."""
+    """A *full* estimate has every cell, names few readings, and doubts or lacks under 0.5% of its buses."""
     ages = {}
     for found in filter(None, map(ESTIMATE.match, log.read_text().splitlines())):
         *counts, named, age = map(int, found.groups()[1:])
@@ -99,8 +103,8 @@ def report_estimates(log: Path, started: float, measured_from: float, until: flo
           f"The first whole second of full estimates began {first / rate - started:.1f} s after the start.")
     slots = range(int(measured_from * rate), int((until - 1) * rate))
     if full := sorted(ages[slot] for slot in slots if slot in ages):
-        print(f"{len(full)} of {len(slots)} timestamps were full. Their age in ms: median {full[len(full) // 2]}, "
-              f"p99 {full[len(full) * 99 // 100]}, worst {full[-1]}.")
+        print(f"{len(full)} of {len(slots)} timestamps were full. Their age in ms: "
+              f"median {full[len(full) // 2]}, p99 {full[len(full) * 99 // 100]}, worst {full[-1]}.")
 
 
 def run(options: argparse.Namespace, processes: Processes) -> None:
@@ -112,7 +116,8 @@ def run(options: argparse.Namespace, processes: Processes) -> None:
 
     def start(name: str, command: str, *words: str) -> None:
         with (logs / name).open("w") as log:
-            processes[name] = subprocess.Popen([options.program, command, site, *words], stdout=log, stderr=log)
+            processes[name] = subprocess.Popen([options.program, command, site, *words],
+                                               stdout=log, stderr=log)
 
     started = time.time()
     for name in names:
@@ -144,20 +149,20 @@ def run(options: argparse.Namespace, processes: Processes) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter,
-                                     epilog="Other options go to `meridian init`.", allow_abbrev=False)
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to `meridian init`.",
+                                     formatter_class=argparse.RawTextHelpFormatter, allow_abbrev=False)
     parser.add_argument("program")
     parser.add_argument("site", type=Path, help="a new folder, or one that this made before")
     parser.add_argument("slice", choices=("idle", "cold", "cells", "ingest"))
     parser.add_argument("--buses", default="82000")
     parser.add_argument("--warm", type=float, default=60, help="seconds before it measures")
     parser.add_argument("--seconds", type=float, default=20)
-    parser.add_argument("--simulate", default="", help="more options for the stations: --simulate=--share-packets")
+    parser.add_argument("--simulate", default="", help="for the stations: --simulate=--share-packets")
     options, for_init = parser.parse_known_args()
     marker = options.site / "slices"  # Each run deletes the site's data, so it must be no one else's.
     if not marker.exists():
-        subprocess.run([options.program, "init", options.site, "--buses", options.buses, "--set", "wait_ms=20",
-                        *for_init], check=True)
+        subprocess.run([options.program, "init", options.site, "--buses", options.buses,
+                        "--set", "wait_ms=20", *for_init], check=True)
         marker.touch()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     processes: Processes = {}
