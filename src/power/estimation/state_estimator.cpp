@@ -89,9 +89,10 @@ StatePtr StateEstimator::solve_ahead(const Readings& readings, const Remembered*
   return parts_->run(readings, shared, false, stop);
 }
 
-StatePtr StateEstimator::conclude(const Readings& readings, const Remembered* shared) {
-  StatePtr state = parts_->run(readings, shared, true, {});
-  if (shared == nullptr) parts_->learn(readings, *state);
+StatePtr StateEstimator::conclude(const Readings& readings, const Remembered* shared,
+                                  const std::stop_token& stop) {
+  StatePtr state = parts_->run(readings, shared, true, stop);
+  if (state && shared == nullptr) parts_->learn(readings, *state);
   return state;
 }
 

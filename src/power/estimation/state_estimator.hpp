@@ -47,7 +47,9 @@ class StateEstimator {
   // first if it is still due.
   //
   // Solvers that share a BranchMemory give what it recalls. Otherwise this one goes by its own estimates.
-  StatePtr conclude(const Readings& readings, const Remembered* shared = nullptr);
+  // If it is stopped first, it returns null and leaves nothing to remember.
+  StatePtr conclude(const Readings& readings, const Remembered* shared = nullptr,
+                    const std::stop_token& stop = {});
   void remember();
 
   // Head starts, from the frames so far. Results are the same to the bit with or without them.

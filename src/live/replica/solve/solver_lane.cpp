@@ -164,6 +164,8 @@ void SolverLane::solve_signed_ahead(node::Worker& beside, const std::shared_ptr<
 void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> input) {
   MERIDIAN_CHECK(!std::exchange(busy_, true));
   setup_.checks += 1;
+  solving_ = key;
+  stop_solve_ = {};
   const auto guess = std::exchange(ahead_input_, nullptr);
   using enum HeadStartRecord::Outcome;
   const bool stands = guess && have_same_stations(guess->readings, input->readings);
@@ -181,12 +183,13 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
   EnginePtr engine = engines_[last_used_];
   auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), {}, {}});
   worker_.submit_with_epilogue(
-      [this, job, key, remembered = recall_for(*job->input),
+      [this, job, key, stop = stop_solve_.get_token(), remembered = recall_for(*job->input),
        is_confirmed = setup_.is_confirmed(key.slot, *job->input->setting)] {
         const SlotInput& slot = *job->input;
         if (!job->engine) job->engine = std::make_shared<Engine>(*slot.setting, options());
         job->engine->catch_up(setup_.steps, slot.readings.time);
-        job->state = job->engine->estimator.conclude(slot.readings, &remembered);
+        job->state = job->engine->estimator.conclude(slot.readings, &remembered, stop);
+        if (!job->state) return;
         job->value = job->engine->pack(key, label(),
                                        is_confirmed ? job->state : with_unconfirmed_model(*job->state), slot);
       },
@@ -194,8 +197,9 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
         busy_ = false;
         EnginePtr& kept = engines_[job->input->setting->key()];
         if (!kept) kept = job->engine;
-        recollection_.on_solved(*job->input->model, job->input->readings.time, job->state->findings,
-                                job->input->readings.switched());
+        if (job->state)
+          recollection_.on_solved(*job->input->model, job->input->readings.time, job->state->findings,
+                                  job->input->readings.switched());
         on_solved_(now, key, job->value);
         setup_.steps.save_if_due();
       },

@@ -41,6 +41,10 @@ class SolverLane {
   [[nodiscard]] bool busy() const { return busy_; }
   // Builds the StateEstimator first if it isn't ready. The lane must not be busy.
   void solve(agreement::Key key, std::shared_ptr<const SlotInput> input);
+  // Stops that solve at its next stage, if it is running. It may then end with an empty value.
+  void abandon(agreement::Key key) {
+    if (busy_ && key == solving_) stop_solve_.request_stop();
+  }
   // Head starts on a solve that is still to be asked for. They change no result, and are left out if the
   // last one is still running. A solve of other frames cuts the first kind short.
   void solve_ahead(Slot slot, const std::shared_ptr<const SlotInput>& input);
@@ -77,7 +81,8 @@ class SolverLane {
   bool busy_ = false;
   bool ahead_ = false;
   std::shared_ptr<const SlotInput> ahead_input_;  // Of that head start.
-  std::stop_source stop_ahead_;
+  agreement::Key solving_;
+  std::stop_source stop_ahead_, stop_solve_;
   HeadStartRecord record_;
   bool signed_ahead_ = false;
 };

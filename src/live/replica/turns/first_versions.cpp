@@ -295,6 +295,7 @@ void FirstVersions::solve_ahead(Slot slot, OpenSlot& open) {
 
 void FirstVersions::on_solved(Instant now, agreement::Key key, const agreement::Value& value) {
   member_.advance(now);
+  if (!value.record) return advance();
   if (const auto found = slots_.find(key.slot); found != slots_.end() && found->second.solved_version == 1) {
     const int ahead = member_.line().awaited_ahead(key.slot);
     const bool waited = ahead == 1 && waits_as_twin(key.slot, found->second) && has_waited(found->second);
@@ -308,6 +309,8 @@ void FirstVersions::on_solved(Instant now, agreement::Key key, const agreement::
 }
 
 void FirstVersions::on_decided(Slot slot, const OpenSlot& open, bool ours) {
+  // A twin's needless solve would make its own next turn late, and so set that turn's twin going too.
+  lane_.abandon({slot, 1});
   const Instant time = settings_.rate.time_of(slot);
   // Those ahead may rightly have waited until the latest close, as for a concentrator that wants them
   // demoted.
