@@ -56,8 +56,8 @@ def run(options: argparse.Namespace, site: Path, running: list[subprocess.Popen[
             running.append(subprocess.Popen(list(map(str, words)), stderr=log, start_new_session=True))
         return running[-1]
 
-    def reports(*arguments: str) -> dict[str, Any]:
-        status = subprocess.run([options.programs / "meridian", "status", site, "--json", *arguments],
+    def reports() -> dict[str, Any]:
+        status = subprocess.run([options.programs / "meridian", "status", site, "--json"],
                                 capture_output=True).stdout
         return {node["name"]: node["detail"] for node in json.loads(status)["nodes"]}
 
@@ -66,7 +66,11 @@ def run(options: argparse.Namespace, site: Path, running: list[subprocess.Popen[
     for node in tomllib.loads((site / "meridian.toml").read_text())["node"]:
         if node["role"] in ("store", "gateway"):
             start("meridian", "node", site, node["name"])
-    reports("--wait", "120")
+    give_up = time.time() + 150
+    while not all(report.get("ready") for name, report in reports().items() if name.startswith("gateway")):
+        if time.time() > give_up:
+            sys.exit("the gateways got no estimates; --log shows why")
+        time.sleep(2)
     begin = time.time() + options.warm_up
     audience = start("audience_bench", site, site / "ages.csv", "--from", iso(begin), "--judges", 0,
                      "--seconds", options.seconds, "--subscribers", options.subscribers,

@@ -12,7 +12,6 @@
 #include "estimation/cell_estimators.hpp"
 #include "scale/stand_ins.hpp"
 #include "simulation/world/snapshot.hpp"
-#include "site/cell_view.hpp"
 #include "wire/estimate_record.hpp"
 
 namespace meridian::bench {
@@ -37,9 +36,9 @@ Recording record_states(const site::Site& site, simulation::WorldChoice choice) 
 
 class PlayedReplica final : public node::Node {
  public:
-  PlayedReplica(node::Host& host, const site::Site& site, const Recording& recording, bool corrects)
-      : self_(*site.find_node(host.self())),
-        site_(site::view_of_cell(site, self_.cell)),
+  PlayedReplica(node::Host& host, site::SitePtr site, const Recording& recording, bool corrects)
+      : self_(*site->find_node(host.self())),
+        site_(std::move(site)),
         recording_(recording),
         encoder_(site_->models.front().model),
         next_(corrects ? 2 : 1),
@@ -119,7 +118,7 @@ int main(int argc, char** argv) try {
   const site::SitePtr site = site::load_site(folder);
   const bench::Recording recording = bench::record_states(*site, world);
   const auto make_role = [&](node::Host& host, const site::SitePtr& its) {
-    return std::make_unique<bench::PlayedReplica>(host, *its, recording, corrects);
+    return std::make_unique<bench::PlayedReplica>(host, its, recording, corrects);
   };
   bench::run_stand_ins(site, Role::estimator, "", {[&](node::Host& host, site::SitePtr its) {
                          return changes::make_node(host, std::move(its), make_role,
