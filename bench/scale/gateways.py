@@ -68,7 +68,7 @@ def run(options: argparse.Namespace, site: Path, running: list[subprocess.Popen[
             start("meridian", "node", site, node["name"])
     give_up = time.time() + 150
     while not all(report.get("ready") for name, report in reports().items() if name.startswith("gateway")):
-        if time.time() > give_up:
+        if time.time() > give_up or any(one.poll() is not None for one in running):
             sys.exit("the gateways got no estimates; --log shows why")
         time.sleep(2)
     begin = time.time() + options.warm_up

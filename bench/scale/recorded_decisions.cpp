@@ -26,10 +26,17 @@ Recording record_states(const site::Site& site, simulation::WorldChoice choice) 
   const Slot first = site.slot_at(wall_clock());
   choice.start = wall_clock() - 10s;
   const simulation::WorldPtr world = choice.script_for(site, wall_clock()).world();
-  estimation::CellEstimators estimators(site.models.front().model, {});
-  Recording recording;
+  const grid::ModelPtr whole = site.models.front().model;
+  std::vector<estimation::Readings> readings;
   for (Slot slot = first; slot < first + settling + kept; ++slot)
-    recording.push_back(estimators.estimate_each(take_snapshot(*world, slot).readings));
+    readings.push_back(take_snapshot(*world, slot).readings);
+  Recording recording(readings.size());
+  for (CellId cell = 1; cell <= whole->cells.count(); ++cell) {
+    const grid::ModelPtr model = grid::make_cell_model(whole, cell);
+    estimation::StateEstimator estimator(model, {});
+    for (std::size_t i = 0; i < readings.size(); ++i)
+      recording[i].push_back(estimator.estimate(estimation::readings_in(*model, readings[i])));
+  }
   recording.erase(recording.begin(), recording.begin() + settling);
   return recording;
 }
@@ -48,6 +55,7 @@ class PlayedReplica final : public node::Node {
 
   void on_start(Instant now) override {
     at(now).start();
+    member_.set_concentrators_heard(1);  // Or it would never propose.
     on_wake(now);
   }
   void on_link_up(Instant now, node::Peer peer) override { at(now).on_link_up(peer); }
