@@ -90,7 +90,9 @@ class Plan:
             self.relays = max(wide - each, 0)
             count = each * (self.groups + 1) + self.relays
             mbit_s = max(group_mbit / each, wide_mbit / (each + self.relays))
-        return Tier("gateway", count, 2, count, 1100 * self.cells + 400 * size.subscribers / count, mbit_s)
+        packets_s = 1100 * self.cells + 400 * size.subscribers / count
+        return Tier("gateway", count, 2 + math.ceil(max(size.buses - 15_000, 0) / 40_000), count, packets_s,
+                    mbit_s)
 
     def __str__(self) -> str:
         lines = ["first index  role          machines  cores each  holding  packets/s  Mbit/s"]

@@ -23,7 +23,8 @@ struct Played {
     buses = equipment.numbers_of(world.plots().front()->buses);
     for (const BranchIndex index : world.plots().front()->branches) branch = equipment.name_of(index);
     estimation::CellEstimators estimators(model, {});
-    Detectors detectors;
+    Team team(3);
+    Detectors detectors({}, usual_model_error, &team);
     for (Slot slot = start; slot < start + rate.slots_in(1s * seconds); ++slot) {
       CellId cell = 0;
       for (const estimation::State& state : estimators.estimate_each(take_snapshot(world, slot).readings)) {

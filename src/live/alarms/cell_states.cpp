@@ -21,16 +21,22 @@ CellStates::CellStates(grid::ModelPtr model) : model_(std::move(model)) {
 }
 
 void CellStates::for_each(const client::Estimate& estimate,
-                          const std::function<void(CellId, const estimation::State&)>& visit) const {
+                          const std::function<void(CellId, const estimation::State&)>& visit,
+                          Team* team) const {
   if (model_->cells.count() == 1) {
     if (estimate.buses.size() == model_->network.buses.size())
       visit(1, state_of(estimate, estimate.buses, {}));
     return;
   }
   const wire::BusColumns buses = client::in_model_order(estimate, *model_);
-  for (const client::CellOutcome& cell : estimate.cells) {
-    if (cell.version > 0 && cell.cell <= model_->cells.count())
-      visit(cell.cell, state_of(estimate, buses, cell));
+  std::vector<std::optional<estimation::State>> states(estimate.cells.size());
+  Team alone(1);
+  (team != nullptr ? *team : alone).run(static_cast<int>(states.size()), [&](int i) {
+    const client::CellOutcome& cell = estimate.cells[i];
+    if (cell.version > 0 && cell.cell <= model_->cells.count()) states[i] = state_of(estimate, buses, cell);
+  });
+  for (std::size_t i = 0; i < states.size(); ++i) {
+    if (states[i]) visit(estimate.cells[i].cell, *states[i]);
   }
 }
 

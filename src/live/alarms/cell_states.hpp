@@ -1,7 +1,8 @@
 #pragma once
 
-#include <map>
+#include <tsl/robin_map.h>
 
+#include "base/team.hpp"
 #include "client/record.hpp"
 
 namespace meridian::alarms {
@@ -15,14 +16,22 @@ class CellStates {
   // The record must be unfiltered, and of this model. Findings on zero injections and concentrators are left
   // out.
   void for_each(const client::Estimate& estimate,
-                const std::function<void(CellId, const estimation::State&)>& visit) const;
+                const std::function<void(CellId, const estimation::State&)>& visit,
+                Team* team = nullptr) const;
 
  private:
+  using Name = std::tuple<estimation::Subject, StationId, std::string>;
+  struct NameHash {
+    std::size_t operator()(const Name& name) const {
+      return std::hash<std::string>{}(std::get<2>(name)) + std::get<1>(name) * 0x9E3779B9ULL;
+    }
+  };
+
   [[nodiscard]] estimation::State state_of(const client::Estimate& estimate, const wire::BusColumns& buses,
                                            const client::CellOutcome& cell) const;
 
   grid::ModelPtr model_;
-  std::map<std::tuple<estimation::Subject, StationId, std::string>, std::int32_t, std::less<>> indices_;
+  tsl::robin_map<Name, std::int32_t, NameHash> indices_;
 };
 
 }  // namespace meridian::alarms

@@ -18,8 +18,8 @@ class Reporter {
  public:
   static constexpr Duration turn = 500ms;
 
-  explicit Reporter(int rank, double model_error = analytics::usual_model_error)
-      : delay_(rank * turn), detectors_({}, model_error) {}
+  explicit Reporter(int rank, double model_error = analytics::usual_model_error, Team* team = nullptr)
+      : delay_(rank * turn), detectors_({}, model_error, team) {}
 
   void set_table(analytics::AlarmTable table) { detectors_.set_table(std::move(table)); }
   void on_logged(const Event& event);  // By another gateway, or before a restart.

@@ -16,6 +16,7 @@ constexpr Duration warm_up = 1s, note_interval = 2s;
 // ticks.
 constexpr int large_grid_rate = 30, standby_rate = 15;
 constexpr std::size_t large_grid_buses = 5000;
+constexpr std::size_t buses_per_thread = 25'000;
 
 std::optional<int> rank_among_gateways(const site::Site& site, const std::string& name) {
   int rank = 0;
@@ -150,7 +151,7 @@ class Watch::Duty {
   }
 
   void take_over(Instant now) {
-    reporter_.emplace(rank_, site_->settings.model_error);
+    reporter_.emplace(rank_, site_->settings.model_error, &team_);
     for (const auto& [place, entry] : mirror_.book().by_place()) {
       if (entry.until > now - 1min) on_entry(entry);
     }
@@ -170,13 +171,16 @@ class Watch::Duty {
     if (!model) return;
     if (!states_ || states_->model()->hash != model->hash) states_.emplace(model);
     CellId cells = 0;
-    states_->for_each(estimate, [&](CellId cell, const estimation::State& state) {
-      ++cells;
-      for (const Event& event : reporter_->add(model, estimate.time, cell, state)) {
-        mirror_.put(entry_of(event));
-        metrics_.note(event);
-      }
-    });
+    states_->for_each(
+        estimate,
+        [&](CellId cell, const estimation::State& state) {
+          ++cells;
+          for (const Event& event : reporter_->add(model, estimate.time, cell, state)) {
+            mirror_.put(entry_of(event));
+            metrics_.note(event);
+          }
+        },
+        &team_);
     looked_at_.add(estimate.time, mirror_);
     unsaved_ = static_cast<double>(mirror_.unsaved());
     if (cells < model->cells.count()) return;
@@ -188,6 +192,7 @@ class Watch::Duty {
   site::SitePtr site_;
   int rank_;
   Standby standby_;
+  Team team_{static_cast<int>(1 + site_->models.largest().network.buses.size() / buses_per_thread)};
   std::optional<Reporter> reporter_;  // Unless it stands by.
   std::optional<CellStates> states_;
   RunNotes looked_at_{logbook::Topic::duty, watch_.gateway_, 0s},

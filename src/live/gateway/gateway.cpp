@@ -197,6 +197,9 @@ class Gateway final : public node::Node {
 
   void add_cells() {
     const site::Site& site = *holdings_.site;
+    groups_count_ = !holdings_.catalogues.serves && !site.grouping.groups.empty();
+    for (site::GroupId group = 1; group <= site.grouping.groups.size(); ++group)
+      groups_count_ &= std::ranges::count(site.nodes, group, &site::NodeSpec::group) > 0;
     for (CellId id = 1; id <= site.cell_count(); ++id) {
       if (cells_.contains(id) || (holdings_.catalogues.serves && !holdings_.catalogues.serves(id))) continue;
       const auto on_decision = [this, id](Instant now, const auto& decision) { decide(now, id, decision); };
@@ -477,8 +480,10 @@ class Gateway final : public node::Node {
       for (std::size_t status = 0; status < cell.counts.size(); ++status)
         *bus_counts_[status] += static_cast<double>(estimate->counts()[status]) - cell.counts[status];
       cell.counts = estimate->counts();
+      // Where the groups' gateways count the verdicts, whole seconds will do for the status.
+      if (groups_count_ && slot % rate().per_second != 0) continue;
       station_use_.add(estimate->catalogue()->model(), estimate->cell(), *cell.last_estimate,
-                       estimate->findings());
+                       estimate->findings(), !groups_count_);
     }
     return sequence.next_slot() != slot_before || sequence.next_correction() != correction_before;
   }
@@ -508,6 +513,7 @@ class Gateway final : public node::Node {
   StationUse station_use_{host_};
   IncidentLender incident_lender_{host_};
   std::uint32_t announcements_ = 0;
+  bool groups_count_ = false;
   bool has_backlog_ = false;
   std::optional<Instant> gathering_since_;
   Instant started_, announced_, reviewed_;

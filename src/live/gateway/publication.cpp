@@ -23,8 +23,14 @@ Publication::Publication(const agreement::Decision& decision, wire::EstimateReco
   if (compact.is_extended()) islands_ = sections_[compact.island_section()];
   for (std::size_t section = compact.tap_section(0); section < sections_.size(); ++section)
     taps_.push_back(sections_[section]);
+  if (version() == 1) read_findings();  // Most corrections go to nobody.
+}
+
+void Publication::read_findings() const {
+  if (has_read_findings_ || !is_compact()) return;
   all_findings_ = wire::decode_findings(sections_.front(), true);
   names_ = catalogue_->names(cell()).note(all_findings_, catalogue_->model(), *site_);
+  has_read_findings_ = true;
 }
 
 SharedBytes Publication::share(Messages& kept, const FeedPlanPtr& plan, const auto& make) const {
@@ -74,6 +80,7 @@ wire::Summary Publication::summary() const {
 }
 
 const std::vector<wire::NamedFinding>& Publication::named_findings() const {
+  read_findings();
   for (std::size_t next = named_findings_.size(); next < all_findings_.size(); ++next)
     named_findings_.push_back(name_finding(all_findings_[next], catalogue_->model(), *site_));
   return named_findings_;

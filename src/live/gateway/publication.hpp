@@ -20,7 +20,11 @@ class Publication {
   [[nodiscard]] wire::Mark mark() const { return mark_; }
   [[nodiscard]] const std::array<std::uint32_t, 5>& counts() const { return record_.counts; }
   [[nodiscard]] std::span<const wire::FindingRecord> findings() const { return record_.findings; }
-  [[nodiscard]] const NameSet& names() const { return names_; }  // Of its findings, if it is compact.
+  // Of its findings, if it is compact. Throws Malformed.
+  [[nodiscard]] const NameSet& names() const {
+    read_findings();
+    return names_;
+  }
   [[nodiscard]] const CataloguePtr& catalogue() const { return catalogue_; }
   [[nodiscard]] bool is_compact() const { return record_.format != wire::plain_format; }
 
@@ -38,6 +42,7 @@ class Publication {
 
   [[nodiscard]] SharedBytes share(Messages& kept, const FeedPlanPtr& plan, const auto& make) const;
   [[nodiscard]] wire::BusColumns take(const FeedPlan::Cell& plan, std::size_t row_count) const;
+  void read_findings() const;
   [[nodiscard]] wire::Summary summary() const;
   [[nodiscard]] const std::vector<wire::NamedFinding>& named_findings() const;
 
@@ -51,8 +56,9 @@ class Publication {
   ByteView islands_;
   std::vector<ByteView> taps_;
   // With `tap_moved`, since a link doesn't say whether its subscriber reads tap settings.
-  std::vector<estimation::Finding> all_findings_;
-  NameSet names_;
+  mutable std::vector<estimation::Finding> all_findings_;
+  mutable NameSet names_;
+  mutable bool has_read_findings_ = false;
 
   mutable wire::EstimateRecord record_;  // Its buses are filled in chunk by chunk.
   mutable std::vector<std::uint8_t> decoded_;

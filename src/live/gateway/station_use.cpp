@@ -40,16 +40,16 @@ StationUse::StationUse(node::Host& host)
                            "Findings of first versions that flag or exclude measurements")) {}
 
 void StationUse::add(const grid::Model& model, CellId cell_id, Instant time,
-                     std::span<const wire::FindingRecord> findings) {
+                     std::span<const wire::FindingRecord> findings, bool counts) {
   Cell& cell = cells_[cell_id];
   cell = {cell.estimates + 1, time};
   for (const estimation::Finding& finding : findings) {
-    if (doubts_a_measurement(finding)) doubted_ += 1;
+    if (counts && doubts_a_measurement(finding)) doubted_ += 1;
     const grid::Station* named = station_of(model, finding);
     if (named == nullptr || first_cell_of(*named) != cell_id || finding.verdict > Verdict::missing) continue;
     if (named->id >= stations_.size()) stations_.resize(named->id + 1);
     Station& station = stations_[named->id];
-    if (finding.reason != estimation::Reason::not_due)
+    if (counts && finding.reason != estimation::Reason::not_due)
       count(station, named->id, finding.verdict, cell.estimates);
     if (finding.verdict == Verdict::flagged) continue;
     cell.readings_disputed += estimation::readings_disputed(model, finding);

@@ -13,8 +13,8 @@ class StationUse {
  public:
   explicit StationUse(node::Host& host);
 
-  void add(const grid::Model& model, CellId cell, Instant time,
-           std::span<const wire::FindingRecord> findings);
+  void add(const grid::Model& model, CellId cell, Instant time, std::span<const wire::FindingRecord> findings,
+           bool counts = true);
 
   // A station is unusable once estimates have taken nothing from it for two seconds.
   [[nodiscard]] nlohmann::json describe(const grid::Model& model) const;

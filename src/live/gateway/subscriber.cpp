@@ -295,8 +295,8 @@ bool Subscriber::send(const Publication& estimate, wire::Mark mark) {
     return true;
   }
   const bool as_piece = protocol_ == 2 && estimate.is_compact();
-  as_piece ? send_names(known, estimate) : send_bus_list(known.plan);
   try {
+    as_piece ? send_names(known, estimate) : send_bus_list(known.plan);
     SharedBytes message = as_piece ? estimate.piece_for(known.plan) : estimate.delivery_for(known.plan);
     if (mark != estimate.mark()) {
       Bytes marked = *message;

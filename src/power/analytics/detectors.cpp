@@ -13,9 +13,23 @@ struct Detectors::Parts {
   void finish_tick(Bulletin& bulletin) {
     history.add(std::move(*builder).finish());
     builder.reset();
+    // The four share no state, and tell in one order however many threads there are.
+    std::vector<Bulletin> own(4, Bulletin(last));
+    team->run(4, [&](int task) {
+      if (task == 0) oscillations.on_tick(history, table.oscillation_least_mw, own[3]);
+      if (task == 1) find_steps(own[0]);
+      if (task == 2) islands.on_tick(history, own[1]);
+      if (task == 3)
+        std::ranges::for_each(limits, [&](LimitWatch& limit) { limit.on_tick(history, own[2]); });
+    });
+    for (Bulletin& one : own) {
+      for (Event& event : one.take()) bulletin.tell(event);
+    }
+  }
+
+  void find_steps(Bulletin& bulletin) {
     faults.on_tick(history, bulletin);
     trips.on_tick(history, bulletin);
-    islands.on_tick(history, bulletin);
     losses.follow_frequency(history, bulletin);
     if (const StepWindow window(history); window.is_filled()) {
       const FlowChanges changes(*equipment, window);
@@ -23,8 +37,6 @@ struct Detectors::Parts {
       losses.search(changes, table.loss_least_mw.value_or(std::clamp(equipment->load_mw / 100, 10.0, 100.0)),
                     bulletin);
     }
-    for (LimitWatch& limit : limits) limit.on_tick(history, bulletin);
-    oscillations.on_tick(history, table.oscillation_least_mw, bulletin);
   }
 
   void adopt(Event event, Bulletin& bulletin) {
@@ -48,6 +60,8 @@ struct Detectors::Parts {
     }
   }
 
+  Team alone{1};
+  Team* team = &alone;
   std::vector<Event> to_adopt;
   AlarmTable table;
   double model_error = 0;
@@ -65,7 +79,8 @@ struct Detectors::Parts {
   OscillationDetector oscillations;
 };
 
-Detectors::Detectors(AlarmTable table, double model_error) : parts_(std::make_unique<Parts>()) {
+Detectors::Detectors(AlarmTable table, double model_error, Team* team) : parts_(std::make_unique<Parts>()) {
+  if (team != nullptr) parts_->team = team;
   parts_->model_error = model_error;
   set_table(std::move(table));
 }

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "analytics/alarm_table.hpp"
+#include "base/team.hpp"
 #include "estimation/state.hpp"
 
 namespace meridian::analytics {
@@ -11,8 +12,8 @@ namespace meridian::analytics {
 // the same events.
 class Detectors {
  public:
-  // `model_error` is the estimator's.
-  explicit Detectors(AlarmTable table = {}, double model_error = usual_model_error);
+  // `model_error` is the estimator's. A `team` must outlive it, and changes no result.
+  explicit Detectors(AlarmTable table = {}, double model_error = usual_model_error, Team* team = nullptr);
   ~Detectors();
 
   // These two hold from the next estimate on.
