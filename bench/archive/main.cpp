@@ -1,4 +1,5 @@
 #include "archive/local_site.hpp"
+#include "archive/past.hpp"
 #include "cli/command.hpp"
 
 int main(int argc, char** argv) {
@@ -28,11 +29,24 @@ int main(int argc, char** argv) {
   past->add_option("SITE", folder)->required();
   past->add_option("--seconds", seconds)->required();
   past->add_option("--stations", stations)->delimiter(',');
+
+  bench::FillOptions filling;
+  auto* fill = app.add_subcommand(
+      "fill", "Write a long or sparse archive with one dip into a new site, for trends.py");
+  fill->add_option("site", filling.site)->required();
+  fill->add_option("--hours", filling.hours)->capture_default_str();
+  fill->add_option("--stations", filling.stations, "Those that have frames (default: all)")->delimiter(',');
+  fill->add_option("--frame-every", filling.frame_every, "In slots")->check(CLI::PositiveNumber);
+  fill->add_option("--estimate-every", filling.estimate_every, "In slots")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
   try {
     if (*past) {
       bench::fill_past(*site::load_site(folder), from_seconds(seconds), stations);
+      return 0;
+    }
+    if (*fill) {
+      bench::fill_archive(filling);
       return 0;
     }
     options.init_arguments = {"--buses", std::to_string(buses), "--wait-ms", "20"};

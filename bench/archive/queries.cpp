@@ -5,10 +5,9 @@
 
 #include "archive/block_codec.hpp"
 #include "archive/local_site.hpp"
+#include "archive/past.hpp"
 #include "archive/reader/export.hpp"
-#include "archive/reader/parallel.hpp"
 #include "archive/reader/trend.hpp"
-#include "archive/sample_frames.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/trial.hpp"
 #include "node/status_links.hpp"
@@ -20,48 +19,17 @@ namespace {
 
 using archive::Window;
 
-// Writes segments into the stores' folders before they start. `blocks_of(window)` gives one window's blocks.
-void shelve_past(const site::Site& site, Window until, Duration span,
-                 const std::function<std::vector<store::Addition>(Window)>& blocks_of) {
-  const auto count = static_cast<std::size_t>(site.settings.rate.slots_in(span) / archive::window_slots);
-  archive::for_each_index(count, 8, [&](std::size_t index, int /*thread*/) {
-    const Window window = until - 1 - static_cast<Window>(index);
-    std::map<NodeId, std::vector<store::Addition>> additions;
-    for (const store::Addition& block : blocks_of(window)) {
-      const site::Shard& shard = site.shards[archive::shard_of({window, block.stream}, site)];
-      for (const NodeId id : std::span(shard.stores).first(3)) additions[id].push_back(block);
-    }
-    for (auto& [id, blocks] : additions) {
-      const auto disk = open_disk(site.data_folder(*site.find_node(id)));
-      store::SegmentStore(*disk, site.shard_map()).add(window, std::move(blocks));
-    }
-  });
-}
-
 // A whole hour of a large site doesn't fit a small disk. So some stations get every frame, and each of the
 // others a token block, which gives the segments' indexes their true size.
 std::vector<store::Addition> few_full_blocks(const site::Site& site, Window window,
                                              const std::vector<StationId>& full) {
-  std::mt19937_64 random(window);
-  std::normal_distribution<double> noise(0, 0.0015);
   std::vector<store::Addition> blocks;
   for (const grid::Station& station : site.models.front().model->stations) {
     blocks.push_back(
-        {station.id, nullptr, {1, 1}, archive::encode_block(archive::Block({window, station.id}))});
-    if (std::ranges::count(full, station.id) == 0) continue;
-    const testing::SampleStation source(site, station.id);
-    archive::Block block({window, station.id});
-    frames::ChainLink last{};
-    for (Slot slot = archive::first_slot_of(window); slot < archive::first_slot_of(window + 1); ++slot) {
-      std::vector<Complex> values(station.channel_count);
-      for (Complex& value : values)
-        value = std::polar(1.0, 1e-3 * static_cast<double>(slot % 100'000)) +
-                Complex{noise(random), noise(random)};
-      const testing::SampleFrame frame = source.chained(source.frame_of(slot, values), last);
-      block.add_configuration({frame.tag, frame.configuration});
-      block.insert(frame.item());
-    }
-    blocks.back() = {station.id, nullptr, block.fingerprint(), archive::encode_block(block)};
+        std::ranges::count(full, station.id) > 0
+            ? frames_of(site, station.id, window)
+            : store::Addition{
+                  station.id, nullptr, {1, 1}, archive::encode_block(archive::Block({window, station.id}))});
   }
   return blocks;
 }
@@ -152,7 +120,7 @@ void time_station_queries(const LocalSite& local, StationId id, int threads, arc
            rate.slots_in(10s), rate.slots_in(200ms));
   });
   time_repeatedly("plot of an hour, " + name, [&] {
-    const archive::Trend trend = archive::read_trend(reader, {hour, {id}}, 1000);
+    const archive::Trend trend = archive::read_trend(reader, {{hour, {id}}}, 1000);
     expect(trend, hour.until - hour.from);
     expect_plot(trend);
   });

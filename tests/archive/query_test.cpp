@@ -176,7 +176,7 @@ TEST_F(Queries, ComtradeCountsAgreeWithItsSamples) {
 }
 
 TEST_F(Queries, ATrendAgreesWithItsReadings) {
-  const archive::Trend trend = archive::read_trend(reader, {all, {3}}, 6);
+  const archive::Trend trend = archive::read_trend(reader, {{all, {3}}}, 6);
   ASSERT_EQ(trend.series.size(), 5U);
   EXPECT_EQ(trend.slots_per_point, 5);
   EXPECT_NEAR(trend.series[0].points[1].mean, 60.01, 1e-5);
@@ -185,7 +185,7 @@ TEST_F(Queries, ATrendAgreesWithItsReadings) {
   EXPECT_EQ(magnitudes[0].left_out, 2U);
   EXPECT_TRUE(std::isnan(magnitudes[4].mean));
 
-  const archive::Trend whole = archive::read_trend(reader, {{first + 5, first + 20}, {3}, {"V1"}}, 1);
+  const archive::Trend whole = archive::read_trend(reader, {{{first + 5, first + 20}, {3}, {"V1"}}}, 1);
   std::vector<double> sizes;
   std::vector<double> angles;
   for (Slot slot = first + 5; slot < first + 20; ++slot) {
@@ -199,7 +199,7 @@ TEST_F(Queries, ATrendAgreesWithItsReadings) {
     EXPECT_NEAR(point.maximum, std::ranges::max(values), 1e-4);
     EXPECT_NEAR(point.mean, mean, mean * 0.005);
   }
-  EXPECT_THROW(archive::read_trend(reader, {all}, 0), Error);
+  EXPECT_THROW(archive::read_trend(reader, {{all}}, 0), Error);
 }
 
 TEST_F(Queries, TheStationReportCountsGapsConflictsForgeriesAndDelays) {
@@ -308,7 +308,7 @@ TEST_F(Queries, AFasterDevicesFramesAreReadingsOfTheirOwnTimes) {
   const auto report = archive::report_stations(reader, {{second, second + 3}, {signed_station, 4}}).stations;
   EXPECT_EQ(std::tuple(report[0].due, report[0].present, report[0].conflicts), std::tuple(6, 5, 0));
   EXPECT_EQ(std::tuple(report[1].due, report[1].present, report[1].conflicts), std::tuple(12, 12, 1));
-  const archive::Trend trend = archive::read_trend(reader, {{second, second + 3}, {4}, {"V1"}}, 1);
+  const archive::Trend trend = archive::read_trend(reader, {{{second, second + 3}, {4}, {"V1"}}}, 1);
   EXPECT_EQ(std::tuple(trend.series[0].points[0].count, trend.series[0].points[0].left_out),
             std::tuple(11, 1));
 }
@@ -320,7 +320,7 @@ TEST_F(Queries, ABadClockShowsInEveryForm) {
   for (const SampleFrame& frame : {early, unlocked}) rig.offer(0, frame);
   ASSERT_TRUE(rig.wait_all_saved());
   EXPECT_EQ(split(run(archive::export_readings, {all, {4}})).at(1).back(), "stamp far from now");
-  EXPECT_EQ(archive::read_trend(reader, {all, {4}}, 1).series.at(0).points[0].left_out, 2U);
+  EXPECT_EQ(archive::read_trend(reader, {{all, {4}}}, 1).series.at(0).points[0].left_out, 2U);
   std::map<std::string, std::string> files;
   archive::export_comtrade(reader, {all, {4}},
                            [&](const std::string& name, std::string_view bytes) { files[name] += bytes; });
@@ -418,7 +418,7 @@ TEST_F(Queries, EachFrameHasItsOwnStoredVerdictWhateverItsNeighboursAndItsWindow
     const auto& [timing, remark, delay] = kinds[order[index]];
     ASSERT_EQ(std::tie(rows.at(index + 1)[3], rows[index + 1][5]), std::tie(remark, delay)) << index;
   }
-  const archive::TrendPoint point = archive::read_trend(reader, {range, {3}}, 1).series.at(0).points[0];
+  const archive::TrendPoint point = archive::read_trend(reader, {{range, {3}}}, 1).series.at(0).points[0];
   EXPECT_EQ(std::tuple(point.count, point.late, point.left_out), std::tuple(5 * 67, 2 * 67, 2 * 67));
 }
 

@@ -117,8 +117,7 @@ TEST_F(FlatFolder, ACatalogueIsNotBelievedOnceANameHasBeenUsedAgain) {
   start();
   segment_store->file_old_segments(0);
   const auto before = segment_store->summarize(first).shards;
-  const std::atomic<bool> permitted = true;
-  ASSERT_GT(segment_store->drop(first, segment_store->list(first).blocks, permitted), 0U);
+  ASSERT_GT(segment_store->drop(first, segment_store->list(first).blocks, [] { return true; }), 0U);
   segment_store->add(first, {block_of(first, 2)});
   const auto after = segment_store->summarize(first).shards;
   ASSERT_NE(after, before);

@@ -74,7 +74,11 @@ class Rig {
     archive::Completeness completeness;
   };
 
-  explicit Rig(std::uint64_t seed = 1, site::Site initial = sample_site(station_count))
+  // With so few frames, summaries would be most of the work.
+  enum class Summarizing : std::uint8_t { starved, running };
+
+  explicit Rig(std::uint64_t seed = 1, site::Site initial = sample_site(station_count),
+               Summarizing summarizing = Summarizing::starved)
       : site(std::make_shared<const site::Site>(std::move(initial))), world(seed) {
     log::configure("test", log::Level::silent);
     world.on_malformed = [this](auto&, auto, const Malformed& error) {
@@ -87,6 +91,7 @@ class Rig {
         node->on_leave_to_delete(Duration::max());  // Every store is told of a change at once.
         return node;
       }));
+      if (summarizing == Summarizing::starved) stores.back()->starved_worker = "summaries";
     }
     for (const NodeId id : site->nodes_with(Role::concentrator))
       concentrators.push_back(&add_client({Role::concentrator, id}));

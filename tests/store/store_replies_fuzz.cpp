@@ -36,7 +36,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const std::array exports{archive::export_readings, archive::export_frame_list, archive::export_c37118,
                              archive::export_binary};
     if (choice < 4) exports[choice](reader, query, [](std::string_view) {});
-    if (choice == 4) archive::read_trend(reader, query, 10);
+    if (choice == 4) archive::read_trend(reader, {query}, 10);
     if (choice == 5) archive::report_stations(reader, query);
   });
   rig->world.on_send = nullptr;

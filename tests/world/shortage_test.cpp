@@ -18,6 +18,7 @@ class Shortage : public ::testing::Test {
   // Stores seal and compare once in each window, so every count is over a whole one.
   static constexpr Duration window = 8533ms;
   static constexpr Duration pause_span = 3s;
+  static constexpr double summary_messages_max = 3;  // For each timestamp, in calm and in every shortage.
 
   void SetUp() override {
     log::configure("world", log::Level::silent);
@@ -37,6 +38,7 @@ class Shortage : public ::testing::Test {
     first();
     cluster_.world.run_for(span);
     const auto slots = static_cast<double>(cluster_.present() - from);
+    EXPECT_LE(cluster_.world.traffic.of_summaries / slots, summary_messages_max);
     Rates rates{{"handshakes", cluster_.world.traffic.handshakes / slots}};
     for (const auto& [route, count] : cluster_.world.traffic.messages)
       rates[fmt::format("{} to {}", to_string(route.first), to_string(route.second))] = count / slots;

@@ -13,10 +13,11 @@ namespace meridian::archive {
 struct Picks {
   std::vector<std::int32_t> buses;  // Their numbers, increasing.
   bool with_flows = false;          // Also all that the flows of their branches need.
+  bool all_buses = false;           // For one who reads whole estimates. It is never sent.
   MERIDIAN_FIELDS(buses, with_flows)
 
   [[nodiscard]] bool includes(const grid::Bus& bus) const {
-    return std::ranges::binary_search(buses, bus.number);
+    return all_buses || std::ranges::binary_search(buses, bus.number);
   }
 };
 

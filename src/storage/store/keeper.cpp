@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "site/retention.hpp"
 #include "store/layout_file.hpp"
 #include "store/unusable_files.hpp"
 
@@ -223,6 +224,7 @@ void Keeper::seal(Window window, bool late) {
     sealing = false;
     const bool sealed = outcome_of(result).has_value();
     open_.end_sealing(now, window, sealed);
+    note_added(window);
     if (!sealed) {
       retry_ = {now, retry_after};
       if (restoring_through_ >= 0) on_log_failed();  // A failing disk gets no more to do.
@@ -246,8 +248,16 @@ void Keeper::add(Window window, std::vector<Addition> additions,
                           Window& oldest = growth_.copied.try_emplace(shard, window).first->second;
                           oldest = std::min(oldest, window);
                         }
+                        note_added(window);
                         done(now, outcome_of(result));
                       });
+}
+
+void Keeper::note_added(Window window) {
+  const auto is_thinned = [&](Kind kind) {
+    return segment_store_.thinned(kind).overlaps({window, window + 1});
+  };
+  if (std::ranges::any_of(kinds, is_thinned)) retention_.on_blocks_added(window);
 }
 
 Growth Keeper::take_growth() {
@@ -287,7 +297,7 @@ void Keeper::drop(Window window, std::vector<archive::BlockInfo> surplus, DropPe
   lanes_.run_in_order(
       window,
       [this, window, surplus = std::move(surplus), permit = std::move(permit)] {
-        return segment_store_.drop(window, surplus, *permit);
+        return segment_store_.drop(window, surplus, [&] { return permit->load(); });
       },
       [done = std::move(done)](Instant, const auto& result) {
         if (!result.value) log::warn("can't remove surplus blocks: {}", result.error);
@@ -296,7 +306,11 @@ void Keeper::drop(Window window, std::vector<archive::BlockInfo> surplus, DropPe
 }
 
 std::optional<Instant> Keeper::retention_time() const {
-  const Duration retention = site_->settings.retention;
+  const site::RetentionTimes times(site_->settings);
+  return retention_time(std::max({times.frames, times.estimates, times.summaries}));
+}
+
+std::optional<Instant> Keeper::retention_time(Duration retention) const {
   const std::optional<Instant> typical = clock_.trusted(retention);
   // A crash forgets the frames that came since the last saving.
   const std::optional<Instant> slowest =
@@ -305,15 +319,18 @@ std::optional<Instant> Keeper::retention_time() const {
 }
 
 void Keeper::advance_retention(Instant now) {
-  const site::Settings& settings = site_->settings;
-  const auto first_window_by = [&](std::optional<Instant> trusted) -> Window {
-    if (settings.retention == Duration{0} || !trusted) return 0;
-    const Instant horizon = std::max(Instant{}, std::min(now, *trusted) - settings.retention);
-    return archive::window_of(settings.rate.at_or_before(horizon));
+  const site::RetentionTimes times(site_->settings);
+  const auto first_window_by = [&](Duration retention, std::optional<Instant> trusted) -> Window {
+    if (retention == Duration{0} || !trusted) return 0;
+    return archive::window_of(site_->slot_at(std::max(Instant{}, std::min(now, *trusted) - retention)));
   };
-  const Window by_median = first_window_by(clock_.trusted(settings.retention));
+  const Window by_median = first_window_by(times.frames, clock_.trusted(times.frames));
   if (retention_.has_leave() || by_median < first_taken_) first_taken_ = by_median;
-  retention_.set_first_retained(std::min(first_taken_, first_window_by(retention_time())));
+  const auto horizon = [&](Duration retention) {
+    return first_window_by(retention, retention_time(retention));
+  };
+  const ByKind<Window> blocks{std::min(first_taken_, horizon(times.frames)), horizon(times.estimates)};
+  retention_.set_horizons({blocks, std::min({horizon(times.summaries), blocks.frames, blocks.estimates})});
 }
 
 void Keeper::clean(Instant now) {
@@ -329,16 +346,19 @@ void Keeper::clean(Instant now) {
   if (clock_.take_fall() || is_due(next_clock_saving_, between_clock_savings(site_->settings.retention)))
     clock = clock_.state();
   const bool files = summarized_until_ == archive::window_end;
+  WindowSet unsettled = open_.unsealed();
+  unsettled.add(owed_receipts());
   lanes_.run_expiry(
-      retention_.first_retained(),
-      [this, site = site_, clock, files, looks_again = is_due(next_second_look_, between_second_looks),
+      std::max(retention_.horizons().frames, retention_.horizons().estimates),
+      [this, site = site_, clock, files, unsettled, test = summary_test(),
+       looks_again = is_due(next_second_look_, between_second_looks),
        saves_catalogue = is_due(next_catalogue_saving_, between_catalogue_savings),
        saves_comparisons = is_due(next_comparisons_saving_, between_comparisons_savings),
        saves_accounts = is_due(next_accounts_saving_, between_accounts_savings),
        logs = log_.release(now, open_.oldest_log_needed(), room_bytes() > log_.bytes())](Window until) {
         Disk& disk = host_.disk();
         for (const std::string& name : logs) unless_unusable([&] { disk.remove(name); });
-        retention_.expire(segment_store_, until);
+        retention_.expire(segment_store_, until, unsettled, test);
         try {
           segment_store_.save_damage();
           if (clock) unless_unusable([&] { RetentionClock::save(disk, *clock); });
@@ -397,6 +417,8 @@ std::uint64_t Keeper::room_bytes_past_cap(std::uint64_t excess_bytes) const {
   const std::uint64_t cap = site_->settings.disk_cap_bytes;
   return cap == 0 ? on_disk : std::min(on_disk, less(cap + excess_bytes, used_bytes() + open_.bytes()));
 }
+
+bool Keeper::can_write() const { return !disk_failed_ && !disk_hung_ && free_bytes_ > spare_bytes / 2; }
 
 std::uint64_t Keeper::room_bytes() const { return room_bytes_past_cap(0); }
 

@@ -21,6 +21,11 @@ class Keeper {
   Keeper(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, OpenBlocks& open,
          WriteLog& log);
 
+  // The store sets these before the first tick.
+  std::function<std::uint64_t()> summary_bytes;
+  std::function<Retention::SummaryTest()> summary_test;
+  std::function<WindowSet()> owed_receipts;
+
   // Before the first tick: the receipts allow for all that was logged before the file with this salt.
   void note_accounted_log(std::uint64_t salt) { accounted_log_salt_ = salt; }
   // Call it about every `tick`, from the start.
@@ -49,6 +54,8 @@ class Keeper {
   [[nodiscard]] bool is_restoring(Slot slot) const { return slot <= restoring_through_; }
 
   [[nodiscard]] bool is_open() const { return opened_; }  // The log has been read.
+  // Whatever its cap says: retention may be waiting for a summary.
+  [[nodiscard]] bool can_write() const;
   // Why writes can't be taken, or nothing.
   [[nodiscard]] std::optional<std::string_view> why_not_accepting() const;
   // Why the last try to read the folder failed, as for a file of a later release. Nothing is written until
@@ -60,7 +67,9 @@ class Keeper {
   [[nodiscard]] bool is_too_old(Window window) const {
     return window < first_taken_ && !retention_.is_held(window);
   }
-  [[nodiscard]] std::uint64_t used_bytes() const { return segment_store_.bytes() + log_.bytes(); }
+  [[nodiscard]] std::uint64_t used_bytes() const {
+    return segment_store_.bytes() + log_.bytes() + summary_bytes();
+  }
   [[nodiscard]] std::uint64_t room_bytes() const;  // Before the disk or its cap is full.
   // What repair may use of that for copies of the past.
   [[nodiscard]] std::uint64_t room_for_history_bytes() const;
@@ -84,7 +93,9 @@ class Keeper {
   void fail_waiting(Instant now);
   void seal_next(Instant now);
   void seal(Window window, bool late);
+  void note_added(Window window);
   void clean(Instant now);
+  [[nodiscard]] std::optional<Instant> retention_time(Duration retention) const;
   void advance_retention(Instant now);
   void study_next();
   void mend(Window window, std::function<void()> work);

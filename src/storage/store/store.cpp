@@ -6,10 +6,13 @@
 #include "archive/bus_picker.hpp"
 #include "archive/last_estimates.hpp"
 #include "logbook/book_keeper.hpp"
+#include "site/retention.hpp"
 #include "store/coverage/loss_teller.hpp"
 #include "store/read/side_files.hpp"
 #include "store/receipts/auditor.hpp"
 #include "store/repair/repair.hpp"
+#include "store/retention/event_spans.hpp"
+#include "store/summaries/summary_service.hpp"
 #include "store/write/intake.hpp"
 #include "store/write/writers.hpp"
 #include "wire/pressure.hpp"
@@ -44,8 +47,17 @@ class Store final : public node::Node {
         ledgers_(host) {
     constexpr int turns = 5;
     open_.stagger(static_cast<double>(host.self() % turns) / turns);
+    keeper_.owed_receipts = [this] {
+      WindowSet owed;
+      for (const archive::ShardCoverage& shard : coverage_.of_shards({0, archive::window_end}, false))
+        owed.add(WindowSet(shard.owed));
+      return owed;
+    };
+    add_gauge("summary_pages_waiting", "Pages in which summaries are still to be made",
+              [this] { return summaries_.pages_waiting(); });
     add_gauge("accepting", "1 if it takes writes", [this] { return !keeper_.why_not_accepting(); });
-    add_gauge("caught_up", "1 if it has caught up since it started", [this] { return has_caught_up(); });
+    add_gauge("caught_up", "1 if it has caught up since it started",
+              [this] { return has_caught_up() && has_saved_summaries(); });
     add_gauge("three_copies", "1 if its shards have three copies", [this] { return has_three_copies(); });
     add_gauge("disk_bytes", "Size of its segments and logs", [this] { return keeper_.used_bytes(); });
     add_gauge("room_bytes", "Space left on its disk or under its cap",
@@ -65,6 +77,9 @@ class Store final : public node::Node {
     if (peer.role == Role::estimator) origins_.on_estimator_link_up();
     coverage_.on_link_up(peer);
     if (Writers::includes(peer)) writers_.on_round(peer, 0);
+    if (peer.role != Role::store) return;
+    summaries_.on_link_up(static_cast<NodeId>(peer.id));
+    event_spans_.on_link_up(static_cast<NodeId>(peer.id));
   }
 
   void on_link_down(Instant now, node::Peer peer) override {
@@ -100,6 +115,23 @@ class Store final : public node::Node {
       case archive::ListEstimates::kind:
         if (may_read || from.role == Role::estimator) return serve(now, from, message);
         break;
+      case ChangedPages::kind:
+        if (from_store)
+          return summaries_.on_changes(static_cast<NodeId>(from.id), decode<ChangedPages>(message));
+        break;
+      case ProtectedSpans::kind:
+        if (from_store) return event_spans_.on_message(decode<ProtectedSpans>(message));
+        break;
+      case Errand::kind:
+        if (from_store) return serve(now, from, message);
+        break;
+      case ErrandReply::kind:
+        if (from_store)
+          return summaries_.errands().on_reply(static_cast<NodeId>(from.id), decode<ErrandReply>(message));
+        break;
+      case archive::AskSummaryStates::kind:
+      case archive::AskEditions::kind:
+      case archive::ReadSummaries::kind:
       case archive::ListBlocks::kind:
       case archive::FetchBlocks::kind:
       case archive::FetchPicks::kind:
@@ -208,6 +240,8 @@ class Store final : public node::Node {
       surplus_.on_tick(now);
       reads_.on_tick(now);
       if (keeper_.is_open()) auditor_.on_tick(now);
+      summaries_.on_tick(now, pressure_.read(host_.steady_time()));
+      event_spans_.on_tick(logbook_.whole_book());
       for (const auto& [metric, value] : gauges_) *metric = value();
     }
     host_.wake_by(next_tick_.time());
@@ -228,12 +262,14 @@ class Store final : public node::Node {
     const auto problem = keeper_.why_not_accepting();
     nlohmann::json status{{"ready", !problem},
                           {"accepting", !problem},
-                          {"caught_up", has_caught_up()},
+                          {"caught_up", has_caught_up() && has_saved_summaries()},
                           {"three_copies", has_three_copies()},
                           {"logbook_caught_up", logbook_.is_caught_up() && switching_.is_caught_up()},
-                          {"repair_done", repair_.is_done()},
+                          {"repair_done", repair_.is_done() && has_saved_summaries()},
                           {"repair_lacks_room", repair_.lacks_room()},
                           {"receipts_done", auditor_.is_done(now)},
+                          {"summaries_done", summaries_.is_done()},
+                          {"summary_bytes", summaries_.bytes()},
                           {"damaged_blocks", segment_store_.damage_standing()},
                           {"lost_windows", segment_store_.lost_windows()},
                           {"rate", site_->settings.rate.per_second},
@@ -244,7 +280,10 @@ class Store final : public node::Node {
                           {"room_bytes", keeper_.room_bytes()},
                           {"room_for_copies_bytes", keeper_.room_for_history_bytes()},
                           {"memory_bytes", open_.bytes()}};
-    if (site_->settings.retention > Duration{0}) status["may_delete"] = keeper_.retention().has_leave();
+    if (site::RetentionTimes(site_->settings).deletes_any())
+      status["may_delete"] = keeper_.retention().has_leave();
+    if (const auto waiting = keeper_.retention().first_waiting())
+      status["retention_waits_from"] = format_time(start_of(*waiting));
     if (const auto until = wiped_until()) status["lost_with_disks_until"] = format_time(start_of(*until));
     if (problem) status["problem"] = *problem;
     for (const std::string& failure :
@@ -265,7 +304,7 @@ class Store final : public node::Node {
   // It lives as long as its link.
   struct Reads {
     int waiting = 0;
-    ReadService::Asker asker;
+    SummaryService::Askers askers;
   };
 
   [[nodiscard]] Instant start_of(Window window) const {
@@ -302,7 +341,21 @@ class Store final : public node::Node {
   }
   // Or at this one. Until it has caught up, its disk counts as lost even if it has every frame.
   [[nodiscard]] bool has_three_copies() const {
-    return has_caught_up() && repair_.has_three_copies() && !wiped_until();
+    return has_caught_up() && has_saved_summaries() && repair_.has_three_copies() && !wiped_until();
+  }
+
+  // Where none outlasts its blocks, all can be made again.
+  [[nodiscard]] bool has_saved_summaries() const {
+    const site::Settings& settings = site_->settings;
+    return summaries_.has_all() || (!settings.estimate_retention && !settings.summary_retention);
+  }
+
+  bool send_errand(Instant now, NodeId store, ByteView errand) {
+    if (store != host_.self()) return host_.send({Role::store, store}, errand);
+    summary_service_.serve(now, own_askers_, errand, [this, store](Instant, const Bytes& reply) {
+      summaries_.errands().on_reply(store, decode<ErrandReply>(reply));
+    });
+    return true;
   }
 
   std::array<Exchange*, 4> exchanges() {
@@ -328,6 +381,8 @@ class Store final : public node::Node {
     origins_.on_link_down(static_cast<NodeId>(peer.id));
     for (Exchange* exchange : exchanges()) exchange->on_link_down(static_cast<NodeId>(peer.id));
     surplus_.void_evidence();
+    summaries_.on_link_down(static_cast<NodeId>(peer.id));
+    event_spans_.on_link_down(static_cast<NodeId>(peer.id));
   }
 
   void serve(Instant now, node::Peer from, ByteView request) {
@@ -336,13 +391,13 @@ class Store final : public node::Node {
     if (++reads->waiting > reads_per_peer_max || host_.queued_bytes(from) > unread_reply_bytes_max) {
       throw Malformed("a reader asks without reading the replies");
     }
-    reads_.serve(now, reads->asker, request,
-                 [this, from, same_link = std::weak_ptr(reads)](Instant, const Bytes& reply) {
-                   if (const auto link = same_link.lock()) {
-                     --link->waiting;
-                     host_.send(from, ByteView(reply));
-                   }
-                 });
+    summary_service_.serve(now, reads->askers, request,
+                           [this, from, same_link = std::weak_ptr(reads)](Instant, const Bytes& reply) {
+                             if (const auto link = same_link.lock()) {
+                               --link->waiting;
+                               host_.send(from, ByteView(reply));
+                             }
+                           });
   }
 
   node::Host& host_;
@@ -364,6 +419,11 @@ class Store final : public node::Node {
   Repair repair_;
   agreement::SpareLedgers ledgers_;
   logbook::BookKeeper logbook_{host_, site_}, switching_{host_, site_, logbook::Volume::switching};
+  Summaries summaries_{host_, site_, segment_store_, keeper_, std::bind_front(&Store::send_errand, this)};
+  SummaryService summary_service_{host_,   summaries_, segment_store_, open_,
+                                  keeper_, reads_,     coverage_,      standing_};
+  SummaryService::Askers own_askers_;
+  EventSpans event_spans_{host_, site_, keeper_.retention()};
   archive::Deadline next_tick_;
   std::optional<Slot> slow_untold_;
   Slot slow_told_ = 0;

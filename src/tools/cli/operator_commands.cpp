@@ -147,23 +147,50 @@ const Command hold(
       };
     });
 
-const Command retention("retention", "Show or set how long the stores keep data",
-                        [](CLI::App& app) -> Command::Run {
-                          const auto options = std::make_shared<Options>();
-                          const auto seconds = std::make_shared<std::optional<std::uint32_t>>();
-                          options->add_site_and_note(app);
-                          app.add_option("SECONDS", *seconds,
-                                         "Stores delete what is older. With 0 they delete nothing.")
-                              ->check(CLI::Range(0.0, to_seconds(site::retention_max)));
-                          return [options, seconds] {
-                            changes::Desk desk = changes::open_desk(options->folder);
-                            if (*seconds) operations::set_retention(desk, 1s * **seconds, options->note);
-                            const site::Settings& settings = desk.site()->settings;
-                            fmt::print("{} stores {}.\n", *seconds ? "Saved: the" : "The",
-                                       site::describe(site::SetRetention{settings.retention}, settings.rate));
-                            return 0;
-                          };
-                        });
+std::string describe_retention(const site::Settings& settings) {
+  const site::RetentionTimes times(settings);
+  if (!times.summaries_outlast_any()) return site::describe(site::SetRetention{times.frames}, settings.rate);
+  const auto words = [](Duration time) {
+    return time == 0s ? "ever" : fmt::format("{} s", to_seconds(time));
+  };
+  return fmt::format("keep frames for {}, estimates for {} and summaries for {}", words(times.frames),
+                     words(times.estimates), words(times.summaries));
+}
+
+const Command retention(
+    "retention", "Show or set how long the stores keep data", [](CLI::App& app) -> Command::Run {
+      struct RetentionOptions : Options {
+        std::optional<std::uint32_t> seconds;
+        std::string estimates, summaries;
+      };
+      const auto options = std::make_shared<RetentionOptions>();
+      const CLI::Range in_range(std::int64_t{0}, site::retention_max / 1s);
+      options->add_site_and_note(app);
+      app.add_option("SECONDS", options->seconds, "Stores delete what is older. With 0 they delete nothing.")
+          ->check(in_range);
+      for (const auto& [name, words] :
+           {std::pair("--estimates", &options->estimates), std::pair("--summaries", &options->summaries)}) {
+        app.add_option(name, *words, "A time of their own: seconds, 0 for ever, or 'same' for that of frames")
+            ->check(in_range | CLI::IsMember({"same"}));
+      }
+      return [options] {
+        changes::Desk desk = changes::open_desk(options->folder);
+        std::vector<site::Action> actions;
+        if (options->seconds)
+          actions.emplace_back(
+              site::SetRetention{1s * *options->seconds, desk.site()->history->origin->settings.retention});
+        for (const std::string* words : {&options->estimates, &options->summaries}) {
+          site::SetKindRetention action{words == &options->summaries};
+          if (std::int64_t seconds = 0; CLI::detail::lexical_cast(*words, seconds))
+            action.retention = 1s * seconds;
+          if (!words->empty()) actions.emplace_back(action);
+        }
+        if (!actions.empty()) operations::set_retention(desk, actions, options->note);
+        fmt::print("{} stores {}.\n", actions.empty() ? "The" : "Saved: the",
+                   describe_retention(desk.site()->settings));
+        return 0;
+      };
+    });
 
 // JSON's escapes keep a user's text from moving the cursor, or passing for a line of the record.
 std::string harmless(const std::string& text) {

@@ -8,28 +8,39 @@ namespace {
 Command::Run define(CLI::App& app) {
   struct Options : ArchiveOptions {
     std::size_t points = 500;
+    std::vector<std::int32_t> buses;
   };
   auto options = std::make_shared<Options>();
   options->add_site(app);
   options->add_span(app);
   options->add_stations(app);
   options->add_channels(app);
+  app.add_option("--buses", options->buses,
+                 "Estimated buses, as in 1,2. Readings then come only if they are named too")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   app.add_option("--points", options->points, "How many intervals, at most")->capture_default_str();
   // Earlier releases' scripts may give it. A mean can't mark the frames that weren't checked, so all are.
   app.add_flag("--unverified")->group("");
 
   return [options] {
-    const archive::Trend trend = archive::read_trend(options->reader(), options->query(), options->points);
     const SlotRate rate = options->reader().site()->settings.rate;
-    tables::CsvWriter table(tables::CsvWriter::standard_output(),
-                            {"time", "station", "channel", "quantity", "minimum", "mean", "maximum", "count",
-                             "left_out", "late", "unconfirmed"});
+    const archive::TrendQuery query{
+        options->query(), {options->buses.begin(), options->buses.end()}, rate.at_or_before(wall_clock())};
+    const archive::Trend trend = archive::read_trend(options->reader(), query, options->points);
+    tables::CsvWriter table(
+        tables::CsvWriter::standard_output(),
+        {"time", "station", "channel", "quantity", "minimum", "mean", "maximum", "count", "left_out", "late",
+         "unconfirmed", "missing", "bus", "unobservable", "contested", "unchecked"});
     for (const archive::TrendSeries& series : trend.series) {
+      const std::string station = series.bus ? "" : std::to_string(series.station);
+      const std::string bus = series.bus ? std::to_string(*series.bus) : "";
       Slot slot = trend.from_slot;
       for (const archive::TrendPoint& point : series.points) {
-        table.row(rate.time_of(slot), series.station, series.channel, to_string(series.quantity),
+        table.row(rate.time_of(slot), station, series.channel, to_string(series.quantity),
                   tables::Fixed{point.minimum}, tables::Fixed{point.mean}, tables::Fixed{point.maximum},
-                  point.count, point.left_out, point.late, point.unconfirmed);
+                  point.count, point.left_out, point.late, point.unconfirmed, point.missing, bus,
+                  point.unobservable, point.contested, point.unchecked);
         slot += trend.slots_per_point;
       }
     }
@@ -38,7 +49,8 @@ Command::Run define(CLI::App& app) {
   };
 }
 
-const Command command("trend", "Minimum, mean and maximum of archived readings, for plots", define);
+const Command command("trend", "Minimum, mean and maximum of archived readings or estimated buses, for plots",
+                      define);
 
 }  // namespace
 }  // namespace meridian::cli::trend_command

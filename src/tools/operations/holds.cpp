@@ -41,9 +41,10 @@ void release_hold(changes::Desk& desk, const std::string& name, const std::strin
   desk.commit(draft);
 }
 
-void set_retention(changes::Desk& desk, Duration retention, const std::string& note) {
-  desk.commit({{site::SetRetention{retention, desk.site()->history->origin->settings.retention}}, note});
+void set_retention(changes::Desk& desk, const std::vector<site::Action>& times, const std::string& note) {
+  desk.commit({times, note});
   const site::Site& site = *desk.site();
+  const Duration retention = site.settings.retention;
   for (const NodeId id : site.nodes_with(Role::store)) {
     const site::NodeSpec& store = *site.find_node(id);
     const double kept_s = ask(desk, store).value("retention_s", to_seconds(retention));

@@ -13,6 +13,6 @@ void release_hold(changes::Desk& desk, const std::string& name, const std::strin
                   const std::string& note);
 
 // Returns once no store can delete by the former time any more. Throws Error otherwise.
-void set_retention(changes::Desk& desk, Duration retention, const std::string& note);
+void set_retention(changes::Desk& desk, const std::vector<site::Action>& times, const std::string& note);
 
 }  // namespace meridian::operations

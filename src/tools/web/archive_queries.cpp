@@ -19,12 +19,17 @@ archive::SlotRange range_of(const Request& request) {
   return archive::slots_between(rate, request.time("from"), request.time("to"));
 }
 
-archive::Query query_of(const Request& request) {
+archive::Query unchecked_query_of(const Request& request) {
   archive::Query query{range_of(request), {}, request.list("channels"), archive::Proofs::all};
   for (const std::int32_t id : request.numbers("stations", 1, 65534)) query.stations.push_back(id);
   const std::string units = request.text("units", "pu");
   if (units != "pu" && units != "si") throw Error("units takes pu or si");
   if (units == "si") query.units = frames::Units::volts_and_amperes;
+  return query;
+}
+
+archive::Query query_of(const Request& request) {
+  archive::Query query = unchecked_query_of(request);
   // Only the frames can tell which signals there are.
   archive::validate(*request.site, request.text("format") == "signals"
                                        ? archive::Query{query.range, query.stations}
@@ -109,20 +114,39 @@ void get_readings(const Request& request, Answer& answer) {
 }
 
 void get_trend(const Request& request, Answer& answer) {
-  request.allow_only({"from", "to", "stations", "channels", "units", "points"});
-  const archive::Trend trend = archive::read_trend(
-      answer.archive(), query_of(request), request.number("points", 600, 1, archive::trend_points_max));
+  request.allow_only({"from", "to", "stations", "channels", "buses", "units", "points"});
+  const std::vector<std::int32_t> buses =
+      request.numbers("buses", 0, std::numeric_limits<std::int32_t>::max());
+  const archive::TrendQuery query{unchecked_query_of(request),
+                                  {buses.begin(), buses.end()},
+                                  request.site->slot_at(request.asked_at.value_or(wall_clock()))};
+  const std::size_t points = request.number("points", 600, 1, archive::trend_points_max);
+  const archive::Trend trend = archive::read_trend(answer.archive(), query, points);
   const SlotRate rate = request.site->settings.rate;
   Json list = Json::array();
   for (const archive::TrendSeries& series : trend.series) {
-    Json& entry = list.emplace_back(Json{
-        {"station", series.station}, {"channel", series.channel}, {"quantity", to_string(series.quantity)}});
-    for (const archive::TrendPoint& point : series.points) {
-      entry["minimum"].push_back(point.minimum);
-      entry["mean"].push_back(point.mean);
-      entry["maximum"].push_back(point.maximum);
-      entry["late"].push_back(point.late);
-      entry["unconfirmed"].push_back(point.unconfirmed);
+    using Point = archive::TrendPoint;
+    Json& entry =
+        list.emplace_back(series.bus ? Json{{"bus", *series.bus}}
+                                     : Json{{"station", series.station}, {"channel", series.channel}});
+    entry["quantity"] = to_string(series.quantity);
+    const auto add = [&](const char* name, auto Point::* field) {
+      Json& column = entry[name];
+      for (const Point& point : series.points) column.push_back(point.*field);
+    };
+    add("minimum", &Point::minimum);
+    add("mean", &Point::mean);
+    add("maximum", &Point::maximum);
+    add("count", &Point::count);
+    add("missing", &Point::missing);
+    if (series.bus) {
+      add("unobservable", &Point::unobservable);
+      add("contested", &Point::contested);
+      add("unchecked", &Point::unchecked);
+    } else {
+      add("left_out", &Point::left_out);
+      add("late", &Point::late);
+      add("unconfirmed", &Point::unconfirmed);
     }
   }
   answer.write({{"from", format_time(rate.time_of(trend.from_slot))},

@@ -99,8 +99,8 @@ void SimulatedHost::wake_by(Instant time) {
   });
 }
 
-node::Worker& SimulatedHost::make_worker(const std::string& /*name*/, int threads, node::Priority priority) {
-  return workers_.emplace_back(*this, threads, priority);
+node::Worker& SimulatedHost::make_worker(const std::string& name, int threads, node::Priority priority) {
+  return workers_.emplace_back(*this, name == starved_worker ? 0 : threads, priority);
 }
 
 node::Metric& SimulatedHost::metric(node::MetricType /*type*/, const std::string& name,

@@ -58,6 +58,7 @@ class SimulatedHost final : public node::Host {
   int zone = 0;
   bool tells_time = true;       // If it is an estimator.
   Duration lag{};               // Added to all that it sends and receives.
+  std::string starved_worker;   // From the next start, the one of this name never gets the processor.
   Duration job_time = 1ms;      // A worker's job takes up to this long, apart from the disk.
   std::size_t cores = 64;       // Its workers' jobs wait for one, so work that is done twice costs time.
   double bytes_per_second = 0;  // Each way, shared evenly by the links that are busy. 0: no limit.

@@ -119,10 +119,12 @@ void World::break_a_link(SimulatedHost& host) {
 }
 
 void World::count_sending(SimulatedHost& from, node::Peer to, ByteView message) {
+  from.charge(&Processor::Costs::sending);
+  if (to.role == Role::store && !message.empty() && message.front() >> 4 == 0xC)
+    return void(++traffic.of_summaries);
   ++traffic.messages[{from.peer().role, to.role}];
   traffic.bytes[to].first += static_cast<double>(message.size());
   traffic.bytes[from.peer()].second += static_cast<double>(message.size());
-  from.charge(&Processor::Costs::sending);
 }
 
 bool World::send(SimulatedHost& from, node::Peer to, ByteView message, Lane lane) {

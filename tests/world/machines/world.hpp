@@ -24,6 +24,7 @@ struct NetworkConditions {
 struct Traffic {
   std::map<std::pair<Role, Role>, double> messages;       // From and to. Datagrams too.
   std::map<node::Peer, std::pair<double, double>> bytes;  // In and out.
+  double of_summaries = 0;  // Messages that are counted apart, so that they hide no rise in repair.
   double handshakes = 0;
 };
 

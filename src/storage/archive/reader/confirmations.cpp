@@ -23,13 +23,13 @@ Window windows_a_run_for(std::size_t stations) {
 
 }  // namespace
 
-Confirmations::Confirmations(ArchiveReader& reader, std::vector<StationId> stations)
+Confirmations::Confirmations(ArchiveReader& reader, std::vector<StationId> stations, Role checks_as)
     : reader_(reader),
       site_(reader.site()),
       stations_(std::move(stations)),
       windows_a_run_(windows_a_run_for(stations_.empty() ? site_->models.front().model->stations.size()
                                                          : stations_.size())),
-      verifier_(site_, site::estimators_secret(*site_)) {}
+      verifier_(site_, site::mac_secrets(*site_, checks_as), checks_as) {}
 
 frames::Brackets Confirmations::around(Window window, const frames::StationConfiguration& configuration) {
   const Instant from = site_->settings.rate.time_of(first_slot_of(window));

@@ -14,7 +14,8 @@ namespace meridian::archive {
 class Confirmations {
  public:
   // No stations means all of them.
-  explicit Confirmations(ArchiveReader& reader, std::vector<StationId> stations = {});
+  explicit Confirmations(ArchiveReader& reader, std::vector<StationId> stations = {},
+                         Role checks_as = Role::estimator);
 
   frames::Brackets around(Window window, const frames::StationConfiguration& configuration);
 

@@ -75,13 +75,13 @@ std::string CheckedFrame::quality() const {
 }
 
 FrameChecker::FrameChecker(const site::SitePtr& site, Proofs proofs, frames::Units units,
-                           std::shared_ptr<Confirmations> confirmations)
+                           std::shared_ptr<Confirmations> confirmations, Role checks_as)
     : rate_(site->settings.rate),
       timing_(*site),
       first_release_until_(site::first_slot_under(*site, site::Release::v0_2)),
       proofs_(proofs),
       units_(units),
-      verifier_(site, site::estimators_secret(*site)),
+      verifier_(site, site::mac_secrets(*site, checks_as), checks_as),
       confirmations_(std::move(confirmations)) {}
 
 void FrameChecker::follow_chain(Block& block, SlotRange range) const {

@@ -65,7 +65,7 @@ class FrameChecker {
  public:
   // Without `confirmations` no frame is judged by its sightings.
   FrameChecker(const site::SitePtr& site, Proofs proofs, frames::Units units = frames::Units::per_unit,
-               std::shared_ptr<Confirmations> confirmations = {});
+               std::shared_ptr<Confirmations> confirmations = {}, Role checks_as = Role::estimator);
 
   // Proves the chained frames of the range for about one signature check, which spares `check_slot` one each.
   void follow_chain(Block& block, SlotRange range) const;

@@ -141,10 +141,21 @@ class ArchiveReader::State {
     return completeness;
   }
 
+  std::map<NodeId, Bytes> ask(const std::map<NodeId, Bytes>& requests, Duration patience) {
+    checkpoint();
+    for (const auto& request : requests)
+      attempt_with(request.first, [&](StoreLink& link) { link.send(request.second, short_patience); });
+    std::map<NodeId, Bytes> replies;
+    for (const auto& request : requests)
+      receive(request.first, patience, [&](Bytes reply) { replies[request.first] = std::move(reply); });
+    return replies;
+  }
+
   [[nodiscard]] const site::SitePtr& site() const { return site_; }
   [[nodiscard]] int threads() const { return threads_; }
 
   std::function<void()> checkpoint = [] {};
+  std::optional<NodeId> preferred;
 
  private:
   using Listings = std::map<NodeId, Listing>;
@@ -174,17 +185,22 @@ class ArchiveReader::State {
     return attempt_with(store, [&](StoreLink& link) { link.send(encode(request), patience_); });
   }
 
+  void receive(NodeId store, Duration patience, const std::function<void(Bytes)>& take) {
+    if (!sources_[store].link) return;
+    attempt_with(store, [&](StoreLink& link) {
+      Bytes message = link.receive(patience);
+      if (kind_of(message) == Unable::kind)
+        throw Error("{}: {}", site_->find_node(store)->name, decode<Unable>(message).reason);
+      take(std::move(message));
+    });
+  }
+
   template <class Reply>
   std::optional<Reply> receive(NodeId store) {
     std::optional<Reply> reply;
-    if (!sources_[store].link) return reply;
-    attempt_with(store, [&](StoreLink& link) {
-      // A busy store serves bulk in the background.
-      const Bytes message = link.receive(std::is_same_v<Reply, Blocks> ? long_patience : patience_);
-      if (kind_of(message) == Unable::kind)
-        throw Error("{}: {}", site_->find_node(store)->name, decode<Unable>(message).reason);
-      reply = decode<Reply>(message);
-    });
+    // A busy store serves bulk in the background.
+    receive(store, std::is_same_v<Reply, Blocks> ? long_patience : patience_,
+            [&](const Bytes& message) { reply = decode<Reply>(message); });
     return reply;
   }
 
@@ -363,8 +379,9 @@ class ArchiveReader::State {
     };
     std::map<NodeId, Queue> queues;
     for (Version& version : versions) {
-      Queue& queue =
-          queues[std::ranges::min(version.holders, {}, [&](NodeId store) { return queues[store].bytes; })];
+      Queue& queue = queues[std::ranges::min(version.holders, {}, [&](NodeId store) {
+        return std::pair(store != preferred, queues[store].bytes);
+      })];
       queue.bytes += version.info.bytes;
       queue.waiting.push_back(&version);
     }
@@ -448,6 +465,12 @@ ArchiveReader::ArchiveReader(site::SitePtr site, Dial dial, int threads)
       for_sightings_(std::make_unique<State>(std::move(site), std::move(dial), 1)) {}
 
 ArchiveReader::~ArchiveReader() = default;
+
+std::map<NodeId, Bytes> ArchiveReader::ask(const std::map<NodeId, Bytes>& requests, Patience patience) {
+  return state_->ask(requests, patience == Patience::brief ? short_patience : long_patience);
+}
+
+void ArchiveReader::prefer(NodeId store) { state_->preferred = for_sightings_->preferred = store; }
 
 void ArchiveReader::set_checkpoint(std::function<void()> checkpoint) {
   state_->checkpoint = std::move(checkpoint);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -90,6 +91,22 @@ class ArchiveReader {
   // A block has one cell's versions of one slot. With `picks`, the stores may cut them down to those.
   Completeness read_estimate_blocks(SlotRange range, const std::function<void(const Block&)>& visit,
                                     const std::set<CellId>& cells, const Picks* picks = nullptr);
+
+  // One request for each store, and the replies of those that gave one.
+  enum class Patience : std::uint8_t { brief, ample };
+  std::map<NodeId, Bytes> ask(const std::map<NodeId, Bytes>& requests, Patience patience);
+  template <Message Reply>
+  std::map<NodeId, Reply> ask_all(const std::set<NodeId>& stores, const Message auto& request,
+                                  Patience patience) {
+    std::map<NodeId, Bytes> requests;
+    for (const NodeId store : stores) requests[store] = encode(request);
+    std::map<NodeId, Reply> replies;
+    for (const auto& [store, reply] : ask(requests, patience)) replies[store] = decode<Reply>(reply);
+    return replies;
+  }
+
+  // Blocks are fetched from this store if it has them.
+  void prefer(NodeId store);
 
   // It is called between the steps of every read, and may throw to stop it.
   void set_checkpoint(std::function<void()> checkpoint);

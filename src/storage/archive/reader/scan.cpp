@@ -71,8 +71,10 @@ class Scanner {
       : site_(reader.site()),
         query_(query),
         make_part_(make_part),
-        checkers_(reader.threads(), FrameChecker(site_, query.proofs, query.units,
-                                                 std::make_shared<Confirmations>(reader, query.stations))),
+        checkers_(reader.threads(),
+                  FrameChecker(site_, query.proofs, query.units,
+                               std::make_shared<Confirmations>(reader, query.stations, query.checks_as),
+                               query.checks_as)),
         pipeline_(reader.threads()) {}
 
   // One job takes a block from its stored bytes to the part, while it is in one processor's cache.
@@ -192,6 +194,11 @@ void validate(const site::Site& site, const Query& query) {
 
 QueryResult scan(ArchiveReader& reader, const Query& query, ScanOrder order, const MakePart& make_part) {
   validate(*reader.site(), query);
+  return scan_validated(reader, query, order, make_part);
+}
+
+QueryResult scan_validated(ArchiveReader& reader, const Query& query, ScanOrder order,
+                           const MakePart& make_part) {
   Query widened = query;
   if (query.exactly && query.range.from > 0)
     widened.range.from = reader.site()->settings.rate.at_or_before(query.exactly->first);

@@ -18,6 +18,8 @@ struct Query {
   // The times that `range` was rounded up from. With them a scan starts and ends exactly for a device faster
   // than the site too; without, its frames go with the slot before them.
   std::optional<std::pair<Instant, Instant>> exactly;
+  Role checks_as =
+      Role::estimator;  // Whose secret checks a MAC. No concentrator can forge a store's tag either.
 
   [[nodiscard]] bool wants(const std::string& name) const;
   [[nodiscard]] bool wants(const grid::Channel& channel) const { return wants(channel.name); }
@@ -77,5 +79,7 @@ enum class ScanOrder : std::uint8_t {
 // A scan by time holds a window of the chosen stations, and one by block only a few megabytes.
 using MakePart = std::function<std::unique_ptr<Part>()>;
 QueryResult scan(ArchiveReader& reader, const Query& query, ScanOrder order, const MakePart& make_part);
+QueryResult scan_validated(ArchiveReader& reader, const Query& query, ScanOrder order,
+                           const MakePart& make_part);
 
 }  // namespace meridian::archive

@@ -1,138 +1,163 @@
 #include "archive/reader/trend.hpp"
 
-#include <algorithm>
+#include "archive/reader/dues.hpp"
+#include "archive/summaries/messages.hpp"
+#include "archive/summaries/summary_reader.hpp"
 
 namespace meridian::archive {
 namespace {
 
-struct Extent {
-  double low = std::numeric_limits<double>::infinity();
-  double high = -std::numeric_limits<double>::infinity();
+// Buses times timestamps, about 250 MB. A trend of more estimates than that has whole windows for intervals.
+constexpr Slot unsummarized_bus_values_max = 64 << 20;
 
-  void widen(Extent other) { *this = {std::min(low, other.low), std::max(high, other.high)}; }
-};
+Slot divide_up(Slot total, Slot part) { return (total + part - 1) / part; }
 
-// Rises with the angle as that goes from -180 to 180 degrees, for a tenth of an arc tangent's cost.
-double angle_rank(Complex direction) { return std::copysign(1 - direction.real(), direction.imag()); }
+Intervals choose_intervals(const site::Site& site, const TrendQuery& query, Slot points) {
+  const auto [from, until] = query.range;
+  const Slot step = divide_up(std::max<Slot>(until - from, 1), points);
+  const grid::Model& model = *site.ready_model_at(from);
+  const bool needs_summaries =
+      !query.buses.empty() &&
+      (until - from) * std::ssize(model.network.buses) / model.cells.count() > unsummarized_bus_values_max;
+  if (!site.allows(site::Release::v0_4) || until - from < 2 * window_slots ||
+      (2 * step < window_slots && !needs_summaries))
+    return {from, step};
+  Slot width = window_slots;
+  // Rounding up to these then costs a fifth of the points at most.
+  for (const Window wider : summary_widths)
+    width = 4 * first_slot_of(wider) <= step ? first_slot_of(wider) : width;
+  const Slot origin = from - from % width;
+  return {origin, width * divide_up(divide_up(until - origin, points), width)};
+}
 
-struct Direction {
-  Complex unit;
-  double rank = angle_rank(unit);
-};
-
-// Of phasors or frequencies. A device may send the latter as a deviation, which has a sign.
-struct Sums {
-  std::uint32_t count = 0;
-  std::uint32_t left_out = 0;
-  double magnitudes = 0;
-  Extent magnitude;
-  Complex directions;
-  Direction lowest{{-1, 0.0}};
-  Direction highest{{-1, -0.0}};
-  std::uint32_t late = 0, unconfirmed = 0;
-
-  void add(Complex value) {
-    const double size = std::sqrt(std::norm(value));
-    add(size, {size > 0 ? value * (1 / size) : 1});
-  }
-
-  void add(double size, Direction direction = {1}) {
-    if (!std::isfinite(size)) return;
-    merge({1, 0, size, {size, size}, direction.unit, direction, direction});
-  }
-
-  [[gnu::always_inline]] void merge(const Sums& other) {
-    count += other.count;
-    left_out += other.left_out;
-    late += other.late;
-    unconfirmed += other.unconfirmed;
-    magnitudes += other.magnitudes;
-    magnitude.widen(other.magnitude);
-    directions += other.directions;
-    if (other.lowest.rank < lowest.rank) lowest = other.lowest;
-    if (other.highest.rank > highest.rank) highest = other.highest;
-  }
-
-  [[nodiscard]] TrendPoint point(Quantity quantity) const {
-    if (count == 0) return {0, left_out};
-    if (quantity != Quantity::angle)
-      return {count, left_out, magnitude.low, magnitudes / count, magnitude.high, late, unconfirmed};
-    return {count,
-            left_out,
-            to_degrees(std::arg(lowest.unit)),
-            to_degrees(std::arg(directions)),
-            to_degrees(std::arg(highest.unit)),
-            late,
-            unconfirmed};
-  }
-};
-
-struct Gathered {
-  const Query& query;
-  Slot slots_per_point = 1;
-  std::size_t points = 0;
-  std::map<std::pair<StationId, std::string>, std::vector<Sums>> series;
-
-  [[nodiscard]] std::size_t point_of(Slot slot) const { return (slot - query.range.from) / slots_per_point; }
-};
-
-class BlockSums final : public Part {
- public:
-  explicit BlockSums(Gathered& all) : all_(all) {}
-
-  void add(const StationSlot& slot) override {
-    if (model_ == nullptr) {
-      station_ = slot.station();
-      first_point_ = all_.point_of(slot.slot());
-      const Slot last = std::min(slot.block.slot_at(slot.block.size() - 1), all_.query.range.until - 1);
-      points_ = all_.point_of(last) - first_point_ + 1;
+std::set<std::pair<StationId, std::string>> wanted_channels(const site::Site& site, const Query& query) {
+  const std::set<StationId> stations(query.stations.begin(), query.stations.end());
+  const bool names_frequency = !query.channels.empty() && query.wants(std::string(frequency_name));
+  std::set<std::pair<StationId, std::string>> wanted;
+  std::ignore = site.any_model_between(query.range.from, query.range.until, [&](const grid::Model& model) {
+    for (const grid::Channel& channel : model.channels) {
+      const StationId station = model.stations[channel.station].id;
+      if (!stations.empty() && !stations.contains(station)) continue;
+      if (query.wants(channel)) wanted.emplace(station, channel.name);
+      if (names_frequency) wanted.emplace(station, "");
     }
-    if (std::exchange(model_, &slot.model) != &slot.model) choose_channels(slot);
-    const std::size_t point = all_.point_of(slot.slot()) - first_point_;
-    for (const CheckedFrame& frame : slot.frames) {
-      if (frame.copy != 1) continue;
-      for (const auto& [channel, sums] : chosen_) {
-        const std::uint32_t before = sums[point].count;
-        if (frame.copies > 1 || frame.objection()) {
-          ++sums[point].left_out;
-        } else if (channel < 0) {
-          sums[point].add(frame.decoded.frequency_hz);
-        } else {
-          sums[point].add(frame.values_pu[channel]);
-        }
-        if (frame.timing.is_late()) sums[point].late += sums[point].count - before;
-        if (frame.is_unconfirmed()) sums[point].unconfirmed += sums[point].count - before;
-      }
+    return false;
+  });
+  return wanted;
+}
+
+// Every cell that has had a bus is asked for it: an estimate may have used a model that wasn't yet in force.
+std::map<CellId, std::set<std::int32_t>> buses_by_cell(const site::Site& site, const TrendQuery& query) {
+  std::map<CellId, std::set<std::int32_t>> cells;
+  if (query.buses.empty()) return cells;
+  std::set<std::int32_t> unknown = query.buses;
+  const auto look_in = [&](const grid::Model& model) {
+    for (grid::BusIndex bus = 0; bus < std::ssize(model.network.buses); ++bus) {
+      const std::int32_t number = model.network.buses[bus].number;
+      if (!query.buses.contains(number)) continue;
+      cells[model.cells.cell_of_bus(bus)].insert(number);
+      unknown.erase(number);
+    }
+    return false;
+  };
+  std::ignore = site.any_model_between(query.range.from, query.range.until, look_in);
+  for (const site::ModelVersion& version : site.models) look_in(*version.model);
+  if (!unknown.empty()) throw Error("this site has no bus {}", *unknown.begin());
+  return cells;
+}
+
+void add_series(Trend& trend, const TrendSeries& label, std::span<const Sums> intervals,
+                std::span<const std::int64_t> due) {
+  const bool is_frequency = !label.bus && label.channel.empty();
+  for (const Quantity quantity : {Quantity::magnitude, Quantity::angle, Quantity::frequency}) {
+    if (is_frequency != (quantity == Quantity::frequency)) continue;
+    TrendSeries& series = trend.series.emplace_back(label);
+    series.quantity = quantity;
+    series.points.resize(intervals.size());
+    for (std::size_t at = 0; at < intervals.size(); ++at) {
+      const Sums& sums = intervals[at];
+      TrendPoint& point = series.points[at];
+      point.count = sums.count;
+      (label.bus ? std::tie(point.unobservable, point.contested, point.unchecked)
+                 : std::tie(point.left_out, point.late, point.unconfirmed)) =
+          std::tuple(sums.left_out, sums.marked[0], sums.marked[1]);
+      point.missing = due[at] - std::min<std::uint64_t>(due[at], sums.count + sums.left_out);
+      if (sums.count == 0) continue;
+      const bool is_angle = quantity == Quantity::angle;
+      point.minimum = is_angle ? sums.angle_deg.low : sums.magnitude.low;
+      point.maximum = is_angle ? sums.angle_deg.high : sums.magnitude.high;
+      point.mean = is_angle ? to_degrees(std::arg(sums.directions))
+                            : sums.magnitudes / static_cast<double>(sums.count);
     }
   }
+}
 
-  void finish() override {
-    for (const auto& [name, sums] : series_) {
-      std::vector<Sums>& whole = all_.series[{station_, name}];
-      whole.resize(all_.points);
-      for (std::size_t point = 0; point < points_; ++point) whole[first_point_ + point].merge(sums[point]);
+struct TrendRead {
+  ArchiveReader& reader;
+  const TrendQuery& query;
+  Intervals intervals;
+  std::int64_t points;
+  Slot site_began = first_slot_of_site(reader, query.range);
+  Slot due_until = std::min(query.range.until, query.present);
+  SlotRate rate = reader.site()->settings.rate;
+  Trend trend{{}, intervals.origin, intervals.step};
+
+  // No stretch crosses an interval's end.
+  [[nodiscard]] std::vector<std::int64_t> frames_due(Dues dues, std::span<const Stretch> stretches) const {
+    if (!stretches.empty()) dues.begin_with(stretches.front(), rate);
+    std::vector<std::int64_t> due;
+    for (auto stretch = stretches.begin(); std::ssize(due) < points;
+         due.push_back(std::exchange(dues.due, 0))) {
+      const Slot end = intervals.start_of(std::ssize(due) + 1);
+      for (; stretch != stretches.end() && stretch->first < end; ++stretch) dues.pass(*stretch, rate);
+      dues.pass_gap_until(std::min(end, due_until));
     }
+    return due;
   }
 
- private:
-  void choose_channels(const StationSlot& slot) {
-    chosen_.clear();
-    const auto choose = [&](int channel, const std::string& name) {
-      chosen_.emplace_back(channel, series_.try_emplace(name, points_).first->second.data());
+  void add_readings() {
+    struct Gathered {
+      std::map<std::string, std::vector<Sums>> signals;
+      std::vector<Stretch> stretches;
     };
-    if (all_.query.channels.empty()) choose(-1, "");
-    for (int channel = 0; channel < std::ssize(slot.channels); ++channel) {
-      if (all_.query.wants(slot.channels[channel])) choose(channel, slot.channels[channel].name);
+    std::map<StationId, Gathered> stations;
+    const auto visit = [&](std::int64_t interval, Subject subject, const Summary& part) {
+      Gathered& station = stations[static_cast<StationId>(subject)];
+      std::ranges::copy(part.arrivals.stretches, std::back_inserter(station.stretches));
+      for (const auto& [name, base, per_unit] : part.signals) {
+        if (!query.wants(name.empty() ? std::string(frequency_name) : name)) continue;
+        Sums sums = per_unit;
+        for (double* value : {&sums.magnitudes, &sums.magnitude.low, &sums.magnitude.high})
+          *value *= query.units == frames::Units::per_unit ? 1 : base;
+        station.signals.try_emplace(name, points).first->second[interval].merge(sums);
+      }
+    };
+    static_cast<QueryResult&>(trend) =
+        read_frame_summaries(reader, query, Detail::signals_too, intervals, visit);
+    for (const auto& [id, dues] : dues_of(*reader.site(), query, site_began)) {
+      const auto station = stations.extract(id);
+      if (!station || station.mapped().signals.empty()) continue;
+      const std::vector<std::int64_t> due = frames_due(dues, station.mapped().stretches);
+      for (const auto& [name, sums] : station.mapped().signals) add_series(trend, {id, name}, sums, due);
     }
   }
 
-  Gathered& all_;
-  StationId station_ = 0;
-  std::size_t first_point_ = 0;
-  std::size_t points_ = 0;
-  const grid::Model* model_ = nullptr;
-  std::map<std::string, std::vector<Sums>> series_;
-  std::vector<std::pair<int, Sums*>> chosen_;  // -1 is the frequency.
+  void add_buses(const std::map<CellId, std::set<std::int32_t>>& cells) {
+    std::map<Subject, std::vector<Sums>> buses;
+    const auto sums_of = [&](Subject bus) -> auto& { return buses.try_emplace(bus, points).first->second; };
+    const auto visit = [&](std::int64_t interval, Subject bus, const Summary& part) {
+      for (const SignalSums& signal : part.signals) sums_of(bus)[interval].merge(signal.sums);
+    };
+    for (const auto& [cell, own] : cells)
+      trend.completeness.doubts.merge(
+          read_bus_summaries(reader, query.range, cell, own, intervals, visit).doubts);
+    std::vector<std::int64_t> due(points);
+    for (std::int64_t at = 0; at < points; ++at) {
+      const Slot from = std::max({intervals.start_of(at), query.range.from, site_began});
+      due[at] = std::max<Slot>(std::min(intervals.start_of(at + 1), due_until) - from, 0);
+    }
+    for (const std::int32_t bus : query.buses) add_series(trend, {.bus = bus}, sums_of(bus), due);
+  }
 };
 
 }  // namespace
@@ -142,42 +167,35 @@ std::string_view to_string(Quantity quantity) {
   return names.at(static_cast<std::size_t>(quantity));
 }
 
-Trend read_trend(ArchiveReader& reader, const Query& query, std::size_t points) {
+Trend read_trend(ArchiveReader& reader, const TrendQuery& query, std::size_t points) {
   if (points < 1 || points > trend_points_max)
     throw Error("a trend has from 1 to {} points", trend_points_max);
-  const auto divide_up = [](Slot total, Slot part) { return (total + part - 1) / part; };
-  const Slot slots = std::max<Slot>(query.range.until - query.range.from, 1);
-  Gathered all{query, divide_up(slots, static_cast<Slot>(points))};
-  all.points = divide_up(slots, all.slots_per_point);
+  const site::Site& site = *reader.site();
+  Query of_phasors{query.range, query.stations, query.channels};
+  std::erase_if(of_phasors.channels, [frequency = Query{.channels = {std::string(frequency_name)}}](
+                                         const std::string& name) { return frequency.wants(name); });
+  validate(site, of_phasors);
+  const auto cells = buses_by_cell(site, query);
 
-  std::set<std::pair<StationId, std::string>> wanted;
-  std::ignore =
-      reader.site()->any_model_between(query.range.from, query.range.until, [&](const grid::Model& model) {
-        for (const grid::Channel& channel : model.channels) {
-          const StationId station = model.stations[channel.station].id;
-          if (query.wants(channel) &&
-              (query.stations.empty() || std::ranges::count(query.stations, station) > 0))
-            wanted.emplace(station, channel.name);
-        }
-        return false;
-      });
-  const std::size_t channels = wanted.size();
-  if (channels * all.points > trend_cells_max) {
-    throw Error("{} channels of {} points are more than {} in all: ask for fewer", channels, all.points,
-                trend_cells_max);
+  const Intervals intervals = choose_intervals(site, query, static_cast<Slot>(points));
+  const Slot count = divide_up(std::max<Slot>(query.range.until - intervals.origin, 1), intervals.step);
+  const bool has_readings = query.buses.empty() || !query.stations.empty() || !query.channels.empty();
+  const auto channels =
+      has_readings ? wanted_channels(site, query) : decltype(wanted_channels(site, query)){};
+  const std::size_t series = channels.size() + query.buses.size();
+  if (series * count > trend_cells_max) {
+    throw Error("{} {} of {} points are more than {} in all: ask for fewer", series,
+                query.buses.empty() ? "channels" : "channels and buses", count, trend_cells_max);
   }
 
-  Trend trend{scan(reader, query, ScanOrder::by_block, [&] { return std::make_unique<BlockSums>(all); }),
-              query.range.from, all.slots_per_point};
-  for (const auto& [key, sums] : all.series) {
-    const auto& [station, channel] = key;
-    for (const Quantity quantity : {Quantity::magnitude, Quantity::angle, Quantity::frequency}) {
-      if (channel.empty() != (quantity == Quantity::frequency)) continue;
-      TrendSeries& series = trend.series.emplace_back(TrendSeries{station, channel, quantity});
-      for (const Sums& interval : sums) series.points.push_back(interval.point(quantity));
-    }
+  TrendQuery narrowed = query;  // To the stations that have those channels.
+  if (query.stations.empty() && !query.channels.empty()) {
+    for (const auto& [station, name] : channels) narrowed.stations.push_back(station);
   }
-  return trend;
+  TrendRead read{reader, narrowed, intervals, count};
+  if (has_readings) read.add_readings();
+  read.add_buses(cells);
+  return std::move(read.trend);
 }
 
 }  // namespace meridian::archive

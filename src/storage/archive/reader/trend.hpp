@@ -6,13 +6,16 @@ namespace meridian::archive {
 
 // Over the usable, undisputed readings of one interval. NaN where there are none.
 struct TrendPoint {
-  std::uint32_t count = 0;
-  std::uint32_t left_out = 0;  // In conflict, or marked unusable by their station.
+  std::uint64_t count = 0;
+  std::uint64_t left_out = 0;  // In conflict, or marked unusable by their station.
   double minimum = no_value;
   double mean = no_value;
   double maximum = no_value;
-  std::uint32_t late = 0;         // Of those counted. Their clock may have been behind.
-  std::uint32_t unconfirmed = 0;  // Of those counted. They may have been made under another configuration.
+  std::uint64_t late = 0;         // Of those counted. Their clock may have been behind.
+  std::uint64_t unconfirmed = 0;  // Of those counted. They may have been made under another configuration.
+  std::uint64_t missing = 0;      // Due, and neither counted nor left out.
+  // A bus has these in place of `left_out`, `late` and `unconfirmed`.
+  std::uint64_t unobservable = 0, contested = 0, unchecked = 0;
 };
 
 enum class Quantity : std::uint8_t { magnitude, angle, frequency };  // Per unit, degrees, hertz.
@@ -24,18 +27,26 @@ struct TrendSeries {
   std::string channel;  // Empty for the station's frequency.
   Quantity quantity{};
   std::vector<TrendPoint> points;
+  std::optional<std::int32_t> bus{};  // In place of a station and channel.
 };
 
 struct Trend : QueryResult {
-  Slot from_slot = 0;  // Point i starts at from_slot + i * slots_per_point.
+  Slot from_slot = 0;  // Point i starts at from_slot + i * slots_per_point, which may be before the span.
   Slot slots_per_point = 1;
-  std::vector<TrendSeries> series;  // By station, channel name and quantity; none for what has no frames.
+  std::vector<TrendSeries>
+      series;  // By station, channel and quantity, but for those without frames; then by bus.
 };
 
 constexpr std::size_t trend_points_max = 100'000;
-constexpr std::size_t trend_cells_max = 2'000'000;  // Points times channels.
+constexpr std::size_t trend_cells_max = 2'000'000;  // Points times channels and buses.
 
-// At most `points` intervals of equal length. Throws Error past the limits above.
-Trend read_trend(ArchiveReader& reader, const Query& query, std::size_t points);
+struct TrendQuery : Query {
+  std::set<std::int32_t> buses{};  // With any, it has readings only if it names stations or channels.
+  Slot present = first_slot_of(window_end);  // Nothing is missing from here on.
+};
+
+// At most `points` intervals of equal length, of which the first and last are cut to the span. Long ones are
+// whole summaries. Throws Error past the limits above.
+Trend read_trend(ArchiveReader& reader, const TrendQuery& query, std::size_t points);
 
 }  // namespace meridian::archive

@@ -75,6 +75,9 @@ archive::Listing list_blocks(SegmentStore& segment_store, const archive::ListBlo
     block_count += listed.blocks.size();
   }
   listing.expired = segment_store.expired().overlaps({from, until});
+  if (request.frames != request.estimates)
+    listing.expired |=
+        segment_store.thinned(request.frames ? Kind::frames : Kind::estimates).overlaps({from, until});
   return listing;
 }
 

@@ -33,6 +33,8 @@ class ReadService {
   void on_tick(Instant now);
   // Where a loss is on record, which listings give as damage.
   [[nodiscard]] WindowSet lost_windows() const;
+  // The reply is Unable if the work throws Error.
+  static void run_on(node::Worker& worker, std::uint64_t id, std::function<Bytes()> work, Reply reply);
 
  private:
   void receipts(const archive::AskReceipts& request, Reply reply);
@@ -43,7 +45,6 @@ class ReadService {
   void outline(const archive::AskOutline& request, Reply reply);
   void check(const archive::CheckBlocks& request, Reply reply);
   void survey(Instant now, const archive::Survey& request, Reply reply);
-  static void run_on(node::Worker& worker, std::uint64_t id, std::function<Bytes()> work, Reply reply);
   void run(std::uint64_t id, std::function<Bytes()> work, Reply reply) {
     run_on(worker_, id, std::move(work), std::move(reply));
   }

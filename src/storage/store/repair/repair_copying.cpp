@@ -69,7 +69,9 @@ void Repair::plan_fetches(Instant now, const std::map<NodeId, RepairListing>& li
     const auto& [stream, fingerprint] = identity;
     const bool is_own = std::ranges::count(version.holders, host_.self()) > 0;
     if (is_own) pass_->own_versions[stream] = fingerprint;
-    if (is_own || absorbed.contains(identity)) continue;
+    if (is_own || absorbed.contains(identity) ||
+        !keeper_.retention().is_kept(difference.window, kind_of_stream(stream)))
+      continue;
     // Without a write-off, only its own copy ends its damage.
     const bool mends = difference.is_widely_damaged && damaged.contains(host_.self()) &&
                        listings.at(host_.self()).is_damaged_in(stream);

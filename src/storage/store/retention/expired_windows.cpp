@@ -9,19 +9,15 @@ namespace {
 using archive::Window;
 using archive::WindowSpan;
 
-const char* const expired_file = "expired";
-const char* const spare_expired_file =
-    "expired-spare";  // It takes over for good if that one's inode goes bad.
 constexpr std::uint8_t hearsay_format = 1;
 constexpr std::uint8_t expired_format = 2;
 
 }  // namespace
 
 bool ExpiredWindows::load(Disk& disk) {
-  const auto spare =
-      archive::read_record_file<std::vector<WindowSpan>>(disk, spare_expired_file, expired_format);
+  const auto spare = archive::read_record_file<std::vector<WindowSpan>>(disk, spare_name_, expired_format);
   uses_spare_ = spare.content || spare.is_damaged;
-  const char* const name = uses_spare_ ? spare_expired_file : expired_file;
+  const std::string& name = uses_spare_ ? spare_name_ : name_;
   for (const std::uint8_t format : {expired_format, hearsay_format}) {
     const auto [spans, is_damaged] = archive::read_record_file<std::vector<WindowSpan>>(disk, name, format);
     if (is_damaged) return false;
@@ -40,10 +36,10 @@ void ExpiredWindows::save(Disk& disk) {
   const std::vector<WindowSpan> spans = windows_.spans();
   lock.unlock();
   uses_spare_ = uses_spare_ || !unless_unusable([&] {
-                  archive::write_record_file(disk, expired_file, expired_format, spans);
+                  archive::write_record_file(disk, name_, expired_format, spans);
                   return true;
                 });
-  if (uses_spare_) archive::write_record_file(disk, spare_expired_file, expired_format, spans);
+  if (uses_spare_) archive::write_record_file(disk, spare_name_, expired_format, spans);
   changes_saved_ = changes;
 }
 

@@ -18,6 +18,8 @@ using archive::WindowSet;
 // Any thread may call; only `load` and `save` block, and those one at a time.
 class ExpiredWindows {
  public:
+  explicit ExpiredWindows(const std::string& name = "expired") : name_(name), spare_name_(name + "-spare") {}
+
   bool load(Disk& disk);  // False if the file is damaged.
   void save(Disk& disk);  // If anything is new. Throws DiskError.
 
@@ -31,6 +33,8 @@ class ExpiredWindows {
   [[nodiscard]] WindowSet windows() const;
 
  private:
+  std::string name_;
+  std::string spare_name_;  // That file takes over for good if the other's inode goes bad.
   mutable std::mutex mutex_;
   WindowSet windows_;
   std::uint64_t changes_ = 0;

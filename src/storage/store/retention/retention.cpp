@@ -1,6 +1,24 @@
 #include "store/retention/retention.hpp"
 
 namespace meridian::store {
+namespace {
+
+// Each look goes by fingerprints in memory, unless the page has changed.
+constexpr int pages_tested_at_once_max = 64;
+constexpr std::size_t thinned_at_once_max = 64;
+constexpr std::uint64_t thinned_bytes_at_once_max = 32 << 20;  // What stays must be written again.
+
+WindowSet windows_before(Window until) { return WindowSet(archive::WindowSpan{0, until}); }
+
+std::optional<Window> first_stored(SegmentStore& segment_store, const WindowSet& windows) {
+  for (const auto [from, until] : windows.spans()) {
+    if (const std::vector<Window> first = segment_store.windows(from, until, 1); !first.empty())
+      return first.front();
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 void Retention::on_site(const site::Site& site) {
   WindowSet held;
@@ -20,20 +38,30 @@ bool Retention::has_leave() const {
   return host_.steady_time() < leave_until_;
 }
 
-void Retention::set_first_retained(Window window) {
+void Retention::on_events(WindowSet protected_windows) {
+  const std::scoped_lock lock(mutex_);
+  protected_ = std::move(protected_windows);
+}
+
+void Retention::set_horizons(Horizons horizons) {
   const bool may_advance = has_leave();
   const std::scoped_lock lock(mutex_);
-  if (may_advance || window < first_retained_) first_retained_ = window;
+  for (Window Horizons::*one :
+       std::array<Window Horizons::*, 3>{&Horizons::frames, &Horizons::estimates, &Horizons::summaries}) {
+    if (may_advance || horizons.*one < horizons_.*one) horizons_.*one = horizons.*one;
+  }
 }
 
-Window Retention::first_retained() const {
+Retention::Horizons Retention::horizons() const {
   const std::scoped_lock lock(mutex_);
-  return first_retained_;
+  return horizons_;
 }
 
-bool Retention::is_kept(Window window) const {
+bool Retention::is_kept(Window window, Kind kind) const {
   const std::scoped_lock lock(mutex_);
-  return window >= first_retained_ || held_.contains(window);
+  return window >= horizons_[kind] || held_.contains(window) ||
+         (window >= horizons_.summaries &&
+          (protected_.contains(window) || !released_[kind].contains(window)));
 }
 
 bool Retention::is_held(Window window) const {
@@ -46,9 +74,80 @@ WindowSet Retention::held() const {
   return held_;
 }
 
-WindowSet Retention::unkept() const {
+WindowSet Retention::past_time(Kind kind) const {
   const std::scoped_lock lock(mutex_);
-  return WindowSet(archive::WindowSpan{0, first_retained_}).without(held_);
+  WindowSet windows =
+      WindowSet(archive::WindowSpan{horizons_.summaries, horizons_[kind]}).without(protected_);
+  windows.add({0, std::min(horizons_.summaries, horizons_[kind])});
+  return windows.without(held_);
+}
+
+WindowSet Retention::without_summaries() const {
+  const std::scoped_lock lock(mutex_);
+  return windows_before(horizons_.summaries).without(held_);
+}
+
+WindowSet Retention::unkept(Kind kind) const {
+  std::unique_lock lock(mutex_);
+  WindowSet free = released_[kind];
+  free.add({0, horizons_.summaries});
+  lock.unlock();
+  return past_time(kind).shared_with(free);
+}
+
+std::optional<Window> Retention::first_waiting() const {
+  const std::scoped_lock lock(mutex_);
+  const auto [frames, estimates] = first_waiting_;
+  return frames && estimates ? std::min(frames, estimates) : std::max(frames, estimates);
+}
+
+void Retention::on_blocks_added(Window window) {
+  const std::scoped_lock lock(mutex_);
+  regrown_.add({window, window + 1});
+}
+
+WindowSet Retention::thinned(SegmentStore& segment_store, Kind kind) const {
+  const WindowSet recorded = segment_store.thinned(kind).windows();
+  const std::scoped_lock lock(mutex_);
+  return recorded.without(regrown_);
+}
+
+// This thread makes every change to old windows, so none gets a block between the test and its deletion.
+void Retention::release(SegmentStore& segment_store, Kind kind, const WindowSet& unsettled,
+                        const SummaryTest& test) {
+  const WindowSet past = past_time(kind).without(without_summaries());
+  WindowSet untested = past.without(thinned(segment_store, kind)), waiting;
+  for (int count = 0; count < pages_tested_at_once_max && !untested.empty(); ++count) {
+    const Window first = first_stored(segment_store, untested).value_or(archive::window_end);
+    const archive::WindowSpan rest_of_page{first, archive::page_start(first) + archive::page_windows};
+    const WindowSet tested = WindowSet(rest_of_page).shared_with(untested);
+    if (!tested.empty()) waiting.add(tested.without(test(kind, tested.without(unsettled))));
+    untested.remove({0, rest_of_page.until});
+  }
+  const std::optional<Window> first_waiting = first_stored(segment_store, waiting);
+  const std::scoped_lock lock(mutex_);
+  released_[kind] = past.without(waiting).without(untested);
+  first_waiting_[kind] = first_waiting;
+}
+
+void Retention::thin(SegmentStore& segment_store, Kind kind, Window until) {
+  WindowSet doomed = unkept(kind).without(unkept()).without(thinned(segment_store, kind));
+  doomed.remove({until, archive::window_end});
+  // The other kind will follow in a moment, and then nothing need be written.
+  doomed = doomed.without(past_time(kind == Kind::frames ? Kind::estimates : Kind::frames));
+  std::size_t left = thinned_at_once_max;
+  std::uint64_t bytes = 0;
+  for (const auto [from, end] : doomed.spans()) {
+    for (const Window window : segment_store.windows(from, end, left)) {
+      if (!has_leave() || bytes >= thinned_bytes_at_once_max) return;
+      const auto kept =
+          segment_store.thin(window, kind, from, [&] { return has_leave() && !is_kept(window, kind); });
+      const std::scoped_lock lock(mutex_);
+      kept ? regrown_.remove({window, window + 1}) : regrown_.add({window, window + 1});
+      bytes += kept.value_or(0);
+      --left;
+    }
+  }
 }
 
 void Retention::on_expired_elsewhere(WindowSet windows) {
@@ -56,7 +155,9 @@ void Retention::on_expired_elsewhere(WindowSet windows) {
   expired_elsewhere_ = std::move(windows);
 }
 
-void Retention::expire(SegmentStore& segment_store, Window until) {
+void Retention::expire(SegmentStore& segment_store, Window until, const WindowSet& unsettled,
+                       const SummaryTest& test) {
+  for (const Kind kind : kinds) release(segment_store, kind, unsettled, test);
   WindowSet doomed = has_leave() ? unkept() : WindowSet{};
   doomed.remove({until, archive::window_end});
   std::unique_lock lock(mutex_);
@@ -71,6 +172,10 @@ void Retention::expire(SegmentStore& segment_store, Window until) {
   }
   // The leave first: the holds that come with a leave are set before it.
   segment_store.expire(doomed.spans(), [this](Window window) { return has_leave() && !is_kept(window); });
+  try {
+    for (const Kind kind : kinds) thin(segment_store, kind, until);
+  } catch (const DiskFull&) {  // NOLINT(bugprone-empty-catch): the store's status says so.
+  }
 }
 
 }  // namespace meridian::store

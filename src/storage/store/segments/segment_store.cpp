@@ -66,7 +66,9 @@ void SegmentStore::open() {
   const std::scoped_lock lock(mutex_);
   indexes_.clear();
   catalogue_.open();
-  if (!expired_.load(disk_)) has_lost_records_ = true;
+  for (ExpiredWindows* record : {&expired_, &thinned_.frames, &thinned_.estimates}) {
+    if (!record->load(disk_)) has_lost_records_ = true;
+  }
   load_damage();
   publish_totals();
 }

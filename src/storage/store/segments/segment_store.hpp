@@ -7,6 +7,7 @@
 #include "archive/shards.hpp"
 #include "store/coverage/losses.hpp"
 #include "store/retention/expired_windows.hpp"
+#include "store/retention/kind.hpp"
 #include "store/segments/catalogue.hpp"
 #include "store/segments/window_index.hpp"
 
@@ -70,6 +71,8 @@ class SegmentStore {
   archive::WindowListing list(Window window, std::span<const Stream> streams = {});
   archive::WindowListing list_with_damage(Window window);  // As a RepairListing reads it.
   archive::WindowSummary summarize(Window window);
+  archive::WindowSummary summarize_page(Window page);
+  std::vector<Window> pages_changed(std::uint64_t& since) const;  // It moves `since` on. 0 gives all.
   // Fills in the pages that have changed, and the count to ask from next time.
   void outline(std::uint64_t since, archive::Outline& outline);
   archive::EncodedBlock read(BlockKey key);
@@ -103,7 +106,11 @@ class SegmentStore {
   // Removes those of the blocks that haven't changed, and returns their size. Nothing if it is no longer
   // permitted, or the window has damage.
   std::optional<std::uint64_t> drop(Window window, std::span<const archive::BlockInfo> surplus,
-                                    const std::atomic<bool>& permitted);
+                                    const std::function<bool()>& is_permitted);
+  // Deletes the window's blocks of one kind, and returns the size of what it had to write again. Nothing as
+  // above. No hold lies between `unheld_from` and the window.
+  std::optional<std::uint64_t> thin(Window window, Kind kind, Window unheld_from,
+                                    const std::function<bool()>& may_delete);
   // Deletes the first few windows in the spans. Each goes only if `may_delete` says so both before and after
   // its files have been set aside.
   void expire(std::span<const archive::WindowSpan> spans, const std::function<bool(Window)>& may_delete);
@@ -125,6 +132,9 @@ class SegmentStore {
   [[nodiscard]] WindowSet damaged_windows() const;
   ExpiredWindows& expired() { return expired_; }
   [[nodiscard]] const ExpiredWindows& expired() const { return expired_; }
+  // Windows from which only that kind has been deleted. Their receipts stay, and tell what a read lacks.
+  [[nodiscard]] const ExpiredWindows& thinned(Kind kind) const { return thinned_[kind]; }
+  [[nodiscard]] WindowSet deleted(Kind kind) const;  // Expired or thinned.
   // Its list of damage or of deleted windows was itself damaged, so it may lack more than it knows.
   [[nodiscard]] bool has_lost_records() const { return has_lost_records_; }
   [[nodiscard]] std::uint64_t drop_count() const { return drop_count_; }
@@ -165,7 +175,8 @@ class SegmentStore {
   std::shared_ptr<const WindowIndex> lock_and_get_index(Window window);
   std::optional<Bytes> read_at(Window window, const Location& location);
   SegmentId next_segment(Window window);
-  archive::WindowSummary summarize_page(Window page);
+  std::optional<std::vector<std::string>> set_aside_if(Window window, std::uint32_t from_generation,
+                                                       const std::function<bool()>& is_allowed);
   std::optional<Written> rewrite(Window window, std::span<const Location> blocks);  // Nothing on damage.
   void tidy(Window window);
 
@@ -178,6 +189,7 @@ class SegmentStore {
   std::deque<std::pair<Window, std::shared_ptr<const WindowIndex>>>
       indexes_;  // Those last read, the oldest first.
   ExpiredWindows expired_;
+  ByKind<ExpiredWindows> thinned_{ExpiredWindows("expired-frames"), ExpiredWindows("expired-estimates")};
   Losses losses_;
   std::set<Window> damaged_windows_;          // And some that no longer are.
   std::uint64_t damage_of_earlier_runs_ = 0;  // As a count.

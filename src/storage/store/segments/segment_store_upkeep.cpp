@@ -123,7 +123,7 @@ void SegmentStore::tidy(Window window) {
 }
 
 std::optional<std::uint64_t> SegmentStore::drop(Window window, std::span<const archive::BlockInfo> surplus,
-                                                const std::atomic<bool>& permitted) {
+                                                const std::function<bool()>& is_permitted) {
   const auto index = lock_and_get_index(window);
   std::set<Stream> streams;
   std::uint64_t freed = 0;
@@ -144,16 +144,56 @@ std::optional<std::uint64_t> SegmentStore::drop(Window window, std::span<const a
   if (!written) return std::nullopt;
 
   Files replaced;
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   // Under the mutex, so that no listing that is asked for after the permit was withdrawn shows what then
   // goes.
-  if (!permitted || !catalogue_.find_or_add(window).damage.empty()) {
+  const auto asides =
+      catalogue_.find_or_add(window).damage.empty() ? set_aside_if(window, from, is_permitted) : std::nullopt;
+  if (!asides) {
     if (written->bytes > 0) disk_.remove(written->id.name());
     return std::nullopt;
   }
   note_drop(window);
-  replaced = install(written->id, written->bytes, from);
+  install(written->id, written->bytes, from);
+  lock.unlock();
+  for (const std::string& name : *asides) unless_unusable([&] { disk_.remove(name); });
   return freed;
+}
+
+// The thread may stand still for any time after it has asked. So the answer that counts is one that comes
+// when the files are already out of the archive.
+std::optional<std::vector<std::string>> SegmentStore::set_aside_if(Window window,
+                                                                   std::uint32_t from_generation,
+                                                                   const std::function<bool()>& is_allowed) {
+  std::vector<SegmentId> segments;
+  for (const auto& [generation, bytes] : catalogue_.find_or_add(window).segment_bytes) {
+    if (generation >= from_generation) segments.push_back({window, generation});
+  }
+  return catalogue_.folders().set_aside_if(segments, is_allowed);
+}
+
+// A record of a window that then stays costs nothing: its receipt shows a read to be whole.
+std::optional<std::uint64_t> SegmentStore::thin(Window window, Kind kind, Window unheld_from,
+                                                const std::function<bool()>& may_delete) {
+  std::vector<archive::BlockInfo> doomed;
+  std::uint64_t kept_bytes = 0;
+  for (const archive::BlockInfo& block : list(window).blocks)
+    kind_of_stream(block.stream) == kind ? doomed.push_back(block) : void(kept_bytes += block.bytes);
+  thinned_[kind].extend({window, window + 1}, unheld_from);
+  thinned_[kind].save(disk_);
+  if (!drop(window, doomed, may_delete)) return std::nullopt;
+  return doomed.empty() ? 0 : kept_bytes;
+}
+
+WindowSet SegmentStore::deleted(Kind kind) const {
+  WindowSet windows = expired_.windows();
+  windows.add(thinned_[kind].windows());
+  return windows;
+}
+
+std::vector<Window> SegmentStore::pages_changed(std::uint64_t& since) const {
+  const std::scoped_lock lock(mutex_);
+  return catalogue_.pages_changed(std::exchange(since, catalogue_.changes()));
 }
 
 void SegmentStore::note_drop(Window window) {
@@ -190,12 +230,7 @@ void SegmentStore::expire(std::span<const archive::WindowSpan> spans,
   }
   for (const Window window : doomed) {
     std::unique_lock lock(mutex_);
-    std::vector<SegmentId> segments;
-    for (const auto& [generation, bytes] : catalogue_.find_or_add(window).segment_bytes)
-      segments.push_back({window, generation});
-    // The thread may stand still for any time after it has asked. So the answer that counts is one that comes
-    // when the files are already out of the archive.
-    const auto asides = catalogue_.folders().set_aside_if(segments, [&] { return may_delete(window); });
+    const auto asides = set_aside_if(window, 0, [&] { return may_delete(window); });
     if (!asides) {
       expired_.strike_off(spared);
       break;

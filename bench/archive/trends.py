@@ -1,0 +1,139 @@
+"""Times trends and completeness on a generated archive, through the command and HTTP, and checks the answers.
+
+    /usr/bin/python3 bench/archive/trends.py build FOLDER --shape month    # 12 GB
+    /usr/bin/python3 bench/archive/trends.py build FOLDER --shape wide     # 20 GB
+    /usr/bin/python3 bench/archive/trends.py build FOLDER --shape dense    # 6 GB
+
+`month` has every frame of two stations for 30 days, and an estimate of 100 buses in each window. `wide` has
+all stations of 11,000 buses for 2.5 hours, with four frames and an estimate in each window. `dense` has two
+minutes of everything, for what summaries cost. The stores start without summaries. A folder that has been
+filled is used again. "Cold" drops the summaries' files from the page cache; the kernel may keep their inodes.
+"""
+
+from __future__ import annotations
+
+import argparse
+import csv
+import json
+import os
+import statistics
+import subprocess
+import time
+import urllib.parse
+import urllib.request
+from collections.abc import Callable
+from datetime import datetime, timedelta
+from pathlib import Path
+from typing import Any
+
+SHAPES = {
+    "month": (100, 720.0, ["--stations=1,6", "--estimate-every=512"]),
+    "wide": (11_000, 2.5, ["--frame-every=128", "--estimate-every=512"]),
+    "dense": (11_000, 2 / 60, []),
+}
+
+
+class Site:
+    def __init__(self, build: Path, folder: Path) -> None:
+        self.binary, self.folder = build / "meridian", folder
+
+    def run(self, command: str, *words: str, check: bool = True) -> str:
+        done = subprocess.run([self.binary, command, self.folder, *words], capture_output=True, text=True)
+        if check and done.returncode != 0:
+            raise RuntimeError(done.stderr)
+        return done.stdout
+
+    def nodes(self, role: str) -> list[Any]:
+        status = json.loads(self.run("status", "--json", check=False))
+        return [node for node in status["nodes"] if node["role"] == role]
+
+    def await_summaries(self) -> list[Any]:
+        began = time.monotonic()
+        while not all(store["detail"].get("summaries_done") for store in self.nodes("store")):
+            time.sleep(1)
+        stores = self.nodes("store")
+        ticks = [Path(f"/proc/{one['pid']}/stat").read_text().rpartition(")")[2].split()[11:13] for one in stores]
+        busy_s = sum(int(user) + int(system) for user, system in ticks) / os.sysconf("SC_CLK_TCK")
+        summary, sealed = (sum(one["detail"][key] for one in stores) for key in ("summary_bytes", "sealed_bytes"))
+        print(f"summaries done after {time.monotonic() - began:.0f} s and {busy_s:.1f} s of the stores' processor "
+              f"time: {summary / 1e6:.0f} MB beside {sealed / 1e6:.0f} MB", flush=True)
+        return stores
+
+    def drop_caches(self) -> None:
+        for path in self.folder.glob("data/*/summaries/*/*"):
+            try:
+                with path.open("rb") as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            except FileNotFoundError:
+                continue
+
+    def time(self, what: str, ask: Callable[[], str]) -> str:
+        def milliseconds(prepare: Callable[[], object]) -> str:
+            times = []
+            for _ in range(5):
+                prepare()
+                began = time.monotonic()
+                ask()
+                times.append(1000 * (time.monotonic() - began))
+            return f"{statistics.median(times):.0f} (worst {max(times):.0f})"
+
+        answer = ask()
+        print(f"{what}: ms warm {milliseconds(list)}, cold {milliseconds(self.drop_caches)}", flush=True)
+        return answer
+
+    def measure(self, command: str, span: dict[str, str], **options: str) -> list[dict[str, str]]:
+        words = [f"--{name}={value}" for name, value in (span | options).items()]
+        url = self.nodes("gateway")[0]["metrics"].replace("metrics", f"api/v1/{command}?")
+        url += urllib.parse.urlencode(span | options)
+        what = " ".join([command, *words[2:]])[:70]
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        assert not json.loads(self.time(f"HTTP    {what}", lambda: str(opener.open(url).read(), "utf-8")))["doubts"]
+        return list(csv.DictReader(self.time(f"command {what}", lambda: self.run(command, *words)).splitlines()))
+
+
+def check_dips(rows: list[dict[str, str]]) -> None:
+    """Every signal and bus is at 1 pu, but for one dip."""
+    series: dict[tuple[str, ...], list[float]] = {}
+    for row in rows:
+        if row["quantity"] == "magnitude" and row["minimum"]:
+            series.setdefault((row["station"], row["channel"], row["bus"]), []).append(float(row["minimum"]))
+    assert series
+    for minima in series.values():
+        lowest, second, *_ = sorted(minima)
+        assert abs(lowest - 0.5) < 0.02 and abs(second - 1) < 0.02, (lowest, second)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("build", type=Path)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--shape", choices=SHAPES, default="month")
+    options = parser.parse_args()
+    buses, hours, fill = SHAPES[options.shape]
+    site = Site(options.build, options.folder)
+    if not site.folder.exists():
+        site.run("init", f"--buses={buses}")
+        subprocess.run([options.build / "archive_bench", "fill", site.folder, f"--hours={hours}", *fill], check=True)
+    nodes = subprocess.Popen([site.binary, "up", site.folder], stdout=subprocess.DEVNULL)
+    try:
+        stores = [store["detail"] for store in site.await_summaries() if "sealed_from" in store["detail"]]
+        first = datetime.fromisoformat(min(store["sealed_from"] for store in stores))
+        last = first + timedelta(seconds=hours * 3600 * 60 // 512 * 512 / 60)
+        half_window = timedelta(seconds=4.3)  # These ends are read from the blocks.
+        span = {"from": f"{first + half_window:%FT%T.%fZ}", "to": f"{last - half_window:%FT%T.%fZ}"}
+        with (site.folder / "channels.csv").open() as file:
+            channels = [row for row in csv.DictReader(file) if row["station"] in ("1", "6")]
+        check_dips(site.measure("trend", span, stations="1", channels=channels[0]["channel"], points="600"))
+        check_dips(site.measure("trend", span, buses="1", points="600"))
+        check_dips(site.measure("trend", span, stations="1", channels=channels[0]["channel"], points="6000"))
+        print(f"{len(channels)} channels:")
+        check_dips(site.measure("trend", span, stations="1,6", points="600"))
+        check_dips(site.measure("trend", span, buses="1,2,3,4,5,6,7,8,9,10", points="600"))
+        print("frames:", sum(int(row["present"]) for row in site.measure("completeness", span)))
+    finally:
+        nodes.terminate()
+        nodes.wait()
+
+
+if __name__ == "__main__":
+    main()

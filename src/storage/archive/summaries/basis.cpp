@@ -1,0 +1,41 @@
+#include "archive/summaries/basis.hpp"
+
+#include "site/history.hpp"
+#include "site/model_history.hpp"
+
+namespace meridian::archive {
+
+std::map<Slot, Digest> models_of(const site::Site& site) {
+  std::map<Slot, Digest> models{{0, {}}};
+  if (site.history) {
+    for (const site::ActivateModel& activation : site.history->models->activations_from(0))
+      models[activation.from_slot] = activation.hash;
+  } else {
+    for (const site::ModelVersion& version : site.models) models[version.from_slot] = version.model->wiring;
+  }
+  return models;
+}
+
+Basis::Basis(const site::Site& site) {
+  for (const auto& [slot, model] : models_of(site)) readings_[slot] += print_of(slot, model);
+  for (const site::StationKey& key : site.station_keys) {
+    const std::uint64_t print = print_of(key.station, key.key_id, key.public_key);
+    refusals_[key.from_slot] += print;
+    readings_[key.until_slot] += print;
+  }
+  readings_[0] += print_of(site.settings.wait);
+  readings_[site::first_slot_under(site, site::Release::v0_4)] -= print_of(site.settings.wait);
+  for (Steps* steps : {&readings_, &refusals_}) {
+    std::uint64_t sum = 0;
+    for (auto& [slot, print] : *steps) print = sum += print;
+  }
+}
+
+std::uint64_t Basis::print_in(const Steps& steps, SlotRange range) {
+  auto step = std::prev(steps.upper_bound(std::max<Slot>(range.from, 0)));
+  std::uint64_t print = step->second;
+  while (++step != steps.end() && step->first < range.until) print += print_of(step->first, step->second);
+  return print;
+}
+
+}  // namespace meridian::archive

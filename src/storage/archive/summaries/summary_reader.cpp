@@ -1,0 +1,172 @@
+#include "archive/summaries/summary_reader.hpp"
+
+#include "archive/summaries/currency.hpp"
+
+namespace meridian::archive {
+namespace {
+
+constexpr Window summaries_per_request = 16 << 10;  // That a store must go through.
+constexpr int summary_attempts_max = 3;             // Each failure rules out a store.
+
+// Goes through one family's part of a query in order of time.
+class FamilyRead {
+ public:
+  // `subject_count` is about how many the request's subjects come to.
+  FamilyRead(ArchiveReader& reader, Family family, std::vector<Subject> subjects, Window subject_count,
+             Intervals intervals, const OnSummary& visit, std::function<void(SlotRange)> summarize)
+      : reader_(reader),
+        request_{0, family, std::move(subjects), window_of(intervals.origin), window_of(intervals.step)},
+        subject_count_(std::max<Window>(subject_count, 1)),
+        intervals_(intervals),
+        visit_(visit),
+        summarize_(std::move(summarize)) {}
+
+  void run(SlotRange range, Completeness& completeness) {
+    next_ = range.from;
+    const bool can_use_summaries = intervals_.origin % window_slots == 0 &&
+                                   intervals_.step % window_slots == 0 &&
+                                   reader_.site()->allows(site::Release::v0_4);
+    for (int attempt = 0; can_use_summaries && attempt < summary_attempts_max; ++attempt) {
+      const WindowSet whole_windows(
+          WindowSpan{window_of(next_ + window_slots - 1), std::min(window_of(range.until), window_end)});
+      if (whole_windows.empty() || read(plan(whole_windows, completeness))) break;
+    }
+    summarize_until(range.until);
+  }
+
+ private:
+  struct Run {
+    NodeId keeper = 0;
+    WindowSpan span;
+  };
+
+  std::vector<Run> plan(const WindowSet& windows, Completeness& completeness) {
+    const Currency currency = judge_summaries(reader_, Basis(*reader_.site()), request_.family, windows,
+                                              ArchiveReader::Patience::brief);
+    // Only a read of the blocks can tell whether a doubt touches these subjects.
+    const WindowSet better_read = currency.doubted.without(currency.expired);
+    const Window run_max = std::max<Window>(summaries_per_request / subject_count_, 1) * request_.step;
+    std::vector<Run> runs;
+    for (const auto& [page, verdict] : currency.pages) {
+      for (const WindowSpan span : verdict.current.without(better_read).spans()) {
+        if (currency.doubted.overlaps(span)) completeness.doubts.insert(doubted_summary_doubt);
+        for (Window from = span.from; from < span.until; from += run_max)
+          runs.push_back({verdict.keeper, {from, std::min(from + run_max, span.until)}});
+      }
+    }
+    return runs;
+  }
+
+  // False if a store has failed.
+  bool read(std::span<const Run> runs) {
+    const Window width = *std::find_if(summary_widths.rbegin(), summary_widths.rend(),
+                                       [&](Window one) { return one <= request_.step; });
+    while (!runs.empty()) {
+      std::map<NodeId, ReadSummaries> requests;
+      std::map<NodeId, Window> work;
+      std::size_t count = 0;
+      for (; count < runs.size() && work[runs[count].keeper] < summaries_per_request; ++count) {
+        const auto& [keeper, span] = runs[count];
+        requests.try_emplace(keeper, request_).first->second.spans.push_back(span);
+        work[keeper] += subject_count_ * ((span.until - span.from) / width + 1);
+      }
+      if (!read(runs.first(count), requests)) return false;
+      runs = runs.subspan(count);
+    }
+    return true;
+  }
+
+  bool read(std::span<const Run> runs, const std::map<NodeId, ReadSummaries>& requests) {
+    std::map<NodeId, Bytes> encoded;
+    for (const auto& [store, request] : requests) encoded[store] = encode(request);
+    const std::map<NodeId, Bytes> replies = reader_.ask(encoded, ArchiveReader::Patience::ample);
+    if (replies.size() < requests.size()) return false;
+    std::vector<SummaryParts::Part> parts;
+    for (const auto& [store, reply] : replies)
+      std::ranges::move(decode<SummaryParts>(reply).parts, std::back_inserter(parts));
+    std::ranges::sort(parts, {}, &SummaryParts::Part::first);
+    auto part = parts.begin();
+    for (const auto& [keeper, span] : runs) {
+      summarize_until(first_slot_of(span.from));
+      for (; part != parts.end() && part->first < span.until; ++part) {
+        if (part->first < span.from) throw Malformed("a store sent another summary than the one asked for");
+        visit_(intervals_.at(first_slot_of(part->first)), part->subject,
+               decode_summary(part->subject, part->summary));
+      }
+      next_ = first_slot_of(span.until);
+    }
+    return true;
+  }
+
+  void summarize_until(Slot until) {
+    if (next_ < until) summarize_({std::exchange(next_, until), until});
+  }
+
+  ArchiveReader& reader_;
+  ReadSummaries request_;
+  Window subject_count_;
+  Intervals intervals_;
+  const OnSummary& visit_;
+  std::function<void(SlotRange)> summarize_;
+  Slot next_ = 0;
+};
+
+}  // namespace
+
+QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Detail detail,
+                                 Intervals intervals, const OnSummary& visit) {
+  const site::Site& site = *reader.site();
+  std::map<std::size_t, std::set<StationId>> shards;
+  for (const StationId station : query.stations) shards[site.shard_of(station)].insert(station);
+  if (query.stations.empty()) {
+    std::ignore = site.any_model_between(query.range.from, query.range.until, [&](const grid::Model& model) {
+      for (const grid::Station& station : model.stations)
+        shards[site.shard_of(station.id)].insert(station.id);
+      return false;
+    });
+  }
+
+  QueryResult result;
+  const OnSummary tally_and_visit = [&](std::int64_t interval, Subject subject, const Summary& part) {
+    result.tally.readings += part.arrivals.readings;
+    result.tally.unverified += part.arrivals.unverified;
+    result.tally.conflicts += part.arrivals.conflicts;
+    result.tally.bad_signatures += part.arrivals.bad_signatures;
+    result.tally.undecodable += part.arrivals.undecodable;
+    visit(interval, subject, part);
+  };
+  for (const auto& [shard, stations] : shards) {
+    Query of_shard = query;
+    of_shard.stations.assign(stations.begin(), stations.end());
+    const auto summarize = [&](SlotRange range) {
+      of_shard.range = range;
+      QueryResult read = summarize_frames(reader, of_shard, detail, intervals, tally_and_visit);
+      result.completeness.doubts.merge(read.completeness.doubts);
+      result.tally.provisional_from = std::min(result.tally.provisional_from, read.tally.provisional_from);
+    };
+    std::vector<Subject> subjects;
+    if (detail == Detail::signals_too) subjects.assign(stations.begin(), stations.end());
+    std::ranges::transform(stations, std::back_inserter(subjects), arrivals_of);
+    const Window count = std::ssize(subjects);
+    if (detail == Detail::arrivals && query.stations.empty()) subjects.clear();
+    FamilyRead(reader, Family::of_shard(shard), std::move(subjects), count, intervals, tally_and_visit,
+               summarize)
+        .run(query.range, result.completeness);
+  }
+  return result;
+}
+
+Completeness read_bus_summaries(ArchiveReader& reader, SlotRange range, CellId cell,
+                                const std::set<std::int32_t>& buses, Intervals intervals,
+                                const OnSummary& visit) {
+  Completeness completeness;
+  const auto summarize = [&](SlotRange part) {
+    completeness.doubts.merge(summarize_estimates(reader, part, cell, buses, intervals, visit).doubts);
+  };
+  FamilyRead(reader, Family::of_cell(cell), {buses.begin(), buses.end()}, std::ssize(buses), intervals, visit,
+             summarize)
+      .run(range, completeness);
+  return completeness;
+}
+
+}  // namespace meridian::archive

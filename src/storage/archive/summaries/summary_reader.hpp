@@ -1,0 +1,21 @@
+#pragma once
+
+// These give what summarize.hpp's functions would, but from the stores' summaries wherever those are current
+// and the intervals are whole windows.
+
+#include "archive/summaries/summarize.hpp"
+
+namespace meridian::archive {
+
+// `visit` may also be given channels that weren't asked for. The query must have been validated.
+QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Detail detail,
+                                 Intervals intervals, const OnSummary& visit);
+
+Completeness read_bus_summaries(ArchiveReader& reader, SlotRange range, CellId cell,
+                                const std::set<std::int32_t>& buses, Intervals intervals,
+                                const OnSummary& visit);
+
+constexpr const char* doubted_summary_doubt =
+    "some of this span is deleted, and may have been incomplete when it was summarised";
+
+}  // namespace meridian::archive

@@ -1,0 +1,128 @@
+#include "store/summaries/holdings.hpp"
+
+#include "frames/confirmation.hpp"
+#include "store/checksum.hpp"
+
+namespace meridian::store {
+namespace {
+
+constexpr std::size_t windows_known_max = 6 * archive::page_windows;
+
+}  // namespace
+
+SummarySite::SummarySite(site::SitePtr its_site)
+    : site(std::move(its_site)),
+      basis(*site),
+      sightings_before(archive::window_of(site->settings.rate.slots_in(frames::sightings_needed_before)) + 1),
+      sightings_after(archive::window_of(site->settings.rate.slots_in(frames::sightings_needed_after)) + 1) {}
+
+std::vector<std::uint64_t> SummarySite::prints_for(Family family, Window window, bool has_refusals) const {
+  if (family.is_of_estimates()) return {};
+  const archive::SlotRange range{archive::first_slot_of(window), archive::first_slot_of(window + 1)};
+  std::vector prints{basis.of_readings(range)};
+  if (has_refusals) prints.push_back(basis.of_refusals(range));
+  return prints;
+}
+
+Holdings::Prints Holdings::prints_of(const site::Site& site, Family family, Window window) {
+  const ShardPrints summary = segment_store_.summarize(window).shards;
+  if (std::ranges::count(summary, Fingerprint{}) == std::ssize(summary)) return {};
+  std::unique_lock lock(mutex_);
+  if (const auto known = known_.find(window); known != known_.end() && known->second.summary == summary)
+    return known->second.families[family];
+  lock.unlock();
+
+  const std::vector<archive::BlockInfo> blocks = segment_store_.list(window).blocks;
+  OfWindow held{segment_store_.prints_of(window, blocks)};
+  for (const archive::BlockInfo& block : blocks) {
+    Prints& prints = held.families[Family::of_stream(block.stream, site)];
+    (archive::holds_sightings(block.stream)
+         ? prints.sightings
+         : prints.blocks[archive::shard_of({window, block.stream}, site)]) += print_of_block(block);
+  }
+  lock.lock();
+  if (!known_.contains(window)) known_order_.push_back(window);
+  if (known_order_.size() > windows_known_max) {
+    known_.erase(known_order_.front());
+    known_order_.pop_front();
+  }
+  return (known_[window] = std::move(held)).families[family];
+}
+
+std::vector<archive::SummarySources> Holdings::sources(const SummarySite& site, Family family,
+                                                       WindowSpan span, bool with_stations) {
+  const Window before = family.is_of_estimates() ? 0 : site.sightings_before;
+  const Window after = family.is_of_estimates() ? 0 : site.sightings_after;
+  std::vector<Prints> held;
+  std::vector<std::uint64_t> sightings_until{0};
+  for (Window window = span.from - before; window < span.until + after; ++window) {
+    held.push_back(window < 0 ? Prints{} : prints_of(*site.site, family, window));
+    sightings_until.push_back(sightings_until.back() + held.back().sightings);
+  }
+  std::vector<archive::SummarySources> all(span.until - span.from);
+  for (Window at = 0; at < std::ssize(all); ++at) {
+    archive::SummarySources& sources = all[at];
+    for (const auto& [shard, print] : held[before + at].blocks) sources.blocks.push_back(print);
+    sources.earlier_sightings = sightings_until[before + at] - sightings_until[at];
+    sources.later_sightings = sightings_until[before + at + after + 1] - sightings_until[before + at];
+    if (!with_stations) continue;
+    std::ranges::copy_if(segment_store_.list(span.from + at).blocks, std::back_inserter(sources.stations),
+                         [&](const archive::BlockInfo& block) {
+                           return block.stream < archive::estimate_streams &&
+                                  Family::of_stream(block.stream, *site.site) == family;
+                         });
+  }
+  return all;
+}
+
+std::uint64_t Holdings::print_of_page(const SummarySite& site, FamilyPage key, const WindowSet& expired) {
+  const auto [from, until] = key.span();
+  const WindowSpan reach{std::max<Window>(from - site.sightings_before, 0), until + site.sightings_after};
+  const archive::SlotRange range{archive::first_slot_of(from), archive::first_slot_of(until)};
+  Bytes all;
+  Writer{all}(site.basis.of_readings(range), site.basis.of_refusals(range), expired.overlaps(reach));
+  for (Window page = archive::page_start(reach.from); page < reach.until; page += archive::page_windows)
+    Writer{all}(segment_store_.summarize_page(page));
+  return checksum(all) | 1;
+}
+
+std::vector<archive::PageState> Holdings::states(const SummarySite& site, Family family, WindowSpan span,
+                                                 bool may_compare) {
+  const WindowSet expired = segment_store_.deleted(Kind::frames);
+  std::vector<archive::PageState> states;
+  for (PageHead& head : files_.heads(family, span)) {
+    const FamilyPage key{family, head.state.page};
+    if (!may_compare) {
+      head.state.outdated = head.state.made;
+    } else if (const std::uint64_t print = print_of_page(site, key, expired); print != head.compared_with) {
+      const auto index = files_.index(key);
+      if (index->labels.empty()) continue;
+      const Window first = index->labels.front().window;
+      std::vector<archive::SummarySources> held =
+          sources(site, family, {first, index->labels.back().window + 1});
+      WindowSet outdated;
+      for (const SummaryLabel& label : index->labels) {
+        const Window window = label.window;
+        const archive::SummarySources& own = held[window - first];
+        // A summary that knew of sightings which are now deleted is better than any that could be made.
+        const auto knew_of = [&](std::uint64_t sightings, WindowSpan reach) {
+          return sightings == 0 || label.was_made_from({&sightings, 1}) || expired.overlaps(reach);
+        };
+        if (!label.was_made_from(own.blocks) ||
+            (!own.blocks.empty() &&
+             !label.was_made_from(site.prints_for(family, window, label.has_refusals))) ||
+            !knew_of(own.earlier_sightings, {window - site.sightings_before, window + 1}) ||
+            !knew_of(own.later_sightings, {window, window + site.sightings_after + 1}))
+          outdated.add({window, window + 1});
+      }
+      head = index->head;
+      head.state.outdated = outdated.spans();
+      head.compared_with = print;
+      if (print_of_page(site, key, expired) == print) files_.note_comparison(family, head);
+    }
+    states.push_back(std::move(head.state));
+  }
+  return states;
+}
+
+}  // namespace meridian::store

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "archive/summaries/basis.hpp"
+#include "store/segments/segment_store.hpp"
+#include "store/summaries/summary_files.hpp"
+
+namespace meridian::store {
+
+// A site, and what summaries need of it.
+struct SummarySite {
+  explicit SummarySite(site::SitePtr its_site);
+
+  // What a summary of that window must have been made from, besides blocks.
+  [[nodiscard]] std::vector<std::uint64_t> prints_for(Family family, Window window, bool has_refusals) const;
+
+  site::SitePtr site;
+  archive::Basis basis;
+  Window sightings_before, sightings_after;  // How far off a sighting can bear on a window's frames.
+};
+using SummarySitePtr = std::shared_ptr<const SummarySite>;
+
+// Compares a store's sealed blocks with what its summaries were made from. Any thread may call. Calls block
+// on the disk, unless the page is as it was when last compared.
+class Holdings {
+ public:
+  Holdings(SegmentStore& segment_store, SummaryFiles& files) : segment_store_(segment_store), files_(files) {}
+
+  // For each window.
+  std::vector<archive::SummarySources> sources(const SummarySite& site, Family family, WindowSpan span,
+                                               bool with_stations = false);
+  // A store that is still starting mustn't compare, as that may take long. It then vouches for nothing.
+  std::vector<archive::PageState> states(const SummarySite& site, Family family, WindowSpan span,
+                                         bool may_compare = true);
+
+ private:
+  struct Prints {
+    std::map<std::size_t, std::uint64_t> blocks;  // By shard.
+    std::uint64_t sightings = 0;
+  };
+  struct OfWindow {
+    ShardPrints summary;  // The catalogue's.
+    std::map<Family, Prints> families;
+  };
+
+  Prints prints_of(const site::Site& site, Family family, Window window);
+  std::uint64_t print_of_page(const SummarySite& site, FamilyPage key, const WindowSet& expired);
+
+  SegmentStore& segment_store_;
+  SummaryFiles& files_;
+  std::mutex mutex_;
+  std::map<Window, OfWindow> known_;
+  std::deque<Window> known_order_;
+};
+
+// The print of a set of blocks is the sum of these.
+inline std::uint64_t print_of_block(const archive::BlockInfo& block) {
+  return block.fingerprint.high * (2 * std::uint64_t{block.stream} + 1);
+}
+
+}  // namespace meridian::store

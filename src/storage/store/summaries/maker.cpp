@@ -1,0 +1,201 @@
+#include "store/summaries/maker.hpp"
+
+#include <numeric>
+
+#include "archive/summaries/summarize.hpp"
+
+namespace meridian::store {
+namespace {
+
+using archive::Completeness;
+
+// The rest pass once stores or estimators are back.
+bool is_lasting(const std::string& doubt) {
+  return std::ranges::any_of(
+      std::array{Completeness::deleted, Completeness::past_repair, Completeness::missing,
+                 Completeness::unknown_frames, Completeness::unknown, archive::model_unknown_doubt},
+      [&](const char* lasting) { return doubt.starts_with(lasting); });
+}
+
+std::set<NodeId> stores_heard(const archive::Currency& currency) {
+  std::set<NodeId> stores;
+  for (const auto& [store, states] : currency.states) stores.insert(store);
+  return stores;
+}
+
+}  // namespace
+
+SummaryMaker::SummaryMaker(const SummarySite& site, Family family, const archive::Currency& currency,
+                           Errands& errands, NodeId self, SummaryFiles& files, Window sealed_until)
+    : site_(site),
+      family_(family),
+      currency_(currency),
+      errands_(errands),
+      files_(files),
+      sealed_until_(sealed_until),
+      stores_(stores_heard(currency)),
+      reader_(site.site, errands.dial(stores_)),
+      failures_at_start_(errands.failures()) {
+  reader_.prefer(self);
+}
+
+std::map<Window, SummaryMaker::Held> SummaryMaker::ask_holdings(WindowSpan span, bool with_stations) {
+  auto replies =
+      reader_.ask_all<archive::Editions>(stores_, archive::AskEditions{0, family_, span, true, with_stations},
+                                         archive::ArchiveReader::Patience::ample);
+  std::map<Window, Held> holdings;
+  for (Window window = span.from; window < span.until; ++window) {
+    Held& held = holdings[window];
+    std::set<std::uint64_t> blocks;
+    for (auto& [store, reply] : replies) {
+      if (std::ssize(reply.sources) != span.until - span.from)
+        throw Malformed("a store's holdings make no sense");
+      const archive::SummarySources& sources = reply.sources[window - span.from];
+      std::ranges::copy(sources.blocks, std::back_inserter(held.blocks));
+      for (const std::uint64_t print : {sources.earlier_sightings, sources.later_sightings}) {
+        if (print != 0) held.sightings.push_back(print);
+      }
+      for (const archive::BlockInfo& block : sources.stations) {
+        if (blocks.insert(print_of_block(block)).second)
+          held.stations[archive::station_of(block.stream)] += print_of_block(block);
+      }
+    }
+  }
+  return holdings;
+}
+
+bool SummaryMaker::is_judged_alike(const SummaryLabel* label, const Held& held) const {
+  return label != nullptr && label->was_made_from(held.sightings) &&
+         (held.blocks.empty() ||
+          label->was_made_from(site_.prints_for(family_, label->window, label->has_refusals)));
+}
+
+bool SummaryMaker::make_some(WindowSpan span, Window count_max) {
+  index_ = files_.index({family_, archive::page_start(span.from)});
+  WindowSet news;
+  for (const auto& [window, held] : ask_holdings(span, false)) {
+    const SummaryLabel* before = index_->find(window);
+    const bool awaits_sightings = !held.sightings.empty() && window + site_.sightings_after >= sealed_until_;
+    if (!awaits_sightings && (!is_judged_alike(before, held) || !before->was_made_from(held.blocks)))
+      news.add({window, window + 1});
+  }
+  return std::ranges::any_of(news.spans(), [&](WindowSpan some) {
+    return make({some.from, std::min(some.until, some.from + count_max)});
+  });
+}
+
+bool SummaryMaker::make(WindowSpan span) {
+  const std::map<Window, Held> holdings = ask_holdings(span, !family_.is_of_estimates());
+  std::map<Window, archive::Sheet> before;
+  const FamilyPage key{family_, archive::page_start(span.from)};
+  for (const auto& [window, held] : holdings) {
+    if (const SummaryLabel* earlier = index_->find(window))
+      before[window] = files_.sheet_of(key, *index_, *earlier);
+  }
+  auto [sheets, completeness] = read(span, holdings, before);
+  if (errands_.failures() != failures_at_start_) return false;
+  const bool are_lasting = std::ranges::all_of(completeness.doubts, is_lasting);
+  if (!completeness.complete() &&
+      span.until - span.from > 1) {  // A doubt mustn't mark or hold up the others.
+    const Window middle = std::midpoint(span.from, span.until);
+    const bool has_made_any = make({span.from, middle});
+    return (has_made_any && !are_lasting) || make({middle, span.until}) || has_made_any;
+  }
+  if (!are_lasting) return false;
+
+  const auto page = currency_.pages.find(key.page);
+  std::vector<LabelledTable> made;
+  for (const auto& [window, held] : holdings) {
+    const SummaryLabel* earlier = index_->find(window);
+    const bool is_expired = currency_.expired.contains(window);
+    // Three stores vouch for it, so what another has left of it was never saved, and may go too.
+    if (is_expired && earlier != nullptr && page != currency_.pages.end() &&
+        page->second.current.contains(window)) {
+      made.push_back(label(window, before[window], held, earlier->is_doubted));
+      continue;
+    }
+    archive::Sheet& sheet = sheets[window];
+    for (const auto& [station, print] : held.stations) {
+      if (const auto found = sheet.find(archive::arrivals_of(station)); found != sheet.end())
+        found->second.arrivals.blocks_print = print;
+    }
+    // What has since been lost or deleted stays in the summary.
+    for (auto& [subject, summary] : before[window]) {
+      const auto [found, is_unread] = sheet.try_emplace(subject);
+      if (is_unread || ((is_expired || !completeness.complete()) && summary.items() > found->second.items()))
+        found->second = std::move(summary);
+    }
+    made.push_back(label(window, sheet, held, !completeness.complete()));
+  }
+  files_.put(key, made);
+  return true;
+}
+
+SummaryMaker::Read SummaryMaker::read(WindowSpan span, const std::map<Window, Held>& holdings,
+                                      std::map<Window, archive::Sheet>& before) {
+  Read read;
+  const site::Site& site = *site_.site;
+  const archive::SlotRange range{archive::first_slot_of(span.from), archive::first_slot_of(span.until)};
+  const auto visit = [&](Window window, archive::Subject subject, const archive::Summary& part) {
+    read.sheets[window][subject].append(part, site.settings.rate);
+  };
+  if (family_.is_of_estimates()) {
+    read.completeness = archive::summarize_estimates(reader_, range, family_.cell(), {}, {}, visit);
+    return read;
+  }
+
+  // After backfill, only the stations whose blocks have changed are read again.
+  std::set<StationId> stations;
+  bool reads_all = false;
+  for (const auto& [window, held] : holdings) {
+    const SummaryLabel* earlier = index_->find(window);
+    const bool is_reusable = is_judged_alike(earlier, held) && !earlier->is_doubted;
+    reads_all |= !is_reusable;
+    for (const auto& [station, print] : held.stations) {
+      const auto known = before[window].find(archive::arrivals_of(station));
+      if (!is_reusable || known == before[window].end() || known->second.arrivals.blocks_print != print)
+        stations.insert(station);
+    }
+  }
+  // Those without blocks too, as receipts may list some.
+  std::ignore =
+      reads_all && site.any_model_between(range.from, range.until - 1, [&](const grid::Model& model) {
+        for (const grid::Station& station : model.stations) {
+          if (Family::of_shard(site.shard_of(station.id)) == family_) stations.insert(station.id);
+        }
+        return false;
+      });
+  if (stations.empty()) return read;
+  const archive::Query query{
+      .range = range, .stations = {stations.begin(), stations.end()}, .checks_as = Role::store};
+  const archive::QueryResult result =
+      archive::summarize_frames(reader_, query, archive::Detail::signals_too, {}, visit);
+  read.completeness = result.completeness;
+  if (result.tally.provisional_from != Instant::max())
+    read.completeness.doubts.insert("frames are provisional");
+  return read;
+}
+
+LabelledTable SummaryMaker::label(Window window, const archive::Sheet& sheet, const Held& held,
+                                  bool is_doubted) const {
+  const SummaryLabel* earlier = index_->find(window);
+  if (earlier == nullptr && !is_doubted && sheet.empty() && held.blocks.empty() && held.sightings.empty())
+    return {SummaryLabel::blank(window)};
+  Table table = sheet.empty() ? Table{} : encode_table({&sheet, 1});
+  SummaryLabel label{.window = window, .is_doubted = is_doubted, .table = table.place};
+  for (const auto& [subject, summary] : sheet) {
+    label.edition.items += summary.items();
+    label.has_refusals |= summary.arrivals.bad_signatures > 0;
+  }
+  std::set<std::uint64_t> sources;
+  for (const auto& prints :
+       {held.blocks, held.sightings, site_.prints_for(family_, window, label.has_refusals)})
+    sources.insert(prints.begin(), prints.end());
+  label.sources.assign(sources.begin(), sources.end());
+  const archive::Edition last = earlier != nullptr ? earlier->edition : archive::Edition{};
+  label.edition = {std::max(label.edition.items, last.items), last.number + 1};
+  label.edition.print = archive::print_of(label);
+  return {std::move(label), std::move(table.bytes)};
+}
+
+}  // namespace meridian::store

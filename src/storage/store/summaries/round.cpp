@@ -1,0 +1,213 @@
+#include "store/summaries/round.hpp"
+
+#include <ranges>
+
+#include "archive/gaps.hpp"
+#include "store/summaries/peer_messages.hpp"
+
+namespace meridian::store {
+namespace {
+
+constexpr auto ample = archive::ArchiveReader::Patience::ample;
+constexpr Duration frames_sealed_within = 4s;
+constexpr std::size_t old_pages_per_round = 256;
+constexpr int pages_worked_on_per_round = 4;
+
+}  // namespace
+
+Window sealed_before(const site::Site& site, Family family, Instant now) {
+  const Duration wait = family.is_of_estimates() ? archive::versions_made_within : frames_sealed_within;
+  return archive::window_of(site.slot_at(std::max(Instant{}, now - wait)));
+}
+
+SummaryRound::SummaryRound(const Setting& setting, Family family, FamilyProgress& progress, Errands& errands,
+                           SummaryFiles& files, const Retention& retention)
+    : setting_(setting),
+      site_(*setting.site->site),
+      family_(family),
+      home_(family, site_),
+      progress_(progress),
+      errands_(errands),
+      files_(files),
+      retention_(retention),
+      reader_(setting.site->site, errands.dial(setting.stores)),
+      unkept_(retention.without_summaries()),
+      sealed_until_(sealed_before(site_, family, setting.now)) {}
+
+void SummaryRound::run() {
+  drop_expired();
+  const Window recent = archive::page_start(sealed_until_ - 2 * setting_.site->sightings_after);
+  const std::set<Window>& open = progress_.open_pages;
+  const std::vector newest(open.lower_bound(recent), open.upper_bound(sealed_until_));
+  std::vector<Window> others;
+  if (open.lower_bound(progress_.next_page) == open.end()) progress_.next_page = 0;
+  for (auto page = open.lower_bound(progress_.next_page);
+       others.size() < std::min(old_pages_per_round, open.size() - newest.size()); ++page) {
+    if (page == open.end()) page = open.begin();
+    if (!std::ranges::binary_search(newest, *page)) others.push_back(*page);
+  }
+  WindowSet windows;
+  for (const auto* pages : {&newest, &std::as_const(others)}) {
+    for (const Window page : *pages) windows.add(FamilyPage{family_, page}.span());
+  }
+  if (windows.empty() && progress_.has_all) return;
+  currency_ = archive::judge_summaries(reader_, setting_.site->basis, family_, windows, ample);
+  if (!currency_.states.contains(setting_.self)) return;
+  progress_.is_maker = is_maker();
+
+  for (const Window page : newest) tend(page);
+  const std::size_t open_before = open.size();
+  int worked_on = 0;
+  for (auto page = others.begin(); page != others.end() && worked_on < pages_worked_on_per_round; ++page) {
+    if (worked_on == 0) progress_.next_page = *page + 1;  // Also if it throws.
+    if (tend(*page) && ++worked_on == 1) progress_.next_page = *page;
+  }
+  has_more |= (has_fetched_ && worked_on > 0) || (open.size() < open_before && open.size() > newest.size());
+
+  const auto witness_of = [&](NodeId store) {
+    const auto states = currency_.states.find(store);
+    if (states == currency_.states.end()) return archive::Witness::silent;
+    return states->second.has_all_summaries ? archive::Witness::sure : archive::Witness::unsure;
+  };
+  progress_.has_all |= progress_.unfetched_pages.empty() &&
+                       archive::covers_all_saved(site_.shards[home_.own_shard], witness_of);
+}
+
+void SummaryRound::drop_expired() {
+  for (const WindowSpan span : unkept_.spans()) {
+    for (const PageHead& head : files_.heads(family_, span)) {
+      if (WindowSet(head.state.made).overlaps(span) && retention_.has_leave())
+        files_.remove({family_, head.state.page}, retention_.without_summaries());
+    }
+  }
+}
+
+std::uint64_t SummaryRound::print_at(NodeId store, Window page) const {
+  const archive::PageState* state = archive::find_page(currency_.states.at(store), page);
+  return state != nullptr ? state->print : 0;
+}
+
+bool SummaryRound::tend(Window page) {
+  const FamilyPage key{family_, page};
+  const auto has_the_same = [&](NodeId store) {
+    return currency_.states.contains(store) && print_at(store, page) == print_at(setting_.self, page);
+  };
+  // A store that has become a keeper has only labels.
+  if (const auto heads = files_.heads(family_, key.span());
+      progress_.is_keeper && !heads.empty() && !heads.front().has_all_tables) {
+    WindowSet bare;
+    for (const auto index = files_.index(key); const SummaryLabel& label : index->labels) {
+      if (label.lacks_table()) bare.add(WindowSet::of(label.window));
+    }
+    files_.remove(key, bare);
+    return true;
+  }
+  archive::MachineCount machines(site_);
+  for (const NodeId keeper : home_.keepers) {
+    if (has_the_same(keeper)) machines.add(keeper);
+  }
+  if (machines.enough()) files_.note_on_three(key, print_at(setting_.self, page));
+  const WindowSet wanted = wanted_in(page);
+  progress_.wanting_pages.erase(page);
+  if (wanted.overlaps({0, sealed_until_ - setting_.site->sightings_after - 2}))
+    progress_.wanting_pages.insert(page);
+  if (progress_.is_keeper) files_.add_up(key, wanted);
+
+  const bool all_have_the_same =
+      std::ranges::all_of(currency_.states, [&](const auto& one) { return has_the_same(one.first); });
+  if (!all_have_the_same && fetch(page)) return true;
+  progress_.unfetched_pages.erase(page);
+  if (!wanted.empty() && progress_.is_maker && make(wanted)) return true;
+  files_.save_head(key);
+  if (wanted.empty() && machines.enough() && key.span().until <= sealed_until_)
+    progress_.open_pages.erase(page);
+  return false;
+}
+
+bool SummaryRound::fetch(Window page) {
+  const FamilyPage key{family_, page};
+  std::set<NodeId> others;
+  for (const auto& [store, states] : currency_.states) {
+    if (print_at(store, page) != print_at(setting_.self, page) && print_at(store, page) != 0)
+      others.insert(store);
+  }
+  const auto offers =
+      reader_.ask_all<archive::Editions>(others, archive::AskEditions{0, family_, key.span()}, ample);
+  bool is_behind = offers.size() < others.size();
+  for (const auto& [store, offer] : offers) {
+    FetchSummaries request{0, family_, progress_.is_keeper};
+    const auto index = files_.index(key);
+    for (Window window = page; window < page + std::min(std::ssize(offer.editions), archive::page_windows);
+         ++window) {
+      const SummaryLabel* own = index->find(window);
+      if (offer.editions[window - page] > (own != nullptr ? own->edition : archive::Edition{}) &&
+          !unkept_.contains(window))
+        request.windows.push_back(window);
+    }
+    while (!request.windows.empty()) {
+      const auto replies = reader_.ask_all<FetchedSummaries>({store}, request, ample);
+      is_behind |= replies.empty();
+      if (replies.empty() || replies.at(store).summaries.empty()) break;
+      const std::vector<LabelledTable>& summaries = replies.at(store).summaries;
+      for (const LabelledTable& summary : summaries) {
+        if (std::erase(request.windows, summary.label.window) == 0 || summary.label.edition.number == 0)
+          throw Malformed("a store sent another summary than the one asked for");
+      }
+      files_.put(key, summaries);
+      is_behind = has_fetched_ = true;
+    }
+  }
+  return is_behind;
+}
+
+WindowSet SummaryRound::wanted_in(Window page) const {
+  WindowSet wanted(
+      WindowSpan{std::max(page, home_.first_window), std::min(page + archive::page_windows, sealed_until_)});
+  if (const auto judged = currency_.pages.find(page); judged != currency_.pages.end())
+    wanted = wanted.without(judged->second.current);
+  // A store deletes only what a summary names, even where three others show that it adds nothing.
+  WindowSet outdated;
+  for (const auto& [store, states] : currency_.states) {
+    if (const archive::PageState* state = archive::find_page(states, page))
+      outdated.add(WindowSet(state->outdated));
+  }
+  if (!outdated.empty()) wanted.add(outdated.shared_with(retention_.past_time(kind_of_family(family_))));
+  return wanted.empty() ? wanted : wanted.without(unkept_);
+}
+
+// Elsewhere a summary would be outdated at once, or nobody could rely on it.
+WindowSet SummaryRound::settled() const {
+  const WindowSet all(WindowSpan{0, archive::window_end});
+  WindowSet settled = all;
+  for (const std::size_t shard : home_.shards) {
+    std::vector<WindowSet> by_store;
+    for (const auto& [store, states] : currency_.states) {
+      if (states.vouches[shard] != 0) by_store.push_back(all.without(WindowSet(states.unsettled)));
+    }
+    settled = settled.shared_with(WindowSet::in_at_least(archive::copies, by_store));
+  }
+  return settled;
+}
+
+// Two at once would only waste work.
+bool SummaryRound::is_maker() const {
+  const auto first = std::ranges::find_if(home_.keepers, [&](NodeId keeper) {
+    const auto states = currency_.states.find(keeper);
+    return states != currency_.states.end() && states->second.can_make &&
+           states->second.vouches[home_.own_shard] != 0;
+  });
+  return first != home_.keepers.end() && *first == setting_.self;
+}
+
+bool SummaryRound::make(const WindowSet& wanted) {
+  SummaryMaker maker(*setting_.site, family_, currency_, errands_, setting_.self, files_, sealed_until_);
+  WindowSet possible = wanted.shared_with(settled());
+  if (setting_.is_overloaded) possible = possible.shared_with(retention_.past_time(kind_of_family(family_)));
+  const bool made = std::ranges::any_of(
+      possible.spans(), [&](WindowSpan span) { return maker.make_some(span, setting_.made_at_once); });
+  has_made |= made;
+  has_more |= made && possible.overlaps({0, sealed_until_ - 1});
+  return made;
+}
+
+}  // namespace meridian::store

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "store/retention/retention.hpp"
+#include "store/summaries/maker.hpp"
+
+namespace meridian::store {
+
+inline Kind kind_of_family(Family family) {
+  return family.is_of_estimates() ? Kind::estimates : Kind::frames;
+}
+
+// Later windows may still get live items, and have no summary yet.
+Window sealed_before(const site::Site& site, Family family, Instant now);
+
+// Of one family, from round to round.
+struct FamilyProgress {
+  std::set<Window> open_pages;       // They have changed on some store, and not been found in order since.
+  std::set<Window> unfetched_pages;  // Those of them in which another store may have later editions.
+  std::set<Window> wanting_pages;    // And those in which some summary may be overdue.
+  Window next_page = 0;
+  Window sealed_until = 0;  // At the last round.
+  bool is_maker = false;    // Likewise.
+  Duration next_round{};    // At the latest, by steady time.
+  bool has_all = false;     // It has once fetched all from stores that between them have every saved summary.
+  bool is_keeper = false;
+};
+
+// One turn at one family's open pages: fetch, add up, and make if this store is the maker. The newest pages
+// come first, and then a few of the rest in turn, so a round takes no longer for a long archive.
+class SummaryRound {
+ public:
+  struct Setting {
+    SummarySitePtr site;
+    NodeId self = 0;
+    std::set<NodeId> stores;  // This one, and those that have told it all their pages.
+    Instant now;
+    Window made_at_once = 1;
+    bool is_overloaded = false;  // The site is. Only what retention waits for is made then.
+  };
+
+  SummaryRound(const Setting& setting, Family family, FamilyProgress& progress, Errands& errands,
+               SummaryFiles& files, const Retention& retention);
+
+  void run();
+
+  bool has_made = false;
+  bool has_more = false;  // Another round would find work at once.
+
+ private:
+  void drop_expired();
+  [[nodiscard]] std::uint64_t print_at(NodeId store, Window page) const;
+  bool fetch(Window page);  // False if no store has anything later.
+  [[nodiscard]] WindowSet wanted_in(Window page) const;
+  [[nodiscard]] WindowSet settled() const;
+  [[nodiscard]] bool is_maker() const;
+  bool make(const WindowSet& wanted);
+  bool tend(Window page);  // True if it did work.
+
+  const Setting& setting_;
+  const site::Site& site_;
+  Family family_;
+  archive::FamilyHome home_;
+  FamilyProgress& progress_;
+  Errands& errands_;
+  SummaryFiles& files_;
+  const Retention& retention_;
+  archive::ArchiveReader reader_;
+  WindowSet unkept_;
+  Window sealed_until_;
+  archive::Currency currency_;
+  bool has_fetched_ = false;
+};
+
+}  // namespace meridian::store

@@ -1,0 +1,329 @@
+#include <sstream>
+
+#include "archive/reader/export.hpp"
+#include "archive/reader/station_report.hpp"
+#include "archive/reader/trend.hpp"
+#include "archive/summaries/currency.hpp"
+#include "archive/summaries/summary_reader.hpp"
+#include "logbook/messages.hpp"
+#include "store/retention/event_spans.hpp"
+#include "store/rig.hpp"
+#include "wire/estimate_record.hpp"
+
+namespace meridian::testing {
+namespace {
+
+using archive::Family;
+using archive::first_slot_of;
+using archive::window_of;
+
+// Every 32nd slot of ten old windows has a frame of each station, and an estimate of the one bus.
+class Summaries : public ::testing::Test {
+ protected:
+  static constexpr Slot every = 32;
+
+  void SetUp() override {
+    rig.start_estimators();
+    for (Slot slot = past.from; slot < past.until; slot += every) {
+      for (StationId id = 1; id <= 4; ++id)
+        rig.offer(0, rig.station(id).frame(slot), archive::Urgency::backfill);
+      add_estimate(slot, 1, 1 + static_cast<float>(slot % 7) / 100);
+    }
+    rig.offer(1, rig.station(3).frame(past.from + 20 * every, 0.5));                // A conflict.
+    rig.offer(1, rig.station(mac_station).frame(past.from + 20 * every + 1, 0.5));  // A forgery.
+    rig.offer(0, rig.station(3).frame(dip, -0.5));
+    ASSERT_TRUE(rig.wait_all_saved());
+  }
+
+  void add_estimate(Slot slot, std::uint32_t version, float magnitude_pu,
+                    estimation::BusStatus status = estimation::BusStatus::checked) {
+    wire::EstimateRecord record{.slot = slot, .version = version, .model = rig.site->model_at(slot)->hash};
+    record.buses.resize(1);
+    record.buses.status = {static_cast<std::uint8_t>(status)};
+    record.buses.magnitude_pu = {magnitude_pu};
+    record.buses.angle_deg = {slot % 64 == 0 ? 179.0F : -179.0F};
+    rig.offered.push_back({{}, rig.world.now()});
+    SimulatedHost& host = *rig.estimators[0];
+    ASSERT_TRUE(Rig::client(host).replicator.add_estimate(host.now(), slot, version,
+                                                          std::make_shared<const Bytes>(encode(record)), 0,
+                                                          archive::Offer::send, rig.offered.size() - 1));
+  }
+
+  bool is_current(Family family) {
+    archive::ArchiveReader reader = rig.reader();
+    archive::WindowSet left(archive::WindowSpan{window_of(past.from), window_of(past.until)});
+    for (const auto& [page, verdict] : archive::judge_summaries(reader, archive::Basis(*rig.site), family,
+                                                                left, archive::ArchiveReader::Patience::brief)
+                                           .pages)
+      left = left.without(verdict.current);
+    return left.empty();
+  }
+  void await_summaries() {
+    for (SimulatedHost* estimator : std::span(rig.estimators).first(3)) {
+      for (const SimulatedHost* store : rig.stores) estimator->send(store->peer(), archive::Account{});
+    }
+    rig.world.run_for(20s);
+    ASSERT_TRUE(rig.wait_for("summaries_done"));
+    ASSERT_TRUE(is_current(of_station_3) && is_current(Family::of_cell(1)));
+  }
+
+  archive::Trend trend(std::size_t points = 3) {
+    archive::ArchiveReader reader = rig.reader();
+    return archive::read_trend(reader, {{asked, {mac_station, 3}, {"V2"}}, {1}}, points);
+  }
+
+  // All that users see of the span, to the precision of a summary.
+  std::string answers() {
+    const archive::Trend whole = trend();
+    std::string text = fmt::format("{}\n", whole.tally.bad_signatures);
+    for (const std::string& doubt : whole.completeness.doubts) text += doubt;
+    for (const archive::TrendSeries& series : whole.series) {
+      for (const archive::TrendPoint& at : series.points) {
+        text += fmt::format("{} {} {} {} {:.3f} {:.3f} {:.3f}\n", at.count, at.left_out, at.missing,
+                            at.contested, at.minimum, std::abs(at.mean) + 1e-4 / 3, at.maximum);
+      }
+    }
+    archive::ArchiveReader reader = rig.reader();
+    for (const archive::StationRecord& row : archive::report_stations(reader, {asked}).stations) {
+      text += fmt::format("{} {} {} {} {} {}\n", row.due, row.present, row.conflicts, row.forged,
+                          row.longest_gap.count(), row.delay_p99_ms);
+    }
+    return text;
+  }
+
+  void expect_trend_of_export() {
+    const archive::Trend whole = trend();
+    archive::ArchiveReader reader = rig.reader();
+    for (const archive::TrendSeries& series : {whole.series.at(0), whole.series.at(2)}) {
+      std::stringstream rows;
+      archive::export_readings(reader, {asked, {series.station}, {"V2"}}, [&](auto text) { rows << text; });
+      std::vector<std::vector<double>> values(series.points.size());
+      for (std::string row; std::getline(rows, row);) {
+        if (!row.ends_with(',')) continue;
+        const Slot slot = rig.site->settings.rate.nearest(parse_time(row.substr(0, row.find(','))).value());
+        values.at((slot - whole.from_slot) / whole.slots_per_point)
+            .push_back(std::stod(row.substr(row.find("V2,") + 3)));
+      }
+      for (std::size_t at = 0; at < values.size(); ++at) {
+        const archive::TrendPoint& point = series.points[at];
+        ASSERT_EQ(point.count, values[at].size());
+        EXPECT_NEAR(point.minimum, std::ranges::min(values[at]), 2e-7);
+        EXPECT_NEAR(point.maximum, std::ranges::max(values[at]), 2e-7);
+        EXPECT_NEAR(point.mean, std::reduce(values[at].begin(), values[at].end()) / point.count, 2e-7);
+      }
+    }
+  }
+
+  void keep(Duration frames, std::optional<Duration> estimates, std::optional<Duration> summaries) {
+    rig.change_site([&](site::Site& site) {
+      site.settings.retention = frames;
+      site.settings.estimate_retention = estimates;
+      site.settings.summary_retention = summaries;
+    });
+  }
+  // Each is -1 if the read says that some are deleted.
+  std::pair<int, int> frames_and_estimates() {
+    int frames = 0, estimates = 0;
+    const auto of_frames = rig.reader().read_frames(past, std::vector<StationId>{4}, [&](auto blocks) {
+      for (const archive::Block& block : blocks) frames += static_cast<int>(block.size());
+    });
+    const auto of_estimates =
+        rig.reader().read_estimates(past, [&](Slot, std::uint32_t, ByteView) { ++estimates; });
+    const std::set<std::string> deleted{archive::Completeness::deleted};
+    return {of_frames.doubts == deleted ? frames - 1 : frames,
+            of_estimates.doubts == deleted ? estimates - 1 : estimates};
+  }
+  void replace(std::initializer_list<int> stores) {
+    for (const int store : stores) Rig::destroy(rig.stores[store]);
+    for (const int store : stores) rig.stores[store]->start();
+    ASSERT_TRUE(rig.wait_for("caught_up"));
+  }
+
+  Rig rig{1, sample_site(Rig::station_count), Rig::Summarizing::running};
+  const archive::SlotRange past{first_slot_of(window_of(rig.first_slot) - 12),
+                                first_slot_of(window_of(rig.first_slot) - 2)};
+  archive::SlotRange asked = past;
+  const Slot dip = past.from + 2001;
+  const int count = static_cast<int>((past.until - past.from) / every);
+  const Family of_station_3 = Family::of_shard(rig.site->shard_of(3));
+};
+
+TEST_F(Summaries, GiveWhatTheFramesAndEstimatesGiveAlsoForPartsOfWindows) {
+  asked = {past.from + 100, past.until - 300};
+  ASSERT_FALSE(is_current(of_station_3));
+  const std::string from_blocks = answers();
+  await_summaries();
+  EXPECT_EQ(answers(), from_blocks);
+  expect_trend_of_export();
+  const archive::Trend whole = trend(1);
+  EXPECT_TRUE(whole.completeness.complete());
+  EXPECT_EQ(whole.tally.bad_signatures, 1U);
+  EXPECT_LT(whole.series.at(2).points.at(0).minimum, 0.52);
+  EXPECT_GT(std::abs(whole.series.at(5).points.at(0).mean), 179);
+}
+
+TEST_F(Summaries, AreNeverStaleAfterBackfillOrACorrection) {
+  await_summaries();
+  rig.offer(0, rig.station(3).frame(dip + 1, -0.9), archive::Urgency::backfill);
+  add_estimate(past.from + every, 2, 0.5, estimation::BusStatus::contested);
+  ASSERT_TRUE(rig.wait_all_saved());
+  const std::string at_once = answers();
+  const archive::TrendPoint bus = trend(1).series.at(4).points.at(0);
+  EXPECT_EQ(std::tuple(bus.count, bus.contested, bus.minimum), std::tuple(count, 1, 0.5));
+  for (int look = 0; look < 40; ++look) {
+    rig.world.run_for(200ms);
+    ASSERT_EQ(answers(), at_once) << look;
+  }
+  await_summaries();
+  EXPECT_EQ(answers(), at_once);
+  expect_trend_of_export();
+}
+
+TEST_F(Summaries, AreNeverStaleWhenTheStoresThatKnowOfBackfillGo) {
+  await_summaries();
+  const std::vector<NodeId>& members = rig.site->shards[of_station_3.number].stores;
+  const auto member = [&](int place) {
+    return *std::ranges::find(rig.stores, members[place], &SimulatedHost::self);
+  };
+  for (const int place : {0, 1}) member(place)->kill();
+  ASSERT_EQ(rig.save(0, rig.station(3).frame(dip + 1, -0.9)), Outcome::saved);
+  for (const int place : {0, 1}) member(place)->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  for (const int place : {2, 3}) member(place)->kill();
+  EXPECT_LT(trend(1).series.at(2).points.at(0).minimum, 0.11);
+  rig.world.run_for(20s);
+  EXPECT_TRUE(is_current(of_station_3));
+  expect_trend_of_export();
+}
+
+TEST_F(Summaries, FollowAKeyThatIsEndedInThePast) {
+  await_summaries();
+  rig.change_site([&](site::Site& site) {
+    for (site::StationKey& key : site.station_keys) key.until_slot = past.from + 1024;
+  });
+  EXPECT_EQ(trend(1).series.at(0).points.at(0).count, 1024 / every);
+  await_summaries();
+  EXPECT_EQ(trend(1).series.at(0).points.at(0).count, 1024 / every);
+}
+
+TEST_F(Summaries, OutlastTheirFramesAndEveryDisk) {
+  const std::string before = answers();
+  keep(15s, {}, 0s);
+  rig.flow(40s, 60);
+  EXPECT_EQ(frames_and_estimates(), std::pair(-1, -1));
+  EXPECT_EQ(answers(), before);
+  replace({0, 1});
+  replace({2, 3});
+  replace({4});
+  EXPECT_EQ(answers(), before);
+
+  keep(15s, {}, 20s);
+  rig.flow(25s, 60);
+  EXPECT_TRUE(trend().completeness.doubts.contains(archive::Completeness::deleted));
+  EXPECT_LT(Rig::status(rig.stores[0])["summary_bytes"], 30'000);
+}
+
+TEST_F(Summaries, ThatAreDamagedAreNeverServedAndAreMended) {
+  const std::string before = answers();
+  keep(15s, {}, 0s);
+  rig.flow(40s, 60);
+  const auto damage = [&](int store, std::string_view ending) {
+    Disk& disk = rig.stores[store]->disk();
+    for (const auto& [name, content] : rig.stores[store]->disk().image()) {
+      if (name.ends_with(ending)) disk.open(name)->write_at(8, Bytes(content.size(), 1));
+    }
+  };
+  for (const int first : {0, 2, 3}) {
+    damage(first, ".tables");
+    damage(first + 1, ".index");
+    EXPECT_EQ(answers(), before);
+    rig.world.run_for(30s);
+  }
+  EXPECT_EQ(answers(), before);
+}
+
+TEST_F(Summaries, MustBeOnThreeMachinesBeforeTheirFramesGo) {
+  await_summaries();
+  ASSERT_EQ(rig.save(0, rig.station(4).frame(dip)), Outcome::saved);
+  const std::string index = fmt::format("summaries/{:012}/{}.index.draft",
+                                        archive::page_start(window_of(dip)), rig.site->shard_of(4));
+  for (const NodeId id : std::span(rig.site->shards[rig.site->shard_of(4)].stores).last(3))
+    (*std::ranges::find(rig.stores, id, &SimulatedHost::self))->disk().unusable.insert(index);
+  keep(15s, {}, 0s);
+  rig.flow(40s, 60);
+  const SampleFrame frame = rig.station(4).frame(dip);
+  EXPECT_GE((rig.sealed_copies()[{4, dip, frame.frame}]), 3);
+  EXPECT_TRUE(Rig::status(rig.stores[0]).contains("retention_waits_from"));
+  for (SimulatedHost* store : rig.stores) store->disk().unusable.clear();
+  rig.flow(15s, 60);
+  EXPECT_EQ((rig.sealed_copies()[{4, dip, frame.frame}]), 0);
+}
+
+TEST_F(Summaries, SayThatSomethingWasUnknownLongAfterItIsDeleted) {
+  rig.offered.push_back({{}, rig.world.now()});
+  ASSERT_TRUE(Rig::client(*rig.estimators[0])
+                  .replicator.add_gap(rig.estimators[0]->now(), {{dip, dip + 2}}, rig.offered.size() - 1));
+  await_summaries();
+  EXPECT_TRUE(trend().completeness.doubts.begin()->starts_with(archive::Completeness::unknown));
+  keep(15s, {}, 0s);
+  rig.flow(40s, 60);
+  EXPECT_EQ(trend().completeness.doubts, std::set<std::string>{archive::doubted_summary_doubt});
+  EXPECT_EQ(trend(1).series.at(4).points.at(0).count, count);
+  asked.from = first_slot_of(window_of(dip) + 1);
+  EXPECT_TRUE(trend().completeness.complete());
+}
+
+TEST_F(Summaries, EstimatesCanGoBeforeFrames) {
+  const std::string before = answers();
+  keep(0s, 15s, {});
+  rig.flow(40s, 60);
+  replace({0, 1});
+  await_summaries();
+  EXPECT_EQ(frames_and_estimates(), std::pair(count, -1));
+  EXPECT_EQ(answers(), before);
+  EXPECT_TRUE(rig.wait_for("three_copies"));
+}
+
+TEST_F(Summaries, FramesCanGoBeforeEstimates) {
+  const std::string before = answers();
+  keep(15s, 0s, {});
+  rig.flow(40s, 60);
+  replace({0, 1});
+  replace({2, 3});
+  replace({4});
+  await_summaries();
+  EXPECT_EQ(frames_and_estimates(), std::pair(-1, count));
+  EXPECT_EQ(answers(), before);
+}
+
+TEST_F(Summaries, AnEventKeepsItsSpanForAsLongAsTheyLast) {
+  SimulatedHost& gateway = rig.add_client({Role::gateway, rig.site->nodes_with(Role::gateway).front()});
+  gateway.start();
+  rig.world.run_for(1s);
+  const Instant began = rig.site->settings.rate.time_of(past.from) + 30s;
+  ASSERT_TRUE(gateway.send(rig.stores[0]->peer(), logbook::Put{1, {logbook::Topic::event, "trip", began}}));
+  keep(15s, {}, 1h);
+  rig.flow(60s, 60);
+  EXPECT_EQ(frames_and_estimates(), std::pair(count, count));
+  EXPECT_FALSE(rig.read_all().completeness.complete());
+  keep(15s, {}, 20s);
+  rig.flow(5s, 60);
+  EXPECT_EQ(frames_and_estimates(), std::pair(-1, -1));
+}
+
+TEST(EventSpans, ForgedEventsStayWithinTheirBudgetAndCrowdOutNoConfirmedOne) {
+  const SlotRate rate;
+  const Instant day{std::chrono::days{20'000}};
+  logbook::Book book;
+  for (int minute = 1; minute < 1400; ++minute)
+    book.merge({logbook::Topic::event, std::to_string(minute), day + minute * 1min});
+  book.merge({.topic = logbook::Topic::event, .name = "real", .from = day + 23h, .is_precious = true});
+  const archive::WindowSet kept = store::protected_by_events(book, rate);
+  Slot slots = 0;
+  for (const auto [from, until] : kept.spans()) slots += first_slot_of(until - from);
+  EXPECT_LE(slots, rate.slots_in(5min + 110s));
+  EXPECT_TRUE(kept.contains(window_of(rate.nearest(day + 23h))));
+}
+
+}  // namespace
+}  // namespace meridian::testing
