@@ -1,3 +1,5 @@
+#include <gtest/gtest.h>
+
 #include "grid/channel_sums.hpp"
 #include "grid/cim_sample.hpp"
 #include "grid/model_tables.hpp"
@@ -17,14 +19,18 @@ std::string places_of(const Model& model) {
   const Equipment& equipment = *model.network.equipment;
   std::string text;
   for (const Channel& channel : model.channels) {
-    const NodeIndex node = channel.branch >= 0 ? equipment.branches[channel.branch].at(channel.end) : std::max(channel.node, channel.bus);
-    text += fmt::format("{}@{} ", channel.branch >= 0 ? equipment.branches[channel.branch].label.id : "", equipment.nodes[node].label.id);
+    const NodeIndex node = channel.branch >= 0 ? equipment.branches[channel.branch].at(channel.end)
+                                               : std::max(channel.node, channel.bus);
+    text += fmt::format("{}@{} ", channel.branch >= 0 ? equipment.branches[channel.branch].label.id : "",
+                        equipment.nodes[node].label.id);
   }
   return text;
 }
 
 void expect_same_after_saving(const Model& model) {
-  EXPECT_EQ(seal(parse_model(parse_case(format_case(model.network), "grid.m").network, format_tables(model)))->hash, model.hash);
+  EXPECT_EQ(
+      seal(parse_model(parse_case(format_case(model.network), "grid.m").network, format_tables(model)))->hash,
+      model.hash);
 }
 
 constexpr const char* named_rows =
@@ -55,7 +61,8 @@ TEST(NamedTables, WhatIsUnclearIsRefused) {
   EXPECT_REFUSED(with_channels(network, "1,a,I,LINE1"), "channels.csv:2: say which end");
   EXPECT_REFUSED(with_channels(network, "1,a,I,LINE9,1"), "channels.csv:2: the case has no \"LINE9\"");
   EXPECT_REFUSED(with_channels(network, "1,a,I,LINE1,3"), "channels.csv:2: end is \"3\"");
-  EXPECT_REFUSED(with_channels(network, "1,a,I,LINE1,2,BAR-A"), "channels.csv:2: that end of \"LINE1\" isn't in");
+  EXPECT_REFUSED(with_channels(network, "1,a,I,LINE1,2,BAR-A"),
+                 "channels.csv:2: that end of \"LINE1\" isn't in");
   EXPECT_REFUSED(with_channels(network, "1,a,I,T,south"), "channels.csv:2: 2 branch ends fit");
   EXPECT_REFUSED(with_channels(network, "1,a,I,SOUTH/TOWN"), "channels.csv:2: 2 pieces of equipment");
   EXPECT_REFUSED(with_channels(network, "1,a,I,LINE1,1,,CT1+CT2"), "channels.csv:2: sum is");
@@ -73,14 +80,23 @@ TEST(NamedTables, AFeederCarriesItsEquipmentsCurrent) {
   EXPECT_TRUE(network.buses[0].zero_injection && network.buses[2].zero_injection);
   expect_same_after_saving(*model);
   EXPECT_EQ(seal(parse_model(testing::four_buses(), format_tables(*model)))->hash, model->hash);
-  EXPECT_REFUSED(with_channels(testing::four_buses(), "1,a,I,load,,20"), "channels.csv:2: equipment is \"load\"");
+  EXPECT_REFUSED(with_channels(testing::four_buses(), "1,a,I,load,,20"),
+                 "channels.csv:2: equipment is \"load\"");
+}
+
+TEST(NamedTables, FeedersLeaveNoRoundingErrorAsLoad) {
+  testing::Cim cim = testing::two_substations();
+  cim.connect("ConformLoad", "mill", {"low"},
+              {{"EnergyConsumer.p", "131.191"}, {"EnergyConsumer.q", "12.1726"}});
+  expect_same_after_saving(*with_channels(cim.read().network, "1,a,I,TOWN\n1,b,I,MILL"));
 }
 
 TEST(NamedTables, SumsReadBack) {
   const std::vector<Term> terms{{"CB-1", true}, {"IA + IB + IC"}, {"L (2)", true}, {"Bay 3"}};
   EXPECT_EQ(parse_sum("-CB-1 + (IA + IB + IC) - L (2)  +  Bay 3"), terms);
   EXPECT_EQ(parse_sum(format_sum(terms)), terms);
-  for (const char* text : {"A", "A + A", "A + (B", "A + () + B"}) EXPECT_TRUE(parse_sum(text).empty()) << text;
+  for (const char* text : {"A", "A + A", "A + (B", "A + () + B"})
+    EXPECT_TRUE(parse_sum(text).empty()) << text;
 }
 
 }  // namespace

@@ -122,8 +122,9 @@ class FeederBuilder {
   }
 
   void settle(BusIndex host, bool has_load) {
-    if (std::ranges::count(network_.generators, host, &Generator::bus) > 0) return;
     Bus& bus = network_.buses[host];
+    if (!has_load) bus.load_pu = {};  // What rounding leaves would read back as a load.
+    if (std::ranges::count(network_.generators, host, &Generator::bus) > 0) return;
     bus.zero_injection = !has_load;
     if (bus.type != BusType::isolated) bus.type = BusType::load;
   }

@@ -47,7 +47,7 @@ const Object::Property& Object::find(std::string_view property) const {
   const auto name = all_.names_.find(property);
   if (name == all_.names_.end()) return none;
   for (const Property& one : properties_) {
-    if (one.name != name->data()) continue;
+    if (one.name != &*name) continue;
     if (found == &none) {
       found = &one;
     } else if (property != name_property &&
@@ -177,8 +177,8 @@ void Objects::parse(Document& document) {
 }
 
 void Objects::read_element(const Document& document, const pugi::xml_node& element) {
-  const auto name_of = [&](pugi::xml_node node) { return *names_.insert(local_name(node.name())).first; };
-  if (name_of(element) == "DifferenceModel")
+  const auto name_of = [&](pugi::xml_node node) { return &*names_.insert(local_name(node.name())).first; };
+  if (*name_of(element) == "DifferenceModel")
     throw Error("{}: this is a difference model; export the full one",
                 document.place_of(element.offset_debug()));
   const std::string_view defined = attribute_of(element, "ID");
@@ -187,13 +187,13 @@ void Objects::read_element(const Document& document, const pugi::xml_node& eleme
   Object& object = named(id);
   // SSH files call anything Equipment if all that they say of it is whether it is in service.
   if (!defined.empty() || object.type_.empty() || object.type_ == "Equipment") {
-    object.type_ = name_of(element);
+    object.type_ = *name_of(element);
     object.place_ = {&document, element.offset_debug()};
   }
   object.properties_.reserve(std::distance(element.begin(), element.end()));
   for (const pugi::xml_node child : element.children()) {
     const std::string_view resource = attribute_of(child, "resource");
-    object.properties_.push_back({name_of(child).data(),
+    object.properties_.push_back({name_of(child),
                                   tables::trim(resource.empty() ? child.child_value() : resource),
                                   resource.empty() ? nullptr : &named(resource),
                                   {&document, child.offset_debug()}});

@@ -62,7 +62,7 @@ class Object {
   };
   // Walking the XML for each look-up took 1.6 times as long: see journal/cgmes.md.
   struct Property {
-    const char* name = nullptr;  // Objects::names_ has one address for each.
+    const std::string_view* name = nullptr;  // In Objects::names_.
     std::string_view value;
     const Object* target = nullptr;
     Place place;

@@ -115,7 +115,7 @@ class ModelReader {
     const std::string_view type = equipment.type();
     if (type == "BusbarSection") return;
     builder_.set_subject(equipment.label());
-    const auto with = [&](std::size_t count) -> const ObjectList& {
+    const auto with = [&](std::size_t count) {
       if (terminals.size() != count)
         equipment.fail("it has {} terminals, and should have {}", terminals.size(), count);
       return terminals;
