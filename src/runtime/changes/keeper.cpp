@@ -294,11 +294,23 @@ class Keeper final : public node::Node {
     return now < built_at_ && site_->slot_at(now) < site_->models.front().from_slot;
   }
 
+  // A concentrator's links follow from all the models at hand, so they would otherwise outlast a model that
+  // has been replaced, and only at the nodes that haven't restarted since.
+  [[nodiscard]] bool keeps_links_for_a_past_model(Instant now) const {
+    if (site_->outlets.empty() || site_->models.size() < 2) return false;
+    const Slot replaced_at = std::next(site_->models.begin())->from_slot;
+    const auto is_past_at = [&](Instant time) {
+      return site_->slot_at(time - site::models_kept_for) > replaced_at;
+    };
+    return is_past_at(now) && !is_past_at(built_at_);
+  }
+
   void advance(Instant now) {
     if (retired_) return;
     vouch_if_able();
     cut_off_.advance(now);
-    if (!building_ && (!unapplied_.empty() || lacks_present_model(now))) rebuild(now);
+    if (!building_ && (!unapplied_.empty() || lacks_present_model(now) || keeps_links_for_a_past_model(now)))
+      rebuild(now);
     if (has_applied_all()) recall_.advance(*site_, exchange_.compared());
     if (self_.role == Role::store && role_.started() != nullptr) seek_leave(now);
     if (self_.role == Role::estimator) seek_confirmation(now);

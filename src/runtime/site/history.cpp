@@ -10,7 +10,6 @@
 namespace meridian::site {
 namespace {
 
-constexpr Duration models_kept_for = 30s;     // Longer than corrections go on.
 constexpr Duration all_models_kept_for = 1s;  // Longer than a first version can take.
 
 // A token has no serial number, so its digest stands in for one.

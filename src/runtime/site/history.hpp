@@ -5,6 +5,8 @@
 
 namespace meridian::site {
 
+constexpr Duration models_kept_for = 30s;  // In Site::models, once replaced. Longer than corrections go on.
+
 constexpr std::chrono::days token_life{90};
 
 struct Token : GrantToken {

@@ -18,19 +18,27 @@ constexpr Duration groups_notice = 5s;
 constexpr Duration regrouping_patience = 2min;
 constexpr std::size_t numbers_in_an_action = 25;  // Of cells, and of shards: see site::first_wrapped_kind.
 
-// Frames stay in their shards, so each group takes those that keep most of its stations.
+// Shards with near numbers share their stores, so each group gets a run of them. Frames stay in their shards,
+// so a run goes to the group with most stations in it.
 void deal_shards(site::Site& site, const grid::Model& model) {
   std::vector<site::Group>& groups = site.grouping.groups;
+  const auto run_of = [&](std::size_t shard) { return shard * groups.size() / site.shards.size(); };
+  std::map<std::pair<std::size_t, std::size_t>, int> stations;  // By group and run.
+  for (std::size_t pair = 0; pair < groups.size() * groups.size(); ++pair)
+    stations[{pair / groups.size(), pair % groups.size()}] = 0;
   const std::vector<CellId> homes = home_cells(model);
-  std::map<std::pair<std::size_t, std::size_t>, int> stations;  // By group and shard.
   for (std::size_t i = 0; i < homes.size(); ++i)
-    ++stations[{site.grouping.group_of(homes[i]) - 1, site.shard_of(model.stations[i].id)}];
-  std::set<std::uint16_t> left;
-  for (std::size_t shard = 0; shard < site.shards.size(); ++shard) left.insert(shard);
-  for (std::size_t group = 0; !left.empty(); group = (group + 1) % groups.size()) {
+    ++stations[{site.grouping.group_of(homes[i]) - 1, run_of(site.shard_of(model.stations[i].id))}];
+  while (!stations.empty()) {
     const auto best =
-        std::ranges::max_element(left, {}, [&](std::size_t shard) { return stations[{group, shard}]; });
-    groups[group].shards.push_back(left.extract(best).value());
+        std::ranges::max_element(stations, {}, [](const auto& one) { return one.second; })->first;
+    for (std::size_t shard = 0; shard < site.shards.size(); ++shard) {
+      if (run_of(shard) == best.second)
+        groups[best.first].shards.push_back(static_cast<std::uint16_t>(shard));
+    }
+    std::erase_if(stations, [&](const auto& one) {
+      return one.first.first == best.first || one.first.second == best.second;
+    });
   }
 }
 
