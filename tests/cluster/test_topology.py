@@ -6,7 +6,7 @@ import urllib.request
 from datetime import UTC, datetime, timedelta
 
 from harness import wait_for
-from http_client import Api
+from http_client import Api, operator_api
 
 
 def scada_token(cluster):
@@ -74,6 +74,46 @@ def test_reports_go_by_their_times_through_any_gateway_and_replay_confirms_them(
     replayed = cluster.run("replay", "--from", start.isoformat(), "--to", record["time"])
     assert {row.split(",")[2] for row in replayed.stdout.splitlines()[-10:]} == {"confirmed"}
     assert len(cluster.run("audit", "--json").stdout.splitlines()) == 2
+
+
+def test_an_order_through_a_gateway_reaches_the_estimates_and_a_replay_afresh(cluster, tmp_path):
+    api = operator_api(cluster)
+    watch = cluster.watch("--buses", "none")
+    line = loaded_lines(api)[0]
+    assert api.change(action="switch", closed=False, **line).status == 200
+    record = watch.next(lambda one: "switching" in one)
+    named = {entry.get("branch"): entry["reason"] for entry in record["measurements"]}
+    assert named[name_of(line)] == "branch closed"
+
+    def afresh():
+        span = "--from", record["time"], "--to", watch.next()["time"]
+        return cluster.run("replay", *span, "--out", tmp_path / "afresh", check=False).returncode == 0
+
+    wait_for(afresh, "the archive to have the span")
+    assert "branch closed" in (tmp_path / "afresh" / "measurements.csv").read_text()
+
+
+def test_a_split_keeps_the_model_its_buses_and_their_flows(make_cluster, tmp_path):
+    cluster = make_cluster("--buses", 200, "--substations", "--rate", 20)
+    cluster.up()
+    (tmp_path / "split.toml").write_text('event = [{what = "bus-split", at_s = 4}]')
+    cluster.simulate("--scenario", tmp_path / "split.toml")
+    cluster.wait_ready()
+    api, watch = Api(cluster), cluster.watch()
+    model = api.get("model")
+    record = watch.next(lambda one: "sections" in one, "the split")
+    assert record["model"] == model["hash"]
+    assert [bus["bus"] for bus in record["buses"]] == model["buses"]["number"]
+
+    cluster.restart("estimator-1")
+    assert watch.next(lambda one: one["estimator"] == "estimator-1")["switching"] == record["switching"]
+    with api.open("live", flows="true") as stream:
+        live = next(one for one in map(json.loads, stream) if one["type"] == "estimate")
+    moved = {entry.get("branch") for entry in live["measurements"] if entry["verdict"] == "missing"}
+    statuses = {flow["status"] for flow in live["flows"] if name_of(flow) in moved}
+    assert statuses & {"anchored", "checked", "unchecked"}
+    replayed = cluster.run("replay", "--from", record["time"], "--to", live["time"], check=False)
+    assert {row.split(",")[2] for row in replayed.stdout.splitlines()[1:20]} == {"confirmed"}
 
 
 def test_a_report_needs_three_stores_and_then_outlives_two_disks_and_every_estimator(cluster):

@@ -44,7 +44,8 @@ bool is_in_range(const Action& action) {
 }
 
 // An incident's name is a user's text, which a gateway or an older node takes as it comes. So it stays an
-// acknowledgement unless it is such an action, and the signer is a user who may make that one.
+// acknowledgement unless it is such an action, and the signer is a user who may make that one. An order
+// may also come through a gateway, as whoever may acknowledge there may switch too.
 Action unwrap(Action action, Role signer) {
   const auto* wrapper = std::get_if<AcknowledgeIncident>(&action);
   if (wrapper == nullptr || !wrapper->incident.starts_with(wrapping_prefix)) return action;
@@ -52,7 +53,9 @@ Action unwrap(Action action, Role signer) {
   try {
     if (!bytes || kind_of(*bytes) < first_wrapped_kind) return action;
     Action wrapped = decode_by_kind(*bytes);
-    return signer >= role_needed(wrapped) && is_in_range(wrapped) ? wrapped : action;
+    const bool is_order = effective_slot(wrapped).has_value();
+    const bool may = signer >= role_needed(wrapped) || (is_order && signer == Role::gateway);
+    return may && is_in_range(wrapped) ? wrapped : action;
   } catch (const Malformed&) {
     return action;
   }

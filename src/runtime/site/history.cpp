@@ -32,7 +32,7 @@ class Fold {
       entries.push_back({change.get(), false, site_.allows(Release::v0_3)});
       return;
     }
-    entries.push_back({change.get(), true, site_.allows(Release::v0_3)});
+    entries.push_back({change.get(), true, site_.allows(Release::v0_3), site_.allows(Release::v0_4)});
     changes_models |= std::ranges::any_of(
         change->actions, [](const Action& action) { return effective_slot(action).has_value(); });
     change_ = change.get();

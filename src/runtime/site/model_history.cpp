@@ -72,7 +72,7 @@ ModelHistory::ModelHistory(grid::ModelPtr first, const std::vector<Entry>& entri
       cache_(before != nullptr ? before->cache_ : std::make_shared<Cache>()) {
   std::map<std::uint64_t, int> with_sequence;
   for (const Entry& entry : entries) ++with_sequence[entry.change->by.sequence];
-  for (const auto& [change, in_force, follows_branches] : entries) {
+  for (const auto& [change, in_force, follows_branches, may_order] : entries) {
     for (std::uint32_t index = 0; index < change->actions.size(); ++index) {
       const Action& action = change->actions[index];
       if (const auto* stage = std::get_if<StageModel>(&action))
@@ -96,6 +96,7 @@ ModelHistory::ModelHistory(grid::ModelPtr first, const std::vector<Entry>& entri
         plain = &ordered_settings_.emplace_back(*order);
       std::vector<Step>& list =
           plain != &action || std::holds_alternative<OrderDevice>(action) ? orders_ : steps_;
+      if (&list == &orders_ && !may_order) continue;
       list.push_back({{.id = sha256(name),
                        .slot = *slot,
                        .order = steps_.size() + orders_.size(),

@@ -32,6 +32,7 @@ class ModelHistory {
     // Since release 0.3, a switch or tap follows its branch into a model that lists it otherwise. Models of
     // before the upgrade must come out as they did, since estimates name them.
     bool follows_branches = true;
+    bool may_order = true;  // Since release 0.4.
   };
 
   // The changes are in their order, and must outlive this. Models that `before` has built, and that are
