@@ -39,7 +39,9 @@ Readings readings_in(const grid::Model& model, const Readings& whole) {
 }
 
 CellEstimators::CellEstimators(grid::ModelPtr whole, const EstimatorOptions& options)
-    : whole_(std::move(whole)), team_(whole_->cells.count() == 1 ? 1 : options.threads) {
+    : whole_(std::move(whole)),
+      team_(whole_->cells.count() == 1 ? 1 : options.threads),
+      is_exact_(options.model_error == 0) {
   EstimatorOptions each = options;
   if (whole_->cells.count() > 1) each.threads = 1;
   for (CellId cell = 1; cell <= whole_->cells.count(); ++cell) {
@@ -48,15 +50,24 @@ CellEstimators::CellEstimators(grid::ModelPtr whole, const EstimatorOptions& opt
   }
 }
 
+void CellEstimators::follow(const grid::SwitchingState& switching) {
+  if (std::exchange(followed_, switching.digest()) == switching.digest()) return;
+  arrangements_.clear();
+  for (std::size_t index = 0; index < models_.size(); ++index)
+    estimators_[index]->rearrange(arrangements_.emplace_back(arrange(*models_[index], switching, is_exact_)));
+}
+
 std::vector<State> CellEstimators::estimate_each(const Readings& readings) {
   std::vector<State> states(models_.size());
-  if (states.size() == 1) {
+  if (states.size() == 1 && arrangements_.empty()) {
     states[0] = estimators_[0]->estimate(readings);
     return states;
   }
   team_.run(static_cast<int>(states.size()), [&](int index) {
     const grid::Model& model = *models_[index];
-    states[index] = published_state(model, estimators_[index]->estimate(readings_in(model, readings)));
+    Readings own = readings_in(model, readings);
+    if (!arrangements_.empty()) own.arrangement = arrangements_[index];
+    states[index] = published_state(model, estimators_[index]->estimate(own));
   });
   return states;
 }

@@ -21,6 +21,9 @@ class CellEstimators {
  public:
   CellEstimators(grid::ModelPtr whole, const EstimatorOptions& options);
 
+  // For the calls that follow. It builds the estimators anew of the cells in which a bus splits.
+  void follow(const grid::SwitchingState& switching);
+
   // Each cell's state as it would publish it, from cell 1 on.
   std::vector<State> estimate_each(const Readings& readings);
   [[nodiscard]] JoinedState join(std::vector<State> states) const;
@@ -35,6 +38,9 @@ class CellEstimators {
   std::vector<grid::ModelPtr> models_;
   std::vector<std::unique_ptr<StateEstimator>> estimators_;
   Team team_;
+  bool is_exact_;
+  Digest followed_{};
+  std::vector<grid::ArrangementPtr> arrangements_;  // By cell, once there has been a state.
 };
 
 }  // namespace meridian::estimation

@@ -1,6 +1,7 @@
 #include "replay/replay.hpp"
 
 #include <algorithm>
+#include <deque>
 #include <ranges>
 
 #include "archive/model_error_note.hpp"
@@ -10,6 +11,7 @@
 #include "estimation/state_estimator.hpp"
 #include "replica/gather/slot_readings.hpp"
 #include "replica/solve/archived_memory.hpp"
+#include "site/history.hpp"
 #include "wire/estimate_record.hpp"
 
 namespace meridian::replay {
@@ -185,6 +187,37 @@ class CellModels {
   const site::Site& site_;
   switching::SettingPtr setting_;
   std::map<CellId, grid::ModelPtr> last_;
+};
+
+// The switching state that the published estimates had. A timestamp without one has the state before.
+class PublishedSwitching {
+ public:
+  void add(const wire::EstimateRecord& record) {
+    if (record.version == 1)
+      coming_.push_back({record.slot, record.cell, record.model, record.switched.code});
+  }
+
+  // In order of time. Another model's rows mean nothing, so one that no estimate names has only the orders.
+  grid::SwitchingState at(const site::Site& site, Slot slot, const grid::Model& model) {
+    for (; !coming_.empty() && coming_.front().slot <= slot; coming_.pop_front())
+      latest_[coming_.front().cell] = coming_.front();
+    std::erase_if(latest_, [&](const auto& one) { return one.second.model != model.hash; });
+    if (latest_.empty() && site.history)
+      return grid::SwitchingState(site.history->models->orders_at(slot, model));
+    Bytes code;
+    for (const auto& [cell, one] : latest_) Writer(code).raw(one.code);
+    return grid::SwitchingState::from_code(code);
+  }
+
+ private:
+  struct Used {
+    Slot slot = 0;
+    CellId cell = 1;
+    Digest model{};
+    Bytes code;
+  };
+  std::deque<Used> coming_;
+  std::map<CellId, Used> latest_;
 };
 
 struct Archived {
@@ -469,8 +502,9 @@ archive::Completeness estimate_afresh(archive::ArchiveReader& estimates, archive
   Gatherer gatherer(frames);
   // Where the span begins, the published estimates knew which silent branches were open.
   std::vector<wire::EstimateRecord> earlier;
+  PublishedSwitching switching;
   estimates.read_estimates(just_before(range, *frames.site()), [&](Slot, std::uint32_t, ByteView bytes) {
-    earlier.push_back(wire::decode_without_buses(bytes));
+    switching.add(earlier.emplace_back(wire::decode_without_buses(bytes)));
   });
   std::optional<estimation::CellEstimators> solver;
   Digest hash{};
@@ -487,15 +521,19 @@ archive::Completeness estimate_afresh(archive::ArchiveReader& estimates, archive
       const std::span<const Block> blocks = archive::take_window(batch);
       const archive::Window window = blocks.front().key().window;
       const Slot until = std::min(range.until, archive::first_slot_of(window + 1));
-      for (Slot slot = std::max(range.from, archive::first_slot_of(window)); slot < until;) {
+      const Slot first = std::max(range.from, archive::first_slot_of(window));
+      estimates.read_estimates({first, until}, [&](Slot, std::uint32_t, ByteView bytes) {
+        switching.add(wire::decode_without_buses(bytes));
+      });
+      for (Slot slot = first; slot < until;) {
         std::vector<Job> jobs;
         for (; slot < until && jobs.size() < slots_per_round; ++slot)
           jobs.push_back({slot, model ? model : frames.site()->model_at(slot)});
         gatherer.gather(blocks, jobs);
         for (const Job& job : jobs) {
-          if (job.has_frames)
-            on_state(*job.model, job.input->readings.time,
-                     solver_of(job.model).estimate(job.input->readings));
+          if (!job.has_frames) continue;
+          solver_of(job.model).follow(switching.at(*frames.site(), job.slot, *job.model));
+          on_state(*job.model, job.input->readings.time, solver->estimate(job.input->readings));
         }
       }
     }
