@@ -8,7 +8,7 @@
 int main(int argc, char** argv) {
   using namespace meridian;
   CLI::App app(
-      "Overloads a cluster in one of eight ways, checks every answer, and holds the result to limits.");
+      "Overloads a cluster in one of nine ways, checks every answer, and holds the result to limits.");
   std::string row;
   bench::DrillOptions options;
   app.add_option("TROUBLE", row)->required()->check(CLI::IsMember(bench::rows()));

@@ -3,6 +3,7 @@
 #include "grid/placement.hpp"
 #include "overload/consoles.hpp"
 #include "overload/squeeze.hpp"
+#include "overload/switching.hpp"
 #include "site/folder.hpp"
 
 namespace meridian::bench {
@@ -341,6 +342,7 @@ const std::map<std::string, Limits (*)(DrillOptions)>& rows() {
                                                                    {"concentrator-dies", concentrator_dies},
                                                                    {"background", background},
                                                                    {"grid-trouble", grid_trouble},
+                                                                   {"switching", busy_switching},
                                                                    {"reconnect", reconnect}};
   return all;
 }
