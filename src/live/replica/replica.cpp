@@ -69,6 +69,7 @@ class Estimator final : public node::Node {
         // The solver's threads start on this one, and take its priority.
         setup_{
             host.make_worker("models", 1, node::Priority::live),
+            host.make_worker("splits", 1, node::Priority::normal),
             site_->find_node(host.self())->name,
             settings_.model_error,
             recollection_,
@@ -230,7 +231,10 @@ class Estimator final : public node::Node {
       changeover.add_wanted(wanted);
     }
     for (auto& [slot, open] : std::ranges::subrange(slots_.upper_bound(first), slots_.end())) {
-      if (!open.readings) open.setting = setting_of(open.model, slot);
+      if (!open.readings || (open.solved_version == 0 && slot > member_.slot_at(0s))) {
+        const switching::SettingPtr before = std::exchange(open.setting, setting_of(open.model, slot));
+        if (open.readings && open.setting != before) open.readings->set(open.setting);
+      }
       wanted.push_back(open.setting);
     }
     first_versions_.lane().keep_solvers(wanted);

@@ -63,7 +63,7 @@ enum class Attendance : std::uint8_t { partial, all_signed, all };
 struct OpenSlot {
   std::uint64_t number = 0;  // Tells it from an earlier opening of the same slot, before a clock step.
   grid::ModelPtr model;
-  switching::SettingPtr setting;  // It may change until the frames are read.
+  switching::SettingPtr setting;  // It may change until the slot's time, or until its frames are read.
 
   // Until the timetable says to work on the slot, its frames are only kept.
   // Blocks of (concentrator, its records). They are few and of one size: malloc is slow among thousands of

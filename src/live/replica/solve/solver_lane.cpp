@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "estimation/analysis.hpp"
 #include "replica/solve/area_frequencies.hpp"
 
 namespace meridian::estimator {
@@ -94,6 +95,12 @@ void SolverLane::drop_unless(const std::function<bool(const EngineKey&)>& is_wan
       ++entry;
       continue;
     }
+    if (entry->second == last_engine_ && std::ranges::count(engines_, last_used_.first, [](const auto& one) {
+                                           return one.first.first;
+                                         }) == 1) {
+      last_engine_ = nullptr;
+      last_input_ = nullptr;
+    }
     // Freeing it takes a while, and joins its threads.
     builder_.submit([engine = std::move(entry->second)]() mutable { engine.reset(); }, {});
     entry = engines_.erase(entry);
@@ -117,16 +124,59 @@ void SolverLane::keep_solvers(const std::vector<switching::SettingPtr>& settings
     } else if (!engines_.try_emplace(key).second) {
       continue;
     }
-    auto built = std::make_shared<EnginePtr>();
-    builder_.submit(
-        [built, setting, options = options()] { *built = std::make_shared<Engine>(*setting, options); },
-        [this, built, key](Instant) {
-          const auto entry = engines_.find(key);
-          const bool renews = renewing_.erase(key) > 0;
-          if (entry != engines_.end() && (!entry->second || renews)) std::swap(entry->second, *built);
-          if (*built) builder_.submit([built] { built->reset(); }, {});
-        });
+    if (std::ranges::none_of(engines_,
+                             [&](const auto& one) { return one.first.first == key.first && one.second; })) {
+      build(setting, nullptr);
+      continue;
+    }
+    // The builder finds the analysis that is in use.
+    const auto analysis = std::make_shared<std::shared_ptr<const estimation::Analysis>>();
+    setup_.analyser.submit(
+        [analysis, setting, options = options()] {
+          *analysis = analysis_of(setting->model, options.model_error, options.revision,
+                                  setting->arrangement ? setting->arrangement->structure : grid::Structure{});
+        },
+        [this, analysis, setting](Instant) { build(setting, std::move(*analysis)); });
   }
+}
+
+void SolverLane::build(const switching::SettingPtr& setting, std::shared_ptr<const void> analysis) {
+  const auto built = std::make_shared<EnginePtr>();
+  // A solver's threads take the priority of the one that builds it.
+  node::Worker& worker = analysis && threads_ == 1 ? setup_.analyser : builder_;
+  // Its first solve would take milliseconds longer than the rest. A head start leaves no trace.
+  const auto sample = analysis && last_input_ && last_input_->model == setting->model ? last_input_ : nullptr;
+  worker.submit(
+      [built, setting, sample, remembered = sample ? recall_for(*sample) : estimation::Remembered{},
+       analysis = std::move(analysis), options = options()] {
+        *built = std::make_shared<Engine>(*setting, options);
+        if (!sample) return;
+        estimation::Readings readings = sample->readings;
+        readings.arrangement = setting->arrangement;
+        (*built)->estimator.solve_ahead(readings, &remembered);
+      },
+      [this, built, key = setting->key()](Instant) {
+        const auto entry = engines_.find(key);
+        const bool renews = renewing_.erase(key) > 0;
+        if (entry != engines_.end() && (!entry->second || renews)) std::swap(entry->second, *built);
+        if (*built) builder_.submit([built] { built->reset(); }, {});
+      });
+}
+
+// A split loses nothing that the solver before has learnt.
+void SolverLane::change_over_to(const EngineKey& key) {
+  const auto entry = engines_.find(key);
+  const EnginePtr next = entry != engines_.end() ? entry->second : nullptr;
+  const bool is_same_model = std::exchange(last_used_, key).first == key.first;
+  if (next == last_engine_) return;
+  const auto former = std::make_shared<EnginePtr>(std::exchange(last_engine_, next));
+  if (!*former) return;
+  worker_.submit(
+      [former, heir = is_same_model ? next : nullptr] {
+        if (heir && heir->revision == (*former)->revision)
+          heir->estimator.take_over_from((*former)->estimator);
+      },
+      [this, former](Instant) { setup_.analyser.submit([former] { former->reset(); }, {}); });
 }
 
 bool SolverLane::is_ready_for(const switching::Setting& setting) const {
@@ -144,6 +194,7 @@ void SolverLane::start_ahead(node::Worker& worker, const switching::Setting& set
 void SolverLane::solve_ahead(Slot slot, const std::shared_ptr<const SlotInput>& input) {
   if (ahead_) return;
   ahead_input_ = input;
+  change_over_to(input->setting->key());
   stop_ahead_ = {};
   start_ahead(
       worker_, *input->setting, ahead_,
@@ -178,8 +229,9 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
     agreement::Value value;
     estimation::StatePtr state;
   };
-  last_used_ = input->setting->key();
-  if (is_outdated(last_used_)) drop_models_except({});
+  if (is_outdated(input->setting->key())) drop_models_except({});
+  change_over_to(input->setting->key());
+  last_input_ = input;
   EnginePtr engine = engines_[last_used_];
   auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), {}, {}});
   worker_.submit_with_epilogue(
@@ -197,6 +249,7 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
         busy_ = false;
         EnginePtr& kept = engines_[job->input->setting->key()];
         if (!kept) kept = job->engine;
+        if (!last_engine_) last_engine_ = job->engine;
         if (job->state)
           recollection_.on_solved(*job->input->model, job->input->readings.time, job->state->findings,
                                   job->input->readings.switched());

@@ -20,8 +20,9 @@ class SolverLane {
   using OnSolved = std::function<void(Instant now, agreement::Key, const agreement::Value&)>;
 
   struct Setup {
-    node::Worker& builder;  // Analyses models ahead of need.
-    std::string author;     // This replica's name.
+    node::Worker& builder;   // Analyses models ahead of need.
+    node::Worker& analyser;  // Takes the long part of that for a split, and gives way to live work.
+    std::string author;      // This replica's name.
     double model_error;
     Recollection& recollection;
     StepStore& steps;
@@ -66,6 +67,8 @@ class SolverLane {
   [[nodiscard]] estimation::EstimatorOptions options() const;
   [[nodiscard]] bool is_outdated(const EngineKey& key) const;
   void drop_unless(const std::function<bool(const EngineKey&)>& is_wanted);
+  void build(const switching::SettingPtr& setting, std::shared_ptr<const void> analysis);
+  void change_over_to(const EngineKey& key);
   void start_ahead(node::Worker& worker, const switching::Setting& setting, bool& running,
                    std::function<void(Engine&)> step);
 
@@ -78,6 +81,8 @@ class SolverLane {
   std::map<EngineKey, EnginePtr> engines_;  // Null while being built.
   std::set<EngineKey> renewing_;  // Those of an older revision, which serve until their successors are built.
   EngineKey last_used_;
+  std::shared_ptr<const SlotInput> last_input_;
+  EnginePtr last_engine_;  // Kept until the next one has taken its history over.
   bool busy_ = false;
   bool ahead_ = false;
   std::shared_ptr<const SlotInput> ahead_input_;  // Of that head start.
