@@ -140,3 +140,11 @@ Six cells, 8,727 stations, 110 concentrators at five to a machine, two replicas 
 | Four | 28.6 | 35.0 to 36.3 | 42 to 44 | 15; 13.7 |
 
 A small cell is solved 4 ms sooner, and a subscriber of the whole grid waits for the slowest of four and joins them. One cell stays the default at this size.
+
+## A kit for separate machines
+
+Each run above was put together by hand, and sized by cores. `bench/scale/kit.py` sizes by packets and bytes, and that changed the picture: 82,000 buses need 232 machines, where a count of packets alone had said 123. The subscribers take 7 Gbit/s, and the concentrators send 15.
+
+Grading had to change too. One judge would need five cores at that size, and the stations' records are gigabytes, too much to collect. So up to twenty subscribers' machines take turns with the timestamps, each stations' machine deals its departures out to them, and it compares its own acknowledgements with the archive. Only tables leave the machines.
+
+In a rehearsal with 3,000 buses on 29 network namespaces, every role's packets and bytes were under the plan's, except the gateways', which were up to 15% over. It is not known how the plan holds on real machines.

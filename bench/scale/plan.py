@@ -68,7 +68,7 @@ class Plan:
             self._tier("subscribers", size.subscribers,
                        Load(400, (wide_mbit + filters * FILTER_MBIT) / size.subscribers), 4,
                        least=wide_least),
-            self._tier("stations", stations, station, 3, least=size.station_machines)]
+            self._tier("stations", stations, station, 4, least=size.station_machines)]
 
     def _tier(self, role: str, count: int, each: Load, cores: int, least: int) -> Tier:
         most = max(min(self._size.packets_s // each.packets_s, self._size.mbit_s // each.mbit_s), 1)

@@ -1,0 +1,39 @@
+# Gateways by group
+
+**The problem.** Every gateway learned every cell on one thread: 0.7 of a core at six cells, so 17 could not fit. Each decision also walked all subscribers, and a subscriber of the whole grid got 34 writes a timestamp. Twenty whole feeds of 160 Mbit/s need about twenty gateways, and each of those cost every cell two more copies of every estimate.
+
+## How a client finds its gateways
+
+A client doesn't know which cells hold its buses, and a new cut can change that.
+
+| Option | Why not |
+|---|---|
+| The client reads the cut from its files | They go stale, and Python reads no model changes. |
+| It asks a gateway of the whole grid first | A cold start would put 2,000 handshakes and plans on the few busiest gateways. That is how the first continental run failed. |
+| A group's gateway fetches other cells on demand | Its work would grow with the grid again. |
+| **It asks any group's gateway, which names the cells if it lacks one** | Chosen. It costs most clients two more handshakes. |
+
+One rule covers the first request, a resumption and a new cut: whenever a plan or a place names a cell that the gateway lacks, it says so and falls silent. It can then never deliver part of a record as if it were all. A coming cut's plans are sent up to 2 s ahead, at a different moment on each link, so a client's two links seldom move together.
+
+Preferring a group's gateways outright looked right, but on paper it starves failover: a failed gateway rests for 1.6 s at most and a handshake gets 4 s, so three unreachable ones would take turns for ever. One that has failed loses its preference for 10 s. A client also has to return, or each failure would leave more of them on the whole grid's gateways.
+
+Relays already existed, and a relay is a client, so it now takes each cell from that cell's group. More whole-grid gateways therefore need no new mechanism. The few that still hear the estimators get one copy of an estimate in place of two, since two would be 320 Mbit/s. They still count five votes; words of decision in their place were not built.
+
+## Events
+
+We expected to run the detectors for each group. Reading them ended that. An island is judged against a mainland that may be in another group, a limit can name an angle between two groups, and an inter-area oscillation would be told by every group. So they still see the whole grid, on one of its gateways, and four independent detectors and the cells' states share a thread for each 25,000 buses.
+
+## Costs
+
+`bench/scale/gateways.py` with 30,000 buses, 120 subscribers and the storm, with a correction of every estimate. The machine was heavily loaded by other work; the groups' gateways, which hardly changed, show by how much runs differ.
+
+| Busiest thread, cores | Two runs before | After, one run |
+|---|---|---|
+| A group's gateway | 0.34, 0.36 | 0.39 |
+| A gateway of the whole grid | 0.47, 0.54 | 0.50 |
+| A relay | 0.33, 0.38 | 0.32 |
+| Events | 0.46, 0.54 | 0.40 |
+
+"After" has three changes, which were not timed apart: the detectors' threads, counting stations' verdicts only at the groups' gateways (12% of a relay's profile), and reading a correction's findings only for a taker (3%).
+
+We had taken a gateway's cost to be messages. In the storm the kernel is under a fifth of it. The rest is findings, allocation, and decoding chunks for those who take lists of buses. So a whole-grid gateway's thread still grows with the grid, and these figures don't promise half a core at 82,000 buses.
