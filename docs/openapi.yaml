@@ -28,7 +28,8 @@ paths:
                   token_expires: {type: string, nullable: true, description: When the caller's token does. Null for a certificate.}
                   gateway: {type: string}
                   retention_s: {type: number, description: 0 if nothing is deleted.}
-                  gateways: {type: array, items: {type: string, format: uri}}
+                  gateways: {type: array, items: {type: string, format: uri}, description: Those of the whole grid.}
+                  only_cells: {type: array, items: {type: integer}, description: From a gateway that serves only these.}
                   trial: {type: boolean}
                   frames_per_second: {type: integer}
                   wait_ms: {type: number}

@@ -23,6 +23,7 @@ class Relays {
       : seats_(seats), peers_(peers), line_(line) {}
 
   void set_site(const site::Site& site) {
+    of_the_group_.clear();
     for (const site::NodeSpec& node : site.nodes) {
       zones_[node.id] = node.zone;
       if (node.group != 0) of_the_group_.insert(node.id);
