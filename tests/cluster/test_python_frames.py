@@ -19,14 +19,16 @@ SCENARIO = """
 event = [{what = "delay", stations = "20%", delay_ms = 130},
          {what = "delay", stations = [5], delay_ms = 400},
          {what = "silence", stations = [9]},
+         {what = "bus-split", splits = 3},
          {what = "bad-signatures", stations = [SIGNED]}]
 """
 
 
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
-    """Two cells, and a span with silent and late stations, a trip and a change of the model."""
-    cluster = Cluster(tmp_path_factory.mktemp("frames"), "--buses", 240, "--cells", 2, "--rate", 20)
+    """Two cells, and a span with silent and late stations, splits, a trip and a change of the model."""
+    cluster = Cluster(tmp_path_factory.mktemp("frames"), "--buses", 240, "--cells", 2, "--rate", 20,
+                      "--substations")
     try:
         cluster.up()
         cluster.simulate()
@@ -34,10 +36,11 @@ def site(tmp_path_factory):
         flows = Api(cluster).whole_estimate(flows="true")["flows"]
         start = datetime.now(UTC)
         line = flows[len(flows) // 2]
+        cluster.change_model()
         cluster.run("switch", line["bus"], line["to_bus"], "open", "--circuit", line["circuit"])
         signed = [row for row in read_rows(cluster.folder / "stations.csv") if row["signed"] == "yes"]
         (cluster.logs / "scenario.toml").write_text(SCENARIO.replace("SIGNED", signed[-1]["station"]))
-        cluster.run("disturb", cluster.logs / "scenario.toml", "--for", 2)
+        cluster.run("disturb", cluster.logs / "scenario.toml", "--for", 3)
         cluster.run("disturb", "line-trip")
         cluster.span = start, start + timedelta(seconds=5)
         time.sleep(8)
@@ -86,16 +89,21 @@ def test_estimates_are_those_of_the_json_records(site, buses, corrections):
     quantities = "vm", "va", "sigma", "bound", "loose_bound", "mw", "mvar"
     query = {"from": site.span[0].isoformat(), "to": site.span[1].isoformat(), "flows": "true"}
 
+    def read_json():
+        """A flow's status goes by its own cell's findings. In a record of two, the other's count too."""
+        return b"".join(Api(site).open("estimates", **query, cells=cell).read() for cell in (1, 2))
+
     def read_both():
         """A correction can come in between."""
-        before = Api(site).open("estimates", **query).read()
+        before = read_json()
         frame = site.archive.estimates_frame(*site.span, buses, quantities=quantities,
                                              corrections=corrections)
-        return (before, frame) if Api(site).open("estimates", **query).read() == before else None
+        return (before, frame) if read_json() == before else None
 
     lines, frame = wait_for(read_both, "the last correction")
     records = [json.loads(line) for line in lines.splitlines()]
     assert len({record["model"] for record in records}) == 2 and any(one["version"] > 1 for one in records)
+    assert any(record.get("sections") for record in records)
     expected = {}
     for record in (one for one in records if corrections or one["version"] == 1):
         own = {bus["bus"] for bus in record["buses"]}

@@ -79,9 +79,11 @@ class FlowCalculator {
   void add_flow(grid::BranchIndex index, const BranchStates& states, const estimation::BusState& from,
                 const estimation::BusState& to, const wire::TapSetting* tap, FlowColumns& flows) const;
 
- private:
+  // `buses` has all the model's, and is read only for an end that is at no section.
   [[nodiscard]] std::map<grid::BranchIndex, MovedEnds> moved_ends(const wire::Switched& switched,
                                                                   const wire::BusColumns& buses) const;
+
+ private:
   // `far_end(branch)` is the state of a tie line's to bus in the cell that gives its flow.
   [[nodiscard]] FlowColumns derive(
       const wire::BusColumns& buses, const wire::Delivery& estimate,

@@ -229,15 +229,17 @@ void spread_differences(const ChunkLayout& layout, std::size_t present, Scratch&
 }
 
 // All columns in one pass, so that five chains of dependent additions overlap.
+template <int decoded>
 void add_up(const ChunkLayout& layout, Scratch& __restrict work) {
   const auto* parents = layout.parents.data();
   for (std::size_t i = 0, count = layout.rows.size(); i < count; ++i) {
-    for (int column = 0; column < column_count; ++column)
+    for (int column = 0; column < decoded; ++column)
       work.values[column][i + 1] = work.values[column][parents[i]] + work.numbers[column][i];
   }
 }
 
 // It has no branch, so that it is vectorised. Claims replace their numbers, and statuses their kinds.
+template <int decoded>
 void convert(std::size_t count, Scratch& __restrict work) {
   for (std::size_t i = 0; i < count; ++i) {
     const std::uint8_t kind = work.kinds[i];
@@ -250,6 +252,7 @@ void convert(std::size_t count, Scratch& __restrict work) {
     work.floats[2][i] = static_cast<float>(magnitude_pu - work.floats[0][i]);
     work.floats[3][i] = static_cast<float>(angle_deg - work.floats[1][i]);
     for (const Column column : {sigma, bound, loose_bound}) {
+      if constexpr (decoded < column_count) break;
       const std::uint32_t present = has(column, kind);
       work.numbers[column][i] = (work.values[column][i + 1] << (dropped_bits[column] - 16) & -present) |
                                 (BusColumns::no_claim & (present - 1));
@@ -258,6 +261,7 @@ void convert(std::size_t count, Scratch& __restrict work) {
   }
 }
 
+template <int decoded>
 void scatter(const ChunkLayout& layout, const Scratch& work, BusColumns& columns) {
   // Bytes may alias anything, so all pointers are read once.
   const std::int32_t* rows = layout.rows.data();
@@ -275,12 +279,15 @@ void scatter(const ChunkLayout& layout, const Scratch& work, BusColumns& columns
     angles[row] = work.floats[1][i];
     magnitude_rests[row] = work.floats[2][i];
     angle_rests[row] = work.floats[3][i];
+    if constexpr (decoded < column_count) continue;
     sigmas[row] = work.numbers[sigma][i];
     bounds[row] = work.numbers[bound][i];
     loose_bounds[row] = work.numbers[loose_bound][i];
   }
 }
 
+// Of the first so many columns.
+template <int decoded>
 void decode_buses(const ChunkLayout& layout, ByteView bytes, BusColumns& columns) {
   Scratch& work = scratch_of_thread();
   const std::size_t count = layout.rows.size();
@@ -311,7 +318,7 @@ void decode_buses(const ChunkLayout& layout, ByteView bytes, BusColumns& columns
     next += has(magnitude, work.kinds[i]);
   }
   const std::array counts{voltages, voltages, voltages, bounds, loose_bounds};
-  for (int column = 0; column < column_count; ++column) {
+  for (int column = 0; column < decoded; ++column) {
     const auto numbers = std::span(work.numbers[column]).first(counts[column]);
     const int order =
         static_cast<std::int8_t>(orders[column]);  // NOLINT(*-signed-char-misuse): it is a number.
@@ -322,12 +329,14 @@ void decode_buses(const ChunkLayout& layout, ByteView bytes, BusColumns& columns
 
   spread_differences<magnitude>(layout, voltages, work);
   spread_differences<angle>(layout, voltages, work);
-  spread_differences<sigma>(layout, voltages, work);
-  spread_differences<bound>(layout, bounds, work);
-  spread_differences<loose_bound>(layout, loose_bounds, work);
-  add_up(layout, work);
-  convert(count, work);
-  scatter(layout, work, columns);
+  if constexpr (decoded == column_count) {
+    spread_differences<sigma>(layout, voltages, work);
+    spread_differences<bound>(layout, bounds, work);
+    spread_differences<loose_bound>(layout, loose_bounds, work);
+  }
+  add_up<decoded>(layout, work);
+  convert<decoded>(count, work);
+  scatter<decoded>(layout, work, columns);
 }
 
 // Findings that differ only in their index. Each index is coded as its gap from the one before.
@@ -358,7 +367,11 @@ Bytes encode_chunk(const ChunkLayout& layout, std::span<const estimation::BusSta
 }
 
 void decode_chunk(const ChunkLayout& layout, ByteView bytes, BusColumns& columns) {
-  with_best_instructions([&] { decode_buses(layout, bytes, columns); });
+  with_best_instructions([&] { decode_buses<column_count>(layout, bytes, columns); });
+}
+
+void decode_voltages(const ChunkLayout& layout, ByteView bytes, BusColumns& columns) {
+  with_best_instructions([&] { decode_buses<sigma>(layout, bytes, columns); });
 }
 
 Bytes encode_findings(std::span<const estimation::Finding> findings) {

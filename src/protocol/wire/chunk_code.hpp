@@ -26,6 +26,8 @@ struct ChunkLayout {
 Bytes encode_chunk(const ChunkLayout& layout, std::span<const estimation::BusState> buses);
 // `columns` must have all its rows already. Throws Malformed.
 void decode_chunk(const ChunkLayout& layout, ByteView bytes, BusColumns& columns);
+// The same in half the time, leaving the sigmas and bounds as they are.
+void decode_voltages(const ChunkLayout& layout, ByteView bytes, BusColumns& columns);
 
 // They come back sorted by subject, verdict, reason and index.
 Bytes encode_findings(std::span<const estimation::Finding> findings);

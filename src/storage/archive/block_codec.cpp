@@ -177,10 +177,21 @@ void write_planes(ByteView bytes, Bytes& out) {
 }
 
 void read_planes(std::span<std::uint8_t> bytes, Reader& in) {
-  const std::uint8_t* next = in.raw(bytes.size()).data();
-  for (std::size_t plane = 0; plane < planes; ++plane) {
-    for (std::size_t at = plane; at < bytes.size(); at += planes) bytes[at] = *next++;
+  std::array<const std::uint8_t*, planes> from{};
+  for (std::size_t plane = 0; plane < planes; ++plane)
+    from[plane] = in.raw((bytes.size() + planes - 1 - plane) / planes).data();
+  // The compiler vectorises a round of fixed size into a local array.
+  std::array<std::uint8_t, 16 * planes> round{};
+  std::size_t done = 0;
+  for (; done + round.size() <= bytes.size(); done += round.size()) {
+    for (std::size_t word = 0; word < round.size() / planes; ++word) {
+#pragma GCC unroll 4
+      for (std::size_t plane = 0; plane < planes; ++plane)
+        round[word * planes + plane] = from[plane][done / planes + word];
+    }
+    std::ranges::copy(round, &bytes[done]);
   }
+  for (; done < bytes.size(); ++done) bytes[done] = from[done % planes][done / planes];
 }
 
 Bytes compress(ByteView symbols, int level) {

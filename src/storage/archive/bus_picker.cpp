@@ -30,6 +30,7 @@ PickPlan::PickPlan(const Picks& picks, grid::ModelPtr whole, CellId of_cell)
     : model(std::move(whole)),
       cell(of_cell),
       with_flows_(picks.with_flows),
+      with_claims_(picks.with_claims),
       layout_(*wire::layout_of(*model, cell)),
       taps_(*model, cell) {
   const grid::Network& network = model->network;
@@ -103,8 +104,9 @@ PickedEstimate PickPlan::pick(ByteView estimate) const {
   const std::vector<ByteView> sections = record.split();
   picked.lineage = record.summary.lineage;
   picked.buses.resize(buses.size());
+  const auto decode_chunk = with_claims_ ? wire::decode_chunk : wire::decode_voltages;
   for (std::size_t chunk = 0; chunk < layout_.size(); ++chunk) {
-    if (!layout_[chunk].rows.empty()) wire::decode_chunk(layout_[chunk], sections[chunk + 1], picked.buses);
+    if (!layout_[chunk].rows.empty()) decode_chunk(layout_[chunk], sections[chunk + 1], picked.buses);
   }
   if (!with_flows_) {
     picked.buses.magnitude_rest_pu.clear();
@@ -113,6 +115,7 @@ PickedEstimate PickPlan::pick(ByteView estimate) const {
   }
 
   take_findings(wire::decode_findings(sections.front()));
+  if (record.is_extended()) picked.switched = moved_ends_in(estimate, sections[record.island_section()]);
   if (!record.has_taps()) return picked;
   std::vector<wire::TapSetting> settings(branches.size());
   for (std::size_t number = 0; number < taps_.sections.size(); ++number) {
@@ -123,6 +126,30 @@ PickedEstimate PickPlan::pick(ByteView estimate) const {
   for (const wire::TapSetting& setting : settings) {
     picked.ratios.push_back(setting.ratio);
     picked.shifts_rad.push_back(setting.shift_rad);
+  }
+  return picked;
+}
+
+wire::Switched PickPlan::moved_ends_in(ByteView estimate, ByteView island_section) const {
+  const wire::Switched all = wire::decode_island_section(island_section, cell).switched;
+  wire::Switched picked;
+  std::optional<wire::BusColumns> whole;
+  for (const wire::MovedEnd& end : all.moved_ends) {
+    if (!std::ranges::binary_search(branches, end.branch)) continue;
+    picked.moved_ends.push_back(end);
+    if (const auto section = std::ranges::find(all.sections, end.number, &wire::BusSection::number);
+        section != all.sections.end()) {
+      picked.sections.push_back(*section);
+      continue;
+    }
+    // It has gone to another of the model's buses, which may be in any chunk. The row after the last has no
+    // value.
+    const auto in_record = model->cells.buses_of(cell);
+    if (!whole) whole.emplace(wire::decode_estimate(estimate, *model).buses).resize(in_record.size() + 1);
+    const auto number_of = [this](grid::BusIndex bus) { return model->network.buses[bus].number; };
+    const std::size_t row = std::ranges::find(in_record, end.number, number_of) - in_record.begin();
+    picked.sections.push_back(
+        {end.number, end.number, whole->status_at(row), whole->magnitude_pu[row], whole->angle_deg[row]});
   }
   return picked;
 }

@@ -13,8 +13,10 @@ namespace meridian::archive {
 struct Picks {
   std::vector<std::int32_t> buses;  // Their numbers, increasing.
   bool with_flows = false;          // Also all that the flows of their branches need.
+  bool with_claims = false;         // Otherwise sigmas and bounds may be NaN.
   bool all_buses = false;           // For one who reads whole estimates. It is never sent.
-  MERIDIAN_FIELDS(buses, with_flows)
+  MERIDIAN_FIELDS(buses, with_flows, with_claims)
+  bool operator==(const Picks&) const = default;
 
   [[nodiscard]] bool includes(const grid::Bus& bus) const {
     return all_buses || std::ranges::binary_search(buses, bus.number);
@@ -42,8 +44,9 @@ struct PickedEstimate {
   std::vector<std::uint8_t> has_tap;
   std::vector<double> ratios, shifts_rad;
   std::vector<wire::FindingRecord> findings;  // About those branches, and what measures them.
+  wire::Switched switched;                    // Their moved ends, and as a section whatever each is now at.
   MERIDIAN_FIELDS(model, lineage, buses, buses.loose_bound_pu, buses.magnitude_rest_pu, buses.angle_rest_deg,
-                  has_tap, ratios, shifts_rad, findings)
+                  has_tap, ratios, shifts_rad, findings, switched)
 };
 
 // What some picks come to in one cell of one model. Store and reader each work it out.
@@ -63,8 +66,9 @@ class PickPlan {
 
  private:
   void plan_flows();
+  [[nodiscard]] wire::Switched moved_ends_in(ByteView estimate, ByteView island_section) const;
 
-  bool with_flows_;
+  bool with_flows_, with_claims_;
   std::vector<std::int32_t> record_rows_;  // Of `buses`.
   wire::Layout layout_;                    // A chunk that isn't needed is empty.
   wire::CellTaps taps_;                    // Likewise its sections.
@@ -76,6 +80,8 @@ class PickPlan {
 class BusPicker {
  public:
   explicit BusPicker(Picks picks) : picks_(std::move(picks)) {}
+
+  [[nodiscard]] const Picks& picks() const { return picks_; }
 
   // Both throw Malformed. This is the store's part.
   [[nodiscard]] Bytes pick_block(const site::Site& site, ByteView encoded);

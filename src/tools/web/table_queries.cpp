@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "archive/reader/picked_estimates.hpp"
 #include "archive/reader/tables.hpp"
 #include "client/derived.hpp"
@@ -92,13 +94,15 @@ class CellRows {
   client::FlowColumns flows_of(const archive::PickedEstimate& estimate) {
     client::FlowColumns flows;
     if (!calculator_) return flows;
+    const auto moved = calculator_->moved_ends(estimate.switched, {});
     // This takes as long as the model is large, and most timestamps have the findings of the one before.
-    if (!states_ || findings_ != estimate.findings) {
+    if (!states_ || findings_ != estimate.findings || !std::ranges::equal(moved_, std::views::keys(moved))) {
+      moved_.assign(std::views::keys(moved).begin(), std::views::keys(moved).end());
       findings_ = estimate.findings;
       std::vector<wire::NamedFinding> named;
       for (const estimation::Finding& finding : findings_)
         named.push_back(gateway::name_finding(finding, *plan_->model, site_));
-      states_ = calculator_->branch_states(named);
+      states_ = calculator_->branch_states(named, moved);
     }
     std::vector<estimation::BusState> buses;
     buses.reserve(estimate.buses.size());
@@ -108,8 +112,10 @@ class CellRows {
       const wire::TapSetting tap =
           has_tap ? wire::TapSetting{estimate.ratios.at(row), estimate.shifts_rad.at(row)}
                   : wire::TapSetting{};
-      calculator_->add_flow(plan_->branches[row], *states_, buses[plan_->ends[row].first],
-                            buses[plan_->ends[row].second], has_tap ? &tap : nullptr, flows);
+      const auto found = moved.find(plan_->branches[row]);
+      const auto [from, to] = found != moved.end() ? found->second : client::FlowCalculator::MovedEnds{};
+      calculator_->add_flow(plan_->branches[row], *states_, from.value_or(buses[plan_->ends[row].first]),
+                            to.value_or(buses[plan_->ends[row].second]), has_tap ? &tap : nullptr, flows);
     }
     return flows;
   }
@@ -120,6 +126,7 @@ class CellRows {
   archive::Table table_;
   std::optional<client::FlowCalculator> calculator_;
   std::vector<wire::FindingRecord> findings_;
+  std::vector<grid::BranchIndex> moved_;
   std::optional<client::FlowCalculator::BranchStates> states_;
 };
 
@@ -157,9 +164,10 @@ void get_estimate_tables(const Request& request, Answer& answer) {
   }
   if (!asked.empty()) known = {asked.begin(), asked.end()};
   archive::require_bearable_size(range, known.size());
-  const archive::Picks picks{
-      {known.begin(), known.end()},
-      !quantities.empty() && static_cast<Estimated>(*quantities.rbegin()) >= Estimated::mw};
+  const auto wants = [&](auto... any) { return (quantities.contains(static_cast<std::size_t>(any)) || ...); };
+  const archive::Picks picks{{known.begin(), known.end()},
+                             wants(Estimated::mw, Estimated::mvar),
+                             wants(Estimated::sigma, Estimated::bound, Estimated::loose_bound)};
 
   archive::ArchiveReader& reader = answer.archive();
   const archive::Sink sink = [&](std::string_view bytes) { answer.write("application/octet-stream", bytes); };

@@ -274,7 +274,8 @@ void ReadService::fetch(const archive::FetchBlocks& request, std::optional<archi
   run_on(
       worker, request.id,
       [this, id = request.id, asker, wanted = std::move(wanted), picks = std::move(picks), site = site_] {
-        archive::BusPicker picker(picks.value_or(archive::Picks{}));
+        thread_local archive::BusPicker picker({});  // Its plans take as long as picking from ten estimates.
+        if (picks && *picks != picker.picks()) picker = archive::BusPicker(*picks);
         archive::Blocks answer{id};
         std::size_t bytes = 0;
         for (const auto& [key, open] : wanted) {
