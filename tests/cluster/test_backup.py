@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from harness import Cluster, end, meridian, wait_for
+from http_client import Api
 
 
 def now():
@@ -55,6 +56,9 @@ def lost(tmp_path_factory):
         cluster.run("backup", kept.backup)
         # From a bundle, so that the site's folder hasn't seen it.
         meridian("hold", cluster.folder / "bundles/users/ana", "storm", *span(*kept.early))
+        line = Api(cluster).whole_estimate(flows="true")["flows"][0]
+        cluster.run("switch", line["bus"], line["to_bus"], "open", "--circuit", line["circuit"])
+        kept.switching = cluster.watch().next(lambda record: "switching" in record)["switching"]
         receipt = f"receipts/*/{int(kept.early[1].timestamp() * 60) // 512 + 1:012}"
         wait_for(lambda: list(cluster.data_folder("store-1").glob(receipt)), "receipts")
         wait_for(lambda: now() > kept.early[1] + timedelta(seconds=23), "the last version of an estimate")
@@ -131,6 +135,7 @@ def test_a_restored_site_has_all_that_was_saved_and_claims_no_more(lost, cluster
         again = cluster.run("export", *span(*times), "--format", "frames").stdout
         assert without_paths(again) == without_paths(frames)
     assert cluster.run("history", *span(*lost.early)).stdout == lost.history
+    assert cluster.watch().next()["switching"] == lost.switching
     assert "storm" in meridian("audit", cluster.folder / "bundles/users/ana").stdout
     for command in "export", "history", "events":
         assert cluster.run(command, *span(*lost.after), check=False).returncode == 3, command

@@ -2,6 +2,7 @@
 
 #include "archive/record_file.hpp"
 #include "store/coverage/origins.hpp"
+#include "store/receipts/coverage_file.hpp"
 #include "store/rig.hpp"
 #include "support/known.hpp"
 
@@ -694,7 +695,7 @@ TEST(Losses, OfBackfillAfterBackupsAreKnown) {
   }
 }
 
-// As with tar or rsync: the folder is listed first, and `origin` is read last.
+// As with tar or rsync: the folder is listed first, and `coverage` is read last.
 world::SimulatedDisk::Image finish_slow_copy(const world::SimulatedDisk::Image& listed,
                                              SimulatedHost* store) {
   auto copy = store->disk().image();
@@ -729,7 +730,7 @@ TEST(Losses, OfBackfillDuringSlowBackupsAreKnownEvenAfterARestart) {
 
 // The fourth store stands in for the first, which fetches its own copies once the second has lost its disk.
 // When they are surplus, the fourth rewrites those windows' segments without them.
-void rewrite_segments_during_a_backup(bool reads_origin_first) {
+void rewrite_segments_during_a_backup(bool reads_coverage_first) {
   Rig rig;
   rig.stores[0]->kill();
   rig.flow(20s, 60);
@@ -742,7 +743,7 @@ void rewrite_segments_during_a_backup(bool reads_origin_first) {
   rig.stores[1]->start();
   rig.flow(60s, 60);
   auto backup = finish_slow_copy(listed, backed_up);
-  if (reads_origin_first) backup["origin"] = listed.at("origin");
+  if (reads_coverage_first) backup["coverage"] = listed.at("coverage");
   rig.flow(10s, 60);
   for (const int store : {2, 3, 4}) Rig::destroy(rig.stores[store]);
   backed_up->disk().restore(backup);
@@ -761,7 +762,7 @@ TEST(Losses, OfSegmentsThatWereRewrittenDuringASlowBackupAreKnown) {
   rewrite_segments_during_a_backup(false);
 }
 
-TEST(Losses, OfSegmentsThatVanishedAfterABackupHadReadOriginAreKnown) {
+TEST(Losses, OfSegmentsThatVanishedAfterABackupHadReadCoverageAreKnown) {
   rewrite_segments_during_a_backup(true);
 }
 
@@ -769,13 +770,62 @@ void set_release(Rig& rig, site::Release release) {
   rig.change_site([&](site::Site& site) { site.release = release; });
 }
 
+site::Site site_of(site::Release release) {
+  site::Site site = sample_site(Rig::station_count);
+  site.release = release;
+  return site;
+}
+
+// Release 0.3 shortened a loss as far as a backup vouched for it.
+TEST(Losses, ThatAnEarlierReleaseRecordedKeepTheirSpanThroughTheUpgradeAndEveryDisk) {
+  Rig rig(1, site_of(site::Release::v0_3));
+  rig.shelve_past(4);
+  const archive::Window last = archive::window_of(std::get<Slot>(rig.offered.front().identity));
+  const std::vector three{rig.stores[0]->self(), rig.stores[1]->self(), rig.stores[2]->self()};
+  const store::Voucher backup{three[0], last - 1, std::vector(rig.site->shards.size(), archive::window_end)};
+  for (SimulatedHost* host : rig.stores) {
+    host->kill();
+    auto origin = archive::read_record_file<store::Origin>(host->disk(), "origin", 6).content.value();
+    origin.wipes.push_back({last, 77, three, {backup}});
+    archive::write_record_file(host->disk(), "origin", 6, origin);
+    host->start();
+  }
+  const auto expect_only_that_window_in_doubt = [&] {
+    ASSERT_TRUE(rig.wait_for("caught_up"));
+    for (const archive::Window window : {last - 2, last - 1, last}) {
+      const archive::SlotRange range{archive::first_slot_of(window), archive::first_slot_of(window + 1)};
+      EXPECT_EQ(rig.reader().read_frames(range, {}, [](auto) {}).complete(), window != last - 1);
+    }
+    for (const SimulatedHost* host : rig.stores)
+      EXPECT_TRUE(Rig::status(host).contains("lost_with_disks_until"));
+  };
+  expect_only_that_window_in_doubt();
+  set_release(rig, site::Release::v0_4);
+  ASSERT_TRUE(rig.wait_for("receipts_done"));
+  expect_only_that_window_in_doubt();
+  rig.world.on_send = [](auto&, auto, ByteView message) { EXPECT_NE(kind_of(message), store::Origin::kind); };
+  renew_each_store(rig, true);
+  expect_only_that_window_in_doubt();
+  EXPECT_FALSE(rig.stores[0]->disk().open("origin"));
+}
+
+TEST(Losses, OfBackupsThatArePutBackBeforeTheUpgradeIsFinishedAreKnown) {
+  for (const std::size_t count : {3, 5}) {
+    Rig rig(1, site_of(site::Release::v0_3));
+    rig.estimators[0]->start();
+    put_back_from_backups(rig, count);
+    const archive::SlotRange lost{rig.slot_now() - 300, rig.slot_now()};
+    ASSERT_TRUE(rig.wait_for("caught_up"));
+    EXPECT_FALSE(rig.reader().read_frames(lost, {}, [](auto) {}).complete());
+    set_release(rig, site::Release::v0_4);
+    ASSERT_TRUE(rig.wait_for("receipts_done"));
+    EXPECT_FALSE(rig.reader().read_frames(lost, {}, [](auto) {}).complete());
+  }
+}
+
 TEST(Losses, OfThreeDisksInAnUpgradeAreKnownOnceItIsFinished) {
   for (const bool are_in_turn : {false, true}) {
-    Rig rig(1, [] {
-      site::Site site = sample_site(Rig::station_count);
-      site.release = site::Release::v0_2;
-      return site;
-    }());
+    Rig rig(1, site_of(site::Release::v0_2));
     rig.shelve_past(2);
     for (SimulatedHost* store : rig.stores) {
       store->kill();
@@ -794,11 +844,7 @@ TEST(Losses, OfThreeDisksInAnUpgradeAreKnownOnceItIsFinished) {
 }
 
 TEST(Losses, AreNotMadeOfOneNewDiskOnASiteThatFirstStartedInAnUpgrade) {
-  Rig rig(1, [] {
-    site::Site site = sample_site(Rig::station_count);
-    site.release = site::Release::v0_2;
-    return site;
-  }());
+  Rig rig(1, site_of(site::Release::v0_2));
   rig.flow(20s, 60);
   set_release(rig, site::Release::v0_3);
   rig.flow(20s, 60);
@@ -816,21 +862,24 @@ TEST(Losses, AreNotMadeOfOneNewDiskOnASiteThatFirstStartedInAnUpgrade) {
 
 // Their bundles are from before the upgrade, of which the estimators bring word.
 TEST(Losses, OfAllFiveDisksAreKnownThoughTheStoresCatchUpAsOfAnEarlierRelease) {
-  Rig rig;
-  rig.estimators[0]->start();
-  rig.flow(40s, 30);
-  rig.estimators[0]->cut_power();
-  set_release(rig, site::Release::v0_2);
-  start_with_empty_disks(rig, 5);
-  ASSERT_TRUE(rig.wait_for("caught_up"));
-  rig.world.run_for(5s);
-  set_release(rig, site::Release::v0_3);
-  rig.estimators[0]->start();
-  rig.world.run_for(5s);
-  EXPECT_FALSE(rig.read_all().completeness.complete());
-  rig.flow(20s, 60);
-  renew_each_store(rig, false);
-  EXPECT_TRUE(rig.reader().read_frames({rig.slot_now() - 1800, rig.slot_now()}, {}, [](auto) {}).complete());
+  for (const site::Release release : {site::Release::v0_3, site::Release::v0_4}) {
+    Rig rig(1, site_of(release));
+    rig.estimators[0]->start();
+    rig.flow(40s, 30);
+    rig.estimators[0]->cut_power();
+    set_release(rig, site::Release::v0_2);
+    start_with_empty_disks(rig, 5);
+    ASSERT_TRUE(rig.wait_for("caught_up"));
+    rig.world.run_for(5s);
+    set_release(rig, release);
+    rig.estimators[0]->start();
+    rig.world.run_for(5s);
+    EXPECT_FALSE(rig.read_all().completeness.complete());
+    rig.flow(20s, 60);
+    renew_each_store(rig, false);
+    EXPECT_TRUE(
+        rig.reader().read_frames({rig.slot_now() - 1800, rig.slot_now()}, {}, [](auto) {}).complete());
+  }
 }
 
 TEST(Losses, OfThreeDisksOutlastTheRecordOnOneThatReplacedThem) {
@@ -839,7 +888,7 @@ TEST(Losses, OfThreeDisksOutlastTheRecordOnOneThatReplacedThem) {
   start_with_empty_disks(rig, 3);
   rig.flow(30s, 30);
   rig.stores[0]->kill();
-  rig.stores[0]->disk().remove("origin");
+  rig.stores[0]->disk().remove("coverage");
   rig.stores[0]->start();
   ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("repair_done"));
   rig.world.run_for(10s);
@@ -1048,9 +1097,8 @@ TEST(Losses, ANewDiskSaysThatItHasCaughtUpOnlyOnceThatWouldOutlastAPowerCut) {
   SimulatedHost* store = rig.stores[0];
   ASSERT_TRUE(rig.world.run_until([&] { return Rig::status(store)["caught_up"] == true; }, 10s));
   store->cut_power();
-  const auto origin =
-      archive::read_record_file<store::Origin>(store->disk(), "origin", store::Origin::file_format);
-  EXPECT_FALSE(origin.content.value().is_new);
+  for (const store::ShardStatement& shard : store::load_coverage(store->disk(), *rig.site).statement.shards)
+    EXPECT_TRUE(shard.was_sure);
 }
 
 TEST(Losses, AreNotSeenInDisksThatAreReplacedTwoAtATime) {

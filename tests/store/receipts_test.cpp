@@ -1,6 +1,5 @@
 // A read is whole only where receipts, or stores that can't have lost three disks, vouch for it.
 
-#include "store/coverage/origins.hpp"
 #include "store/receipts/receipt_files.hpp"
 #include "store/rig.hpp"
 
@@ -9,14 +8,11 @@ namespace {
 
 using archive::Completeness;
 
-// The stores tell each other nothing else of their disks, so that receipts alone are tried.
+// With all five estimators.
 class ReceiptRig : public Rig {
  public:
   explicit ReceiptRig(std::uint64_t seed = 1, site::Site initial = sample_site(station_count))
       : Rig(seed, std::move(initial)) {
-    world.tamper = [](auto&, auto, Bytes& message) {
-      if (kind_of(message) == store::Origin::kind) message = encode(archive::KnownLosses{});
-    };
     for (SimulatedHost* estimator : estimators) start(estimator);
     machines = stores;
     machines.insert(machines.end(), estimators.begin(), estimators.end());

@@ -110,7 +110,7 @@ TEST(SickStore, WithoutRoomForItsCopiesLeavesThemToTheNext) {
 }
 
 TEST(SickStore, StartsAndIsMendedWhicheverFileIsUnusable) {
-  for (const char* ending : {".segment", ".log", ".catalogue", "clock", "layout", "origin"}) {
+  for (const char* ending : {".segment", ".log", ".catalogue", "clock", "layout", "coverage"}) {
     SCOPED_TRACE(ending);
     Rig rig;
     rig.shelve_past(3);

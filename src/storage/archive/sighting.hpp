@@ -16,14 +16,14 @@ struct Gain {
 // count once its disk has it. So a store that starts with less than was heard from it has an older disk.
 // One that hasn't caught up takes writes too. It counts steps instead, which never make up for a count.
 //
-// From a store to an estimator, and back on each new link. Only from release 0.3.
+// From a store to an estimator, and back on each new link. Only until the upgrade to release 0.4.
 struct Sighting {
   static constexpr std::uint8_t kind = 0x5E;
   NodeId store = 0;
   std::uint64_t run = 0;  // Random, for each start of the store.
   std::uint64_t count = 0;
   std::uint64_t steps = 0;    // Since that count.
-  std::vector<Gain> gains{};  // That disk's. Only for estimators, which don't hear those of all.
+  std::vector<Gain> gains{};  // That disk's. Only stores of release 0.3 list any.
   MERIDIAN_FIELDS(store, run, count, steps, gains)
 };
 

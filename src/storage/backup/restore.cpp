@@ -96,7 +96,8 @@ class StoresToFill {
     store::Statement statement{
         .is_intact = false, .restored = manifest.open_to_backfill, .is_restored = true};
     for (std::size_t shard = 0; shard < site_.shards.size(); ++shard)
-      statement.shards.push_back({.owed = owed.spans(), .doubted = manifest.doubted.at(shard)});
+      statement.shards.push_back(
+          {.was_sure = true, .owed = owed.spans(), .doubted = manifest.doubted.at(shard)});
     for (const auto& [id, store] : stores_)
       store::save_coverage(*store.disk, {statement, store.receipts.spans()});
   }

@@ -35,10 +35,9 @@ Duration between_clock_savings(Duration retention) {
 
 std::uint64_t less(std::uint64_t have, std::uint64_t need) { return have - std::min(have, need); }
 
-auto shelving(SegmentStore& segment_store, Window window, std::vector<Addition> additions,
-              std::shared_ptr<std::set<std::size_t>> grown = nullptr) {
-  return [&segment_store, window, additions = std::move(additions), grown = std::move(grown)]() mutable {
-    return segment_store.add(window, std::move(additions), grown.get());
+auto shelving(SegmentStore& segment_store, Window window, std::vector<Addition> additions) {
+  return [&segment_store, window, additions = std::move(additions)]() mutable {
+    return segment_store.add(window, std::move(additions));
   };
 }
 
@@ -218,7 +217,6 @@ void Keeper::seal_next(Instant now) {
 void Keeper::seal(Window window, bool late) {
   bool& sealing = sealing_[late ? 1 : 0];
   sealing = true;
-  growth_.written = std::min(growth_.written, window);
   auto work = shelving(segment_store_, window, open_.begin_sealing(window));
   const auto done = [this, window, &sealing](Instant now, const Result<bool>& result) {
     sealing = false;
@@ -241,13 +239,8 @@ void Keeper::seal(Window window, bool late) {
 
 void Keeper::add(Window window, std::vector<Addition> additions,
                  std::function<void(Instant, std::optional<bool>)> done) {
-  const auto grown = std::make_shared<std::set<std::size_t>>();
-  lanes_.run_in_order(window, shelving(segment_store_, window, std::move(additions), grown),
-                      [this, window, grown, done = std::move(done)](Instant now, const Result<bool>& result) {
-                        for (const std::size_t shard : *grown) {
-                          Window& oldest = growth_.copied.try_emplace(shard, window).first->second;
-                          oldest = std::min(oldest, window);
-                        }
+  lanes_.run_in_order(window, shelving(segment_store_, window, std::move(additions)),
+                      [this, window, done = std::move(done)](Instant now, const Result<bool>& result) {
                         note_added(window);
                         done(now, outcome_of(result));
                       });
@@ -258,12 +251,6 @@ void Keeper::note_added(Window window) {
     return segment_store_.thinned(kind).overlaps({window, window + 1});
   };
   if (std::ranges::any_of(kinds, is_thinned)) retention_.on_blocks_added(window);
-}
-
-Growth Keeper::take_growth() {
-  growth_.written = std::min(growth_.written, open_.oldest_unsealed());
-  growth_.moved = segment_store_.take_oldest_moved();
-  return std::exchange(growth_, {});
 }
 
 void Keeper::judge_damage(Window window, std::uint64_t damage_count, Evidence evidence) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "store/coverage/accounts.hpp"
-#include "store/coverage/gains.hpp"
 #include "store/repair/comparisons.hpp"
 #include "store/retention/retention.hpp"
 #include "store/retention/retention_clock.hpp"
@@ -76,7 +75,6 @@ class Keeper {
   // What is left on the disk, and under the cap if that were a few windows higher.
   [[nodiscard]] std::uint64_t room_past_limits_bytes() const;
   [[nodiscard]] Window newest_at_start() const { return newest_at_start_; }
-  Growth take_growth();  // Since the last call.
   RetentionClock& clock() { return clock_; }
   // What a store with a new disk should start from.
   [[nodiscard]] std::optional<Instant> retention_time() const;
@@ -146,7 +144,6 @@ class Keeper {
   archive::Deadline next_comparisons_saving_;
   archive::Deadline next_accounts_saving_;
   std::uint64_t accounted_log_salt_ = 0;
-  Growth growth_;
   Window first_taken_ = 0;
   Window scrub_from_ = 0;
   Window scrub_until_ = 0;

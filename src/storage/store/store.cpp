@@ -183,9 +183,9 @@ class Store final : public node::Node {
           return keeper_.clock().on_frame_elsewhere(slot);
         break;
       case Statement::kind:
-        if (from_store)
-          return coverage_.on_statement(static_cast<NodeId>(from.id), decode<Statement>(message));
-        break;
+        if (!from_store) break;
+        coverage_.on_statement(static_cast<NodeId>(from.id), decode<Statement>(message));
+        return note_old_disks();
       case archive::Trails::kind:
         if (from_store || from.role == Role::estimator)
           return coverage_.on_trails(from, decode<archive::Trails>(message));
@@ -215,19 +215,21 @@ class Store final : public node::Node {
     coverage_.on_writes(now, open_.take_newly_written(), log_.salt());
     intake_.on_wake(now);
     if (next_tick_.passed(now)) {
-      origins_.on_tick(now, keeper_.is_open() && repair_.is_caught_up(), keeper_.take_growth());
-      if (keeper_.is_open()) coverage_.on_open(segment_store_.has_lost_records());
+      origins_.on_tick(now, keeper_.is_open() && repair_.is_caught_up());
+      open_coverage();
       coverage_.on_damage(segment_store_.damaged_windows());
       coverage_.on_tick(now, standing_, keeper_.retention().unkept());
       if (!origins_.is_loaded() || !coverage_.is_loaded()) return host_.wake_by(now + Keeper::tick);
-      if (repair_.is_caught_up() && repair_.is_done()) origins_.on_copied();
       next_tick_ = {now, Keeper::tick};
       tell_of_slow_frames(now);
       keeper_.note_accounted_log(coverage_.log_salt_at_start());
       keeper_.on_tick(now);
       writers_.on_tick();
       if (has_caught_up()) {
-        if (const auto until = wiped_until()) logbook_.on_loss({{}, start_of(*until)});
+        if (const auto until = wiped_until()) {
+          logbook_.on_loss({{}, start_of(*until)});
+          if (coverage_.doubted()) coverage_.on_wipe(*until);  // New disks get no `origin`.
+        }
         if (const auto outage = coverage_.last_outage())
           logbook_.on_loss({start_of(outage->from), start_of(outage->until)});
         logbook_.on_store_caught_up();
@@ -235,7 +237,7 @@ class Store final : public node::Node {
       logbook_.on_tick();
       switching_.on_tick();
       loss_teller_.tell();
-      repair_.note_lost_disks(origins_.still_behind());
+      note_old_disks();
       repair_.on_tick(now, pressure_.read(host_.steady_time()));
       surplus_.on_tick(now);
       reads_.on_tick(now);
@@ -311,6 +313,15 @@ class Store final : public node::Node {
     return site_->settings.rate.time_of(archive::first_slot_of(window));
   }
 
+  void open_coverage() {
+    if (keeper_.is_open()) coverage_.on_open(segment_store_.has_lost_records());
+  }
+
+  void note_old_disks() {
+    repair_.note_lost_disks(origins_.is_retired() ? coverage_.statements().with_old_disks()
+                                                  : origins_.still_behind());
+  }
+
   void tell_of_slow_frames(Instant now) {
     const std::optional<Slot> oldest = keeper_.clock().oldest_live();
     if (oldest && site_->settings.rate.time_of(*oldest) <= now - slow_from)
@@ -327,7 +338,8 @@ class Store final : public node::Node {
   // The end of what three empty disks may have cost, unless retention has deleted that far and no hold keeps
   // any.
   [[nodiscard]] std::optional<Window> wiped_until() const {
-    const WindowSet wiped = origins_.wiped(coverage_.doubted());
+    WindowSet wiped = origins_.wiped(coverage_.doubted());
+    wiped.add({0, coverage_.statements().own().wiped_until});
     const auto last = wiped.before(archive::window_end);
     if (!last ||
         (segment_store_.expired().overlaps({last->until - 1, last->until}) &&
@@ -386,6 +398,7 @@ class Store final : public node::Node {
   }
 
   void serve(Instant now, node::Peer from, ByteView request) {
+    open_coverage();  // A store that repairs by this one's answers must first hear whether its disk is new.
     std::shared_ptr<Reads>& reads = reads_by_peer_[from];
     if (!reads) reads = std::make_shared<Reads>();
     if (++reads->waiting > reads_per_peer_max || host_.queued_bytes(from) > unread_reply_bytes_max) {

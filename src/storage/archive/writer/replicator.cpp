@@ -62,7 +62,7 @@ class Replicator::State {
         healths_(site_->shards.size()) {
     const site::NodeSpec* self = site_->find_node(host.self());
     if (self == nullptr || self->role != Role::estimator) return;
-    witness.emplace(host, site_);
+    if (!site_->allows(site::Release::v0_4)) witness.emplace(host, site_);
     trails.emplace(host);
   }
 
@@ -567,8 +567,9 @@ bool Replicator::on_message(Instant now, node::Peer from, ByteView message) {
     state_->on_written(now, static_cast<NodeId>(from.id), answers.written, answers.holdings);
   } else if (kind_of(message) == StoreState::kind) {
     state_->on_state(now, static_cast<NodeId>(from.id), decode<StoreState>(message));
-  } else if (kind_of(message) == Sighting::kind && state_->witness) {
-    state_->witness->on_sighting(static_cast<NodeId>(from.id), decode<Sighting>(message));
+  } else if (kind_of(message) == Sighting::kind) {
+    if (state_->witness)
+      state_->witness->on_sighting(static_cast<NodeId>(from.id), decode<Sighting>(message));
   } else if (kind_of(message) == Trails::kind && state_->trails) {
     state_->trails->on_trails(now, static_cast<NodeId>(from.id), decode<Trails>(message));
   } else {

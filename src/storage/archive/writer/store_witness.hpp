@@ -9,6 +9,7 @@ namespace meridian::archive {
 
 // An estimator's memory of how far each store's disk had come. If all the stores lose theirs, or are put back
 // from backups, nobody else knows that there was more. A concentrator's word isn't trusted for this.
+// TrailKeeper takes its place once the upgrade to release 0.4 is finished.
 class StoreWitness {
  public:
   StoreWitness(node::Host& host, const site::SitePtr& site);

@@ -7,7 +7,6 @@
 #include "base/log.hpp"
 #include "site/groups.hpp"
 #include "store/jobs.hpp"
-#include "store/segments/segment.hpp"
 #include "store/unusable_files.hpp"
 
 namespace meridian::store {
@@ -17,6 +16,7 @@ const char* const origin_file = "origin";
 constexpr Duration between_counts = 2s;  // A backup that is younger than this may go unnoticed.
 // By so many counts, what the other stores have on their disks can trail what an estimator has heard.
 constexpr std::uint64_t sightings_trail_by = 2;
+constexpr std::uint64_t any_count = std::numeric_limits<std::uint64_t>::max();
 constexpr Duration others_awaited_for = 3s;
 constexpr Duration origin_retry_after = 1s;
 constexpr std::size_t wipes_max = 10'000;
@@ -25,18 +25,6 @@ constexpr std::size_t stepping_runs_max = 1000;  // A sighting of an earlier one
 // A log doesn't count: it can reach the disk before this file does.
 bool is_of_the_archive(const std::string& name) {
   return name.ends_with(".segment") || name.ends_with(".page") || name == "expired";
-}
-
-// If the folder is a copy, it was listed no earlier than in the window of its newest segment.
-void allow_for_a_slow_copy(Origin& origin, const std::vector<std::string>& names) {
-  archive::Window newest = 0;
-  for (const std::string& name : names) {
-    // Later ones are what a wrong clock left.
-    if (const auto id = SegmentId::parse(name); id && id->window <= origin.whole_until + 1)
-      newest = std::max(newest, id->window);
-  }
-  origin.copied_until = std::min({origin.copied_until, newest, origin.new_files.oldest_since(0, newest)});
-  origin.heard_whole_until = std::min(origin.heard_whole_until, origin.copied_until);
 }
 
 bool is_ahead_of(const archive::Sighting& sighting, const Origin& origin) {
@@ -92,10 +80,7 @@ void Origins::load() {
       worker_,
       [&disk = host_.disk(), fresh = Origin{host_.random()}]() mutable {
         auto [kept, is_damaged] = archive::read_record_file<Origin>(disk, origin_file, Origin::file_format);
-        if (kept) {
-          allow_for_a_slow_copy(*kept, disk.list());
-          return *kept;
-        }
+        if (kept) return *kept;
         const std::vector<std::string> names = disk.list();
         fresh.is_new = std::ranges::none_of(names, is_of_the_archive);
         // With its record damaged, it mustn't pass for a disk of an earlier release, which has none.
@@ -110,13 +95,9 @@ void Origins::load() {
         own_.run = host_.random();
         own_.count_at_start = own_.count;
         own_.has_caught_up = own_.was_behind_earlier = own_.caught_up_unheard = false;
-        heard_at_start_ = {{}, own_.heard_whole_until, own_.heard_count};
+        heard_count_at_start_ = own_.heard_count;
+        own_.whole_until = own_.heard_whole_until = 0;  // So release 0.3 vouches for nothing by this disk.
         std::erase_if(own_.steps, [&](const archive::Sighting& step) { return step.count != own_.count; });
-        for (const Wipe& wipe : own_.wipes) wipes_at_start_.insert(wipe.id);
-        for (const Outlasted& kept : own_.outlasted) wipes_at_start_.erase(kept.wipe.id);
-        at_start_ = own_.outlasted.empty()
-                        ? Outlasted{{}, std::min(own_.whole_until, own_.copied_until), own_.count}
-                        : own_.outlasted.front();
         is_loaded_ = true;
         is_saved_ = false;
         next_try_at_ = {};
@@ -128,7 +109,8 @@ void Origins::load() {
       });
 }
 
-void Origins::on_tick(Instant now, bool is_caught_up, const Growth& growth) {
+void Origins::on_tick(Instant now, bool is_caught_up) {
+  if (is_loaded_ && is_retired()) return;
   if (is_caught_up && !own_.has_caught_up) {
     judge(now);
     caught_up_at_ = now;
@@ -137,54 +119,30 @@ void Origins::on_tick(Instant now, bool is_caught_up, const Growth& growth) {
       if (!origin.has_caught_up) caught_up_beside_.insert(origin.run);
       if (own_.is_new) own_.began_with.push_back(origin.disk);
     }
-    if (own_.started_behind && own_.count_at_start == 0 && !is_one_of_three_) note_replacement(0);
-    own_.caught_up_unheard = false;
     own_.has_caught_up = true;
     own_.is_new = false;
     on_news();
   }
-  // After a loss an earlier disk may yet come back, and speak for that loss.
-  if (own_.has_caught_up && own_.started_behind && !has_noted_replacement_ &&
-      (at_start_.count == 0 ||
-       own_.gains.oldest_since(host_.self(), own_.count_at_start) < archive::window_end))
-    note_replacement(end_of_loss_at(now));
-  note_growth(now, growth);
   tell();
   if (host_.steady_time() >= next_count_at_) is_saved_ = false;
   if (is_busy_ || (is_loaded_ && is_saved_) || host_.steady_time() < next_try_at_) return;
   is_busy_ = is_saved_ = true;
   next_try_at_ = host_.steady_time() + origin_retry_after;
-  is_loaded_ ? save(now) : load();
+  is_loaded_ ? save() : load();
 }
 
-void Origins::save(Instant now) {
+void Origins::save() {
   const bool counts = own_.has_caught_up;
-  // Frames of the window before may still be on their way.
-  if (counts) {
-    own_.whole_until = archive::window_of(site_->settings.rate.nearest(now)) - 1;
-    own_.copied_until = archive::window_end;
-  }
   Origin next = own_;
-  std::optional<archive::Sighting> reached;
   if (counts) {
     next.count = std::max(own_.count, highest_heard_) + 1;
     next.started_behind = false;
-    reached = {host_.self(), next.run, next.count};
-  } else {
-    reached = take_step(host_.self(), next);
   }
-  const bool is_heard = reached && (own_.started_behind ? counts : has_estimator_linked_);
-  if (is_heard) {
-    next.heard_whole_until = std::min(next.whole_until, next.copied_until);
-    next.heard_count = next.count;
-  }
-  if (reached) {
-    reached->gains = own_.gains.of(own_.disk);
-    for (std::size_t shard = 0; shard < site_->shards.size(); ++shard)
-      std::ranges::copy(own_.gains.of(Gains::part_of(own_.disk, shard)), std::back_inserter(reached->gains));
-    std::ranges::copy(own_.gains.of(host_.self()), std::back_inserter(reached->gains));
-    next_count_at_ = host_.steady_time() + between_counts;
-  }
+  const archive::Sighting reached =
+      counts ? archive::Sighting{host_.self(), next.run, next.count} : take_step(host_.self(), next);
+  const bool is_heard = own_.started_behind ? counts : has_estimator_linked_;
+  if (is_heard) next.heard_count = next.count;
+  next_count_at_ = host_.steady_time() + between_counts;
   run_job(
       worker_,
       [&disk = host_.disk(), next] {
@@ -198,52 +156,16 @@ void Origins::save(Instant now) {
         is_busy_ = false;
         is_saved_ &= written.value.has_value();
         if (written.value) next_try_at_ = {};
-        if (!written.value.value_or(false) || !reached) return;
+        if (!written.value.value_or(false)) return;
         own_.count = next.count;
         own_.steps = next.steps;
-        own_.heard_whole_until = next.heard_whole_until;
         own_.heard_count = next.heard_count;
         for (auto& [store, told] : told_) told = false;
         tell();
         if (!is_heard) return;
         for (const NodeId estimator : site_->nodes_with(Role::estimator))
-          host_.send({Role::estimator, estimator}, *reached);
+          host_.send({Role::estimator, estimator}, reached);
       });
-}
-
-// What this disk gains, the store's earlier ones lack.
-void Origins::note_replacement(archive::Window losses_until) {
-  has_noted_replacement_ = true;
-  if (own_.gains.add({host_.self(), highest_heard_ + sightings_trail_by, losses_until})) on_news();
-}
-
-void Origins::note_growth(Instant now, const Growth& growth) {
-  const bool may_tell = (!own_.started_behind || own_.has_caught_up) && own_.outlasted.empty();
-  const auto put_by = [&](archive::Window window) {
-    if (window < own_.whole_until) own_.untold_gain = std::min(own_.untold_gain, window);
-  };
-  const auto note_new_file = [&](archive::Window window) {
-    const auto moment = static_cast<std::uint64_t>(archive::window_of(site_->settings.rate.nearest(now)));
-    if (window < own_.whole_until) own_.new_files.add({0, moment, window});
-  };
-  const auto list = [&](std::uint64_t disk, archive::Window window) {
-    note_new_file(window);
-    // The next count may be on the disk already.
-    if (!own_.gains.add({disk, own_.count + 1, window})) return;
-    for (auto& [store, told] : told_) told = false;
-  };
-  note_new_file(growth.moved);
-  put_by(growth.written);
-  for (const auto& [shard, window] : growth.copied) {
-    if (window < own_.whole_until) may_tell ? list(Gains::part_of(own_.disk, shard), window) : put_by(window);
-  }
-  if (may_tell) list(own_.disk, std::exchange(own_.untold_gain, archive::window_end));
-}
-
-void Origins::take_gains(const std::vector<archive::Gain>& gains) {
-  for (const archive::Gain& gain : gains) {
-    if (gain.window >= 0) own_.gains.add(gain);
-  }
 }
 
 void Origins::on_link_up(NodeId store) {
@@ -262,7 +184,6 @@ void Origins::on_message(Instant now, NodeId store, Origin origin) {
       throw Malformed("a loss makes no sense");
   }
   if (is_loaded_) take_news(store, origin);
-  if (own_.caught_up_unheard && origin.caught_up_unheard) caught_up_beside_.insert(origin.run);
   if (!others_.contains(store)) told_[store] = false;
   others_[store] = std::move(origin);
   if (is_loaded_) judge(now);
@@ -270,7 +191,12 @@ void Origins::on_message(Instant now, NodeId store, Origin origin) {
 }
 
 void Origins::take_news(NodeId store, const Origin& origin) {
-  take_gains(origin.gains.all);
+  // Nobody here follows what a disk of release 0.3 gains, so its backups are told that they may lack
+  // anything.
+  if (std::ranges::none_of(own_.gains, [&](const archive::Gain& gain) {
+        return gain.disk == origin.disk && gain.count == any_count;
+      }))
+    own_.gains.push_back({origin.disk, any_count, 0});
   for (const Wipe& wipe : origin.wipes) add(wipe);
   for (const archive::Sighting& sighting : origin.sightings) {
     heed(sighting);
@@ -283,6 +209,7 @@ void Origins::take_news(NodeId store, const Origin& origin) {
 }
 
 void Origins::on_sighting(Instant now, const archive::Sighting& sighting) {
+  if (is_retired()) return;
   if (!is_loaded_) {
     if (sighting.store == host_.self()) note(heard_of_self_, sighting);
     return;
@@ -294,23 +221,17 @@ void Origins::on_sighting(Instant now, const archive::Sighting& sighting) {
 
 void Origins::heed(const archive::Sighting& sighting) {
   if (sighting.store != host_.self()) return;
-  take_gains(sighting.gains);
   highest_heard_ = std::max(highest_heard_, sighting.count);
   if (is_ahead_of(sighting, own_)) note_behind();
 }
 
 void Origins::heed_estimator(const archive::Sighting& sighting) {
   heed(sighting);
-  const Outlasted& heard = heard_at_start_;
   if (sighting.store != host_.self() || sighting.run == own_.run ||
-      sighting.count <= heard.count + sightings_trail_by || heard.count == own_.count_at_start ||
-      is_behind_by_stores_ || std::exchange(own_.was_behind_earlier, true))
+      sighting.count <= heard_count_at_start_ + sightings_trail_by ||
+      heard_count_at_start_ == own_.count_at_start || is_behind_by_stores_ ||
+      std::exchange(own_.was_behind_earlier, true))
     return;
-  // The runs since then vouch for nothing, and an empty disk was no former one.
-  const archive::Window gained =
-      std::ranges::min(own_.gains.oldest_by_shard(own_.disk, heard.count, site_->shards.size()));
-  own_.gains.add({own_.disk, own_.count + 1, std::min(heard.whole_until, gained)});
-  if (heard.count == 0) at_start_.count = 0;
   note_behind();
   on_news();
 }
@@ -334,6 +255,7 @@ const Origin* Origins::origin_of(NodeId store) const {
 }
 
 void Origins::judge(Instant now) {
+  if (is_retired()) return;
   std::set<NodeId> behind;
   for (const NodeId store : site_->nodes_with(Role::store)) {
     if (const Origin* origin = origin_of(store); origin != nullptr && started_behind(store, *origin))
@@ -414,7 +336,6 @@ void Origins::wipe_if_three(Instant now, const std::vector<NodeId>& holders,
     wipe.id ^= origin->*named_by;
   }
   if (!machines.enough()) return;
-  is_one_of_three_ |= std::ranges::count(wipe.stores, host_.self()) > 0;
   if (std::ranges::count(own_.wipes, wipe.id, &Wipe::id) > 0) return;
   log::warn("{} stores of a shard have empty or old disks at once: saved frames may be lost",
             wipe.stores.size());
@@ -426,12 +347,6 @@ void Origins::add(const Wipe& wipe) {
   if (known == own_.wipes.end()) {
     if (own_.wipes.size() == wipes_max) return;
     own_.wipes.push_back(wipe);
-    // A disk that has never counted may be the replacement, which has lost this file. Once fewer than three
-    // lack a voucher, an older backup would only widen the loss.
-    if (at_start_.count > 0 && end_of_loss_at(own_.empty_until) < wipe.until &&
-        !wipes_at_start_.contains(wipe.id) && wipe.stores.size() >= wipe.vouchers.size() + archive::copies &&
-        std::ranges::count(wipe.stores, host_.self()) > 0 && wipe.voucher_of(host_.self()) == nullptr)
-      own_.outlasted.push_back({wipe, at_start_.whole_until, at_start_.count});
     return on_news();
   }
   bool is_news = wipe.until > known->until;
@@ -444,24 +359,13 @@ void Origins::add(const Wipe& wipe) {
   if (is_news) on_news();
 }
 
-void Origins::on_copied() {
-  for (auto [wipe, whole_until, count] : std::exchange(own_.outlasted, {})) {
-    // Another disk had taken this one's place by the time of that loss.
-    if (own_.gains.oldest_since(host_.self(), count) < wipe.until) continue;
-    // This disk may be a backup, and knows nothing of what came after it.
-    wipe.vouchers.push_back(
-        {host_.self(), whole_until, own_.gains.oldest_by_shard(own_.disk, count, site_->shards.size())});
-    add(wipe);
-  }
-}
-
 void Origins::on_news() {
   is_saved_ = false;
   for (auto& [store, told] : told_) told = false;
 }
 
 void Origins::tell() {
-  if (!is_loaded_) return;
+  if (!is_loaded_ || is_retired()) return;
   own_.heard_runs.clear();
   for (const auto& [store, origin] : others_) own_.heard_runs.push_back(origin.run);
   for (auto& [store, told] : told_) {
@@ -474,7 +378,7 @@ bool Origins::awaits_others() const {
   const auto has_heard = [&](const Origin& other) {
     return std::ranges::count(other.heard_runs, own_.run) > 0;
   };
-  return !own_.has_caught_up && host_.steady_time() < started_ + others_awaited_for &&
+  return !is_retired() && !own_.has_caught_up && host_.steady_time() < started_ + others_awaited_for &&
          std::ranges::count_if(std::views::values(others_), has_heard) + 1 <
              std::ssize(site::fellows_of(*site_, host_.self(), Role::store));
 }

@@ -7,14 +7,13 @@
 #include "archive/upkeep_messages.hpp"
 #include "archive/window_set.hpp"
 #include "node/node.hpp"
-#include "store/coverage/gains.hpp"
 
 namespace meridian::store {
 
 using archive::WindowSet;
 
 // A former disk of a store has come back, and three stores have all that it holds. That is all that the store
-// had when it was lost, before these windows.
+// had when it was lost, before these windows. Only release 0.3 made these.
 struct Voucher {
   NodeId store = 0;
   archive::Window whole_until = 0;
@@ -60,24 +59,14 @@ struct Origin {
   bool started_behind =
       false;  // With less than someone had heard from it. On the disk until it counts again.
   std::vector<archive::Sighting> sightings;  // Of the other stores.
-  // Where it was at its last count. What it takes before it catches up again says nothing of the time
-  // between.
-  archive::Window whole_until = archive::window_end;
-  std::vector<Outlasted> outlasted;  // Until three stores have all that it holds.
-  Gains gains;                       // Of every disk that any store has had.
-  // The oldest window that it has gained while it was found to be a backup. That isn't what the backup
-  // lacked.
-  archive::Window untold_gain = archive::window_end;
-  // Its `whole_until` and `count` when an estimator last heard it, or it made up for being behind. If all
-  // stores' disks went back since, they may have caught up and restarted with nobody to tell them.
-  archive::Window heard_whole_until = 0;
+  // Its count when an estimator last heard it, or it made up for being behind. If all stores' disks went back
+  // since, they may have caught up and restarted with nobody to tell them.
   std::uint64_t heard_count = 0;
-  // A copy of a running store can have this file from its end, and only the segments that there were at its
-  // start. So these are the old windows that got new files, with the window of that moment in place of a
-  // count.
-  Gains new_files;
-  // What a start made of that, and of its newest segment. It holds until the next count.
-  archive::Window copied_until = archive::window_end;
+  // Only release 0.3 has a use for these. It tells by them how far a backup can vouch for the past.
+  archive::Window whole_until = 0, heard_whole_until = 0, copied_until = 0, untold_gain = 0;
+  std::vector<Outlasted> outlasted;
+  std::vector<archive::Gain> gains, new_files;
+  bool caught_up_unheard = false;
   // If it was empty and caught up before the upgrade was finished, when stores can't tell each other.
   Instant empty_from, empty_until;
   // Of this run:
@@ -85,7 +74,6 @@ struct Origin {
   std::uint64_t count_at_start = 0;
   bool has_caught_up = false;
   bool was_behind_earlier = false;        // In a run that no estimator heard, and no store knew.
-  bool caught_up_unheard = false;         // As far as it and its peers knew, the upgrade wasn't finished.
   std::vector<std::uint64_t> heard_runs;  // Of the linked stores.
   MERIDIAN_FIELDS(disk, is_new, began_with, wipes, count, steps, started_behind, sightings, whole_until,
                   outlasted, gains, untold_gain, heard_whole_until, heard_count, new_files, copied_until,
@@ -93,19 +81,20 @@ struct Origin {
                   has_caught_up, heard_runs)
 };
 
-// Catch-up and reads take the answers of all five for proof, as at most two machines are lost at a time. This
-// notices when more were: an empty disk knows that it is new, and a member with an older one that it wasn't
-// so from the start. An old disk is known by its count, which stores and estimators remember. Every store
-// records such a loss, so it outlasts all their disks.
+// How stores notice that three disks were lost before they keep receipts, which is until a site's upgrade to
+// release 0.4 is finished. An empty disk knows that it is new, and a member with an older one that it wasn't
+// so from the start. An old disk is known by its count, which stores and estimators remember.
+//
+// After the upgrade it sends, writes and judges nothing. It only gives the losses that its file has.
 class Origins {
  public:
   Origins(node::Host& host, const site::SitePtr& site);
 
   // The store leaves its disk alone until this is done, or it couldn't be told to be new.
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
+  [[nodiscard]] bool is_retired() const { return site_->allows(site::Release::v0_4); }
   [[nodiscard]] const std::string& start_failure() const { return start_failure_; }
-  void on_tick(Instant now, bool is_caught_up, const Growth& growth);
-  void on_copied();  // Three stores have all that this one held at its start.
+  void on_tick(Instant now, bool is_caught_up);
   void on_link_up(NodeId store);
   void on_link_down(NodeId store);
   void on_message(Instant now, NodeId store, Origin origin);
@@ -116,7 +105,7 @@ class Origins {
   [[nodiscard]] bool awaits_others() const;
   // Until then, another start would still take an old or empty disk for that, even one that nobody has named
   // yet.
-  [[nodiscard]] bool has_saved_catch_up() const { return has_saved_catch_up_; }
+  [[nodiscard]] bool has_saved_catch_up() const { return is_retired() || has_saved_catch_up_; }
   // Counts can't tell when a disk was old, and trails can. So if the windows that those leave in doubt are
   // known, a wipe that reaches none of them is left out.
   [[nodiscard]] WindowSet wiped(const std::optional<WindowSet>& doubted) const;
@@ -125,11 +114,8 @@ class Origins {
 
  private:
   void load();
-  void save(Instant now);
-  void note_growth(Instant now, const Growth& growth);
-  void note_replacement(archive::Window losses_until);
+  void save();
   [[nodiscard]] archive::Window end_of_loss_at(Instant time) const;
-  void take_gains(const std::vector<archive::Gain>& gains);
   void take_news(NodeId store, const Origin& origin);
   void heed(const archive::Sighting& sighting);
   void heed_estimator(const archive::Sighting& sighting);
@@ -151,13 +137,9 @@ class Origins {
   Origin own_;
   std::map<NodeId, Origin> others_;
   std::map<NodeId, bool> told_;  // For each linked store.
-  Outlasted at_start_;           // Without a wipe.
-  Outlasted heard_at_start_;
+  std::uint64_t heard_count_at_start_ = 0;
   bool has_estimator_linked_ = false;
   bool is_behind_by_stores_ = false;
-  bool is_one_of_three_ = false;  // In this run.
-  bool has_noted_replacement_ = false;
-  std::set<std::uint64_t> wipes_at_start_;
   std::vector<archive::Sighting> heard_of_self_;  // Until it is loaded.
   std::uint64_t highest_heard_ = 0;               // Of its own counts.
   // The runs that hadn't caught up when this one did, itself included. An estimator's word may come later.

@@ -62,7 +62,13 @@ void Coverage::load() {
 }
 
 void Coverage::on_open(bool has_lost_records) {
-  if (!std::exchange(is_open_, true) && has_lost_records) statements_.own().is_intact = false;
+  if (std::exchange(is_open_, true)) return;
+  if (has_lost_records) statements_.own().is_intact = false;
+  tell_stores();
+}
+
+void Coverage::on_wipe(archive::Window until) {
+  statements_.own().wiped_until = std::max(statements_.own().wiped_until, until);
 }
 
 void Coverage::on_damage(const WindowSet& windows) {
@@ -128,6 +134,7 @@ void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
   if (!own.was_sure && own.owed == ShardStatement{}.owed) doubts->add(recorded_losses_());
   own.doubted = doubts->spans();
   Statement& statement = statements_.own();
+  if (statements_.has_three_old_disks(shard) && !own.doubted.empty()) on_wipe(own.doubted.back().until);
   if (statement.is_restored) add_spans(own.doubted, statement.restored);
   if (statements_.is_own_disk_lost(shard)) statement.lost_before = statement.began_before;
   if (!have_three_run_throughout(shard)) {
@@ -137,7 +144,7 @@ void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
   own.is_sure = own.was_sure = true;
   if (unsure_shards().empty()) {
     statement.is_intact = true;
-    statement.was_mistaken = statement.is_restored = false;
+    statement.was_mistaken = statement.is_restored = statement.is_known_old = false;
   }
   next_saving_ = {};
 }
@@ -293,6 +300,7 @@ void Coverage::hear(const Statement& statement) {
   hear(statement.trails);
   for (std::size_t shard = 0; shard < statement.shards.size(); ++shard)
     add_spans(statement.shards[shard].doubted, statements_.own().shards[shard].doubted);
+  on_wipe(statement.wiped_until);
   add_spans(statement.restored, statements_.own().restored);
 }
 
@@ -310,7 +318,10 @@ void Coverage::hear(const archive::Trails& trails) {
       shard.is_sure = false;
     }
   }
-  if (lacked && !unsure_shards().empty()) own.is_intact = false;
+  if (lacked && !unsure_shards().empty()) {
+    own.is_intact = false;
+    own.is_known_old = true;
+  }
   owe(news);
   own.trails.add(trails);
 }

@@ -28,6 +28,7 @@ class Coverage {
   void on_writes(Instant now, const WindowSet& windows, std::uint64_t log_salt);
   [[nodiscard]] std::uint64_t log_salt_at_start() const { return log_salt_at_start_; }  // As in CoverageFile.
   void on_any_write() { last_write_ = host_.steady_time(); }
+  void on_wipe(archive::Window until);       // As Statement::wiped_until.
   void on_damage(const WindowSet& windows);  // All that have any now.
   // Once the store has accepted its folder. It writes nothing before.
   void on_open(bool has_lost_records);

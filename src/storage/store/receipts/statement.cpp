@@ -37,10 +37,43 @@ WindowSet Statements::at_stake_in(std::size_t shard) const {
   return owed_by_all;
 }
 
-bool Statements::is_behind(NodeId store) const {
+bool Statements::is_behind(NodeId store) const { return !all_.at(store).is_intact || lacks_a_mark(store); }
+
+bool Statements::lacks_a_mark(NodeId store) const {
   const Statement& statement = all_.at(store);
-  return !statement.is_intact ||
-         statement.trails.of(store).first_lacked(own().trails.of(store), statement.run);
+  return statement.trails.of(store).first_lacked(own().trails.of(store), statement.run).has_value();
+}
+
+// A newcomer stands for the disk of the store before it, once that has left the site.
+bool Statements::is_blank(NodeId store, std::size_t shard) const {
+  const std::optional<site::Handover>& handover = site_->shards[shard].handover;
+  const bool is_in_use = std::ranges::any_of(
+      all_, [&](const auto& other) { return other.second.shards[shard].owed != ShardStatement{}.owed; });
+  return is_in_use && !all_.at(store).shards[shard].was_sure &&
+         archive::is_member(site_->shards[shard], store) && !(handover && handover->to == store);
+}
+
+bool Statements::is_known_old(NodeId store, std::size_t shard) const {
+  return disk_of(store, shard) == DiskState::lost &&
+         (all_.at(store).is_known_old || lacks_a_mark(store) || is_blank(store, shard));
+}
+
+std::set<NodeId> Statements::with_old_disks() const {
+  std::set<NodeId> stores;
+  for (std::size_t shard = 0; shard < site_->shards.size(); ++shard) {
+    for (const NodeId store : archive::possible_holders(site_->shards[shard])) {
+      if (is_known_old(store, shard)) stores.insert(store);
+    }
+  }
+  return stores;
+}
+
+bool Statements::has_three_old_disks(std::size_t shard) const {
+  archive::MachineCount machines(*site_);
+  for (const NodeId store : archive::possible_holders(site_->shards[shard])) {
+    if (is_known_old(store, shard)) machines.add(store);
+  }
+  return machines.enough() || !doubts_in_hindsight(shard).value_or(WindowSet{}).empty();
 }
 
 std::optional<WindowSet> Statements::doubts_in_hindsight(std::size_t shard) const {
@@ -64,14 +97,7 @@ Statements::DiskState Statements::disk_of(NodeId store, std::size_t shard) const
   if (!all_.contains(store)) return DiskState::unknown;
   const Statement& statement = all_.at(store);
   if (statement.shards[shard].is_sure) return DiskState::intact;
-  if (is_behind(store)) return DiskState::lost;
-  // A newcomer stands for the disk of the store before it, once that has left the site.
-  const std::optional<site::Handover>& handover = site_->shards[shard].handover;
-  const bool is_in_use = std::ranges::any_of(
-      all_, [&](const auto& other) { return other.second.shards[shard].owed != ShardStatement{}.owed; });
-  if (is_in_use && !statement.shards[shard].was_sure && archive::is_member(site_->shards[shard], store) &&
-      !(handover && handover->to == store))
-    return DiskState::lost;
+  if (is_behind(store) || is_blank(store, shard)) return DiskState::lost;
   return statement.has_heard_estimators ? DiskState::intact : DiskState::unknown;
 }
 

@@ -46,9 +46,12 @@ struct Statement {
   // What a restore from a backup may lack. That is all that came after the backup, which includes backfill of
   // earlier windows. So frames are doubted in all of these, and estimates only where the shards say so.
   std::vector<archive::WindowSpan> restored{};
-  bool is_restored = false;  // Its disk was made from a backup, and it hasn't been sure since.
+  bool is_restored = false;   // Its disk was made from a backup, and it hasn't been sure since.
+  bool is_known_old = false;  // Somebody has known of a mark that its disk lacked.
+  // Three disks of a shard have been known to be empty or old at once, before this window.
+  archive::Window wiped_until = 0;
   MERIDIAN_FIELDS(run, began_before, has_heard_estimators, is_intact, trails, damaged, shards, risked_at,
-                  was_mistaken, lost_before, restored, is_restored)
+                  was_mistaken, lost_before, restored, is_restored, is_known_old, wiped_until)
 };
 
 // One store's view: its own statement, and those of the stores that it has a link to.
@@ -69,6 +72,9 @@ class Statements {
   [[nodiscard]] std::vector<NodeId> sure_members_of(std::size_t shard) const;
   // What would be doubted if the disks of all that have been heard were old.
   [[nodiscard]] WindowSet at_stake_in(std::size_t shard) const;
+  // The stores that are known to have started on an empty or old disk, and haven't made up for it.
+  [[nodiscard]] std::set<NodeId> with_old_disks() const;
+  [[nodiscard]] bool has_three_old_disks(std::size_t shard) const;  // Or has had, as is only now known.
   [[nodiscard]] bool is_own_disk_lost(std::size_t shard) const {
     return disk_of(self_, shard) == DiskState::lost;
   }
@@ -77,6 +83,9 @@ class Statements {
   enum class DiskState : std::uint8_t { unknown, intact, lost };
 
   [[nodiscard]] bool is_behind(NodeId store) const;
+  [[nodiscard]] bool lacks_a_mark(NodeId store) const;
+  [[nodiscard]] bool is_blank(NodeId store, std::size_t shard) const;
+  [[nodiscard]] bool is_known_old(NodeId store, std::size_t shard) const;
   [[nodiscard]] std::optional<WindowSet> doubts_in_hindsight(std::size_t shard) const;
   [[nodiscard]] WindowSet owed_by(const Statement& statement, std::size_t shard) const;
   [[nodiscard]] DiskState disk_of(NodeId store, std::size_t shard) const;

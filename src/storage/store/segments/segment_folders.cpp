@@ -138,7 +138,7 @@ void SegmentFolders::remove_folder(Window page) {
 }
 
 // A rename is atomic, and a segment is found in either place, so this may be cut short anywhere.
-Window SegmentFolders::file_oldest_page() {
+void SegmentFolders::file_oldest_page() {
   const Window page = archive::page_start(loose_.begin()->window);
   const std::string folder = folder_name(page);
   if (!folders_.contains(page)) {
@@ -152,7 +152,6 @@ Window SegmentFolders::file_oldest_page() {
     loose_.erase(id);
   }
   disk_.sync_names(folder);
-  return page;
 }
 
 }  // namespace meridian::store

@@ -33,7 +33,7 @@ class SegmentFolders {
   void remove_folder(Window page);  // Once it is empty.
 
   [[nodiscard]] std::size_t loose_count() const { return loose_.size(); }
-  Window file_oldest_page();  // Returns that page.
+  void file_oldest_page();
 
  private:
   void discard(const std::string& path);

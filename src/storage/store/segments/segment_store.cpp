@@ -281,7 +281,7 @@ SegmentId SegmentStore::next_segment(Window window) {
   return {window, ++catalogue_.find_or_add(window).last_generation};
 }
 
-bool SegmentStore::add(Window window, std::vector<Addition> additions, std::set<std::size_t>* grown) {
+bool SegmentStore::add(Window window, std::vector<Addition> additions) {
   std::ranges::stable_sort(additions, {}, &Addition::stream);
   std::optional<SegmentWriter> writer;
   SegmentId id;
@@ -299,7 +299,6 @@ bool SegmentStore::add(Window window, std::vector<Addition> additions, std::set<
     for (const Merger& merger : batch) {
       if (merger.block.bytes.empty()) continue;
       if (!writer) writer.emplace(disk_, id = next_segment(window));
-      if (grown != nullptr) grown->insert(archive::shard_of(merger.block.key, *shards_.load()));
       writer->add(merger.block.key.stream, merger.block.fingerprint, merger.block.bytes);
     }
     batch.clear();

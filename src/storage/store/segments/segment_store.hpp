@@ -92,8 +92,7 @@ class SegmentStore {
 
   // Changing.
   // A union, durable on return. Returns whether anything was new.
-  // It adds the shards in which something was to `grown`, even if it then throws.
-  bool add(Window window, std::vector<Addition> additions, std::set<std::size_t>* grown = nullptr);
+  bool add(Window window, std::vector<Addition> additions);
   // Of the damage found in the window up to that count: what no store can make good becomes a Loss with this
   // id. If there is none, and the evidence covers all that was saved, the damage is written off.
   void judge_damage(Window window, std::uint64_t damage_count, const Evidence& evidence,
@@ -125,8 +124,6 @@ class SegmentStore {
   // These don't block.
   // What the summary of a window with these blocks is. They are by stream.
   [[nodiscard]] ShardPrints prints_of(Window window, std::span<const archive::BlockInfo> blocks) const;
-  // Of the windows whose blocks have gone to files of other names since the last call.
-  Window take_oldest_moved() { return oldest_moved_.exchange(archive::window_end); }
   Losses& losses() { return losses_; }
   [[nodiscard]] std::size_t lost_windows() const;  // That retention hasn't deleted.
   [[nodiscard]] WindowSet damaged_windows() const;
@@ -169,7 +166,6 @@ class SegmentStore {
   // Adds the segment, if it has bytes, and removes the others from that generation on.
   Files install(SegmentId id, std::uint64_t bytes, std::uint32_t replaces_from);
   void note_drop(Window window);
-  void note_move(Window window);
   void publish_totals();
 
   std::shared_ptr<const WindowIndex> lock_and_get_index(Window window);
@@ -208,7 +204,6 @@ class SegmentStore {
   std::atomic<std::uint64_t> damage_standing_{0};
   std::atomic<Window> oldest_{archive::window_end};
   std::atomic<Window> newest_{0};
-  std::atomic<Window> oldest_moved_{archive::window_end};
   std::atomic<std::uint64_t> typical_window_bytes_{0};
 };
 

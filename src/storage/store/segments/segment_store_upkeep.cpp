@@ -43,13 +43,7 @@ void SegmentStore::save_catalogue() {
 
 void SegmentStore::file_old_segments(std::size_t loose_max) {
   const std::scoped_lock lock(mutex_);
-  if (catalogue_.folders().loose_count() > loose_max) note_move(catalogue_.folders().file_oldest_page());
-}
-
-void SegmentStore::note_move(Window window) {
-  for (Window oldest = oldest_moved_;
-       window < oldest && !oldest_moved_.compare_exchange_weak(oldest, window);) {
-  }
+  if (catalogue_.folders().loose_count() > loose_max) catalogue_.folders().file_oldest_page();
 }
 
 // Freeing a large file takes long, and happens when it is closed. So callers close these without the mutex.
@@ -63,7 +57,6 @@ SegmentStore::Files SegmentStore::install(SegmentId id, std::uint64_t bytes, std
     replaced.push_back(catalogue_.open_segment({id.window, generation}));
     catalogue_.remove_segment({id.window, generation});
   }
-  if (bytes > 0 && !replaced.empty()) note_move(id.window);
   if (shelved.segment_bytes.empty()) {
     damage_standing_ -= std::ranges::count_if(shelved.damage, &Damage::standing);
     damage_changes_ += damaged_windows_.erase(id.window);

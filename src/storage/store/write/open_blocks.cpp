@@ -154,13 +154,6 @@ bool OpenBlocks::has_unsealed(Window window) const {
   return open != windows_.end() && (open->second.dirty || open->second.sealing);
 }
 
-Window OpenBlocks::oldest_unsealed() const {
-  for (const auto& [window, open] : windows_) {
-    if (open.dirty || open.sealing) return window;
-  }
-  return archive::window_end;
-}
-
 WindowSet OpenBlocks::unsealed() const {
   WindowSet windows;
   for (const auto& [window, open] : windows_) {

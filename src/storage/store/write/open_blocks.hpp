@@ -42,7 +42,6 @@ class OpenBlocks {
                                                          std::span<const Stream> streams) const;
   BlockPtr share(BlockKey key);
   [[nodiscard]] bool has_unsealed(Window window) const;
-  [[nodiscard]] Window oldest_unsealed() const;
   [[nodiscard]] WindowSet unsealed() const;
   // The windows that have had their first item since they were last sealed, or began to be.
   WindowSet take_newly_written() { return std::exchange(newly_written_, {}); }
