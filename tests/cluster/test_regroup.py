@@ -5,7 +5,7 @@ import sys
 import tomllib
 
 import numpy as np
-from harness import ROOT, end, read_rows, wait_for, write_rows
+from harness import ROOT, read_rows, wait_for, write_rows
 
 sys.path.insert(0, str(ROOT))
 from tools.history import frames, site  # noqa: E402

@@ -97,9 +97,11 @@ class Drill:
         cells = {"1": [*expect, *first_cell]} if first_cell else {}
         self.phases.append(Phase(name, start, time.time(), others, struck or [], cells))
 
-    def pick(self, role: str, count: int = 1) -> list[str]:
-        """Estimators are of the first cell."""
+    def pick(self, role: str, count: int = 1, group: int = 0) -> list[str]:
+        """Estimators are of the first cell, and stores of one group, so that they fail together."""
         names = [node["name"] for node in self.site.with_role(role) if node.get("cell", 1) == 1]
+        if role == "store":
+            names = [name for name in names if name in self.site.group_stores[group]]
         return self.random.sample([name for name in names if name in self.everyone], count)
 
     def data(self, name: str) -> Path:

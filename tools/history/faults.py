@@ -97,7 +97,8 @@ def damage(drill: Drill) -> None:
 
 def no_majority(drill: Drill) -> None:
     """Frozen, since three estimators that restart have only two others to read their horizons from."""
-    stores, estimators = drill.pick("store", 3), drill.pick("estimator", 3)
+    stores = [name for group in range(len(drill.site.group_stores)) for name in drill.pick("store", 3, group)]
+    estimators = drill.pick("estimator", 3)
     drill.kill(*stores)
     drill.send(signal.SIGSTOP, *estimators)
     time.sleep(0.2)

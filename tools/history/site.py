@@ -38,6 +38,12 @@ class Site:
         self.wait_s: float = config["settings"]["wait_ms"] / 1000
         self.nodes: list[dict[str, Any]] = config["node"]
         self.cells = tuple(sorted({node.get("cell", 1) for node in self.with_role("estimator")}))
+        groups = config.get("group", [{"cells": self.cells, "shards": range(len(config["shard"]))}])
+        self.group_cells = [group["cells"] for group in groups]
+        self.group_stores = [
+            {store for shard in group["shards"] for store in config["shard"][shard]["stores"]}
+            for group in groups
+        ]
 
     def with_role(self, role: str) -> list[dict[str, Any]]:
         return [node for node in self.nodes if node["role"] == role]
