@@ -180,6 +180,11 @@ Limits busy_switching(DrillOptions options) {
   limits.at_most("skipped", drill.skipped(trouble), 0);
   limits.note("unusable", drill.unusable(trouble));
   limits.at_most("p99.9 ms", drill.age_ms(trouble, 0.999), drill.age_ms(drill.calm(), 0.999) + 5);
+  limits.begin_line("worst ms in the 2 s after");
+  const Slot second = drill.rate().per_second;
+  for (const auto& [name, slot] :
+       {std::pair("the scan", from), {"the first split", from + 4 * second}, {"the kill", killed}})
+    limits.note(name, drill.age_ms({slot, slot + 2 * second}, 1));
   return limits;
 }
 
