@@ -1,2 +1,2 @@
 find_package(Eigen3 REQUIRED)
-meridian_tests(estimation meridian_estimation meridian_simulation Eigen3::Eigen)
+meridian_tests(estimation meridian_estimation meridian_simulation meridian_cells Eigen3::Eigen)

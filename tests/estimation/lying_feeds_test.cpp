@@ -95,6 +95,28 @@ void expect_no_guess(const grid::Model& model, const grid::Arrangement& arrangem
   }
 }
 
+TEST(JoinedBuses, AreSolvedAsOneOnlyOnTheOperatorsWord) {
+  const auto [model, couplers] = trial_for(Yard::imported_apart, 1);
+  const SwitchedGrid real(simulation::World(model, {}, {}), couplers);
+  for (const bool is_signed : {false, true}) {
+    std::vector<grid::Position> closed;
+    for (grid::SwitchIndex index = 0; index < std::ssize(model->network.equipment->switches); ++index)
+      closed.push_back({grid::Device::switch_, index, 1, {}, is_signed});
+    const estimation::Readings readings = real.read(arrange(*model, grid::SwitchingState(closed)));
+    const grid::Structure& structure = readings.arrangement->structure;
+    EXPECT_EQ((is_signed ? structure.merged : structure.said_joined).size(), 4U);
+    const estimation::State state =
+        estimation::StateEstimator(model, steady, readings.arrangement).estimate(readings);
+    for (const auto& [first, second] : structure.merged)
+      EXPECT_EQ(state.buses[first].voltage_pu, state.buses[second].voltage_pu);
+    real.for_each_bus(state, [&](std::int32_t number, const BusState& bus, Complex truth_pu) {
+      EXPECT_TRUE(std::abs(bus.voltage_pu - truth_pu) < 6 * bus.sigma_pu ||
+                  (!is_signed && std::isnan(bus.sigma_pu)))
+          << number;
+    });
+  }
+}
+
 class LyingFeeds : public ::testing::TestWithParam<Yard> {};
 
 TEST_P(LyingFeeds, BreakNoBoundAndLeaveNoTrustedValueWrong) {

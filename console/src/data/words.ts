@@ -38,6 +38,8 @@ const reasonMeanings: Record<string, string> = {
   "impossible injection": "it implies loads or generation beyond the buses' limits",
   "model unconfirmed": "this estimate may lack a recent switching or change of the model",
   "looks reversed": "it flows against the model's case, and nothing else checks it",
+  "switches disagree": "the readings don't fit this bus's switches as they are reported",
+  disconnected: "open switches leave this voltage channel in no bus",
   "one phase": "its row in channels.csv names one phase, and not the positive sequence",
   "frozen value": "its value has stopped changing",
   "clock error": "all its angles are turned, as by a wrong clock",

@@ -297,6 +297,14 @@ ArrangementPtr arrange(const Model& model, const SwitchingState& state, bool is_
   return std::make_shared<const Arrangement>(Arranger(model, state).run(is_exact));
 }
 
+DisjointSets sections_at_import(const Equipment& equipment) {
+  DisjointSets sections(equipment.nodes.size());
+  for (const Switch& device : equipment.switches) {
+    if (device.closed) sections.join(device.from, device.to);
+  }
+  return sections;
+}
+
 NodeIndex node_of(const Model& model, ChannelIndex voltage) {
   const Channel& channel = whole_of(model).channels[model.part ? model.part->channels[voltage] : voltage];
   return channel.node >= 0 ? channel.node : channel.bus;

@@ -8,6 +8,7 @@
 // as when a bar is taken out for work, the bus is the first of its other sections that has one. Any further
 // section goes by the number of its first node.
 
+#include "grid/disjoint_sets.hpp"
 #include "grid/equipment/equipment.hpp"
 #include "grid/model.hpp"
 #include "grid/switching.hpp"
@@ -93,6 +94,8 @@ BusIndex bus_of_node(const Model& model, const Arrangement& arrangement, NodeInd
 
 // Where a voltage channel of `model` is in the whole equipment.
 NodeIndex node_of(const Model& model, ChannelIndex voltage);
+
+DisjointSets sections_at_import(const Equipment& equipment);
 
 // Visits the node of each branch end, generator, load and shunt.
 void for_each_terminal(const Equipment& equipment, const auto& visit) {

@@ -5,8 +5,8 @@
 #include <numeric>
 #include <random>
 
+#include "grid/arrangement.hpp"
 #include "grid/coverage.hpp"
-#include "grid/equipment/equipment.hpp"
 #include "grid/topology.hpp"
 
 namespace meridian::grid {
@@ -86,13 +86,15 @@ std::vector<BusSet> choose_substations(const Network& network, const PlacementOp
   return groups;
 }
 
-// By bus: its bus bars other than its anchor.
+// By bus: its bus bars other than its anchor, but for those that are cut off at import.
 std::vector<std::vector<NodeIndex>> further_bars(const Network& network) {
   std::vector<std::vector<NodeIndex>> bars(network.buses.size());
   if (!network.equipment) return bars;
   const std::vector<Node>& nodes = network.equipment->nodes;
+  DisjointSets sections = sections_at_import(*network.equipment);
   for (auto node = static_cast<NodeIndex>(bars.size()); node < std::ssize(nodes); ++node) {
-    if (nodes[node].is_bus_bar) bars[nodes[node].bus].push_back(node);
+    if (nodes[node].is_bus_bar && sections.find(node) == nodes[node].bus)
+      bars[nodes[node].bus].push_back(node);
   }
   return bars;
 }

@@ -61,10 +61,7 @@ void apply_moves(const Network& whole, std::span<const Structure::Move> moves, M
   using enum Structure::Item;
   const Equipment& equipment = *whole.equipment;
   Network& network = model.network;
-  DisjointSets imported(equipment.nodes.size());
-  for (const Switch& device : equipment.switches) {
-    if (device.closed) imported.join(device.from, device.to);
-  }
+  DisjointSets imported = sections_at_import(equipment);
   for (const Structure::Move& move : moves) {
     Bus& from = network.buses[move.from];
     Bus& to = network.buses[move.to];

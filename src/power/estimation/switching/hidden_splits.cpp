@@ -5,6 +5,11 @@
 #include "estimation/topology/branch_states.hpp"
 
 namespace meridian::estimation {
+namespace {
+
+constexpr double gap_min_pu = 0.006;  // About three sigmas of a calibrated channel.
+
+}  // namespace
 
 bool HiddenSplits::is_view(ChannelIndex viewer, const solver::Solution& solution) const {
   return solution.used[viewer] != 0 && solution.used[layout_.sights[viewer].voltage] != 0;
@@ -23,7 +28,6 @@ bool HiddenSplits::examine(BusIndex bus, const Yards& yards, const Selection& se
         views_disagree(layout_, bus, values_pu, model_error_, selection))))
     named_.push_back(bus);
 
-  constexpr double gap_min_pu = 0.006;
   double gap_pu = 0;
   for (const ChannelIndex voltage : yards.voltages_at(bus)) {
     if (selection.was_delivered(voltage) && !shown.is_parted &&
@@ -59,20 +63,29 @@ bool HiddenSplits::examine(BusIndex bus, const Yards& yards, const Selection& se
     is_shaky = true;
     unconfirmed_[2 * end.branch + static_cast<int>(end.end)] = 1;
   }
-  if (is_shaky && shown.reference < 0) exposed_[bus] = 1;
+  unread_[bus] = shown.reference < 0 ? 1 : 0;
+  if (is_shaky) exposed_[bus] = unread_[bus];
   return is_shaky;
 }
 
-// One split can't spoil the views from two buses alike.
+// One split can't spoil the views from two buses alike. A view through a tap changer bears no other out.
 bool HiddenSplits::is_surely_seen(BusIndex bus, const solver::Solution& solution) const {
-  BusIndex first = -1;
-  return std::ranges::any_of(layout_.viewers_of[bus], [&](ChannelIndex viewer) {
-    if (!is_view(viewer, solution)) return false;
+  BusIndex unsure_from = -1;
+  bool is_seen_through_tap = false;
+  for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
     const Meter& meter = layout_.meters[viewer];
-    if (first < 0) first = meter.bus;
-    return !meter.is_current() || first != meter.bus ||
-           unconfirmed_[2 * meter.branch + static_cast<int>(meter.end)] == 0;
-  });
+    if (!is_view(viewer, solution) || (!meter.is_current() && unread_[bus] != 0)) continue;
+    if (!meter.is_current()) return true;
+    const bool is_sure = unconfirmed_[2 * meter.branch + static_cast<int>(meter.end)] == 0;
+    if (layout_.sights[viewer].tap_variance > 0) {
+      is_seen_through_tap = is_seen_through_tap || is_sure;
+    } else if (is_sure || (unsure_from >= 0 && unsure_from != meter.bus)) {
+      return true;
+    } else {
+      unsure_from = meter.bus;
+    }
+  }
+  return is_seen_through_tap && unsure_from < 0;
 }
 
 void HiddenSplits::find(const Yards& yards, const Selection& selection, std::span<const Complex> values_pu,
@@ -80,6 +93,7 @@ void HiddenSplits::find(const Yards& yards, const Selection& selection, std::spa
   named_.clear();
   gaps_pu_.clear();
   exposed_.assign(layout_.bus_count, 0);
+  unread_.assign(layout_.bus_count, 0);
   unconfirmed_.assign(2 * layout_.branches.size(), 0);
   lies_are_widespread_ = selection.accused_stations() >= widespread_liars(layout_.model->stations.size());
   std::vector<BusIndex> shaky;
@@ -101,8 +115,14 @@ void HiddenSplits::find(const Yards& yards, const Selection& selection, std::spa
     shaky.pop_back();
     std::ranges::for_each(layout_.channels_touching[bus], spread_through);
     spread_through(layout_.rows->zero_injection_row(bus));
-    for (const BusIndex neighbour : layout_.neighbours_of[bus])
+    for (const BusIndex neighbour : layout_.neighbours_of[bus]) {
       spread_through(layout_.rows->zero_injection_row(neighbour));
+      // A stiff branch can pull a bus away from its own reading, by a little less than an alarm.
+      for (const ChannelIndex voltage : yards.voltages_at(neighbour)) {
+        if (const double gap_pu = size_of(solution.residuals_pu[voltage]); gap_pu > gap_min_pu)
+          gaps_pu_.emplace_back(neighbour, gap_pu);
+      }
+    }
   }
 }
 

@@ -28,6 +28,7 @@ class HiddenSplits {
   double model_error_;
   bool lies_are_widespread_ = false;  // Views that disagree are then likelier to be lies.
   Flags unconfirmed_;                 // By branch end: nothing shows it joined to its bus.
+  Flags unread_;                      // By bus: none of its voltage channels is shown to be on it.
   Flags exposed_;                     // By bus: its value rests on such an end.
   std::vector<BusIndex> named_;
   // How far a bus's value is from voltage channels that agree. It may have split by that much.
