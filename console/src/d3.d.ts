@@ -31,11 +31,13 @@ declare module "d3-scale" {
     (value: number): number;
     domain(domain: number[]): Scale;
     range(range: number[]): Scale;
+    invert(position: number): number;
     nice(count: number): Scale;
     ticks(count: number): number[];
     tickFormat(count: number): (value: number) => string;
   }
   export function scaleLinear(): Scale;
+  export function scaleUtc(): { domain(timesMs: number[]): { ticks(count: number): Date[] } };
 }
 
 declare module "d3-scale-chromatic" {

@@ -1,8 +1,9 @@
-import { useMemo, useState, useSyncExternalStore } from "react";
+import { useMemo, useRef, useState, useSyncExternalStore } from "react";
 import { createRoot } from "react-dom/client";
-import { goTo, useAddress, type View, views } from "./data/address";
-import type { EventBoard, Incident } from "./data/answers";
+import { amendAddress, goTo, useAddress, type View, views } from "./data/address";
+import type { EventBoard, Incident, Topology } from "./data/answers";
 import { gateways } from "./data/gateways";
+import type { Subject } from "./data/grid";
 import { Live, type LiveState } from "./data/live";
 import { useAnswer } from "./data/useAnswer";
 import { isoTime } from "./data/words";
@@ -11,11 +12,14 @@ import { Banner, StaleNotice } from "./panels/Banner";
 import { Choice, Navigation } from "./panels/common";
 import { IncidentAlert } from "./panels/Incidents";
 import { Search } from "./panels/Search";
+import { signalsOf } from "./plots/traces";
 import { BareGridView } from "./views/BareGridView";
 import { HealthView } from "./views/HealthView";
 import { correctionsWithinMs, HistoryView } from "./views/HistoryView";
 import { LiveView } from "./views/LiveView";
+import { PlotsView, signalsMax } from "./views/PlotsView";
 import { SignIn } from "./views/SignIn";
+import { StaleFeedAlert, SwitchesView, topologyRefreshMs } from "./views/SwitchesView";
 import "./style.css";
 
 function Page({ feed }: { feed: Live }) {
@@ -27,19 +31,40 @@ function Page({ feed }: { feed: Live }) {
 }
 
 function Console({ feed, live, signIn }: { feed: Live; live: LiveState; signIn: () => void }) {
-  const { view, moment } = useAddress();
+  const { view, fields } = useAddress();
+  const moment = fields.get("history") ?? "";
+  const grid = live.picture?.grid;
+  const lastPlots = useRef("#plots");
+  if (view === "plots") lastPlots.current = location.hash;
   const [attention, setAttention] = useState<Attention>({ subjects: [], closeUp: false });
   const incidents = useAnswer("", (signal) => gateways.get<Incident[]>("incidents", {}, signal), 1000);
   const events = useAnswer("", (signal) => gateways.get<EventBoard>("events", {}, signal), 1000);
+  const topology = useAnswer(
+    "",
+    (signal) => gateways.get<Topology>("topology", {}, signal),
+    view === "switches" ? topologyRefreshMs : 3 * topologyRefreshMs,
+  );
+  const plot = (subjects: Subject[], span = {}) => {
+    const shown = new URLSearchParams(lastPlots.current).getAll("signal");
+    const added = grid ? subjects.flatMap((subject) => signalsOf(grid, subject)) : [];
+    amendAddress(
+      { signal: [...new Set([...shown, ...added])].slice(-signalsMax), ...span },
+      lastPlots.current,
+    );
+  };
   const navigation = useMemo(
     () => ({
       attend(next: Attention) {
+        if (view === "plots" && next.subjects.length === 1) return plot(next.subjects);
         setAttention(next);
-        if (view === "health") goTo("live");
+        if (view !== "live" && view !== "history") goTo("live");
+      },
+      plot(subject: Subject, fromMs: number, toMs: number) {
+        plot([subject], { from: [isoTime(fromMs)], to: [isoTime(toMs)] });
       },
       goBack: (timeMs: number) => goTo("history", isoTime(timeMs)),
     }),
-    [view],
+    [view, grid],
   );
 
   const { picture, session } = live;
@@ -54,15 +79,20 @@ function Console({ feed, live, signIn }: { feed: Live; live: LiveState; signIn: 
         <h1>Meridian</h1>
         <Choice options={views} chosen={view} choose={choose} />
         {picture && <Search grid={picture.grid} />}
-        <Banner {...{ live, events }} archive={view === "history"} signIn={signIn} />
+        <Banner {...{ live, events }} archive={view === "history" || view === "plots"} signIn={signIn} />
       </header>
       {view !== "live" && <IncidentAlert incidents={incidents.answer} />}
+      <StaleFeedAlert topology={topology.answer} />
       <main className={stale ? "stale" : ""}>
         {view === "live" && picture && session && (
           <LiveView {...{ picture, session, attention, incidents, events }} />
         )}
         {view === "live" && !picture && live.timeliness?.estimates === 0 && <BareGridView />}
         {view === "history" && session && <HistoryView {...{ moment, session, attention, feed }} />}
+        {view === "plots" && session && (
+          <PlotsView {...{ fields, grid, feed }} rate={session.frames_per_second} />
+        )}
+        {view === "switches" && <SwitchesView substation={fields.get("switches") ?? ""} {...topology} />}
         {view === "health" && (
           <HealthView picture={live.stale ? undefined : picture} incidents={incidents.answer} />
         )}

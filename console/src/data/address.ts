@@ -1,8 +1,9 @@
-// The view is in the address, so that it can be shared and the browser's Back works: #health, #history=TIME.
+// The view is in the address, so that it can be shared and the browser's Back works: #health, #history=TIME,
+// #switches=SUBSTATION, #plots&signal=12/V7&from=TIME&to=TIME.
 
-import { useSyncExternalStore } from "react";
+import { useMemo, useSyncExternalStore } from "react";
 
-export const views = ["live", "history", "health"] as const;
+export const views = ["live", "history", "plots", "switches", "health"] as const;
 export type View = (typeof views)[number];
 
 function subscribe(listener: () => void) {
@@ -10,11 +11,26 @@ function subscribe(listener: () => void) {
   return () => removeEventListener("hashchange", listener);
 }
 
-export function useAddress(): { view: View; moment: string } {
+/** In a time, a plus sign is a zone's and no blank. */
+const fieldsOf = (hash: string) => new URLSearchParams(hash.slice(1).replace(/\+/g, "%2B"));
+
+export function useAddress(): { view: View; fields: URLSearchParams } {
   const hash = useSyncExternalStore(subscribe, () => location.hash);
-  // In a time, a plus sign is a zone's and no blank.
-  const fields = new URLSearchParams(hash.slice(1).replace(/\+/g, "%2B"));
-  return { view: views.find((view) => fields.has(view)) ?? "live", moment: fields.get("history") ?? "" };
+  const fields = useMemo(() => fieldsOf(hash), [hash]);
+  return { view: views.find((view) => fields.has(view)) ?? "live", fields };
+}
+
+/** Gives each of these fields these values, in place of those that it has in `hash`. */
+export function amendAddress(changes: Record<string, string[]>, hash = location.hash) {
+  const fields = fieldsOf(hash);
+  for (const [name, values] of Object.entries(changes)) {
+    fields.delete(name);
+    for (const value of values) fields.append(name, value);
+  }
+  location.hash = String(fields)
+    .replace(/\+/g, "%20")
+    .replace(/%2F|%3A/g, decodeURIComponent)
+    .replace(/=(?=&|$)/g, "");
 }
 
 export function goTo(view: View, moment?: string) {

@@ -136,3 +136,42 @@ export interface EventBoard {
   complete: boolean;
   doubts: string[];
 }
+
+export interface TopologyPoint {
+  kind: "switch" | "branch" | "tap" | "shunt";
+  type?: string;
+  id?: string;
+  name: string;
+  substation?: string;
+  /** Nodes' numbers. */
+  from: number;
+  to: number;
+  closed?: boolean;
+  position?: number;
+  ratio?: number;
+  source: "model" | "scada" | "operator";
+  quality: "good" | "doubtful" | "invalid";
+  time: string | null;
+}
+
+export interface SubstationNode {
+  number: number;
+  name: string;
+  kv: number;
+  bus_bar: boolean;
+  bus: number | null;
+}
+
+export interface Topology {
+  feed: { heard: string; stale: boolean } | null;
+  points: TopologyPoint[];
+  nodes?: SubstationNode[];
+  substations: string[];
+  disagreements: {
+    kind: string;
+    name: string;
+    substation?: string | null;
+    reported: string;
+    readings: string;
+  }[];
+}

@@ -1,4 +1,4 @@
-import { useEffect, useRef, useState } from "react";
+import { useContext, useEffect, useRef, useState } from "react";
 import type { ArchivedEstimate, Completeness, ReadingTrend } from "../data/answers";
 import { readEstimates } from "../data/archive";
 import { gateways, type Parameters } from "../data/gateways";
@@ -6,7 +6,7 @@ import type { Picture, Subject } from "../data/grid";
 import { useAnswer } from "../data/useAnswer";
 import { amount, isoTime, whole } from "../data/words";
 import { Chart, type Point } from "./Chart";
-import { Choice, Facts } from "./common";
+import { Choice, Facts, Navigation } from "./common";
 
 const spansMs = { "1 min": 60_000, "10 min": 600_000, "1 h": 3_600_000 };
 const pointCount = 60;
@@ -26,6 +26,8 @@ interface Props {
 
 export function Trends(props: Props) {
   const [span, setSpan] = useState<keyof typeof spansMs>("1 min");
+  const { plot } = useContext(Navigation);
+  const { timeMs } = props.picture.estimate;
   const Charts = props.subject.kind === "station" ? ReadingCharts : EstimateCharts;
   return (
     <>
@@ -33,6 +35,9 @@ export function Trends(props: Props) {
         Trends <Choice options={Object.keys(spansMs) as (typeof span)[]} chosen={span} choose={setSpan} />
       </h3>
       <Charts key={span} {...props} spanMs={spansMs[span]} />
+      <button className="link" onClick={() => plot(props.subject, timeMs - spansMs[span], timeMs)}>
+        Zoom, compare and download
+      </button>
     </>
   );
 }

@@ -6,7 +6,11 @@ import type { Attention } from "../map/GridMap";
 import { statusColours } from "../map/colouring";
 
 /** Ways to another part of the console. */
-export const Navigation = createContext({ attend(_attention: Attention) {}, goBack(_timeMs: number) {} });
+export const Navigation = createContext({
+  attend(_attention: Attention) {},
+  goBack(_timeMs: number) {},
+  plot(_subject: Subject, _fromMs: number, _toMs: number) {},
+});
 
 const statusShapes = ["■", "●", "○", "▲", "✕"];
 

@@ -1,0 +1,137 @@
+import { gateways, type Parameters } from "../data/gateways";
+import type { Grid, Subject } from "../data/grid";
+
+/** As it stands in the address: "7" is an estimated bus, "12/V7" a channel, and "12/FREQ" a frequency. */
+export type Signal = string;
+
+/** In slots, from the first up to but not including the last. */
+export type Span = [from: number, until: number];
+
+const doubtCounts = ["missing", "left_out", "late", "unconfirmed", "unobservable", "contested"] as const;
+const valueColumns = ["minimum", "mean", "maximum"] as const;
+const countColumns = ["count", ...doubtCounts, "unchecked"] as const;
+
+type Series = { bus?: number; station?: number; channel?: string; quantity: string } & Record<
+  (typeof valueColumns)[number],
+  (number | null)[]
+> &
+  Partial<Record<(typeof countColumns)[number], number[]>>;
+
+/** One quantity of one signal, over equal intervals. */
+export type Trace = Series & { signal: Signal; firstSlot: number; step: number };
+
+export interface Plotted {
+  traces: Trace[];
+  doubts: string[];
+}
+
+const pointsMax = 800;
+
+export const units: Record<string, string> = { magnitude: "pu", angle: "degrees", frequency: "Hz" };
+
+/** To the microsecond, as the gateways write it. */
+export function timeOfSlot(slot: number, rate: number) {
+  const microseconds = Math.round((1e6 * (slot % rate)) / rate);
+  const second = new Date(1000 * Math.floor(slot / rate)).toISOString().slice(0, 19);
+  return `${second}.${String(microseconds).padStart(6, "0")}Z`;
+}
+
+/** A channel's name may itself have a slash. */
+export function partsOf(signal: Signal): [id: number, channel: string | undefined] {
+  const [id, ...rest] = signal.split("/");
+  return [Number(id), rest.length > 0 ? rest.join("/") : undefined];
+}
+
+export function titleOf(signal: Signal) {
+  const [id, channel] = partsOf(signal);
+  if (channel === undefined) return `Bus ${id}, estimated`;
+  return `Station ${id}, ${channel === "FREQ" ? "frequency" : channel}`;
+}
+
+export const signalOfChannel = ({ stations, channels }: Grid, row: number): Signal =>
+  `${stations.id[channels.station[row]]}/${channels.name[row]}`;
+
+/** A station's first channel; a line's currents, or if none is measured its two buses. */
+export function signalsOf(grid: Grid, subject: Subject): Signal[] {
+  const row = grid.rowOf(subject);
+  if (row === undefined) return [];
+  const channels = {
+    bus: [],
+    line: grid.channelsOnBranch[row],
+    station: grid.channelsOfStation[row]?.slice(0, 1),
+  }[subject.kind];
+  return channels.length > 0
+    ? channels.map((channel) => signalOfChannel(grid, channel))
+    : grid.busesOf(subject).map((bus) => String(grid.buses.number[bus]));
+}
+
+/** What is amiss in one interval, such as "3 missing, 1 late". */
+export const troublesAt = (trace: Trace, point: number) =>
+  doubtCounts
+    .filter((name) => trace[name]?.[point])
+    .map((name) => `${trace[name]![point]} ${name.replace("_", " ")}`)
+    .join(", ");
+
+/** One request for the buses, and one for each station. */
+export async function readTraces(
+  signals: Signal[],
+  [from, until]: Span,
+  rate: number,
+  abort: AbortSignal,
+): Promise<Plotted> {
+  const parts = signals.map(partsOf);
+  const buses = parts.filter(([, channel]) => channel === undefined).map(([id]) => id);
+  const requests: Parameters[] = buses.length > 0 ? [{ buses: buses.join() }] : [];
+  const measured = parts.filter(([, channel]) => channel !== undefined);
+  for (const stations of new Set(measured.map(([id]) => id))) {
+    const names = measured.filter(([id]) => id === stations).map(([, channel]) => channel!);
+    // A list can't hold a name with a comma.
+    requests.push(
+      names.some((name) => name.includes(",")) ? { stations } : { stations, channels: names.join() },
+    );
+  }
+  const span = {
+    from: timeOfSlot(from, rate),
+    to: timeOfSlot(until, rate),
+    points: Math.min(pointsMax, until - from),
+  };
+  const answers = await Promise.all(
+    requests.map((request) =>
+      gateways.get<{ from: string; step_s: number; series: Series[]; doubts: string[] }>(
+        "trend",
+        { ...span, ...request },
+        abort,
+      ),
+    ),
+  );
+  const traces = answers.flatMap((answer) =>
+    answer.series.map((series) => ({
+      ...series,
+      signal: series.bus === undefined ? `${series.station}/${series.channel || "FREQ"}` : String(series.bus),
+      firstSlot: Math.round((Date.parse(answer.from) * rate) / 1000),
+      step: Math.round(answer.step_s * rate),
+    })),
+  );
+  return {
+    traces: signals.flatMap((wanted) => traces.filter(({ signal }) => signal === wanted)),
+    doubts: [...new Set(answers.flatMap(({ doubts }) => doubts))],
+  };
+}
+
+/** An apostrophe keeps a spreadsheet from running a name. */
+const quoted = (text: string) => `"${text.replace(/^(?=\s*[=+\-@])/, "'").replace(/"/g, '""')}"`;
+
+export function asCsv({ traces, doubts }: Plotted, rate: number) {
+  const numbers = [...valueColumns, ...countColumns];
+  const header = ["time", "seconds", "bus", "station", "channel", "quantity", "unit", ...numbers, "complete"];
+  const rows = traces.flatMap((trace) =>
+    trace.mean.map((_, point) => [
+      timeOfSlot(trace.firstSlot + point * trace.step, rate),
+      Number((trace.step / rate).toFixed(6)),
+      ...[trace.bus, trace.station, quoted(trace.channel ?? ""), trace.quantity, units[trace.quantity]],
+      ...numbers.map((name) => trace[name]?.[point]),
+      doubts.length > 0 ? "no" : "yes",
+    ]),
+  );
+  return [header, ...rows].map((row) => `${row.join()}\n`).join("");
+}
