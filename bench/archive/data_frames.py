@@ -12,7 +12,6 @@ import argparse
 import csv
 import json
 import resource
-import shutil
 import subprocess
 import time
 from concurrent.futures import ProcessPoolExecutor
@@ -50,8 +49,10 @@ def measure(build: Path, folder: Path, minutes: float, repeats: int) -> None:
     voltages = {int(row["station"]): row["channel"] for row in channels if row["kind"] == "V"}
     stations = list(voltages)[::len(voltages) // 100][:100]
     few = [row for row in channels if int(row["station"]) in stations][:100]
-    end = datetime.fromisoformat(run(build / "archive_bench", "past", folder, "--seconds", 60 * minutes,
-                                     "--stations", ",".join(map(str, stations))).strip())
+    if not (folder / "past").exists():
+        (folder / "past").write_text(run(build / "archive_bench", "past", folder, "--seconds", 60 * minutes,
+                                         "--stations", ",".join(map(str, stations))))
+    end = datetime.fromisoformat((folder / "past").read_text().strip())
     reads: dict[str, tuple[str, dict[str, Any]]] = {
         "signals of a few stations": ("readings_frame", {"stations": {row["station"] for row in few},
                                                          "names": [row["channel"] for row in few]}),
@@ -86,16 +87,13 @@ def measure(build: Path, folder: Path, minutes: float, repeats: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build", type=Path)
-    parser.add_argument("folder", type=Path, help="must not exist, and is removed")
+    parser.add_argument("folder", type=Path, help="the site, which is made if need be, and kept")
     parser.add_argument("--minutes", type=float, default=60)
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
-    options.folder.mkdir(parents=True)
-    try:
-        run(options.build / "meridian", "init", options.folder / "site", "--buses", 11_000)
-        measure(options.build, options.folder / "site", options.minutes, options.repeats)
-    finally:
-        shutil.rmtree(options.folder)
+    if not options.folder.exists():
+        run(options.build / "meridian", "init", options.folder, "--buses", 11_000)
+    measure(options.build, options.folder, options.minutes, options.repeats)
 
 
 if __name__ == "__main__":

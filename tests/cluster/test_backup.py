@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from harness import Cluster, end, meridian, wait_for
+from harness import ROOT, Cluster, end, meridian, wait_for
 from http_client import Api
 
 
@@ -191,6 +191,37 @@ def test_a_backup_goes_into_no_folder_of_anybody_elses(lost, make_cluster, tmp_p
     assert "backup of another site" in other.run("backup", lost.backup, check=False).stderr
     assert "is not a backup" in other.run("backup", other.logs, check=False).stderr
     assert "is not a backup" in meridian("restore", other.folder, tmp_path / "new", check=False).stderr
+
+
+def test_a_backup_has_summaries_and_keeps_expired_frames_until_it_is_pruned(make_cluster, tmp_path):
+    cluster = make_cluster("--grid", ROOT / "examples/five-buses/grid.raw", "--rate", 240)
+    cluster.up()
+    cluster.simulate()
+    cluster.wait_ready()
+    wait_caught_up(cluster)
+    window = int(now().timestamp() * 240) // 512 + 2
+    times = span(*(datetime.fromtimestamp(one * 512 / 240 - 0.001, timezone.utc)
+                   for one in (window, window + 2)))
+    trend = "trend", *times, "--stations", 1, "--points", 1
+    wait_for(lambda: list(cluster.data_folder("store-1").glob(f"receipts/*/{window + 1:012}")), "receipts")
+    readings = cluster.run("export", *times, "--stations", 1).stdout
+    cluster.run("backup", tmp_path / "whole")
+    cluster.run("retention", 10, "--estimates", 0, "--summaries", 0)
+    wait_for(lambda: cluster.run("export", *times, check=False).stdout.count("\n") == 1, "the frames to go")
+    summary, history = cluster.run(*trend).stdout, cluster.run("history", *times, "--buses", 1).stdout
+    cluster.run("backup", tmp_path / "whole")
+    cluster.run("backup", shutil.copytree(tmp_path / "whole", tmp_path / "pruned"), "--prune")
+
+    for name in "whole", "pruned":
+        cluster.close()
+        shutil.rmtree(cluster.folder)
+        meridian("restore", tmp_path / name, cluster.folder)
+        cluster.up()
+        wait_caught_up(cluster)
+        assert cluster.run(*trend, check=False).stdout == summary
+        assert cluster.run("history", *times, "--buses", 1, check=False).stdout == history
+        export = cluster.run("export", *times, "--stations", 1, check=False)
+        assert export.stdout == readings if name == "whole" else "may have been deleted" in export.stderr
 
 
 def test_five_machines_are_restored_at_new_addresses(make_cluster, tmp_path):

@@ -151,6 +151,14 @@ std::vector<FileCopy> copy_site_files(const site::Site& site, BackupFolder& fold
   return files;
 }
 
+store::ByKind<WindowSet> find_deleted(Sources& sources, const WindowSet& expired) {
+  store::ByKind<WindowSet> deleted{expired, expired};
+  for (const auto& [store, reply] : sources.ask_all<store::SideFiles>(store::ListSideFiles{})) {
+    for (const store::Kind kind : store::kinds) deleted[kind].add(WindowSet(reply.thinned[kind]));
+  }
+  return deleted;
+}
+
 struct Outlines {
   std::map<Window, Prints> pages;
   WindowSet expired;
@@ -194,7 +202,8 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
     for (Window page = archive::page_start(span.from); page < span.until; page += archive::page_windows)
       runs.try_emplace(page);
   }
-  PageCopier copier(folder, sources, *site, options, with_new_receipts, pruned);
+  PageCopier copier(folder, sources, *site, options, with_new_receipts,
+                    options.prunes ? find_deleted(sources, pruned) : store::ByKind<WindowSet>{});
   for (const auto& [page, run] : runs) after.pages.push_back(copier.copy({page, run}, outlines.pages[page]));
 
   // Retention may have got to a window before this run did. Of those, what the last run said stands.

@@ -37,7 +37,8 @@ struct WindowEntry {
   std::vector<std::uint32_t> generations;  // Of its segments, increasing.
   Prints prints;
   bool lacks_receipt = false;  // So nothing shows that its blocks are all.
-  MERIDIAN_FIELDS(window, generations, prints, lacks_receipt)
+  bool is_pruned = false;      // As of those prints.
+  MERIDIAN_FIELDS(window, generations, prints, lacks_receipt, is_pruned)
 };
 
 struct PageIndex {

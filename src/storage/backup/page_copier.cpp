@@ -67,7 +67,7 @@ PageEntry PageCopier::copy(PageEntry page, const Prints& prints) {
       page.run == 0 ? PageIndex{} : folder_.read_index(page, options_.on_damage);
   if (!committed) unsettled_.add(span);
   if (page.run > 0 && committed && std::ranges::includes(committed->prints, prints) && !options_.mends &&
-      !with_new_receipts_.overlaps(span) && (!pruned_.overlaps(span) || committed->windows.empty()))
+      !with_new_receipts_.overlaps(span) && (!prunes(span) || committed->windows.empty()))
     return page;
 
   std::optional<PageIndex> index = folder_.read_index(next);  // From a run that was cut short.
@@ -86,7 +86,8 @@ PageEntry PageCopier::copy(PageEntry page, const Prints& prints) {
     if (entry == index->windows.end() || entry->window != window)
       entry = index->windows.insert(entry, {window});
     if (std::ranges::includes(entry->prints, at_stores) && !options_.mends &&
-        !with_new_receipts_.contains(window) && !pruned_.contains(window))
+        !with_new_receipts_.contains(window) &&
+        (!prunes({window, window + 1}) || (entry->is_pruned && entry->prints == at_stores)))
       continue;
     *entry = copy_window(*entry, at_stores);
     if (entry->generations.empty() && !entry->lacks_receipt) index->windows.erase(entry);
@@ -112,6 +113,7 @@ WindowEntry PageCopier::copy_window(const WindowEntry& before, const Prints& pri
 
   WindowEntry after = copy.save();
   after.lacks_receipt &= !has_receipt;
+  after.is_pruned = prunes({window, window + 1});
   after.prints = has_all.value_or(false) ? prints : Prints{};
   if (!has_receipt && (!prints.empty() || with_new_receipts_.contains(window)))
     unsettled_.add({window, window + 1});
@@ -133,7 +135,8 @@ bool PageCopier::copy_receipt(Window window, WindowCopy& copy) {
     }
   }
   copy.raise_receipt(listed);
-  if (listed.empty() && pruned_.contains(window) && copy.fingerprint_of(receipt_stream))
+  if (listed.empty() && pruned_.frames.contains(window) && pruned_.estimates.contains(window) &&
+      copy.fingerprint_of(receipt_stream))
     copy.forget(receipt_stream);
   return settled.size() == site_.shards.size();
 }
@@ -157,7 +160,8 @@ std::optional<bool> PageCopier::copy_blocks(Window window, WindowCopy& copy) {
     }
   }
   for (const archive::Stream stream : copy.streams()) {
-    if (pruned_.contains(window) && stream != receipt_stream && !holders.contains(stream))
+    if (pruned_[store::kind_of_stream(stream)].contains(window) && stream != receipt_stream &&
+        !holders.contains(stream))
       copy.forget(stream);
   }
   std::map<NodeId, std::deque<archive::BlockInfo>> wanted;

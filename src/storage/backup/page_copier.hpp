@@ -15,7 +15,7 @@ class PageCopier {
  public:
   // It also visits the windows whose receipts are new, and removes from `pruned` what no store has.
   PageCopier(BackupFolder& folder, Sources& sources, const site::Site& site, const BackupOptions& options,
-             WindowSet with_new_receipts, WindowSet pruned)
+             WindowSet with_new_receipts, store::ByKind<WindowSet> pruned)
       : folder_(folder),
         sources_(sources),
         site_(site),
@@ -32,6 +32,9 @@ class PageCopier {
   [[nodiscard]] const WindowSet& unfinished() const { return unfinished_; }
 
  private:
+  [[nodiscard]] bool prunes(WindowSpan span) const {
+    return pruned_.frames.overlaps(span) || pruned_.estimates.overlaps(span);
+  }
   WindowEntry copy_window(const WindowEntry& before, const Prints& prints);
   bool copy_receipt(Window window, WindowCopy& copy);
   std::optional<bool> copy_blocks(Window window, WindowCopy& copy);
@@ -41,7 +44,7 @@ class PageCopier {
   const site::Site& site_;
   const BackupOptions& options_;
   WindowSet with_new_receipts_;
-  WindowSet pruned_;
+  store::ByKind<WindowSet> pruned_;
   WindowSet unsettled_;
   WindowSet unfinished_;
 };

@@ -147,7 +147,12 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
     case ListSideFiles::kind:
       return run_on(
           exporter_, archive::request_id_of(request),
-          [this, asked = decode<ListSideFiles>(request)] { return encode(list_side_files(disk_, asked)); },
+          [this, asked = decode<ListSideFiles>(request)] {
+            SideFiles answer = list_side_files(disk_, asked);
+            for (const Kind kind : kinds)
+              answer.thinned[kind] = segment_store_.thinned(kind).windows().spans();
+            return encode(answer);
+          },
           std::move(reply));
     case ReadSideFile::kind:
       return run_on(

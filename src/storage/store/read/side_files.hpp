@@ -4,8 +4,9 @@
 // records of its own disk. A backup copies them without knowing what they are, and puts them back as an old
 // disk would have them. So each must be replaced whole, or only appended to.
 
-#include "base/codec.hpp"
+#include "archive/upkeep_messages.hpp"
 #include "base/disk.hpp"
+#include "store/retention/kind.hpp"
 
 namespace meridian::store {
 
@@ -28,7 +29,9 @@ struct SideFiles {
   static constexpr std::uint8_t kind = 0xB9;
   std::uint64_t id = 0;
   std::vector<SideFile> files;
-  MERIDIAN_FIELDS(id, files)
+  ByKind<std::vector<archive::WindowSpan>>
+      thinned;  // Where they say that retention has deleted just one kind.
+  MERIDIAN_FIELDS(id, files, thinned.frames, thinned.estimates)
 };
 
 struct ReadSideFile {
