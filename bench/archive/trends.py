@@ -52,11 +52,11 @@ class Site:
         while not all(store["detail"].get("summaries_done") for store in self.nodes("store")):
             time.sleep(1)
         stores = self.nodes("store")
-        ticks = [Path(f"/proc/{one['pid']}/stat").read_text().rpartition(")")[2].split()[11:13] for one in stores]
-        busy_s = sum(int(user) + int(system) for user, system in ticks) / os.sysconf("SC_CLK_TCK")
-        summary, sealed = (sum(one["detail"][key] for one in stores) for key in ("summary_bytes", "sealed_bytes"))
-        print(f"summaries done after {time.monotonic() - began:.0f} s and {busy_s:.1f} s of the stores' processor "
-              f"time: {summary / 1e6:.0f} MB beside {sealed / 1e6:.0f} MB", flush=True)
+        stats = [Path(f"/proc/{one['pid']}/stat").read_text().rpartition(")")[2].split() for one in stores]
+        busy_s = sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+        sizes = {key: sum(one["detail"][key] for one in stores) for key in ("summary_bytes", "sealed_bytes")}
+        print(f"done after {time.monotonic() - began:.0f} s, {busy_s:.1f} s of the stores' processor time;",
+              sizes, flush=True)
         return stores
 
     def drop_caches(self) -> None:
@@ -87,8 +87,10 @@ class Site:
         url += urllib.parse.urlencode(span | options)
         what = " ".join([command, *words[2:]])[:70]
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        assert not json.loads(self.time(f"HTTP    {what}", lambda: str(opener.open(url).read(), "utf-8")))["doubts"]
-        return list(csv.DictReader(self.time(f"command {what}", lambda: self.run(command, *words)).splitlines()))
+        answer = self.time(f"HTTP    {what}", lambda: str(opener.open(url).read(), "utf-8"))
+        assert not json.loads(answer)["doubts"]
+        table = self.time(f"command {what}", lambda: self.run(command, *words))
+        return list(csv.DictReader(table.splitlines()))
 
 
 def check_dips(rows: list[dict[str, str]]) -> None:
@@ -104,7 +106,7 @@ def check_dips(rows: list[dict[str, str]]) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("build", type=Path)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--shape", choices=SHAPES, default="month")
@@ -113,8 +115,9 @@ def main() -> None:
     site = Site(options.build, options.folder)
     if not site.folder.exists():
         site.run("init", f"--buses={buses}")
-        subprocess.run([options.build / "archive_bench", "fill", site.folder, f"--hours={hours}", *fill], check=True)
-    nodes = subprocess.Popen([site.binary, "up", site.folder], stdout=subprocess.DEVNULL)
+        filler = options.build / "archive_bench"
+        subprocess.run([filler, "fill", site.folder, f"--hours={hours}", *fill], check=True)
+    nodes = subprocess.Popen([site.binary, "up", site.folder], stderr=subprocess.DEVNULL)
     try:
         stores = [store["detail"] for store in site.await_summaries() if "sealed_from" in store["detail"]]
         first = datetime.fromisoformat(min(store["sealed_from"] for store in stores))

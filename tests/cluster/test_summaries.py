@@ -47,7 +47,8 @@ def test_summaries_follow_backfill_and_outlast_their_frames_and_disks(cluster):
     cluster.start("store-1", "store-2", "store-3")
     time.sleep(max(0, 27 - (pd.Timestamp.utcnow() - began).total_seconds()))
     first = -(-began.value * 60 // 10**9 // 512)
-    times = [pd.Timestamp((first + windows) * 512 * 10**6 // 60, unit="us").isoformat() + "Z" for windows in (0, 2)]
+    slots = 512 * first, 512 * (first + 2)
+    times = [pd.Timestamp(slot * 10**6 // 60, unit="us").isoformat() + "Z" for slot in slots]
     span = "--from", times[0], "--to", times[1]
     buses = [bus["bus"] for bus in Api(cluster).whole_estimate()["buses"][:3]]
     named = "--stations=1,2,3,4,5", "--buses=" + ",".join(map(str, buses))
@@ -58,15 +59,17 @@ def test_summaries_follow_backfill_and_outlast_their_frames_and_disks(cluster):
 
     report = wait_for(complete_report, "the backfill")
     readings = table(cluster, "export", *span, named[0])
-    records = {one["time"]: one for one in map(json.loads, whole(cluster, "history", *span, named[1]).splitlines())}
+    history = whole(cluster, "history", *span, named[1]).splitlines()
+    records = {record["time"]: record for record in map(json.loads, history)}  # The last versions.
     estimates = pd.DataFrame({"time": at, "bus": bus["bus"], "magnitude": bus["vm"], "angle": bus["va"]}
                              for at, record in records.items() for bus in record["buses"] if "vm" in bus)
 
     assert "summaries for ever" in cluster.run("retention", 1, "--summaries", 0).stdout
     wait_for(lambda: len(cluster.run("export", *span, check=False).stdout.splitlines()) == 1
              and not cluster.run("history", *span, check=False).stdout, "the deletion", 90)
+    stores = cluster.names("store")
     for names in ("store-2", "store-3"), ("store-4", "store-5"):
-        wait_for(lambda: all(cluster.report(name)["caught_up"] for name in cluster.names("store")), "the stores")
+        wait_for(lambda: all(cluster.report(name)["caught_up"] for name in stores), "the stores")
         cluster.kill(*names)
         for name in names:
             shutil.rmtree(cluster.data_folder(name))

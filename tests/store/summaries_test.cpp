@@ -1,3 +1,4 @@
+#include <random>
 #include <sstream>
 
 #include "archive/reader/export.hpp"
@@ -16,6 +17,13 @@ namespace {
 using archive::Family;
 using archive::first_slot_of;
 using archive::window_of;
+
+// A store forgets them with its links.
+void renew_accounts(Rig& rig) {
+  for (SimulatedHost* estimator : std::span(rig.estimators).last(3)) {
+    for (const SimulatedHost* store : rig.stores) estimator->send(store->peer(), archive::Account{});
+  }
+}
 
 // Every 32nd slot of ten old windows has a frame of each station, and an estimate of the one bus.
 class Summaries : public ::testing::Test {
@@ -59,11 +67,9 @@ class Summaries : public ::testing::Test {
     return left.empty();
   }
   void await_summaries() {
-    for (SimulatedHost* estimator : std::span(rig.estimators).first(3)) {
-      for (const SimulatedHost* store : rig.stores) estimator->send(store->peer(), archive::Account{});
-    }
+    renew_accounts(rig);
     rig.world.run_for(20s);
-    ASSERT_TRUE(rig.wait_for("summaries_done"));
+    ASSERT_TRUE(rig.wait_for("summaries_done")) << rig.total_of("meridian_store_summary_pages_waiting");
     ASSERT_TRUE(is_current(of_station_3) && is_current(Family::of_cell(1)));
   }
 
@@ -309,6 +315,82 @@ TEST_F(Summaries, AnEventKeepsItsSpanForAsLongAsTheyLast) {
   keep(15s, {}, 20s);
   rig.flow(5s, 60);
   EXPECT_EQ(frames_and_estimates(), std::pair(-1, -1));
+}
+
+TEST_F(Summaries, OfADeletedSpanAreReadInWholeWindows) {
+  keep(15s, {}, 0s);
+  rig.flow(40s, 60);
+  archive::ArchiveReader reader = rig.reader();
+  const archive::Trend near_dip =
+      archive::read_trend(reader, {{{dip - 5, dip + 5}, {3}, {"V1"}}, {}, rig.slot_now()}, 10);
+  EXPECT_TRUE(near_dip.completeness.complete());
+  EXPECT_EQ(near_dip.slots_per_point, archive::window_slots);
+  EXPECT_LT(near_dip.series.at(0).points.at(0).minimum, 0.51);
+}
+
+TEST_F(Summaries, ComeToAnOlderArchiveAtEveryWidthAndCoverItsOutages) {
+  rig.shelve_past(3, 1100);
+  renew_accounts(rig);
+  asked = {first_slot_of(window_of(rig.first_slot) - 2400), past.until};
+  const std::string before = answers();
+  keep(15s, {}, 0s);
+  rig.flow(5s, 60);
+  await_summaries();
+  rig.flow(30s, 60);
+  EXPECT_EQ(frames_and_estimates(), std::pair(-1, -1));
+  EXPECT_EQ(answers(), before);
+  for (const std::size_t points : {1, 50, 2400}) {
+    std::uint64_t frames = 0;
+    for (const archive::Trend whole = trend(points); const auto& point : whole.series.at(0).points)
+      frames += point.count;
+    EXPECT_EQ(frames, count + 3) << points;
+  }
+}
+
+// Whenever a trend says that it is complete, it has every frame that was saved.
+TEST(SummariesUnderFaults, LoseNoSavedFrameThroughBackfillDeletionAndOldOrEmptyDisks) {
+  for (std::uint64_t seed = 1; seed <= seed_count(2); ++seed) {
+    Rig rig(seed, sample_site(Rig::station_count, {.retention = 40s, .summary_retention = 0s}),
+            Rig::Summarizing::running);
+    std::mt19937_64 random(seed);
+    renew_accounts(rig);
+    rig.flow(20s, 60);
+    const Slot from = first_slot_of(window_of(rig.first_slot));
+    const auto is_complete = [&] {
+      const auto saved =
+          std::ranges::count(rig.saved(), 3, [](const Rig::Identity& frame) { return std::get<0>(frame); });
+      archive::ArchiveReader reader = rig.reader();
+      const archive::Trend trend = archive::read_trend(reader, {{{from, rig.slot_now() + 1}, {3}}}, 1);
+      EXPECT_TRUE(!trend.completeness.complete() ||
+                  std::cmp_greater_equal(trend.series.at(0).points.at(0).count, saved))
+          << seed;
+      return trend.completeness.complete();
+    };
+    std::map<SimulatedHost*, world::SimulatedDisk::Image> backups;
+    for (int step = 0; step < 6; ++step) {
+      std::vector stores = rig.stores;
+      std::ranges::shuffle(stores, random);
+      backups.try_emplace(stores[2], stores[2]->disk().image());
+      for (SimulatedHost* store : std::span(stores).first(2)) {
+        store->cut_power();
+        if (random() % 2 == 0) store->disk().restore(backups[store]);
+      }
+      for (int late = 0; late < 3; ++late) {
+        rig.offer(0,
+                  rig.station(3).frame(std::max(from, rig.slot_now() - static_cast<Slot>(random() % 3000))));
+        rig.flow(1s * (random() % 6), 60);
+        is_complete();
+      }
+      for (SimulatedHost* store : std::span(stores).first(2)) store->start();
+      is_complete();
+      ASSERT_TRUE(rig.wait_for("caught_up")) << seed;
+      renew_accounts(rig);
+    }
+    rig.flow(70s, 60);
+    EXPECT_TRUE(is_complete()) << seed;
+    for (const auto& [frame, copies] : rig.sealed_copies())
+      ASSERT_GT(std::get<Slot>(frame), from + 1000) << seed;
+  }
 }
 
 TEST(EventSpans, ForgedEventsStayWithinTheirBudgetAndCrowdOutNoConfirmedOne) {

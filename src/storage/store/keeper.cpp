@@ -333,11 +333,10 @@ void Keeper::clean(Instant now) {
   if (clock_.take_fall() || is_due(next_clock_saving_, between_clock_savings(site_->settings.retention)))
     clock = clock_.state();
   const bool files = summarized_until_ == archive::window_end;
-  WindowSet unsettled = open_.unsealed();
-  unsettled.add(owed_receipts());
+  const Retention::Awaited awaited{open_.unsealed(), owed_receipts(), summary_test()};
   lanes_.run_expiry(
       std::max(retention_.horizons().frames, retention_.horizons().estimates),
-      [this, site = site_, clock, files, unsettled, test = summary_test(),
+      [this, site = site_, clock, files, awaited,
        looks_again = is_due(next_second_look_, between_second_looks),
        saves_catalogue = is_due(next_catalogue_saving_, between_catalogue_savings),
        saves_comparisons = is_due(next_comparisons_saving_, between_comparisons_savings),
@@ -345,7 +344,7 @@ void Keeper::clean(Instant now) {
        logs = log_.release(now, open_.oldest_log_needed(), room_bytes() > log_.bytes())](Window until) {
         Disk& disk = host_.disk();
         for (const std::string& name : logs) unless_unusable([&] { disk.remove(name); });
-        retention_.expire(segment_store_, until, unsettled, test);
+        retention_.expire(segment_store_, until, awaited);
         try {
           segment_store_.save_damage();
           if (clock) unless_unusable([&] { RetentionClock::save(disk, *clock); });

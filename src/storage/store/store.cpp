@@ -433,8 +433,7 @@ class Store final : public node::Node {
   agreement::SpareLedgers ledgers_;
   logbook::BookKeeper logbook_{host_, site_}, switching_{host_, site_, logbook::Volume::switching};
   Summaries summaries_{host_, site_, segment_store_, keeper_, std::bind_front(&Store::send_errand, this)};
-  SummaryService summary_service_{host_,   summaries_, segment_store_, open_,
-                                  keeper_, reads_,     coverage_,      standing_};
+  SummaryService summary_service_{host_, summaries_, segment_store_, open_, reads_, coverage_, standing_};
   SummaryService::Askers own_askers_;
   EventSpans event_spans_{host_, site_, keeper_.retention()};
   archive::Deadline next_tick_;

@@ -3,6 +3,7 @@
 #include "changes/desk.hpp"
 #include "cli/command.hpp"
 #include "node/status_links.hpp"
+#include "site/retention.hpp"
 
 namespace meridian::cli::forecast_command {
 namespace {
@@ -16,11 +17,17 @@ std::string in_words(double seconds) {
 std::string outlook(const site::Site& site, double sealed_bytes, double room_bytes,
                     double growth_bytes_per_second) {
   if (growth_bytes_per_second == 0) return "nothing is sealed yet";
-  double kept_seconds = to_seconds(site.settings.retention);
+  constexpr double summary_share = 0.06;  // With the spans that events keep.
+  const site::RetentionTimes times(site.settings);
+  double kept_seconds =
+      to_seconds(std::max(times.frames, times.estimates)) + summary_share * to_seconds(times.summaries);
   for (const site::Hold& hold : site.holds)
     kept_seconds += static_cast<double>(hold.until_slot - hold.from_slot) / site.settings.rate.per_second;
   const double needed_bytes = kept_seconds * growth_bytes_per_second;
-  if (site.settings.retention > Duration{0} && needed_bytes < sealed_bytes + room_bytes) {
+  if (times.frames > 0s && times.estimates > 0s && needed_bytes < sealed_bytes + room_bytes) {
+    if (times.summaries == 0s)
+      return "summaries fill it in " +
+             in_words((sealed_bytes + room_bytes - needed_bytes) / (summary_share * growth_bytes_per_second));
     return fmt::format("retention keeps it near {:.2f} GB", needed_bytes / 1e9);
   }
   return "full in " + in_words(room_bytes / growth_bytes_per_second);

@@ -16,6 +16,7 @@
 #include "operations/upgrade.hpp"
 #include "site/cell_view.hpp"
 #include "site/config_file.hpp"
+#include "site/retention.hpp"
 #include "site/secrets.hpp"
 
 namespace meridian::operations {
@@ -200,6 +201,13 @@ class Doctor {
              node.name, answer.value("retention_s", 0.0), retention_s);
       } else if (held.value("settings", "") != site::abbreviate(site::digest_of(origin.settings))) {
         note(Severity::warning, "{} runs with other settings than this folder's", node.name);
+      }
+      const site::RetentionTimes kept(site_.settings);
+      if (const auto waiting = parse_time(answer.value("retention_waits_from", ""));
+          waiting && examination_.ended - *waiting > std::max(kept.frames, kept.estimates) + 10min) {
+        note(Severity::warning,
+             "{} keeps data from {} past the retention time, until it has summaries on three machines",
+             node.name, format_time(*waiting));
       }
       if (!node.banned && held.value("changes", std::size_t{0}) < site_.history->changes.size()) {
         note(Severity::failure, "{} has {} of the site's {} changes", node.name, held.value("changes", 0),

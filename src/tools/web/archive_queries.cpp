@@ -159,7 +159,7 @@ void get_completeness(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations"});
   const Instant now =
       request.asked_at ? *request.asked_at : operations::archive_time(*request.site, answer.credential());
-  const archive::Query query = archive::due_by(query_of(request), request.site->slot_at(now));
+  const archive::Query query = archive::due_by(*request.site, query_of(request), request.site->slot_at(now));
   const archive::StationReport report = archive::report_stations(answer.archive(), query);
   Json list = Json::array();
   for (const archive::StationRecord& one : report.stations) {

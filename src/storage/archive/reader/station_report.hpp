@@ -26,8 +26,9 @@ struct StationReport : QueryResult {
   std::vector<StationRecord> stations;  // By id, silent ones too.
 };
 
-// Ends its span at the present: what isn't due yet isn't missing.
-Query due_by(Query query, Slot present);
+// Ends its span at the present: what isn't due yet isn't missing. An end whose frames may be deleted is moved
+// out to that of its window.
+Query due_by(const site::Site& site, Query query, Slot present);
 
 StationReport report_stations(ArchiveReader& reader, const Query& query);
 

@@ -12,15 +12,16 @@ constexpr Slot unsummarized_bus_values_max = 64 << 20;
 
 Slot divide_up(Slot total, Slot part) { return (total + part - 1) / part; }
 
-Intervals choose_intervals(const site::Site& site, const TrendQuery& query, Slot points) {
+Intervals choose_intervals(const site::Site& site, const TrendQuery& query, Slot points, Slot blocks_from) {
   const auto [from, until] = query.range;
   const Slot step = divide_up(std::max<Slot>(until - from, 1), points);
   const grid::Model& model = *site.ready_model_at(from);
   const bool needs_summaries =
-      !query.buses.empty() &&
-      (until - from) * std::ssize(model.network.buses) / model.cells.count() > unsummarized_bus_values_max;
-  if (!site.allows(site::Release::v0_4) || until - from < 2 * window_slots ||
-      (2 * step < window_slots && !needs_summaries))
+      from < blocks_from ||
+      (!query.buses.empty() &&
+       (until - from) * std::ssize(model.network.buses) / model.cells.count() > unsummarized_bus_values_max);
+  const bool gains_little = until - from < 2 * window_slots || 2 * step < window_slots;
+  if (!site.allows(site::Release::v0_4) || from == until || (gains_little && !needs_summaries))
     return {from, step};
   Slot width = window_slots;
   // Rounding up to these then costs a fifth of the points at most.
@@ -98,7 +99,7 @@ struct TrendRead {
   Intervals intervals;
   std::int64_t points;
   Slot site_began = first_slot_of_site(reader, query.range);
-  Slot due_until = std::min(query.range.until, query.present);
+  Slot due_until = std::min(query.range.until, query.present.value_or(query.range.until));
   SlotRate rate = reader.site()->settings.rate;
   Trend trend{{}, intervals.origin, intervals.step};
 
@@ -167,7 +168,7 @@ std::string_view to_string(Quantity quantity) {
   return names.at(static_cast<std::size_t>(quantity));
 }
 
-Trend read_trend(ArchiveReader& reader, const TrendQuery& query, std::size_t points) {
+Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points) {
   if (points < 1 || points > trend_points_max)
     throw Error("a trend has from 1 to {} points", trend_points_max);
   const site::Site& site = *reader.site();
@@ -177,9 +178,12 @@ Trend read_trend(ArchiveReader& reader, const TrendQuery& query, std::size_t poi
   validate(site, of_phasors);
   const auto cells = buses_by_cell(site, query);
 
-  const Intervals intervals = choose_intervals(site, query, static_cast<Slot>(points));
-  const Slot count = divide_up(std::max<Slot>(query.range.until - intervals.origin, 1), intervals.step);
   const bool has_readings = query.buses.empty() || !query.stations.empty() || !query.channels.empty();
+  const Slot blocks_from =
+      only_summaries_before(site, query.present.value_or(0), has_readings, !query.buses.empty());
+  query.range = in_whole_windows_before(blocks_from, query.range);
+  const Intervals intervals = choose_intervals(site, query, static_cast<Slot>(points), blocks_from);
+  const Slot count = divide_up(std::max<Slot>(query.range.until - intervals.origin, 1), intervals.step);
   const auto channels =
       has_readings ? wanted_channels(site, query) : decltype(wanted_channels(site, query)){};
   const std::size_t series = channels.size() + query.buses.size();
@@ -188,11 +192,10 @@ Trend read_trend(ArchiveReader& reader, const TrendQuery& query, std::size_t poi
                 query.buses.empty() ? "channels" : "channels and buses", count, trend_cells_max);
   }
 
-  TrendQuery narrowed = query;  // To the stations that have those channels.
   if (query.stations.empty() && !query.channels.empty()) {
-    for (const auto& [station, name] : channels) narrowed.stations.push_back(station);
+    for (const auto& [station, name] : channels) query.stations.push_back(station);
   }
-  TrendRead read{reader, narrowed, intervals, count};
+  TrendRead read{reader, query, intervals, count};
   if (has_readings) read.add_readings();
   read.add_buses(cells);
   return std::move(read.trend);

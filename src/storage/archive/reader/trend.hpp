@@ -42,11 +42,11 @@ constexpr std::size_t trend_cells_max = 2'000'000;  // Points times channels and
 
 struct TrendQuery : Query {
   std::set<std::int32_t> buses{};  // With any, it has readings only if it names stations or channels.
-  Slot present = first_slot_of(window_end);  // Nothing is missing from here on.
+  std::optional<Slot> present{};   // Nothing is missing from here on.
 };
 
 // At most `points` intervals of equal length, of which the first and last are cut to the span. Long ones are
 // whole summaries. Throws Error past the limits above.
-Trend read_trend(ArchiveReader& reader, const TrendQuery& query, std::size_t points);
+Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points);
 
 }  // namespace meridian::archive

@@ -77,6 +77,8 @@ struct Editions {
   MERIDIAN_FIELDS(id, editions, sources)
 };
 
+constexpr Window summaries_per_request = 16 << 10;  // Passed by one span at most.
+
 // It is Unable unless it has every one of these windows.
 struct ReadSummaries {
   static constexpr std::uint8_t kind = 0xC4;
@@ -86,6 +88,11 @@ struct ReadSummaries {
   Window origin = 0, step = 1;    // Of the intervals.
   std::vector<WindowSpan> spans;  // Each within a page.
   MERIDIAN_FIELDS(id, family, subjects, origin, step, spans)
+
+  // About how many the store must go through, for each subject.
+  [[nodiscard]] Window summaries_in(WindowSpan span) const {
+    return (span.until - span.from) / *std::prev(std::ranges::upper_bound(summary_widths, step)) + 1;
+  }
 };
 
 struct SummaryParts {

@@ -1,12 +1,12 @@
 #include "archive/summaries/summary_reader.hpp"
 
 #include "archive/summaries/currency.hpp"
+#include "site/retention.hpp"
 
 namespace meridian::archive {
 namespace {
 
-constexpr Window summaries_per_request = 16 << 10;  // That a store must go through.
-constexpr int summary_attempts_max = 3;             // Each failure rules out a store.
+constexpr int summary_attempts_max = 3;  // Each failure rules out a store.
 
 // Goes through one family's part of a query in order of time.
 class FamilyRead {
@@ -59,8 +59,6 @@ class FamilyRead {
 
   // False if a store has failed.
   bool read(std::span<const Run> runs) {
-    const Window width = *std::find_if(summary_widths.rbegin(), summary_widths.rend(),
-                                       [&](Window one) { return one <= request_.step; });
     while (!runs.empty()) {
       std::map<NodeId, ReadSummaries> requests;
       std::map<NodeId, Window> work;
@@ -68,7 +66,7 @@ class FamilyRead {
       for (; count < runs.size() && work[runs[count].keeper] < summaries_per_request; ++count) {
         const auto& [keeper, span] = runs[count];
         requests.try_emplace(keeper, request_).first->second.spans.push_back(span);
-        work[keeper] += subject_count_ * ((span.until - span.from) / width + 1);
+        work[keeper] += subject_count_ * request_.summaries_in(span);
       }
       if (!read(runs.first(count), requests)) return false;
       runs = runs.subspan(count);
@@ -112,6 +110,23 @@ class FamilyRead {
 };
 
 }  // namespace
+
+Slot only_summaries_before(const site::Site& site, Slot present, bool of_frames, bool of_estimates) {
+  const site::RetentionTimes times(site.settings);
+  Slot first = 0;
+  for (const Duration kept : {of_frames ? times.frames : 0s, of_estimates ? times.estimates : 0s}) {
+    if (kept > 0s && kept != times.summaries)
+      first = std::max(first, present - site.settings.rate.slots_in(kept));
+  }
+  return first;
+}
+
+SlotRange in_whole_windows_before(Slot first, SlotRange range) {
+  if (range.from >= range.until) return range;
+  if (range.from < first) range.from = first_slot_of(window_of(range.from));
+  if (range.until < first) range.until = first_slot_of(window_of(range.until - 1) + 1);
+  return range;
+}
 
 QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Detail detail,
                                  Intervals intervals, const OnSummary& visit) {

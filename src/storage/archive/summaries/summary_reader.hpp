@@ -7,6 +7,11 @@
 
 namespace meridian::archive {
 
+// Before this slot, retention may have left only summaries of those kinds. They can't be cut finer than a
+// window.
+Slot only_summaries_before(const site::Site& site, Slot present, bool of_frames, bool of_estimates);
+SlotRange in_whole_windows_before(Slot first, SlotRange range);
+
 // `visit` may also be given channels that weren't asked for. The query must have been validated.
 QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Detail detail,
                                  Intervals intervals, const OnSummary& visit);

@@ -8,6 +8,8 @@ constexpr int pages_tested_at_once_max = 64;
 constexpr std::size_t thinned_at_once_max = 64;
 constexpr std::uint64_t thinned_bytes_at_once_max = 32 << 20;  // What stays must be written again.
 
+Kind other_than(Kind kind) { return kind == Kind::frames ? Kind::estimates : Kind::frames; }
+
 WindowSet windows_before(Window until) { return WindowSet(archive::WindowSpan{0, until}); }
 
 std::optional<Window> first_stored(SegmentStore& segment_store, const WindowSet& windows) {
@@ -87,6 +89,13 @@ WindowSet Retention::without_summaries() const {
   return windows_before(horizons_.summaries).without(held_);
 }
 
+Retention::Snapshot Retention::snapshot() const {
+  std::unique_lock lock(mutex_);
+  const Duration leave_until = leave_until_;
+  lock.unlock();
+  return {leave_until, {past_time(Kind::frames), past_time(Kind::estimates)}, without_summaries()};
+}
+
 WindowSet Retention::unkept(Kind kind) const {
   std::unique_lock lock(mutex_);
   WindowSet free = released_[kind];
@@ -113,15 +122,17 @@ WindowSet Retention::thinned(SegmentStore& segment_store, Kind kind) const {
 }
 
 // This thread makes every change to old windows, so none gets a block between the test and its deletion.
-void Retention::release(SegmentStore& segment_store, Kind kind, const WindowSet& unsettled,
-                        const SummaryTest& test) {
+void Retention::release(SegmentStore& segment_store, Kind kind, const Awaited& awaited) {
   const WindowSet past = past_time(kind).without(without_summaries());
+  // Where the other kind stays, only the receipt will tell a read that this one is gone.
+  WindowSet unsettled = awaited.owed_receipts.without(past_time(other_than(kind)));
+  unsettled.add(awaited.unsealed);
   WindowSet untested = past.without(thinned(segment_store, kind)), waiting;
   for (int count = 0; count < pages_tested_at_once_max && !untested.empty(); ++count) {
     const Window first = first_stored(segment_store, untested).value_or(archive::window_end);
     const archive::WindowSpan rest_of_page{first, archive::page_start(first) + archive::page_windows};
     const WindowSet tested = WindowSet(rest_of_page).shared_with(untested);
-    if (!tested.empty()) waiting.add(tested.without(test(kind, tested.without(unsettled))));
+    if (!tested.empty()) waiting.add(tested.without(awaited.summaries(kind, tested.without(unsettled))));
     untested.remove({0, rest_of_page.until});
   }
   const std::optional<Window> first_waiting = first_stored(segment_store, waiting);
@@ -134,7 +145,7 @@ void Retention::thin(SegmentStore& segment_store, Kind kind, Window until) {
   WindowSet doomed = unkept(kind).without(unkept()).without(thinned(segment_store, kind));
   doomed.remove({until, archive::window_end});
   // The other kind will follow in a moment, and then nothing need be written.
-  doomed = doomed.without(past_time(kind == Kind::frames ? Kind::estimates : Kind::frames));
+  doomed = doomed.without(past_time(other_than(kind)));
   std::size_t left = thinned_at_once_max;
   std::uint64_t bytes = 0;
   for (const auto [from, end] : doomed.spans()) {
@@ -155,9 +166,8 @@ void Retention::on_expired_elsewhere(WindowSet windows) {
   expired_elsewhere_ = std::move(windows);
 }
 
-void Retention::expire(SegmentStore& segment_store, Window until, const WindowSet& unsettled,
-                       const SummaryTest& test) {
-  for (const Kind kind : kinds) release(segment_store, kind, unsettled, test);
+void Retention::expire(SegmentStore& segment_store, Window until, const Awaited& awaited) {
+  for (const Kind kind : kinds) release(segment_store, kind, awaited);
   WindowSet doomed = has_leave() ? unkept() : WindowSet{};
   doomed.remove({until, archive::window_end});
   std::unique_lock lock(mutex_);

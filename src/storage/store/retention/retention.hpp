@@ -34,8 +34,13 @@ class Retention {
   [[nodiscard]] bool is_held(Window window) const;
   [[nodiscard]] WindowSet held() const;
   [[nodiscard]] WindowSet unkept() const { return unkept(Kind::frames).shared_with(unkept(Kind::estimates)); }
-  [[nodiscard]] WindowSet past_time(Kind kind) const;  // And neither held nor protected.
-  [[nodiscard]] WindowSet without_summaries() const;
+  // For idle threads, which mustn't hold a lock that the node's thread takes.
+  struct Snapshot {
+    Duration leave_until{};
+    ByKind<WindowSet> past_time;
+    WindowSet without_summaries;
+  };
+  [[nodiscard]] Snapshot snapshot() const;
   // The first window that is past its time and waits for its summaries or its receipt.
   [[nodiscard]] std::optional<Window> first_waiting() const;
 
@@ -43,14 +48,20 @@ class Retention {
   void on_expired_elsewhere(WindowSet windows);
   void on_blocks_added(Window window);
 
-  // Deletes from a few windows before `until`. `unsettled` are those that are unsealed or owed a receipt. It
-  // blocks, and may throw Error.
-  void expire(SegmentStore& segment_store, Window until, const WindowSet& unsettled, const SummaryTest& test);
+  // What the deletion of blocks may have to wait for.
+  struct Awaited {
+    WindowSet unsealed, owed_receipts;
+    SummaryTest summaries;
+  };
+  // Deletes from a few windows before `until`. It blocks, and may throw Error.
+  void expire(SegmentStore& segment_store, Window until, const Awaited& awaited);
 
  private:
+  [[nodiscard]] WindowSet past_time(Kind kind) const;  // And neither held nor protected.
+  [[nodiscard]] WindowSet without_summaries() const;
   [[nodiscard]] WindowSet unkept(Kind kind) const;
   [[nodiscard]] WindowSet thinned(SegmentStore& segment_store, Kind kind) const;
-  void release(SegmentStore& segment_store, Kind kind, const WindowSet& unsettled, const SummaryTest& test);
+  void release(SegmentStore& segment_store, Kind kind, const Awaited& awaited);
   void thin(SegmentStore& segment_store, Kind kind, Window until);
 
   const node::Host& host_;

@@ -7,6 +7,7 @@ namespace meridian::store {
 namespace {
 
 constexpr std::size_t windows_known_max = 6 * archive::page_windows;
+constexpr Window reads_like_a_comparison = 16;
 
 }  // namespace
 
@@ -24,13 +25,17 @@ std::vector<std::uint64_t> SummarySite::prints_for(Family family, Window window,
   return prints;
 }
 
-Holdings::Prints Holdings::prints_of(const site::Site& site, Family family, Window window) {
+std::optional<Holdings::Prints> Holdings::prints_of(const site::Site& site, Family family, Window window,
+                                                    Window& reads_left) {
   const ShardPrints summary = segment_store_.summarize(window).shards;
-  if (std::ranges::count(summary, Fingerprint{}) == std::ssize(summary)) return {};
+  const auto shards =
+      family.is_of_estimates() ? std::span(summary) : std::span(summary).subspan(family.number, 1);
+  if (std::ranges::count(shards, Fingerprint{}) == std::ssize(shards)) return Prints{};
   std::unique_lock lock(mutex_);
   if (const auto known = known_.find(window); known != known_.end() && known->second.summary == summary)
     return known->second.families[family];
   lock.unlock();
+  if (--reads_left < 0) return std::nullopt;
 
   const std::vector<archive::BlockInfo> blocks = segment_store_.list(window).blocks;
   OfWindow held{segment_store_.prints_of(window, blocks)};
@@ -49,14 +54,16 @@ Holdings::Prints Holdings::prints_of(const site::Site& site, Family family, Wind
   return (known_[window] = std::move(held)).families[family];
 }
 
-std::vector<archive::SummarySources> Holdings::sources(const SummarySite& site, Family family,
-                                                       WindowSpan span, bool with_stations) {
+std::vector<archive::SummarySources> Holdings::sources_of(const SummarySite& site, Family family,
+                                                          WindowSpan span, Window& reads_left) {
   const Window before = family.is_of_estimates() ? 0 : site.sightings_before;
   const Window after = family.is_of_estimates() ? 0 : site.sightings_after;
   std::vector<Prints> held;
   std::vector<std::uint64_t> sightings_until{0};
   for (Window window = span.from - before; window < span.until + after; ++window) {
-    held.push_back(window < 0 ? Prints{} : prints_of(*site.site, family, window));
+    std::optional<Prints> prints = window < 0 ? Prints{} : prints_of(*site.site, family, window, reads_left);
+    if (!prints) return {};
+    held.push_back(*std::move(prints));
     sightings_until.push_back(sightings_until.back() + held.back().sightings);
   }
   std::vector<archive::SummarySources> all(span.until - span.from);
@@ -65,7 +72,17 @@ std::vector<archive::SummarySources> Holdings::sources(const SummarySite& site, 
     for (const auto& [shard, print] : held[before + at].blocks) sources.blocks.push_back(print);
     sources.earlier_sightings = sightings_until[before + at] - sightings_until[at];
     sources.later_sightings = sightings_until[before + at + after + 1] - sightings_until[before + at];
-    if (!with_stations) continue;
+  }
+  return all;
+}
+
+std::vector<archive::SummarySources> Holdings::sources(const SummarySite& site, Family family,
+                                                       WindowSpan span, bool with_stations) {
+  Window reads_left = unlimited;
+  std::vector<archive::SummarySources> all = sources_of(site, family, span, reads_left);
+  for (Window at = 0; with_stations && at < std::ssize(all); ++at) {
+    archive::SummarySources& sources = all[at];
+    if (sources.blocks.empty()) continue;
     std::ranges::copy_if(segment_store_.list(span.from + at).blocks, std::back_inserter(sources.stations),
                          [&](const archive::BlockInfo& block) {
                            return block.stream < archive::estimate_streams &&
@@ -86,41 +103,50 @@ std::uint64_t Holdings::print_of_page(const SummarySite& site, FamilyPage key, c
   return checksum(all) | 1;
 }
 
+std::optional<WindowSet> Holdings::outdated_in(const SummarySite& site, Family family, const PageIndex& index,
+                                               const WindowSet& expired, Window& reads_left) {
+  if (index.labels.empty()) return std::nullopt;
+  const Window first = index.labels.front().window;
+  const auto held = sources_of(site, family, {first, index.labels.back().window + 1}, reads_left);
+  if (held.empty()) return std::nullopt;
+  WindowSet outdated;
+  for (const SummaryLabel& label : index.labels) {
+    const Window window = label.window;
+    const archive::SummarySources& own = held[window - first];
+    // A summary that knew of sightings which are now deleted is better than any that could be made.
+    const auto knew_of = [&](std::uint64_t sightings, WindowSpan reach) {
+      return sightings == 0 || label.was_made_from({&sightings, 1}) || expired.overlaps(reach);
+    };
+    if (!label.was_made_from(own.blocks) ||
+        (!own.blocks.empty() && !label.was_made_from(site.prints_for(family, window, label.has_refusals))) ||
+        !knew_of(own.earlier_sightings, {window - site.sightings_before, window + 1}) ||
+        !knew_of(own.later_sightings, {window, window + site.sightings_after + 1}))
+      outdated.add({window, window + 1});
+  }
+  return outdated;
+}
+
 std::vector<archive::PageState> Holdings::states(const SummarySite& site, Family family, WindowSpan span,
-                                                 bool may_compare) {
+                                                 Window& reads_left) {
   const WindowSet expired = segment_store_.deleted(Kind::frames);
-  std::vector<archive::PageState> states;
-  for (PageHead& head : files_.heads(family, span)) {
-    const FamilyPage key{family, head.state.page};
-    if (!may_compare) {
-      head.state.outdated = head.state.made;
-    } else if (const std::uint64_t print = print_of_page(site, key, expired); print != head.compared_with) {
-      const auto index = files_.index(key);
-      if (index->labels.empty()) continue;
-      const Window first = index->labels.front().window;
-      std::vector<archive::SummarySources> held =
-          sources(site, family, {first, index->labels.back().window + 1});
-      WindowSet outdated;
-      for (const SummaryLabel& label : index->labels) {
-        const Window window = label.window;
-        const archive::SummarySources& own = held[window - first];
-        // A summary that knew of sightings which are now deleted is better than any that could be made.
-        const auto knew_of = [&](std::uint64_t sightings, WindowSpan reach) {
-          return sightings == 0 || label.was_made_from({&sightings, 1}) || expired.overlaps(reach);
-        };
-        if (!label.was_made_from(own.blocks) ||
-            (!own.blocks.empty() &&
-             !label.was_made_from(site.prints_for(family, window, label.has_refusals))) ||
-            !knew_of(own.earlier_sightings, {window - site.sightings_before, window + 1}) ||
-            !knew_of(own.later_sightings, {window, window + site.sightings_after + 1}))
-          outdated.add({window, window + 1});
-      }
-      head = index->head;
-      head.state.outdated = outdated.spans();
-      head.compared_with = print;
-      if (print_of_page(site, key, expired) == print) files_.note_comparison(family, head);
-    }
-    states.push_back(std::move(head.state));
+  const std::vector<PageHead> heads = files_.heads(family, span);
+  std::vector<archive::PageState> states(heads.size());
+  for (std::size_t at = heads.size(); at-- > 0;) {  // The newest matter most.
+    states[at] = heads[at].state;
+    const FamilyPage key{family, states[at].page};
+    const std::uint64_t print = print_of_page(site, key, expired);
+    if (print == heads[at].compared_with) continue;
+    states[at].outdated = states[at].made;
+    if (reads_left <= 0) continue;
+    reads_left -= reads_like_a_comparison;
+    const auto index = files_.index(key);
+    const std::optional<WindowSet> outdated = outdated_in(site, family, *index, expired, reads_left);
+    if (!outdated) continue;
+    PageHead head = index->head;
+    head.state.outdated = outdated->spans();
+    head.compared_with = print;
+    if (print_of_page(site, key, expired) == print) files_.note_comparison(family, head);
+    states[at] = std::move(head.state);
   }
   return states;
 }

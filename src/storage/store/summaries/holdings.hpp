@@ -25,12 +25,14 @@ class Holdings {
  public:
   Holdings(SegmentStore& segment_store, SummaryFiles& files) : segment_store_(segment_store), files_(files) {}
 
+  static constexpr Window unlimited = archive::window_end;
+
   // For each window.
   std::vector<archive::SummarySources> sources(const SummarySite& site, Family family, WindowSpan span,
-                                               bool with_stations = false);
-  // A store that is still starting mustn't compare, as that may take long. It then vouches for nothing.
+                                               bool with_stations);
+  // It reads at most so many windows' indexes, and counts them off. Pages that would take more are outdated.
   std::vector<archive::PageState> states(const SummarySite& site, Family family, WindowSpan span,
-                                         bool may_compare = true);
+                                         Window& reads_left);
 
  private:
   struct Prints {
@@ -42,7 +44,12 @@ class Holdings {
     std::map<Family, Prints> families;
   };
 
-  Prints prints_of(const site::Site& site, Family family, Window window);
+  // These give nothing once `reads_left` is used up.
+  std::optional<Prints> prints_of(const site::Site& site, Family family, Window window, Window& reads_left);
+  std::vector<archive::SummarySources> sources_of(const SummarySite& site, Family family, WindowSpan span,
+                                                  Window& reads_left);
+  std::optional<WindowSet> outdated_in(const SummarySite& site, Family family, const PageIndex& index,
+                                       const WindowSet& expired, Window& reads_left);
   std::uint64_t print_of_page(const SummarySite& site, FamilyPage key, const WindowSet& expired);
 
   SegmentStore& segment_store_;

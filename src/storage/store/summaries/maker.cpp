@@ -96,10 +96,10 @@ bool SummaryMaker::make(WindowSpan span) {
   if (errands_.failures() != failures_at_start_) return false;
   const bool are_lasting = std::ranges::all_of(completeness.doubts, is_lasting);
   if (!completeness.complete() &&
-      span.until - span.from > 1) {  // A doubt mustn't mark or hold up the others.
+      span.until - span.from > 1) {  // A doubt mustn't mark the others, or hold up earlier ones.
     const Window middle = std::midpoint(span.from, span.until);
     const bool has_made_any = make({span.from, middle});
-    return (has_made_any && !are_lasting) || make({middle, span.until}) || has_made_any;
+    return (are_lasting && make({middle, span.until})) || has_made_any;
   }
   if (!are_lasting) return false;
 

@@ -21,7 +21,7 @@ Window sealed_before(const site::Site& site, Family family, Instant now) {
 }
 
 SummaryRound::SummaryRound(const Setting& setting, Family family, FamilyProgress& progress, Errands& errands,
-                           SummaryFiles& files, const Retention& retention)
+                           SummaryFiles& files, Holdings& holdings, const node::Host& host)
     : setting_(setting),
       site_(*setting.site->site),
       family_(family),
@@ -29,9 +29,10 @@ SummaryRound::SummaryRound(const Setting& setting, Family family, FamilyProgress
       progress_(progress),
       errands_(errands),
       files_(files),
-      retention_(retention),
+      holdings_(holdings),
+      host_(host),
       reader_(setting.site->site, errands.dial(setting.stores)),
-      unkept_(retention.without_summaries()),
+      unkept_(setting.retention.without_summaries),
       sealed_until_(sealed_before(site_, family, setting.now)) {}
 
 void SummaryRound::run() {
@@ -62,7 +63,7 @@ void SummaryRound::run() {
     if (worked_on == 0) progress_.next_page = *page + 1;  // Also if it throws.
     if (tend(*page) && ++worked_on == 1) progress_.next_page = *page;
   }
-  has_more |= (has_fetched_ && worked_on > 0) || (open.size() < open_before && open.size() > newest.size());
+  has_more |= (has_advanced_ && worked_on > 0) || (open.size() < open_before && open.size() > newest.size());
 
   const auto witness_of = [&](NodeId store) {
     const auto states = currency_.states.find(store);
@@ -76,8 +77,8 @@ void SummaryRound::run() {
 void SummaryRound::drop_expired() {
   for (const WindowSpan span : unkept_.spans()) {
     for (const PageHead& head : files_.heads(family_, span)) {
-      if (WindowSet(head.state.made).overlaps(span) && retention_.has_leave())
-        files_.remove({family_, head.state.page}, retention_.without_summaries());
+      if (WindowSet(head.state.made).overlaps(span) && host_.steady_time() < setting_.retention.leave_until)
+        files_.remove({family_, head.state.page}, unkept_);
     }
   }
 }
@@ -118,10 +119,16 @@ bool SummaryRound::tend(Window page) {
   if (!all_have_the_same && fetch(page)) return true;
   progress_.unfetched_pages.erase(page);
   if (!wanted.empty() && progress_.is_maker && make(wanted)) return true;
+  // So that no query has to. A store that is catching up would only have to do it again.
+  if (std::ranges::count(currency_.states.at(setting_.self).vouches, 1) == 0) return false;
+  Window reads_left = Holdings::unlimited;
+  holdings_.states(*setting_.site, family_, key.span(), reads_left);
   files_.save_head(key);
   if (wanted.empty() && machines.enough() && key.span().until <= sealed_until_)
     progress_.open_pages.erase(page);
-  return false;
+  const bool was_work = Holdings::unlimited - reads_left > archive::page_windows / 2;
+  has_advanced_ |= was_work;
+  return was_work;
 }
 
 bool SummaryRound::fetch(Window page) {
@@ -154,7 +161,7 @@ bool SummaryRound::fetch(Window page) {
           throw Malformed("a store sent another summary than the one asked for");
       }
       files_.put(key, summaries);
-      is_behind = has_fetched_ = true;
+      is_behind = has_advanced_ = true;
     }
   }
   return is_behind;
@@ -171,7 +178,8 @@ WindowSet SummaryRound::wanted_in(Window page) const {
     if (const archive::PageState* state = archive::find_page(states, page))
       outdated.add(WindowSet(state->outdated));
   }
-  if (!outdated.empty()) wanted.add(outdated.shared_with(retention_.past_time(kind_of_family(family_))));
+  if (!outdated.empty())
+    wanted.add(outdated.shared_with(setting_.retention.past_time[kind_of_family(family_)]));
   return wanted.empty() ? wanted : wanted.without(unkept_);
 }
 
@@ -202,7 +210,8 @@ bool SummaryRound::is_maker() const {
 bool SummaryRound::make(const WindowSet& wanted) {
   SummaryMaker maker(*setting_.site, family_, currency_, errands_, setting_.self, files_, sealed_until_);
   WindowSet possible = wanted.shared_with(settled());
-  if (setting_.is_overloaded) possible = possible.shared_with(retention_.past_time(kind_of_family(family_)));
+  if (setting_.is_overloaded)
+    possible = possible.shared_with(setting_.retention.past_time[kind_of_family(family_)]);
   const bool made = std::ranges::any_of(
       possible.spans(), [&](WindowSpan span) { return maker.make_some(span, setting_.made_at_once); });
   has_made |= made;

@@ -17,9 +17,11 @@ struct FamilyProgress {
   std::set<Window> open_pages;       // They have changed on some store, and not been found in order since.
   std::set<Window> unfetched_pages;  // Those of them in which another store may have later editions.
   std::set<Window> wanting_pages;    // And those in which some summary may be overdue.
+  std::size_t pages_waiting = 0;     // Their number after the last round.
   Window next_page = 0;
   Window sealed_until = 0;  // At the last round.
   bool is_maker = false;    // Likewise.
+  Duration unfit_until{};   // Its last round failed, so the next keeper makes the summaries for a while.
   Duration next_round{};    // At the latest, by steady time.
   bool has_all = false;     // It has once fetched all from stores that between them have every saved summary.
   bool is_keeper = false;
@@ -36,10 +38,11 @@ class SummaryRound {
     Instant now;
     Window made_at_once = 1;
     bool is_overloaded = false;  // The site is. Only what retention waits for is made then.
+    Retention::Snapshot retention;
   };
 
   SummaryRound(const Setting& setting, Family family, FamilyProgress& progress, Errands& errands,
-               SummaryFiles& files, const Retention& retention);
+               SummaryFiles& files, Holdings& holdings, const node::Host& host);
 
   void run();
 
@@ -63,12 +66,13 @@ class SummaryRound {
   FamilyProgress& progress_;
   Errands& errands_;
   SummaryFiles& files_;
-  const Retention& retention_;
+  Holdings& holdings_;
+  const node::Host& host_;
   archive::ArchiveReader reader_;
   WindowSet unkept_;
   Window sealed_until_;
   archive::Currency currency_;
-  bool has_fetched_ = false;
+  bool has_advanced_ = false;
 };
 
 }  // namespace meridian::store

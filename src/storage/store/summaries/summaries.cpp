@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration between_summary_looks = 1s;
 constexpr Duration between_rounds_max = 10s;
+constexpr Duration unfit_after_failure = 30s;
+constexpr Window empty_pages_summarized_max = 1024;  // In a row. That is 50 days.
 constexpr Duration rest_after_making_max = 3s;
 constexpr Duration between_summary_scrubs_least = 2s;
 constexpr double summary_scrub_bytes_per_second = 2e6;
@@ -60,11 +62,12 @@ bool Summaries::has_all() const {
 }
 
 WindowSet Summaries::saved_among(const SummarySite& site, Kind kind, WindowSet windows) {
+  Window reads_left = 2 * archive::page_windows;
   for (const auto& [family, is_keeper] : families_at(*site.site, host_.self())) {
     if (kind_of_family(family) != kind) continue;
     WindowSet saved;
     for (const WindowSpan span : windows.spans()) {
-      for (const archive::PageState& state : holdings_.states(site, family, span))
+      for (const archive::PageState& state : holdings_.states(site, family, span, reads_left))
         saved.add(WindowSet(state.made).without(WindowSet(state.outdated)));
     }
     // Last, so that it isn't of an earlier edition than the one that was compared.
@@ -147,30 +150,49 @@ void Summaries::tell(const Changes& changes, const std::set<NodeId>& newcomers) 
   }
 }
 
-void Summaries::run_round(Instant now, bool is_overloaded) {
-  const Window at_once =
-      static_cast<Window>(stored_bytes_summarized_at_once / (segment_store_.typical_window_bytes() + 1));
-  SummaryRound::Setting setting{
-      summary_site(), host_.self(), heard_, now, std::clamp<Window>(at_once, 1, archive::page_windows),
-      is_overloaded};
-  setting.stores.insert(host_.self());
-  std::erase_if(setting.stores, [&](NodeId store) { return errands_.is_backed_up(store); });
-
+void Summaries::widen_changes(bool with_empty_pages) {
   pages_ever_named_.insert(changed_pages_.begin(), changed_pages_.end());
+  // Once all around it is deleted, only a summary shows that an outage had nothing to delete.
+  if (with_empty_pages && pages_ever_named_.size() != pages_when_filled_) {
+    Window last = archive::window_end;
+    for (const Window page : std::set(pages_ever_named_)) {
+      const bool is_outage = page - last <= empty_pages_summarized_max * archive::page_windows;
+      while (is_outage && (last += archive::page_windows) < page)
+        changed_pages_.insert(*pages_ever_named_.insert(last).first);
+      last = page;
+    }
+    pages_when_filled_ = pages_ever_named_.size();
+  }
   for (const Window page : std::set(changed_pages_)) {  // Sightings bear on the pages beside theirs.
     for (const Window beside : {page - archive::page_windows, page + archive::page_windows}) {
       if (pages_ever_named_.contains(beside)) changed_pages_.insert(beside);
     }
   }
   const std::uint64_t basis =
-      archive::basis_print(setting.site->basis, {.spans = {{0, archive::window_end}}});
+      archive::basis_print(summary_site()->basis, {.spans = {{0, archive::window_end}}});
   if (std::exchange(basis_of_rounds_, basis) != basis) changed_pages_ = pages_ever_named_;
+}
+
+void Summaries::run_round(Instant now, bool is_overloaded) {
+  const Window at_once =
+      static_cast<Window>(stored_bytes_summarized_at_once / (segment_store_.typical_window_bytes() + 1));
+  SummaryRound::Setting setting{summary_site(),
+                                host_.self(),
+                                heard_,
+                                now,
+                                std::clamp<Window>(at_once, 1, archive::page_windows),
+                                is_overloaded,
+                                keeper_.retention().snapshot()};
+  setting.stores.insert(host_.self());
+  std::erase_if(setting.stores, [&](NodeId store) { return errands_.is_backed_up(store); });
+
+  const bool retention_waits = site::RetentionTimes(site_->settings).summaries_outlast_any();
+  widen_changes(retention_waits);
   std::erase_if(progress_, [&](const auto& known) {
     return !duties_.contains(known.first) || duties_[known.first] != known.second.is_keeper;
   });
   std::vector<Family> due;
   const Duration steady = host_.steady_time();
-  const bool retention_waits = site::RetentionTimes(site_->settings).summaries_outlast_any();
   for (const auto& [family, is_keeper] : duties_) {
     const std::set<Window>& pages = progress_.contains(family) ? changed_pages_ : pages_ever_named_;
     FamilyProgress& progress = progress_[family];
@@ -196,13 +218,15 @@ void Summaries::run_round(Instant now, bool is_overloaded) {
   errands_.run(
       [this, setting, due, unfinished] {
         for (const Family family : due) {
-          SummaryRound round(setting, family, progress_.at(family), errands_, files_, keeper_.retention());
+          SummaryRound round(setting, family, progress_.at(family), errands_, files_, holdings_, host_);
           try {
             round.run();
-          } catch (const DiskFull&) {  // NOLINT(bugprone-empty-catch): the store's status says so.
           } catch (const Error& error) {
-            log::warn("can't look after some summaries: {}", error.what());
+            const Duration failed = host_.steady_time();
+            if (std::exchange(progress_.at(family).unfit_until, failed + unfit_after_failure) <= failed)
+              log::warn("can't look after some summaries: {}", error.what());
           }
+          progress_.at(family).pages_waiting = progress_.at(family).wanting_pages.size();
           if (round.has_made) made_.push_back(family);
           if (round.has_more) unfinished->insert(family);
         }
@@ -216,8 +240,10 @@ void Summaries::run_round(Instant now, bool is_overloaded) {
         if (!made_.empty() || !unfinished->empty()) next_look_ = {};
         urgent_.merge(*unfinished);
         pages_waiting_ = 0;
+        unfit_.clear();
         for (const auto& [family, progress] : progress_) {
-          pages_waiting_ = std::max(pages_waiting_, progress.wanting_pages.size());
+          if (ended < progress.unfit_until) unfit_.insert(family);
+          pages_waiting_ = std::max(pages_waiting_, progress.pages_waiting);
           if (progress.has_all && duties_.contains(family) && duties_[family] == progress.is_keeper)
             whole_families_.insert(family);
         }

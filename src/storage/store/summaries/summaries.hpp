@@ -26,7 +26,8 @@ class Summaries {
   // Since it started, it has fetched them from stores that between them have every saved one.
   [[nodiscard]] bool has_all_of(Family family) const { return whole_families_.contains(family); }
   [[nodiscard]] bool has_all() const;
-  // And all that was due had a current summary, when it last looked.
+  [[nodiscard]] bool can_make(Family family) const { return keeper_.can_write() && !unfit_.contains(family); }
+  // It has all, and all but the last minutes had a current summary, when it last looked.
   [[nodiscard]] bool is_done() const { return has_all() && pages_waiting_ == 0; }
   [[nodiscard]] std::size_t pages_waiting() const { return pages_waiting_; }
   [[nodiscard]] std::uint64_t bytes() const { return files_.bytes(); }
@@ -39,6 +40,7 @@ class Summaries {
   [[nodiscard]] WindowSet saved_among(const SummarySite& site, Kind kind, WindowSet windows);
   Changes find_changes(bool with_all_pages, std::uint64_t random);
   void tell(const Changes& changes, const std::set<NodeId>& newcomers);
+  void widen_changes(bool with_empty_pages);
   void run_round(Instant now, bool is_overloaded);
 
   node::Host& host_;
@@ -54,8 +56,8 @@ class Summaries {
   std::set<NodeId> untold_, told_, heard_;
   std::set<Window> changed_pages_, pages_ever_named_;
   std::uint64_t basis_of_rounds_ = 0;
-  std::set<Family> whole_families_, urgent_;
-  std::size_t pages_waiting_ = 0;
+  std::set<Family> whole_families_, urgent_, unfit_;
+  std::size_t pages_waiting_ = 0, pages_when_filled_ = 0;
   bool is_busy_ = false;
   Duration next_look_{}, resting_until_{};  // By steady time.
 

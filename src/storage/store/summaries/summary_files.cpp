@@ -388,6 +388,10 @@ void SummaryFiles::add_up(FamilyPage key, const WindowSet& changing) {
     if (changing.overlaps(span) || !WindowSet(span).without(WindowSet(known->state.made)).empty() ||
         place_in(*index(key)).size > 0)
       return;
+    const auto has_content = [&](const SummaryLabel& label) {
+      return span.from <= label.window && label.window < span.until && label.table.size > 0;
+    };
+    if (std::ranges::none_of(index(key)->labels, has_content)) return;
     change(key, [&](PageIndex& index, File& file) {
       PageReader reader(file, {}, [&]() -> const PageIndex& { return index; }, std::nullopt, rate_);
       std::vector<archive::Sheet> columns;

@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::size_t fetched_summary_bytes = 2 << 20;
 constexpr std::size_t summary_spans_max = 16 << 10;
+constexpr Window indexes_read_for_a_user_max = 256;
 constexpr std::size_t prompt_subjects_max = 64;  // A read of more is bulk.
 
 bool is_real(WindowSpan span) {
@@ -22,19 +23,18 @@ void require_sensible(bool is_sensible) {
 }  // namespace
 
 SummaryService::SummaryService(node::Host& host, Summaries& summaries, const SegmentStore& segment_store,
-                               const OpenBlocks& open, const Keeper& keeper, ReadService& reads,
-                               const Coverage& coverage, const Standing& standing)
+                               const OpenBlocks& open, ReadService& reads, const Coverage& coverage,
+                               const Standing& standing)
     : summaries_(summaries),
       files_(summaries.files()),
       holdings_(summaries.holdings()),
       segment_store_(segment_store),
       open_(open),
-      keeper_(keeper),
       reads_(reads),
       coverage_(coverage),
       standing_(standing),
       worker_(host.make_worker("trend", 2, node::Priority::normal)),
-      bulk_worker_(host.make_worker("report", 1, node::Priority::background)) {}
+      bulk_worker_(host.make_worker("report", 2, node::Priority::background)) {}
 
 void SummaryService::serve(Instant now, Askers& askers, ByteView request, ReadService::Reply reply) {
   const bool is_errand = kind_of(request) == Errand::kind;
@@ -50,9 +50,13 @@ void SummaryService::serve(Instant now, Askers& askers, ByteView request, ReadSe
   };
   switch (kind_of(request)) {
     case archive::AskSummaryStates::kind:
-      return run(worker_, states(decode<archive::AskSummaryStates>(request)));
-    case archive::AskEditions::kind:
-      return run(worker_, editions(decode<archive::AskEditions>(request)));
+      return run(worker_, states(decode<archive::AskSummaryStates>(request),
+                                 is_errand ? 4 * archive::page_windows : indexes_read_for_a_user_max));
+    case archive::AskEditions::kind: {
+      const auto asked = decode<archive::AskEditions>(request);
+      require_sensible(is_errand || !asked.with_sources);
+      return run(asked.with_sources ? bulk_worker_ : worker_, editions(asked));
+    }
     case FetchSummaries::kind:
       return run(worker_, fetch(decode<FetchSummaries>(request)));
     case archive::ReadSummaries::kind: {
@@ -66,7 +70,7 @@ void SummaryService::serve(Instant now, Askers& askers, ByteView request, ReadSe
 }
 
 // Memory is looked at before the segments, so no item slips between the two.
-SummaryService::Job SummaryService::states(const archive::AskSummaryStates& request) {
+SummaryService::Job SummaryService::states(const archive::AskSummaryStates& request, Window reads_max) {
   require_sensible(request.spans.size() <= summary_spans_max && std::ranges::all_of(request.spans, is_real));
   const SummarySitePtr site = summaries_.summary_site();
   archive::SummaryStates states{request.id};
@@ -79,25 +83,32 @@ SummaryService::Job SummaryService::states(const archive::AskSummaryStates& requ
   const bool may_compare = std::ranges::count(states.vouches, 1) > 0;
   states.doubted = doubted.shared_with(asked).spans();
   states.has_all_summaries = summaries_.has_all_of(request.family);
-  states.can_make = keeper_.can_write();
-  return
-      [this, site, request, states = std::move(states), unsettled = open_.unsealed(), may_compare]() mutable {
-        WindowSet pages;
-        for (const auto [from, until] : request.spans)
-          pages.add({archive::page_start(from), archive::page_start(until - 1) + archive::page_windows});
-        for (const WindowSpan span : pages.spans())
-          std::ranges::move(holdings_.states(*site, request.family, span, may_compare),
-                            std::back_inserter(states.pages));
-        unsettled.add(segment_store_.damaged_windows());
-        states.unsettled = unsettled.spans();
-        states.expired = pages.shared_with(segment_store_.deleted(kind_of_family(request.family))).spans();
-        states.basis = archive::basis_print(site->basis, request);
-        return encode(states);
-      };
+  states.can_make = summaries_.can_make(request.family);
+  return [this, site, request, states = std::move(states), unsettled = open_.unsealed(), may_compare,
+          reads_max]() mutable {
+    WindowSet pages;
+    for (const auto [from, until] : request.spans)
+      pages.add({archive::page_start(from), archive::page_start(until - 1) + archive::page_windows});
+    for (const WindowSpan span : pages.spans()) {
+      if (may_compare) {
+        std::ranges::move(holdings_.states(*site, request.family, span, reads_max),
+                          std::back_inserter(states.pages));
+        continue;
+      }
+      for (const PageHead& head : files_.heads(request.family, span))
+        states.pages.emplace_back(head.state).outdated = head.state.made;
+    }
+    unsettled.add(segment_store_.damaged_windows());
+    states.unsettled = unsettled.spans();
+    states.expired = pages.shared_with(segment_store_.deleted(kind_of_family(request.family))).spans();
+    states.basis = archive::basis_print(site->basis, request);
+    return encode(states);
+  };
 }
 
 SummaryService::Job SummaryService::editions(const archive::AskEditions& request) {
-  require_sensible(is_in_one_page(request.span));
+  require_sensible(is_in_one_page(request.span) &&
+                   (request.family.is_of_estimates() || request.family.number < standing_.size()));
   return [this, site = summaries_.summary_site(), request] {
     archive::Editions answer{request.id};
     const auto index = files_.index({request.family, archive::page_start(request.span.from)});
@@ -118,6 +129,9 @@ SummaryService::Job SummaryService::read(const archive::ReadSummaries& request) 
   require_sensible(request.origin >= 0 && is_real({0, request.step}) &&
                    std::ranges::is_sorted(request.subjects) && request.spans.size() <= summary_spans_max &&
                    std::ranges::all_of(request.spans, is_sensible));
+  Window work = 0;
+  for (const WindowSpan span : request.spans) work += request.summaries_in(span);
+  require_sensible(work <= 2 * archive::summaries_per_request);
   return [this, request] {
     archive::SummaryParts answer{request.id};
     std::size_t bytes = 0;

@@ -14,7 +14,7 @@ class SummaryService {
   };
 
   SummaryService(node::Host& host, Summaries& summaries, const SegmentStore& segment_store,
-                 const OpenBlocks& open, const Keeper& keeper, ReadService& reads, const Coverage& coverage,
+                 const OpenBlocks& open, ReadService& reads, const Coverage& coverage,
                  const Standing& standing);
 
   // As ReadService::serve.
@@ -22,7 +22,7 @@ class SummaryService {
 
  private:
   using Job = std::function<Bytes()>;
-  Job states(const archive::AskSummaryStates& request);
+  Job states(const archive::AskSummaryStates& request, Window reads_max);
   Job editions(const archive::AskEditions& request);
   Job read(const archive::ReadSummaries& request);
   Job fetch(const FetchSummaries& request);
@@ -32,7 +32,6 @@ class SummaryService {
   Holdings& holdings_;
   const SegmentStore& segment_store_;
   const OpenBlocks& open_;
-  const Keeper& keeper_;
   ReadService& reads_;
   const Coverage& coverage_;
   const Standing& standing_;
