@@ -218,13 +218,14 @@ paths:
         default: {$ref: "#/components/responses/error"}
   /trend:
     get:
-      summary: The least, mean and greatest of archived readings over equal intervals
+      summary: The least, mean and greatest of archived readings and estimated buses over equal intervals
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/stations"
         - $ref: "#/components/parameters/channels"
         - $ref: "#/components/parameters/units"
+        - {name: buses, in: query, description: Bus numbers. Readings then come only if they are named too., schema: {type: string}}
         - {name: points, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 600}}
       responses:
         "200":
@@ -242,14 +243,24 @@ paths:
                     type: array
                     items:
                       type: object
-                      required: [station, channel, quantity, minimum, mean, maximum]
+                      description: It has a bus and the last three counts, or a station, a channel and the three before.
+                      required: [quantity, minimum, mean, maximum, count, missing]
                       properties:
+                        bus: {type: integer}
                         station: {type: integer}
                         channel: {type: string, description: Empty for the station's frequency.}
                         quantity: {type: string, enum: [magnitude, angle, frequency]}
                         minimum: {$ref: "#/components/schemas/points"}
                         mean: {$ref: "#/components/schemas/points"}
                         maximum: {$ref: "#/components/schemas/points"}
+                        count: {type: array, items: {type: integer}}
+                        missing: {type: array, items: {type: integer}}
+                        left_out: {type: array, items: {type: integer}}
+                        late: {type: array, items: {type: integer}}
+                        unconfirmed: {type: array, items: {type: integer}}
+                        unobservable: {type: array, items: {type: integer}}
+                        contested: {type: array, items: {type: integer}}
+                        unchecked: {type: array, items: {type: integer}}
         default: {$ref: "#/components/responses/error"}
   /completeness:
     get:

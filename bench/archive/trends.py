@@ -26,7 +26,7 @@ from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Any
 
-SHAPES = {
+SHAPES: dict[str, tuple[int, float, list[str]]] = {
     "month": (100, 720.0, ["--stations=1,6", "--estimate-every=512"]),
     "wide": (11_000, 2.5, ["--frame-every=128", "--estimate-every=512"]),
     "dense": (11_000, 2 / 60, []),
