@@ -94,6 +94,26 @@ TEST_F(Groups, KeepEveryPromise) {
   EXPECT_GT(trial.estimates, 10U);
 }
 
+TEST_F(Groups, FeedsWithNoStationsAreQuietAndSlotsStillWaitForThem) {
+  Cluster& cluster = start({.stations = 4, .cells = 2, .groups = 2});
+  for (SimulatedHost* station : cluster.with(Role::station)) station->freeze();
+  cluster.world.run_for(12s);
+  cluster.world.traffic = {};
+  const Slot from = cluster.present();
+  cluster.world.run_for(2s);
+  constexpr int links = 6 * 10;
+  EXPECT_LT((cluster.world.traffic.messages[{Role::concentrator, Role::estimator}]), 2 * links * 6);
+  for (Slot slot = from; slot < from + 10; ++slot) {
+    EXPECT_EQ(cluster.watcher(0).first_records.at(slot).skip_reason, std::nullopt);
+    EXPECT_GE(cluster.watcher(0).first_records.at(slot).age.count(), cluster.layout.wait.count());
+  }
+  for (SimulatedHost* station : cluster.with(Role::station)) station->thaw();
+  cluster.world.run_for(3s);
+  const Slot back = cluster.present();
+  cluster.world.run_for(1s);
+  cluster.expect_no_skips(0, back);
+}
+
 TEST_F(Groups, AChangeGoesRoundTheRingWithNoGatewayAndTwoStoresOfEachGroupLost) {
   Cluster& cluster = start({.frames_per_second = 2, .stations = 35, .cells = 5, .groups = 5});
   const std::vector<SimulatedHost*>& stores = cluster.with(Role::store);

@@ -125,18 +125,16 @@ def _until_terminated(job: Callable[..., None], *arguments: object) -> None:
 @contextmanager
 def recording(site: Site, folder: Path) -> Iterator[None]:
     """Each subscriber is a process, so that none waits for another's turn at the interpreter."""
+    # A group's gateways are heard only by the client that asks for one cell.
     gateways = [gateway for gateway in site.with_role("gateway") if "group" not in gateway]
-    by_cell = [(gateways[-1], cell) for cell in site.cells] + [
-        (node, cell) for node in site.nodes if "group" in node for cell in site.group_cells[node["group"] - 1]
-    ]
     buses = "--buses", watched_buses(site)
     jobs: list[tuple[Any, ...]] = [
         *((_record_feed, site, [gateway], folder / f"{gateway['name']}.feed") for gateway in gateways),
         (_record_feed, site, gateways[:1], folder / f"{gateways[0]['name']}.stalling.feed", True),
         (_record_feed, site, gateways, folder / f"{feed.ROAMING}.feed"),
         *(
-            (_record_feed, site, [gateway], folder / f"{gateway['name']}.cell-{n}.feed", False, n)
-            for gateway, n in by_cell
+            (_record_feed, site, gateways[-1:], folder / f"{gateways[-1]['name']}.cell-{n}.feed", False, n)
+            for n in site.cells
         ),
         (_record_watch, site, folder / "one-gateway.watch", *buses, "--gateway", gateways[0]["name"]),
         (_record_watch, site, folder / "last-gateway.watch", *buses, "--gateway", gateways[-1]["name"]),
