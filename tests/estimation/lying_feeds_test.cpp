@@ -100,6 +100,7 @@ TEST(JoinedBuses, AreSolvedAsOneOnlyOnTheOperatorsWord) {
   const SwitchedGrid real(simulation::World(model, {}, {}), couplers);
   for (const bool is_signed : {false, true}) {
     std::vector<grid::Position> closed;
+    closed.reserve(model->network.equipment->switches.size());
     for (grid::SwitchIndex index = 0; index < std::ssize(model->network.equipment->switches); ++index)
       closed.push_back({grid::Device::switch_, index, 1, {}, is_signed});
     const estimation::Readings readings = real.read(arrange(*model, grid::SwitchingState(closed)));

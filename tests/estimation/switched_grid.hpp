@@ -5,6 +5,7 @@
 
 #include "estimation/fixtures.hpp"
 #include "grid/synthetic/substations.hpp"
+#include "grid/topology.hpp"
 
 namespace meridian::testing {
 

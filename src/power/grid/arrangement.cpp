@@ -45,6 +45,7 @@ struct View {
   void divide(const Network& network, const SwitchingState& state, Hearing hearing) {
     const Equipment& equipment = *network.equipment;
     std::vector<bool> closed;
+    closed.reserve(equipment.switches.size());
     for (const Switch& device : equipment.switches) closed.push_back(device.closed);
     take_positions(state.of(Device::switch_), hearing, closed);
     sections = DisjointSets(equipment.nodes.size());

@@ -1,5 +1,7 @@
 #include "grid/synthetic/substations.hpp"
 
+#include <fmt/format.h>
+
 #include "grid/equipment/equipment.hpp"
 #include "grid/topology.hpp"
 
