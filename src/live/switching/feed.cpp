@@ -42,7 +42,7 @@ bool Feed::save(std::vector<Report> reports, Duration patience) {
   net::run_on(thread_.loop(), [&] {
     for (logbook::Mirror& shard : shards_) {
       if (!shard.has_room_for(entries.size())) continue;
-      for (const logbook::Entry& entry : entries) shard.put(entry);
+      for (const logbook::Entry& entry : entries) shard.put(entry, &entry != &entries.back());
       last_puts[&shard] = shard.last_put();
     }
   }).get();

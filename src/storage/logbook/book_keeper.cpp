@@ -28,7 +28,9 @@ void BookKeeper::on_message(Instant now, node::Peer from, ByteView message) {
   } else if (kind == Page::kind && from.role == Role::store) {
     on_page(static_cast<NodeId>(from.id), decode<Page>(message));
   } else {
-    on_put(now, from, decode<Put>(message));
+    const auto put = decode<Put>(message);
+    on_put(now, from, put);
+    if (put.has_more) return;
   }
   on_tick();
 }

@@ -44,7 +44,8 @@ struct Put {
   std::uint64_t number = 0;  // Rising on each link.
   Entry entry;
   Volume volume{};
-  MERIDIAN_FIELDS(volume, number, entry)
+  bool has_more = false;  // Of its batch, which is best synced and shown together.
+  MERIDIAN_FIELDS(volume, number, entry, has_more)
 };
 
 // Every Put of this link up to that one is synced.

@@ -82,7 +82,7 @@ void Mirror::on_message(NodeId store, Link& link, ByteView message) {
 
 bool Mirror::has_room_for(std::size_t entries) const { return outbox_.size() + entries <= outbox_max; }
 
-void Mirror::put(const Entry& entry) {
+void Mirror::put(const Entry& entry, bool has_more) {
   if (entry.bytes() > Entry::bytes_max) return log::warn("'{}' is too large for the logbook", entry.name);
   if (volume_ == Volume::events) {
     if (!book_.merge(entry)) return;
@@ -97,7 +97,7 @@ void Mirror::put(const Entry& entry) {
   }
   outbox_[++last_number_] = {entry};
   for (auto& [store, link] : links_) {
-    if (link.is_ready) link.stream->send(encode(Put{last_number_, entry, volume_}));
+    if (link.is_ready) link.stream->send(encode(Put{last_number_, entry, volume_, has_more}));
   }
 }
 

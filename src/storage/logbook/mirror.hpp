@@ -18,7 +18,7 @@ class Mirror {
   [[nodiscard]] const Book& book() const { return book_; }
 
   // It is offered until three keepers have synced it.
-  void put(const Entry& entry);
+  void put(const Entry& entry, bool has_more = false);
   [[nodiscard]] std::size_t unsaved() const { return outbox_.size(); }
   [[nodiscard]] bool has_room_for(std::size_t entries) const;  // Otherwise the oldest are given up.
   [[nodiscard]] std::uint64_t last_put() const { return last_number_; }
