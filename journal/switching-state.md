@@ -36,8 +36,23 @@ They need a signature, the audit record, a time of effect, and the rules by whic
 
 A tap beyond its range stays a change of the model, as no estimate has a setting for it, and subscribers' flows would be wrong.
 
+## What was measured
+
+All of it is from a crowded machine, where times vary twofold. Nothing here is of 11,000 buses.
+
+| Trial | Result |
+|---|---|
+| `overload_bench switching --buses 3000`, on 11 shared cores | A scan of 13,006 points took effect in 0.26 s, changes in 0.10 s at the median, and splits within 0.33 s. No timestamp was skipped. p99.9 was 69 ms against 48 in calm, which misses the limit. |
+| The same again | Void, as the stations sent late. It had 14 skips, and a split took 1.2 s. |
+| 300 taps in 18 s at 600 buses, on 3 cores | Not valid: they went through a gateway, and so did nothing (see below). |
+| 170 reports, while two machines and a gateway at a time were killed, frozen or wiped, 16 times in 70 s | None was lost, and no timestamp was skipped. No estimate lacked a report that had been saved over 20 ms before its timestamp. |
+| Taking a slot's state when its frames are first read, and then at its own time | From a report to the first timestamp that has it: 120 to 195 ms, and then 60 to 100, at 20 frames a second |
+
+A split's analysis runs below live priority, and its new solver does one solve before it serves. Those two were not measured by themselves on a cluster.
+
 ## Wrong guesses
 
+- An order is stored inside an acknowledgement, for the sake of older programs, and one was unwrapped only if a user had signed it. So an order through a gateway was saved, and did nothing. Every test of an order's effect had used the command.
 - A starting estimator first took three stores that showed no report as proof that there is none. Two new disks and a store that was down do just that. It now wants three that have caught up, or three that have shown none for 2 s, by when they have read their peers.
 - Only the gateway put back reports that were dated ahead. A writer with a wrong clock that goes straight to the stores would have fixed a point for years. The stores now do it too.
 - The new messages shifted the seeded simulation's random stream, and a test of overload failed: gateways sent 52 fetches after a pause, against a limit of 51. Twelve seeds gave 14 to 52, one fetch for each estimate that was decided before the gateway had dialled again. A backlog is now asked for six at a time.

@@ -1,3 +1,3 @@
 if(MERIDIAN_BENCHMARKS)
-  meridian_tests(rig meridian_rig)
+  meridian_tests(rig meridian_rig meridian_gateway)
 endif()

@@ -41,6 +41,7 @@ TEST_F(ScadaReports, OneTakesEffectOnlyOnceThreeStoresHaveIt) {
 TEST_F(ScadaReports, TheBookGoesByTheirTimesAndDoesNotGrowWithThem) {
   std::mt19937 random(7);
   std::vector<Report> reports;
+  reports.reserve(3000);
   for (int count = 0; count < 3000; ++count)
     reports.push_back({points[random() % points.size()].id, Instant{1s * (random() % 50)},
                        static_cast<float>(random() % 2)});
