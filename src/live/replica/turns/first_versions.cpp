@@ -90,6 +90,20 @@ bool FirstVersions::has_time_as_twin(Slot slot) const {
   return true;
 }
 
+// A turn that is late sets its twin going, whose own turn is then late, and so on round the cell. So while
+// the proposer is heard, its slot waits until after our next turn, if that still leaves it ample time.
+bool FirstVersions::yields_to_our_turn(Slot slot) const {
+  if (typical_solve_ <= eager_solve_max || member_.line().awaited_ahead(slot) < place(slot)) return false;
+  const Instant now = member_.now();
+  for (Slot next = slot + 1; intake_.latest_close(next) < now + typical_solve_; ++next) {
+    const auto turn = slots_.find(next);
+    if (place(next) == 0 && turn != slots_.end() && turn->second.readings &&
+        awaits_solve(next, turn->second) && now < overdue_at(next, 1))
+      return can_finish(slot, 4 * typical_solve_ + 2 * member_.peers().round_trip());
+  }
+  return false;
+}
+
 // Our own turns take about all our time, so whatever else we solve costs one of those.
 bool FirstVersions::is_saturated(Slot slot) const {
   const auto takes_over = [&](Slot turn_gap) {
@@ -258,6 +272,7 @@ void FirstVersions::advance() {
     if (!awaits_solve(slot, open)) continue;
     const Duty ours = duty(slot, place(slot));
     if (ours == Duty::twin && waits_as_twin(slot, open) && !has_waited(open)) continue;
+    if (ours != Duty::turn && yields_to_our_turn(slot)) continue;
     if (ours < chosen_duty && open.closed_at) {
       if (awaits_last_words(slot, open)) continue;
       chosen = entry;

@@ -48,6 +48,7 @@ class FirstVersions {
   [[nodiscard]] Instant overdue_at(Slot slot, int place) const;
   [[nodiscard]] Instant start_time(Slot slot, int place) const;
   [[nodiscard]] bool has_time_as_twin(Slot slot) const;
+  [[nodiscard]] bool yields_to_our_turn(Slot slot) const;
   [[nodiscard]] bool is_saturated(Slot slot) const;
   [[nodiscard]] bool can_spare_a_replica(Slot slot) const;
   [[nodiscard]] bool can_finish(Slot slot, Duration work) const;
