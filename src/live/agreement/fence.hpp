@@ -43,7 +43,9 @@ class Fence {
   [[nodiscard]] bool awaits_the_time() const { return !settled_ && roll_call_; }
   // It is settled, or lacks only a station to bear out its time. History can be accounted for without one.
   [[nodiscard]] bool knows_its_past() const { return settled_ || began_together_at_; }
+  [[nodiscard]] bool began_together() const { return began_together_at_.has_value(); }
   [[nodiscard]] Slot floor() const { return floor_; }
+  [[nodiscard]] Slot stored_horizon() const { return stored_horizon_; }  // Of its previous life.
   [[nodiscard]] Slot horizon() const { return horizon_; }
   [[nodiscard]] bool covers(Slot slot) const { return slot >= floor_ && slot < horizon_; }
   // The slot was this life's alone, and voting on it is over.

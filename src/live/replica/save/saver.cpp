@@ -238,6 +238,22 @@ void Saver::on_tick() {
   give_account();
 }
 
+// They may have been back before this one stopped, so that it never started together with them. The three
+// may still have been all that held an estimate.
+bool Saver::has_stopped_with_two_others() const {
+  const agreement::Peers& peers = member_.peers();
+  const Slot own = member_.fence().stored_horizon();
+  // Above this, a floor is still the horizon of that replica's previous life.
+  const Slot risen_to = member_.slot_at(1s - agreement::voting_window);
+  int others = 0;
+  for (agreement::Seat seat = 0; seat < agreement::replica_count; ++seat) {
+    const Slot floor = peers.health(seat).floor;
+    others += seat != peers.self() && floor > risen_to &&
+              std::abs(floor - own) < site_->settings.rate.slots_in(on_disk_within);
+  }
+  return !member_.fence().began_together() && others >= agreement::majority - 1;
+}
+
 void Saver::look_back() {
   if (!has_looked_back_) {
     if (!member_.fence().knows_its_past() || spool_.is_reading()) return;
@@ -251,7 +267,8 @@ void Saver::look_back() {
     const archive::SlotRange doubt = std::exchange(earlier_doubt_, {});
     if (*stalled_below > doubt.from) add_gap({doubt});
   }
-  const Slot horizon = member_.fence().unwitnessed_below();
+  Slot horizon = member_.fence().unwitnessed_below();
+  if (horizon == 0 && has_stopped_with_two_others()) horizon = member_.fence().stored_horizon();
   if (horizon <= last_seconds_.until) return;
   // It was still running when it claimed that horizon.
   const Duration span = agreement::horizon_lead + on_disk_within + archive::versions_made_within;

@@ -59,6 +59,7 @@ class Saver {
   void on_receipts(std::span<const archive::Receipt> receipts);
   [[nodiscard]] Duration turn_to_step_in(Slot slot) const;
 
+  [[nodiscard]] bool has_stopped_with_two_others() const;
   void look_back();
   [[nodiscard]] archive::SlotRange span_in_doubt() const;
   void on_released(const agreement::Fetched& released);
