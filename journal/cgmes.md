@@ -20,7 +20,15 @@ A RAW file's branch that is open at one end first got a bus there too. That turn
 ## Numbers
 
 Numbering buses in order would renumber them all when a substation is added. A table kept by the site would be the most stable, but then `import`, `estimate` and `plan` would give other numbers than the site.
-So a number is a hash of an mRID, and that of the bus bar where there is one, since exports are more careful with equipment's mRIDs than with nodes'. The cost is nine digits, and that a bus whose first bar is out of service in a new export gets its next bar's number.
+So a number is a hash of an mRID, and that of the bus bar where there is one, since exports are more careful with equipment's mRIDs than with nodes'. The cost is nine digits.
+
+At first a bus whose first bar was out of service in a new export got its next bar's number, and so did one that gained a bar. That cut its history in two, and left filters and alarms with a number that no bus had. Three cures were weighed, and only the last was built:
+
+| Cure | Fault |
+|---|---|
+| Let a dead bar head its bus at every import | A transfer bar that is nearly always dead would name buses, and a new bar would still renumber one |
+| Hand the old number to the live bar | Once the bar returns and the bus splits, the number means the other half than before |
+| At `model stage`, make the active model's anchor the bus's anchor again, dead or not | None for the estimator, which already allows for a dead anchor. Three places took "joined to the anchor" for "on the bus", and now share `nodes_on_their_buses`. |
 
 ## Mismatch at the solved voltages
 

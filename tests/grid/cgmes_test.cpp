@@ -1,9 +1,12 @@
 #include <zip.h>
 
 #include "base/disk.hpp"
+#include "grid/arrangement.hpp"
 #include "grid/case_report.hpp"
 #include "grid/cim_sample.hpp"
 #include "grid/disjoint_sets.hpp"
+#include "grid/equipment/anchors.hpp"
+#include "grid/equipment/feeders.hpp"
 #include "grid/formats/cgmes/objects.hpp"
 #include "grid/model.hpp"
 #include "grid/power_flow.hpp"
@@ -55,6 +58,44 @@ TEST(Cgmes, SwitchesGiveTheBuses) {
   EXPECT_EQ(split.buses[0].number, whole.buses[0].number);
   EXPECT_EQ(split.buses[1].number,
             whole.equipment->nodes[index_of(whole, "bar-b", EquipmentKind::node)].number);
+}
+
+TEST(Cgmes, ABusKeepsItsNumberInAnExportThatHasItsFirstBarOut) {
+  const Network before = two_substations().read().network;
+  Cim cim = with_open({"coupler", "q1"});
+  cim.connect("Breaker", "q4", {"nb", "n1"});
+  cim.connect("ConformLoad", "works", {"nb"}, {{"EnergyConsumer.p", "5"}, {"EnergyConsumer.q", "1"}});
+  Network network = cim.read().network;
+  const std::int32_t second_bar = network.buses[0].number;
+  ASSERT_NE(second_bar, before.buses[0].number);
+  keep_anchors(network, before);
+  EXPECT_EQ(network.buses[0].number, before.buses[0].number);
+  EXPECT_EQ(network.buses[0].name, before.buses[0].name);
+  Network again = parse_case(format_case(network), "grid.m").network;
+  keep_anchors(again, network);
+  EXPECT_EQ(hash_of_network(again), hash_of_network(network));
+
+  // The bar returns by itself, with one line. The number is still that bar's.
+  const auto at = [&](const char* name, double value) {
+    return Position{Device::switch_, index_of(network, name, EquipmentKind::switching_device), value};
+  };
+  const auto split = arrange(*seal({.network = network}), SwitchingState({at("q1", 1), at("q4", 0)}));
+  ASSERT_EQ(split->structure.sections.size(), 1);
+  EXPECT_EQ(split->structure.sections[0].number, second_bar);
+
+  add_feeders(network,
+              std::array{Feeder{EquipmentKind::load, index_of(network, "works", EquipmentKind::load)}});
+  EXPECT_TRUE(network.branches.back().in_service);
+}
+
+TEST(Cgmes, ABusKeepsItsNumberWhenItGainsABar) {
+  const Network before = two_substations().read().network;
+  Cim cim = two_substations();
+  cim.connect("BusbarSection", "bar-0", {"n2"});
+  Network network = cim.read().network;
+  ASSERT_NE(network.buses[0].number, before.buses[0].number);
+  keep_anchors(network, before);
+  EXPECT_EQ(seal({.network = network})->network.buses[0].number, before.buses[0].number);
 }
 
 TEST(Cgmes, ALineOpenAtOneEndIsStillCharged) {

@@ -98,14 +98,14 @@ NodeIndex node_of(const Model& model, ChannelIndex voltage);
 DisjointSets sections_at_import(const Equipment& equipment);
 
 // Visits the node of each branch end, generator, load and shunt.
-void for_each_terminal(const Equipment& equipment, const auto& visit) {
-  for (const BranchNodes& ends : equipment.branches) {
+void for_each_terminal(auto& equipment, const auto& visit) {
+  for (auto& ends : equipment.branches) {
     visit(ends.from);
     visit(ends.to);
   }
-  for (const GeneratorNode& generator : equipment.generators) visit(generator.node);
-  for (const Load& load : equipment.loads) visit(load.node);
-  for (const Shunt& shunt : equipment.shunts) visit(shunt.node);
+  for (auto& generator : equipment.generators) visit(generator.node);
+  for (auto& load : equipment.loads) visit(load.node);
+  for (auto& shunt : equipment.shunts) visit(shunt.node);
 }
 
 }  // namespace meridian::grid

@@ -1,7 +1,7 @@
 #include "grid/restructured.hpp"
 
 #include "grid/cell_model.hpp"
-#include "grid/disjoint_sets.hpp"
+#include "grid/equipment/anchors.hpp"
 #include "grid/topology.hpp"
 
 namespace meridian::grid {
@@ -61,7 +61,7 @@ void apply_moves(const Network& whole, std::span<const Structure::Move> moves, M
   using enum Structure::Item;
   const Equipment& equipment = *whole.equipment;
   Network& network = model.network;
-  DisjointSets imported = sections_at_import(equipment);
+  const std::vector<bool> was_on_bus = nodes_on_their_buses(whole);
   for (const Structure::Move& move : moves) {
     Bus& from = network.buses[move.from];
     Bus& to = network.buses[move.to];
@@ -86,8 +86,7 @@ void apply_moves(const Network& whole, std::span<const Structure::Move> moves, M
         to.zero_injection = false;
         break;
       case shunt:
-        move_shunt(equipment.shunts[move.index],
-                   imported.find(equipment.shunts[move.index].node) < std::ssize(whole.buses), from, to);
+        move_shunt(equipment.shunts[move.index], was_on_bus[equipment.shunts[move.index].node], from, to);
     }
   }
   for (Channel& channel : model.channels) {

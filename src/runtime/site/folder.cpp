@@ -8,6 +8,7 @@
 #include "base/disk.hpp"
 #include "grid/case_file.hpp"
 #include "grid/cell_table.hpp"
+#include "grid/equipment/anchors.hpp"
 #include "grid/model_tables.hpp"
 #include "site/config_file.hpp"
 #include "site/exact_phasors.hpp"
@@ -153,11 +154,12 @@ void replace_file(const fs::path& file, std::string_view content) {
   fs::rename(draft, file);
 }
 
-grid::Model read_model_files(const fs::path& folder, const char* case_file) {
+grid::Model read_model_files(const fs::path& folder, const char* case_file, const grid::Network& earlier) {
   const auto if_present = [&](const char* name) {
     return fs::exists(folder / name) ? folder / name : fs::path{};
   };
   grid::Network network = grid::read_case(folder / case_file);
+  grid::keep_anchors(network, earlier);
   if (fs::exists(folder / cells_name)) grid::read_cells(network, folder / cells_name);
   return grid::read_model(std::move(network),
                           {folder / stations_name, folder / channels_name, if_present(breakers_name),

@@ -39,8 +39,9 @@ std::string read_marker(const std::filesystem::path& file);
 // A reader sees the old content or the new, never a part, even if several processes write.
 void replace_file(const std::filesystem::path& file, std::string_view content);
 
-// The case and tables of a folder. The model is not yet sealed.
-grid::Model read_model_files(const std::filesystem::path& folder, const char* case_file = case_name);
+// The case and tables of a folder. The model is not yet sealed. Buses keep the numbers of `earlier`.
+grid::Model read_model_files(const std::filesystem::path& folder, const char* case_file = case_name,
+                             const grid::Network& earlier = {});
 void write_model_files(const std::filesystem::path& folder, const grid::Model& model);
 
 // Everything but credentials and changes.

@@ -1,6 +1,6 @@
 #include "grid/equipment/feeders.hpp"
 
-#include "grid/disjoint_sets.hpp"
+#include "grid/equipment/anchors.hpp"
 #include "grid/formats/case_builder.hpp"
 
 namespace meridian::grid {
@@ -18,10 +18,8 @@ class FeederBuilder {
     equipment_ = *network.equipment;
     for (const Node& node : equipment_.nodes) numbers_.reserve(node.number);
     make_room_for_anchors(count);
-    sections_ = DisjointSets(equipment_.nodes.size());
-    for (const Switch& device : equipment_.switches) {
-      if (device.closed) sections_.join(device.from, device.to);
-    }
+    is_on_bus_ = nodes_on_their_buses(network);
+    is_on_bus_.insert(is_on_bus_.begin() + std::ssize(network.buses), count, true);
   }
 
   void add_at_bus(EquipmentKind kind, BusIndex host) {
@@ -106,7 +104,7 @@ class FeederBuilder {
         add_bus(old.bus, kind, id, item.label.name.empty() ? item.label.id : item.label.name);
     equipment_.nodes[own] = {{id}, network_.buses[own].number, own, old.substation};
     equipment_.branches.push_back({item.label, item.node, own});
-    network_.branches.back().in_service = sections_.find(item.node) == old.bus;
+    network_.branches.back().in_service = is_on_bus_[item.node];
     item.node = own;
     return network_.branches.back();
   }
@@ -132,7 +130,7 @@ class FeederBuilder {
   Network& network_;
   Equipment equipment_;
   NodeNumbers numbers_;
-  DisjointSets sections_{0};
+  std::vector<bool> is_on_bus_;  // By node.
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "grid/disjoint_sets.hpp"
+#include "grid/equipment/anchors.hpp"
 
 namespace meridian::simulation {
 namespace {
@@ -45,11 +46,11 @@ std::vector<Life> life_of_sections(const grid::Network& network, grid::DisjointS
   return lives;
 }
 
-void move_equipment(const grid::Equipment& equipment, const Wiring& wiring, grid::Network& network) {
+void move_equipment(const grid::Equipment& equipment, const Wiring& wiring,
+                    const std::vector<bool>& was_on_bus, grid::Network& network) {
   const std::vector<BusIndex>& now = wiring.bus_of_node;
-  grid::DisjointSets imported = sections_with(equipment, {});
   const auto has_moved = [&](NodeIndex node) {
-    return now[node] != equipment.nodes[node].bus && imported.find(node) == equipment.nodes[node].bus;
+    return now[node] != equipment.nodes[node].bus && was_on_bus[node];
   };
   for (std::size_t index = 0; index < network.branches.size(); ++index) {
     grid::Branch& branch = network.branches[index];
@@ -95,6 +96,7 @@ Wiring rewire(grid::Network& network, const Switches& toggled) {
   const std::vector<grid::Node>& nodes = equipment->nodes;
   grid::DisjointSets sections = sections_with(*equipment, toggled);
   const std::vector<Life> lives = life_of_sections(network, sections);
+  const std::vector<bool> was_on_bus = grid::nodes_on_their_buses(network);
   network.equipment.reset();
 
   std::vector<NodeIndex> mains(network.buses.size());
@@ -123,7 +125,7 @@ Wiring rewire(grid::Network& network, const Switches& toggled) {
     }
     wiring.bus_of_node.push_back(buses[sections.find(node)]);
   }
-  move_equipment(*equipment, wiring, network);
+  move_equipment(*equipment, wiring, was_on_bus, network);
   return wiring;
 }
 
