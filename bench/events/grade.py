@@ -33,6 +33,16 @@ def read_branches(case: Path) -> Any:
     return np.loadtxt(rows.replace(";", "").splitlines())
 
 
+def thin_out(path: Path, options: argparse.Namespace) -> list[Row]:
+    random = np.random.default_rng(options.seed)
+    channels = [row for row in read_table(path) if row["kind"] == "V" or random.uniform() < options.currents]
+    with path.open("w") as file:
+        writer = csv.DictWriter(file, channels[0].keys())
+        writer.writeheader()
+        writer.writerows(channels)
+    return channels
+
+
 def true_reading(channel: Row, branches: Any, voltages: Any, truth: Row) -> Any:
     """Both grids number their buses from 1 without a gap."""
     bus = int(channel["bus"])
@@ -110,7 +120,7 @@ def grade(options: argparse.Namespace, path: Path) -> tuple[str, bool, list[Row]
         count = [f"--station-count={round(options.density * voltages.shape[1])}"] if options.density else []
         subprocess.run([options.meridian, "init", site, "--grid", case, f"--seed={options.seed}", *count],
                        check=True, capture_output=True)
-        channels, branches = read_table(site / "channels.csv"), read_branches(case)
+        channels, branches = thin_out(site / "channels.csv", options), read_branches(case)
         values = np.array([true_reading(channel, branches, voltages, truth) for channel in channels]).T
         if truth["kind"] == "oscillation" and largest_swing_mw(channels, values, voltages) < LEAST_SWING_MW:
             return "too small", False, [], f"{path.stem}: under the default threshold"
@@ -125,9 +135,9 @@ def grade(options: argparse.Namespace, path: Path) -> tuple[str, bool, list[Row]
     right = [event for event in events if is_right(event, truth, branches)]
     # A disturbance can really pass limits and set machines swinging, and an island's branches do open.
     others = [event for event in events if event not in right[:1]
-              and event["kind"] not in ("limit", "oscillation")
+              and (event["kind"] not in ("limit", "oscillation") or truth["kind"] == event["kind"])
               and (truth["kind"], event["kind"]) not in (("island", "line trip"), ("ringdown", "fault"))]
-    facts = {key: truth[key] for key in ("bus", "mw", "hz", "through", "buses") if key in truth}
+    facts = {key: truth[key] for key in ("bus", "mw", "hz", "through", "square", "buses") if truth.get(key)}
     lines = [f"{path.stem}: {'right' if right else 'MISSED'} {facts}"
              + (", beside a signed station" if str(truth.get("bus")) in beside else "")]
     lines += [f"    after {delay_of(event, truth):.2f} s, {event['status']}: {event['text']}"
@@ -140,6 +150,7 @@ def main() -> None:
     parser.add_argument("cases", nargs="+", type=Path)
     parser.add_argument("--meridian", default="build/meridian")
     parser.add_argument("--density", type=float, help="stations for each bus")
+    parser.add_argument("--currents", type=float, default=1, help="share of the currents that is read")
     parser.add_argument("--gaps", type=float, default=0, help="share of stations silent, drawn every 0.2 s")
     parser.add_argument("--rate", type=int, default=RATE, choices=(10, 15, 20, 30, 60))
     parser.add_argument("--seed", type=int, default=1)

@@ -7,12 +7,11 @@
 #include <ctime>
 #include <map>
 
-#include "analytics/detectors.hpp"
+#include "analytics/scenario_run.hpp"
 #include "cells/cut.hpp"
 #include "cli/grid_options.hpp"
-#include "estimation/cell_estimators.hpp"
-#include "estimation/trial.hpp"
 #include "grid/case_file.hpp"
+#include "grid/synthetic/substations.hpp"
 #include "simulation/script.hpp"
 
 namespace meridian::bench {
@@ -23,6 +22,7 @@ struct Options {
   std::filesystem::path grid;
   int buses = 1000, cells = 1, seconds = 30, repeat_s = 0;
   std::uint64_t seed = 1;
+  bool substations = false;
   simulation::GridChoice truth;
 };
 
@@ -65,11 +65,12 @@ void run(const Options& options, const grid::ModelPtr& model, const std::string&
       for (simulation::Event& event : again) event.for_s = std::min<double>(event.for_s, options.repeat_s);
       world.add(again, slot);
     }
-    const std::vector<estimation::State> states =
-        estimators.estimate_each(take_snapshot(world, slot).readings);
+    const auto [states, switched] = analytics::Published(
+        estimators, world, slot, options.substations ? reported_state(world, slot) : grid::SwitchingState{});
     busy_s -= thread_seconds();
     for (CellId cell = 1; cell <= static_cast<CellId>(states.size()); ++cell) {
-      for (const analytics::Event& event : detectors.add(model, rate.time_of(slot), cell, states[cell - 1]))
+      for (const analytics::Event& event :
+           detectors.add(model, rate.time_of(slot), cell, states[cell - 1], switched))
         events[event.id] = event;
     }
     busy_s += thread_seconds();
@@ -94,7 +95,8 @@ int main(int argc, char** argv) {
   app.add_option("scenarios", options.scenarios, "Names or files")->required();
   app.add_option("--grid", options.grid, "A case, in place of a generated grid");
   app.add_option("--buses", options.buses);
-  app.add_option("--cells", options.cells);
+  app.add_flag("--substations", options.substations, "With switches, and SCADA's reports")
+      ->excludes(app.add_option("--cells", options.cells));
   app.add_option("--seed", options.seed);
   app.add_option("--seconds", options.seconds);
   app.add_option("--repeat", options.repeat_s,
@@ -104,6 +106,7 @@ int main(int argc, char** argv) {
   try {
     grid::Network network = options.grid.empty() ? grid::generate_network(options.buses, options.seed)
                                                  : grid::read_case(options.grid);
+    if (options.substations) grid::add_substations(network);
     if (options.cells > 1) cells::cut_into_cells(network, options.cells);
     const grid::ModelPtr model = testing::trial_model(std::move(network), options.seed);
     for (const std::string& name : options.scenarios) bench::run(options, model, name);

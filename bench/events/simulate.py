@@ -82,11 +82,34 @@ def disturbances(grid: str, system: Any, random: Any, count: int) -> Iterator[Tr
     yield from ({"kind": "fault", "bus": int(bus), "x": 0.005}
                 for bus in random.choice(system.Bus.idx.v, count))
     yield from list(islands(system, machines, random))[:count]
+    yield from forcings(system, large, random, count)
+
+
+def forcings(system: Any, large: list[Truth], random: Any, count: int) -> Iterator[Truth]:
     governed = {machine for model in system.TurbineGov.models.values() for machine in model.syn.v}
     excited = {machine for model in system.Exciter.models.values() for machine in model.syn.v}
     for machine in [one for one in random.permutation(large) if one["device"] in governed & excited][:count]:
         yield {"kind": "oscillation", **machine, "hz": round(0.2 * 10 ** random.uniform(), 3), "seconds": 40,
                "through": str(random.choice(["TurbineGov", "Exciter"]))}
+
+
+def drive(system: Any, truth: Truth) -> None:
+    controls = system.groups[truth["through"]]
+    device = controls.find_idx("syn", [truth["device"]])[0]
+    model = controls.idx2model(device)
+    values, size = ((model.vref0.v, 0.03) if truth["through"] == "Exciter" else
+                    (model.paux0.v, truth["mw"] / 400))
+    row = model.idx2uid(device)
+    rest, loads = values[row], system.PQ.Req.v.copy()
+    wander, random = np.zeros(len(loads)), np.random.default_rng(truth["bus"])
+
+    def step(time: float, _: Any) -> None:
+        wave = np.sin(2 * np.pi * truth["hz"] * max(time - truth["at"], 0))
+        values[row] = rest + size * (np.sign(wave) if truth["square"] else wave)
+        wander[:] = 0.99 * wander + 0.14 * truth["ambient"] * random.normal(size=len(loads))
+        system.PQ.Req.v[:] = loads * (1 + wander)
+
+    system.TDS.callpert = step
 
 
 def run(grid: str, truth: Truth) -> Any:
@@ -103,15 +126,7 @@ def run(grid: str, truth: Truth) -> Any:
     system.TDS.config.update(tf=truth.get("seconds", 10), tstep=1 / RATE, no_tqdm=1, criteria=0)
     system.TDS.init()
     if truth["kind"] == "oscillation":
-        controls = system.groups[truth["through"]]
-        device = controls.find_idx("syn", [truth["device"]])[0]
-        model = controls.idx2model(device)
-        values, size = ((model.vref0.v, 0.03) if truth["through"] == "Exciter" else
-                        (model.paux0.v, truth["mw"] / 400))
-        row = model.idx2uid(device)
-        rest = values[row]
-        system.TDS.callpert = lambda time, _: values.put(
-            row, rest + size * np.sin(2 * np.pi * truth["hz"] * max(time - at, 0)))
+        drive(system, truth)
     system.TDS.run()
     series = system.dae.ts
     times = np.arange(0, series.t[-1], 1 / RATE)
@@ -126,6 +141,9 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--count", type=int, default=4, help="of each kind; its square for generators")
+    parser.add_argument("--kinds", nargs="+", help="only these, such as fault or 'load loss'")
+    parser.add_argument("--rough", action="store_true",
+                        help="during oscillations loads wander by 0.5%%, and half are square waves")
     options = parser.parse_args()
     options.folder.mkdir(parents=True, exist_ok=True)
     system = load(options.grid)
@@ -135,6 +153,9 @@ def main() -> None:
     random = np.random.default_rng(options.seed)
     for number, truth in enumerate(disturbances(options.grid, system, random, options.count)):
         truth |= {"grid": options.grid, "at": 3 + (int(random.integers(RATE)) + 0.5) / RATE}
+        truth |= {"square": options.rough and number % 2 == 0, "ambient": 0.005 * options.rough}
+        if options.kinds and truth["kind"] not in options.kinds:
+            continue
         np.savez(options.folder / f"{options.grid}-{number:02}-{truth['kind'].split()[0]}",
                  voltages=run(options.grid, truth), truth=json.dumps(truth))
 

@@ -17,6 +17,20 @@ Event = dict[str, Any]
 LATE_NEWS = timedelta(minutes=2)
 
 
+class EventList(list[Event]):
+    """`doubts` says why some may be missing. `unwatched` has each unwatched span's start and end."""
+
+    def __init__(self, answer: dict[str, Any]) -> None:
+        super().__init__(answer["events"])
+        gaps = answer["unwatched"]
+        self.unwatched = [(datetime.fromisoformat(gap["from"]), datetime.fromisoformat(gap["to"]))
+                          for gap in gaps]
+        self.doubts: list[str] = list(answer["doubts"])
+        if gaps:
+            self.doubts.append(f"no gateway watched the whole grid from {gaps[0]['from']} to {gaps[0]['to']}"
+                               + (f", nor in {len(gaps) - 1} later spans" if len(gaps) > 1 else ""))
+
+
 class Events:
     """`urls`, such as ["https://host:8443"], stand in for the site's gateways."""
 
@@ -24,13 +38,18 @@ class Events:
         self._gateways = Gateways(site, urls, timeout_s)
 
     def between(self, start: datetime, end: datetime, kinds: Iterable[str] = (), buses: Iterable[int] = (),
-                allow_incomplete: bool = False) -> list[Event]:
-        """Those that went on at some time in the span, in the order in which they began."""
+                allow_incomplete: bool = False) -> EventList:
+        """Those that went on at some time in the span, in the order in which they began.
+
+        It raises Incomplete if some may be missing, as when no gateway watched a part of the span. With
+        `allow_incomplete`, the list says so itself.
+        """
         answer = self._ask(**span_query(start, end), buses=",".join(map(str, buses)),
                            kinds=kinds if isinstance(kinds, str) else ",".join(kinds))
-        if not answer["complete"] and not allow_incomplete:
-            raise Incomplete("; ".join(answer["doubts"]))
-        return list(answer["events"])
+        found = EventList(answer)
+        if found.doubts and not allow_incomplete:
+            raise Incomplete("; ".join(found.doubts))
+        return found
 
     def follow(self, start: datetime | None = None, interval_s: float = 0.5) -> Iterator[Event]:
         """Each event that goes on at `start` or later, and again whenever it changes or is acknowledged.

@@ -108,6 +108,39 @@ TEST(Trips, LastUntilTheBranchIsSeenClosed) {
   EXPECT_NEAR(seconds_at(only(events).ended.value()), 9, 0.1);
 }
 
+TEST(Trips, SilenceEndsNone) {
+  const auto told_in = [](double seconds) {
+    return only(events_in(
+        seconds,
+        [](Moment& moment) {
+          if (moment.time_s >= 2 && moment.time_s < 5) moment.findings = {branch_is(2)};
+          if (moment.time_s < 5 || moment.time_s >= 9) return;
+          for (const int station : {2, 3})
+            moment.findings.push_back({estimation::Subject::station, station, estimation::Verdict::missing,
+                                       estimation::Reason::no_frame});
+        },
+        "kind,high\nloss,1000\n"));
+  };
+  EXPECT_EQ(told_in(8).input, Input::dark);
+  EXPECT_NEAR(seconds_at(told_in(12).ended.value()), 10, 0.1);
+}
+
+TEST(Trips, AnOrderForestallsOrEndsOneAndScadasWordDoesNeither) {
+  const auto told_if = [](bool is_signed, double said_at_s) {
+    const grid::SwitchingState opened({{.index = 2, .is_signed = is_signed}});
+    return events_in(
+        8,
+        [&](Moment& moment) {
+          if (moment.time_s >= 2) moment.findings = {branch_is(2)};
+          if (moment.time_s >= said_at_s) moment.switched.code = opened.code();
+        },
+        "kind,high\nloss,1000\n");
+  };
+  EXPECT_TRUE(told_if(true, 2).empty());
+  EXPECT_NEAR(seconds_at(only(told_if(true, 5)).ended.value()), 5, 0.1);
+  EXPECT_FALSE(only(told_if(false, 1)).ended);
+}
+
 TEST(Islands, OneWithAnUnseenBorderShowsByItsFrequency) {
   const std::vector<Event> events = events_in(8, [](Moment& moment) {
     moment.statuses[2] = moment.statuses[5] = unobservable;

@@ -1,5 +1,7 @@
 #include "analytics/event_table.hpp"
 #include "analytics/ring.hpp"
+#include "grid/generator.hpp"
+#include "grid/synthetic/substations.hpp"
 
 namespace meridian::analytics {
 namespace {
@@ -104,6 +106,31 @@ TEST(AlarmTable, NamesTheLineAndTheMistake) {
       EXPECT_TRUE(text.starts_with("alarms.csv:2: ") && text.find(cause) != std::string::npos) << text;
     }
   }
+}
+
+TEST(AlarmTable, TakesEquipmentByNameAndFollowsItToAnotherModel) {
+  grid::Network network = grid::generate_network(100, 1);
+  grid::add_substations(network);
+  const grid::Branch& line = network.branches[0];
+  const std::string text =
+      fmt::format("name,kind,bus,equipment,end,high\nbar,voltage,{},,,1.1\nline,flow,,{},2,90\n",
+                  network.equipment->nodes[line.to].label.id, network.equipment->branches[0].label.id);
+  BusNumber& number = network.buses[line.to].number;
+  const auto expect_found = [&](const AlarmTable& table) {
+    EXPECT_EQ(table.limits.at(0).terms, std::vector{Term{number}});
+    EXPECT_EQ(table.limits.at(1).terms,
+              (std::vector{Term{number, network.buses[line.from].number, line.circuit}}));
+  };
+  expect_found({text, "", &network});
+  EXPECT_THROW(AlarmTable(text, "", &Ring().model->network), Error);
+
+  AlarmTable at_gateway(text, "", nullptr);
+  at_gateway.find_names_in(network);
+  expect_found(at_gateway);
+  number = 987'654;
+  at_gateway.find_names_in(network);
+  at_gateway.find_names_in(Ring().model->network);
+  expect_found(at_gateway);
 }
 
 TEST(EventTable, KeepsALimitsNameFromBeingRun) {

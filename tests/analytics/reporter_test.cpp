@@ -1,7 +1,10 @@
 #include "alarms/reporter.hpp"
 
+#include "alarms/event_json.hpp"
 #include "alarms/standby.hpp"
 #include "analytics/ring.hpp"
+#include "site/history.hpp"
+#include "site/small_site.hpp"
 
 namespace meridian::analytics {
 namespace {
@@ -88,6 +91,15 @@ TEST(Reporter, OfTwoIdsFromAnOutageOfTheStoresOneGoesOnAndBothEnd) {
     }
     EXPECT_EQ(logbook.size(), 4U);
     EXPECT_EQ(count_open(), 0);
+    for (const auto& [id, event] : logbook) {
+      auto history = std::make_shared<site::History>();
+      history->acknowledged_incidents[alarms::acknowledgement_of(id).incident] = meridian::testing::change_by(
+          Role::operator_, 1, {alarms::acknowledgement_of(id)}, meridian::testing::test_time);
+      site::Site site;
+      site.history = history;
+      for (const auto& [other_id, other] : logbook)
+        EXPECT_EQ(alarms::describe(other, site).contains("acknowledged"), other.kind == event.kind);
+    }
   }
 }
 

@@ -24,6 +24,7 @@ struct Ring {
     std::array<double, size> injections_pu{4, -4, 4, -4, 4, -4}, vm_pu{1, 1, 1, 1, 1, 1}, turns_rad{};
     std::array<estimation::BusStatus, size> statuses{};
     std::vector<estimation::Finding> findings;
+    wire::Switched switched;
     bool is_skipped = false;
   };
   using Script = std::function<void(Moment&)>;
@@ -73,8 +74,8 @@ struct Ring {
       std::fill(moment.statuses.begin() + 1, moment.statuses.end(), estimation::BusStatus::checked);
       script(moment);
       if (moment.is_skipped) continue;
-      for (const Event& event :
-           detectors.add(model, ring_start + from_seconds(moment.time_s), 1, state_of(moment)))
+      for (const Event& event : detectors.add(model, ring_start + from_seconds(moment.time_s), 1,
+                                              state_of(moment), moment.switched))
         told[event.id] = event;
     }
   }

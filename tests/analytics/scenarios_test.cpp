@@ -1,17 +1,23 @@
 // From the simulated grid's readings, through the estimator, to events.
 
 #include "analytics/ring.hpp"
+#include "analytics/scenario_run.hpp"
 #include "cells/cut.hpp"
-#include "estimation/cell_estimators.hpp"
-#include "estimation/trial.hpp"
+#include "grid/synthetic/substations.hpp"
 #include "simulation/script.hpp"
 
 namespace meridian::analytics {
 namespace {
 
+struct Grid {
+  int buses = 300;
+  std::function<void(grid::Network&)> prepare = [](grid::Network&) {};
+};
+
 struct Played {
-  Played(const std::string& scenario, int seconds, int cell_count = 1) {
-    grid::Network network = grid::generate_network(300, 3);
+  Played(const std::string& scenario, int seconds, int cell_count = 1, const Grid& setup = {}) {
+    grid::Network network = grid::generate_network(setup.buses, 3);
+    setup.prepare(network);
     if (cell_count > 1) cells::cut_into_cells(network, cell_count);
     const grid::ModelPtr model = meridian::testing::trial_model(std::move(network), 3);
     const SlotRate rate{20};
@@ -27,8 +33,11 @@ struct Played {
     Detectors detectors({}, usual_model_error, &team);
     for (Slot slot = start; slot < start + rate.slots_in(1s * seconds); ++slot) {
       CellId cell = 0;
-      for (const estimation::State& state : estimators.estimate_each(take_snapshot(world, slot).readings)) {
-        for (const Event& event : detectors.add(model, rate.time_of(slot), ++cell, state))
+      const auto [states, switched] =
+          Published(estimators, world, slot,
+                    model->network.equipment ? reported_state(world, slot) : grid::SwitchingState{});
+      for (const estimation::State& state : states) {
+        for (const Event& event : detectors.add(model, rate.time_of(slot), ++cell, state, switched))
           told[event.id] = event;
       }
     }
@@ -64,6 +73,19 @@ TEST(Scenarios, EachKindIsToldInOneCellOrSeveral) {
 TEST(Scenarios, LostLinksAndMovingTapsRaiseNothing) {
   for (const char* scenario : {"lost-links", "flapping-links", "silent-and-late", "tap-moves"}) {
     for (const auto& [id, event] : Played(scenario, 28).told) ADD_FAILURE() << scenario << ": " << event.text;
+  }
+}
+
+TEST(Scenarios, NoReportedSplitOrWrongReportRaisesAnEvent) {
+  for (const char* scenario : {"bus-split", "busy-switching"}) {
+    for (const auto& [id, event] : Played(scenario, 15, 1, {400, grid::add_substations}).told)
+      ADD_FAILURE() << scenario << ": " << event.text;
+  }
+  // Here one bus really splits, and neither SCADA nor the readings say that it was a coupler that opened.
+  const Played wrong("wrong-scada", 15, 1, {400, grid::add_substations});
+  for (const auto& [id, event] : wrong.told) {
+    EXPECT_TRUE(std::ranges::includes(event.buses, wrong.buses)) << event.text;
+    EXPECT_NE(event.text.find("or bus coupler"), std::string::npos) << event.text;
   }
 }
 

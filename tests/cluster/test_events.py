@@ -64,7 +64,11 @@ def test_a_trip_reaches_every_interface(make_cluster, cells):
     assert wait_for(lambda: ids(events(cluster, "--buses", told["bus"])), "a whole list") == [told["id"]]
     assert ids(events(cluster, "--kinds", "island,line-trip")) == []
     client = meridian.Events(meridian.Site.load(cluster.folder))
-    assert ids(client.between(now - timedelta(hours=1), now)) == [told["id"]]
+    found = client.between(now - timedelta(hours=1), now, allow_incomplete=True)
+    assert ids(found) == [told["id"]] and found.unwatched[0][0] == now - timedelta(hours=1)
+    assert ids(client.between(now, now + timedelta(hours=1))) == [told["id"]]
+    with pytest.raises(meridian.Incomplete, match="no gateway watched"):
+        client.between(now - timedelta(hours=2), now - timedelta(hours=1))
     earlier = cluster.run("events", "--from", "-2h", "--to", "-1h")
     assert earlier.stdout == "" and "no record that a gateway watched" in earlier.stderr
 

@@ -18,6 +18,10 @@ CellStates::CellStates(grid::ModelPtr model) : model_(std::move(model)) {
       indices_[{subject, name.station < 0 ? 0 : model_->stations[name.station].id, name.channel}] = index;
     }
   }
+  for (std::int32_t bus = 0; model_->network.equipment && bus < std::ssize(model_->network.buses); ++bus) {
+    const estimation::Finding split{Subject::zero_injection, bus, {}, estimation::Reason::switches_disagree};
+    indices_[{split.subject, 0, estimation::name_of(*model_, split).channel}] = bus;
+  }
 }
 
 void CellStates::for_each(const client::Estimate& estimate,

@@ -13,8 +13,8 @@ class CellStates {
   explicit CellStates(grid::ModelPtr model);
 
   [[nodiscard]] const grid::ModelPtr& model() const { return model_; }
-  // The record must be unfiltered, and of this model. Findings on zero injections and concentrators are left
-  // out.
+  // The record must be unfiltered, and of this model. Findings on concentrators are left out, and on buses if
+  // the model has no switches.
   void for_each(const client::Estimate& estimate,
                 const std::function<void(CellId, const estimation::State&)>& visit,
                 Team* team = nullptr) const;

@@ -44,8 +44,11 @@ json describe(const Event& event, const site::Site& site) {
                                {"degrees", to_places(swing.amplitude_deg, 4)},
                                {"phase", to_places(swing.phase_deg, 0)}});
   const auto& acknowledged = site.history->acknowledged_incidents;
-  if (const auto change = acknowledged.find(acknowledgement_of(event.id).incident);
-      change != acknowledged.end()) {
+  auto change = acknowledged.find(acknowledgement_of(event.id).incident);
+  for (const std::string& id : event.other_ids) {
+    if (change == acknowledged.end()) change = acknowledged.find(acknowledgement_of(id).incident);
+  }
+  if (change != acknowledged.end()) {
     const site::Authorship& by = change->second->by;
     record["acknowledged"] = {{"by", by.user}, {"time", format_time(by.issued)}, {"note", by.note}};
   }

@@ -4,8 +4,12 @@ namespace meridian::alarms {
 
 void Reporter::on_logged(const Event& event) {
   const auto [entry, is_new] = logged_.try_emplace(event.id, event);
-  if (!entry->second.is_duplicate) entry->second = event;
   if (entry->second.is_duplicate) return;
+  entry->second = event;
+  for (const auto& [id, other] : logged_) {
+    if (other.is_duplicate) point_to(other);
+  }
+  if (event.is_duplicate) return;
   const auto twin = std::ranges::find_if(logged_, [&](const auto& other) {
     return own_.contains(other.first) && !other.second.ended && is_same(other.second, event);
   });
@@ -16,19 +20,35 @@ void Reporter::on_logged(const Event& event) {
   const Event& kept = (ours_goes_on ? twin : entry)->second;
   Event& dropped = (ours_goes_on ? entry : twin)->second;
   dropped.is_duplicate = true;
-  dropped.updated = std::max(dropped.updated, kept.updated) + 1us;
-  dropped.ended = dropped.ended.value_or(dropped.updated);
+  dropped.other_ids = {kept.id};
+  if (!dropped.ended) dropped.ended = (dropped.updated = std::max(dropped.updated, kept.updated) + 2us) - 1us;
   dropped.text += fmt::format(" It is the same event as {}.", kept.id);
-  duplicates_.push_back(dropped);
+  amend(dropped);
+  point_to(dropped);
   if (!ours_goes_on) detectors_.adopt(event);
 }
 
+// In the logbook the latest version stands, but of those that have ended, the earliest.
+void Reporter::amend(Event& event) {
+  event.updated += event.ended ? -1us : 1us;
+  amended_.push_back(event);
+}
+
+void Reporter::point_to(const Event& duplicate) {
+  for (const std::string& id : duplicate.other_ids) {
+    const auto kept = logged_.find(id);
+    if (kept == logged_.end() || std::ranges::count(kept->second.other_ids, duplicate.id) > 0) continue;
+    kept->second.other_ids.push_back(duplicate.id);
+    amend(kept->second);
+  }
+}
+
 std::vector<Event> Reporter::add(const grid::ModelPtr& model, Instant time, CellId cell,
-                                 const estimation::State& state) {
-  for (Event& event : detectors_.add(model, time, cell, state)) held_[event.id] = std::move(event);
-  std::vector<Event> due = std::exchange(duplicates_, {});
+                                 const estimation::State& state, const wire::Switched& switched) {
+  for (Event& event : detectors_.add(model, time, cell, state, switched)) held_[event.id] = std::move(event);
+  std::vector<Event> due = std::exchange(amended_, {});
   for (auto next = held_.begin(); next != held_.end();) {
-    const Event& event = next->second;
+    Event& event = next->second;
     auto known = logged_.find(event.id);
     if (known == logged_.end() && time - event.raised < delay_) {
       ++next;
@@ -43,6 +63,7 @@ std::vector<Event> Reporter::add(const grid::ModelPtr& model, Instant time, Cell
       if (!known->second.is_duplicate) detectors_.adopt(known->second);
     } else {
       own_.insert(event.id);
+      event.other_ids = logged_[event.id].other_ids;
       due.push_back(logged_[event.id] = event);
     }
     next = held_.erase(next);

@@ -25,17 +25,20 @@ class Reporter {
   void on_logged(const Event& event);  // By another gateway, or before a restart.
   // As Detectors::add. It gives what should be logged.
   std::vector<Event> add(const grid::ModelPtr& model, Instant time, CellId cell,
-                         const estimation::State& state);
+                         const estimation::State& state, const wire::Switched& switched = {});
 
   // Those that are open or have just ended, by id.
   [[nodiscard]] const std::map<std::string, Event>& logged() const { return logged_; }
 
  private:
+  void amend(Event& event);
+  void point_to(const Event& duplicate);
+
   Duration delay_;
   analytics::Detectors detectors_;
   std::map<std::string, Event> logged_, held_;
-  std::vector<Event> duplicates_;  // Still to be logged.
-  std::set<std::string> own_;      // The logged ones that it has written a version of.
+  std::vector<Event> amended_;  // Still to be logged.
+  std::set<std::string> own_;   // The logged ones that it has written a version of.
 };
 
 }  // namespace meridian::alarms

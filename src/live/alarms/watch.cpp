@@ -175,7 +175,7 @@ class Watch::Duty {
         estimate,
         [&](CellId cell, const estimation::State& state) {
           ++cells;
-          for (const Event& event : reporter_->add(model, estimate.time, cell, state)) {
+          for (const Event& event : reporter_->add(model, estimate.time, cell, state, estimate.switched)) {
             mirror_.put(entry_of(event));
             metrics_.note(event);
           }

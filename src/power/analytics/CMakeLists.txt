@@ -1,5 +1,5 @@
 find_package(Eigen3 REQUIRED)
-meridian_library(analytics meridian_state meridian_grid meridian_tables)
+meridian_library(analytics meridian_wire meridian_grid meridian_tables)
 target_link_libraries(meridian_analytics PRIVATE Eigen3::Eigen)
 # Eigen's solvers take longer to compile than all the rest.
 set_source_files_properties(modes.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

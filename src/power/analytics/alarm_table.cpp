@@ -3,6 +3,9 @@
 #include <array>
 #include <map>
 
+#include "grid/table_names.hpp"
+#include "tables/text.hpp"
+
 namespace meridian::analytics {
 namespace {
 
@@ -19,14 +22,19 @@ constexpr std::array<QuantityTraits, 5> quantities{{{"voltage", "pu", 0.005},
 class AlarmRows {
  public:
   AlarmRows(std::string_view text, const std::string& name, const grid::Network* network)
-      : table(tables::CsvReader::from_text(text, name, {"kind"})) {
-    if (network != nullptr) topology_.emplace(*network);
+      : table(tables::CsvReader::from_text(text, name, {"kind"})), network_(network) {
+    if (network == nullptr) return;
+    topology_.emplace(*network);
+    places_.emplace(table, *network);
   }
 
   [[nodiscard]] std::string kind() const { return table.keyword(kind_); }
 
+  [[nodiscard]] bool is_threshold() const { return kind() == "loss" || kind() == "oscillation"; }
+
   [[nodiscard]] double threshold_mw() const {
-    if (table.has(bus_)) table.fail("a threshold of {} holds for the whole grid, and takes no bus", kind());
+    if (table.has(bus_) || table.has(equipment_))
+      table.fail("a threshold of {} holds for the whole grid, and takes no bus", kind());
     if (!table.has(high_) || table.quantity(high_) <= 0)
       table.fail("high should be the least size to tell of, in MW");
     return table.quantity(high_);
@@ -37,6 +45,14 @@ class AlarmRows {
                                [&](auto column) { return table.has(column); });
   }
 
+  [[nodiscard]] bool has_names() const {
+    return table.has(equipment_) || table.has(branch_) ||
+           std::ranges::any_of(std::array{bus_, to_bus_}, [&](auto column) {
+             return table.has(column) && !tables::parse_number(table.text(column));
+           });
+  }
+
+  // Without its terms.
   [[nodiscard]] Limit limit() const {
     const auto* traits = std::ranges::find(quantities, kind(), &QuantityTraits::name);
     if (traits == quantities.end())
@@ -46,7 +62,6 @@ class AlarmRows {
       return limit.quantity == Quantity::flow && table.has(column) ? table.quantity(column)
                                                                    : table.number_or(column, otherwise);
     };
-    limit.terms = terms(limit.quantity);
     limit.low = amount(low_, limit.low);
     limit.high = amount(high_, limit.high);
     if (limit.low >= limit.high) table.fail("low should be less than high");
@@ -62,11 +77,31 @@ class AlarmRows {
       table.fail("a name may have {} bytes", grid::name_bytes_max);
     if (!limit.name.empty()) return limit;
     limit.name = traits->name;
-    for (const tables::Column column : {bus_, to_bus_, circuit_}) {
+    for (const tables::Column column : {equipment_, end_, bus_, to_bus_, circuit_, branch_}) {
       if (table.has(column)) limit.name += fmt::format(" {}", table.text(column));
     }
     limit.name += fmt::format(" {}", to_string(limit.severity));
     return limit;
+  }
+
+  [[nodiscard]] std::vector<Term> terms(Quantity quantity) const {
+    const bool has_place = table.has(bus_) || table.has(equipment_);
+    const bool is_flow = quantity == Quantity::flow;
+    if (quantity != Quantity::angle && !is_flow) {
+      if (table.has(to_bus_)) table.fail("a limit of {} takes no to_bus", kind());
+      if (!has_place) return {};
+    } else if (!has_place ||
+               !(table.has(to_bus_) || (is_flow && (table.has(equipment_) || table.has(branch_))))) {
+      table.fail("a limit of {} needs a bus and a to_bus", kind());
+    }
+    if (!has_names()) return {numbered_term(is_flow)};
+    if (!places_) return {{Term::unknown, Term::unknown}};
+    const auto number_of = [&](BusIndex bus) { return network_->buses[bus].number; };
+    if (!is_flow)
+      return {{number_of(places_->bus()), table.has(to_bus_) ? number_of(places_->bus_in(to_bus_)) : 0}};
+    const grid::BranchEnd end = places_->branch_end();
+    const grid::Branch& branch = network_->branches[end.branch];
+    return {{number_of(grid::bus_at(branch, end.end)), number_of(end.far_bus), branch.circuit}};
   }
 
   tables::CsvReader table;
@@ -96,21 +131,20 @@ class AlarmRows {
     return number;
   }
 
-  [[nodiscard]] std::vector<Term> terms(Quantity quantity) const {
-    if (quantity != Quantity::angle && quantity != Quantity::flow) {
-      if (table.has(to_bus_)) table.fail("a limit of {} takes no to_bus", kind());
-      return table.has(bus_) ? std::vector{Term{bus_in(bus_)}} : std::vector<Term>{};
-    }
-    if (!table.has(bus_) || !table.has(to_bus_)) table.fail("a limit of {} needs a bus and a to_bus", kind());
-    const Term term{bus_in(bus_), bus_in(to_bus_), std::string(table.text(circuit_))};
-    if (quantity == Quantity::flow && topology_ &&
+  [[nodiscard]] Term numbered_term(bool is_flow) const {
+    Term term{bus_in(bus_), table.has(to_bus_) ? bus_in(to_bus_) : 0, std::string(table.text(circuit_))};
+    if (is_flow && topology_ &&
         !topology_->find_end(topology_->find_bus(term.bus), topology_->find_bus(term.to_bus), term.circuit))
       table.fail("no one branch joins buses {} and {} with circuit \"{}\"", term.bus, term.to_bus,
                  term.circuit);
-    return {term};
+    return term;
   }
 
   std::optional<grid::Topology> topology_;
+  const grid::Network* network_;
+  std::optional<grid::PlaceColumns> places_;
+  tables::Column equipment_ = table.column("equipment"), end_ = table.column("end"),
+                 branch_ = table.column("branch");
   tables::Column name_ = table.column("name"), kind_ = table.column("kind"), bus_ = table.column("bus"),
                  to_bus_ = table.column("to_bus"), circuit_ = table.column("circuit"),
                  low_ = table.column("low"), high_ = table.column("high"),
@@ -135,11 +169,13 @@ AlarmTable::AlarmTable(std::string_view text, const std::string& name, const gri
   std::map<std::string, std::size_t> by_name;
   for (std::size_t count = 0; rows.table.next(); ++count) {
     if (count == rows_max) rows.table.fail("the table may have {} rows", rows_max);
-    if (rows.kind() == "loss" || rows.kind() == "oscillation") {
+    if (rows.is_threshold()) {
       (rows.kind() == "loss" ? loss_least_mw.emplace() : oscillation_least_mw) = rows.threshold_mw();
       continue;
     }
     Limit limit = rows.limit();
+    limit.terms = rows.terms(limit.quantity);
+    if (text_.empty() && rows.has_names()) text_ = text;
     const auto [entry, is_new] = by_name.try_emplace(limit.name, limits.size());
     if (is_new) {
       if (std::isinf(limit.low) && std::isinf(limit.high)) rows.table.fail("a limit needs a low or a high");
@@ -153,7 +189,7 @@ AlarmTable::AlarmTable(std::string_view text, const std::string& name, const gri
     const Term term = std::exchange(limit.terms, group.terms).front();
     if (rows.has_settings() && limit != group)
       rows.table.fail("the settings differ from the first row's of \"{}\"", limit.name);
-    if (std::ranges::count(group.terms, term) > 0)
+    if (term.bus != Term::unknown && std::ranges::count(group.terms, term) > 0)
       rows.table.fail("\"{}\" has this branch already", limit.name);
     group.terms.push_back(term);
   }
@@ -162,6 +198,23 @@ AlarmTable::AlarmTable(std::string_view text, const std::string& name, const gri
       return limit.name == fallback.name || (limit.quantity == fallback.quantity && limit.terms.empty());
     };
     if (std::ranges::none_of(limits, replaces)) limits.push_back(fallback);
+  }
+}
+
+void AlarmTable::find_names_in(const grid::Network& network) {
+  if (text_.empty()) return;
+  std::map<std::string, std::vector<Term>> found;
+  for (AlarmRows rows(text_, "", &network); rows.table.next();) {
+    if (rows.is_threshold()) continue;
+    const Limit limit = rows.limit();
+    try {
+      std::ranges::copy(rows.terms(limit.quantity), std::back_inserter(found[limit.name]));
+    } catch (const Error&) {
+      found.erase(limit.name);
+    }
+  }
+  for (Limit& limit : limits) {
+    if (found[limit.name].size() == limit.terms.size()) limit.terms = found[limit.name];
   }
 }
 

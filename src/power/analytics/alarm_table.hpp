@@ -16,6 +16,7 @@ std::string_view unit_of(Quantity quantity);
 struct Term {
   BusNumber bus = 0, to_bus = 0;
   std::string circuit;
+  static constexpr BusNumber unknown = -1;  // For a name that the network lacks.
 
   bool operator==(const Term&) const = default;
 };
@@ -40,9 +41,16 @@ struct AlarmTable {
   // Throws Error, naming the line and cause, also for a bus or branch that the network lacks.
   AlarmTable(std::string_view text, const std::string& name, const grid::Network* network);
 
+  // Equipment that is given by name may be at other buses in another model. A limit with a name that this
+  // one lacks stays as it was.
+  void find_names_in(const grid::Network& network);
+
   std::vector<Limit> limits;
   std::optional<double> loss_least_mw;  // By default 1% of the case's load, from 10 to 100 MW.
   double oscillation_least_mw = 20;     // Peak to peak, of MW or Mvar on any branch whose current is read.
+
+ private:
+  std::string text_;  // If it has names.
 };
 
 }  // namespace meridian::analytics

@@ -29,11 +29,11 @@ struct Detectors::Parts {
 
   void find_steps(Bulletin& bulletin) {
     faults.on_tick(history, bulletin);
-    trips.on_tick(history, bulletin);
+    trips.on_tick(history, word, bulletin);
     losses.follow_frequency(history, bulletin);
     if (const StepWindow window(history); window.is_filled()) {
       const FlowChanges changes(*equipment, window);
-      trips.search_unseen(changes, bulletin);
+      trips.search_unseen(changes, word, bulletin);
       losses.search(changes, table.loss_least_mw.value_or(std::clamp(equipment->load_mw / 100, 10.0, 100.0)),
                     bulletin);
     }
@@ -65,11 +65,12 @@ struct Detectors::Parts {
   std::vector<Event> to_adopt;
   AlarmTable table;
   double model_error = 0;
-  bool is_table_new = true;
+  std::optional<Digest> table_fitted_to;  // A model.
   EquipmentPtr equipment;
   Instant last;
   std::optional<TickBuilder> builder;
   History history;
+  SwitchingWord word;
 
   FaultDetector faults;
   TripDetector trips;
@@ -88,7 +89,7 @@ Detectors::~Detectors() = default;
 
 void Detectors::set_table(AlarmTable table) {
   parts_->table = std::move(table);
-  parts_->is_table_new = true;
+  parts_->table_fitted_to.reset();
 }
 
 void Detectors::adopt(const Event& event) {
@@ -97,12 +98,15 @@ void Detectors::adopt(const Event& event) {
 }
 
 std::vector<Event> Detectors::add(const grid::ModelPtr& model, Instant time, CellId cell,
-                                  const estimation::State& state) {
+                                  const estimation::State& state, const wire::Switched& switched) {
   Parts& parts = *parts_;
   if (time < parts.last) return {};
   parts.last = time;
   Bulletin bulletin(time);
-  if (std::exchange(parts.is_table_new, false)) fit_watches(parts.limits, parts.table, time, bulletin);
+  if (std::exchange(parts.table_fitted_to, model->hash) != model->hash) {
+    parts.table.find_names_in(model->network);
+    fit_watches(parts.limits, parts.table, time, bulletin);
+  }
   // After a gap that tick is old, and must not judge the events that others have told since.
   if (parts.builder && parts.builder->index() != tick_of(time)) parts.finish_tick(bulletin);
   for (Event& event : std::exchange(parts.to_adopt, {})) {
@@ -118,7 +122,10 @@ std::vector<Event> Detectors::add(const grid::ModelPtr& model, Instant time, Cel
     parts.builder.emplace(parts.equipment, time);
   }
   // A tick has one model.
-  if (parts.equipment->model->hash == model->hash) parts.builder->add(time, cell, state);
+  if (parts.equipment->model->hash == model->hash) {
+    parts.builder->add(time, cell, state, switched);
+    parts.word.follow(parts.equipment->model, switched);
+  }
   return bulletin.take();
 }
 

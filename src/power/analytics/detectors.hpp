@@ -4,7 +4,7 @@
 
 #include "analytics/alarm_table.hpp"
 #include "base/team.hpp"
-#include "estimation/state.hpp"
+#include "wire/switched.hpp"
 
 namespace meridian::analytics {
 
@@ -24,7 +24,7 @@ class Detectors {
   // One cell's estimate, as estimation::published_state gives it, on the whole model. One whose time is
   // before the last is passed over. The result has each event that is new or has changed.
   std::vector<Event> add(const grid::ModelPtr& model, Instant time, CellId cell,
-                         const estimation::State& state);
+                         const estimation::State& state, const wire::Switched& switched = {});
 
  private:
   struct Parts;

@@ -145,7 +145,8 @@ std::vector<Source> rank_sources(const Equipment& equipment, const Places& place
   sources.reserve(ranked.size());
   for (const auto& [amount, place] : ranked)
     sources.push_back(
-        {equipment.number_of(likeliest_bus(equipment, places, place, amount_into)), amount / total});
+        {equipment.number_of(equipment.host_of(likeliest_bus(equipment, places, place, amount_into))),
+         amount / total});
   return sources;
 }
 

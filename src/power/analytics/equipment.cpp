@@ -3,6 +3,7 @@
 #include <unordered_set>
 
 #include "estimation/finding_names.hpp"
+#include "grid/equipment/feeders.hpp"
 
 namespace meridian::analytics {
 
@@ -12,6 +13,7 @@ Equipment::Equipment(grid::ModelPtr whole, double model_error)
       topology(network),
       capacity_pu(network.buses.size()),
       has_generator(network.buses.size()),
+      has_meter(network.branches.size()),
       grids(grid::find_islands(network)),
       cells(model->cells.count()) {
   const auto cell_of = [this](BranchIndex branch) -> Cell& {
@@ -29,6 +31,7 @@ Equipment::Equipment(grid::ModelPtr whole, double model_error)
           {channel, branch, model->stations[model->channels[channel].station].is_signed()});
   }
   for (const grid::Channel& channel : model->channels) {
+    if (channel.branch >= 0) has_meter[channel.branch] = true;
     if (channel.branch < 0 || !model->stations[channel.station].is_signed()) continue;
     forgeable_pu = std::max(forgeable_pu, static_cast<float>(5 * channel.sigma_pu));
     forgeable_share =
@@ -50,6 +53,22 @@ std::vector<BusNumber> Equipment::numbers_of(std::span<const BusIndex> buses) co
 
 std::string Equipment::name_of(BranchIndex branch) const {
   return estimation::name_of(*model, {estimation::Subject::branch, branch}).channel;
+}
+
+std::optional<grid::BranchEnd> Equipment::find_end(BusNumber bus, const std::string& branch) const {
+  const BusIndex index = topology.find_bus(bus);
+  if (index < 0) return std::nullopt;
+  for (const grid::BranchEnd& end : topology.ends_at(index)) {
+    if (name_of(end.branch) == branch) return end;
+  }
+  return std::nullopt;
+}
+
+BusIndex Equipment::host_of(BusIndex bus) const {
+  const auto ends = topology.ends_at(bus);
+  const bool is_fed =
+      ends.size() == 1 && ends[0].end == grid::End::to && grid::is_feeder(network.branches[ends[0].branch]);
+  return is_fed ? ends[0].far_bus : bus;
 }
 
 std::vector<BusIndex> Equipment::around(std::vector<BusIndex> buses, int branches) const {

@@ -20,6 +20,9 @@ struct Equipment {
   [[nodiscard]] BusNumber number_of(BusIndex bus) const { return network.buses[bus].number; }
   [[nodiscard]] std::vector<BusNumber> numbers_of(std::span<const BusIndex> buses) const;  // Ascending.
   [[nodiscard]] std::string name_of(BranchIndex branch) const;                             // 7-9/1
+  [[nodiscard]] std::optional<grid::BranchEnd> find_end(BusNumber bus, const std::string& branch) const;
+  // For a metered load or generator, the bus that its feeder comes from. Any other bus is its own host.
+  [[nodiscard]] BusIndex host_of(BusIndex bus) const;
   // These buses first, and then those within so many branches of them.
   [[nodiscard]] std::vector<BusIndex> around(std::vector<BusIndex> buses, int branches) const;
 
@@ -28,6 +31,7 @@ struct Equipment {
   grid::Topology topology;
   std::vector<double> capacity_pu;  // By bus: of its generators, in service or not.
   std::vector<bool> has_generator;
+  std::vector<bool> has_meter;  // By branch.
   double load_mw = 0;
   // A signed current that is used has passed the residual test. So unsigned readings can have pulled its
   // branch's flow by five sigmas at most: this much, and this share of the flow.

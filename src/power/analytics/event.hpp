@@ -54,9 +54,10 @@ struct Event {
   std::vector<Swing> shape;
   std::string text;
   std::string id;
-  bool is_duplicate = false;  // It has ended only because it goes on under another id.
+  bool is_duplicate = false;           // It has ended only because it goes on under another id.
+  std::vector<std::string> other_ids;  // Under which it was told too. They share acknowledgements.
   MERIDIAN_FIELDS(id, kind, began, raised, updated, ended, severity, evidence, input, bus, branch, limit, mw,
-                  hz, damping, value, buses, sources, shape, text, is_duplicate)
+                  hz, damping, value, buses, sources, shape, text, is_duplicate, other_ids)
 };
 
 constexpr double one_oscillation_within_hz = 0.03;

@@ -163,8 +163,8 @@ class Partition {
                  .began = began,
                  .severity = Severity::alarm,
                  .evidence = weigh_evidence(is_confirmed, equipment_, history_.aged(2), part.live),
-                 .bus = equipment_.number_of(std::ranges::max(
-                     part.buses, {}, [&](BusIndex bus) { return equipment_.capacity_pu[bus]; })),
+                 .bus = equipment_.number_of(equipment_.host_of(std::ranges::max(
+                     part.buses, {}, [&](BusIndex bus) { return equipment_.capacity_pu[bus]; }))),
                  .hz = hz,
                  .buses = equipment_.numbers_of(part.buses)};
   }

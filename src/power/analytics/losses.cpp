@@ -151,13 +151,15 @@ void LossDetector::search(const FlowChanges& changes, double least_mw, Bulletin&
     const std::optional<Loss> loss = locate_loss(changes, found);
     const FlowChanges::Witnesses witnesses = witnesses_of_loss(changes, found);
     if (!loss || !witnesses.any) continue;
+    const BusIndex host = equipment.host_of(loss->bus);
     const double mw = loss->size_pu * base_mva;
     Event& event = open_.emplace_back(Event{
         .kind = kind,
         .began = began,
         .severity = mw >= alarming_loss_mw ? Severity::alarm : Severity::warning,
         .evidence = weigh_evidence(witnesses.any_signed, equipment, changes.window().after, {loss->bus}),
-        .bus = equipment.number_of(loss->bus),
+        .bus = equipment.number_of(host),
+        .branch = host != loss->bus ? equipment.name_of(equipment.topology.ends_at(loss->bus)[0].branch) : "",
         .mw = mw,
         .buses = buses});
     describe_loss(event);

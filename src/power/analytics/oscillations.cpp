@@ -17,25 +17,21 @@ struct Blindness {
 
 Blindness blindness_to(const History& history, const Event& event) {
   const Equipment& equipment = history.equipment();
-  const BusIndex bus = equipment.topology.find_bus(event.buses.front());
-  if (bus < 0) return {};
-  for (const grid::BranchEnd& end : equipment.topology.ends_at(bus)) {
-    if (equipment.name_of(end.branch) != event.branch) continue;
-    Blindness blind;
-    Instant known = tick_rate.time_of(history.newest().index - History::ticks_max);
-    for (const Tick& tick : history.aged(History::ticks_max)) {
-      blind.longest = std::max(blind.longest, tick.first - known);
-      if (!std::isnan(tick.p_from_pu[end.branch]) && !tick.has(end.branch, branch_flag::unread))
-        known = tick.first;
-    }
-    const Tick& now = history.newest();
-    blind.present = now.first - known;
-    const bool is_off = now.state_of(end.branch) == branch_flag::open ||
-                        !equipment.network.branches[end.branch].in_service ||
-                        ((now.bus_flags[bus] | now.bus_flags[end.far_bus]) & bus_flag::dead) != 0;
-    return is_off ? Blindness{} : blind;
+  const std::optional<grid::BranchEnd> end = equipment.find_end(event.buses.front(), event.branch);
+  if (!end) return {};
+  Blindness blind;
+  Instant known = tick_rate.time_of(history.newest().index - History::ticks_max);
+  for (const Tick& tick : history.aged(History::ticks_max)) {
+    blind.longest = std::max(blind.longest, tick.first - known);
+    if (!std::isnan(tick.p_from_pu[end->branch]) && !tick.has(end->branch, branch_flag::unread))
+      known = tick.first;
   }
-  return {};
+  const Tick& now = history.newest();
+  const grid::Branch& branch = equipment.network.branches[end->branch];
+  blind.present = now.first - known;
+  const bool is_off = now.state_of(end->branch) == branch_flag::open || !branch.in_service ||
+                      ((now.bus_flags[branch.from] | now.bus_flags[branch.to]) & bus_flag::dead) != 0;
+  return is_off ? Blindness{} : blind;
 }
 
 void describe_oscillation(const History& history, const Oscillation& found, Event& event) {

@@ -22,13 +22,15 @@ TickBuilder::TickBuilder(EquipmentPtr equipment, Instant first)
   branch_flags_.resize(branches);
 }
 
-void TickBuilder::add(Instant time, CellId cell, const estimation::State& state) {
+void TickBuilder::add(Instant time, CellId cell, const estimation::State& state,
+                      const wire::Switched& switched) {
   if (std::exchange(last_, time) != time || tick_.estimates == 0) {
     ++tick_.estimates;
     offsets_ += time - tick_.first;
   }
   add_buses(cell, state);
   read_findings(cell, state);
+  read_switching(cell, switched);
   add_flows(cell, state);
 }
 
@@ -85,6 +87,8 @@ void TickBuilder::read_findings(CellId cell, const estimation::State& state) {
     } else if (finding.subject == Subject::channel) {
       note_witness(model.channels.at(finding.index), finding);
       note_channel(finding.index, finding);
+    } else if (names_a_bus(finding)) {
+      if (finding.reason == Reason::switches_disagree) tick_.bus_flags.at(finding.index) |= bus_flag::split;
     } else if (finding.subject == Subject::breaker) {
       note_witness(model.breakers.at(finding.index), finding);
     } else if (finding.subject == Subject::branch && finding.reason != Reason::tap_moved) {
@@ -92,6 +96,8 @@ void TickBuilder::read_findings(CellId cell, const estimation::State& state) {
       const bool is_open = finding.reason == Reason::branch_open;
       if (is_open || finding.reason == Reason::branch_closed) {
         flags = (flags & ~branch_flag::state) | (is_open ? branch_flag::open : closed);
+      } else if (restates_switching(finding)) {
+        flags |= moved;
       } else {
         flags = (flags & ~closed) | doubted;
       }
@@ -103,6 +109,25 @@ void TickBuilder::read_findings(CellId cell, const estimation::State& state) {
   }
 }
 
+void TickBuilder::read_switching(CellId cell, const wire::Switched& switched) {
+  const grid::CellMap& cells = equipment_->model->cells;
+  moved_ends_pu_.clear();
+  for (const auto& [index, end, number] : switched.moved_ends) {
+    if (index < 0 || index >= equipment_->branch_count() || cells.cell_of_branch(index) != cell) continue;
+    const grid::Branch& branch = equipment_->network.branches[index];
+    tick_.bus_flags[grid::bus_at(branch, end)] |= bus_flag::split;
+    auto& [from, to] =
+        moved_ends_pu_.try_emplace(index, voltages_pu_[branch.from], voltages_pu_[branch.to]).first->second;
+    const auto section = std::ranges::find(switched.sections, number, &wire::BusSection::number);
+    const bool is_section = section != switched.sections.end();
+    const BusIndex bus = is_section ? grid::bus_at(branch, end) : equipment_->topology.find_bus(number);
+    // Two cells' voltages differ by more than a short line's ends do.
+    (end == grid::End::from ? from : to) = bus < 0 || cells.cell_of_bus(bus) != cell ? no_value
+                                           : is_section ? section->state().voltage_pu
+                                                        : voltages_pu_[bus];
+  }
+}
+
 void TickBuilder::add_flows(CellId cell, const estimation::State& state) {
   const Equipment::Cell& own = equipment_->cells[cell - 1];
   MERIDIAN_CHECK(state.inner_voltages_pu.empty() ||
@@ -111,11 +136,15 @@ void TickBuilder::add_flows(CellId cell, const estimation::State& state) {
   for (const Equipment::Line& line : own.lines) {
     const BranchIndex index = line.branch;
     const bool has_tap = changer < state.inner_voltages_pu.size() && own.tap_changers[changer] == index;
-    const Complex from = has_tap ? state.inner_voltages_pu[changer++] : voltages_pu_[line.from];
-    const Complex to = voltages_pu_[line.to];
     const std::uint8_t flags = branch_flags_[index];
+    Complex outer = voltages_pu_[line.from], to = voltages_pu_[line.to];
+    Complex from = has_tap ? state.inner_voltages_pu[changer++] : outer;
+    if ((flags & branch_flag::moved) != 0) {
+      std::tie(outer, to) = moved_ends_pu_.try_emplace(index, no_value, no_value).first->second;
+      from = has_tap ? from * outer / voltages_pu_[line.from] : outer;
+    }
     tick_.branch_flags[index] |= flags;
-    if ((flags & branch_flag::open) != 0 || voltages_pu_[line.from] == 0.0 || to == 0.0) {
+    if ((flags & branch_flag::open) != 0 || outer == 0.0 || to == 0.0) {
       ++flow_counts_[index];
       continue;
     }

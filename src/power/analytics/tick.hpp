@@ -3,8 +3,10 @@
 // Detectors don't read single estimates, but their means over a fifteenth of a second. That is fast enough
 // for an oscillation of 5 Hz, and the same at every site's rate. Ticks are counted from 1970.
 
+#include <map>
+
 #include "analytics/equipment.hpp"
-#include "estimation/state.hpp"
+#include "wire/switched.hpp"
 
 namespace meridian::analytics {
 
@@ -18,6 +20,7 @@ namespace bus_flag {
 constexpr std::uint8_t contested = 1;
 constexpr std::uint8_t disputed = 2;  // A reading there contradicts signed data.
 constexpr std::uint8_t dead = 4;
+constexpr std::uint8_t split = 8;  // The readings or the switching state show it in parts.
 }  // namespace bus_flag
 namespace branch_flag {
 constexpr std::uint8_t closed = 1, open = 2, doubted = 4;
@@ -25,6 +28,7 @@ constexpr std::uint8_t state = closed | open | doubted;
 constexpr std::uint8_t unread = 8;        // No current on it was used.
 constexpr std::uint8_t not_signed = 16;   // No signed one was, without a flag.
 constexpr std::uint8_t signed_open = 32;  // A signed current or bit shows it open.
+constexpr std::uint8_t moved = 64;  // Its flow doesn't follow from the voltages of the model's two buses.
 }  // namespace branch_flag
 
 using Column = std::vector<float>;  // NaN where no estimate had a value.
@@ -72,12 +76,13 @@ class TickBuilder {
 
   [[nodiscard]] Slot index() const { return tick_.index; }
   // `state` is as estimation::published_state gives it.
-  void add(Instant time, CellId cell, const estimation::State& state);
+  void add(Instant time, CellId cell, const estimation::State& state, const wire::Switched& switched);
   Tick finish() &&;
 
  private:
   void add_buses(CellId cell, const estimation::State& state);
   void read_findings(CellId cell, const estimation::State& state);
+  void read_switching(CellId cell, const wire::Switched& switched);
   void add_flows(CellId cell, const estimation::State& state);
 
   EquipmentPtr equipment_;
@@ -89,6 +94,7 @@ class TickBuilder {
   // Of the estimate in hand. A tie line's flow needs its own cell's voltage at the far end.
   std::vector<Complex> voltages_pu_;
   std::vector<std::uint8_t> branch_flags_;
+  std::map<BranchIndex, std::pair<Complex, Complex>> moved_ends_pu_;  // Where the two ends are now.
 };
 
 }  // namespace meridian::analytics

@@ -1,5 +1,7 @@
 #include "analytics/trips.hpp"
 
+#include "grid/equipment/feeders.hpp"
+
 namespace meridian::analytics {
 namespace {
 
@@ -11,30 +13,62 @@ bool is_always(Ticks ticks, BranchIndex branch, std::uint8_t state) {
   return std::ranges::all_of(ticks, [&](const Tick& tick) { return tick.state_of(branch) == state; });
 }
 
-bool is_trip_over(const History& history, const Event& event) {
-  const Equipment& equipment = history.equipment();
-  const BusIndex bus = equipment.topology.find_bus(*event.bus);
-  if (bus < 0) return true;
-  for (const grid::BranchEnd& end : equipment.topology.ends_at(bus)) {
-    if (equipment.name_of(end.branch) != event.branch) continue;
-    return !equipment.network.branches[end.branch].in_service ||
-           (is_always(history.aged(tick_rate.per_second), end.branch, branch_flag::closed) &&
-            !std::isnan(history.newest().p_pu(end)));
+int count_ends_near(const Equipment& equipment, BranchIndex index, const auto& counts) {
+  const grid::Branch& branch = equipment.network.branches[index];
+  int count = 0;
+  for (const BusIndex bus : equipment.around({branch.from, branch.to}, 1)) {
+    for (const grid::BranchEnd& end : equipment.topology.ends_at(bus)) count += counts(end.branch) ? 1 : 0;
   }
-  return true;
+  return count;
+}
+
+int count_read_near(const Equipment& equipment, const Tick& tick, BranchIndex index) {
+  return count_ends_near(equipment, index,
+                         [&](BranchIndex near) { return !tick.has(near, branch_flag::unread); });
+}
+
+// A feeder is only the way in which the model meters a load, generator or shunt.
+bool can_trip(const Equipment& equipment, const SwitchingWord& word, BranchIndex index) {
+  const grid::Branch& branch = equipment.network.branches[index];
+  return branch.in_service && !grid::is_feeder(branch) && !word.is_ordered_open(index);
 }
 
 }  // namespace
 
-void TripDetector::on_tick(const History& history, Bulletin& bulletin) {
+// An estimate also takes a branch for closed when the readings that spoke against that have stopped.
+void TripDetector::judge(const History& history, const SwitchingWord& word, Trip& trip) {
+  const Equipment& equipment = history.equipment();
+  const Tick& now = history.newest();
+  const std::optional<grid::BranchEnd> end = equipment.find_end(*trip.event.bus, trip.event.branch);
+  if (!end || !can_trip(equipment, word, end->branch)) {
+    trip.event.ended = now.first;
+    return;
+  }
+  const BranchIndex index = end->branch;
+  const Ticks second = history.aged(tick_rate.per_second);
+  if (std::ranges::none_of(second, [&](const Tick& tick) { return tick.has(index, branch_flag::closed); }))
+    trip.event.input = Input::good;
+  if (!is_always(second, index, branch_flag::closed)) return;
+  const int needed = trip.read_before.value_or(
+      count_ends_near(equipment, index, [&](BranchIndex near) -> bool { return equipment.has_meter[near]; }));
+  const auto shows_it = [&](const Tick& tick) {
+    return !tick.has(index, branch_flag::unread) || count_read_near(equipment, tick, index) >= needed;
+  };
+  if (std::ranges::none_of(second, shows_it)) trip.event.input = Input::dark;
+  if (!std::ranges::all_of(second, shows_it) || std::isnan(now.p_pu(*end))) return;
+  trip.event.input = Input::good;
+  trip.event.ended = now.first;
+}
+
+void TripDetector::on_tick(const History& history, const SwitchingWord& word, Bulletin& bulletin) {
   const Equipment& equipment = history.equipment();
   const Tick& newest = history.newest();
-  for (auto& [name, event] : open_) {
-    if (!is_trip_over(history, event)) continue;
-    event.ended = newest.first;
-    bulletin.tell(event);
+  for (auto& [name, trip] : open_) {
+    const Input input = trip.event.input;
+    judge(history, word, trip);
+    if (trip.event.ended || trip.event.input != input) bulletin.tell(trip.event);
   }
-  std::erase_if(open_, [](const auto& entry) { return entry.second.ended.has_value(); });
+  std::erase_if(open_, [](const auto& entry) { return entry.second.event.ended.has_value(); });
 
   const Ticks since = history.aged(open_ticks_least - 1);
   const Ticks earlier = history.aged(History::whole_ticks_max - 1, open_ticks_least);
@@ -46,11 +80,15 @@ void TripDetector::on_tick(const History& history, Bulletin& bulletin) {
       return tick.state_of(index) == branch_flag::closed;
     });
     const std::string name = equipment.name_of(index);
-    if (!branch.in_service || last_closed == earlier.rend() || open_.contains(name)) continue;
+    if (last_closed == earlier.rend() || open_.contains(name) || !can_trip(equipment, word, index)) continue;
     const float carried = std::abs(median(series_of(
         {earlier.begin(), last_closed.base()}, [&](const Tick& tick) { return tick.p_from_pu[index]; })));
+    // Where the readings can't tell, the estimate takes SCADA's word.
+    const bool is_shown = carried > carrying_pu && (!last_closed->has(index, branch_flag::unread) ||
+                                                    last_closed.base()->has(index, branch_flag::doubted));
+    if (!is_shown && word.is_reported_open(index)) continue;
     const bool is_confirmed = newest.has(index, branch_flag::signed_open) && carried > carrying_pu;
-    tell(equipment, index,
+    tell(equipment, *last_closed, index,
          {.began = last_closed.base()->first,
           .evidence = weigh_evidence(is_confirmed, equipment, since, {branch.from, branch.to}),
           .mw = carried * equipment.network.base_mva,
@@ -59,7 +97,7 @@ void TripDetector::on_tick(const History& history, Bulletin& bulletin) {
   }
 }
 
-void TripDetector::search_unseen(const FlowChanges& changes, Bulletin& bulletin) {
+void TripDetector::search_unseen(const FlowChanges& changes, const SwitchingWord& word, Bulletin& bulletin) {
   const Equipment& equipment = changes.equipment();
   const StepWindow& window = changes.window();
   std::vector<std::pair<float, BranchIndex>> doubted;
@@ -69,7 +107,7 @@ void TripDetector::search_unseen(const FlowChanges& changes, Bulletin& bulletin)
       continue;
     const float carried =
         std::abs(median(series_of(window.before, [&](const Tick& tick) { return tick.p_from_pu[index]; })));
-    if (carried > loaded_pu) doubted.emplace_back(carried, index);
+    if (carried > loaded_pu && can_trip(equipment, word, index)) doubted.emplace_back(carried, index);
   }
   std::ranges::sort(doubted, std::greater());
   for (const auto& entry : doubted) {
@@ -82,26 +120,32 @@ void TripDetector::search_unseen(const FlowChanges& changes, Bulletin& bulletin)
     const std::vector<BusIndex> buses = changes.places().buses_of(place);
     const std::vector<BusNumber> near = equipment.numbers_of(equipment.around(buses, 2));
     const bool is_explained = std::ranges::any_of(open_, [&](const auto& told) {
-      return abs(told.second.began - onset.first) < 1s &&
-             std::ranges::find_first_of(near, told.second.buses) != near.end();
+      return abs(told.second.event.began - onset.first) < 1s &&
+             std::ranges::find_first_of(near, told.second.event.buses) != near.end();
     });
-    if (is_explained || open_.contains(equipment.name_of(index))) continue;
+    const bool has_split = std::ranges::any_of(buses, [&](BusIndex bus) {
+      return ((window.after.back().bus_flags[bus] ^ window.before.front().bus_flags[bus]) &
+              bus_flag::split) != 0;
+    });
+    if (is_explained || has_split || open_.contains(equipment.name_of(index))) continue;
     const FlowChanges::Witnesses witnesses = changes.witnesses(buses, onset, carried / 4);
     const bool is_near_a_loss = std::ranges::any_of(equipment.around(buses, 2), [&](BusIndex bus) {
       return std::abs(changes.of_place(bus)) > entry.first / 2;
     });
     if (!witnesses.any || is_near_a_loss) continue;
-    tell(equipment, index,
+    tell(equipment, window.before.back(), index,
          {.began = onset.first,
           .evidence = weigh_evidence(witnesses.any_signed, equipment, window.after, buses),
           .mw = carried * equipment.network.base_mva,
           .buses = equipment.numbers_of(buses)},
-         "or a branch near it opened", bulletin);
+         equipment.network.equipment ? "or a branch or bus coupler near it opened"
+                                     : "or a branch near it opened",
+         bulletin);
   }
 }
 
-void TripDetector::tell(const Equipment& equipment, BranchIndex index, Event event, std::string_view verb,
-                        Bulletin& bulletin) {
+void TripDetector::tell(const Equipment& equipment, const Tick& before, BranchIndex index, Event event,
+                        std::string_view verb, Bulletin& bulletin) {
   const grid::Branch& branch = equipment.network.branches[index];
   event.kind = Kind::line_trip;
   event.bus = equipment.number_of(branch.from);
@@ -109,12 +153,15 @@ void TripDetector::tell(const Equipment& equipment, BranchIndex index, Event eve
   event.text = fmt::format("{} {} {}.", branch.transformer ? "Transformer" : "Line", event.branch, verb);
   if (!std::isnan(event.mw)) event.text += fmt::format(" It carried {:.0f} MW.", event.mw);
   bulletin.tell(event);
-  open_[event.branch] = event;
+  open_[event.branch] = {event, count_read_near(equipment, before, index)};
 }
 
 void TripDetector::adopt(const Event& event) {
-  std::erase_if(open_, [&](const auto& own) { return is_same(own.second, event); });
-  if (!event.ended) open_[event.branch] = event;
+  if (event.ended) {
+    std::erase_if(open_, [&](const auto& own) { return is_same(own.second.event, event); });
+  } else {
+    open_[event.branch].event = event;
+  }
 }
 
 }  // namespace meridian::analytics

@@ -3,23 +3,31 @@
 #include <map>
 
 #include "analytics/flow_changes.hpp"
+#include "analytics/switching_word.hpp"
 
 namespace meridian::analytics {
 
-// Tells of each branch that is seen to open while the model has it closed. The event lasts until the branch
-// closes again, or the model has it open too.
+// Tells of each branch that is seen to open while the model and the operator have it closed. The event lasts
+// until the branch is seen closed again, or they have it open too. SCADA reports trips as it does any
+// opening, and anyone may have forged it, so its word neither raises nor ends one.
 class TripDetector {
  public:
-  void on_tick(const History& history, Bulletin& bulletin);
+  void on_tick(const History& history, const SwitchingWord& word, Bulletin& bulletin);
   // Finds those that the estimates only doubt, by how their flow has gone another way.
-  void search_unseen(const FlowChanges& changes, Bulletin& bulletin);
+  void search_unseen(const FlowChanges& changes, const SwitchingWord& word, Bulletin& bulletin);
   void adopt(const Event& event);  // As Detectors::adopt.
 
  private:
-  void tell(const Equipment& equipment, BranchIndex index, Event event, std::string_view verb,
-            Bulletin& bulletin);
+  struct Trip {
+    Event event;
+    std::optional<int> read_before;  // How many branch ends near it were read. Unknown if it was adopted.
+  };
 
-  std::map<std::string, Event> open_;  // By branch.
+  static void judge(const History& history, const SwitchingWord& word, Trip& trip);
+  void tell(const Equipment& equipment, const Tick& before, BranchIndex index, Event event,
+            std::string_view verb, Bulletin& bulletin);
+
+  std::map<std::string, Trip> open_;  // By branch.
 };
 
 }  // namespace meridian::analytics
