@@ -36,4 +36,4 @@ We expected to run the detectors for each group. Reading them ended that. An isl
 
 "After" has three changes, which were not timed apart: the detectors' threads, counting stations' verdicts only at the groups' gateways (12% of a relay's profile), and reading a correction's findings only for a taker (3%).
 
-We had taken a gateway's cost to be messages. In the storm the kernel is under a fifth of it. The rest is findings, allocation, and decoding chunks for those who take lists of buses. So a whole-grid gateway's thread still grows with the grid, and these figures don't promise half a core at 82,000 buses.
+We had taken a gateway's cost to be messages. In the storm the kernel is about a quarter of it. The rest is findings, allocation, and decoding chunks for those who take lists of buses. So a whole-grid gateway's thread still grows with the grid, and these figures don't promise half a core at 82,000 buses.
