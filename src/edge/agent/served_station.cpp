@@ -135,10 +135,10 @@ Instant ServedStation::Warrant::own_time() const {
   return start_time ? start_time->time_at(read_boot_clock().time) : wall_clock();
 }
 
-ServedStation::ServedStation(station::Hub& hub, site::SitePtr site, Warrant warrant, Options options,
+ServedStation::ServedStation(station::Hub& hub, site::SitePtr site, const Warrant& warrant, Options options,
                              SpoolWriter::Run run_writes)
     : site_(std::move(site)),
-      warrant_(std::move(warrant)),
+      warrant_(warrant),
       options_(std::move(options)),
       disk_(open_disk(options_.folder)),
       lock_(lock_folder(options_.folder)),

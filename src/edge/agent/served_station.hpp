@@ -37,7 +37,7 @@ class ServedStation {
   };
 
   // Throws Error.
-  ServedStation(station::Hub& hub, site::SitePtr site, Warrant warrant, Options options,
+  ServedStation(station::Hub& hub, site::SitePtr site, const Warrant& warrant, Options options,
                 SpoolWriter::Run run_writes);
 
   [[nodiscard]] StationId id() const { return warrant_.id; }

@@ -198,7 +198,7 @@ class Gateway final : public node::Node {
   void add_cells() {
     const site::Site& site = *holdings_.site;
     groups_count_ = !holdings_.catalogues.serves && !site.grouping.groups.empty();
-    for (site::GroupId group = 1; group <= site.grouping.groups.size(); ++group)
+    for (std::size_t group = 1; group <= site.grouping.groups.size(); ++group)
       groups_count_ &= std::ranges::count(site.nodes, group, &site::NodeSpec::group) > 0;
     for (CellId id = 1; id <= site.cell_count(); ++id) {
       if (cells_.contains(id) || (holdings_.catalogues.serves && !holdings_.catalogues.serves(id))) continue;
