@@ -76,6 +76,17 @@ bool Statements::has_three_old_disks(std::size_t shard) const {
   return machines.enough() || !doubts_in_hindsight(shard).value_or(WindowSet{}).empty();
 }
 
+archive::Window Statements::wiped_until() const {
+  archive::Window until = own().wiped_until;
+  for (std::size_t shard = 0; shard < site_->shards.size(); ++shard) {
+    for (const NodeId store : site_->shards[shard].stores) {
+      if (is_known_old(store, shard) && has_three_old_disks(shard))
+        until = std::max(until, all_.at(store).began_before);
+    }
+  }
+  return until;
+}
+
 std::optional<WindowSet> Statements::doubts_in_hindsight(std::size_t shard) const {
   const std::vector<archive::WindowSpan>& at_risk = own().shards[shard].at_risk;
   if (!own().was_mistaken || at_risk.empty()) return WindowSet{};

@@ -75,6 +75,8 @@ class Statements {
   // The stores that are known to have started on an empty or old disk, and haven't made up for it.
   [[nodiscard]] std::set<NodeId> with_old_disks() const;
   [[nodiscard]] bool has_three_old_disks(std::size_t shard) const;  // Or has had, as is only now known.
+  // As on record, or later if three have such disks now: those may be unable to become sure, and record it.
+  [[nodiscard]] archive::Window wiped_until() const;
   [[nodiscard]] bool is_own_disk_lost(std::size_t shard) const {
     return disk_of(self_, shard) == DiskState::lost;
   }
