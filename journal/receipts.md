@@ -54,3 +54,18 @@ Waiting for all five estimators would have cured the first, but no read would th
 After these changes, 200 seeds of each random test of receipts and losses hid no loss and raised no false doubt.
 
 Sealing in turns then showed a fourth. A start took every window in its log for a late write, and logs now last up to 1.6 s longer. So history from 12 s before a power cut could stay unjudged until the estimators were back. The store's file now names the log file up to which it has allowed for all writes.
+
+## Retiring the witnesses
+
+The witnesses and the marks then noticed the same losses twice, each with a file written every 2 s and a message to every store and estimator.
+
+Deleting the witnesses outright was rejected. Receipts begin only when an upgrade is finished, so three disks that are lost before that would go unnoticed, and the first receipts would then vouch for what was left. So the witnesses now stop at the upgrade, and a new site never runs them. Their code can go with the next release.
+
+What did go is all that only *shortened* a loss: each disk's gains, the allowance for slow copies, and new vouchers, with their hooks in sealing and filing. A loss before the upgrade is finished now reaches back to the archive's start, even if backups return. Vouchers that release 0.3 recorded still count.
+
+The marks took over two jobs. They tell repair which disks are new, and they set `three_copies`. For that they go by disks that are *known* to be old. Going by all doubts would have raised a critical alert for good after any restore.
+
+| What failed | Cause | Cure |
+|---|---|---|
+| A last copy with nothing readable was written off | A new disk answered repair before it had sent its first statement | It sends that before its first answer |
+| `doctor` missed three new disks on a site whose estimators were down | The loss was recorded only once the stores were sure, which takes three estimators | It is also reported while it stands |

@@ -339,7 +339,7 @@ class Store final : public node::Node {
   // any.
   [[nodiscard]] std::optional<Window> wiped_until() const {
     WindowSet wiped = origins_.wiped(coverage_.doubted());
-    wiped.add({0, coverage_.statements().own().wiped_until});
+    wiped.add({0, coverage_.statements().wiped_until()});
     const auto last = wiped.before(archive::window_end);
     if (!last ||
         (segment_store_.expired().overlaps({last->until - 1, last->until}) &&
