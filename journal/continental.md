@@ -148,3 +148,8 @@ Each run above was put together by hand, and sized by cores. `bench/scale/kit.py
 Grading had to change too. One judge would need five cores at that size, and the stations' records are gigabytes, too much to collect. So up to twenty subscribers' machines take turns with the timestamps, each stations' machine deals its departures out to them, and it compares its own acknowledgements with the archive. Only tables leave the machines.
 
 In a rehearsal with 3,000 buses on 29 network namespaces, every role's packets and bytes were under the plan's, except the gateways', which were up to 15% over. It is not known how the plan holds on real machines.
+
+## The question for three cells on separate machines
+
+On one 32-core machine, three whole cells of the 82,000-bus site took 20.5 cores beside the simulator's 6. Estimates were full only 43 s after the start, and then had a median age of 43 ms and a p99 of 215, while the stations sent up to 137 ms late.
+That machine can't say whether the tail and the slow start are the design's or its own. The smallest cluster that can is three cells within the limits of packets and bytes: 37 machines with 154 cores.
