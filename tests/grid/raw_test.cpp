@@ -17,9 +17,10 @@ std::string raw_text(int version, const std::map<std::string, std::string>& reco
   std::string text = fmt::format("0, 100, {}, 0, 0, 50 / a comment\n\n0 is no end here\n{}{}0\n", version,
                                  version >= 34 ? "GENERAL, THRSHZ=0.0001\n0\n@! I, NAME\n" : "", three_buses);
   for (const std::string name :
-       {"load", "shunt", "droop", "generator", "ratings", "branch", "switch", "transformer", "area", "dc", "vsc", "table", "mtdc",
-        "sections", "zone", "transfer", "owner", "facts", "switched"}) {
-    if ((name == "switch" && version < 34) || ((name == "droop" || name == "ratings") && version < 36)) continue;
+       {"load", "shunt", "droop", "generator", "ratings", "branch", "switch", "transformer", "area", "dc",
+        "vsc", "table", "mtdc", "sections", "zone", "transfer", "owner", "facts", "switched"}) {
+    if ((name == "switch" && version < 34) || ((name == "droop" || name == "ratings") && version < 36))
+      continue;
     text += (records.contains(name) ? records.at(name) + '\n' : "") + "0 / end\n";
   }
   return text;
@@ -232,10 +233,16 @@ Network with_open_switch(int open) {
 }
 
 TEST(Raw, Version36HasMoreSectionsAndShorterSwitchingDevices) {
-  const std::map<std::string, std::string> records{{"droop", "'Plant',1,50,-50"}, {"ratings", "'SF6',100"},
-      {"generator", "1,'1',50,5,,,1.01,0,0,,,,,,,1,,80"}, {"switch", "1,2,'*1',0.0001,'SF6',0,1,1,2,'Tie'"},
+  const std::map<std::string, std::string> records{
+      {"droop", "'Plant',1,50,-50"},
+      {"ratings", "'SF6',100"},
+      {"generator", "1,'1',50,5,,,1.01,0,0,,,,,,,1,,80"},
+      {"switch", "1,2,'*1',0.0001,'SF6',0,1,1,2,'Tie'"},
       {"switched", "2,'1',1,0,1,1.1,0.9,0,0,100,'',20,'Bank',1,3,10"}};
-  const Network network = parse_case(raw_text(36, records) + "0\n0\n'RES'\n0\n0\n0\n1,'S',45,7\n1,'N',2,1\n0\n0\n0\n0\nQ\n", "x.raw").network;
+  const Network network =
+      parse_case(raw_text(36, records) + "0\n0\n'RES'\n0\n0\n0\n1,'S',45,7\n1,'N',2,1\n0\n0\n0\n0\nQ\n",
+                 "x.raw")
+          .network;
   EXPECT_EQ(network.generators.at(0).power_max_pu, 0.8);
   EXPECT_FALSE(network.branches.at(0).in_service);
   EXPECT_EQ(network.equipment->branches[0].label.name, "Tie");

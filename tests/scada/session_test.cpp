@@ -25,7 +25,8 @@ class ScadaSession : public ::testing::Test {
   // A byte at a time, acknowledging the first interrogation.
   void hear(std::uint8_t type, std::uint8_t count, std::uint8_t cause, const Bytes& objects) {
     Bytes frame{0x68, static_cast<std::uint8_t>(10 + objects.size())};
-    Writer{frame}(std::exchange(number, number + 2), std::uint16_t{2}, type, count, std::uint16_t{cause}, std::uint16_t{1});
+    Writer{frame}(std::exchange(number, number + 2), std::uint16_t{2}, type, count, std::uint16_t{cause},
+                  std::uint16_t{1});
     Writer{frame}.raw(objects);
     for (const std::uint8_t& byte : frame) session.receive(now, {&byte, 1});
   }
@@ -39,7 +40,9 @@ class ScadaSession : public ::testing::Test {
   std::string reports() {
     std::string text;
     for (const nlohmann::json& report : states.reports_of(states.take_unsent(100))) {
-      text += fmt::format("{}={}{} ", report.value("id", ""), report.value("closed", report.value("position", nlohmann::json())).dump(), report.value("quality", ""));
+      text += fmt::format("{}={}{} ", report.value("id", ""),
+                          report.value("closed", report.value("position", nlohmann::json())).dump(),
+                          report.value("quality", ""));
       time = report.value("time", "");
     }
     return text;
@@ -124,7 +127,8 @@ TEST_F(ScadaSession, NumbersWrapAndAGapEndsTheLink) {
 }
 
 TEST(ScadaPoints, SlipsAreRefusedByLine) {
-  EXPECT_REFUSED(states_of("ioa,equipment\n1,a\n1,b"), "points.csv:3: point 1 of common address 1 is already on line 2");
+  EXPECT_REFUSED(states_of("ioa,equipment\n1,a\n1,b"),
+                 "points.csv:3: point 1 of common address 1 is already on line 2");
   EXPECT_REFUSED(states_of("ioa,equipment\n1,"), "points.csv:2: give the mRID");
 }
 

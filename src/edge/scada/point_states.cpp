@@ -2,7 +2,8 @@
 
 namespace meridian::scada {
 
-PointStates::PointStates(std::vector<PointRow> rows, Duration utc_offset, Instant now) : utc_offset_(utc_offset) {
+PointStates::PointStates(std::vector<PointRow> rows, Duration utc_offset, Instant now)
+    : utc_offset_(utc_offset) {
   for (PointRow& one : rows) {
     by_address_[{one.station, one.address}] = points_.size();
     points_.push_back({std::move(one), now});
@@ -33,7 +34,9 @@ void PointStates::interpret(Point& point, const iec104::Reading& reading) {
     point.field = "ratio";
     point.value = is_possible ? number : 1;
   }
-  point.quality = reading.is_invalid || !is_possible ? grid::Quality::invalid : reading.is_doubtful ? grid::Quality::doubtful : grid::Quality::good;
+  point.quality = reading.is_invalid || !is_possible ? grid::Quality::invalid
+                  : reading.is_doubtful              ? grid::Quality::doubtful
+                                                     : grid::Quality::good;
 }
 
 void PointStates::take(Instant now, const iec104::Asdu& asdu) {
@@ -90,7 +93,8 @@ nlohmann::json PointStates::reports_of(const Batch& batch) const {
     nlohmann::json& report = reports.emplace_back(point.row.equipment);
     report[point.field] = point.value;
     report["time"] = format_time(point.time);
-    if (point.quality != grid::Quality::good) report["quality"] = point.quality == grid::Quality::invalid ? "invalid" : "doubtful";
+    if (point.quality != grid::Quality::good)
+      report["quality"] = point.quality == grid::Quality::invalid ? "invalid" : "doubtful";
   }
   return reports;
 }

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <map>
 #include <ranges>
 #include <set>
-#include <map>
 
 #include "grid/switching.hpp"
 #include "scada/point_table.hpp"
@@ -43,7 +43,8 @@ class PointStates {
   using Key = std::pair<iec104::CommonAddress, iec104::ObjectAddress>;
 
   [[nodiscard]] auto rows_of(iec104::CommonAddress station) const {
-    return std::ranges::subrange(by_address_.lower_bound({station, 0}), by_address_.upper_bound({station, iec104::object_address_max}));
+    return std::ranges::subrange(by_address_.lower_bound({station, 0}),
+                                 by_address_.upper_bound({station, iec104::object_address_max}));
   }
   static void interpret(Point& point, const iec104::Reading& reading);
 

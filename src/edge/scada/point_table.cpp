@@ -7,9 +7,11 @@ namespace meridian::scada {
 std::vector<PointRow> read_points(tables::CsvReader table) {
   constexpr std::size_t rows_max = 1'000'000;
   constexpr std::size_t name_bytes_max = 512;
-  const tables::Column station = table.column("common_address"), address = table.column("ioa"), equipment = table.column("equipment"),
-                       bus = table.column("bus"), to_bus = table.column("to_bus"), circuit = table.column("circuit"),
-                       inverted = table.column("inverted"), scale = table.column("scale"), offset = table.column("offset");
+  const tables::Column station = table.column("common_address"), address = table.column("ioa"),
+                       equipment = table.column("equipment"), bus = table.column("bus"),
+                       to_bus = table.column("to_bus"), circuit = table.column("circuit"),
+                       inverted = table.column("inverted"), scale = table.column("scale"),
+                       offset = table.column("offset");
   table.warn_of_unread_columns();
   const auto name_in = [&](tables::Column column) {
     const std::string_view name = table.text(column);
@@ -34,7 +36,9 @@ std::vector<PointRow> read_points(tables::CsvReader table) {
       row.equipment = {{"id", name_in(equipment)}};
     } else if (table.has(bus)) {
       constexpr auto most = std::numeric_limits<std::int32_t>::max();
-      row.equipment = {{"bus", table.integer(bus, 0, most)}, {"to_bus", table.integer(to_bus, 0, most)}, {"circuit", name_in(circuit)}};
+      row.equipment = {{"bus", table.integer(bus, 0, most)},
+                       {"to_bus", table.integer(to_bus, 0, most)},
+                       {"circuit", name_in(circuit)}};
     } else {
       table.fail("give the mRID or name in the column equipment, or a branch's bus and to_bus");
     }

@@ -16,19 +16,23 @@ constexpr std::size_t patience_doublings_max = 4;
 }  // namespace
 
 Poster::Poster(net::Loop& loop, const site::Site& site, PosterOptions options, PointStates& states)
-    : loop_(loop), options_(std::move(options)), states_(states),
+    : loop_(loop),
+      options_(std::move(options)),
+      states_(states),
       deadline_(loop, [this] { try_another("it didn't answer in time"); }),
       pause_(loop, [this] {
         is_busy_ = false;
         offer(false);
       }) {
-  std::ranges::copy_if(site.nodes, std::back_inserter(gateways_), [](const site::NodeSpec& node) { return node.role == Role::gateway; });
+  std::ranges::copy_if(site.nodes, std::back_inserter(gateways_),
+                       [](const site::NodeSpec& node) { return node.role == Role::gateway; });
   std::ranges::stable_sort(gateways_, {}, &site::NodeSpec::relay);
   if (gateways_.empty()) throw Error("the site has no gateway");
 }
 
 void Poster::offer(bool is_current) {
-  const bool is_heartbeat_due = is_current && saved_at_ && net::steady_clock() - *saved_at_ >= options_.stale_after / 6;
+  const bool is_heartbeat_due =
+      is_current && saved_at_ && net::steady_clock() - *saved_at_ >= options_.stale_after / 6;
   if (!is_busy_ && (states_.has_unsent() || is_heartbeat_due)) post();
 }
 
@@ -39,19 +43,29 @@ void Poster::post() {
   answer_.clear();
   const auto on_open = [this] {
     // Any node's certificate would pass the handshake, and a concentrator must not get the token.
-    if (options_.tls && (stream_->peer().role != Role::gateway || stream_->peer().name != gateways_.front().name))
+    if (options_.tls &&
+        (stream_->peer().role != Role::gateway || stream_->peer().name != gateways_.front().name))
       return try_another("another node answers at its address");
-    const std::string body = nlohmann::json{{"stale_after_s", to_seconds(options_.stale_after)}, {"points", states_.reports_of(batch_)}}.dump();
-    stream_->write(as_bytes(fmt::format(
-        "POST /api/v1/topology HTTP/1.0\r\nHost: {}\r\n{}Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{}",
-        gateways_.front().host, options_.token.empty() ? "" : "Authorization: Bearer " + options_.token + "\r\n", body.size(), body)));
+    const std::string body = nlohmann::json{
+        {"stale_after_s", to_seconds(options_.stale_after)},
+        {"points", states_.reports_of(
+                       batch_)}}.dump();
+    stream_->write(
+        as_bytes(fmt::format("POST /api/v1/topology HTTP/1.0\r\nHost: {}\r\n{}Content-Type: "
+                             "application/json\r\nContent-Length: {}\r\n\r\n{}",
+                             gateways_.front().host,
+                             options_.token.empty() ? "" : "Authorization: Bearer " + options_.token + "\r\n",
+                             body.size(), body)));
   };
   const auto on_bytes = [this](ByteView bytes) {
     if (answer_.size() > answer_bytes_max) throw Malformed("its answer is too long");
     answer_ += as_text(bytes);
   };
-  stream_ = std::make_unique<net::Stream>(loop_, net::Address{gateways_.front().host, gateways_.front().http_port}, options_.tls,
-      net::Stream::Handlers{.on_open = on_open, .on_bytes = on_bytes, .on_close = [this](const std::string& cause) { take_answer(cause); }},
+  stream_ = std::make_unique<net::Stream>(
+      loop_, net::Address{gateways_.front().host, gateways_.front().http_port}, options_.tls,
+      net::Stream::Handlers{.on_open = on_open,
+                            .on_bytes = on_bytes,
+                            .on_close = [this](const std::string& cause) { take_answer(cause); }},
       net::Stream::Limits{});
   // When all gateways are slow, hurrying on would only add to their work.
   deadline_.start_in(first_patience * (1 << std::min(failures_ / gateways_.size(), patience_doublings_max)));
@@ -65,8 +79,11 @@ void Poster::take_answer(const std::string& cause_of_end) {
   if (!answer.is_object()) return try_another("its answer was cut short");
   const std::string error = tables::printable(answer.value("error", ""));
   // A new token takes a moment to reach the gateways.
-if ((status == "401" || status == "403") && !saved_at_ && failures_ >= 5 * gateways_.size())
-    throw Error("the gateways refuse this user: {}. Put a token of `meridian user add SITE NAME --role scada` in MERIDIAN_TOKEN", error);
+  if ((status == "401" || status == "403") && !saved_at_ && failures_ >= 5 * gateways_.size())
+    throw Error(
+        "the gateways refuse this user: {}. Put a token of `meridian user add SITE NAME --role scada` in "
+        "MERIDIAN_TOKEN",
+        error);
   if (status == "400" && error.find("none of the points") != std::string::npos) {
     if (unknown_rows_.insert(batch_.at(0)).second) log::warn("{}: {}", states_.row(batch_[0]).where, error);
   } else if (status == "200" && answer.contains("saved")) {

@@ -17,14 +17,23 @@ net::Address parse_server(std::string_view text) {
   constexpr std::string_view scheme = "iec104://";
   const std::string_view place = text.starts_with(scheme) ? text.substr(scheme.size()) : "";
   const std::size_t colon = place.find(':');
-  const double port = colon == std::string_view::npos ? iec104::usual_port : tables::parse_number(place.substr(colon + 1)).value_or(0);
-  if (place.empty() || colon == 0 || place.find('/') != std::string_view::npos || !(port >= 1 && port <= 65'535))
+  const double port = colon == std::string_view::npos
+                          ? iec104::usual_port
+                          : tables::parse_number(place.substr(colon + 1)).value_or(0);
+  if (place.empty() || colon == 0 || place.find('/') != std::string_view::npos ||
+      !(port >= 1 && port <= 65'535))
     throw Error("{} should be like iec104://HOST or iec104://HOST:2404", tables::excerpt(text));
   return {std::string(place.substr(0, colon)), static_cast<std::uint16_t>(port)};
 }
 
-ServerReader::ServerReader(net::Loop& loop, std::vector<net::Address> servers, SessionOptions options, PointStates& states, std::function<void()> on_news)
-    : loop_(loop), servers_(std::move(servers)), options_(options), states_(states), on_news_(std::move(on_news)), timer_(loop, [this] { tick(); }) {
+ServerReader::ServerReader(net::Loop& loop, std::vector<net::Address> servers, SessionOptions options,
+                           PointStates& states, std::function<void()> on_news)
+    : loop_(loop),
+      servers_(std::move(servers)),
+      options_(options),
+      states_(states),
+      on_news_(std::move(on_news)),
+      timer_(loop, [this] { tick(); }) {
   dial();
   timer_.start_in(reader_tick);
 }
@@ -35,8 +44,11 @@ void ServerReader::dial() {
     session_ = std::make_unique<Session>(states_, options_, clocks());
     serve({});
   };
-  stream_ = std::make_unique<net::Stream>(loop_, servers_.front(), nullptr,
-      net::Stream::Handlers{.on_open = on_open, .on_bytes = [this](ByteView bytes) { serve(bytes); }, .on_close = [this](const std::string& cause) { give_up(cause); }},
+  stream_ = std::make_unique<net::Stream>(
+      loop_, servers_.front(), nullptr,
+      net::Stream::Handlers{.on_open = on_open,
+                            .on_bytes = [this](ByteView bytes) { serve(bytes); },
+                            .on_close = [this](const std::string& cause) { give_up(cause); }},
       net::Stream::Limits{.queued_bytes = 1 << 20});
 }
 
@@ -53,7 +65,8 @@ void ServerReader::serve(ByteView bytes) {
 
 void ServerReader::give_up(const std::string& cause) {
   const std::string server = servers_.front().text();
-  if (std::exchange(failures_[server], cause) != cause) log::warn("no link to the server {}: {}", server, cause);
+  if (std::exchange(failures_[server], cause) != cause)
+    log::warn("no link to the server {}: {}", server, cause);
   session_.reset();
   stream_.reset();
   std::ranges::rotate(servers_, servers_.begin() + 1);

@@ -12,7 +12,8 @@ net::Address parse_server(std::string_view text);
 class ServerReader {
  public:
   // `on_news` follows whatever may have changed the states.
-  ServerReader(net::Loop& loop, std::vector<net::Address> servers, SessionOptions options, PointStates& states, std::function<void()> on_news);
+  ServerReader(net::Loop& loop, std::vector<net::Address> servers, SessionOptions options,
+               PointStates& states, std::function<void()> on_news);
 
   [[nodiscard]] bool is_current() const { return session_ && session_->is_current(); }
 

@@ -48,7 +48,9 @@ void Session::finish(Clocks now, iec104::CommonAddress station, std::string_view
   scan.due_at = std::min(scan.due_at, now.steady + (scan.has_points ? scan_interval_ : rescan_delay));
   const PointStates::Batch absent = states_.end_scan(now.wall, station);
   std::string outcome = fmt::format("the scan of common address {} {}", station, how);
-  if (!absent.empty()) outcome += fmt::format("; it lacks {} points, such as that of {}", absent.size(), states_.row(absent.front()).where);
+  if (!absent.empty())
+    outcome += fmt::format("; it lacks {} points, such as that of {}", absent.size(),
+                           states_.row(absent.front()).where);
   if (std::exchange(scan.outcome, outcome) == outcome) return;
   absent.empty() ? log::info("{}", outcome) : log::warn("{}", outcome);
 }
@@ -57,11 +59,14 @@ void Session::tick(Clocks now) {
   link_.tick(now.steady);
   if (!link_.has_started()) return;
   for (auto& [station, scan] : scans_) {
-    if (scan.heard_at && now.steady - *scan.heard_at >= scan_silence_max) finish(now, station, "has had no end");
+    if (scan.heard_at && now.steady - *scan.heard_at >= scan_silence_max)
+      finish(now, station, "has had no end");
   }
   // The longest overdue goes first, so that stations that never answer can't keep the others waiting.
   for (; under_way_ < scans_at_once_max; ++under_way_) {
-    const auto due_at = [](const auto& entry) { return entry.second.heard_at ? Duration::max() : entry.second.due_at; };
+    const auto due_at = [](const auto& entry) {
+      return entry.second.heard_at ? Duration::max() : entry.second.due_at;
+    };
     const auto next = std::ranges::min_element(scans_, {}, due_at);
     if (due_at(*next) > now.steady) return;
     auto& [station, scan] = *next;
@@ -74,7 +79,8 @@ void Session::tick(Clocks now) {
 }
 
 bool Session::is_current() const {
-  return !link_.is_under_test() && std::ranges::any_of(scans_, [](const auto& entry) { return entry.second.is_current; });
+  return !link_.is_under_test() &&
+         std::ranges::any_of(scans_, [](const auto& entry) { return entry.second.is_current; });
 }
 
 }  // namespace meridian::scada

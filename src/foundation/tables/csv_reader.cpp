@@ -177,8 +177,8 @@ Column CsvReader::column(std::string_view name) const {
 }
 
 void CsvReader::warn_of_unread_columns() const {
-if (const std::string names = unread_columns(); !names.empty())
-fmt::print(stderr, "meridian: {}: these columns are unknown, and ignored: {}\n", where(), names);
+  if (const std::string names = unread_columns(); !names.empty())
+    fmt::print(stderr, "meridian: {}: these columns are unknown, and ignored: {}\n", where(), names);
 }
 
 std::string CsvReader::unread_columns() const {

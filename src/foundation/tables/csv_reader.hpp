@@ -45,8 +45,9 @@ class CsvReader {
   [[nodiscard]] Column column(std::string_view name) const;
   // The header's names that `column` has not been asked for, as text for a message. Empty if there are none.
   [[nodiscard]] std::string unread_columns() const;
-// On standard error. A column under a name of the user's own would otherwise leave its default in force without a word.
-void warn_of_unread_columns() const;
+  // On standard error. A column under a name of the user's own would otherwise leave its default in force
+  // without a word.
+  void warn_of_unread_columns() const;
 
   // Moves to the next row; false at the end.
   bool next();

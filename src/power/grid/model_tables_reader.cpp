@@ -40,8 +40,6 @@ Signing signing_in(const CsvReader& table, Column column) {
   return word == "ed25519" || (!word.empty() && table.yes_no(column)) ? Signing::ed25519 : Signing::none;
 }
 
-
-
 std::vector<Station> read_stations(CsvReader table) {
   const Column id = table.column("station"), name = table.column("name"), signing = table.column("signed"),
                address = table.column("address"), rate = table.column("rate"), paths = table.column("paths"),

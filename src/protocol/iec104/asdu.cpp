@@ -28,7 +28,8 @@ constexpr int overflow_bit = 0x01;
 
 Reading read_element(Reader& in, Element element) {
   const auto with_quality = [](Form form, double value, int quality, bool has_no_value) {
-    return Reading{0, form, value, (quality & invalid_bit) != 0 || has_no_value, (quality & doubtful_bits) != 0};
+    return Reading{0, form, value, (quality & invalid_bit) != 0 || has_no_value,
+                   (quality & doubtful_bits) != 0};
   };
   const auto measured = [&](Form form, double value) {
     const int quality = element == Element::bare_normalised ? 0 : in.read<std::uint8_t>();
@@ -39,7 +40,8 @@ Reading read_element(Reader& in, Element element) {
   if (element > Element::step) return measured(Form::normalised, in.read<std::int16_t>() / 32768.0);
   const int byte = in.read<std::uint8_t>();
   if (element == Element::single) return with_quality(Form::single, byte & 1, byte, false);
-  if (element == Element::double_) return with_quality(Form::double_, (byte & 3) == 2 ? 1 : 0, byte, (byte & 3) % 3 == 0);
+  if (element == Element::double_)
+    return with_quality(Form::double_, (byte & 3) == 2 ? 1 : 0, byte, (byte & 3) % 3 == 0);
   Reading step = measured(Form::step, (byte & 0x3F) - (byte & 0x40));
   step.is_doubtful |= (byte & 0x80) != 0;
   return step;
@@ -51,9 +53,12 @@ std::optional<Instant> read_time(Reader& in) {
   const int milliseconds = in.read<std::uint16_t>();
   const ByteView rest = in.raw(5);
   const int minute = rest[0] & 0x3F, hour = rest[1] & 0x1F, summer = rest[1] >> 7;
-  const chrono::year_month_day date{chrono::year(2000 + (rest[4] & 0x7F)), chrono::month(rest[3] & 0x0FU), chrono::day(rest[2] & 0x1FU)};
-  if ((rest[0] & invalid_bit) != 0 || !date.ok() || hour > 23 || minute > 59 || milliseconds > 59'999) return std::nullopt;
-  return Instant(chrono::sys_days(date).time_since_epoch() + (hour - summer) * 1h + minute * 1min + milliseconds * 1ms);
+  const chrono::year_month_day date{chrono::year(2000 + (rest[4] & 0x7F)), chrono::month(rest[3] & 0x0FU),
+                                    chrono::day(rest[2] & 0x1FU)};
+  if ((rest[0] & invalid_bit) != 0 || !date.ok() || hour > 23 || minute > 59 || milliseconds > 59'999)
+    return std::nullopt;
+  return Instant(chrono::sys_days(date).time_since_epoch() + (hour - summer) * 1h + minute * 1min +
+                 milliseconds * 1ms);
 }
 
 }  // namespace
@@ -61,7 +66,8 @@ std::optional<Instant> read_time(Reader& in) {
 Asdu parse_asdu(ByteView bytes) {
   Reader in(bytes);
   const ByteView head = in.raw(4);  // The type, the count, the cause and the originator.
-  Asdu asdu{head[0], static_cast<std::uint8_t>(head[2] & 0x3F), (head[2] & 0x40) != 0, (head[2] & 0x80) != 0, in.read<CommonAddress>()};
+  Asdu asdu{head[0], static_cast<std::uint8_t>(head[2] & 0x3F), (head[2] & 0x40) != 0, (head[2] & 0x80) != 0,
+            in.read<CommonAddress>()};
   const auto* layout = std::ranges::find_if(layouts, [&](const Layout& one) {
     return asdu.type == one.plain || asdu.type == one.with_short_time || asdu.type == one.with_time;
   });
@@ -83,7 +89,16 @@ Asdu parse_asdu(ByteView bytes) {
 }
 
 Bytes general_interrogation(CommonAddress station) {
-  return {type::interrogation, 1, cause::activation, 0, static_cast<std::uint8_t>(station), static_cast<std::uint8_t>(station >> 8), 0, 0, 0, cause::interrogated};
+  return {type::interrogation,
+          1,
+          cause::activation,
+          0,
+          static_cast<std::uint8_t>(station),
+          static_cast<std::uint8_t>(station >> 8),
+          0,
+          0,
+          0,
+          cause::interrogated};
 }
 
 }  // namespace meridian::iec104

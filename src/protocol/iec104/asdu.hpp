@@ -32,9 +32,10 @@ enum class Form : std::uint8_t { single, double_, step, normalised, measured };
 struct Reading {
   ObjectAddress address = 0;
   Form form{};
-  double value = 0;  // Single and double points have 1 for on and 0 for off. A normalised value is from -1 to 1.
-  bool is_invalid = false;   // Also an overflow, and a double point that is neither on nor off.
-  bool is_doubtful = false;  // Not topical, substituted or blocked, or a tap changer that is moving.
+  double value =
+      0;  // Single and double points have 1 for on and 0 for off. A normalised value is from -1 to 1.
+  bool is_invalid = false;      // Also an overflow, and a double point that is neither on nor off.
+  bool is_doubtful = false;     // Not topical, substituted or blocked, or a tap changer that is moving.
   std::optional<Instant> time;  // By the server's clock and zone, without summer time.
 };
 

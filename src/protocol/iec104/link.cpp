@@ -16,7 +16,9 @@ constexpr std::uint16_t test_asked = 0x43, test_confirmed = 0x83;
 
 }  // namespace
 
-Link::Link(LinkOptions options, Duration now) : options_(options), heard_at_(now), start_asked_at_(now) { write(start_asked, 0); }
+Link::Link(LinkOptions options, Duration now) : options_(options), heard_at_(now), start_asked_at_(now) {
+  write(start_asked, 0);
+}
 
 void Link::write(std::uint16_t first, std::uint16_t second, ByteView asdu) {
   Writer out(output_);
@@ -29,7 +31,8 @@ void Link::receive(Duration now, ByteView bytes, const std::function<void(const 
   ByteView rest = input_;
   while (rest.size() >= 2) {
     const std::size_t size = rest[1];
-    if (rest[0] != start_byte || size < control_bytes || size > frame_bytes_max) throw Malformed("what it sends isn't IEC 60870-5-104");
+    if (rest[0] != start_byte || size < control_bytes || size > frame_bytes_max)
+      throw Malformed("what it sends isn't IEC 60870-5-104");
     if (rest.size() < 2 + size) break;
     take_frame(now, rest.subspan(2, size), deliver);
     rest = rest.subspan(2 + size);
@@ -64,7 +67,8 @@ void Link::take_frame(Duration now, ByteView frame, const std::function<void(con
 
 void Link::take_acknowledgement(std::uint16_t count) {
   const std::size_t open = static_cast<std::uint16_t>(sent_ - count) / 2;
-  if (count % 2 != 0 || open > unacknowledged_.size()) throw Malformed("it acknowledged a message that was not sent");
+  if (count % 2 != 0 || open > unacknowledged_.size())
+    throw Malformed("it acknowledged a message that was not sent");
   while (unacknowledged_.size() > open) unacknowledged_.pop_front();
 }
 
@@ -79,7 +83,8 @@ void Link::send(Duration now, Bytes asdu) {
 }
 
 void Link::send_waiting(Duration now) {
-  for (; has_started() && !waiting_.empty() && std::ssize(unacknowledged_) < options_.k; waiting_.pop_front()) {
+  for (; has_started() && !waiting_.empty() && std::ssize(unacknowledged_) < options_.k;
+       waiting_.pop_front()) {
     write(sent_, received_, waiting_.front());
     sent_ += 2;
     owed_ = 0;
@@ -88,10 +93,13 @@ void Link::send_waiting(Duration now) {
 }
 
 void Link::tick(Duration now) {
-  const auto is_overdue = [&](std::optional<Duration> asked_at) { return asked_at && now - *asked_at >= options_.t1; };
+  const auto is_overdue = [&](std::optional<Duration> asked_at) {
+    return asked_at && now - *asked_at >= options_.t1;
+  };
   if (is_overdue(start_asked_at_)) throw Malformed("it didn't confirm STARTDT within t1");
   if (is_overdue(test_asked_at_)) throw Malformed("it didn't answer a test frame within t1");
-  if (!unacknowledged_.empty() && is_overdue(unacknowledged_.front())) throw Malformed("it didn't acknowledge an interrogation within t1");
+  if (!unacknowledged_.empty() && is_overdue(unacknowledged_.front()))
+    throw Malformed("it didn't acknowledge an interrogation within t1");
   if (owed_ > 0 && now - owed_since_ >= options_.t2) acknowledge();
   if (!test_asked_at_ && now - heard_at_ >= options_.t3) {
     write(test_asked, 0);

@@ -31,7 +31,7 @@ class Link {
 
   [[nodiscard]] bool has_started() const { return !start_asked_at_; }
   [[nodiscard]] bool is_under_test() const { return test_asked_at_.has_value(); }
-Bytes take_output() { return std::exchange(output_, {}); }
+  Bytes take_output() { return std::exchange(output_, {}); }
 
  private:
   void take_frame(Duration now, ByteView frame, const std::function<void(const Asdu&)>& deliver);

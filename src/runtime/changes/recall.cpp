@@ -16,8 +16,9 @@ void Recall::forget(node::Peer peer) {
 }
 
 bool Recall::has_heard_enough(const site::Site& site, const std::set<node::Peer>& compared) const {
-  const std::vector<NodeId> fellows =
-      self_.role == Role::store ? site::fellows_of(site, self_.id, Role::store) : site.estimators_of(self_.cell);
+  const std::vector<NodeId> fellows = self_.role == Role::store
+                                          ? site::fellows_of(site, self_.id, Role::store)
+                                          : site.estimators_of(self_.cell);
   if (std::ranges::all_of(fellows,
                           [&](NodeId id) { return id == self_.id || compared.contains({self_.role, id}); }))
     return true;

@@ -228,9 +228,9 @@ class BusFinder {
     for (auto& [label, branch] : found_.branches) {
       const bool connected = is_on_a_bus(branch.from) && is_on_a_bus(branch.to);
       const bool is_switch = equipment_.branches.size() >= own_branches_;
-builder_.set_subject(label);
-      equipment_.branches.push_back(
-          {std::move(label), position_[branch.from], position_[branch.to], branch.in_service || (!connected && !is_switch)});
+      builder_.set_subject(label);
+      equipment_.branches.push_back({std::move(label), position_[branch.from], position_[branch.to],
+                                     branch.in_service || (!connected && !is_switch)});
       branch.in_service &= connected;
       branch.from = bus_of(branch.from);
       branch.to = bus_of(branch.to);
@@ -292,7 +292,7 @@ builder_.set_subject(label);
   CaseBuilder& builder_;
   NodeIndex size_;
   std::size_t own_branches_ = found_.branches.size();  // Retained switches follow them.
-DisjointSets sections_{0};
+  DisjointSets sections_{0};
   DisjointSets yards_{found_.nodes.size()};
   std::vector<bool> is_bus_;   // By section.
   std::vector<BusIndex> bus_;  // By section.
