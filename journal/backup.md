@@ -21,6 +21,8 @@ The first column's were argued and not built.
 A station may backfill 30 days. So a gap in the backup may have been filled and acknowledged afterwards, and with every machine gone nobody knows. The restored site therefore doubts gaps in frames for 30 days before the backup. Estimates aren't doubted there, since the estimators had told the stores that none was waiting.
 This marks gaps that were real ones. Leaving them unmarked would have called a read complete that lacks acknowledged frames.
 
+The summaries at first took this for an ordinary doubt, so a month's trend of a restored site read every frame, and even every estimate. They are now used, and a trend is in doubt only if it then lacks a frame that was due.
+
 A restored site whose stores are started without their data looked exactly like a new one, and would have answered "no rows, complete". So the site's folder gets a file `restored`, and an empty store that sees it counts as a lost disk.
 
 ## Measured

@@ -194,14 +194,17 @@ def test_a_backup_goes_into_no_folder_of_anybody_elses(lost, make_cluster, tmp_p
 
 
 def test_a_backup_has_summaries_and_keeps_expired_frames_until_it_is_pruned(make_cluster, tmp_path):
-    cluster = make_cluster("--grid", ROOT / "examples/five-buses/grid.raw", "--rate", 240)
+    cluster = make_cluster("--grid", ROOT / "examples/five-buses/grid.raw", "--rate", 120)
+    made = now()
     cluster.up()
+    time.sleep(1)  # Frames are due, and none comes.
     cluster.simulate()
     cluster.wait_ready()
     wait_caught_up(cluster)
-    window = int(now().timestamp() * 240) // 512 + 2
-    times = span(*(datetime.fromtimestamp(one * 512 / 240 - 0.001, timezone.utc)
+    window = int(now().timestamp() * 120) // 512 + 2
+    times = span(*(datetime.fromtimestamp(one * 512 / 120 - 0.001, timezone.utc)
                    for one in (window, window + 2)))
+    at_first = "--from", made.isoformat(), "--to", times[1]
     trend = "trend", *times, "--stations", 1, "--points", 1
     wait_for(lambda: list(cluster.data_folder("store-1").glob(f"receipts/*/{window + 1:012}")), "receipts")
     readings = cluster.run("export", *times, "--stations", 1).stdout
@@ -209,6 +212,7 @@ def test_a_backup_has_summaries_and_keeps_expired_frames_until_it_is_pruned(make
     cluster.run("retention", 10, "--estimates", 0, "--summaries", 0)
     wait_for(lambda: cluster.run("export", *times, check=False).stdout.count("\n") == 1, "the frames to go")
     summary, history = cluster.run(*trend).stdout, cluster.run("history", *times, "--buses", 1).stdout
+    wait_for(lambda: now().timestamp() > (window + 2) * 512 / 120 + 16, "the estimators' account")
     cluster.run("backup", tmp_path / "whole")
     cluster.run("backup", shutil.copytree(tmp_path / "whole", tmp_path / "pruned"), "--prune")
 
@@ -218,7 +222,10 @@ def test_a_backup_has_summaries_and_keeps_expired_frames_until_it_is_pruned(make
         meridian("restore", tmp_path / name, cluster.folder)
         cluster.up()
         wait_caught_up(cluster)
-        assert cluster.run(*trend, check=False).stdout == summary
+        assert cluster.run(*trend).stdout == summary
+        for command in "trend", "completeness":
+            with_a_gap = cluster.run(command, *at_first, check=False)
+            assert "restored from a backup" in with_a_gap.stderr
         assert cluster.run("history", *times, "--buses", 1, check=False).stdout == history
         export = cluster.run("export", *times, "--stations", 1, check=False)
         assert export.stdout == readings if name == "whole" else "may have been deleted" in export.stderr

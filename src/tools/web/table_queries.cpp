@@ -100,6 +100,7 @@ class CellRows {
       moved_.assign(std::views::keys(moved).begin(), std::views::keys(moved).end());
       findings_ = estimate.findings;
       std::vector<wire::NamedFinding> named;
+      named.reserve(findings_.size());
       for (const estimation::Finding& finding : findings_)
         named.push_back(gateway::name_finding(finding, *plan_->model, site_));
       states_ = calculator_->branch_states(named, moved);

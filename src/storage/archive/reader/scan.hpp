@@ -6,6 +6,7 @@
 
 #include "archive/reader/frame_checker.hpp"
 #include "archive/reader/reader.hpp"
+#include "archive/window_set.hpp"
 
 namespace meridian::archive {
 
@@ -47,6 +48,9 @@ struct Tally {
 struct QueryResult {
   Completeness completeness;
   Tally tally;
+  // Read from summaries that a backup gave. The caller must doubt any frame that was due there and is
+  // missing.
+  WindowSet restored{};
 };
 
 // One station's frames for one time, in a slot or between two: nearly always one.

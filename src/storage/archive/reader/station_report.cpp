@@ -56,6 +56,8 @@ StationReport report_stations(ArchiveReader& reader, const Query& query) {
     if (!arrivals.stretches.empty()) dues.begin_with(arrivals.stretches.front(), rate);
     for (const Stretch& stretch : arrivals.stretches) dues.pass(stretch, rate);
     dues.pass_gap_until(query.range.until);
+    if (!report.restored.empty() && std::cmp_less(arrivals.present, dues.due))
+      report.completeness.doubts.insert(restored_gap_doubt);
     report.stations.push_back(record_of(id, dues, arrivals, site.settings));
   }
   return report;

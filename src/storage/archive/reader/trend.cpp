@@ -120,11 +120,13 @@ struct TrendRead {
     struct Gathered {
       std::map<std::string, std::vector<Sums>> signals;
       std::vector<Stretch> stretches;
+      std::map<std::int64_t, std::uint64_t> present;  // By interval.
     };
     std::map<StationId, Gathered> stations;
     const auto visit = [&](std::int64_t interval, Subject subject, const Summary& part) {
       Gathered& station = stations[static_cast<StationId>(subject)];
       std::ranges::copy(part.arrivals.stretches, std::back_inserter(station.stretches));
+      station.present[interval] += part.arrivals.present;
       for (const auto& [name, base, per_unit] : part.signals) {
         if (!query.wants(name.empty() ? std::string(frequency_name) : name)) continue;
         Sums sums = per_unit;
@@ -136,10 +138,16 @@ struct TrendRead {
     static_cast<QueryResult&>(trend) =
         read_frame_summaries(reader, query, Detail::signals_too, intervals, visit);
     for (const auto& [id, dues] : dues_of(*reader.site(), query, site_began)) {
-      const auto station = stations.extract(id);
-      if (!station || station.mapped().signals.empty()) continue;
-      const std::vector<std::int64_t> due = frames_due(dues, station.mapped().stretches);
-      for (const auto& [name, sums] : station.mapped().signals) add_series(trend, {id, name}, sums, due);
+      Gathered station = std::move(stations[id]);
+      if (station.signals.empty() && trend.restored.empty()) continue;
+      const std::vector<std::int64_t> due = frames_due(dues, station.stretches);
+      for (const auto& [name, sums] : station.signals) add_series(trend, {id, name}, sums, due);
+      for (std::int64_t at = 0; at < points; ++at) {
+        if (trend.restored.overlaps(
+                {window_of(intervals.start_of(at)), window_of(intervals.start_of(at + 1))}) &&
+            std::cmp_less(station.present[at], due[at]))
+          trend.completeness.doubts.insert(restored_gap_doubt);
+      }
     }
   }
 

@@ -121,6 +121,7 @@ Currency judge_summaries(ArchiveReader& reader, const Basis& basis, Family famil
     if (states.basis != basis_print(basis, request)) states.vouches.clear();
     states.vouches.resize(site.shards.size());
     currency.doubted.add(WindowSet(states.doubted));
+    currency.restored.add(WindowSet(states.restored));
     currency.expired.add(WindowSet(states.expired));
     for (const PageState& state : states.pages) {
       if (state.page < 0 || state.page >= window_end) throw Malformed("a store's summaries make no sense");

@@ -49,7 +49,9 @@ struct SummaryStates {
   std::vector<WindowSpan> unsettled;  // Unsealed or damaged here.
   std::vector<WindowSpan> doubted;    // Saved items may have been lost.
   std::vector<WindowSpan> expired;    // Retention has deleted the family's blocks.
-  MERIDIAN_FIELDS(id, vouches, has_all_summaries, can_make, basis, pages, unsettled, doubted, expired)
+  std::vector<WindowSpan> restored;   // From a backup, so backfill that came after it is lost.
+  MERIDIAN_FIELDS(id, vouches, has_all_summaries, can_make, basis, pages, unsettled, doubted, expired,
+                  restored)
 };
 
 struct AskEditions {

@@ -21,7 +21,8 @@ class FamilyRead {
         visit_(visit),
         summarize_(std::move(summarize)) {}
 
-  void run(SlotRange range, Completeness& completeness) {
+  // Returns the windows whose summaries it took from a restored archive.
+  WindowSet run(SlotRange range, Completeness& completeness) {
     next_ = range.from;
     const bool can_use_summaries = intervals_.origin % window_slots == 0 &&
                                    intervals_.step % window_slots == 0 &&
@@ -32,6 +33,7 @@ class FamilyRead {
       if (whole_windows.empty() || read(plan(whole_windows, completeness))) break;
     }
     summarize_until(range.until);
+    return restored_;
   }
 
  private:
@@ -50,6 +52,7 @@ class FamilyRead {
     for (const auto& [page, verdict] : currency.pages) {
       for (const WindowSpan span : verdict.current.without(better_read).spans()) {
         if (currency.doubted.overlaps(span)) completeness.doubts.insert(doubted_summary_doubt);
+        restored_.add(WindowSet(span).shared_with(currency.restored));
         for (Window from = span.from; from < span.until; from += run_max)
           runs.push_back({verdict.keeper, {from, std::min(from + run_max, span.until)}});
       }
@@ -107,6 +110,7 @@ class FamilyRead {
   const OnSummary& visit_;
   std::function<void(SlotRange)> summarize_;
   Slot next_ = 0;
+  WindowSet restored_;
 };
 
 }  // namespace
@@ -164,9 +168,9 @@ QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Deta
     std::ranges::transform(stations, std::back_inserter(subjects), arrivals_of);
     const Window count = std::ssize(subjects);
     if (detail == Detail::arrivals && query.stations.empty()) subjects.clear();
-    FamilyRead(reader, Family::of_shard(shard), std::move(subjects), count, intervals, tally_and_visit,
-               summarize)
-        .run(query.range, result.completeness);
+    result.restored.add(FamilyRead(reader, Family::of_shard(shard), std::move(subjects), count, intervals,
+                                   tally_and_visit, summarize)
+                            .run(query.range, result.completeness));
   }
   return result;
 }

@@ -20,6 +20,9 @@ Completeness read_bus_summaries(ArchiveReader& reader, SlotRange range, CellId c
                                 const std::set<std::int32_t>& buses, Intervals intervals,
                                 const OnSummary& visit);
 
+constexpr const char* restored_gap_doubt =
+    "the site was restored from a backup, so it is unknown whether frames that are missing here had been "
+    "saved";
 constexpr const char* doubted_summary_doubt =
     "some of this span is deleted, and may have been incomplete when it was summarised";
 

@@ -76,12 +76,13 @@ SummaryService::Job SummaryService::states(const archive::AskSummaryStates& requ
   archive::SummaryStates states{request.id};
   const WindowSet asked(request.spans);
   WindowSet doubted = reads_.lost_windows();
-  for (const archive::ShardCoverage& shard : coverage_.of_shards({0, archive::window_end}, false)) {
+  for (const archive::ShardCoverage& shard : coverage_.of_shards({0, archive::window_end}, false, false)) {
     states.vouches.push_back(shard.is_judged && standing_[states.vouches.size()].caught_up ? 1 : 0);
     doubted.add(WindowSet(shard.doubted));
   }
   const bool may_compare = std::ranges::count(states.vouches, 1) > 0;
   states.doubted = doubted.shared_with(asked).spans();
+  if (!request.family.is_of_estimates()) states.restored = coverage_.statements().own().restored;
   states.has_all_summaries = summaries_.has_all_of(request.family);
   states.can_make = summaries_.can_make(request.family);
   return [this, site, request, states = std::move(states), unsettled = open_.unsealed(), may_compare,
