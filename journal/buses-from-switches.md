@@ -43,6 +43,12 @@ Every split is unreported for a second or more. At first the tests took one sect
 
 The rim of a forgery looks the same from outside. A storm at 3,000 buses was unusable in 18 of 48 timestamps, against 9 without substations. Now, while lies are about, only a station's own two bars show a split, and nothing is contested for it. That gave 2 of 48; the two changes were not measured apart. At 11,000 buses 20 unreported splits left none of 160 timestamps unusable, at 1.14 solves. The extra solves are for splits too small for the voltages to show.
 
+## Flows between two solves
+
+A running site with eight unreported splits gave an `anchored` flow of 73,000 MVA for 248, with every bus inside its bound. The trials above had held only voltages against the truth. Where the checks don't finish, a bus takes the signed solve's value, and across a stiff branch that and its neighbour's make no flow. Such a branch is now flagged if its meter disagrees, which released clients read as `contested`. On six grids of 400 buses, that took the wild trusted flows in 48 timestamps from 772 to none.
+
+Neighbouring splits also took each other for signs of a forgery. Leaving the quarrels at every suspect bus out of that test took the buses with no value from 88 a timestamp to 19.
+
 ## Building a solver for a split
 
 At 11,000 buses, in processor time on a quiet core. Runs on a crowded one took up to twice as long.

@@ -243,6 +243,40 @@ TEST_F(Substations, ThreadsAndHeadStartsChangeNoBitAndHistoryOutlastsASplit) {
   }
 }
 
+TEST(UnreportedSplits, LeaveNoTrustedFlowWildHoweverMany) {
+  int lost = 0;
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    const grid::ModelPtr model = model_with_substations(400, seed, 0.1);
+    const simulation::World world =
+        world_of(model, "[[event]]\nwhat='bus-split'\nsplits=8\nreported=false", seed);
+    StateEstimator estimator(model, steady);
+    for (Slot slot = trial_start; slot < trial_start + 8; ++slot) {
+      const Readings readings = take_snapshot(world, slot).readings;
+      const State state = estimator.estimate(readings);
+      std::vector<Complex> voltages_pu(state.buses.size());
+      std::ranges::transform(state.buses, voltages_pu.begin(), &BusState::voltage_pu);
+      lost += static_cast<int>(std::ranges::count(state.buses, BusStatus::unobservable, &BusState::status));
+      for (std::size_t at = 0; at < model->channels.size(); ++at) {
+        const grid::Channel& channel = model->channels[at];
+        if (channel.branch < 0 || has_finding(state, Subject::branch, channel.branch, Verdict::flagged) ||
+            has_finding(state, Subject::channel, static_cast<int>(at), Verdict::flagged) ||
+            has_finding(state, Subject::channel, static_cast<int>(at), Verdict::excluded) ||
+            has_finding(state, Subject::station, channel.station, Verdict::flagged) ||
+            has_finding(state, Subject::station, channel.station, Verdict::excluded) ||
+            std::ranges::count(model->tap_changers, channel.branch, &grid::TapChanger::branch) > 0)
+          continue;
+        const grid::Branch& branch = model->network.branches[channel.branch];
+        if (std::max(state.buses[branch.from].status, state.buses[branch.to].status) > BusStatus::checked)
+          continue;
+        EXPECT_LT(std::abs(current_into(branch, channel.end, voltages_pu) - readings.values_pu[at]),
+                  0.1 + 0.15 * std::abs(readings.values_pu[at]))
+            << "seed " << seed << ", " << channel.name;
+      }
+    }
+  }
+  EXPECT_LT(lost / 48, 30);  // For each timestamp.
+}
+
 TEST(CellsOfSubstations, OnlyThoseThatSeeASplitFollowIt) {
   grid::Model draft = *model_with_substations(1200, 4);
   cells::cut_into_cells(draft.network, 4);

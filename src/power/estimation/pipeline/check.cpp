@@ -4,6 +4,7 @@
 #include "estimation/screening/polarity.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/status/inner_voltages.hpp"
+#include "estimation/status/stray_flows.hpp"
 #include "estimation/switching/reports.hpp"
 #include "estimation/switching/shown_splits.hpp"
 #include "estimation/topology/last_words.hpp"
@@ -243,6 +244,14 @@ void Check::name_suspect_branches() {
     state_.findings.push_back({Subject::branch, branch, Verdict::flagged, Reason::model_mismatch});
 }
 
+void Check::name_stray_flows() {
+  for (const BranchIndex branch :
+       stray_flows(layout_, selection_, intake_.values_pu(), full_solve_.solution(), state_)) {
+    const Finding finding{Subject::branch, branch, Verdict::flagged, Reason::model_mismatch};
+    if (std::ranges::count(state_.findings, finding) == 0) state_.findings.push_back(finding);
+  }
+}
+
 State Check::conclude() {
   const StageTimes::Timer timer(times_, Stage::grade);
   // The witnesses may have flagged a switched branch's only meter.
@@ -254,6 +263,7 @@ State Check::conclude() {
   }
   loose_bounds_.enclose_as_estimated(signed_solve_, *positions_, full_solve_.problem().branch_open);
   team_.run(2, [&](int task) { task == 0 ? complete(state_) : name_suspect_branches(); });
+  if (layout_.revision >= Revision::v0_4) name_stray_flows();
   return std::move(state_);
 }
 

@@ -81,6 +81,7 @@ class Check {
   void complete(State& state);
   void list_findings();
   void name_suspect_branches();
+  void name_stray_flows();
 
   const Analysis& analysis_;
   const Layout& layout_;

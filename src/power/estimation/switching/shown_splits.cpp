@@ -58,10 +58,11 @@ class Glimpses {
     return false;
   }
 
-  // A split of `bus` accounts for no quarrel that its branches have no part in.
-  [[nodiscard]] bool quarrels_elsewhere(StationIndex station, BusIndex bus) const {
+  // Splits of these buses account for no quarrel that their branches have no part in.
+  [[nodiscard]] bool quarrels_elsewhere(StationIndex station, std::span<const BusIndex> buses) const {
     const auto is_elsewhere = [&](ChannelIndex channel) {
-      return layout_.meters[channel].bus != bus && layout_.meters[channel].seen_bus != bus;
+      return !std::ranges::binary_search(buses, layout_.meters[channel].bus) &&
+             !std::ranges::binary_search(buses, layout_.meters[channel].seen_bus);
     };
     const auto [first, last] = layout_.channels_of(station);
     for (ChannelIndex channel = first; channel < last; ++channel) {
@@ -74,11 +75,11 @@ class Glimpses {
   }
 
   // One sensor that is at odds with the rest is left to the tests, unless it is the only one on its bar.
-  [[nodiscard]] bool show_a_split(BusIndex bus, bool is_parted) const {
+  [[nodiscard]] bool show_a_split(BusIndex bus, bool is_parted, std::span<const BusIndex> suspects) const {
     const auto viewers = layout_.viewers_of[bus];
     std::ptrdiff_t all = 0, most = 0, currents = 0;
     for (const ChannelIndex viewer : viewers) {
-      if (quarrels_elsewhere(layout_.owners[viewer], bus)) return false;
+      if (quarrels_elsewhere(layout_.owners[viewer], suspects)) return false;
       all += count_against(viewer, viewers);
       most = std::max(most, count_against(viewer, viewers));
       currents += layout_.meters[viewer].is_current() && by(viewer) ? 1 : 0;
@@ -102,19 +103,17 @@ void loosen_split_buses(const Positions& positions, std::span<const Complex> val
   const Yards& yards = *positions.yards;
   const Layout& layout = yards.layout();
   const Glimpses glimpses(layout, values_pu, model_error, selection);
-  int unexplained = 0;
-  std::vector<BusIndex> split;
-  std::ranges::copy_if(yards.buses(), std::back_inserter(split), [&](BusIndex bus) {
-    if (!yards.can_split(bus)) return false;
-    const Yards::Shown shown = yards.show(bus, selection, values_pu);
-    if (shown.is_whole || !glimpses.disagree(layout.viewers_of[bus])) return false;
-    const bool is_split = glimpses.show_a_split(bus, shown.is_parted);
-    unexplained += is_split ? 0 : 1;
-    return is_split;
+  std::vector<BusIndex> suspects, split;
+  std::ranges::copy_if(yards.buses(), std::back_inserter(suspects), [&](BusIndex bus) {
+    return yards.can_split(bus) && !yards.show(bus, selection, values_pu).is_whole &&
+           glimpses.disagree(layout.viewers_of[bus]);
+  });
+  std::ranges::copy_if(suspects, std::back_inserter(split), [&](BusIndex bus) {
+    return glimpses.show_a_split(bus, yards.show(bus, selection, values_pu).is_parted, suspects);
   });
   // The rim of a forgery can look the same from outside, and the tests then need every branch that shows it.
   constexpr int unexplained_max = 3;
-  if (unexplained > unexplained_max)
+  if (std::ssize(suspects) - std::ssize(split) > unexplained_max)
     std::erase_if(split, [&](BusIndex bus) { return !yards.show(bus, selection, values_pu).is_parted; });
   std::vector<ChannelIndex> apart;
   for (const BusIndex bus : split) {

@@ -1,0 +1,37 @@
+#include "estimation/status/stray_flows.hpp"
+
+#include <set>
+
+namespace meridian::estimation {
+
+std::vector<BranchIndex> stray_flows(const Layout& layout, const Selection& selection,
+                                     std::span<const Complex> values_pu, const solver::Solution& full,
+                                     const State& state) {
+  constexpr double miss_min_pu = 0.05;
+  constexpr double miss_share_min = 0.1;  // Five sigmas of the default model error.
+  const auto voltage_at = [&](NodeIndex node) {
+    return node < layout.bus_count ? state.buses[node].voltage_pu
+                                   : state.inner_voltages_pu[node - layout.bus_count];
+  };
+  // A flow that has no value is NaN, and passes.
+  const auto is_missed = [&](ChannelIndex current) {
+    const EndModel& end = layout.end_model(layout.meters[current]);
+    const Complex flow_pu = end.own * voltage_at(end.node) + end.mutual * voltage_at(end.far_node);
+    const bool counts = layout.meters[current].is_signed ? selection.was_delivered(current)
+                                                         : selection.standing(current) == Standing::used;
+    return counts &&
+           size_of(flow_pu - values_pu[current]) > miss_min_pu + miss_share_min * size_of(values_pu[current]);
+  };
+  std::set<BranchIndex> stray;
+  for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
+    if (std::isnan(state.buses[bus].bound_pu) || state.buses[bus].voltage_pu == full.voltages_pu[bus])
+      continue;
+    for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
+      if (selection.closed(end.branch) && std::ranges::any_of(layout.currents_on[end.branch], is_missed))
+        stray.insert(end.branch);
+    }
+  }
+  return {stray.begin(), stray.end()};
+}
+
+}  // namespace meridian::estimation

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "estimation/selection.hpp"
+#include "solver/solver.hpp"
+
+namespace meridian::estimation {
+
+// Readers work a flow out from two voltages. A bus that has the signed solve's value is within its bound, but
+// across a stiff branch that is far from enough. These are the closed branches at such buses whose flow would
+// then be other than their meters read. In increasing order.
+std::vector<BranchIndex> stray_flows(const Layout& layout, const Selection& selection,
+                                     std::span<const Complex> values_pu, const solver::Solution& full,
+                                     const State& state);
+
+}  // namespace meridian::estimation
