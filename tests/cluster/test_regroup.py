@@ -25,6 +25,9 @@ def lay_out_as_before(folder):
 
 def regroup_and_check(cluster, watch, first, record, scratch):
     assert "without --drop-old-paths" in cluster.run("roster regroup", "--drop-old-paths", check=False).stderr
+    cluster.kill("store-3")
+    assert "don't answer: store-3" in cluster.run("roster regroup", check=False).stderr
+    cluster.start("store-3")
     cluster.run("roster regroup", "--groups", 2)
     wait_for(lambda: "keep theirs" not in cluster.run("roster regroup", "--drop-old-paths").stdout, "moves")
     audit = cluster.run("audit").stdout

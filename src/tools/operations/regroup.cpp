@@ -98,6 +98,17 @@ bool put_own_concentrators_first(grid::Model& model, const site::Site& site) {
                              &grid::Station::concentrators);
 }
 
+void require_all_up(const changes::Desk& desk) {
+  const site::Site& site = *desk.site();
+  const std::vector<nlohmann::json> answers = node::query_status(site, site.nodes, desk.tls());
+  std::vector<std::string> down;
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    if (answers[i].contains("error") && !site.nodes[i].banned) down.push_back(site.nodes[i].name);
+  }
+  if (!down.empty())
+    throw Error("every node must be up for this, and these don't answer: {}", fmt::join(down, " "));
+}
+
 // Every node that can judge a change or save an estimate must be heard, as one that lacks the groups would go
 // by the earlier rules.
 site::Fault objection_to_parting(const changes::Desk& desk) {
@@ -147,6 +158,7 @@ void regroup(changes::Desk& desk, std::optional<int> groups, const std::string& 
              const Progress& progress) {
   if (active_model(*desk.site())->cells.count() == 1) throw Error("a site of one cell has no groups");
   if (!desk.site()->allows(site::Release::v0_4)) throw Error("this takes `meridian upgrade` first");
+  require_all_up(desk);
   if (desk.site()->grouping.groups.empty()) found_groups(desk, groups, note);
   const site::SitePtr site = desk.site();
   const auto count = static_cast<int>(site->grouping.groups.size());
