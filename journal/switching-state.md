@@ -38,13 +38,14 @@ A tap beyond its range stays a change of the model, as no estimate has a setting
 
 ## What was measured
 
-All of it is from a crowded machine, where times vary twofold. Nothing here is of 11,000 buses.
+All but the first row are from a crowded machine, where times vary twofold.
 
 | Trial | Result |
 |---|---|
+| `overload_bench switching` at 11,000 buses, once, on a quiet machine | The scan took effect in 0.73 s, changes within 0.64 s, and splits within 0.69 s. No timestamp was skipped. p99.9 was 97.7 ms, which misses the limit, and two estimates were unusable. Both came as the estimator was killed, when the stations also sent 130 ms late. Otherwise the worst age was 48 ms. |
 | `overload_bench switching --buses 3000`, on 11 shared cores | A scan of 13,006 points took effect in 0.26 s, changes in 0.10 s at the median, and splits within 0.33 s. No timestamp was skipped. p99.9 was 69 ms against 48 in calm, which misses the limit. |
 | The same again | Void, as the stations sent late. It had 14 skips, and a split took 1.2 s. |
-| 300 taps in 18 s at 600 buses, on 3 cores | Not valid: they went through a gateway, and so did nothing (see below). |
+| 300 taps in a row at 600 buses and 20 frames a second, on 3 cores | No estimate was skipped or lacked a tap that was due. Half a second of that history took 0.17 s to read, and `replay` confirmed a second of it. |
 | 170 reports, while two machines and a gateway at a time were killed, frozen or wiped, 16 times in 70 s | None was lost, and no timestamp was skipped. No estimate lacked a report that had been saved over 20 ms before its timestamp. |
 | Taking a slot's state when its frames are first read, and then at its own time | From a report to the first timestamp that has it: 120 to 195 ms, and then 60 to 100, at 20 frames a second |
 

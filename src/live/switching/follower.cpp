@@ -74,14 +74,8 @@ void Follower::ask_stores() {
 
 void Follower::on_tick(Instant now, const std::vector<grid::ModelPtr>& models) {
   if (plans_.heartbeat) {
-    if (silence_ == nullptr) {
-      silence_ = &host_.metric(node::MetricType::gauge, "meridian_estimator_scada_silence_seconds",
-                               "Time since the last report of SCADA's that this replica has");
-      is_stale_ = &host_.metric(node::MetricType::gauge, "meridian_estimator_scada_stale",
-                                "1 while SCADA has been silent for longer than it said it would be");
-    }
-    *silence_ = to_seconds(now - plans_.heartbeat->time);
-    *is_stale_ = is_stale(*plans_.heartbeat, now) ? 1 : 0;
+    silence_ = to_seconds(now - plans_.heartbeat->time);
+    is_stale_ = is_stale(*plans_.heartbeat, now) ? 1 : 0;
   }
   if (is_busy_) return;
   ask_stores();

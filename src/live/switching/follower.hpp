@@ -57,7 +57,10 @@ class Follower {
   bool has_seen_reports_ = false, is_whole_ = false, is_busy_ = false;
   Bytes planned_for_;  // All but the reports that the plans depend on.
   Plans plans_;
-  node::Metric *silence_ = nullptr, *is_stale_ = nullptr;
+  node::Metric& silence_ = host_.metric(node::MetricType::gauge, "meridian_estimator_scada_silence_seconds",
+                                        "Time since SCADA was last heard, or 0 if it never was");
+  node::Metric& is_stale_ = host_.metric(node::MetricType::gauge, "meridian_estimator_scada_stale",
+                                         "1 while SCADA has been silent for longer than it said it would be");
 
   // Only on the worker.
   SavedReports saved_;
