@@ -36,4 +36,12 @@ We expected to run the detectors for each group. Reading them ended that. An isl
 
 "After" has three changes, which were not timed apart: the detectors' threads, counting stations' verdicts only at the groups' gateways (12% of a relay's profile), and reading a correction's findings only for a taker (3%).
 
-We had taken a gateway's cost to be messages. In the storm the kernel is about a quarter of it. The rest is findings, allocation, and decoding chunks for those who take lists of buses. So a whole-grid gateway's thread still grows with the grid, and these figures don't promise half a core at 82,000 buses.
+We had taken a gateway's cost to be messages. In the storm the kernel is about a quarter of it. The rest is findings, allocation, and decoding chunks for those who take lists of buses. So a whole-grid gateway's thread still grows with the grid, and it misses half a core at 82,000 buses.
+
+## 82,000 buses
+
+One calm run on a quiet 32-core machine, with 500 subscribers, failed: 1,784 of 1,800 timestamps were skipped for someone. The groups' gateways took 0.25 of a core. The four of the whole grid, which shared ten whole feeds, took 0.85, and events 0.71. One took in 625 Mbit/s where 150 were due, and sent 1,617.
+
+The likely cause of the bytes in is fetching: a gateway that is behind reads votes before values, and asked two replicas again after 5 ms. Beside groups it now waits 30. The benchmark also now has the planned relays, as four gateways were past the limit of bytes from the start. Neither change has been tried at that size.
+
+The run also reported 163 timestamps without exactly one record for each subscriber. No subscriber's records had a gap or a repeat. The benchmark had counted a second after the last deadline, whether or not its own threads had read that far. It now waits, and says how far behind they were.

@@ -80,6 +80,12 @@ class Audience::Subscriber {
                            },
                        .on_correction = [](const client::Estimate&) {}}) {}
 
+  void narrow(std::pair<Slot, Slot>& span) const {
+    if (arrivals_.empty()) return void(span.second = 0);
+    span = {std::max(span.first, arrivals_.front().slot - every_ + 1),
+            std::min(span.second, arrivals_.back().slot + every_)};
+  }
+
   void add_to(std::vector<Reception>& receptions, Slot from) const {
     for (Slot i = 0; i < std::ssize(receptions); ++i)
       receptions[i].expected += (from + i) % every_ == 0 ? 1 : 0;
@@ -187,6 +193,16 @@ void Audience::wait_until_served(const std::function<void()>& pause) const {
     if (wall_clock() > give_up)
       throw Error("{} subscribers got no estimate in {} s", subscribers_ - served_, to_seconds(patience));
   }
+}
+
+std::pair<Slot, Slot> Audience::span_of_all() {
+  std::pair<Slot, Slot> span{0, std::numeric_limits<Slot>::max()};
+  for (const auto& own : threads_) {
+    net::run_on(own->thread.loop(), [&] {
+      for (const auto& subscriber : own->subscribers) subscriber->narrow(span);
+    }).get();
+  }
+  return span;
 }
 
 std::vector<Reception> Audience::receptions(Slot from, Slot until) {

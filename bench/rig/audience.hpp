@@ -47,6 +47,8 @@ class Audience {
   [[nodiscard]] bool is_served() const { return served_ == subscribers_; }  // Each has had an estimate.
   // Calls `pause` until then. Throws Error if that takes too long.
   void wait_until_served(const std::function<void()>& pause) const;
+  // From the first slot that every subscriber has had a record of, until the first that one still awaits.
+  std::pair<Slot, Slot> span_of_all();
   // Ask only for slots whose deadline has passed.
   std::vector<Reception> receptions(Slot from, Slot until);
   // First records that were not for the very next timestamp that their subscriber was due.

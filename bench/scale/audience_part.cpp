@@ -57,6 +57,18 @@ std::string table_of(Audience& audience, std::optional<Judge>& judge, const simu
   return text;
 }
 
+// Records that a subscriber has yet to read would otherwise be counted as never sent.
+void await_stragglers(Audience& audience, Slot from, Slot until) {
+  const auto [first, awaited] = audience.span_of_all();
+  if (first > from) fmt::print("A subscriber began {} timestamps after --from\n", first - from);
+  if (awaited >= until) return;
+  fmt::print("A second after the last deadline, a subscriber was {} timestamps behind\n",
+             until - std::max(awaited, from));
+  for (const Instant give_up = wall_clock() + 30s;
+       audience.span_of_all().second < until && wall_clock() < give_up;)
+    std::this_thread::sleep_for(200ms);
+}
+
 int run(Options options) {
   options.audience.part = options.part[0];
   options.audience.parts = options.part[1];
@@ -82,6 +94,7 @@ int run(Options options) {
   const Slot from = rate.at_or_after(*options.from);
   const Slot until = from + rate.slots_in(from_seconds(options.seconds));
   std::this_thread::sleep_until(rate.time_of(until) + site->settings.deadline + settling);
+  await_stragglers(audience, from, until);
   write_file(options.file, table_of(audience, judge, world, rate, from, until));
   if (options.warm_up_s > 0) {
     write_file(

@@ -22,6 +22,7 @@ from typing import Any
 import meter
 import summary
 from machine import iso, sleep_until
+from plan import Plan, Size
 
 THREAD_CORES_MAX = 0.5
 
@@ -74,7 +75,8 @@ def run(options: argparse.Namespace, site: Path, running: list[subprocess.Popen[
     begin = time.time() + options.warm_up
     audience = start("audience_bench", site, site / "ages.csv", "--from", iso(begin), "--judges", 0,
                      "--seconds", options.seconds, "--subscribers", options.subscribers,
-                     "--taking-everything", options.taking_everything)
+                     "--taking-everything", options.taking_everything,
+                     "--threads", options.taking_everything + options.subscribers // 30)
     sleep_until(begin)
     traffic, began = [reports()], time.time()
     load = meter.measure([one.pid for one in running], "127.0.0.1", options.seconds / 2)
@@ -82,6 +84,7 @@ def run(options: argparse.Namespace, site: Path, running: list[subprocess.Popen[
     busiest = print_gateways(site, load, traffic, time.time() - began)
     summary.print_cores([load])
     if audience.wait() != 0:
+        print(f"The subscribers' program exited with {audience.returncode}; --log shows why")
         return False
     rows = list(csv.DictReader((site / "ages.csv").read_text().splitlines()))
     kept = summary.print_ages([[row | {"usable": "1"} for row in rows]])
@@ -96,16 +99,19 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=30)
     parser.add_argument("--warm-up", type=int, default=25)
     parser.add_argument("--scenario", help="such as storm; every estimate then has a correction too")
-    parser.add_argument("--init", default="", help="more options for `meridian init`")
+    parser.add_argument("--init", default="", help="options for `meridian init`, in place of the plan's")
     parser.add_argument("--log", type=Path, default=Path(os.devnull))
     parser.add_argument("--programs", type=Path, default=Path(__file__).resolve().parents[2] / "build")
     options = parser.parse_args()
+    plan = Plan(Size(options.buses, options.subscribers, options.taking_everything))
+    gateways = next(tier.count for tier in plan.tiers if tier.role == "gateway")
+    init = options.init or f"--gateways {gateways} --relays {plan.relays}"
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     running: list[subprocess.Popen[bytes]] = []
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         site = Path(scratch, "site")
         subprocess.run([options.programs / "meridian", "init", site, "--buses", str(options.buses),
-                        "--wait-ms", "20", *options.init.split()], check=True, stdout=subprocess.PIPE)
+                        "--wait-ms", "20", *init.split()], check=True, stdout=subprocess.PIPE)
         try:
             passed = run(options, site, running)
         finally:

@@ -16,6 +16,9 @@ namespace {
 
 // Small votes overtake the large value that they answer.
 constexpr Duration overtaking_allowance = 5ms;
+// Where groups have gateways, one of the whole grid reads many cells' values, so its votes overtake them by
+// more. Its link is its limit, and each needless fetch would add two copies.
+constexpr Duration whole_grid_allowance = 30ms;
 constexpr Duration fetch_retry = 30ms;
 // A gateway that has just started, or was cut off, lacks seconds of values. The newest go first, a few at a
 // time. Those past their deadline come singly, since the replicas' links have live work.
@@ -37,6 +40,8 @@ class Learner::Impl {
         window_(site.settings.rate.slots_in(voting_window + 1s)),
         deadline_(site.settings.rate.slots_in(site.settings.deadline)),
         may_fetch_several_(site.allows(site::Release::v0_4)),
+        is_beside_groups_(std::ranges::any_of(site.nodes, &site::NodeSpec::group) &&
+                          site.find_node(host.self())->group == 0),
         released_(site.settings.rate),
         given_up_(site.settings.rate),
         on_decision_(std::move(on_decision)),
@@ -265,7 +270,8 @@ class Learner::Impl {
       on_decision_(watch_.clock(), decision);
     } else if (lacking_.insert(key).second) {
       holding_.emplace_back(watch_.steady(), key);
-      instance.ask_at = watch_.steady() + wait_for_value(overtaking_allowance);
+      instance.ask_at =
+          watch_.steady() + wait_for_value(is_beside_groups_ ? whole_grid_allowance : overtaking_allowance);
       watch_.wake_at(instance.ask_at);
     }
   }
@@ -313,6 +319,7 @@ class Learner::Impl {
   Slot deadline_;
   bool may_fetch_several_;  // A gateway that started before the upgrade goes on without.
   std::bitset<replica_count> unlinked_;
+  bool is_beside_groups_;
   Released released_;
   GivenUp given_up_;
   OnDecision on_decision_;
