@@ -73,6 +73,11 @@ TEST(CellLayout, OnlyTheConcentratorsOfACellsBorderFeedOtherCells) {
   const site::Site site = laid_out_by_cell(7 * 24, 7000);
   const auto feeds_one = [](const auto& entry) { return entry.second.cells.size() == 1; };
   EXPECT_GE(std::ranges::count_if(site::find_outlets(site), feeds_one), 6 * concentrators_per_cell_least);
+  std::set<std::string> machines;
+  for (const auto& entry : site::find_outlets(site)) {
+    if (feeds_one(entry)) machines.insert(site.find_node(entry.first)->machine);
+  }
+  EXPECT_EQ(machines.size(), 12U);
 }
 
 TEST(CellLayout, TooFewConcentratorsAreSharedByAllCells) {

@@ -130,6 +130,8 @@ std::vector<grid::Pool> pools_of(const grid::Model& model, const site::Site& sit
   for (const auto& [cell, nodes] : own) {
     std::vector<std::string> names = interleaved_names(nodes);
     const auto inner = names.begin() + (by_cell ? count_for_border(model, homes, cell, names.size()) : 0);
+    // They send more, so each cell has them on other machines.
+    std::ranges::rotate(names, names.begin() + (cell - 1) * (inner - names.begin()) % std::ssize(names));
     pool_for[{cell, true}] = pools.size();
     if (inner != names.begin()) pools.push_back({{names.begin(), inner}, {}});
     pool_for[{cell, false}] = pools.size();
