@@ -83,3 +83,18 @@ Idle links to stores still ping four times a second. One a second would need a l
 
 - A site of release 0.3 with two cells and 14 stores was upgraded node by node and moved to two groups, at 30 frames/s. All 137,025 frames were exported once, and all 7,830 estimates were delivered to a client of 0.3, and found in history.
 - 45 seeds of the simulation with three cells in two groups kept every promise.
+- The history checker ran all its faults on 240 buses in three cells and two groups, with an owned concentrator. All 205,058 acknowledged frames were archived once, and every rule on an estimate's content held. It counted 360 slots as acknowledged
+  without three stores, as that concentrator acknowledges what it doesn't save. About 1% of first records came after 250 ms, on three crowded cores.
+  A second run had three faults and no owned concentrator. It kept every rule but those on time, that one included. The machine's load average was 250, and 43% of the timestamps that should not have been skipped were.
+- Five attacks ran on 1,500 buses in three cells and two groups. No bus left its bound. A treacherous concentrator was named in 36 ms, and made no bus wrong. The machine was overloaded, so the stations were too late for most runs' ages and skips to count. In one such run, a replay at 20 stations
+  left a `checked` bus 0.096 pu off, and in a second run none was wrong. Every run missed the target that honest channels be back within 5 s. I didn't find out whether late stations alone explain that.
+
+## At full size
+
+[Scale](../docs/scale.md#slices-of-82000-buses-on-one-machine) has the slices. The idle site takes 9.5 cores against a target of 8, with 199,000 packets a second. An idle estimator's profile is flat: half is the kernel, a fifth is TLS, and no function of ours passes 2%.
+So a dark estimate isn't what costs; messages are. On a small idle site, an estimator sends 300 a second to the other four, 150 to concentrators, 110 to gateways and 70 to stores.
+
+A store, gateway or estimator spends about 2.5 processor-seconds loading the model, mostly in parsing it. That is about ten seconds for the whole site on 32 cores, so I left it.
+
+Three cells then ran on 37 machines. Estimates flowed from 6 s, but lacked most readings until 18 s, while the simulators were busy shaking hands. The first usable ones came at 18 to 21 s. Afterwards 359 of the graded timestamps were unusable,
+and only 61 would have been if a frame were allowed 5 ms more. So the hop of 2 ms is probably too short for those machines.
