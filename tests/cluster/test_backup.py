@@ -153,6 +153,7 @@ def test_a_restored_site_that_starts_without_its_data_claims_nothing(lost, clust
     cluster.up()
     wait_caught_up(cluster)
     assert "unknown whether more" in cluster.run("export", *span(*lost.early), check=False).stderr
+    assert "have lost all that this backup has" in cluster.run("backup", lost.backup, check=False).stderr
 
 
 def test_damage_to_any_file_is_named(lost, tmp_path):

@@ -53,6 +53,14 @@ WindowSet find_settled(Sources& sources, const site::Site& site, Window present,
   return settled;
 }
 
+bool has_lost_its_past(const Manifest& before, const Manifest& after) {
+  for (std::size_t shard = 0; shard < before.doubted.size(); ++shard) {
+    const WindowSet vouched = WindowSet(before.settled).without(WindowSet(before.doubted[shard]));
+    if (!vouched.empty() && vouched.without(WindowSet(after.doubted.at(shard))).empty()) return true;
+  }
+  return false;
+}
+
 // A receipt outlasts the loss of all its blocks, so the stores' surveys don't show them all.
 WindowSet find_receipts(Sources& sources, const WindowSet& among) {
   WindowSet found;
@@ -188,6 +196,12 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   Manifest after{site_id, before.run + 1, now, site->settings.rate.per_second};
   const Window present = archive::window_of(site->slot_at(now));
   WindowSet settled = find_settled(sources, *site, present, after);
+  // Side files follow the stores', so this run would drop the last copy of the summaries and events.
+  if (has_lost_its_past(before, after)) {
+    throw Error(
+        "the stores have lost all that this backup has, so it stays as it was: restore from it, or back up "
+        "into a new folder");
+  }
   for (const NodeId store : site->nodes_with(Role::store))
     after.stores.push_back(copy_side_files(sources, *site->find_node(store), folder, options));
 
