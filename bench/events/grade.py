@@ -60,10 +60,14 @@ def true_reading(channel: Row, branches: Any, voltages: Any, truth: Row) -> Any:
     return current
 
 
-def largest_swing_mw(channels: list[Row], values: Any, voltages: Any) -> float:
+def largest_swing_mw(channels: list[Row], values: Any, voltages: Any, hz: float) -> float:
+    """Peak to peak, at that frequency alone."""
     powers = [100 * (voltages[:, int(channel["bus"]) - 1] * np.conj(current))[-10 * RATE:]
               for channel, current in zip(channels, values.T) if channel["kind"] == "I"]
-    return float(max(np.ptp(part) for power in powers for part in (power.real, power.imag)))
+    times = np.arange(len(powers[0])) / RATE
+    waves = np.array([np.cos(2 * np.pi * hz * times), np.sin(2 * np.pi * hz * times), times ** 0, times]).T
+    fit = np.linalg.lstsq(waves, np.concatenate([np.real(powers), np.imag(powers)]).T, rcond=None)[0]
+    return float(2 * np.hypot(fit[0], fit[1]).max())
 
 
 def write_readings(path: Path, channels: list[Row], values: Any, options: argparse.Namespace) -> None:
@@ -122,7 +126,7 @@ def grade(options: argparse.Namespace, path: Path) -> tuple[str, bool, list[Row]
                        check=True, capture_output=True)
         channels, branches = thin_out(site / "channels.csv", options), read_branches(case)
         values = np.array([true_reading(channel, branches, voltages, truth) for channel in channels]).T
-        if truth["kind"] == "oscillation" and largest_swing_mw(channels, values, voltages) < LEAST_SWING_MW:
+        if "hz" in truth and largest_swing_mw(channels, values, voltages, truth["hz"]) < LEAST_SWING_MW:
             return "too small", False, [], f"{path.stem}: under the default threshold"
         write_readings(site / "readings.csv", channels, values, options)
         tables = [f"--{table}={site}/{table}.csv" for table in ("stations", "channels", "readings")]

@@ -62,6 +62,20 @@ TEST(Losses, NeedMoreToBeConfirmedUnderAWideModelError) {
   EXPECT_EQ(ring.told.begin()->second.evidence, Evidence::unconfirmed);
 }
 
+TEST(Losses, OneBesideAMachineThatSwingsIsToldButNotThatMachinesAnswer) {
+  const auto told_if = [](double leap_rad) {
+    return events_in(6, [=](Moment& moment) {
+      if (moment.time_s < 4) return;
+      const double lost_pu = 2 - 1.2 * std::cos(turn_rad * 1.2 * (moment.time_s - 4));
+      for (const int place : {0, 2, 4}) moment.injections_pu.at(place) += place == 0 ? -lost_pu : lost_pu / 2;
+      moment.turns_rad.fill(leap_rad);
+    });
+  };
+  EXPECT_EQ(only(told_if(-0.05)).kind, Kind::generation_loss);
+  EXPECT_EQ(only(told_if(-0.05)).bus, 10);
+  EXPECT_TRUE(told_if(0.05).empty());
+}
+
 TEST(Losses, ARampIsNone) {
   EXPECT_TRUE(events_in(12, [](Moment& moment) {
                 const double moved = std::clamp(moment.time_s - 4, 0.0, 2.0) * 2;
@@ -93,6 +107,22 @@ TEST(Faults, ADipThatClearsIsOneAndALoneReadingIsNot) {
   EXPECT_EQ(event.evidence, Evidence::confirmed);
   EXPECT_EQ(only(dip({1, 0.7, 0.3, 0.7, 1, 1})).evidence, Evidence::unconfirmed);
   EXPECT_TRUE(dip({1, 1, 0.3, 1, 1, 1}).empty());
+}
+
+TEST(Faults, AreToldAtABusThatTheyLeaveDarkAwayFromPlants) {
+  Ring ring;
+  grid::Model draft{
+      .network = ring.model->network, .stations = ring.model->stations, .channels = ring.model->channels};
+  draft.network.generators.resize(1);
+  ring.model = grid::seal(std::move(draft));
+  Detectors detectors;
+  ring.play(detectors, 0, 5, [](Moment& moment) {
+    if (moment.time_s < 2.03 || moment.time_s >= 2.09) return;
+    moment.vm_pu = {0.75, 0.5, 0.25, 0, 0.25, 0.5};
+    moment.statuses[3] = unobservable;
+  });
+  ASSERT_EQ(ring.told.size(), 1U);
+  EXPECT_EQ(ring.told.begin()->second.bus, 40);
 }
 
 TEST(Trips, LastUntilTheBranchIsSeenClosed) {
@@ -151,6 +181,22 @@ TEST(Islands, OneWithAnUnseenBorderShowsByItsFrequency) {
   EXPECT_NEAR(only(events).hz, 60.17, 0.01);
 }
 
+TEST(Islands, SpeakForTheirBordersTripsUntilTheyEnd) {
+  const auto told_in = [](double seconds) {
+    return events_in(
+        seconds,
+        [](Moment& moment) {
+          if (moment.time_s >= 2) moment.findings = {branch_is(1)};
+          if (moment.time_s >= 2 && moment.time_s < 6) moment.findings.push_back(branch_is(3));
+        },
+        "kind,high\nloss,1000\n");
+  };
+  EXPECT_TRUE(only(told_in(5)).text.ends_with("Open around it: 20-30/1, 40-50/1."));
+  std::vector<Event> later = told_in(18);
+  std::erase_if(later, [](const Event& event) { return event.kind == Kind::island && event.ended; });
+  EXPECT_EQ(only(later).branch, "20-30/1");
+}
+
 TEST(Islands, OneGoesOnWhileTheRestOfTheGridIsDark) {
   const Event event = only(events_in(30, [](Moment& moment) {
     moment.statuses[2] = moment.statuses[5] = unobservable;
@@ -189,6 +235,43 @@ TEST(Oscillations, HaveTheirFrequencySizeAndSourceDespiteGaps) {
     EXPECT_EQ(event.shape.size(), 6U);
     EXPECT_FALSE(event.ended);
   }
+}
+
+TEST(Oscillations, HarmonicsArePartOfTheirFundamental) {
+  const Event event = only(events_in(
+      40,
+      [](Moment& moment) {
+        oscillate(moment, 0.3, 0);
+        if (moment.time_s < 3) return;
+        const double third_pu = std::sin(turn_rad * 0.9 * (moment.time_s - 3)) / 3;
+        for (const int place : {0, 2, 4})
+          moment.injections_pu.at(place) += place == 2 ? third_pu : -third_pu / 2;
+      },
+      "kind\n", 15));
+  EXPECT_NEAR(event.hz, 0.3, 0.005);
+  EXPECT_TRUE(event.text.ends_with("It has harmonics at 0.90 Hz.")) << event.text;
+}
+
+TEST(Oscillations, ASmallSteadyOneIsToldThoughTheFlowsMoveFarMoreAtOtherFrequencies) {
+  const auto told_of = [](double amplitude_pu) {
+    std::mt19937 random(1);
+    double wander_pu = 0;
+    return events_in(
+        33,
+        [&](Moment& moment) {
+          wander_pu = 0.99 * wander_pu + std::normal_distribution(0.0, 0.05)(random);
+          const double swing_pu =
+              moment.time_s < 3 ? 0 : amplitude_pu * std::sin(turn_rad * 1.4 * moment.time_s);
+          const double slow_pu = 2.5 * std::sin(turn_rad * 0.37 * moment.time_s);
+          for (const int place : {0, 2, 4})
+            moment.injections_pu.at(place) += (place == 2 ? 1 : -0.5) * (wander_pu + swing_pu + slow_pu);
+        },
+        "kind,high\nloss,1000\n", 15);
+  };
+  EXPECT_NEAR(only(told_of(0)).hz, 0.37, 0.01);
+  const std::vector<Event> both = told_of(0.3);
+  EXPECT_EQ(both.size(), 2U);
+  EXPECT_NEAR(std::ranges::max(both, {}, &Event::hz).hz, 1.4, 0.01);
 }
 
 TEST(Oscillations, NoGapOrDarkBusEndsOne) {

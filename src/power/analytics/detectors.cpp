@@ -22,6 +22,7 @@ struct Detectors::Parts {
       if (task == 3)
         std::ranges::for_each(limits, [&](LimitWatch& limit) { limit.on_tick(history, own[2]); });
     });
+    trips.tell_new(islands, own[0]);
     for (Bulletin& one : own) {
       for (Event& event : one.take()) bulletin.tell(event);
     }
@@ -33,7 +34,7 @@ struct Detectors::Parts {
     losses.follow_frequency(history, bulletin);
     if (const StepWindow window(history); window.is_filled()) {
       const FlowChanges changes(*equipment, window);
-      trips.search_unseen(changes, word, bulletin);
+      trips.search_unseen(changes, word);
       losses.search(changes, table.loss_least_mw.value_or(std::clamp(equipment->load_mw / 100, 10.0, 100.0)),
                     bulletin);
     }

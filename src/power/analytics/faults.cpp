@@ -1,5 +1,7 @@
 #include "analytics/faults.hpp"
 
+#include "analytics/fault_place.hpp"
+
 namespace meridian::analytics {
 namespace {
 
@@ -67,13 +69,14 @@ void FaultDetector::on_tick(const History& history, Bulletin& bulletin) {
             recent_, [&](const Event& event) { return std::ranges::binary_search(event.buses, number); }))
       continue;
     // It is felt as far as buses sag. One with no value, as a fault often leaves, may lie on the way.
+    const FaultImprint imprint(before.back(), since, dip.bus);
     std::vector<BusIndex> reached{dip.bus}, felt;
     std::vector<bool> seen(equipment.bus_count());
     seen[dip.bus] = true;
     bool is_confirmed = false, is_fed = false;
     for (std::size_t next = 0; next < reached.size(); ++next) {
       const Dip other = measure_dip(before, since, reached[next]);
-      if (std::isfinite(other.share()) && other.share() > felt_share) continue;
+      if (std::isfinite(other.share()) && other.share() > felt_share && !imprint.reaches(other.bus)) continue;
       if (other.share() <= felt_share) felt.push_back(other.bus);
       is_confirmed |= other.is_confirmed;
       is_fed |= other.share() > 0.1F && other.share() < dip_share;
@@ -84,18 +87,21 @@ void FaultDetector::on_tick(const History& history, Bulletin& bulletin) {
     }
     // One bus alone is a bad reading. Buses that go to nothing and stay there have been switched off.
     if (felt.size() < 2 || (dip.recovery == nullptr && !is_fed)) continue;
+    const BusIndex faulted = equipment.host_of(imprint.faulted_bus(equipment));
+    if (std::ranges::count(felt, faulted) == 0) felt.push_back(faulted);
     Event& event = recent_.emplace_back(Event{
         .kind = Kind::fault,
         .began = onset.first,
         .ended = (dip.recovery != nullptr ? *dip.recovery : since.back()).first,
         .severity = Severity::alarm,
         .evidence = weigh_evidence(is_confirmed, equipment, since.first(1), {dip.bus}),
-        .bus = number,
+        .bus = equipment.number_of(faulted),
         .value = dip.least_pu,
         .buses = equipment.numbers_of(felt),
-        .text = fmt::format("A short circuit at or near bus {} pulled it down to {:.2f} pu{}.", number,
-                            dip.least_pu,
-                            dip.recovery != nullptr ? "" : ", and wasn't seen to clear in half a second")});
+        .text = fmt::format(
+            "A short circuit at or near bus {} pulled {} down to {:.2f} pu{}.", equipment.number_of(faulted),
+            faulted == equipment.host_of(dip.bus) ? "it" : fmt::format("bus {}", number), dip.least_pu,
+            dip.recovery != nullptr ? "" : ", and wasn't seen to clear in half a second")});
     bulletin.tell(event);
   }
 }

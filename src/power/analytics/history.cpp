@@ -36,6 +36,7 @@ void History::adopt(EquipmentPtr next) {
     for (Column* column : {&tick.vm_least_pu, &tick.vm_ceiling_pu, &tick.bound_pu})
       reorder(*column, buses, INFINITY);
     for (Column* column : {&tick.p_from_pu, &tick.q_from_pu, &tick.p_to_pu}) reorder(*column, branches, NAN);
+    reorder(tick.voltage_pu, buses, {NAN, NAN});
     reorder(tick.bus_flags, buses, {});
     reorder(tick.branch_flags, branches, {});
   }
@@ -48,6 +49,7 @@ void History::add(Tick tick) {
     if (now - old.index < whole_ticks_max) break;
     for (Column* column : {&old.vm_least_pu, &old.vm_ceiling_pu, &old.bound_pu, &old.p_to_pu})
       *column = Column();
+    old.voltage_pu = std::vector<std::complex<float>>();
     old.bus_flags = std::vector<std::uint8_t>();
   }
   ticks_.push_back(std::move(tick));

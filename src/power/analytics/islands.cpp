@@ -1,5 +1,7 @@
 #include "analytics/islands.hpp"
 
+#include <fmt/format.h>
+
 #include <map>
 
 #include "grid/disjoint_sets.hpp"
@@ -10,6 +12,7 @@ namespace {
 constexpr Slot drift_ticks = History::whole_ticks_max - 1;
 constexpr double slipping_rad = to_radians(70);   // No branch in service has its ends so far apart.
 constexpr double drift_gap_rad = to_radians(90);  // Nor do buses swing so far with none in between.
+constexpr std::size_t border_named_max = 12;
 constexpr float live_pu = 0.5F;
 constexpr Duration island_lasts_least = 120ms;
 constexpr Duration rejoined_after = 10s;  // An island's frequency may pass through the grid's.
@@ -17,6 +20,11 @@ constexpr Duration rejoined_after = 10s;  // An island's frequency may pass thro
 struct Part {
   std::vector<BusIndex> buses, live;
   bool has_generator = false;
+};
+
+struct Island {
+  Event event;
+  std::vector<std::string> border;  // The branches around it that are seen open.
 };
 
 // The grid's parts at the newest tick.
@@ -41,7 +49,7 @@ class Partition {
     }
   }
 
-  [[nodiscard]] std::vector<Event> islands() const {
+  [[nodiscard]] std::vector<Island> islands() const {
     const std::vector<std::int32_t> flocks = flocks_by_drift();
     grid::DisjointSets sets(equipment_.bus_count());
     bool is_any_cut = false;
@@ -63,11 +71,11 @@ class Partition {
     }
     std::ranges::stable_sort(parts, std::greater(), [](const Part& part) { return part.buses.size(); });
     std::map<std::int32_t, const Part*> mainlands;
-    std::vector<Event> islands;
+    std::vector<Island> islands;
     for (const Part& part : parts) {
       const auto [mainland, is_first] = mainlands.try_emplace(equipment_.grids[part.buses.front()], &part);
       if (is_first || part.live.size() < 2 || !part.has_generator) continue;
-      if (std::optional<Event> island = judge(part, *mainland->second, labels, flocks))
+      if (std::optional<Island> island = judge(part, *mainland->second, labels, flocks))
         islands.push_back(std::move(*island));
     }
     return islands;
@@ -134,17 +142,19 @@ class Partition {
   }
 
   // Doubted branches alone don't make an island: they must all be open, or it must have its own frequency.
-  [[nodiscard]] std::optional<Event> judge(const Part& part, const Part& mainland,
-                                           const std::vector<std::int32_t>& labels,
-                                           const std::vector<std::int32_t>& flocks) const {
+  [[nodiscard]] std::optional<Island> judge(const Part& part, const Part& mainland,
+                                            const std::vector<std::int32_t>& labels,
+                                            const std::vector<std::int32_t>& flocks) const {
     bool are_all_open = true, are_all_signed = true, is_any_parted = false;
     Instant began = now_.first;
+    std::vector<std::string> border;
     for (const BusIndex bus : part.buses) {
       for (const grid::BranchEnd& end : equipment_.topology.ends_at(bus)) {
         if (labels[end.far_bus] == labels[bus] || !equipment_.network.branches[end.branch].in_service)
           continue;
         const bool is_open = now_.state_of(end.branch) == branch_flag::open;
         are_all_open &= is_open;
+        if (is_open) border.push_back(equipment_.name_of(end.branch));
         are_all_signed &= now_.has(end.branch, branch_flag::signed_open);
         is_any_parted |= is_open || is_slipping(end.branch) || flocks[bus] != flocks[end.far_bus];
         const Ticks ticks = history_.aged(drift_ticks);
@@ -159,14 +169,15 @@ class Partition {
     if (std::isnan(hz) || !(are_all_open || (is_any_parted && slip_hz > 0.05))) return std::nullopt;
     const bool is_confirmed = (are_all_open && are_all_signed && slip_hz > 0.02) ||
                               std::abs(anchored_drift_of(part) - anchored_drift_of(mainland)) > drift_gap_rad;
-    return Event{.kind = Kind::island,
-                 .began = began,
-                 .severity = Severity::alarm,
-                 .evidence = weigh_evidence(is_confirmed, equipment_, history_.aged(2), part.live),
-                 .bus = equipment_.number_of(equipment_.host_of(std::ranges::max(
-                     part.buses, {}, [&](BusIndex bus) { return equipment_.capacity_pu[bus]; }))),
-                 .hz = hz,
-                 .buses = equipment_.numbers_of(part.buses)};
+    return Island{{.kind = Kind::island,
+                   .began = began,
+                   .severity = Severity::alarm,
+                   .evidence = weigh_evidence(is_confirmed, equipment_, history_.aged(2), part.live),
+                   .bus = equipment_.number_of(equipment_.host_of(std::ranges::max(
+                       part.buses, {}, [&](BusIndex bus) { return equipment_.capacity_pu[bus]; }))),
+                   .hz = hz,
+                   .buses = equipment_.numbers_of(part.buses)},
+                  std::move(border)};
   }
 
   const History& history_;
@@ -194,7 +205,8 @@ bool is_in_the_dark(const History& history, const std::vector<BusNumber>& number
 void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
   const Instant now = history.newest().first;
   const bool follows_a_gap = now - std::exchange(looked_at_, now) > 1s;
-  for (Event& found : Partition(history).islands()) {
+  for (Island& island : Partition(history).islands()) {
+    Event& found = island.event;
     auto known = std::ranges::find_if(watched_, [&](const Watched& one) {
       return std::ranges::any_of(
           found.buses, [&](BusNumber bus) { return std::ranges::binary_search(one.event.buses, bus); });
@@ -202,6 +214,7 @@ void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
     if (known == watched_.end()) known = watched_.insert(known, {found, now});
     if (std::exchange(known->last_seen, now) == now) continue;  // A smaller piece of it.
     Event& event = known->event;
+    known->border = std::move(island.border);
     const bool is_news = event.buses != found.buses || std::abs(event.hz - found.hz) > 0.02 ||
                          (event.evidence != Evidence::confirmed && event.evidence != found.evidence);
     if (event.id.empty() ? now - known->first_seen < island_lasts_least
@@ -212,10 +225,16 @@ void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
     if (event.evidence != Evidence::confirmed) event.evidence = found.evidence;
     event.text = fmt::format("{} buses around bus {} are an island, at {:.2f} Hz.", event.buses.size(),
                              *event.bus, event.hz);
+    if (const std::span border(known->border); !border.empty()) {
+      event.text += fmt::format(
+          " Open around it: {}{}.", fmt::join(border.first(std::min(border.size(), border_named_max)), ", "),
+          border.size() > border_named_max ? fmt::format(" and {} more", border.size() - border_named_max)
+                                           : "");
+    }
     bulletin.tell(event);
   }
   std::erase_if(watched_, [&](const Watched& one) { return one.event.id.empty() && one.last_seen != now; });
-  for (auto& [event, first_seen, last_seen] : watched_) {
+  for (auto& [event, first_seen, last_seen, border] : watched_) {
     const Input input = is_in_the_dark(history, event.buses) ? Input::dark : Input::good;
     if (input == Input::dark || follows_a_gap) last_seen = now;
     if (now - last_seen > rejoined_after) event.ended = last_seen;
@@ -223,6 +242,12 @@ void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
       bulletin.tell(event);
   }
   std::erase_if(watched_, [](const Watched& one) { return one.event.ended.has_value(); });
+}
+
+bool IslandDetector::has_at_border(const std::string& branch) const {
+  return std::ranges::any_of(watched_, [&](const Watched& one) {
+    return one.border.size() > 1 && std::ranges::count(one.border, branch) > 0;
+  });
 }
 
 void IslandDetector::adopt(const Event& event) {

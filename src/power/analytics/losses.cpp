@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration nadir_within = 30s;
 constexpr Duration same_instant = 600ms;
+constexpr double leap_turn_rad = to_radians(0.5);
 constexpr double alarming_loss_mw = 300;
 constexpr std::size_t candidates_max = 200;  // In one tick, largest first.
 
@@ -12,6 +13,43 @@ struct InjectionStep {
   std::vector<BusIndex> place;
   Step step;
 };
+
+// The flow of the branches that have opened elsewhere, which machines must make up for.
+float interrupted_pu(const FlowChanges& changes, BusIndex place) {
+  float sum = 0;
+  for (BranchIndex index = 0; index < changes.equipment().branch_count(); ++index) {
+    const grid::Branch& branch = changes.equipment().network.branches[index];
+    if (changes.has_opened(index) && changes.places().of(branch.from) != place &&
+        changes.places().of(branch.to) != place)
+      sum += std::fmax(std::abs(changes.at({index})), 0.0F);
+  }
+  return sum;
+}
+
+// A machine that runs on beside a lost load or unit takes up most of the step at first, and then swings. So
+// the place's injection leaps, and finds no level. Other machines' leap too, but against their angles.
+std::optional<Step> find_leap(const FlowChanges& changes, const std::vector<BusIndex>& place,
+                              const Series& injected) {
+  const StepWindow& window = changes.window();
+  const auto machine = std::ranges::find_if(
+      place, [&](BusIndex bus) -> bool { return changes.equipment().has_generator[bus]; });
+  const auto at = std::ranges::find(window.all, window.middle, &Tick::index) - window.all.begin();
+  if (machine == place.end() || at == std::ssize(window.all)) return std::nullopt;
+  const auto turn_at = [&](std::ptrdiff_t tick) {
+    return wrapped(window.all[tick + 1].angle_rad[*machine] - window.all[tick - 1].angle_rad[*machine]);
+  };
+  const float before = injected[at - 1], leap = injected[at + 1] - before;
+  const auto share_of = [&](float value) { return (value - before) / leap; };
+  const std::span values(injected);
+  const bool is_leap =
+      share_of(values[at]) > 0.1F &&
+      std::copysign(1.0F, leap) * (turn_at(at) - turn_at(at - 3)) > leap_turn_rad &&
+      std::ranges::none_of(values.first(at), [&](float value) { return std::abs(share_of(value)) > 0.1F; }) &&
+      std::ranges::none_of(values.subspan(at + 1), [&](float value) { return share_of(value) < 0.5F; });
+  if (!is_leap || interrupted_pu(changes, -1) > std::abs(leap) / 10) return std::nullopt;
+  const float latest = median({injected.end() - 6, injected.end()}) - before;
+  return Step{before, latest / leap > 1 ? latest : leap, &window.all[at]};
+}
 
 // Largest first.
 std::vector<InjectionStep> injection_steps(const FlowChanges& changes, double least_pu) {
@@ -26,23 +64,12 @@ std::vector<InjectionStep> injection_steps(const FlowChanges& changes, double le
   std::vector<InjectionStep> steps;
   for (const BusIndex place : candidates) {
     std::vector<BusIndex> buses = places.buses_of(place);
-    const auto step =
-        find_step(changes.window(), flow_into(places.ends_leaving(buses), changes.window().all));
+    const Series injected = flow_into(places.ends_leaving(buses), changes.window().all);
+    std::optional<Step> step = find_step(changes.window(), injected);
+    if (!step) step = find_leap(changes, buses, injected);
     if (step && std::abs(step->size) >= least_pu) steps.push_back({std::move(buses), *step});
   }
   return steps;
-}
-
-// The flow of the branches that have opened elsewhere, which machines must make up for.
-float interrupted_pu(const FlowChanges& changes, BusIndex place) {
-  float sum = 0;
-  for (BranchIndex index = 0; index < changes.equipment().branch_count(); ++index) {
-    const grid::Branch& branch = changes.equipment().network.branches[index];
-    if (changes.has_opened(index) && changes.places().of(branch.from) != place &&
-        changes.places().of(branch.to) != place)
-      sum += std::fmax(std::abs(changes.at({index})), 0.0F);
-  }
-  return sum;
 }
 
 // How much less the place's own loads draw. For the first second they are taken to follow the square of the

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "analytics/modes.hpp"
+#include "analytics/steady_tone.hpp"
 
 namespace meridian::analytics {
 namespace {
@@ -112,6 +112,20 @@ double gain_of_tick(double hz, int estimates) {
   return std::sin(half_turn) / (estimates * std::sin(half_turn / estimates));
 }
 
+Oscillation as_oscillation(const History& history, const Flows& flows, std::size_t row, const Mode& mode,
+                           std::ptrdiff_t onset) {
+  const double gain = gain_of_tick(mode.hz, history.newest().estimates);
+  const auto [branch, is_reactive] = flows.names[row];
+  return {branch,
+          is_reactive,
+          mode.hz,
+          mode.damping,
+          std::max(mode.first_amplitude, mode.last_amplitude) / gain,
+          mode.last_amplitude / gain,
+          history.aged(sample_count - 1 - onset).front().first,
+          history.aged(sample_count - 1 - onset - tick_rate.per_second)};
+}
+
 std::optional<Oscillation> measure(const History& history, const Flows& flows,
                                    std::span<const std::size_t> rows, double rough_hz) {
   const std::ptrdiff_t onset = onset_in(flows.signals[rows.front()], flows.first, rough_hz);
@@ -134,25 +148,34 @@ std::optional<Oscillation> measure(const History& history, const Flows& flows,
   if (mode.hz < lowest_hz || mode.hz > highest_hz || mode.rms < 1.5 * fit.residual_rms ||
       amplitude > most - least)
     return std::nullopt;
-  const double gain = gain_of_tick(mode.hz, history.newest().estimates);
-  const auto [branch, is_reactive] = flows.names[rows.front()];
-  return Oscillation{branch,
-                     is_reactive,
-                     mode.hz,
-                     mode.damping,
-                     amplitude / gain,
-                     mode.last_amplitude / gain,
-                     history.aged(sample_count - 1 - onset).front().first,
-                     history.aged(length - 1)};
+  return as_oscillation(history, flows, rows.front(), mode, onset);
 }
 
-}  // namespace
+// By bin: the rows that peak there.
+using Peaks = std::vector<std::vector<std::size_t>>;
+constexpr std::size_t bin_count = static_cast<std::size_t>(highest_hz / bin_hz) + 2;
 
-std::vector<Oscillation> find_oscillations(const History& history, double amplitude_least_pu) {
-  const Flows flows(history, amplitude_least_pu);
-  const std::vector<Samples> spectra = spectra_of(flows.levelled);
+// The few bins with the highest scores, no two side by side. It leaves each bin its best rows, in order.
+std::vector<std::size_t> best_bins(Peaks& peaks, const auto& score_of) {
+  std::vector<std::size_t> bins, best;
+  for (std::size_t bin = 0; bin < peaks.size(); ++bin) {
+    std::ranges::stable_sort(peaks[bin], std::greater(), [&](std::size_t row) { return score_of(row, bin); });
+    peaks[bin].resize(std::min(peaks[bin].size(), signals_fitted));
+    if (!peaks[bin].empty()) bins.push_back(bin);
+  }
+  std::ranges::stable_sort(bins, std::greater(),
+                           [&](std::size_t bin) { return score_of(peaks[bin].front(), bin); });
+  for (const std::size_t bin : bins) {
+    const auto is_beside = [&](std::size_t other) { return other + 1 >= bin && bin + 1 >= other; };
+    if (best.size() < peaks_max && std::ranges::none_of(best, is_beside)) best.push_back(bin);
+  }
+  return best;
+}
+
+std::vector<Oscillation> find_largest(const History& history, const Flows& flows,
+                                      const std::vector<Samples>& spectra, double amplitude_least_pu) {
   // By bin: the signals that peak there, well above their noise and the skirts of any step.
-  std::vector<std::vector<std::size_t>> peaks(static_cast<std::size_t>(highest_hz / bin_hz) + 2);
+  Peaks peaks(bin_count);
   for (std::size_t row = 0; row < spectra.size(); ++row) {
     const Samples& spectrum = spectra[row];
     // The window leaves little of an oscillation that has only just begun.
@@ -166,24 +189,63 @@ std::vector<Oscillation> find_oscillations(const History& history, double amplit
       if (spectrum[bin] >= floor) peaks[bin].push_back(row);
     }
   }
-  std::vector<std::size_t> bins;
-  for (std::size_t bin = 0; bin < peaks.size(); ++bin) {
-    std::ranges::stable_sort(peaks[bin], std::greater(), [&](std::size_t row) { return spectra[row][bin]; });
-    peaks[bin].resize(std::min(peaks[bin].size(), signals_fitted));
-    if (!peaks[bin].empty()) bins.push_back(bin);
-  }
-  std::ranges::stable_sort(bins, std::greater(),
-                           [&](std::size_t bin) { return spectra[peaks[bin].front()][bin]; });
-
   std::vector<Oscillation> found;
-  std::vector<std::size_t> tried;
-  for (const std::size_t bin : bins) {
-    if (std::ranges::any_of(tried, [&](std::size_t other) { return other + 1 >= bin && bin + 1 >= other; }))
-      continue;
+  for (const std::size_t bin :
+       best_bins(peaks, [&](std::size_t row, std::size_t at) { return spectra[row][at]; })) {
     const auto one = measure(history, flows, peaks[bin], static_cast<double>(bin) * bin_hz);
     if (one && one->amplitude_pu >= amplitude_least_pu) found.push_back(*one);
-    tried.push_back(bin);
-    if (tried.size() == peaks_max) break;
+  }
+  return found;
+}
+
+// Those that stand out most from the frequencies beside them, however much more the flows move at others.
+std::vector<Oscillation> find_steady(const History& history, const Flows& flows,
+                                     const std::vector<Samples>& spectra, double amplitude_least_pu) {
+  const auto prominence = [&](std::size_t row, std::size_t bin) {
+    const auto peak = spectra[row].begin() + static_cast<std::ptrdiff_t>(bin);
+    const float above = std::reduce(peak + 3, peak + 7);
+    return 8 * *peak / (above + (bin > 7 ? std::reduce(peak - 6, peak - 2) : 3 * above));
+  };
+  Peaks peaks(bin_count);
+  for (std::size_t row = 0; row < spectra.size(); ++row) {
+    const Samples& spectrum = spectra[row];
+    for (std::size_t bin = 3; bin < bin_count; ++bin) {
+      if (spectrum[bin] > amplitude_least_pu / 4 && spectrum[bin] >= spectrum[bin - 1] &&
+          spectrum[bin] > spectrum[bin + 1] && prominence(row, bin) > 3)
+        peaks[bin].push_back(row);
+    }
+  }
+  Peaks largest = peaks;
+  best_bins(largest, [&](std::size_t row, std::size_t bin) { return spectra[row][bin]; });
+  std::vector<Oscillation> found;
+  for (const std::size_t bin : best_bins(peaks, prominence)) {
+    largest[bin].push_back(peaks[bin].front());
+    for (const std::size_t row : largest[bin]) {
+      const auto tone = find_steady_tone(std::span(flows.signals[row]).subspan(flows.first),
+                                         samples_per_second, static_cast<double>(bin) * bin_hz, bin_hz);
+      if (!tone || tone->mode.hz < lowest_hz || tone->mode.hz > highest_hz) continue;
+      const Oscillation one = as_oscillation(history, flows, row, tone->mode, flows.first + tone->onset);
+      if (one.amplitude_pu >= amplitude_least_pu) found.push_back(one);
+      break;
+    }
+  }
+  return found;
+}
+
+}  // namespace
+
+std::vector<Oscillation> find_oscillations(const History& history, double amplitude_least_pu) {
+  const Flows flows(history, amplitude_least_pu);
+  const std::vector<Samples> spectra = spectra_of(flows.levelled);
+  std::vector<Oscillation> found = find_largest(history, flows, spectra, amplitude_least_pu);
+  for (const Oscillation& steady : find_steady(history, flows, spectra, amplitude_least_pu)) {
+    const auto same = std::ranges::find_if(found, [&](const Oscillation& one) {
+      return std::abs(one.hz - steady.hz) < one_oscillation_within_hz;
+    });
+    Oscillation& kept = same != found.end() ? *same : found.emplace_back(steady);
+    if (std::abs(kept.damping - steady.damping) > 0.01 && steady.amplitude_pu > kept.last_amplitude_pu / 2)
+      kept = steady;
+    kept.is_steady = std::abs(kept.damping - steady.damping) <= 0.01;
   }
   return found;
 }

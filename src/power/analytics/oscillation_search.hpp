@@ -11,8 +11,9 @@ struct Oscillation {
   double hz = 0, damping = 0;
   double amplitude_pu = 0;  // The largest.
   double last_amplitude_pu = 0;
-  Instant began;  // Or when the history does.
-  Ticks ticks;    // Over which it was measured.
+  Instant began;           // Or when the history does.
+  Ticks ticks;             // Over which it was measured.
+  bool is_steady = false;  // It has kept its size and phase all that while.
 };
 
 // The few strongest that have lasted for some cycles, whatever their damping.

@@ -1,5 +1,7 @@
 #include "analytics/oscillations.hpp"
 
+#include <fmt/format.h>
+
 #include "analytics/energy_flow.hpp"
 #include "analytics/oscillation_search.hpp"
 
@@ -58,7 +60,50 @@ void describe_oscillation(const History& history, const Oscillation& found, Even
     event.text += fmt::format(" Its likeliest source is at bus {}.", *event.bus);
 }
 
+bool is_harmonic(double hz, double of_hz) {
+  const double times = std::round(hz / of_hz);
+  return times >= 2 && times <= 11 && std::abs(hz - times * of_hz) < 0.003 * (times + 1);
+}
+
+// Two plants may swing at frequencies that happen to be in such a ratio.
+bool may_be_one(const Event& fundamental, const Event& harmonic) {
+  return harmonic.sources.empty() || harmonic.mw < fundamental.mw / 2 ||
+         std::ranges::count(harmonic.sources, fundamental.bus.value_or(-1), &Source::bus) > 0;
+}
+
 }  // namespace
+
+OscillationDetector::Watched* OscillationDetector::fundamental_of(double hz) {
+  const auto found = std::ranges::find_if(
+      watched_, [&](const Watched& one) { return !one.event.id.empty() && is_harmonic(hz, one.hz); });
+  return found != watched_.end() ? &*found : nullptr;
+}
+
+// A harmonic shows sooner than its fundamental, which then takes over its event.
+void OscillationDetector::tell(Watched& one, Bulletin& bulletin) {
+  Event& event = one.event;
+  for (Watched& other : watched_) {
+    if (other.event.id.empty() || !is_harmonic(other.hz, one.hz) || !may_be_one(event, other.event)) continue;
+    one.harmonics_hz.push_back(other.hz);
+    if (event.id.empty()) {
+      event.id = other.event.id;
+      event.began = other.event.began;
+      event.raised = other.event.raised;
+    } else {
+      other.event.ended = one.last_seen;
+      other.event.text += fmt::format(" It goes on as a harmonic of {}.", event.id);
+      bulletin.tell(other.event);
+    }
+    other.event = {.kind = Kind::oscillation, .began = one.last_seen};
+  }
+  std::ranges::sort(one.harmonics_hz);
+  const auto repeats =
+      std::ranges::unique(one.harmonics_hz, {}, [&](double hz) { return std::lround(hz / one.hz); });
+  one.harmonics_hz.erase(repeats.begin(), repeats.end());
+  if (!one.harmonics_hz.empty())
+    event.text += fmt::format(" It has harmonics at {:.2f} Hz.", fmt::join(one.harmonics_hz, ", "));
+  bulletin.tell(event);
+}
 
 void OscillationDetector::on_tick(const History& history, double least_mw, Bulletin& bulletin) {
   const Slot second = history.newest().index / tick_rate.per_second;
@@ -69,6 +114,11 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Bulle
 
   // One that has been told lasts until it is down to half the threshold, or has all but died away.
   for (const Oscillation& found : find_oscillations(history, least_pu / 2)) {
+    if (const Watched* fundamental = fundamental_of(found.hz);
+        fundamental != nullptr && std::ranges::any_of(fundamental->harmonics_hz, [&](double hz) {
+          return std::abs(hz - found.hz) < one_oscillation_within_hz;
+        }))
+      continue;
     auto known = std::ranges::find_if(watched_, [&](const Watched& one) {
       return std::abs(one.hz - found.hz) < one_oscillation_within_hz;
     });
@@ -84,14 +134,19 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Bulle
     if (found.damping > poor_damping || (is_new && found.amplitude_pu < least_pu) ||
         found.last_amplitude_pu < least_pu / 8)
       continue;
-    known->looks = is_steady ? known->looks + 1 : 1;
+    known->looks = is_steady || found.is_steady ? known->looks + 1 : 1;
     known->last_seen = now;
     // It is told as it was at its worst, so one that dies away keeps its size and its source.
     const bool is_no_smaller = 2 * found.last_amplitude_pu * equipment.network.base_mva > 0.8 * event.mw;
     if (known->looks < looks_least || !(is_new || (is_no_smaller && now - event.updated >= retold_every)))
       continue;
     describe_oscillation(history, found, event);
-    bulletin.tell(event);
+    Watched* fundamental = is_new ? fundamental_of(found.hz) : nullptr;
+    if (fundamental != nullptr && may_be_one(fundamental->event, event)) {
+      fundamental->harmonics_hz.push_back(found.hz);
+    } else {
+      tell(*known, bulletin);
+    }
   }
 
   std::erase_if(watched_, [&](const Watched& one) { return one.event.id.empty() && one.last_seen != now; });

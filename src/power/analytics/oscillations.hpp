@@ -16,7 +16,11 @@ class OscillationDetector {
     int looks = 0;
     double hz = 0, damping = 0;  // At the last one.
     Instant last_seen;
+    std::vector<double> harmonics_hz;
   };
+
+  [[nodiscard]] Watched* fundamental_of(double hz);
+  void tell(Watched& one, Bulletin& bulletin);
 
   Slot looked_at_second_ = 0;
   Instant last_end_;  // The history may reach back into an event that has ended.

@@ -161,12 +161,15 @@ void TickBuilder::add_flows(CellId cell, const estimation::State& state) {
 // Dividing nothing by a count of zero gives NaN.
 Tick TickBuilder::finish() && {
   tick_.middle = tick_.first + offsets_ / tick_.estimates;
+  const float share = 1 / static_cast<float>(tick_.estimates);
   for (std::size_t bus = 0; bus < voltage_counts_.size(); ++bus) {
     const bool is_seen = voltage_counts_[bus] > 0;
     tick_.vm_pu[bus] /= static_cast<float>(voltage_counts_[bus]);
     tick_.angle_rad[bus] = is_seen ? std::arg(voltage_sums_[bus]) : NAN;
     if (!is_seen) tick_.bound_pu[bus] = INFINITY;
+    voltage_sums_[bus] *= voltage_counts_[bus] == tick_.estimates ? share : NAN;
   }
+  tick_.voltage_pu = std::move(voltage_sums_);
   for (Column* column : {&tick_.p_from_pu, &tick_.q_from_pu, &tick_.p_to_pu}) {
     for (std::size_t branch = 0; branch < column->size(); ++branch)
       (*column)[branch] /= static_cast<float>(flow_counts_[branch]);

@@ -41,6 +41,7 @@ struct Tick {
 
   // By bus.
   Column vm_pu, angle_rad;
+  std::vector<std::complex<float>> voltage_pu;  // The mean phasor. NaN unless every estimate had one.
   Column vm_least_pu;
   Column vm_ceiling_pu;  // The least that an anchored estimate's magnitude and bound came to, or infinity.
   Column bound_pu;       // The widest. It is infinite unless the bus was always anchored.

@@ -66,7 +66,7 @@ void TripDetector::on_tick(const History& history, const SwitchingWord& word, Bu
   for (auto& [name, trip] : open_) {
     const Input input = trip.event.input;
     judge(history, word, trip);
-    if (trip.event.ended || trip.event.input != input) bulletin.tell(trip.event);
+    if (!trip.event.id.empty() && (trip.event.ended || trip.event.input != input)) bulletin.tell(trip.event);
   }
   std::erase_if(open_, [](const auto& entry) { return entry.second.event.ended.has_value(); });
 
@@ -88,16 +88,16 @@ void TripDetector::on_tick(const History& history, const SwitchingWord& word, Bu
                                                     last_closed.base()->has(index, branch_flag::doubted));
     if (!is_shown && word.is_reported_open(index)) continue;
     const bool is_confirmed = newest.has(index, branch_flag::signed_open) && carried > carrying_pu;
-    tell(equipment, *last_closed, index,
+    note(equipment, *last_closed, index,
          {.began = last_closed.base()->first,
           .evidence = weigh_evidence(is_confirmed, equipment, since, {branch.from, branch.to}),
           .mw = carried * equipment.network.base_mva,
           .buses = equipment.numbers_of(std::array{branch.from, branch.to})},
-         "opened", bulletin);
+         "opened");
   }
 }
 
-void TripDetector::search_unseen(const FlowChanges& changes, const SwitchingWord& word, Bulletin& bulletin) {
+void TripDetector::search_unseen(const FlowChanges& changes, const SwitchingWord& word) {
   const Equipment& equipment = changes.equipment();
   const StepWindow& window = changes.window();
   std::vector<std::pair<float, BranchIndex>> doubted;
@@ -133,27 +133,31 @@ void TripDetector::search_unseen(const FlowChanges& changes, const SwitchingWord
       return std::abs(changes.of_place(bus)) > entry.first / 2;
     });
     if (!witnesses.any || is_near_a_loss) continue;
-    tell(equipment, window.before.back(), index,
+    note(equipment, window.before.back(), index,
          {.began = onset.first,
           .evidence = weigh_evidence(witnesses.any_signed, equipment, window.after, buses),
           .mw = carried * equipment.network.base_mva,
           .buses = equipment.numbers_of(buses)},
          equipment.network.equipment ? "or a branch or bus coupler near it opened"
-                                     : "or a branch near it opened",
-         bulletin);
+                                     : "or a branch near it opened");
   }
 }
 
-void TripDetector::tell(const Equipment& equipment, const Tick& before, BranchIndex index, Event event,
-                        std::string_view verb, Bulletin& bulletin) {
+void TripDetector::note(const Equipment& equipment, const Tick& before, BranchIndex index, Event event,
+                        std::string_view verb) {
   const grid::Branch& branch = equipment.network.branches[index];
   event.kind = Kind::line_trip;
   event.bus = equipment.number_of(branch.from);
   event.branch = equipment.name_of(index);
   event.text = fmt::format("{} {} {}.", branch.transformer ? "Transformer" : "Line", event.branch, verb);
   if (!std::isnan(event.mw)) event.text += fmt::format(" It carried {:.0f} MW.", event.mw);
-  bulletin.tell(event);
   open_[event.branch] = {event, count_read_near(equipment, before, index)};
+}
+
+void TripDetector::tell_new(const IslandDetector& islands, Bulletin& bulletin) {
+  for (auto& [name, trip] : open_) {
+    if (trip.event.id.empty() && !islands.has_at_border(name)) bulletin.tell(trip.event);
+  }
 }
 
 void TripDetector::adopt(const Event& event) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "analytics/flow_changes.hpp"
+#include "analytics/islands.hpp"
 #include "analytics/switching_word.hpp"
 
 namespace meridian::analytics {
@@ -14,7 +15,10 @@ class TripDetector {
  public:
   void on_tick(const History& history, const SwitchingWord& word, Bulletin& bulletin);
   // Finds those that the estimates only doubt, by how their flow has gone another way.
-  void search_unseen(const FlowChanges& changes, const SwitchingWord& word, Bulletin& bulletin);
+  void search_unseen(const FlowChanges& changes, const SwitchingWord& word);
+  // Tells of those that the two have found. One at an island's border waits, and is told if it outlasts the
+  // island.
+  void tell_new(const IslandDetector& islands, Bulletin& bulletin);
   void adopt(const Event& event);  // As Detectors::adopt.
 
  private:
@@ -24,8 +28,8 @@ class TripDetector {
   };
 
   static void judge(const History& history, const SwitchingWord& word, Trip& trip);
-  void tell(const Equipment& equipment, const Tick& before, BranchIndex index, Event event,
-            std::string_view verb, Bulletin& bulletin);
+  void note(const Equipment& equipment, const Tick& before, BranchIndex index, Event event,
+            std::string_view verb);
 
   std::map<std::string, Trip> open_;  // By branch.
 };
