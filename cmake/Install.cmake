@@ -20,8 +20,8 @@ install(CODE "execute_process(COMMAND_ERROR_IS_FATAL ANY
                 OUTPUT_FILE ${PROJECT_BINARY_DIR}/meridian.1.gz)")
 install(FILES ${PROJECT_BINARY_DIR}/meridian.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 
-# The subscriber library, as meridian::client, with every module that it rests on.
-set(pending meridian_client)
+# The libraries meridian::client and meridian::alarms, with every module that they rest on.
+set(pending meridian_client meridian_alarms)
 set(exported)
 while(pending)
   list(POP_FRONT pending library)

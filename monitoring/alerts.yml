@@ -74,6 +74,15 @@ groups:
         expr: increase(meridian_estimator_unsaved_total[5m]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} gave up saving estimates."}
+      - alert: GridAlarm
+        expr: max by (kind, status) (meridian_events_open{severity="alarm"}) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The grid has an open alarm: {{ $labels.kind }}, {{ $labels.status }}."}
+      - alert: EventsUnwatched
+        expr: time() - max(meridian_events_watched_seconds) > 30
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "No gateway is looking for events in the whole grid."}
       - alert: ScadaStale
         expr: max(meridian_estimator_scada_stale) > 0
         labels: {severity: warning}

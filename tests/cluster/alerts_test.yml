@@ -45,3 +45,18 @@ tests:
       - expr: count(ALERTS{alertname="BusesContested", alertstate="firing"})
         eval_time: 2m
         exp_samples: [{labels: '{}', value: 1}]
+  - name: an island forms, and then the gateway stops watching
+    interval: 5s
+    input_series:
+      - {series: 'meridian_gateway_estimates_total{node="gateway-1"}', values: 0+300x48}
+      - {series: 'meridian_events_watched_seconds{node="gateway-1"}', values: 0+5x12 60x36}
+      - {series: 'meridian_events_watched_seconds{node="gateway-2"}', values: 0x48}
+      - {series: 'meridian_events_open{kind="island", severity="alarm", status="confirmed"}', values: 0x12 1x36}
+      - {series: 'meridian_events_open{kind="line trip", severity="warning", status="confirmed"}', values: 1x48}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 1m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="GridAlarm"}', value: 1}
+          - {labels: '{alertname="EventsUnwatched"}', value: 1}

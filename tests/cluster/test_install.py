@@ -46,6 +46,7 @@ def test_the_installed_library_manual_and_completion_work(make_cluster, tmp_path
     cluster.wait_ready()
     _, status, voltage_pu, *_ = run(tmp_path / "build/watch_bus", cluster.folder, 7).splitlines()[-1].split()
     assert status != "unobservable" and 0.9 < float(voltage_pu) < 1.1
+    assert "Nobody watched from" in run(tmp_path / "build/list_events", cluster.folder)
 
 
 def test_a_folder_that_cannot_be_written_still_gives_its_changes(idle_cluster):
