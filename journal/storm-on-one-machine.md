@@ -36,6 +36,6 @@ We guessed that those storms' checks take more rounds, but in one process they t
 Their p99.9 were 186, 191 and 113 ms.
 
 At fcd9f950 the same three seeds had medians of 44, 135 and 47 ms, so it is a second steady state, and not the seed. In the slow run 35 timestamps a second were taken over, against none, and 3.4 replicas read each one, against 2.0.
-A solve then takes 45 ms in place of 16 to 20, which keeps the proposers late. The replicas were seldom strained at the same time, so the rule that stops twins didn't hold. This loop is not yet broken.
+A solve then takes 45 ms in place of 16 to 20, which keeps the proposers late. The replicas were seldom strained at the same time, so the rule that stops twins didn't hold. [Its causes](storms-slow-state.md) have an entry of their own.
 
 The runs of `overload_bench` at 9f74c550 are in [the drills' entry](overload-drills.md).
