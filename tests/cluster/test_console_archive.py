@@ -108,16 +108,22 @@ def test_signals_and_buses_are_overlaid_zoomed_to_one_frame_and_downloaded(site,
 def test_a_substation_shows_its_switches_a_wrong_report_and_a_stale_feed(site, browser):
     api = Api(site, token=site.run("user add", "ems", "--role", "scada").stdout.split()[-1])
 
-    def heartbeat(**fields):
-        body = json.dumps({"points": [], **fields}).encode()
+    def report(*points, **fields):
+        body = json.dumps({"points": points, **fields}).encode()
         assert api.open("topology", body, {"Content-Type": "application/json"}).status == 200
 
     browser.click("switches")
     browser.wait_text("#feed", "is live")
-    (site.logs / "wrong.toml").write_text('[[event]]\nwhat = "wrong-scada"\nswitches = 3\n')
-    site.run("disturb", site.logs / "wrong.toml", "--for", 600)
-    [wrong, *_] = wait_for(lambda: api.get("topology")["disagreements"], "readings that overrule a report")
-    browser.wait_text("#disagreements", wrong["name"])
+    # Readings contradict a report only if it matters, so this one cuts off a loaded line that has meters.
+    model, points = api.get("model"), api.get("topology", all="true")["points"]
+    flows = api.whole_estimate(flows="true")["flows"]
+    metered = [row for row in range(len(flows)) if model["channels"]["branch"].count(row) == 2]
+    branches = [point for point in points if point["kind"] == "branch"]
+    wrong = branches[max(metered, key=lambda row: abs(flows[row].get("mw", 0)))]
+    report(*({"id": point["name"], "closed": False} for point in points
+             if point["kind"] == "switch" and wrong["from"] in (point["from"], point["to"])))
+    browser.wait_text("#disagreements", f"branch {wrong['name']} ")
+    assert "Reported: open" in browser.text("#disagreements")
     browser.wait_text("#points", "SCADA")
 
     browser.click(wrong["substation"], "#disagreements")
@@ -129,9 +135,9 @@ def test_a_substation_shows_its_switches_a_wrong_report_and_a_stale_feed(site, b
 
     assert browser.text("#stale-feed") == ""
     end(site.simulator)
-    heartbeat(stale_after_s=1)
+    report(stale_after_s=1)
     browser.wait_text("#stale-feed", "SCADA was last heard")
     browser.click("live")
     browser.wait_text("#stale-feed", "SCADA was last heard")
-    heartbeat()
+    report()
     wait_for(lambda: browser.text("#stale-feed") == "", "the feed to be live again")
