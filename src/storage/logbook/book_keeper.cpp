@@ -66,6 +66,7 @@ void BookKeeper::on_page(NodeId from, const Page& page) {
 
 void BookKeeper::forget(node::Peer peer) {
   waiting_.erase(peer);
+  told_caught_up_.erase(peer);
   unsaved_puts_.erase(peer);
   saving_puts_.erase(peer);
   if (peer.role == Role::store) followed_[static_cast<NodeId>(peer.id)].is_asked = false;
@@ -75,6 +76,7 @@ void BookKeeper::on_tick() {
   if (!is_keeper()) {
     is_caught_up_ = false;
     place_when_read_.reset();
+    told_caught_up_.clear();
     return followed_.clear();
   }
   if (life_ == 0) return load();
@@ -115,10 +117,9 @@ void BookKeeper::follow() {
   if (!place_when_read_) place_when_read_ = book_.last_place();
   if (shows_only_synced() && saved_place_ < *place_when_read_) return;
   is_caught_up_ = true;
-  answer(true);
 }
 
-void BookKeeper::answer(bool even_without_news) {
+void BookKeeper::answer() {
   const Duration now = host_.steady_time();
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto one = next++;
@@ -129,12 +130,14 @@ void BookKeeper::answer(bool even_without_news) {
     page.end.life = life_;
     page.is_caught_up = is_caught_up_;
     ask.after = page.end;
-    const bool is_due = even_without_news || (is_user(one->first.role) && now - since >= Ask::heartbeat);
+    const bool is_due = (is_caught_up_ && !told_caught_up_.contains(one->first)) ||
+                        (is_user(one->first.role) && now - since >= Ask::heartbeat);
     if (!is_first && !is_due && page.is_last && page.entries.empty()) continue;
     // One who asks again without reading must not fill the store's memory.
     if (is_user(one->first.role) && host_.queued_bytes(one->first) > Entry::bytes_max)
       host_.disconnect(one->first);
     host_.send(one->first, page);
+    if (is_caught_up_) told_caught_up_.insert(one->first);
     waiting_.erase(one);
   }
 }

@@ -48,7 +48,7 @@ class BookKeeper {
   void on_put(Instant now, node::Peer from, Put put);
   void on_page(NodeId from, const Page& page);
   void follow();
-  void answer(bool even_without_news = false);
+  void answer();
   void save();
 
   node::Host& host_;
@@ -65,6 +65,8 @@ class BookKeeper {
   std::optional<std::size_t> file_bytes_;  // As Entry::bytes counts. Nothing if it must be written anew.
   std::map<node::Peer, std::uint64_t> unsaved_puts_, saving_puts_;
   std::map<node::Peer, Waiting> waiting_;
+  // On their present links. To any other peer it is news that this keeper has caught up, whenever it asks.
+  std::set<node::Peer> told_caught_up_;
   std::map<NodeId, Followed> followed_;
 };
 
