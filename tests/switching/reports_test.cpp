@@ -73,6 +73,17 @@ TEST_F(ScadaReports, ThoseDatedAheadKeepTheirOrderAndHoldNoLaterOneBack) {
   EXPECT_LT(reports[0].time, Instant{100s + 1ms});
 }
 
+TEST_F(ScadaReports, OneThatIsPutBackStillFollowsOneThatWasLessAhead) {
+  const Instant now{100s - 400ms};
+  std::array batch{report(101, 1), report(100, 0)};
+  EXPECT_EQ(date_no_later_than(now, batch), 1);
+  EXPECT_GT(batch[0].time, batch[1].time);
+
+  std::array alone{report(101, 1)};
+  date_no_later_than(now, alone, [&] { return std::vector{batch[1]}; });
+  EXPECT_EQ(alone[0].time, batch[0].time);
+}
+
 TEST_F(ScadaReports, APointOutlastsAModelThatListsItOtherwise) {
   grid::Network next = network;
   std::swap(next.branches[3].from, next.branches[3].to);

@@ -1,6 +1,7 @@
 #include "logbook/reports.hpp"
 
 #include <cmath>
+#include <unordered_map>
 
 #include "base/time_limits.hpp"
 
@@ -45,15 +46,26 @@ Entry join_reports(const Entry& one, const Entry& other) {
   return std::move(entries_of(std::move(all)).front());
 }
 
-int date_no_later_than(Instant now, std::span<Report> reports) {
+int date_no_later_than(Instant now, std::span<Report> reports,
+                       const std::function<std::vector<Report>()>& held) {
   constexpr Duration clock_error_max = 500ms;
   std::vector<Report*> ahead;
   for (Report& report : reports) {
     if (report.time > now + clock_error_max) ahead.push_back(&report);
   }
-  // They keep their order, as of a trip and its reclosing.
+  if (ahead.empty()) return 0;
+  // They keep their order, as of a trip and its reclosing. The trip may have been just short of ahead.
+  std::unordered_map<PointId, Instant> latest;
+  for (const Report* report : ahead) latest[report->point] = now;
+  const auto note = [&](const Report& other) {
+    if (const auto found = latest.find(other.point);
+        found != latest.end() && other.time <= now + clock_error_max)
+      found->second = std::max(found->second, other.time);
+  };
+  std::ranges::for_each(reports, note);
+  if (held) std::ranges::for_each(held(), note);
   std::ranges::stable_sort(ahead, {}, &Report::time);
-  for (Report* report : ahead) report->time = now += 1us;
+  for (Report* report : ahead) report->time = latest[report->point] += 1us;
   return static_cast<int>(ahead.size());
 }
 

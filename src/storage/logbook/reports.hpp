@@ -4,6 +4,8 @@
 // they may come in any order, twice, and through any gateway. The book of them is its own snapshot: its size
 // goes by the points, and not by how often they change.
 
+#include <functional>
+
 #include "grid/switching.hpp"
 #include "logbook/entry.hpp"
 
@@ -34,7 +36,9 @@ std::vector<Report> reports_in(const Entry& entry);        // By point, and neve
 Entry join_reports(const Entry& one, const Entry& other);  // Of one key.
 
 // A report that is dated ahead would hold against every true one until that time. This dates those that are
-// more than a moment ahead `now`, and returns how many they were.
-int date_no_later_than(Instant now, std::span<Report> reports);
+// more than a moment ahead `now`, and returns how many they were. Each still follows the other reports of
+// its point, among `reports` and in `held`, which is called only if any is ahead.
+int date_no_later_than(Instant now, std::span<Report> reports,
+                       const std::function<std::vector<Report>()>& held = {});
 
 }  // namespace meridian::logbook

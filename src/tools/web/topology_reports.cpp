@@ -12,6 +12,7 @@ using switching::Kind;
 
 constexpr std::size_t unknown_listed_max = 20;
 constexpr Duration saving_patience = 2s;
+constexpr Duration reading_patience = 100ms;  // It waits only while its links to the stores are new.
 
 void require_only(const Json& object, std::initializer_list<std::string_view> names) {
   if (!object.is_object()) throw Error("it must be a JSON object");
@@ -161,12 +162,13 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
     throw Error("nothing was saved, as the model has none of the points. Point 1: {}",
                 unknown[0]["reason"].get<std::string>());
 
+  switching::Feed& stores = feed();
+  const auto held = [&] { return stores.read(reading_patience); };
   const Json outcome{{"saved", reports.size()},
-                     {"ahead_of_clock", date_no_later_than(now, reports)},
+                     {"ahead_of_clock", date_no_later_than(now, reports, held)},
                      {"unknown_count", number - reports.size()},
                      {"unknown", std::move(unknown)}};
   reports.push_back(switching::heartbeat(now, from_seconds(stale_after_s.get<double>())));
-  switching::Feed& stores = feed();
   bool is_saved = false;
   try {
     is_saved = stores.save(std::move(reports), saving_patience);
