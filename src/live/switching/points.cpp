@@ -23,7 +23,8 @@ std::pair<std::string, double> name_and_setting(const grid::Network& network, Ki
 
 Point point_at(const grid::Network& network, Kind kind, std::int32_t index) {
   const auto [name, setting] = name_and_setting(network, kind, index);
-  const Digest hash = sha256(as_bytes(static_cast<char>(kind) + name));
+  // A bypass is a switch in an export that has it open, and a branch in one that has it closed.
+  const Digest hash = sha256(as_bytes(static_cast<char>(std::max(kind, Kind::branch)) + name));
   return {Reader(hash).read<PointId>(), kind, index, static_cast<float>(setting)};
 }
 

@@ -146,12 +146,15 @@ std::vector<grid::Position> ModelHistory::orders_at(Slot slot, const grid::Model
       by_id[device->id] = device->closed;
   }
   if (by_id.empty() || !model.network.equipment) return positions;
-  const std::vector<grid::Switch>& switches = model.network.equipment->switches;
-  for (grid::SwitchIndex index = 0; index < std::ssize(switches); ++index) {
-    if (const auto found = by_id.find(switches[index].label.id); found != by_id.end() && found->second)
-      positions.push_back(
-          {grid::Device::switch_, index, *found->second ? 1.0 : 0.0, grid::Quality::good, true});
-  }
+  const auto add = [&](grid::Device device, const auto& rows) {
+    for (std::int32_t index = 0; index < std::ssize(rows); ++index) {
+      if (const auto found = by_id.find(rows[index].label.id); found != by_id.end() && found->second)
+        positions.push_back({device, index, *found->second ? 1.0 : 0.0, grid::Quality::good, true});
+    }
+  };
+  // An import makes a branch of some switches, by where they stand in that export.
+  add(grid::Device::switch_, model.network.equipment->switches);
+  add(grid::Device::branch, model.network.equipment->branches);
   return positions;
 }
 

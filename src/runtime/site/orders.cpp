@@ -38,8 +38,12 @@ OrderDevice order_for(const Site& site, Slot from_slot, const std::string& name,
   if (!model->network.equipment)
     throw Error("the model has no switches of its own, so give a branch's two bus numbers");
   const grid::EquipmentRef found =
-      grid::Directory(model->network).find(name, {grid::EquipmentKind::switching_device});
-  const grid::Label& label = model->network.equipment->switches[found.index].label;
+      grid::Directory(model->network)
+          .find(name, {grid::EquipmentKind::switching_device, grid::EquipmentKind::branch});
+  const grid::Equipment& equipment = *model->network.equipment;
+  const grid::Label& label = found.kind == grid::EquipmentKind::branch
+                                 ? equipment.branches[found.index].label
+                                 : equipment.switches[found.index].label;
   if (label.id.size() > OrderDevice::text_bytes_max)
     throw Error("that switch's mRID has over {} bytes", OrderDevice::text_bytes_max);
   const bool name_fits = label.id.size() + label.name.size() <= OrderDevice::text_bytes_max;

@@ -11,7 +11,7 @@ namespace meridian::site {
 // where it ends or replaces such a change, and for a tap that the model doesn't let move so far.
 Action as_order(const Site& site, const Action& setting);
 
-// For a switch of the equipment, by its mRID or name. Throws Error if there is no one such.
+// For a switch or branch, by its mRID or name. Throws Error if there is no one such.
 OrderDevice order_for(const Site& site, Slot from_slot, const std::string& name, std::optional<bool> closed);
 
 // It stands for all the orders that have begun by then. Zeros if there are none.
