@@ -55,6 +55,12 @@ class Part(NamedTuple):
         return self.estimate.cells[0].cell if self.estimate.cells else 1
 
 
+def _with_own_name(finding: Finding) -> Finding:
+    """A gateway sends one name for a bus: "ZI7" or "bus 7", whichever came up first."""
+    prefix = "bus " if finding.reason in ("impossible injection", "switches disagree") else "ZI"
+    return finding._replace(name=prefix + finding.name.removeprefix("ZI").removeprefix("bus "))
+
+
 class PieceReader:
     """For one link. Every method raises one of wire.MALFORMED for a message that it can't read."""
 
@@ -134,6 +140,7 @@ class PieceReader:
             if reasons[reason] != "tap moved"  # That is for clients that read no tap settings.
             for index in indices
         ]
+        findings = [_with_own_name(one) if one.subject == "zero injection" else one for one in findings]
         chunks, added = bodies[: len(own.sections)], bodies[len(own.sections):]
         columns = own.decoder.decode(chunks) if own.decoder else message.columns(len(own.numbers), True)
         near, far = slice(len(own.positions)), slice(len(own.positions), None)

@@ -388,6 +388,21 @@ TEST_F(Cells, ALinkIsSentOnlyTheNamesThatItsPiecesNeed) {
             catalogue->names(1).message_for(names, model.hash));
 }
 
+TEST_F(Cells, AZeroInjectionHasItsOwnNameThoughItsBusWasNamedFirst) {
+  moves_taps = false;
+  finding_count = 2;
+  Client& client = subscribe({{}, {1}});
+  decide({1}, cells_start);
+  const std::string name = client.firsts.at(0).findings.at(1).name;
+  wire::Names names{.model = model.older_hash};
+  for (std::int32_t index = 0; const grid::Bus& bus : model.network.buses)
+    names.entries.push_back(
+        {estimation::Subject::zero_injection, index++, 0, fmt::format("bus {}", bus.number)});
+  client.reader.add(std::move(names));
+  decide({1}, cells_start + 1);
+  EXPECT_EQ(client.firsts.at(1).findings.at(0).name, name);
+}
+
 TEST_F(Cells, ACrowdIsAdmittedInOrderAndABoundedAmountAtATime) {
   constexpr std::uint32_t crowd = 1000;
   const std::size_t cost = subscribe({}).subscriber.plan_cost_bytes();

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/time_limits.hpp"
+#include "estimation/finding_names.hpp"
 
 namespace meridian::client {
 
@@ -58,6 +59,7 @@ std::vector<wire::NamedFinding> PieceReader::Known::name(std::span<const estimat
     one.cell = cell;
     one.name.append(name.size == Name::too_long ? long_names.at(one.subject, findings[i].index)
                                                 : std::string_view(name.text.data(), name.size));
+    if (one.subject == estimation::Subject::zero_injection) one.name = name_at_bus(findings[i], one.name);
   }
   return named;
 }

@@ -4,6 +4,11 @@
 
 namespace meridian::estimation {
 
+std::string name_at_bus(const Finding& finding, std::string_view number_or_name) {
+  const std::size_t start = number_or_name.find_last_not_of("0123456789") + 1;
+  return fmt::format("{}{}", names_a_bus(finding) ? "bus " : "ZI", number_or_name.substr(start));
+}
+
 FindingName name_of(const grid::Model& model, const Finding& finding) {
   const auto entry = [&](const auto& table) -> const auto& {
     if (static_cast<std::size_t>(finding.index) >= table.size())
@@ -21,7 +26,7 @@ FindingName name_of(const grid::Model& model, const Finding& finding) {
     case Subject::breaker:
       return {entry(model.breakers).station, entry(model.breakers).bit_name};
     case Subject::zero_injection:
-      return {-1, fmt::format("{}{}", names_a_bus(finding) ? "bus " : "ZI", entry(buses).number)};
+      return {-1, name_at_bus(finding, std::to_string(entry(buses).number))};
     case Subject::branch: {
       const grid::Branch& branch = entry(model.network.branches);
       return {-1,

@@ -16,4 +16,8 @@ struct FindingName {
 // is not in this model.
 FindingName name_of(const grid::Model& model, const Finding& finding);
 
+// Protocol 2 sends one name for a bus: "ZI7" or "bus 7", whichever came up first. This gives the finding's
+// own.
+std::string name_at_bus(const Finding& finding, std::string_view number_or_name);
+
 }  // namespace meridian::estimation
