@@ -211,6 +211,7 @@ TEST_F(Substations, ACurrentOverrulesAReportThatItsBranchIsOpen) {
 
 TEST_F(Substations, SwitchesThatTheOperatorHoldsClosedCarryAnchors) {
   std::vector<grid::Position> held;
+  held.reserve(equipment_.switches.size());
   for (grid::SwitchIndex index = 0; index < std::ssize(equipment_.switches); ++index)
     held.push_back({Device::switch_, index, 1});
   const auto count_anchored = [&] {

@@ -27,7 +27,7 @@ std::uint64_t Canvass::begin(const Digest& id) {
 
 site::Fault Canvass::shortfall(const site::Site& site, std::optional<std::uint64_t> round) const {
   const auto found = round ? rounds_.find(*round) : rounds_.end();
-  for (site::GroupId group = 1; group <= site.grouping.groups.size(); ++group) {
+  for (site::GroupId group = 1; group <= static_cast<site::GroupId>(site.grouping.groups.size()); ++group) {
     if (found == rounds_.end() || !found->second.groups.contains(group))
       return fmt::format("too few of group {}'s stores and estimators have saved it", group);
   }
@@ -68,7 +68,7 @@ void Canvass::advance(Instant now, const site::Site& site) {
 
 bool Canvass::count_own_groups(const site::Site& site, Round& round) const {
   bool have_all = true;
-  for (site::GroupId group = 1; group <= site.grouping.groups.size(); ++group) {
+  for (site::GroupId group = 1; group <= static_cast<site::GroupId>(site.grouping.groups.size()); ++group) {
     if (round.groups.contains(group) || std::ranges::count(site::stores_of(site, group), self_.id) == 0)
       continue;
     if (shortfall_of(site, round.holders, exchange_.compared(), group)) {

@@ -24,7 +24,7 @@ int machines_holding(const site::Site& site, const std::vector<NodeId>& nodes,
 
 bool in_any_group(const site::Site& site, const std::function<bool(site::GroupId)>& holds) {
   if (!site.grouping.keeps_links_apart()) return holds(0);
-  for (site::GroupId group = 1; group <= site.grouping.groups.size(); ++group) {
+  for (site::GroupId group = 1; group <= static_cast<site::GroupId>(site.grouping.groups.size()); ++group) {
     if (holds(group)) return true;
   }
   return false;

@@ -63,7 +63,7 @@ std::vector<GroupId> groups_of(const Site& site, const NodeSpec& node) {
     return node.role == Role::store ? may_hold(site.shards[shard], node.id) : site.uses_shard(node.id, shard);
   };
   std::vector<GroupId> groups;
-  for (GroupId id = 1; id <= site.grouping.groups.size(); ++id) {
+  for (GroupId id = 1; id <= static_cast<GroupId>(site.grouping.groups.size()); ++id) {
     if (std::ranges::any_of(site.grouping.groups[id - 1].shards, works_with)) groups.push_back(id);
   }
   if (groups.empty()) groups.push_back(1);  // It still needs the site's changes.

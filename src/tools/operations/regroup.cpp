@@ -1,5 +1,7 @@
 #include "operations/regroup.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <ranges>
 

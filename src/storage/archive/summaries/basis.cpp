@@ -34,7 +34,8 @@ Basis::Basis(const site::Site& site) {
 std::uint64_t Basis::print_in(const Steps& steps, SlotRange range) {
   auto step = std::prev(steps.upper_bound(std::max<Slot>(range.from, 0)));
   std::uint64_t print = step->second;
-  while (++step != steps.end() && step->first < range.until) print += print_of(step->first, step->second);
+  for (++step; step != steps.end() && step->first < range.until; ++step)
+    print += print_of(step->first, step->second);
   return print;
 }
 
