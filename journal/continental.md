@@ -147,7 +147,7 @@ Each run above was put together by hand, and sized by cores. `bench/scale/kit.py
 
 Grading had to change too. One judge would need five cores at that size, and the stations' records are gigabytes, too much to collect. So up to twenty subscribers' machines take turns with the timestamps, each stations' machine deals its departures out to them, and it compares its own acknowledgements with the archive. Only tables leave the machines.
 
-In a rehearsal with 3,000 buses on 29 network namespaces, every role's packets and bytes were under the plan's, except the gateways', which were up to 15% over. It is not known how the plan holds on real machines.
+In a rehearsal with 3,000 buses on 29 network namespaces, every role's packets and bytes were under the plan's, except the gateways', which were up to 15% over. On 37 real machines the subscribers took [far more](gateways-by-group.md#full-links), and a station 65 packets a second where the plan had 55.
 
 ## The question for three cells on separate machines
 

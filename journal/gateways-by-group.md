@@ -45,3 +45,9 @@ One calm run on a quiet 32-core machine, with 500 subscribers, failed: 1,784 of 
 The likely cause of the bytes in is fetching: a gateway that is behind reads votes before values, and asked two replicas again after 5 ms. Beside groups it now waits 30. The benchmark also now has the planned relays, as four gateways were past the limit of bytes from the start. Neither change has been tried at that size.
 
 The run also reported 163 timestamps without exactly one record for each subscriber. No subscriber's records had a gap or a repeat. The benchmark had counted a second after the last deadline, whether or not its own threads had read that far. It now waits, and says how far behind they were.
+
+## Full links
+
+With three cells on 37 machines the gateways sent 2,760 Mbit/s, where the plan had 1,100. The last subscriber's ages stood near 220 ms, and fell to between 50 and 90 near the end. Our guess is second copies: a queue makes the active gateway seem late, the standby is asked too, and that lengthens the queue. The bytes weren't counted by kind, so this isn't shown.
+
+We tried [a grace of up to 192 ms](../experiments/longer-grace), with 24 subscribers behind a link that was held to 60% of their traffic for 3 s and then given 140%. Of 900 timestamps, 228 and 845 were skipped without it, and 832 and 255 with it. The machine was overloaded and the measured traffic unsteady, so that settles nothing, and the change stays out.

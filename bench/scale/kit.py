@@ -71,6 +71,7 @@ def parse() -> argparse.Namespace:
         command.add_argument("--station-machines", type=int, default=0, help="then no packets are shared")
         command.add_argument("--packets-s", type=float, default=Size.packets_s, help="of a machine, in all")
         command.add_argument("--mbit-s", type=float, default=Size.mbit_s, help="of a machine, each way")
+        command.add_argument("--feed-room", type=float, default=1, help="times the subscribers' bytes")
         command.add_argument("--cells", type=int, default=0)
         command.add_argument("--groups", type=int, default=0)
     making.add_argument("kit", type=Path)

@@ -36,6 +36,7 @@ class Size:
     station_machines: int = 0  # 0: as few as will do, and their stations share packets.
     packets_s: float = 60_000
     mbit_s: float = 300
+    feed_room: float = 1  # Room for so many times the subscribers' bytes, as when they ask standbys too.
     cells: int = 0  # 0: as `init` has it, like the next.
     groups: int = 0
 
@@ -47,12 +48,13 @@ class Plan:
         self.groups = size.groups or max(1, (self.cells + 1) // 3)
         self.relays = 0
         stations = round(size.buses * STATIONS_PER_BUS)
-        station = Load(152 if size.station_machines else 55, 0.2)
+        station = Load(152 if size.station_machines else 65, 0.2)
         halo = 1 if self.cells == 1 else 1.35
         concentrators = max(math.ceil(stations / 80), 4 * self.cells)
         stores = max(math.ceil(stations / 800 / self.groups - 0.5), 5) * self.groups
-        feed_mbit = size.buses * FEED_MBIT_PER_BUS
+        feed_mbit = size.buses * FEED_MBIT_PER_BUS * size.feed_room
         filters = size.subscribers - size.taking_everything
+        narrow_mbit = filters * FILTER_MBIT * size.feed_room
         wide_mbit = (size.taking_everything + filters * FEEDS_PER_FILTER) * feed_mbit
         # A machine that takes or gives whole feeds keeps a fifth of its bytes for the rest.
         wide_least = math.ceil(size.taking_everything / max(0.8 * size.mbit_s // feed_mbit, 1))
@@ -64,9 +66,9 @@ class Plan:
             self._tier("concentrator", concentrators,
                        Load(per_concentrator * station.packets_s + 3000, 0.48 * halo * per_concentrator), 3,
                        least=3),
-            self._gateways(wide_mbit, wide_least, filters * FILTER_MBIT),
+            self._gateways(wide_mbit, wide_least, narrow_mbit),
             self._tier("subscribers", size.subscribers,
-                       Load(400, (wide_mbit + filters * FILTER_MBIT) / size.subscribers), 4,
+                       Load(400, (wide_mbit + narrow_mbit) / size.subscribers), 4,
                        least=wide_least),
             self._tier("stations", stations, station, 4, least=size.station_machines)]
 
