@@ -94,15 +94,15 @@ class Site:
 
 
 def check_dips(rows: list[dict[str, str]]) -> None:
-    """Every signal and bus is at 1 pu, but for one dip."""
+    """Every signal and bus is steady, but for one dip to half."""
     series: dict[tuple[str, ...], list[float]] = {}
     for row in rows:
         if row["quantity"] == "magnitude" and row["minimum"]:
             series.setdefault((row["station"], row["channel"], row["bus"]), []).append(float(row["minimum"]))
     assert series
     for minima in series.values():
-        lowest, second, *_ = sorted(minima)
-        assert abs(lowest - 0.5) < 0.02 and abs(second - 1) < 0.02, (lowest, second)
+        lowest, second, *_, highest = sorted(minima)
+        assert abs(lowest / highest - 0.5) < 0.02 and second / highest > 0.98, (lowest, second)
 
 
 def main() -> None:

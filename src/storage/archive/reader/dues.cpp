@@ -30,18 +30,18 @@ Slot first_live_slot(ArchiveReader& reader, SlotRange range) {
   const StoredTiming timing(*reader.site());
   Slot first = range.until;
   try {
-    reader.read_frames(range, {}, [&](std::span<const Block> blocks) {
-      for (const Block& block : blocks) {
+    reader.fetch_frames(range, {}, Batches::small, [&](const std::vector<FetchedBlock>& batch) {
+      for (const FetchedBlock& fetched : batch) {
+        if (first <= first_slot_of(fetched.key.window)) throw Found{};
+        const Block block = fetched.decode();
         for (std::size_t index = 0; index < block.size() && block.slot_at(index) < first; ++index) {
           if (timing.of(block, index).delay_ms <= live_delay_max_ms) first = block.slot_at(index);
         }
       }
-      if (first < range.until) throw Found{};
     });
-  } catch (const Found&) {
-    return first;
+  } catch (const Found&) {  // NOLINT(bugprone-empty-catch): no later block can be earlier.
   }
-  return range.until;
+  return first;
 }
 
 }  // namespace
@@ -81,8 +81,11 @@ Slot first_slot_of_site(ArchiveReader& reader, SlotRange range) {
   if (site.folder.empty()) return 0;
   const Slot made = site.slot_at(site::read_authorities(site.folder).first_made());
   if (made <= range.from) return made;
-  return first_live_slot(reader,
-                         {made - site.settings.rate.slots_in(init_ahead_max), std::min(made, range.until)});
+  const SlotRange before{made - site.settings.rate.slots_in(init_ahead_max), std::min(made, range.until)};
+  // One window settles it for an archive that is older still, where a longer read would fetch megabytes.
+  const Slot cut = std::min(before.from + window_slots, before.until);
+  const Slot first = first_live_slot(reader, {before.from, cut});
+  return first < cut ? first : first_live_slot(reader, {cut, before.until});
 }
 
 std::map<StationId, Dues> dues_of(const site::Site& site, const Query& query, Slot site_began) {
