@@ -13,8 +13,7 @@ std::uint16_t coarsen(std::uint16_t delay_ms) {
 
 // It ranks angles without an arc tangent, which would cost ten times all the rest.
 struct RunningSums : Sums {
-  Complex lowest, highest;
-  Extent rank;
+  Extent rank;  // The way round a diamond: from -2 at -180 degrees to 2 at 180.
 
   void add(double value) {
     if (!std::isfinite(value)) return;
@@ -29,16 +28,18 @@ struct RunningSums : Sums {
     add(size);
     const Complex unit = size > 0 ? value * (1 / size) : 1;
     directions += unit;
-    const double own_rank =
-        std::copysign(1 - unit.real(), unit.imag());  // It rises from -180 to 180 degrees.
-    if (own_rank < rank.low) lowest = unit;
-    if (own_rank > rank.high) highest = unit;
+    const double across = unit.real() / (std::abs(unit.real()) + std::abs(unit.imag()));
+    const double own_rank = std::copysign(1 - across, unit.imag());
     rank.widen({own_rank, own_rank});
   }
 
   [[nodiscard]] Sums with_angles() const {
     Sums sums = static_cast<const Sums&>(*this);
-    if (rank.low <= rank.high) sums.angle_deg = {to_degrees(std::arg(lowest)), to_degrees(std::arg(highest))};
+    const auto angle_of = [](double of_rank) {
+      const double across = 1 - std::abs(of_rank);
+      return to_degrees(std::atan2(std::copysign(1 - std::abs(across), of_rank), across));
+    };
+    if (rank.low <= rank.high) sums.angle_deg = {angle_of(rank.low), angle_of(rank.high)};
     return sums;
   }
 };
