@@ -317,6 +317,21 @@ TEST_F(Summaries, AnEventKeepsItsSpanForAsLongAsTheyLast) {
   EXPECT_EQ(frames_and_estimates(), std::pair(-1, -1));
 }
 
+TEST_F(Summaries, OfDeletedFramesAreInDoubtOnceTheirKeyIsEnded) {
+  keep(15s, {}, 0s);
+  rig.flow(40s, 60);
+  ASSERT_TRUE(trend().completeness.complete());
+  rig.change_site([&](site::Site& site) {
+    for (site::StationKey& key : site.station_keys) key.until_slot = past.from + 1024;
+  });
+  for (const Duration wait : {0s, 30s}) {
+    rig.world.run_for(wait);
+    EXPECT_EQ(trend().completeness.doubts, std::set<std::string>{archive::doubted_summary_doubt});
+  }
+  asked.until = past.from + 1024;
+  EXPECT_TRUE(trend().completeness.complete());
+}
+
 TEST_F(Summaries, OfADeletedSpanAreReadInWholeWindows) {
   keep(15s, {}, 0s);
   rig.flow(40s, 60);

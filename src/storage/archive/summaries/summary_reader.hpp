@@ -24,6 +24,6 @@ constexpr const char* restored_gap_doubt =
     "the site was restored from a backup, so it is unknown whether frames that are missing here had been "
     "saved";
 constexpr const char* doubted_summary_doubt =
-    "some of this span is deleted, and may have been incomplete when it was summarised";
+    "some of this span is deleted, and its summaries may be incomplete or predate a change of key or model";
 
 }  // namespace meridian::archive

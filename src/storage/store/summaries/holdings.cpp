@@ -144,6 +144,12 @@ std::vector<archive::PageState> Holdings::states(const SummarySite& site, Family
     if (!outdated) continue;
     PageHead head = index->head;
     head.state.outdated = outdated->spans();
+    WindowSet doubted;
+    for (const SummaryLabel& label : index->labels) {
+      if (label.is_doubted || site.judges_otherwise(family, label))
+        doubted.add({label.window, label.window + 1});
+    }
+    head.state.doubted = doubted.spans();
     head.compared_with = print;
     if (print_of_page(site, key, expired) == print) files_.note_comparison(family, head);
     states[at] = std::move(head.state);

@@ -12,6 +12,11 @@ struct SummarySite {
 
   // What a summary of that window must have been made from, besides blocks.
   [[nodiscard]] std::vector<std::uint64_t> prints_for(Family family, Window window, bool has_refusals) const;
+  // Whether a key or model of its time has changed since it was made. If its frames are deleted, that is a
+  // doubt.
+  [[nodiscard]] bool judges_otherwise(Family family, const SummaryLabel& label) const {
+    return label.table.buckets > 0 && !label.was_made_from(prints_for(family, label.window, false));
+  }
 
   site::SitePtr site;
   archive::Basis basis;

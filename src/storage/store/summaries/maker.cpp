@@ -108,10 +108,11 @@ bool SummaryMaker::make(WindowSpan span) {
   for (const auto& [window, held] : holdings) {
     const SummaryLabel* earlier = index_->find(window);
     const bool is_expired = currency_.expired.contains(window);
+    const bool is_misjudged = is_expired && earlier != nullptr && site_.judges_otherwise(family_, *earlier);
     // Three stores vouch for it, so what another has left of it was never saved, and may go too.
     if (is_expired && earlier != nullptr && page != currency_.pages.end() &&
         page->second.current.contains(window)) {
-      made.push_back(label(window, before[window], held, earlier->is_doubted));
+      made.push_back(label(window, before[window], held, earlier->is_doubted || is_misjudged));
       continue;
     }
     archive::Sheet& sheet = sheets[window];
@@ -125,7 +126,7 @@ bool SummaryMaker::make(WindowSpan span) {
       if (is_unread || ((is_expired || !completeness.complete()) && summary.items() > found->second.items()))
         found->second = std::move(summary);
     }
-    made.push_back(label(window, sheet, held, !completeness.complete()));
+    made.push_back(label(window, sheet, held, !completeness.complete() || is_misjudged));
   }
   files_.put(key, made);
   return true;
