@@ -153,3 +153,8 @@ In a rehearsal with 3,000 buses on 29 network namespaces, every role's packets a
 
 On one 32-core machine, three whole cells of the 82,000-bus site took 20.5 cores beside the simulator's 6. Estimates were full only 43 s after the start, and then had a median age of 43 ms and a p99 of 215, while the stations sent up to 137 ms late.
 That machine can't say whether the tail and the slow start are the design's or its own. The smallest cluster that can is three cells within the limits of packets and bytes: 37 machines with 154 cores.
+
+## The question for a second run of three cells
+
+The first run's gateways sent 732 Mbit/s a machine, where the plan allowed 220, and its stations' machines passed their limit of packets. So it measured the tunnels. With room for those bytes, does the site skip nothing, and do the bytes fall, as they would if
+full links had caused them? Loopback has no such limits. The run also allows 7 ms for the hop, as most of the first one's unusable estimates would have been usable with 5 ms more.
