@@ -1,6 +1,6 @@
 """Times trends and completeness on a generated archive, through the command and HTTP, and checks the answers.
 
-    /usr/bin/python3 bench/archive/trends.py build FOLDER --shape month    # 12 GB
+    /usr/bin/python3 bench/archive/trends.py build FOLDER --shape month    # 36 GB
     /usr/bin/python3 bench/archive/trends.py build FOLDER --shape wide     # 20 GB
     /usr/bin/python3 bench/archive/trends.py build FOLDER --shape dense    # 6 GB
 
