@@ -158,3 +158,24 @@ That machine can't say whether the tail and the slow start are the design's or i
 
 The first run's gateways sent 732 Mbit/s a machine, where the plan allowed 220, and its stations' machines passed their limit of packets. So it measured the tunnels. With room for those bytes, does the site skip nothing, and do the bytes fall, as they would if
 full links had caused them? Loopback has no such limits. The run also allows 7 ms for the hop, as most of the first one's unusable estimates would have been usable with 5 ms more.
+
+It skipped nothing, and the subscribers took at most 1,560 Mbit/s in all, where they had taken about 2,700. So full links seem to cause more bytes, probably as subscribers turn to their standbys. The longer hop didn't cure the unusable estimates, but one machine's frames account for most of them,
+and the clocks, which had had only a minute to settle, were up to 4.9 ms off. [The figures](../docs/scale.md#three-cells-on-separate-machines) are in the manual. The two runs cost 26 core-hours.
+
+## From 11,000 to 30,000 buses, before groups
+
+On the same virtual AMD EPYC machines, in calm, with lab links; one run of 12 s each at `fdb7723`. None skipped a timestamp or broke a promise about an estimate's content. Ages are in ms.
+
+| | 11,000 buses, one cell | 11,000, four cells | 30,000, six cells |
+|---|---|---|---|
+| Subscribers | 150 | 150 | 360 |
+| Median age at the first subscriber | 32.5 | 28.6 | 39.0 |
+| At the last: median, p99 | 47, 88 | 43, 109 | 80, 166 |
+| The same on the worst of five subscribers' machines, leaving out a sixth that its host starved | 36, 46 | 36, 44 | 66, 125 |
+| Unusable [as sent](../docs/benchmarks.md#grading-on-separate-machines), of 720 | 9 | 9 | **488** |
+| A concentrator: cores, MB, Mbit/s out | 0.13, 45, 38 | 0.16, 46, 51 | 0.16, 60, 52 |
+| A replica: cores, MB, Mbit/s in | 1.5, 525, 207 | 0.7, 247, 78 | 1.1, 441, 139 |
+| A store: cores, MB, Mbit/s in | 0.5, 193, 135 | 0.5, 178, 134 | 0.7, 418, 193 |
+| A gateway: cores, MB, Mbit/s in | 0.35, 109, 83 | 0.6, 145, 86 | 1.1, 378, 249 |
+
+At 30,000 buses a cell hears 47 to 82 concentrators. With five of those to a machine, their frames reached the replicas 9 to 14 ms after W; with two, at 11,000, that is not seen. The floor's probe delivered nothing at that size.

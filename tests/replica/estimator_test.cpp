@@ -335,7 +335,7 @@ TEST_F(Estimators, TurnsGoToTheZoneThatHearsEveryConcentrator) {
   }
 }
 
-TEST_F(Estimators, DISABLED_ACutBetweenTwoZonesCostsNoSkipWithOnePath) {
+TEST_F(Estimators, ACutBetweenTwoZonesCostsNoSkipWithOnePath) {
   for (std::uint64_t seed = 1; seed <= 40 && cluster_has_kept_its_promises(); ++seed) {
     start({.wait = 80ms,
            .between_zones = 8ms,
@@ -348,7 +348,6 @@ TEST_F(Estimators, DISABLED_ACutBetweenTwoZonesCostsNoSkipWithOnePath) {
     run_for(2s);
     cluster_->expect_no_skips(0, from_);
   }
-  PROMISE();
   EXPECT_EQ(std::exchange(cluster_->audit.violations, {}), std::vector<std::string>{});
 }
 
