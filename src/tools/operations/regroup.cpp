@@ -12,6 +12,7 @@
 #include "operations/handover.hpp"
 #include "operations/machines.hpp"
 #include "operations/model_changes.hpp"
+#include "site/retention.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -160,6 +161,12 @@ void regroup(changes::Desk& desk, std::optional<int> groups, const std::string& 
              const Progress& progress) {
   if (active_model(*desk.site())->cells.count() == 1) throw Error("a site of one cell has no groups");
   if (!desk.site()->allows(site::Release::v0_4)) throw Error("this takes `meridian upgrade` first");
+  if (const site::RetentionTimes kept(desk.site()->settings);
+      desk.site()->grouping.groups.empty() && kept.summaries != kept.estimates) {
+    throw Error(
+        "this site keeps summaries for longer than estimates, and groups would put the summaries of deleted "
+        "estimates out of reach");
+  }
   require_all_up(desk);
   if (desk.site()->grouping.groups.empty()) found_groups(desk, groups, note);
   const site::SitePtr site = desk.site();
