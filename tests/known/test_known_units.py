@@ -48,6 +48,11 @@ def test_a_restart_of_all_stores_compares_no_frames_again(lab):
     unit(lab, "store", "DoesNotCompareStandInsFramesAgainWhenAllRestart")
 
 
+@pytest.mark.race
+def test_a_cut_between_two_sites_costs_no_skip(lab):
+    unit(lab, "replica", "ACutBetweenTwoZonesCostsNoSkipWithOnePath")
+
+
 def test_clocks_a_few_seconds_ahead_after_a_power_cut_spoil_no_later_timestamp(lab):
     unit(lab, "world", "ThatAllNodesShareAfterAPowerCutSpoilNoLaterTimestamp")
 
