@@ -145,10 +145,10 @@ Limits busy_switching(DrillOptions options) {
   Drill drill(options);
   const site::Site& site = drill.site();
   std::string token;
-  changes::Desk desk(drill.measurement().site(), user_credential(site));
-  desk.refresh();
+  changes::ChangeClient change_client(drill.measurement().site(), user_credential(site));
+  change_client.refresh();
   operations::grant_token(
-      desk, "scada", Role::viewer, "", [&](const std::string& text) { token = text; }, true);
+      change_client, "scada", Role::viewer, "", [&](const std::string& text) { token = text; }, true);
   StatesSeen seen(drill.measurement().site());
 
   const Slot from = drill.measure_calm();

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "frames/cover.hpp"
 #include "frames/decoder.hpp"
+#include "frames/device_failover.hpp"
 #include "frames/proof.hpp"
 #include "frames/sample_site.hpp"
 
@@ -285,18 +285,18 @@ TEST(Proof, ALinkVouchesOnlyForTheVeryFrameBefore) {
   EXPECT_FALSE(is_vouched_for(*configuration));
 }
 
-TEST(Cover, AsksLaterConcentratorsOnlyWhileEarlierOnesDoNotDeliver) {
+TEST(DeviceFailover, AsksLaterConcentratorsOnlyWhileEarlierOnesDoNotDeliver) {
   grid::Model model = sample_model({Signing::none});
   model.stations[0].address = "tcp://device";
   model.stations[0].paths = 1;
   const site::Site site = site::make_in_memory(model);
   const std::vector<NodeId> ids = site.nodes_with(Role::concentrator);
-  Cover cover;
-  cover.set_site(site, 0);
+  DeviceFailover failover;
+  failover.set_site(site, 0);
   std::set<NodeId> asked;
   const auto hear = [&](NodeId concentrator, bool delivers) {
-    cover.on_stations(concentrator, delivers ? wire::FeedStations{{{1}}} : wire::FeedStations{});
-    for (const auto& [to, message] : cover.take_changes()) {
+    failover.on_stations(concentrator, delivers ? wire::FeedStations{{{1}}} : wire::FeedStations{});
+    for (const auto& [to, message] : failover.take_changes()) {
       asked.erase(to);
       if (!message.stations.empty()) asked.insert(to);
     }
@@ -305,24 +305,24 @@ TEST(Cover, AsksLaterConcentratorsOnlyWhileEarlierOnesDoNotDeliver) {
   hear(ids[0], true);
   hear(ids[1], false);
   EXPECT_EQ(hear(ids[2], false), std::set{ids[0]});
-  cover.forget(ids[0]);
+  failover.forget(ids[0]);
   asked.erase(ids[0]);
   EXPECT_EQ(hear(ids[2], false), (std::set{ids[1], ids[2]}));
   EXPECT_EQ(hear(ids[2], true), (std::set{ids[2]}));
   EXPECT_EQ(hear(ids[0], true), std::set{ids[0]});
 }
 
-TEST(Cover, ListsADeviceTwiceForTheOneThatShouldReadItAlone) {
+TEST(DeviceFailover, ListsADeviceTwiceForTheOneThatShouldReadItAlone) {
   grid::Model model = sample_model({Signing::none});
   model.stations[0].address = "tcp://device";
   const site::Site site = site::make_in_memory(model);
   const std::vector<NodeId> ids = site.nodes_with(Role::concentrator);
-  Cover cover;
-  cover.set_site(site, 0);
+  DeviceFailover failover;
+  failover.set_site(site, 0);
   const auto listings_for_second = [&](bool first_delivers) {
-    cover.on_stations(ids[0], first_delivers ? wire::FeedStations{{{1}}} : wire::FeedStations{});
-    cover.on_stations(ids[1], {});
-    return cover.take_changes().back().second.stations.size();
+    failover.on_stations(ids[0], first_delivers ? wire::FeedStations{{{1}}} : wire::FeedStations{});
+    failover.on_stations(ids[1], {});
+    return failover.take_changes().back().second.stations.size();
   };
   EXPECT_EQ(listings_for_second(true), 1U);
   EXPECT_EQ(listings_for_second(false), 2U);

@@ -13,7 +13,7 @@ constexpr int hurries_max = 5;  // In a row. After those, one for each ordinary 
 SiteFollower::SiteFollower(net::Loop& loop, const site::SitePtr& site,
                            std::function<std::vector<NodeId>()> reached)
     : site_(site),
-      desk_(site, site::user_credential(*site)),
+      change_client_(site, site::user_credential(*site)),
       reached_(std::move(reached)),
       timer_(loop,
              [this] {
@@ -42,12 +42,12 @@ void SiteFollower::refresh() {
     std::ranges::rotate(nodes, nodes.begin() + static_cast<std::ptrdiff_t>(turn_++ % nodes.size()));
   worker_.submit(
       [this, nodes] {
-        if (std::ranges::none_of(nodes,
-                                 [&](const site::NodeSpec& node) { return desk_.try_refresh_from(node); }))
-          desk_.try_refresh();
+        if (std::ranges::none_of(
+                nodes, [&](const site::NodeSpec& node) { return change_client_.try_refresh_from(node); }))
+          change_client_.try_refresh();
       },
       [this](Instant) {
-        site_ = desk_.site();
+        site_ = change_client_.site();
         is_asking_ = false;
         timer_.start_in(refresh_interval);
         if (then_) std::exchange(then_, nullptr)();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 #include "node/thread_worker.hpp"
 
 namespace meridian::output {
@@ -22,7 +22,7 @@ class SiteFollower {
   void refresh();
 
   site::SitePtr site_;
-  changes::Desk desk_;  // The worker's, while a refresh is under way.
+  changes::ChangeClient change_client_;  // The worker's, while a refresh is under way.
   std::function<std::vector<NodeId>()> reached_;
   std::size_t turn_ = 0;
   bool is_asking_ = false;

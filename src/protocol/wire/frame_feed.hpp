@@ -141,8 +141,8 @@ struct FeedLead {
 };
 
 // Estimator to concentrator, after changes: the plain devices that it should read in place of others, as too
-// few of the concentrators before it on their lists deliver them. See frames::Cover. A device that it
-// should read even if that takes only one client is listed twice.
+// few of the concentrators before it on their lists deliver them. See frames::DeviceFailover. A device that
+// it should read even if that takes only one client is listed twice.
 struct FeedStandIn {
   static constexpr std::uint8_t kind = 0x34;
   std::vector<StationId> stations;  // In increasing order.

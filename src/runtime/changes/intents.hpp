@@ -3,7 +3,7 @@
 // A judge that is lost just as it takes a change may have the only copy, which nobody can see until it is
 // back. So before it takes a change that must be judged in turn, most stores note its id: its intent.
 //
-// Whoever has the floor later learns of that intent, as two majorities meet. If no node that it hears has the
+// Whoever has the lease later learns of that intent, as two majorities meet. If no node that it hears has the
 // change, that was never saved. It then takes no other such change, and calls none saved, until the stranded
 // one has been overruled (see site/rivals.hpp). An overruling is judged in turn too, so it can be overruled
 // if it is stranded itself.

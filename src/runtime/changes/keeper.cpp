@@ -8,11 +8,11 @@
 #include "base/log.hpp"
 #include "base/version.hpp"
 #include "changes/canvass.hpp"
+#include "changes/change_lease.hpp"
 #include "changes/confirmation.hpp"
 #include "changes/cut_off.hpp"
 #include "changes/disk_probe.hpp"
 #include "changes/exchange.hpp"
-#include "changes/floor.hpp"
 #include "changes/leave.hpp"
 #include "changes/quorum.hpp"
 #include "changes/ring_links.hpp"
@@ -88,7 +88,7 @@ class Keeper final : public node::Node {
         intents_(
             host, disk_worker_,
             [this](const Digest& id) { return exchange_.has_saved(id) || site::is_overruled(*site_, id); }),
-        floor_(host, intents_),
+        lease_(host, intents_),
         exchange_(host, self_.role, disk_worker_,
                   {.is_authentic = [this](const site::Change& change) { return is_authentic(change); },
                    .on_received = [this](site::ChangePtr change) { unapplied_.push_back(std::move(change)); },
@@ -147,11 +147,11 @@ class Keeper final : public node::Node {
       const auto submit = decode<SubmitInFull>(message);
       on_submit(now, from, submit.record, submit.serial, submit.basis);
     } else if (kind == RollCall::kind && is_source(from.role) && is_source(self_.role)) {
-      host_.send(from, floor_.answer(from.id, decode<RollCall>(message)));
+      host_.send(from, lease_.answer(from.id, decode<RollCall>(message)));
     } else if (kind == RollAnswer::kind && is_source(from.role)) {
       const auto answer = decode<RollAnswer>(message);
       roll_.on_answer(from, answer);
-      floor_.on_answer(*site_, from.id, answer);
+      lease_.on_answer(*site_, from.id, answer);
     } else if (kind == LeaveRequest::kind && from.role == Role::store && self_.role == Role::store) {
       const auto request = decode<LeaveRequest>(message);
       if (leave_.grants(request, *site_)) host_.send(from, LeaveGrant{request.asked_at});
@@ -321,7 +321,7 @@ class Keeper final : public node::Node {
     if (role_.started() == nullptr) consider_starting(now, current);
     if (std::ranges::any_of(submissions_, [&](const Submission& one) { return needs_floor(one); })) {
       const auto first = std::ranges::find(submissions_, Submission::announcing, &Submission::stage);
-      floor_.seek(now, *site_, exchange_.compared(),
+      lease_.seek(now, *site_, exchange_.compared(),
                   first == submissions_.end() ? std::nullopt : std::optional(first->change->id));
     }
     if (current) judge_next(now);
@@ -473,12 +473,12 @@ class Keeper final : public node::Node {
   }
 
   // Nothing unless a stranded change must be overruled first, or the submission overrules one that isn't.
-  // Call it only with the floor, and with all applied that the stores have told of.
+  // Call it only with the lease, and with all applied that the stores have told of.
   [[nodiscard]] std::optional<Outcome> doubt_over(const Submission& submission) const {
     const Digest& own = submission.change->id;
     const bool is_taken = submission.stage == Submission::spreading;
     std::set<std::string, std::less<>> stranded;
-    for (const Digest& id : floor_.noted_intents()) {
+    for (const Digest& id : lease_.noted_intents()) {
       if (id != own && !exchange_.has(id) && !site::is_overruled(*site_, id)) stranded.insert(to_hex(id));
     }
     if (const auto target = site::overruled_by(*submission.change)) {
@@ -503,7 +503,7 @@ class Keeper final : public node::Node {
         continue;
       }
       if (needs_floor(submission)) {
-        const std::optional<Duration> since = floor_.held_since(*site_);
+        const std::optional<Duration> since = lease_.held_since(*site_);
         if (!since || std::ranges::count(submissions_, Submission::announcing, &Submission::stage) > 0)
           continue;
         submission.steady_since = std::max(submission.steady_since, *since);
@@ -559,11 +559,11 @@ class Keeper final : public node::Node {
   }
 
   void take_once_noted(Instant now, Submission& submission) {
-    // Another node may have had the floor meanwhile, or a switching may have come.
-    if (floor_.held_since(*site_).value_or(Duration::max()) > submission.steady_since ||
+    // Another node may have had the lease meanwhile, or a switching may have come.
+    if (lease_.held_since(*site_).value_or(Duration::max()) > submission.steady_since ||
         submission.judged_on != site_) {
       submission.stage = Submission::waiting;
-    } else if (floor_.is_held(*site_, submission.change->id)) {
+    } else if (lease_.is_held(*site_, submission.change->id)) {
       take(now, submission, std::move(submission.judged));
     }
   }
@@ -586,7 +586,7 @@ class Keeper final : public node::Node {
   // Whether it would know of an overruling. A store that the change adds may not be running yet.
   [[nodiscard]] bool knows_every_intent(const Submission& submission) const {
     return !building_ && has_applied_all() &&
-           (floor_.is_held(*site_) || (submission.judged_on && floor_.is_held(*submission.judged_on)));
+           (lease_.is_held(*site_) || (submission.judged_on && lease_.is_held(*submission.judged_on)));
   }
 
   // A rival can still be there if a node of an older release took it.
@@ -678,7 +678,7 @@ class Keeper final : public node::Node {
   Confirmation confirmation_;
   Roll roll_;
   Intents intents_;
-  Floor floor_;
+  ChangeLease lease_;
   Exchange exchange_;
   Canvass canvass_{host_, self_, exchange_};
   RingLinks ring_{host_, self_};

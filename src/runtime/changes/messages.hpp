@@ -150,14 +150,14 @@ struct RollCall {
   static constexpr std::uint8_t kind = 0x1E;
   Duration asked_at{};  // The sender's steady time.
   FloorWish floor = FloorWish::none;
-  std::optional<Digest> intent;  // For a store that gives it the floor to note: see intents.hpp.
+  std::optional<Digest> intent;  // For a store that gives it the lease to note: see intents.hpp.
   MERIDIAN_FIELDS(asked_at, floor, intent)
 };
 
 struct RollAnswer {
   static constexpr std::uint8_t kind = 0x1F;
   Duration asked_at{};   // As in the call.
-  Duration floor_for{};  // For how long this store gives the floor to no other node.
+  Duration floor_for{};  // For how long this store gives the lease to no other node.
   std::vector<Digest> intents;
   bool are_saved = false;  // Those intents.
   MERIDIAN_FIELDS(asked_at, floor_for, intents, are_saved)

@@ -21,7 +21,7 @@ site::Fault shortfall_of(const site::Site& site, const std::set<NodeId>& holders
 // Whether the stores among `heard` must include a holder of each saved change: all but two machines' do.
 bool stores_include_a_holder(const site::Site& site, const std::set<node::Peer>& heard);
 
-// The group whose stores give the floor. Any one would do, as no change is saved without it.
+// The group whose stores give the lease. Any one would do, as no change is saved without it.
 inline site::GroupId group_with_the_floor(const site::Site& site) {
   return site.grouping.groups.size() > 1 ? 1 : 0;
 }

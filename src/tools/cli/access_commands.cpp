@@ -30,16 +30,16 @@ std::string expiry_date(const site::Token& token) {
 }
 
 void add_user(const Options& options) {
-  changes::Desk desk = changes::open_desk(options.folder);
+  changes::ChangeClient change_client = changes::open_change_client(options.folder);
   const bool reports = options.role == "scada";
   const Role role = reports ? Role::viewer : *parse_role(options.role);
   if (options.token || reports) {
-    operations::grant_token(desk, options.name, role, options.note, print_line, reports);
+    operations::grant_token(change_client, options.name, role, options.note, print_line, reports);
     fmt::print(stderr, "This is the only time that the token is shown. It expires: {}.\n",
-               expiry_date(desk.site()->history->tokens.at(options.name)));
+               expiry_date(change_client.site()->history->tokens.at(options.name)));
   } else {
-    fmt::print("Hand {} to {}.\n", operations::add_user(desk, options.name, role, options.note).string(),
-               options.name);
+    fmt::print("Hand {} to {}.\n",
+               operations::add_user(change_client, options.name, role, options.note).string(), options.name);
   }
 }
 
@@ -62,8 +62,8 @@ void add_revoking(Verbs& verbs, const std::shared_ptr<Options>& options, const c
                   const char* holders, decltype(&operations::revoke) revoke) {
   CLI::App& revoking =
       verbs.add(verb, "Revoke every certificate and token of these holders, at once", [options, revoke] {
-        changes::Desk desk = changes::open_desk(options->folder);
-        revoke(desk, options->holders, options->note);
+        changes::ChangeClient change_client = changes::open_change_client(options->folder);
+        revoke(change_client, options->holders, options->note);
         print_line("Revoked, at every node that answers.");
       });
   options->add_site_and_note(revoking);
@@ -86,11 +86,11 @@ const Command user("user", "Add, list and remove users", [](CLI::App& app) {
   options->add_site(
       verbs.add("list", "Users and tokens in force", [options] { list_credentials(*options, true); }));
   CLI::App& renewing = verbs.add("renew", "Make tokens last for 90 days from now", [options] {
-    changes::Desk desk = changes::open_desk(options->folder);
-    operations::renew_tokens(desk, options->holders, options->note);
+    changes::ChangeClient change_client = changes::open_change_client(options->folder);
+    operations::renew_tokens(change_client, options->holders, options->note);
     for (const std::string& name : options->holders)
       fmt::print("Saved. The token of {} expires: {}.\n", name,
-                 expiry_date(desk.site()->history->tokens.at(name)));
+                 expiry_date(change_client.site()->history->tokens.at(name)));
   });
   options->add_site_and_note(renewing);
   renewing.add_option("NAMES", options->holders, "The tokens' names")->required();
@@ -104,11 +104,11 @@ const Command credential("credential", "List, renew and revoke certificates", []
   options->add_site(verbs.add("list", "Certificates and tokens in force",
                               [options] { list_credentials(*options, false); }));
   CLI::App& renewing = verbs.add("renew", "Issue new certificates, leaving the old ones in force", [options] {
-    operations::with_a_way_in(options->folder, [&](changes::Desk& desk) {
+    operations::with_a_way_in(options->folder, [&](changes::ChangeClient& change_client) {
       fmt::print(
           "Issued {}. Once their holders have the new files, `meridian credential retire` ends the old "
           "ones.\n",
-          operations::renew_certificates(desk, options->holders, options->note));
+          operations::renew_certificates(change_client, options->holders, options->note));
     });
   });
   options->add_site_and_note(renewing);
@@ -118,10 +118,10 @@ const Command credential("credential", "List, renew and revoke certificates", []
       ->required();
   CLI::App& retiring =
       verbs.add("retire", "Revoke renewed certificates, once they are out of use", [options] {
-        changes::Desk desk = changes::open_desk(options->folder);
+        changes::ChangeClient change_client = changes::open_change_client(options->folder);
         fmt::print("Retired {}.\n",
                    operations::retire_certificates(
-                       desk, options->holders,
+                       change_client, options->holders,
                        options->force ? std::nullopt : std::optional{from_seconds(options->wait_s)},
                        options->note, print_line));
       });
@@ -139,16 +139,16 @@ const Command authority("authority", "Replace the key that issues certificates",
   Verbs verbs(app);
   options->add_site_and_note(
       verbs.add("renew", "Make a new authority, to be trusted beside the old one", [options] {
-        changes::Desk desk = changes::open_desk(options->folder);
-        operations::renew_authority(desk, options->note);
+        changes::ChangeClient change_client = changes::open_change_client(options->folder);
+        operations::renew_authority(change_client, options->note);
         print_line(
             "Made. Copy every bundle out, users' and agents' too, then `meridian credential renew` nodes, "
             "stations and users.");
       }));
   options->add_site_and_note(
       verbs.add("retire", "Trust only the newest, once it has issued every certificate in force", [options] {
-        operations::with_a_way_in(options->folder, [&](changes::Desk& desk) {
-          operations::retire_authorities(desk, options->note);
+        operations::with_a_way_in(options->folder, [&](changes::ChangeClient& change_client) {
+          operations::retire_authorities(change_client, options->note);
         });
         print_line("Retired. Copy every bundle out: each node then closes any link that an old one let in.");
       }));
@@ -159,23 +159,23 @@ const Command key("key", "Rotate the keys that stations sign with", [](CLI::App&
   const auto options = std::make_shared<Options>();
   Verbs verbs(app);
   CLI::App& rotating = verbs.add("rotate", "Make new keys, leaving the old ones valid", [options] {
-    changes::Desk desk = changes::open_desk(options->folder);
+    changes::ChangeClient change_client = changes::open_change_client(options->folder);
     fmt::print(
         "Made {} keys. Once the stations have the new files, `meridian key retire` ends the old ones.\n",
-        operations::rotate_keys(desk, options->stations, options->note));
+        operations::rotate_keys(change_client, options->stations, options->note));
   });
   CLI::App& retiring =
       verbs.add("retire", "End every key but the newest, once the stations use that", [options] {
-        changes::Desk desk = changes::open_desk(options->folder);
+        changes::ChangeClient change_client = changes::open_change_client(options->folder);
         const auto from =
-            options->from == "now" ? operations::cluster_time(desk) : optional_time(options->from);
-        fmt::print("Ended {} keys.\n", operations::retire_keys(desk, options->stations, from,
+            options->from == "now" ? operations::cluster_time(change_client) : optional_time(options->from);
+        fmt::print("Ended {} keys.\n", operations::retire_keys(change_client, options->stations, from,
                                                                from_seconds(options->wait_s), options->note));
       });
   options->add_site_and_note(
       verbs.add("renew-secret", "Make a new secret for later MAC keys to derive from", [options] {
-        changes::Desk desk = changes::open_desk(options->folder);
-        operations::renew_mac_secret(desk, options->note);
+        changes::ChangeClient change_client = changes::open_change_client(options->folder);
+        operations::renew_mac_secret(change_client, options->note);
         print_line(
             "Made. Once the machines have their new bundles, run `meridian key rotate` and `key retire`.");
       }));

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::cli {

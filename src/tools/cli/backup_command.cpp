@@ -30,12 +30,12 @@ double megabytes(std::uint64_t bytes) { return static_cast<double>(bytes) / 1e6;
 int take(Options& options) {
   if (options.backup.empty())
     throw Error("give the site's folder and the backup's, or `verify` and a backup's");
-  changes::Desk desk = changes::open_desk(options.site);
+  changes::ChangeClient change_client = changes::open_change_client(options.site);
   if (!std::filesystem::exists(options.site / site::authority_key_name) ||
-      desk.identity().role != Role::administrator)
+      change_client.identity().role != Role::administrator)
     throw Error(
         "a backup has the site's keys, so an administrator takes it from the folder that `init` made");
-  if (!desk.site()->allows(site::Release::v0_4))
+  if (!change_client.site()->allows(site::Release::v0_4))
     throw Error("finish the site's upgrade first, with `meridian upgrade`");
   std::size_t damaged = 0;
   options.copying.on_damage = printing_and_counting(damaged);
@@ -45,15 +45,16 @@ int take(Options& options) {
     fmt::print(stderr, "Fetched {:.0f} MB, up to {}.\n", megabytes(bytes), format_time(reached));
   };
   BackupFolder folder(options.backup, BackupFolder::Use::writing, options.copying.on_damage);
-  const site::SitePtr site = desk.site();
+  const site::SitePtr site = change_client.site();
   const auto update_folder = [&] {
-    desk.refresh();
-    if (site::read_changes(site->folder / site::changes_name).size() < desk.site()->history->changes.size())
+    change_client.refresh();
+    if (site::read_changes(site->folder / site::changes_name).size() <
+        change_client.site()->history->changes.size())
       throw Error("can't write the site's latest changes into {}", site->folder.string());
   };
   const backup::BackupResult result = backup::back_up(
       site, archive::dial_with(site, site::user_credential(*site)),
-      [&] { return operations::cluster_time(desk); }, update_folder, folder, options.copying);
+      [&] { return operations::cluster_time(change_client); }, update_folder, folder, options.copying);
   fmt::print("Backed up what was saved by {}. This run fetched {:.1f} MB.\n",
              format_time(folder.manifest().taken), megabytes(result.bytes_fetched));
   return report(result.completeness);

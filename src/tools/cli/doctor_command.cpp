@@ -1,4 +1,4 @@
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 #include "cli/command.hpp"
 #include "operations/doctor.hpp"
 

@@ -1,7 +1,7 @@
 #include "alarms/event_json.hpp"
 #include "analytics/alarm_table.hpp"
 #include "analytics/event_table.hpp"
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 #include "cli/archive_options.hpp"
 #include "tables/text.hpp"
 
@@ -15,12 +15,12 @@ struct Options {
 };
 
 int acknowledge(const Options& options) {
-  changes::Desk desk = changes::open_desk(options.site);
-  const alarms::Found all =
-      alarms::read_events(desk.site(), site::user_credential(*desk.site()), {}, wall_clock());
+  changes::ChangeClient change_client = changes::open_change_client(options.site);
+  const alarms::Found all = alarms::read_events(
+      change_client.site(), site::user_credential(*change_client.site()), {}, wall_clock());
   if (std::ranges::count(all.events, options.acknowledge, &analytics::Event::id) == 0)
     throw Error("no store that answers has the event {}", tables::excerpt(options.acknowledge));
-  desk.commit({{alarms::acknowledgement_of(options.acknowledge)}, options.note});
+  change_client.commit({{alarms::acknowledgement_of(options.acknowledge)}, options.note});
   fmt::print("Saved: {} is acknowledged.\n", options.acknowledge);
   return 0;
 }
@@ -68,11 +68,11 @@ const Command events(
     });
 
 int show_or_set_limits(const std::string& folder, const std::filesystem::path& file) {
-  const changes::Desk desk = changes::open_desk(folder);
-  const site::Site& site = *desk.site();
+  const changes::ChangeClient change_client = changes::open_change_client(folder);
+  const site::Site& site = *change_client.site();
   alarms::require_logbook(site);
   net::Loop loop;
-  logbook::Mirror mirror(loop, desk.site(), desk.tls(), {Instant::max() - 1us});
+  logbook::Mirror mirror(loop, change_client.site(), change_client.tls(), {Instant::max() - 1us});
   if (!mirror.run_until(10s, [&] { return mirror.is_whole(); }))
     throw Error("fewer than three of the logbook's stores have answered and caught up");
   if (file.empty()) {
@@ -83,8 +83,8 @@ int show_or_set_limits(const std::string& folder, const std::filesystem::path& f
                       : "Only the default limits apply.");
     return 0;
   }
-  if (desk.identity().role == Role::viewer) throw Error("a viewer can't change anything");
-  const alarms::StoredLimits limits{desk.identity().name, read_file(file)};
+  if (change_client.identity().role == Role::viewer) throw Error("a viewer can't change anything");
+  const alarms::StoredLimits limits{change_client.identity().name, read_file(file)};
   const logbook::Entry entry = alarms::entry_of(limits, mirror.book(), wall_clock());
   if (entry.bytes() > logbook::Entry::bytes_max)
     throw Error("{}: it may have {} KB", file.string(), (logbook::Entry::bytes_max >> 10) - 1);

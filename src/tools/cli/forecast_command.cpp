@@ -1,6 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 #include "cli/command.hpp"
 #include "node/status_links.hpp"
 #include "site/retention.hpp"

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "base/log.hpp"
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 #include "cli/stream_options.hpp"
 #include "devices/server.hpp"
 #include "output/joined_stream.hpp"

@@ -37,8 +37,8 @@ void print_difference(const site::Site& site, const grid::Model& model, std::siz
 
 void print_aside(const std::string& line) { fmt::print(stderr, "{}\n", line); }
 
-void print_effect(const changes::Desk& desk, Slot from_slot) {
-  const site::Site& site = *desk.site();
+void print_effect(const changes::ChangeClient& change_client, Slot from_slot) {
+  const site::Site& site = *change_client.site();
   fmt::print("Saved: estimates use the model {} from {}.\n", site::abbreviate(site.model_at(from_slot)->hash),
              format_time(site.settings.rate.time_of(from_slot)));
   std::ranges::for_each(operations::describe_waiting_models(site, from_slot), print_aside);
@@ -96,15 +96,15 @@ void list_models(const Options& options) {
 }
 
 void stage(const Options& options) {
-  changes::Desk desk = changes::open_desk(options.folder);
-  const grid::ModelPtr model = operations::read_candidate(*desk.site(), options.files);
-  print_difference(*desk.site(), *model, 20);
-  operations::stage_model(desk, *model, options.model, options.note);
+  changes::ChangeClient change_client = changes::open_change_client(options.folder);
+  const grid::ModelPtr model = operations::read_candidate(*change_client.site(), options.files);
+  print_difference(*change_client.site(), *model, 20);
+  operations::stage_model(change_client, *model, options.model, options.note);
   fmt::print("Staged as {}. Next: `meridian model shadow`, then `meridian model activate`.\n", options.model);
 }
 
 void shadow(const Options& options) {
-  const site::SitePtr site = changes::open_desk(options.folder).site();
+  const site::SitePtr site = changes::open_change_client(options.folder).site();
   const grid::ModelPtr model = model_named(*site, options.model);
   const Instant from = optional_time(options.at).value_or(wall_clock());
   const Instant until = from + from_seconds(options.seconds);
@@ -128,18 +128,20 @@ std::optional<Instant> time_of_model(const site::Site& site, const Options& opti
 }
 
 void activate(const Options& options) {
-  changes::Desk desk = changes::open_desk(options.folder);
-  const Digest hash = operations::find_staged(*desk.site(), options.model).hash;
-  print_effect(desk,
-               operations::activate_model(desk, hash, time_of_model(*desk.site(), options), options.note));
+  changes::ChangeClient change_client = changes::open_change_client(options.folder);
+  const Digest hash = operations::find_staged(*change_client.site(), options.model).hash;
+  print_effect(change_client,
+               operations::activate_model(change_client, hash, time_of_model(*change_client.site(), options),
+                                          options.note));
 }
 
 void roll_back(const Options& options) {
-  changes::Desk desk = changes::open_desk(options.folder);
+  changes::ChangeClient change_client = changes::open_change_client(options.folder);
   std::optional<Digest> hash;
-  if (!options.model.empty()) hash = operations::find_staged(*desk.site(), options.model).hash;
-  print_effect(desk, operations::roll_back(desk, hash, time_of_model(*desk.site(), options), options.note,
-                                           print_aside));
+  if (!options.model.empty()) hash = operations::find_staged(*change_client.site(), options.model).hash;
+  print_effect(change_client,
+               operations::roll_back(change_client, hash, time_of_model(*change_client.site(), options),
+                                     options.note, print_aside));
 }
 
 const Command model("model", "Check, compare, stage, try, activate and roll back models", [](CLI::App& app) {
@@ -181,8 +183,8 @@ const Command model("model", "Check, compare, stage, try, activate and roll back
 
   options->add_site_and_note(
       verbs.add("recut", "Cut the grid anew, into as many cells as there are estimators for", [options] {
-        changes::Desk desk = changes::open_desk(options->folder);
-        print_effect(desk, operations::recut(desk, options->note));
+        changes::ChangeClient change_client = changes::open_change_client(options->folder);
+        print_effect(change_client, operations::recut(change_client, options->note));
       }));
 
   CLI::App& activating =
@@ -200,12 +202,12 @@ const Command model("model", "Check, compare, stage, try, activate and roll back
 
 // It means the same on any model, and a removal revokes credentials, so it starts again if a rival came
 // first.
-void edit_stations(const Options& options, const std::function<Slot(changes::Desk&)>& edit) {
+void edit_stations(const Options& options, const std::function<Slot(changes::ChangeClient&)>& edit) {
   constexpr int tries_max = 10;
   for (int tries = 1;; ++tries) {
-    changes::Desk desk = changes::open_desk(options.folder);
+    changes::ChangeClient change_client = changes::open_change_client(options.folder);
     try {
-      return print_effect(desk, edit(desk));
+      return print_effect(change_client, edit(change_client));
     } catch (const changes::Overtaken&) {
       if (tries == tries_max) throw;
     }
@@ -216,8 +218,8 @@ const Command station("station", "Add or remove stations", [](CLI::App& app) {
   const auto options = std::make_shared<Options>();
   Verbs verbs(app);
   CLI::App& adding = verbs.add("add", "Add stations to the model, and make their credentials", [options] {
-    edit_stations(*options, [&](changes::Desk& desk) {
-      return operations::add_stations(desk, options->tables, options->note);
+    edit_stations(*options, [&](changes::ChangeClient& change_client) {
+      return operations::add_stations(change_client, options->tables, options->note);
     });
   });
   options->add_site_and_note(adding);
@@ -228,8 +230,8 @@ const Command station("station", "Add or remove stations", [](CLI::App& app) {
 
   CLI::App& removing =
       verbs.add("remove", "Take stations out of the model, and revoke their credentials", [options] {
-        edit_stations(*options, [&](changes::Desk& desk) {
-          return operations::remove_stations(desk, options->stations, options->note);
+        edit_stations(*options, [&](changes::ChangeClient& change_client) {
+          return operations::remove_stations(change_client, options->stations, options->note);
         });
       });
   options->add_site_and_note(removing);

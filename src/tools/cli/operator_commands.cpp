@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "changes/audit.hpp"
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 #include "cli/change_options.hpp"
 #include "operations/bundles.hpp"
 #include "operations/holds.hpp"
@@ -49,15 +49,15 @@ struct Options : ChangeOptions {
 Command::Run committing(const std::shared_ptr<Options>& options,
                         site::Action (*make)(const Options&, const site::Site&)) {
   return [options, make] {
-    changes::Desk desk = changes::open_desk(options->folder);
-    const site::Action action = make(*options, *desk.site());
-    desk.commit({{action}, options->note});
-    fmt::print("Saved: {}.\n", site::describe(action, desk.site()->settings.rate));
+    changes::ChangeClient change_client = changes::open_change_client(options->folder);
+    const site::Action action = make(*options, *change_client.site());
+    change_client.commit({{action}, options->note});
+    fmt::print("Saved: {}.\n", site::describe(action, change_client.site()->settings.rate));
     // Agents learn from their bundles which concentrators to leave out.
     if (std::holds_alternative<site::SetBanned>(action) || std::holds_alternative<site::SetDraining>(action))
-      operations::refresh_bundles(*desk.site());
+      operations::refresh_bundles(*change_client.site());
     if (std::holds_alternative<site::SetBanned>(action) &&
-        !std::filesystem::exists(desk.site()->folder / site::authority_key_name))
+        !std::filesystem::exists(change_client.site()->folder / site::authority_key_name))
       fmt::print(
           stderr,
           "Note: for agents to follow, run `meridian bundle` in the site's folder, and copy theirs.\n");
@@ -129,17 +129,17 @@ const Command hold(
       app.add_flag("--all", *all, "Even if several spans have that name")->needs(release);
       app.add_option("--id", options->id, "Which of several spans of that name")->needs(release);
       return [options, all] {
-        changes::Desk desk = changes::open_desk(options->folder);
-        const SlotRate rate = desk.site()->settings.rate;
+        changes::ChangeClient change_client = changes::open_change_client(options->folder);
+        const SlotRate rate = change_client.site()->settings.rate;
         site::Action action = site::ReleaseHold{options->name};
         if (options->undo) {
-          operations::release_hold(desk, options->name, options->id, *all, options->note);
+          operations::release_hold(change_client, options->name, options->id, *all, options->note);
         } else {
           if (options->from.empty() || options->to.empty()) throw Error("give --from and --to, or --release");
           // A device faster than the site has its frames kept with the slot before them.
           const site::Hold span{options->name, rate.at_or_before(*optional_time(options->from)),
                                 rate.at_or_after(*optional_time(options->to))};
-          operations::set_hold(desk, span, options->note);
+          operations::set_hold(change_client, span, options->note);
           action = site::SetHold{span};
         }
         fmt::print("Saved: {}.\n", site::describe(action, rate));
@@ -174,20 +174,20 @@ const Command retention(
             ->check(in_range | CLI::IsMember({"same"}));
       }
       return [options] {
-        changes::Desk desk = changes::open_desk(options->folder);
+        changes::ChangeClient change_client = changes::open_change_client(options->folder);
         std::vector<site::Action> actions;
         if (options->seconds)
-          actions.emplace_back(
-              site::SetRetention{1s * *options->seconds, desk.site()->history->origin->settings.retention});
+          actions.emplace_back(site::SetRetention{1s * *options->seconds,
+                                                  change_client.site()->history->origin->settings.retention});
         for (const std::string* words : {&options->estimates, &options->summaries}) {
           site::SetKindRetention action{words == &options->summaries};
           if (std::int64_t seconds = 0; CLI::detail::lexical_cast(*words, seconds))
             action.retention = 1s * seconds;
           if (!words->empty()) actions.emplace_back(action);
         }
-        if (!actions.empty()) operations::set_retention(desk, actions, options->note);
+        if (!actions.empty()) operations::set_retention(change_client, actions, options->note);
         fmt::print("{} stores {}.\n", actions.empty() ? "The" : "Saved: the",
-                   describe_retention(desk.site()->settings));
+                   describe_retention(change_client.site()->settings));
         return 0;
       };
     });
@@ -219,8 +219,8 @@ const Command audit("audit", "List who changed what, oldest first", [](CLI::App&
   app.add_flag("--json", options->json, "One JSON object a line");
   app.add_flag("--offline", options->offline, "Only the changes that this folder has; don't ask the cluster");
   return [options] {
-    const site::SitePtr site =
-        options->offline ? site::open_site(options->folder) : changes::open_desk(options->folder).site();
+    const site::SitePtr site = options->offline ? site::open_site(options->folder)
+                                                : changes::open_change_client(options->folder).site();
     for (const site::ChangePtr& change : site->history->changes) {
       const nlohmann::json entry = changes::audit_entry(*site, *change);
       options->json ? print_line(entry.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace))

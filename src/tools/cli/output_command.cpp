@@ -1,4 +1,4 @@
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 #include "cli/stream_options.hpp"
 #include "client/subscription.hpp"
 #include "devices/server.hpp"

@@ -1,6 +1,6 @@
 #include <set>
 
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 #include "cli/command.hpp"
 #include "grid/case_file.hpp"
 #include "grid/generator.hpp"

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "agreement/messages.hpp"
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 #include "cli/command.hpp"
 #include "node/session.hpp"
 #include "node/status_links.hpp"

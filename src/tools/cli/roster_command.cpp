@@ -45,11 +45,11 @@ const Command roster("roster", "Add and remove nodes, and replace machines", [](
   const auto options = std::make_shared<Options>();
   Verbs verbs(app);
   CLI::App& adding = verbs.add("add", "Add a node, and give it its share of the work", [options] {
-    changes::Desk desk = changes::open_desk(options->folder);
+    changes::ChangeClient change_client = changes::open_change_client(options->folder);
     const site::NodeSpec node =
-        operations::add_node(desk, *parse_role(options->role), options->place, options->note);
-    say_how_to_start(*desk.site(), node);
-    warn_of_zones(*desk.site());
+        operations::add_node(change_client, *parse_role(options->role), options->place, options->note);
+    say_how_to_start(*change_client.site(), node);
+    warn_of_zones(*change_client.site());
   });
   options->add_site_and_note(adding);
   adding.add_option("ROLE", options->role)
@@ -62,9 +62,9 @@ const Command roster("roster", "Add and remove nodes, and replace machines", [](
 
   CLI::App& growing =
       verbs.add("add-cell", "Add five estimators, for `meridian model recut` to use", [options] {
-        changes::Desk desk = changes::open_desk(options->folder);
-        for (const auto& node : operations::add_cell(desk, options->names, options->note))
-          say_how_to_start(*desk.site(), node);
+        changes::ChangeClient change_client = changes::open_change_client(options->folder);
+        for (const auto& node : operations::add_cell(change_client, options->names, options->note))
+          say_how_to_start(*change_client.site(), node);
       });
   options->add_site_and_note(growing);
   growing
@@ -74,26 +74,27 @@ const Command roster("roster", "Add and remove nodes, and replace machines", [](
 
   CLI::App& removing =
       verbs.add("remove", "Move a node's work to the others, and revoke its credential", [options] {
-        changes::Desk desk = changes::open_desk(options->folder);
-        operations::remove_node(desk, options->name, options->note, print_line);
+        changes::ChangeClient change_client = changes::open_change_client(options->folder);
+        operations::remove_node(change_client, options->name, options->note, print_line);
         fmt::print("Removed {}.\n", options->name);
-        warn_of_zones(*desk.site());
+        warn_of_zones(*change_client.site());
       });
   options->add_site_and_note(removing);
   removing.add_option("NODE", options->name, "Its name")->required();
 
   options->add_site_and_note(verbs.add("mend", "Spread each shard's stores over the zones again", [options] {
-    changes::Desk desk = changes::open_desk(options->folder);
-    operations::spread_shards(desk, options->note, print_line);
+    changes::ChangeClient change_client = changes::open_change_client(options->folder);
+    operations::spread_shards(change_client, options->note, print_line);
     fmt::print("Every shard is spread as well as the stores allow.\n");
-    warn_of_zones(*desk.site());
+    warn_of_zones(*change_client.site());
   }));
 
   CLI::App& regrouping = verbs.add(
       "regroup", "Give each cell its own concentrators, and each group of cells its own stores", [options] {
-        changes::Desk desk = changes::open_desk(options->folder);
-        if (options->drops_old_paths) return operations::drop_old_paths(desk, options->note, print_line);
-        operations::regroup(desk, options->groups, options->note, print_line);
+        changes::ChangeClient change_client = changes::open_change_client(options->folder);
+        if (options->drops_old_paths)
+          return operations::drop_old_paths(change_client, options->note, print_line);
+        operations::regroup(change_client, options->groups, options->note, print_line);
         fmt::print(
             "Saved. Copy the machines' and the agents' bundles over, and then run this with "
             "--drop-old-paths.\n");
@@ -105,12 +106,12 @@ const Command roster("roster", "Add and remove nodes, and replace machines", [](
                       "The last step, for the stations that have moved");
 
   CLI::App& replacing = verbs.add("replace", "Put a dead machine's nodes on a new one", [options] {
-    changes::Desk desk = changes::open_desk(options->folder);
+    changes::ChangeClient change_client = changes::open_change_client(options->folder);
     for (const auto& node :
-         operations::replace_machine(desk, options->place, options->force, options->note)) {
-      say_how_to_start(*desk.site(), node);
+         operations::replace_machine(change_client, options->place, options->force, options->note)) {
+      say_how_to_start(*change_client.site(), node);
     }
-    warn_of_zones(*desk.site());
+    warn_of_zones(*change_client.site());
   });
   options->add_site_and_note(replacing);
   replacing.add_option("MACHINE", options->place.machine, "Its name, which the new one takes over")
@@ -128,9 +129,10 @@ const Command restart("restart", "Restart nodes one at a time, without a gap in 
                         app.add_option("--pause", options->pause_s, "Seconds to rest after each (2)")
                             ->check(CLI::Range(0.0, 3600.0));
                         return [options] {
-                          changes::Desk desk = changes::open_desk(options->folder);
-                          operations::restart_nodes(desk, options->names, from_seconds(options->pause_s),
-                                                    options->note, print_line);
+                          changes::ChangeClient change_client = changes::open_change_client(options->folder);
+                          operations::restart_nodes(change_client, options->names,
+                                                    from_seconds(options->pause_s), options->note,
+                                                    print_line);
                           return 0;
                         };
                       });

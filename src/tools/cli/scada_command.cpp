@@ -26,9 +26,9 @@ scada::PosterOptions access_to(const site::Site& site, const net::Address& serve
   if (!site.trial) {
     options.tls = std::make_shared<net::Tls>(site::user_credential(site));
   } else if (options.token.empty()) {
-    changes::Desk desk = changes::open_desk(site.folder);
+    changes::ChangeClient change_client = changes::open_change_client(site.folder);
     operations::grant_token(
-        desk, fmt::format("scada-{}", server.port), Role::viewer, "",
+        change_client, fmt::format("scada-{}", server.port), Role::viewer, "",
         [&](const std::string& token) { options.token = token; }, true);
   }
   return options;

@@ -17,9 +17,9 @@ struct Options {
 
 int run(const Options& options) {
   const site::SitePtr site = site::open_site(options.folder);
-  changes::Desk desk(site, site::user_credential(*site));
+  changes::ChangeClient change_client(site, site::user_credential(*site));
   const auto limit = std::chrono::steady_clock::now() + from_seconds(options.wait_s);
-  nlohmann::json status = operations::gather_current_status(desk);
+  nlohmann::json status = operations::gather_current_status(change_client);
   const auto is_awaited = [](const nlohmann::json& node) {
     return !node["ready"] && !node.value("banned", false);
   };
@@ -28,7 +28,7 @@ int run(const Options& options) {
   };
   while (!is_ready() && std::chrono::steady_clock::now() < limit) {
     std::this_thread::sleep_for(250ms);
-    status = operations::gather_current_status(desk);
+    status = operations::gather_current_status(change_client);
   }
   fmt::print("{}", options.json ? status.dump() + "\n" : operations::format_status(status));
   return options.wait_s > 0 && !is_ready() ? 1 : 0;

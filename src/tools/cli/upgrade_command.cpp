@@ -9,8 +9,8 @@ const Command upgrade("upgrade", "Finish an upgrade, once every node runs the ne
                         const auto options = std::make_shared<ChangeOptions>();
                         options->add_site_and_note(app);
                         return [options] {
-                          changes::Desk desk = changes::open_desk(options->folder);
-                          operations::finish_upgrade(desk, options->note, print_line);
+                          changes::ChangeClient change_client = changes::open_change_client(options->folder);
+                          operations::finish_upgrade(change_client, options->note, print_line);
                           print_line("The upgrade is finished.");
                           return 0;
                         };

@@ -3,7 +3,7 @@
 #include <cstdio>
 
 #include "alarms/event_json.hpp"
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 #include "cli/bus_option.hpp"
 #include "client/json.hpp"
 #include "client/subscription.hpp"

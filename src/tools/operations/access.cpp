@@ -83,28 +83,30 @@ bool must_drain_to_relink(const site::Site& site, const site::NodeSpec& node) {
   return has_lone_path;
 }
 
-void retire_node_certificate(changes::Desk& desk, const Identity& old, const std::string& note) {
-  const site::NodeSpec node = node_named(*desk.site(), old.name);
-  const nlohmann::json before = ask(desk, node);
+void retire_node_certificate(changes::ChangeClient& change_client, const Identity& old,
+                             const std::string& note) {
+  const site::NodeSpec node = node_named(*change_client.site(), old.name);
+  const nlohmann::json before = ask(change_client, node);
   if (before.value("serial", "") == old.serial) {
     throw Error("{} still shows its old certificate: copy its machine's bundle over first", node.name);
   }
   const bool at_work = before.value("ready", false) && !node.banned;
-  if (at_work) wait_until_no([&] { return objection_to_sparing(desk, node, true); }, patience);
-  const bool drains = at_work && must_drain_to_relink(*desk.site(), node);
+  if (at_work) wait_until_no([&] { return objection_to_sparing(change_client, node, true); }, patience);
+  const bool drains = at_work && must_drain_to_relink(*change_client.site(), node);
   if (drains) {
-    desk.commit({{site::SetDraining{node.name, true}}, note});
+    change_client.commit({{site::SetDraining{node.name, true}}, note});
     std::this_thread::sleep_for(time_to_move);
   }
-  desk.commit({{site::RevokeCertificate{old}}, note});
+  change_client.commit({{site::RevokeCertificate{old}}, note});
   if (!at_work) return;
   std::this_thread::sleep_for(time_to_relink);  // Its links drop, and are made again.
   wait_until_no(
       [&] {
-        return ask(desk, node).value("ready", false) ? site::Fault{} : node.name + " is not ready again";
+        return ask(change_client, node).value("ready", false) ? site::Fault{}
+                                                              : node.name + " is not ready again";
       },
       patience);
-  if (drains) desk.commit({{site::SetDraining{node.name, false}}, note});
+  if (drains) change_client.commit({{site::SetDraining{node.name, false}}, note});
 }
 
 struct Renewal {
@@ -112,12 +114,12 @@ struct Renewal {
   std::string newest_serial;
 };
 
-std::set<std::string> serials_on_station_links(const changes::Desk& desk) {
-  const site::Site& site = *desk.site();
+std::set<std::string> serials_on_station_links(const changes::ChangeClient& change_client) {
+  const site::Site& site = *change_client.site();
   std::vector<site::NodeSpec> concentrators;
   for (const NodeId id : site.nodes_with(Role::concentrator)) concentrators.push_back(*site.find_node(id));
   std::set<std::string> serials;
-  for (const nlohmann::json& answer : node::query_status(site, concentrators, desk.tls())) {
+  for (const nlohmann::json& answer : node::query_status(site, concentrators, change_client.tls())) {
     for (const nlohmann::json& serial : answer.value(changes::station_serials_key, nlohmann::json::array())) {
       if (serial.is_string()) serials.insert(serial);
     }
@@ -127,11 +129,12 @@ std::set<std::string> serials_on_station_links(const changes::Desk& desk) {
 
 // Waits a while for the stations to move their links to their new certificates, and takes those that haven't
 // out of `renewals`. Silence proves nothing: a station that is cut off may have only its old one.
-std::vector<Renewal> take_lagging(const changes::Desk& desk, std::vector<Renewal>& renewals, Duration wait) {
-  const site::SitePtr& site = desk.site();
-  const auto limit = std::chrono::steady_clock::now() + wait + station::renewal_spread(*desk.site());
+std::vector<Renewal> take_lagging(const changes::ChangeClient& change_client, std::vector<Renewal>& renewals,
+                                  Duration wait) {
+  const site::SitePtr& site = change_client.site();
+  const auto limit = std::chrono::steady_clock::now() + wait + station::renewal_spread(*change_client.site());
   while (true) {
-    const std::set<std::string> in_use = serials_on_station_links(desk);
+    const std::set<std::string> in_use = serials_on_station_links(change_client);
     const auto lagging = std::ranges::stable_partition(renewals, [&](const Renewal& renewal) {
       if (renewal.old.role != Role::station) return true;
       const grid::Station* station = site->models.station_from(
@@ -177,111 +180,117 @@ void issue_into(changes::Draft& draft, const site::Site& site, const std::vector
   }
 }
 
-void wait_or_warn_until_spread(const changes::Desk& desk) {
+void wait_or_warn_until_spread(const changes::ChangeClient& change_client) {
   try {
-    wait_until_spread(desk);
+    wait_until_spread(change_client);
   } catch (const Error& error) {
     fmt::print(stderr, "Note: {}. That node accepts nothing new until it is back in touch.\n", error.what());
   }
 }
 
-std::filesystem::path add_user(changes::Desk& desk, const std::string& name, Role role,
+std::filesystem::path add_user(changes::ChangeClient& change_client, const std::string& name, Role role,
                                const std::string& note) {
-  require_free_user_name(*desk.site(), name, role);
-  if (lacks_only_a_bundle(*desk.site(), name, role)) return bundle_user(*desk.site(), name);
-  if (!revocations_for(*desk.site(), name).empty())
+  require_free_user_name(*change_client.site(), name, role);
+  if (lacks_only_a_bundle(*change_client.site(), name, role)) return bundle_user(*change_client.site(), name);
+  if (!revocations_for(*change_client.site(), name).empty())
     throw Error("{} already has a credential: renew it, or revoke it first", name);
   changes::Draft draft{.note = note};
-  issue_into(draft, *desk.site(), {{role, name, ""}});
-  desk.commit(draft);
-  return bundle_user(*desk.site(), name);
+  issue_into(draft, *change_client.site(), {{role, name, ""}});
+  change_client.commit(draft);
+  return bundle_user(*change_client.site(), name);
 }
 
-void grant_token(changes::Desk& desk, const std::string& name, Role role, const std::string& note,
-                 const Progress& show, bool may_report) {
-  require_free_user_name(*desk.site(), name, role);
+void grant_token(changes::ChangeClient& change_client, const std::string& name, Role role,
+                 const std::string& note, const Progress& show, bool may_report) {
+  require_free_user_name(*change_client.site(), name, role);
   const std::string token = "meridian_" + to_hex(trust::random_secret());
   changes::Draft draft{{site::GrantToken{name, role, sha256(as_bytes(token))}}, note};
   if (may_report) draft.actions.emplace_back(site::AllowReports{sha256(as_bytes(token))});
-  desk.commit(draft);
+  change_client.commit(draft);
   show(token);
-  wait_or_warn_until_spread(desk);
+  wait_or_warn_until_spread(change_client);
 }
 
-void renew_tokens(changes::Desk& desk, const std::vector<std::string>& names, const std::string& note) {
+void renew_tokens(changes::ChangeClient& change_client, const std::vector<std::string>& names,
+                  const std::string& note) {
   changes::Draft draft{.note = note};
   for (const std::string& name : names) {
-    const auto& tokens = desk.site()->history->tokens;
+    const auto& tokens = change_client.site()->history->tokens;
     if (!tokens.contains(name))
       throw Error("no token is named {}; `meridian credential renew` renews a certificate", name);
     draft.actions.emplace_back(static_cast<const site::GrantToken&>(tokens.at(name)));
   }
-  desk.commit(draft);
-  wait_or_warn_until_spread(desk);
+  change_client.commit(draft);
+  wait_or_warn_until_spread(change_client);
 }
 
-void revoke(changes::Desk& desk, const std::vector<std::string>& holders, const std::string& note) {
+void revoke(changes::ChangeClient& change_client, const std::vector<std::string>& holders,
+            const std::string& note) {
   changes::Draft draft{.note = note};
   for (const std::string& holder : holders) {
-    std::vector<site::Action> actions = revocations_for(*desk.site(), holder);
-    if (desk.site()->history->tokens.contains(holder)) actions.emplace_back(site::RevokeToken{holder});
+    std::vector<site::Action> actions = revocations_for(*change_client.site(), holder);
+    if (change_client.site()->history->tokens.contains(holder))
+      actions.emplace_back(site::RevokeToken{holder});
     if (actions.empty()) throw Error("{} has no credential in force", holder);
     const auto* revocation = std::get_if<site::RevokeCertificate>(actions.data());
     const bool is_by_name = revocation == nullptr || revocation->holder.serial != holder;
-    if (is_by_name && desk.site()->allows(site::Release::v0_4))
+    if (is_by_name && change_client.site()->allows(site::Release::v0_4))
       actions.emplace_back(site::RemoveHolder{holder});
     std::ranges::move(actions, std::back_inserter(draft.actions));
   }
-  desk.commit(draft);
-  wait_until_spread(desk);
+  change_client.commit(draft);
+  wait_until_spread(change_client);
 }
 
-void remove_users(changes::Desk& desk, const std::vector<std::string>& users, const std::string& note) {
+void remove_users(changes::ChangeClient& change_client, const std::vector<std::string>& users,
+                  const std::string& note) {
   for (const std::string& user : users) {
-    for (const site::Action& action : revocations_for(*desk.site(), user)) {
+    for (const site::Action& action : revocations_for(*change_client.site(), user)) {
       const Role role = std::get<site::RevokeCertificate>(action).holder.role;
       if (is_user(role)) continue;
       throw Error("nothing was changed: {} is no user, and `meridian credential revoke` is for a {}", user,
                   to_string(role));
     }
   }
-  revoke(desk, users, note);
+  revoke(change_client, users, note);
 }
 
-std::size_t renew_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
+std::size_t renew_certificates(changes::ChangeClient& change_client, const std::vector<std::string>& holders,
                                const std::string& note) {
-  if (const site::Fault fault = fault_in_authorities(*desk.site(), desk.holder_file()))
+  if (const site::Fault fault = fault_in_authorities(*change_client.site(), change_client.holder_file()))
     throw Error("nothing was changed: {}", *fault);
-  require_same_at_nodes(desk, "authorities", site::authorities_fingerprint(*desk.site()),
+  require_same_at_nodes(change_client, "authorities", site::authorities_fingerprint(*change_client.site()),
                         "other authorities");
-  std::vector<std::string> wanted = find_lost_secrets(*desk.site()).holders;
+  std::vector<std::string> wanted = find_lost_secrets(*change_client.site()).holders;
   wanted.insert(wanted.end(), holders.begin(), holders.end());
   std::map<std::string, Applicant> by_holder;
-  for (const Facts& facts : certificates_of(*desk.site(), wanted)) {
+  for (const Facts& facts : certificates_of(*change_client.site(), wanted)) {
     const Identity& identity = facts.identity;
-    const std::string host = is_node(identity.role) ? node_named(*desk.site(), identity.name).host : "";
+    const std::string host =
+        is_node(identity.role) ? node_named(*change_client.site(), identity.name).host : "";
     by_holder[holder_name(identity)] = {identity.role, identity.name, host};
   }
   std::vector<Applicant> applicants;
   applicants.reserve(by_holder.size());
   for (const auto& [holder, applicant] : by_holder) applicants.push_back(applicant);
   changes::Draft draft{.note = note};
-  issue_into(draft, *desk.site(), applicants);
-  replace_lost_keys_into(draft, *desk.site());
-  require_newest_secret_at_nodes(desk, draft);
-  desk.commit(draft);
-  refresh_bundles(*desk.site());
+  issue_into(draft, *change_client.site(), applicants);
+  replace_lost_keys_into(draft, *change_client.site());
+  require_newest_secret_at_nodes(change_client, draft);
+  change_client.commit(draft);
+  refresh_bundles(*change_client.site());
   return applicants.size();
 }
 
 // Nodes admit any certificate of the authority's that isn't revoked. This one's key lasts only for the call.
-void with_a_way_in(const std::filesystem::path& folder, const std::function<void(changes::Desk&)>& use) {
+void with_a_way_in(const std::filesystem::path& folder,
+                   const std::function<void(changes::ChangeClient&)>& use) {
   const site::SitePtr site = site::open_site(folder);
   Credential credential = site::user_credential(*site);
-  changes::Desk usual(site, credential);
+  changes::ChangeClient usual(site, credential);
   if (usual.try_refresh() || !std::filesystem::exists(folder / site::authority_key_name)) {
-    changes::Desk desk = changes::open_desk(folder);
-    return use(desk);
+    changes::ChangeClient change_client = changes::open_change_client(folder);
+    return use(change_client);
   }
   const Identity user = usual.identity();
   credential.holder_file = folder / site::credentials_name / "way-in";
@@ -289,43 +298,44 @@ void with_a_way_in(const std::filesystem::path& folder, const std::function<void
                                                                   std::remove);
   site::write_secret(credential.holder_file,
                      issue_credentials(*site, {{user.role, user.name, ""}}).front().pem);
-  changes::Desk desk(site, credential);
-  desk.refresh();
-  if (revocations_for(*desk.site(), user.name).empty()) throw Error("{} has been removed", user.name);
-  changes::finish_interrupted(*desk.site());
-  use(desk);
+  changes::ChangeClient change_client(site, credential);
+  change_client.refresh();
+  if (revocations_for(*change_client.site(), user.name).empty())
+    throw Error("{} has been removed", user.name);
+  changes::finish_interrupted(*change_client.site());
+  use(change_client);
 }
 
-std::size_t retire_certificates(changes::Desk& desk, const std::vector<std::string>& holders,
+std::size_t retire_certificates(changes::ChangeClient& change_client, const std::vector<std::string>& holders,
                                 std::optional<Duration> wait_for_stations, const std::string& note,
                                 const Progress& progress) {
-  const std::vector<Facts> certificates = certificates_of(*desk.site(), holders);
+  const std::vector<Facts> certificates = certificates_of(*change_client.site(), holders);
   std::map<std::string, std::string> newest;
-  for (const Facts& facts : live_certificates(*desk.site()))
+  for (const Facts& facts : live_certificates(*change_client.site()))
     newest[holder_name(facts.identity)] = facts.identity.serial;
   std::vector<Renewal> renewals;
   for (const auto& [identity, expires] : certificates) {
     const std::string& serial = newest.at(holder_name(identity));
     if (identity.serial == serial) continue;
-    const std::filesystem::path file = desk.site()->credential_of(holder_name(identity)).holder_file;
+    const std::filesystem::path file = change_client.site()->credential_of(holder_name(identity)).holder_file;
     if (std::filesystem::exists(file) && load_holder(file).facts().identity.serial == identity.serial &&
-        std::filesystem::exists(desk.site()->folder / site::authority_key_name)) {
+        std::filesystem::exists(change_client.site()->folder / site::authority_key_name)) {
       throw Error("{} is still the old certificate, so the new one was not kept: renew it again",
                   file.string());
     }
     renewals.push_back({identity, serial});
   }
-  refresh_bundles(*desk.site());  // The command that renewed them may have been interrupted.
+  refresh_bundles(*change_client.site());  // The command that renewed them may have been interrupted.
   const std::vector<Renewal> lagging =
-      wait_for_stations ? take_lagging(desk, renewals, *wait_for_stations) : std::vector<Renewal>{};
+      wait_for_stations ? take_lagging(change_client, renewals, *wait_for_stations) : std::vector<Renewal>{};
   changes::Draft others{.note = note};
   for (const Renewal& renewal : renewals) {
     if (!is_node(renewal.old.role)) others.actions.emplace_back(site::RevokeCertificate{renewal.old});
   }
-  if (!others.actions.empty()) desk.commit(others);
+  if (!others.actions.empty()) change_client.commit(others);
   for (const Renewal& renewal : renewals) {
     if (!is_node(renewal.old.role)) continue;
-    retire_node_certificate(desk, renewal.old, note);
+    retire_node_certificate(change_client, renewal.old, note);
     progress(fmt::format("{} uses only its new certificate", renewal.old.name));
   }
   if (!lagging.empty()) {

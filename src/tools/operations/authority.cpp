@@ -46,25 +46,25 @@ site::Fault fault_in_authorities(const site::Site& site, const std::filesystem::
          "`meridian authority retire` ends that";
 }
 
-void renew_authority(changes::Desk& desk, const std::string& note) {
-  const fs::path folder = desk.site()->folder;
+void renew_authority(changes::ChangeClient& change_client, const std::string& note) {
+  const fs::path folder = change_client.site()->folder;
   newest_certificate(folder);
-  if (const site::Fault fault = fault_in_authorities(*desk.site(), desk.holder_file()))
+  if (const site::Fault fault = fault_in_authorities(*change_client.site(), change_client.holder_file()))
     throw Error("nothing was changed: {}", *fault);
   const std::string pem = trust::make_authority_pem(wall_clock());
   const std::string trusted =
       read_file(folder / site::authority_name) + trust::Holder(pem, "").certificate_pem();
-  desk.commit(
+  change_client.commit(
       {.actions = {site::NoteAuthority{true}},
        .note = note,
        .secrets = {{folder / site::authority_name, trusted}, {folder / site::authority_key_name, pem}}});
-  refresh_bundles(*desk.site());
+  refresh_bundles(*change_client.site());
 }
 
-void retire_authorities(changes::Desk& desk, const std::string& note) {
-  const site::SitePtr site = desk.site();
+void retire_authorities(changes::ChangeClient& change_client, const std::string& note) {
+  const site::SitePtr site = change_client.site();
   const site::SecretFiles files = trusting_only_the_newest(site->folder);
-  if (fault_in_authorities(*site, desk.holder_file())) {
+  if (fault_in_authorities(*site, change_client.holder_file())) {
     site::write_secrets(files);
     return refresh_bundles(*site);
   }
@@ -80,8 +80,8 @@ void retire_authorities(changes::Desk& desk, const std::string& note) {
         "revoke it",
         holder_name(facts.identity));
   }
-  desk.commit({.actions = {site::NoteAuthority{false}}, .note = note, .secrets = files});
-  refresh_bundles(*desk.site());
+  change_client.commit({.actions = {site::NoteAuthority{false}}, .note = note, .secrets = files});
+  refresh_bundles(*change_client.site());
 }
 
 }  // namespace meridian::operations

@@ -24,12 +24,12 @@ std::optional<Instant> time_told_by(const site::Site& site, const std::vector<si
 
 }  // namespace
 
-json ask(const changes::Desk& desk, const site::NodeSpec& node) {
-  return node::query_status(*desk.site(), {node}, desk.tls()).front();
+json ask(const changes::ChangeClient& change_client, const site::NodeSpec& node) {
+  return node::query_status(*change_client.site(), {node}, change_client.tls()).front();
 }
 
-Instant cluster_time(const changes::Desk& desk) {
-  const auto time = time_told_by(*desk.site(), desk.site()->nodes, desk.tls());
+Instant cluster_time(const changes::ChangeClient& change_client) {
+  const auto time = time_told_by(*change_client.site(), change_client.site()->nodes, change_client.tls());
   if (!time) throw Error("nothing was changed: no node tells the cluster's time");
   return *time;
 }
@@ -48,23 +48,24 @@ void wait_until_no(const std::function<site::Fault()>& objection, Duration patie
   }
 }
 
-bool takes_no_writes(const changes::Desk& desk, const site::NodeSpec& node) {
-  return node.role == Role::store && !ask(desk, node).value("accepting", true);
+bool takes_no_writes(const changes::ChangeClient& change_client, const site::NodeSpec& node) {
+  return node.role == Role::store && !ask(change_client, node).value("accepting", true);
 }
 
 bool is_full(const json& status) { return status.value("problem", "") == "the disk is full"; }
 
-site::Fault objection_to_sparing(const changes::Desk& desk, const site::NodeSpec& node, bool ready) {
+site::Fault objection_to_sparing(const changes::ChangeClient& change_client, const site::NodeSpec& node,
+                                 bool ready) {
   std::vector<site::NodeSpec> others;
-  for (const site::NodeSpec& other : desk.site()->nodes) {
+  for (const site::NodeSpec& other : change_client.site()->nodes) {
     if (other.role == node.role && other.cell == node.cell && other.id != node.id && !other.banned &&
         !other.draining)
       others.push_back(other);
   }
   // Acknowledgements lose nothing by the absence of a store that takes no writes, and another like it may be
   // unable to catch up until it too has been restarted.
-  const bool is_idle = takes_no_writes(desk, node);
-  const std::vector<json> answers = node::query_status(*desk.site(), others, desk.tls());
+  const bool is_idle = takes_no_writes(change_client, node);
+  const std::vector<json> answers = node::query_status(*change_client.site(), others, change_client.tls());
   for (std::size_t i = 0; i < others.size(); ++i) {
     if (is_idle && !answers[i].value("accepting", true)) continue;
     // It gets room only once most stores have restarted with the shorter retention time.
@@ -79,11 +80,11 @@ site::Fault objection_to_sparing(const changes::Desk& desk, const site::NodeSpec
   return {};
 }
 
-void wait_until_spread(const changes::Desk& desk) {
-  const site::Site& site = *desk.site();
+void wait_until_spread(const changes::ChangeClient& change_client) {
+  const site::Site& site = *change_client.site();
   wait_until_no(
       [&]() -> site::Fault {
-        const std::vector<json> answers = node::query_status(site, site.nodes, desk.tls(), 1s);
+        const std::vector<json> answers = node::query_status(site, site.nodes, change_client.tls(), 1s);
         for (std::size_t i = 0; i < answers.size(); ++i) {
           if (site.nodes[i].banned || !answers[i].contains("site")) continue;
           if (answers[i]["site"].value("changes", std::size_t{0}) >= site.history->changes.size()) continue;
@@ -95,10 +96,10 @@ void wait_until_spread(const changes::Desk& desk) {
       20s);
 }
 
-void require_same_at_nodes(const changes::Desk& desk, const char* key, const std::string& fingerprint,
-                           const char* what) {
-  const site::Site& site = *desk.site();
-  const std::vector<json> answers = node::query_status(site, site.nodes, desk.tls());
+void require_same_at_nodes(const changes::ChangeClient& change_client, const char* key,
+                           const std::string& fingerprint, const char* what) {
+  const site::Site& site = *change_client.site();
+  const std::vector<json> answers = node::query_status(site, site.nodes, change_client.tls());
   for (std::size_t i = 0; i < answers.size(); ++i) {
     const site::NodeSpec& node = site.nodes[i];
     if (node.banned || answers[i].value(key, fingerprint) == fingerprint) continue;

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 
 namespace meridian::operations {
 
@@ -12,11 +12,11 @@ namespace meridian::operations {
 using Progress = std::function<void(const std::string&)>;
 
 // A node's status, or {"error": cause}.
-nlohmann::json ask(const changes::Desk& desk, const site::NodeSpec& node);
+nlohmann::json ask(const changes::ChangeClient& change_client, const site::NodeSpec& node);
 
 // For what can't be undone, as this machine's clock may be minutes off. It errs late, by as long as an answer
 // takes. Throws Error if no node answers.
-Instant cluster_time(const changes::Desk& desk);
+Instant cluster_time(const changes::ChangeClient& change_client);
 // The same for a read, from the stores alone. It is this machine's time if none of them tells.
 Instant archive_time(const site::Site& site, const Credential& credential);
 
@@ -24,18 +24,19 @@ Instant archive_time(const site::Site& site, const Credential& credential);
 void wait_until_no(const std::function<site::Fault()>& objection, Duration patience);
 
 // Whether it is a store that answers, and says so.
-bool takes_no_writes(const changes::Desk& desk, const site::NodeSpec& node);
+bool takes_no_writes(const changes::ChangeClient& change_client, const site::NodeSpec& node);
 bool is_full(const nlohmann::json& status);  // Of a store.
 
 // Why one of this role's nodes can't be spared now: another is down or, if `ready` is wanted, not at work.
-site::Fault objection_to_sparing(const changes::Desk& desk, const site::NodeSpec& node, bool ready);
+site::Fault objection_to_sparing(const changes::ChangeClient& change_client, const site::NodeSpec& node,
+                                 bool ready);
 
-// Waits a little for every node that answers to have as many changes as the desk.
-void wait_until_spread(const changes::Desk& desk);
+// Waits a little for every node that answers to have as many changes as the client.
+void wait_until_spread(const changes::ChangeClient& change_client);
 
 // Throws unless every node that answers, and whose status has this key, gives this fingerprint for it.
-void require_same_at_nodes(const changes::Desk& desk, const char* key, const std::string& fingerprint,
-                           const char* what);
+void require_same_at_nodes(const changes::ChangeClient& change_client, const char* key,
+                           const std::string& fingerprint, const char* what);
 
 const site::NodeSpec& node_named(const site::Site& site, const std::string& name);  // Throws Error.
 

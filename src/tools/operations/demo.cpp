@@ -113,9 +113,9 @@ class TemporaryFolder {
 std::string address_for_operator(const site::SitePtr& site, const nlohmann::json& status) {
   std::string address = status.value("console", "");
   try {
-    changes::Desk desk(site, site::user_credential(*site));
-    desk.refresh();
-    grant_token(desk, "demo", Role::operator_, "",
+    changes::ChangeClient change_client(site, site::user_credential(*site));
+    change_client.refresh();
+    grant_token(change_client, "demo", Role::operator_, "",
                 [&](const std::string& token) { address += "#token=" + token; });
   } catch (const Error& error) {
     fmt::print("The console can only look, as no operator's token could be made: {}\n", error.what());

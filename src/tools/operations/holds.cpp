@@ -6,9 +6,9 @@
 
 namespace meridian::operations {
 
-void set_hold(changes::Desk& desk, const site::Hold& hold, const std::string& note) {
-  desk.commit({{site::SetHold{hold}}, note});
-  const site::Site& site = *desk.site();
+void set_hold(changes::ChangeClient& change_client, const site::Hold& hold, const std::string& note) {
+  change_client.commit({{site::SetHold{hold}}, note});
+  const site::Site& site = *change_client.site();
   const Duration retention = site.settings.retention;
   if (retention > 0s && site.settings.rate.time_of(hold.from_slot) < wall_clock() - retention) {
     fmt::print(
@@ -18,9 +18,9 @@ void set_hold(changes::Desk& desk, const site::Hold& hold, const std::string& no
   }
 }
 
-void release_hold(changes::Desk& desk, const std::string& name, const std::string& id, bool all,
-                  const std::string& note) {
-  const site::Site& site = *desk.site();
+void release_hold(changes::ChangeClient& change_client, const std::string& name, const std::string& id,
+                  bool all, const std::string& note) {
+  const site::Site& site = *change_client.site();
   changes::Draft draft{.note = note};
   std::map<std::string, std::string> ids_by_span;
   for (const site::Hold& hold : site.holds) {
@@ -38,16 +38,17 @@ void release_hold(changes::Desk& desk, const std::string& name, const std::strin
                 ids_by_span.size(), lines);
   }
   if (id.empty() && !site.allows(site::Release::v0_4)) draft.actions = {site::ReleaseHold{name}};
-  desk.commit(draft);
+  change_client.commit(draft);
 }
 
-void set_retention(changes::Desk& desk, const std::vector<site::Action>& times, const std::string& note) {
-  desk.commit({times, note});
-  const site::Site& site = *desk.site();
+void set_retention(changes::ChangeClient& change_client, const std::vector<site::Action>& times,
+                   const std::string& note) {
+  change_client.commit({times, note});
+  const site::Site& site = *change_client.site();
   const Duration retention = site.settings.retention;
   for (const NodeId id : site.nodes_with(Role::store)) {
     const site::NodeSpec& store = *site.find_node(id);
-    const double kept_s = ask(desk, store).value("retention_s", to_seconds(retention));
+    const double kept_s = ask(change_client, store).value("retention_s", to_seconds(retention));
     if (kept_s == to_seconds(retention)) continue;
     fmt::print(
         stderr,

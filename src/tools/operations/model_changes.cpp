@@ -111,8 +111,9 @@ void end_credentials_into(changes::Draft& draft, const site::Site& site, const s
   }
 }
 
-void commit_with_credentials(changes::Desk& desk, changes::Draft draft, const std::vector<Need>& needs) {
-  const site::SitePtr site = desk.site();
+void commit_with_credentials(changes::ChangeClient& change_client, changes::Draft draft,
+                             const std::vector<Need>& needs) {
+  const site::SitePtr site = change_client.site();
   std::vector<Applicant> applicants;
   std::set<StationId> taken_over;
   for (const auto& [station, certificate, key, takes_over] : needs) {
@@ -122,9 +123,9 @@ void commit_with_credentials(changes::Desk& desk, changes::Draft draft, const st
   }
   end_credentials_into(draft, *site, taken_over, soon(*site));
   issue_into(draft, *site, applicants);
-  require_newest_secret_at_nodes(desk, draft);
-  desk.commit(draft);
-  refresh_bundles(*desk.site());
+  require_newest_secret_at_nodes(change_client, draft);
+  change_client.commit(draft);
+  refresh_bundles(*change_client.site());
 }
 
 bool needs_second_release(const grid::Model& model) {
@@ -178,11 +179,11 @@ grid::ModelPtr fit_to_roster(const site::Site& site, grid::Model model) {
 }
 
 // Tells the nodes these steps of a plan. The `returning` stations' removal is undone by them.
-void commit_steps(changes::Desk& desk, changes::Draft draft, std::vector<ModelPlan::Step> steps,
-                  const std::set<StationId>& returning) {
-  const site::SitePtr site = desk.site();
+void commit_steps(changes::ChangeClient& change_client, changes::Draft draft,
+                  std::vector<ModelPlan::Step> steps, const std::set<StationId>& returning) {
+  const site::SitePtr site = change_client.site();
   const site::ModelHistory& history = *site->history->models;
-  const bool is_administrator = desk.identity().role == Role::administrator;
+  const bool is_administrator = change_client.identity().role == Role::administrator;
   std::vector<grid::ModelPtr> models;
   std::map<Digest, Bytes> packed;
   for (auto& [from_slot, source] : steps) {
@@ -217,7 +218,7 @@ void commit_steps(changes::Desk& desk, changes::Draft draft, std::vector<ModelPl
           needs.size(), needs.front().station->id);
     }
   }
-  commit_with_credentials(desk, std::move(draft), needs);
+  commit_with_credentials(change_client, std::move(draft), needs);
   if (!needs.empty()) {
     fmt::print(stderr, "Note: {} stations, {} among them, have new credentials: copy their bundles over.{}\n",
                needs.size(), needs.front().station->id,
@@ -258,17 +259,18 @@ grid::ModelPtr read_candidate(const site::Site& site, const std::filesystem::pat
   return finish_candidate(site, std::move(model));
 }
 
-void stage_model(changes::Desk& desk, const grid::Model& model, const std::string& name,
+void stage_model(changes::ChangeClient& change_client, const grid::Model& model, const std::string& name,
                  const std::string& note) {
-  require_stageable(*desk.site(), model);
+  require_stageable(*change_client.site(), model);
   const Bytes packed = site::pack_model(model);
   changes::Draft draft{{site::StageModel{name, model.hash, packed}}, note};
   hide_from_first_release(draft, model);
-  commit_with_credentials(desk, std::move(draft), needs_of(*desk.site(), stations_of(model)));
+  commit_with_credentials(change_client, std::move(draft),
+                          needs_of(*change_client.site(), stations_of(model)));
 }
 
-Slot edit_models(changes::Desk& desk, const ModelEdit& edit, changes::Draft draft) {
-  const site::SitePtr site = desk.site();
+Slot edit_models(changes::ChangeClient& change_client, const ModelEdit& edit, changes::Draft draft) {
+  const site::SitePtr site = change_client.site();
   const site::ModelHistory& history = *site->history->models;
   const Slot present = soon(*site);
   std::vector<site::ActivateModel> activations = history.activations_from(present);
@@ -301,24 +303,25 @@ Slot edit_models(changes::Desk& desk, const ModelEdit& edit, changes::Draft draf
     }
   }
   const auto ids = std::views::keys(newcomers);
-  commit_with_credentials(desk, std::move(draft), needs_of(*site, newcomers, {ids.begin(), ids.end()}));
+  commit_with_credentials(change_client, std::move(draft),
+                          needs_of(*site, newcomers, {ids.begin(), ids.end()}));
   return from_slot;
 }
 
-Slot activate_model(changes::Desk& desk, const Digest& hash, std::optional<Instant> at,
+Slot activate_model(changes::ChangeClient& change_client, const Digest& hash, std::optional<Instant> at,
                     const std::string& note) {
-  const site::SitePtr site = desk.site();
+  const site::SitePtr site = change_client.site();
   ModelPlan plan(*site);
   plan.require_no_edit_undone(*site->history->models->staged_model(hash), slot_for(*site, at), soon(*site));
   const Slot from_slot = slot_for(*site, at);  // Anew, as that may have taken a while.
   plan.activate({from_slot, hash});
-  commit_steps(desk, {.note = note}, plan.steps_from(from_slot), {});
+  commit_steps(change_client, {.note = note}, plan.steps_from(from_slot), {});
   return from_slot;
 }
 
-Slot roll_back(changes::Desk& desk, const std::optional<Digest>& model, std::optional<Instant> at,
-               const std::string& note, const Progress& tell) {
-  const site::SitePtr site = desk.site();
+Slot roll_back(changes::ChangeClient& change_client, const std::optional<Digest>& model,
+               std::optional<Instant> at, const std::string& note, const Progress& tell) {
+  const site::SitePtr site = change_client.site();
   const Slot asked_for = slot_for(*site, at);
   ModelPlan plan(*site);
   if (at && !model && plan.has_undoing_at(asked_for))
@@ -338,7 +341,7 @@ Slot roll_back(changes::Desk& desk, const std::optional<Digest>& model, std::opt
     for (const Identity& station : stations_removed_by(*site, undoing.change))
       returning.insert(std::stoi(station.name));
   }
-  commit_steps(desk, std::move(draft), plan.steps_from(undoings.front().from_slot), returning);
+  commit_steps(change_client, std::move(draft), plan.steps_from(undoings.front().from_slot), returning);
   for (const ModelPlan::Undoing& undoing : undoings) {
     tell(fmt::format("This undoes the change {}, which brought the model {}.",
                      site::abbreviate(undoing.change), find_staged(*site, to_hex(undoing.model)).name));
@@ -358,11 +361,11 @@ std::vector<std::string> describe_waiting_models(const site::Site& site, Slot af
   return lines;
 }
 
-Slot recut(changes::Desk& desk, const std::string& note) {
-  const site::SitePtr site = desk.site();
+Slot recut(changes::ChangeClient& change_client, const std::string& note) {
+  const site::SitePtr site = change_client.site();
   for (const NodeId id : site->nodes_with(Role::estimator)) {
     const site::NodeSpec& node = *site->find_node(id);
-    if (ask(desk, node).contains("error"))
+    if (ask(change_client, node).contains("error"))
       throw Error("nothing was changed: {} of cell {} is down", node.name, node.cell);
   }
   // Models that wait take the active one's cut, so that no bus changes cells when they come.
@@ -373,11 +376,12 @@ Slot recut(changes::Desk& desk, const std::string& note) {
     cut = model.network;
   };
   // A new cell's replicas start once they know of the model, and concentrators must then link to them.
-  return edit_models(desk, {.purpose = "recut", .apply = apply, .notice = site::own_notice_max},
+  return edit_models(change_client, {.purpose = "recut", .apply = apply, .notice = site::own_notice_max},
                      {.note = note});
 }
 
-Slot add_stations(changes::Desk& desk, const grid::TableFiles& tables, const std::string& note) {
+Slot add_stations(changes::ChangeClient& change_client, const grid::TableFiles& tables,
+                  const std::string& note) {
   bool is_active = true;
   const auto apply = [&](grid::Model& model) {
     const grid::Model added = grid::read_model(model.network, tables);
@@ -389,11 +393,12 @@ Slot add_stations(changes::Desk& desk, const grid::TableFiles& tables, const std
     copy_stations(model, added, stations_only_in(added, model));
     is_active = false;
   };
-  return edit_models(desk, {"add-stations", apply}, {.note = note});
+  return edit_models(change_client, {"add-stations", apply}, {.note = note});
 }
 
-Slot remove_stations(changes::Desk& desk, const std::vector<StationId>& stations, const std::string& note) {
-  const site::SitePtr site = desk.site();
+Slot remove_stations(changes::ChangeClient& change_client, const std::vector<StationId>& stations,
+                     const std::string& note) {
+  const site::SitePtr site = change_client.site();
   const std::set<StationId> leaving(stations.begin(), stations.end());
   const ModelEdit edit{"remove-stations", [&](grid::Model& model) { drop_stations(model, leaving); }};
   changes::Draft draft{.note = note};
@@ -403,7 +408,7 @@ Slot remove_stations(changes::Desk& desk, const std::vector<StationId>& stations
       draft.actions.emplace_back(site::RemoveHolder{fmt::format("station-{}", id)});
   }
   end_credentials_into(draft, *site, leaving, soon(*site, edit.notice));
-  return edit_models(desk, edit, std::move(draft));
+  return edit_models(change_client, edit, std::move(draft));
 }
 
 }  // namespace meridian::operations

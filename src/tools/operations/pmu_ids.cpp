@@ -8,12 +8,12 @@
 
 namespace meridian::operations {
 
-void name_lone_pmus(changes::Desk& desk, const std::string& note, const Progress& progress) {
-  const site::SitePtr site = desk.site();
+void name_lone_pmus(changes::ChangeClient& change_client, const std::string& note, const Progress& progress) {
+  const site::SitePtr site = change_client.site();
   const grid::ModelPtr active = active_model(*site);
   // By station and old address, as a model that waits may give the station another device.
   std::map<std::pair<StationId, std::string>, std::string> addresses;
-  for (const nlohmann::json& answer : node::query_status(*site, site->nodes, desk.tls())) {
+  for (const nlohmann::json& answer : node::query_status(*site, site->nodes, change_client.tls())) {
     for (const nlohmann::json& lone : answer.value("unnamed_pmus", nlohmann::json::array())) {
       const grid::StationIndex index = active->find_station(lone.at("station").get<StationId>());
       if (index < 0) continue;
@@ -32,7 +32,7 @@ void name_lone_pmus(changes::Desk& desk, const std::string& note, const Progress
     }
   };
   const ModelEdit edit{"name-pmus", apply};
-  edit_models(desk, edit, {{}, note});
+  edit_models(change_client, edit, {{}, note});
   for (const auto& [old, address] : addresses)
     progress(fmt::format("station {} is read from a PMU with another id, so its address is now {}", old.first,
                          address));

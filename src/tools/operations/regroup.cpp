@@ -45,8 +45,8 @@ void deal_shards(site::Site& site, const grid::Model& model) {
   }
 }
 
-void found_groups(changes::Desk& desk, std::optional<int> asked, const std::string& note) {
-  site::Site site = *desk.site();
+void found_groups(changes::ChangeClient& change_client, std::optional<int> asked, const std::string& note) {
+  site::Site site = *change_client.site();
   const grid::ModelPtr model = active_model(site);
   const int cells = model->cells.count(), shards = static_cast<int>(site.shards.size());
   const int count = asked.value_or(std::clamp(shards / site::stores_per_shard, 1, usual_group_count(cells)));
@@ -66,10 +66,10 @@ void found_groups(changes::Desk& desk, std::optional<int> asked, const std::stri
       draft.actions.emplace_back(site::FoundGroup{id, {part_of(group.cells), part_of(group.shards)}});
     }
   }
-  wait_until_no([&] { return lack_of_copies(desk); }, regrouping_patience);
-  const archive::Window last = archive::window_of(site.slot_at(cluster_time(desk) + groups_notice));
+  wait_until_no([&] { return lack_of_copies(change_client); }, regrouping_patience);
+  const archive::Window last = archive::window_of(site.slot_at(cluster_time(change_client) + groups_notice));
   draft.actions.emplace_back(site::KeepByGroup{archive::first_slot_of(last + 1)});
-  desk.commit(draft);
+  change_client.commit(draft);
 }
 
 using CellsByName = std::map<std::string, CellId>;
@@ -101,9 +101,9 @@ bool put_own_concentrators_first(grid::Model& model, const site::Site& site) {
                              &grid::Station::concentrators);
 }
 
-void require_all_up(const changes::Desk& desk) {
-  const site::Site& site = *desk.site();
-  const std::vector<nlohmann::json> answers = node::query_status(site, site.nodes, desk.tls());
+void require_all_up(const changes::ChangeClient& change_client) {
+  const site::Site& site = *change_client.site();
+  const std::vector<nlohmann::json> answers = node::query_status(site, site.nodes, change_client.tls());
   std::vector<std::string> down;
   for (std::size_t i = 0; i < answers.size(); ++i) {
     if (answers[i].contains("error") && !site.nodes[i].banned) down.push_back(site.nodes[i].name);
@@ -114,11 +114,11 @@ void require_all_up(const changes::Desk& desk) {
 
 // Every node that can judge a change or save an estimate must be heard, as one that lacks the groups would go
 // by the earlier rules.
-site::Fault objection_to_parting(const changes::Desk& desk) {
-  const site::Site& site = *desk.site();
+site::Fault objection_to_parting(const changes::ChangeClient& change_client) {
+  const site::Site& site = *change_client.site();
   std::vector<site::NodeSpec> nodes = site.nodes;
   std::erase_if(nodes, [](const site::NodeSpec& node) { return node.role == Role::concentrator; });
-  const std::vector<nlohmann::json> answers = node::query_status(site, nodes, desk.tls());
+  const std::vector<nlohmann::json> answers = node::query_status(site, nodes, change_client.tls());
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     const nlohmann::json changes = answers[i].value("site", nlohmann::json::object());
     if (changes.value("changes", std::size_t{0}) < site.history->changes.size() ||
@@ -127,18 +127,18 @@ site::Fault objection_to_parting(const changes::Desk& desk) {
     if (answers[i].value("needs_other_groups", false))
       return fmt::format("{} has yet to save its earlier estimates", nodes[i].name);
   }
-  return lack_of_copies(desk);
+  return lack_of_copies(change_client);
 }
 
 // Of each station, the concentrators that hear it.
-std::map<StationId, std::vector<std::string>> paths_in_use(const changes::Desk& desk) {
-  std::vector<site::NodeSpec> nodes = desk.site()->nodes;
+std::map<StationId, std::vector<std::string>> paths_in_use(const changes::ChangeClient& change_client) {
+  std::vector<site::NodeSpec> nodes = change_client.site()->nodes;
   std::erase_if(nodes,
                 [](const site::NodeSpec& node) { return node.role != Role::concentrator || node.banned; });
   std::vector<nlohmann::json> answers;
   // The stores take a station's frames only from the concentrators on its list.
   const auto objection = [&]() -> site::Fault {
-    answers = node::query_status(*desk.site(), nodes, desk.tls());
+    answers = node::query_status(*change_client.site(), nodes, change_client.tls());
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       if (answers[i].value("spooling", true) || answers[i].value("releasing", true))
         return fmt::format("{} is down, or has frames that the stores have yet to take", nodes[i].name);
@@ -157,26 +157,27 @@ std::map<StationId, std::vector<std::string>> paths_in_use(const changes::Desk& 
 
 }  // namespace
 
-void regroup(changes::Desk& desk, std::optional<int> groups, const std::string& note,
+void regroup(changes::ChangeClient& change_client, std::optional<int> groups, const std::string& note,
              const Progress& progress) {
-  if (active_model(*desk.site())->cells.count() == 1) throw Error("a site of one cell has no groups");
-  if (!desk.site()->allows(site::Release::v0_4)) throw Error("this takes `meridian upgrade` first");
-  if (const site::RetentionTimes kept(desk.site()->settings);
-      desk.site()->grouping.groups.empty() && kept.summaries != kept.estimates) {
+  if (active_model(*change_client.site())->cells.count() == 1)
+    throw Error("a site of one cell has no groups");
+  if (!change_client.site()->allows(site::Release::v0_4)) throw Error("this takes `meridian upgrade` first");
+  if (const site::RetentionTimes kept(change_client.site()->settings);
+      change_client.site()->grouping.groups.empty() && kept.summaries != kept.estimates) {
     throw Error(
         "this site keeps summaries for longer than estimates, and groups would put the summaries of deleted "
         "estimates out of reach");
   }
-  require_all_up(desk);
-  if (desk.site()->grouping.groups.empty()) found_groups(desk, groups, note);
-  const site::SitePtr site = desk.site();
+  require_all_up(change_client);
+  if (change_client.site()->grouping.groups.empty()) found_groups(change_client, groups, note);
+  const site::SitePtr site = change_client.site();
   const auto count = static_cast<int>(site->grouping.groups.size());
   if (groups.value_or(count) != count) throw Error("the site has {} groups, and that can't change", count);
 
   grid::Model model = *active_model(*site);
   if (put_own_concentrators_first(model, *site)) {
     const auto apply = [&](grid::Model& each) { put_own_concentrators_first(each, *site); };
-    const Slot from_slot = edit_models(desk, {"paths-by-cell", apply}, {.note = note});
+    const Slot from_slot = edit_models(change_client, {"paths-by-cell", apply}, {.note = note});
     progress(fmt::format("Stations move to their own cells' concentrators from {}.",
                          format_time(site->settings.rate.time_of(from_slot))));
   } else if (concentrators_by_cell(model, *site).empty()) {
@@ -189,23 +190,23 @@ void regroup(changes::Desk& desk, std::optional<int> groups, const std::string& 
     progress(fmt::format(
         "Each group keeps its cells' estimates from {}. Waiting until the earlier ones are saved ...",
         format_time(moves_at)));
-    wait_until_no([&] { return objection_to_parting(desk); },
-                  std::max<Duration>(moves_at - cluster_time(desk), 0s) + regrouping_patience);
+    wait_until_no([&] { return objection_to_parting(change_client); },
+                  std::max<Duration>(moves_at - cluster_time(change_client), 0s) + regrouping_patience);
     // It must have, and they must show, whatever was saved by the earlier rule.
-    desk.refresh();
-    wait_until_no([&] { return objection_to_parting(desk); }, regrouping_patience);
-    desk.commit({{site::PartGroups{}}, note});
+    change_client.refresh();
+    wait_until_no([&] { return objection_to_parting(change_client); }, regrouping_patience);
+    change_client.commit({{site::PartGroups{}}, note});
   }
-  refresh_bundles(*desk.site());
+  refresh_bundles(*change_client.site());
 }
 
-void drop_old_paths(changes::Desk& desk, const std::string& note, const Progress& progress) {
-  const site::SitePtr site = desk.site();
+void drop_old_paths(changes::ChangeClient& change_client, const std::string& note, const Progress& progress) {
+  const site::SitePtr site = change_client.site();
   const grid::ModelPtr active = active_model(*site);
   CellsByName cells = cells_of_concentrators(*active, *site);
   if (site->grouping.groups.empty() || cells.empty())
     throw Error("the cells have no concentrators of their own yet: run this without --drop-old-paths first");
-  std::map<StationId, std::vector<std::string>> in_use = paths_in_use(desk);
+  std::map<StationId, std::vector<std::string>> in_use = paths_in_use(change_client);
   std::map<StationId, CellId> moved;
   std::vector<StationId> lagging;
   for (const grid::Station& station : active->stations) {
@@ -228,7 +229,7 @@ void drop_old_paths(changes::Desk& desk, const std::string& note, const Progress
                       [&](const std::string& name) { return cells[name] != found->second; });
     }
   };
-  if (!moved.empty()) edit_models(desk, {"without-old-paths", apply}, {.note = note});
+  if (!moved.empty()) edit_models(change_client, {"without-old-paths", apply}, {.note = note});
   progress(fmt::format("Dropped the old paths of {} stations.", moved.size()));
   if (!lagging.empty()) {
     progress(fmt::format("{} keep theirs, as they are silent or still use one. The first are {}.",

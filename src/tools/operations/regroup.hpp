@@ -8,10 +8,10 @@
 namespace meridian::operations {
 
 // Founds the groups if there are none, and puts each cell's own concentrators first in its stations' lists.
-void regroup(changes::Desk& desk, std::optional<int> groups, const std::string& note,
+void regroup(changes::ChangeClient& change_client, std::optional<int> groups, const std::string& note,
              const Progress& progress);
 
 // Takes other cells' concentrators off the lists of the stations that are seen to have left them.
-void drop_old_paths(changes::Desk& desk, const std::string& note, const Progress& progress);
+void drop_old_paths(changes::ChangeClient& change_client, const std::string& note, const Progress& progress);
 
 }  // namespace meridian::operations

@@ -143,18 +143,19 @@ void replace_lost_keys_into(changes::Draft& draft, const site::Site& site) {
   for (const StationId id : find_lost_secrets(site).stations) next_key_into(draft, site, signer_of(site, id));
 }
 
-void require_newest_secret_at_nodes(const changes::Desk& desk, const changes::Draft& draft) {
+void require_newest_secret_at_nodes(const changes::ChangeClient& change_client, const changes::Draft& draft) {
   const auto adds_mac_key = [](const site::Action& action) {
     const auto* addition = std::get_if<site::AddStationKey>(&action);
     return addition != nullptr && addition->key.public_key.empty();
   };
   if (std::ranges::none_of(draft.actions, adds_mac_key)) return;
-  require_same_at_nodes(desk, "mac_secret", site::mac_secrets_fingerprint(*desk.site(), Role::estimator),
+  require_same_at_nodes(change_client, "mac_secret",
+                        site::mac_secrets_fingerprint(*change_client.site(), Role::estimator),
                         "another MAC secret");
 }
 
-void renew_mac_secret(changes::Desk& desk, const std::string& note) {
-  const site::SitePtr site = desk.site();
+void renew_mac_secret(changes::ChangeClient& change_client, const std::string& note) {
+  const site::SitePtr site = change_client.site();
   site::MacSecrets secrets = issuers_secrets(*site);
   // A folder from an old backup lacks generations that are in use, and must not give their numbers again.
   if (const site::Fault fault = fault_in_mac_secret(*site)) throw Error("{}", *fault);
@@ -162,31 +163,31 @@ void renew_mac_secret(changes::Desk& desk, const std::string& note) {
   if (generation == site::MacSecrets::generations_max)
     throw Error("a site has at most {} MAC secrets", site::MacSecrets::generations_max);
   secrets.generations.push_back(trust::random_secret());
-  desk.commit({.actions = {site::NoteMacSecret{static_cast<std::uint8_t>(generation)}},
-               .note = note,
-               .secrets = site::format_mac_secrets(site->folder, secrets)});
-  refresh_bundles(*desk.site());
+  change_client.commit({.actions = {site::NoteMacSecret{static_cast<std::uint8_t>(generation)}},
+                        .note = note,
+                        .secrets = site::format_mac_secrets(site->folder, secrets)});
+  refresh_bundles(*change_client.site());
 }
 
-std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stations,
+std::size_t rotate_keys(changes::ChangeClient& change_client, const std::vector<StationId>& stations,
                         const std::string& note) {
   // A station that signs with a key which an estimator lacks has its frames left out there.
   const auto give_notice = [&] {
-    wait_or_warn_until_spread(desk);
+    wait_or_warn_until_spread(change_client);
     std::this_thread::sleep_for(notice_for_forwarders);
   };
   changes::Draft draft{.note = note, .before_secrets = give_notice};
-  for (const grid::Station& station : key_holders(*desk.site(), stations))
-    next_key_into(draft, *desk.site(), station);
-  require_newest_secret_at_nodes(desk, draft);
-  desk.commit(draft);
-  refresh_bundles(*desk.site());
+  for (const grid::Station& station : key_holders(*change_client.site(), stations))
+    next_key_into(draft, *change_client.site(), station);
+  require_newest_secret_at_nodes(change_client, draft);
+  change_client.commit(draft);
+  refresh_bundles(*change_client.site());
   return draft.secrets.size();
 }
 
-std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stations,
+std::size_t retire_keys(changes::ChangeClient& change_client, const std::vector<StationId>& stations,
                         std::optional<Instant> from, Duration patience, const std::string& note) {
-  const site::SitePtr site = desk.site();
+  const site::SitePtr site = change_client.site();
   std::vector<site::EndStationKey> endings;
   std::vector<StationId> affected;
   for (const grid::Station& station : key_holders(*site, stations)) {
@@ -208,13 +209,13 @@ std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stati
     return std::ranges::count(lagging, ending.station) > 0;
   });
   changes::Draft draft{.note = note};
-  const Instant end = from ? *from : cluster_time(desk);
+  const Instant end = from ? *from : cluster_time(change_client);
   for (site::EndStationKey& ending : endings) {
     ending.until_slot = site->settings.rate.at_or_after(end);
     draft.actions.emplace_back(ending);
   }
-  if (!endings.empty()) desk.commit(draft);
-  refresh_bundles(*desk.site());  // The command that rotated them may have been interrupted.
+  if (!endings.empty()) change_client.commit(draft);
+  refresh_bundles(*change_client.site());  // The command that rotated them may have been interrupted.
   if (!lagging.empty()) {
     throw Error(
         "ended {} keys, but kept those of {} stations, {} among them, that aren't seen to sign with a new "

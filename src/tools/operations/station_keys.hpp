@@ -20,17 +20,18 @@ void next_key_into(changes::Draft& draft, const site::Site& site, const grid::St
 void replace_lost_keys_into(changes::Draft& draft, const site::Site& site);
 
 // If the draft adds a MAC key, every node that answers must be able to derive it.
-void require_newest_secret_at_nodes(const changes::Desk& desk, const changes::Draft& draft);
+void require_newest_secret_at_nodes(const changes::ChangeClient& change_client, const changes::Draft& draft);
 
 // Adds a secret for MAC keys made from now on. The machines need their bundles before any such key is made.
-void renew_mac_secret(changes::Desk& desk, const std::string& note);
+void renew_mac_secret(changes::ChangeClient& change_client, const std::string& note);
 
 // Returns how many stations have a new key file.
-std::size_t rotate_keys(changes::Desk& desk, const std::vector<StationId>& stations, const std::string& note);
+std::size_t rotate_keys(changes::ChangeClient& change_client, const std::vector<StationId>& stations,
+                        const std::string& note);
 
 // Ends every key but each station's newest, and returns how many. Without `from`, only for stations that the
 // archive shows signing with the newest; if any others remain, it then throws.
-std::size_t retire_keys(changes::Desk& desk, const std::vector<StationId>& stations,
+std::size_t retire_keys(changes::ChangeClient& change_client, const std::vector<StationId>& stations,
                         std::optional<Instant> from, Duration patience, const std::string& note);
 
 }  // namespace meridian::operations

@@ -164,19 +164,19 @@ json gather_status(const site::Site& site, node::StatusLinks& links) {
   return status;
 }
 
-json gather_current_status(changes::Desk& desk) {
-  node::StatusLinks links(desk.tls());
-  json status = gather_status(*desk.site(), links);
+json gather_current_status(changes::ChangeClient& change_client) {
+  node::StatusLinks links(change_client.tls());
+  json status = gather_status(*change_client.site(), links);
   const auto knows_more = [&](const json& node) {
     return node.value("/detail/site/changes"_json_pointer, std::size_t{0}) >
-           desk.site()->history->changes.size();
+           change_client.site()->history->changes.size();
   };
   if (std::ranges::any_of(status["nodes"], knows_more)) {
-    desk.try_refresh();
-    status = gather_status(*desk.site(), links);
+    change_client.try_refresh();
+    status = gather_status(*change_client.site(), links);
   }
   if (std::ranges::none_of(status["nodes"], knows_more))
-    status["late_models"] = late_models(*desk.site(), status["nodes"], wall_clock());
+    status["late_models"] = late_models(*change_client.site(), status["nodes"], wall_clock());
   return status;
 }
 

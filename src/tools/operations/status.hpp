@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 #include "node/status_links.hpp"
 
 namespace meridian::operations {
@@ -13,8 +13,8 @@ bool gets_every_cell(const site::NodeSpec& node, const nlohmann::json& answer);
 // What `meridian status --json` prints. Each node's own answer is its "detail".
 nlohmann::json gather_status(const site::Site& site, node::StatusLinks& links);
 
-// The same, but if a node has changes that the desk lacks, it fetches them and asks the new roster.
-nlohmann::json gather_current_status(changes::Desk& desk);
+// The same, but if a node has changes that the client lacks, it fetches them and asks the new roster.
+nlohmann::json gather_current_status(changes::ChangeClient& change_client);
 
 // The same as a table.
 std::string format_status(const nlohmann::json& status);

@@ -27,9 +27,9 @@ std::vector<std::string> nodes_where(const site::Site& site, const std::vector<j
   return names;
 }
 
-void require_no_old_node(const changes::Desk& desk) {
-  const site::Site& site = *desk.site();
-  const std::vector<json> answers = node::query_status(site, site.nodes, desk.tls());
+void require_no_old_node(const changes::ChangeClient& change_client) {
+  const site::Site& site = *change_client.site();
+  const std::vector<json> answers = node::query_status(site, site.nodes, change_client.tls());
   const auto down = nodes_where(site, answers, [](const json& answer) { return answer.contains("error"); });
   const auto old = nodes_where(site, answers, [](const json& answer) {
     return !answer.contains("error") && site::release_of(version_in(answer)) < site::Release::current;
@@ -76,21 +76,22 @@ site::Fault fault_in_program(const site::Site& site, const site::NodeSpec& node,
                      site.trial ? "this machine" : node.machine);
 }
 
-void finish_upgrade(changes::Desk& desk, const std::string& note, const Progress& progress) {
-  if (!desk.site()->allows(site::Release::current)) {
-    require_no_old_node(desk);
-    name_lone_pmus(desk, note, progress);
-    desk.commit({{site::FinishUpgrade{version()}}, note});
-    refresh_bundles(*desk.site());
+void finish_upgrade(changes::ChangeClient& change_client, const std::string& note, const Progress& progress) {
+  if (!change_client.site()->allows(site::Release::current)) {
+    require_no_old_node(change_client);
+    name_lone_pmus(change_client, note, progress);
+    change_client.commit({{site::FinishUpgrade{version()}}, note});
+    refresh_bundles(*change_client.site());
     // An older release may have left a rollback waiting that would undo a later model.
-    std::ranges::for_each(describe_waiting_models(*desk.site(), desk.site()->slot_at(wall_clock())),
-                          progress);
+    std::ranges::for_each(
+        describe_waiting_models(*change_client.site(), change_client.site()->slot_at(wall_clock())),
+        progress);
   }
-  const site::Site& site = *desk.site();
+  const site::Site& site = *change_client.site();
   std::vector<json> answers;
   wait_until_no(
       [&]() -> site::Fault {
-        answers = node::query_status(site, site.nodes, desk.tls());
+        answers = node::query_status(site, site.nodes, change_client.tls());
         auto behind = nodes_where(site, answers, [](const json& answer) {
           return !answer.value("/site/upgraded"_json_pointer, false) ||
                  answer["site"].value("unsaved", 0) > 0;

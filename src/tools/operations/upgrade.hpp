@@ -14,6 +14,6 @@ site::Fault fault_in_program(const site::Site& site, const site::NodeSpec& node,
 
 // Lets the nodes use what release 0.1 doesn't know, for good, and waits until each has that on its disk.
 // Throws Error, naming them, if any node is down or runs that release.
-void finish_upgrade(changes::Desk& desk, const std::string& note, const Progress& progress);
+void finish_upgrade(changes::ChangeClient& change_client, const std::string& note, const Progress& progress);
 
 }  // namespace meridian::operations

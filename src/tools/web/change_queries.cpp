@@ -2,7 +2,7 @@
 
 #include "alarms/event_json.hpp"
 #include "changes/audit.hpp"
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 #include "site/orders.hpp"
 #include "tables/text.hpp"
 #include "web/queries.hpp"
@@ -96,9 +96,9 @@ void post_change(const Request& request, Answer& answer) {
   request.allow_only({});
   const Json body = parse_flat(request.body);
   action_of(body, *request.site);  // A wrong request is told so even if no node answers.
-  changes::Desk& desk = answer.desk();
+  changes::ChangeClient& change_client = answer.change_client();
   const changes::Outcome outcome =
-      desk.submit({{action_of(body, *desk.site())}, body.value("note", ""), request.user});
+      change_client.submit({{action_of(body, *change_client.site())}, body.value("note", ""), request.user});
   if (outcome.result == changes::Result::refused || outcome.result == changes::Result::overtaken)
     throw HttpError(409, outcome.reason);
   if (outcome.result == changes::Result::unavailable) throw HttpError(503, outcome.reason);

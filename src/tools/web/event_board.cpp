@@ -53,7 +53,7 @@ void get_events(const Request& request, Answer& answer) {
   const alarms::Search search{{request.time("from"), request.time("to")},
                               request.list("kinds"),
                               request.numbers("buses", 0, std::numeric_limits<std::int32_t>::max())};
-  const site::SitePtr site = answer.desk().site();
+  const site::SitePtr site = answer.change_client().site();
   answer.write(alarms::describe(
       alarms::read_events(site, answer.credential(), search, request.asked_at.value_or(wall_clock())),
       *site));

@@ -95,25 +95,26 @@ class QueryPool::Reply final : public Answer {
 
   [[nodiscard]] bool is_download() const { return is_download_; }
 
-  changes::Desk& desk() override {
+  changes::ChangeClient& change_client() override {
     // It remembers which node answered last, so that a frozen one costs time only once.
-    thread_local std::optional<changes::Desk> desk;
-    thread_local site::SitePtr desk_made_from;
-    if (knows_latest_ && desk) return *desk;
-    if (!desk || desk_made_from != job_.request.site) desk.emplace(job_.request.site, credential());
-    desk_made_from = job_.request.site;
+    thread_local std::optional<changes::ChangeClient> change_client;
+    thread_local site::SitePtr client_made_from;
+    if (knows_latest_ && change_client) return *change_client;
+    if (!change_client || client_made_from != job_.request.site)
+      change_client.emplace(job_.request.site, credential());
+    client_made_from = job_.request.site;
     try {
-      desk->refresh();
+      change_client->refresh();
     } catch (const Error& error) {
       throw HttpError(503, error.what());
     }
-    if (!site::is_in_force(*desk->site(), job_.request.user, wall_clock())) throw revoked();
+    if (!site::is_in_force(*change_client->site(), job_.request.user, wall_clock())) throw revoked();
     knows_latest_ = true;
-    return *desk;
+    return *change_client;
   }
 
   archive::ArchiveReader& archive() override {
-    desk();
+    change_client();
     thread_local std::optional<archive::ArchiveReader> reader;  // Keeps its connections between queries.
     const int threads = std::clamp<int>(std::thread::hardware_concurrency() / 2, 1, 8);
     if (!reader || reader->site() != job_.request.site)

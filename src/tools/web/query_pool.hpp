@@ -1,7 +1,7 @@
 #pragma once
 
 #include "archive/reader/reader.hpp"
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 #include "node/thread_worker.hpp"
 #include "web/request.hpp"
 
@@ -14,7 +14,7 @@ class Answer {
   // These two first learn the site's latest changes from a node that is in touch, as the gateway may have
   // missed some. They throw HttpError if none answers, or if the user has been removed.
   virtual archive::ArchiveReader& archive() = 0;
-  virtual changes::Desk& desk() = 0;
+  virtual changes::ChangeClient& change_client() = 0;
   [[nodiscard]] virtual const Credential& credential() const = 0;  // The gateway's own.
   // The first call sets the type. It waits for a slow client, and throws Error once the client has gone.
   virtual void write(const std::string& content_type, std::string_view bytes) = 0;

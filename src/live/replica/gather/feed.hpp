@@ -68,7 +68,7 @@ class Feed {
 
   bool may_be_quiet = false;  // See wire::quiet_feed_heartbeat.
   int stations_listed = 0;    // That have it among their concentrators.
-  bool covering = false;      // It is live, and frames::Cover has been told its present stations.
+  bool covering = false;      // It is live, and frames::DeviceFailover has been told its present stations.
   Duration stations_lead{};   // As in wire::FeedLead.
   Duration lag{};             // By how much its first unfinished slot was overdue, at its last batch.
   Allowance graces{2s};

@@ -41,7 +41,7 @@ Feeds::Feeds(node::Host& host, site::SitePtr site, const agreement::Stopwatch& w
 
 void Feeds::on_site(site::SitePtr site) {
   site_ = std::move(site);
-  cover_.set_site(*site_, present_);
+  failover_.set_site(*site_, present_);
   stations_listed_.clear();
   for (const site::ModelVersion& version : site_->models) {
     std::map<std::string_view, int> counts;
@@ -306,23 +306,23 @@ void Feeds::explain_absences(SlotReadings& readings) const {
 
 void Feeds::forget_cover(NodeId concentrator) {
   if (const auto found = feeds_.find(concentrator); found != feeds_.end()) found->second.covering = false;
-  cover_.forget(concentrator);
+  failover_.forget(concentrator);
 }
 
 void Feeds::arrange_cover() {
   for (auto& [id, feed] : feeds_) {
     if (is_live(feed)) {
-      if (!std::exchange(feed.covering, true)) cover_.on_stations(id, {feed.stations()});
+      if (!std::exchange(feed.covering, true)) failover_.on_stations(id, {feed.stations()});
     } else if (feed.covering) {
       forget_cover(id);
     }
   }
-  for (const auto& [id, stand_in] : cover_.take_changes()) host_.send(peer_of(id), stand_in);
+  for (const auto& [id, stand_in] : failover_.take_changes()) host_.send(peer_of(id), stand_in);
 }
 
 void Feeds::on_tick(Slot present) {
   if (site_->ready_model_at(std::exchange(present_, present)) != site_->ready_model_at(present))
-    cover_.set_site(*site_, present);
+    failover_.set_site(*site_, present);
   count_live();
   measure_lag();
   judge_the_time();

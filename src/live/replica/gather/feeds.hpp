@@ -3,7 +3,7 @@
 #include <map>
 
 #include "agreement/peers.hpp"
-#include "frames/cover.hpp"
+#include "frames/device_failover.hpp"
 #include "replica/gather/feed.hpp"
 #include "replica/gather/slot_readings.hpp"
 #include "replica/gather/time_witness.hpp"
@@ -99,7 +99,7 @@ class Feeds {
   bool others_hear_more_ = false;  // Or may.
   std::array<Duration, wire::feed_turns> last_wanted_at_{};
   int repeat_phase_ = 0;
-  frames::Cover cover_;
+  frames::DeviceFailover failover_;
   TimeWitness witness_;
   Duration judged_at_{};
 };

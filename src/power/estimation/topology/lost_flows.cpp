@@ -165,7 +165,7 @@ void LostFlows::remember(Instant time, const Intake& intake, const Selection& de
 }
 
 // Between two live sides, only a flow that has surely gone opens a branch without a test that fails.
-BranchState LostFlows::outcome_for(BranchIndex branch, const Inquest& inquest,
+BranchState LostFlows::outcome_for(BranchIndex branch, const TripDiagnosis& diagnosis,
                                    std::span<const Complex> values_pu) const {
   const auto carries_something = [&](ChannelIndex channel) {
     return layout_.idle_models[channel].score_from_nothing(values_pu[channel]) > alarm_score;
@@ -174,11 +174,11 @@ BranchState LostFlows::outcome_for(BranchIndex branch, const Inquest& inquest,
   const bool may_have_eased = std::ranges::binary_search(presumed_, branch) &&
                               std::ranges::any_of(layout_.currents_on[branch], carries_something);
   const bool is_hearsay = std::ranges::binary_search(hearsay_, branch);
-  if (!(may_have_eased || std::ranges::binary_search(slight_, branch)) || !inquest.ends_are_live(branch))
-    return inquest.outcome_for(branch);
-  if (may_have_eased || inquest.ends_are_seen(branch)) return BranchState::closed;
+  if (!(may_have_eased || std::ranges::binary_search(slight_, branch)) || !diagnosis.ends_are_live(branch))
+    return diagnosis.outcome_for(branch);
+  if (may_have_eased || diagnosis.ends_are_seen(branch)) return BranchState::closed;
   // Branches open together, as when an island parts.
-  return is_hearsay || inquest.lost_another_near(branch) ? BranchState::in_doubt : BranchState::closed;
+  return is_hearsay || diagnosis.lost_another_near(branch) ? BranchState::in_doubt : BranchState::closed;
 }
 
 void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) {
@@ -189,9 +189,9 @@ void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) 
   }
   cutting_off_.clear();
   idle_today_.clear();
-  const Inquest inquest(layout_, values_pu, selection, lost_);
+  const TripDiagnosis diagnosis(layout_, values_pu, selection, lost_);
   for (const BranchIndex branch : lost_) {
-    if (selection.closed(branch) && inquest.ends_differ(branch))
+    if (selection.closed(branch) && diagnosis.ends_differ(branch))
       selection.set_branch(branch, BranchState::open);
   }
   // Decided before any is carried out, so that their order doesn't matter.
@@ -200,17 +200,17 @@ void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) 
     if (!selection.closed(branch)) continue;
     // A feeder is idle whenever its load or generator is off, and its two buses are one place.
     if (fall_of(branch) == Fall::unseen && grid::is_feeder(layout_.model->network.branches[branch])) continue;
-    const BranchState outcome = outcome_for(branch, inquest, values_pu);
+    const BranchState outcome = outcome_for(branch, diagnosis, values_pu);
     if (outcome == BranchState::closed) continue;
     // If only the case says that it should carry a flow, the load or plant beyond may be off today.
-    if (fall_of(branch) != Fall::unseen || inquest.shows_a_trip(branch)) {
+    if (fall_of(branch) != Fall::unseen || diagnosis.shows_a_trip(branch)) {
       outcomes.emplace_back(branch, outcome);
-    } else if (!inquest.leads_to_source(branch)) {
+    } else if (!diagnosis.leads_to_source(branch)) {
       idle_today_.push_back(branch);
     }
   }
   for (auto& [branch, outcome] : outcomes) {
-    if (outcome != BranchState::open || inquest.ends_are_live(branch)) continue;
+    if (outcome != BranchState::open || diagnosis.ends_are_live(branch)) continue;
     // No solve will show its far end, so its verdict needn't wait for one.
     cutting_off_.push_back(branch);
     outcome = verdict_on({.suspected = outcome, .reads_open = true, .fall = fall_of(branch)});
@@ -218,7 +218,7 @@ void LostFlows::blame(std::span<const Complex> values_pu, Selection& selection) 
   for (const auto& [branch, outcome] : outcomes) {
     selection.set_branch(branch, outcome);
     if (outcome != BranchState::in_doubt) continue;
-    for (const BranchIndex next : inquest.unmetered_in_series(branch))
+    for (const BranchIndex next : diagnosis.unmetered_in_series(branch))
       selection.set_branch(next, BranchState::in_doubt);
   }
 }

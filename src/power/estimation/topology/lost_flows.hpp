@@ -8,7 +8,7 @@
 #include "estimation/selection.hpp"
 #include "estimation/topology/branch_verdict.hpp"
 #include "estimation/topology/flow_memories.hpp"
-#include "estimation/topology/inquest.hpp"
+#include "estimation/topology/trip_diagnosis.hpp"
 #include "solver/solver.hpp"
 
 namespace meridian::estimation {
@@ -43,7 +43,7 @@ class LostFlows {
  private:
   [[nodiscard]] FlowMemories::Seen classify(ChannelIndex small, std::span<const Complex> values_pu,
                                             const Selection& delivered) const;
-  [[nodiscard]] BranchState outcome_for(BranchIndex branch, const Inquest& inquest,
+  [[nodiscard]] BranchState outcome_for(BranchIndex branch, const TripDiagnosis& diagnosis,
                                         std::span<const Complex> values_pu) const;
   [[nodiscard]] bool is_at_dead_bus(ChannelIndex channel, std::span<const Complex> values_pu,
                                     const Selection& delivered) const;

@@ -1,4 +1,4 @@
-#include "changes/desk.hpp"
+#include "changes/change_client.hpp"
 
 #include <fmt/format.h>
 
@@ -54,7 +54,7 @@ void warn_if_late(const site::Change& change, SlotRate rate) {
 
 }  // namespace
 
-Desk::Desk(site::SitePtr site, const Credential& credential)
+ChangeClient::ChangeClient(site::SitePtr site, const Credential& credential)
     : site_(std::move(site)),
       tls_(std::make_shared<net::Tls>(credential)),
       holder_file_(credential.holder_file),
@@ -62,10 +62,10 @@ Desk::Desk(site::SitePtr site, const Credential& credential)
       identity_(read_holder().facts().identity) {}
 
 // Links show the certificate that is in the file now, and a node takes a change only from its signer.
-trust::Holder Desk::read_holder() const { return {read_file(holder_file_), holder_file_}; }
+trust::Holder ChangeClient::read_holder() const { return {read_file(holder_file_), holder_file_}; }
 
 // Stores first: a large change then spreads from a node that is off the estimate's path.
-std::vector<site::NodeSpec> Desk::nodes_to_try() const {
+std::vector<site::NodeSpec> ChangeClient::nodes_to_try() const {
   const bool one_cell = site_->cell_count() == 1;  // Otherwise an estimator hears too few of the others.
   std::vector<site::NodeSpec> nodes;
   std::ranges::copy_if(site_->nodes, std::back_inserter(nodes), [&](const auto& node) {
@@ -77,7 +77,7 @@ std::vector<site::NodeSpec> Desk::nodes_to_try() const {
   return nodes;
 }
 
-bool Desk::refresh_from(const site::NodeSpec& node, Duration timeout) {
+bool ChangeClient::refresh_from(const site::NodeSpec& node, Duration timeout) {
   node::Session session(*site_, node, tls_);
   session.send(ListRequest{}, timeout);
   auto holdings = decode<Holdings>(session.receive(timeout));
@@ -103,7 +103,7 @@ bool Desk::refresh_from(const site::NodeSpec& node, Duration timeout) {
   return holdings.current;
 }
 
-void Desk::refresh() {
+void ChangeClient::refresh() {
   std::string first_cause;
   std::set<std::string> out_of_touch, silent;
   for (const Duration timeout : {short_timeout, long_timeout}) {
@@ -128,7 +128,7 @@ void Desk::refresh() {
               first_cause);
 }
 
-bool Desk::try_refresh() {
+bool ChangeClient::try_refresh() {
   try {
     refresh();
     return true;
@@ -137,7 +137,7 @@ bool Desk::try_refresh() {
   }
 }
 
-bool Desk::try_refresh_from(const site::NodeSpec& node) {
+bool ChangeClient::try_refresh_from(const site::NodeSpec& node) {
   try {
     return refresh_from(node, short_timeout);
   } catch (const Error&) {
@@ -145,11 +145,11 @@ bool Desk::try_refresh_from(const site::NodeSpec& node) {
   }
 }
 
-bool Desk::has(const site::ChangePtr& change) const {
+bool ChangeClient::has(const site::ChangePtr& change) const {
   return std::ranges::count(site_->history->changes, change->id, &site::Change::id) > 0;
 }
 
-void Desk::file(const std::vector<site::ChangePtr>& changes) const {
+void ChangeClient::file(const std::vector<site::ChangePtr>& changes) const {
   if (changes.empty() || !is_user(identity_.role)) return;
   try {
     const auto disk = open_disk(site_->folder / site::changes_name);
@@ -160,7 +160,7 @@ void Desk::file(const std::vector<site::ChangePtr>& changes) const {
   }
 }
 
-site::ChangePtr Desk::sign(const Draft& draft) const {
+site::ChangePtr ChangeClient::sign(const Draft& draft) const {
   const trust::Holder holder = read_holder();
   const Identity signer = holder.facts().identity;
   const Identity& user = draft.on_behalf_of ? *draft.on_behalf_of : signer;
@@ -169,15 +169,15 @@ site::ChangePtr Desk::sign(const Draft& draft) const {
       site::with_removals_noted(*site_, draft.actions), &holder);
 }
 
-Outcome Desk::submit(const Draft& draft) {
+Outcome ChangeClient::submit(const Draft& draft) {
   const site::ChangePtr change = sign(draft);
   Outcome outcome = deliver(change, site::basis_of(*site_, *change), draft.on_behalf_of);
   if (has(change)) file({change});
   return outcome;
 }
 
-Outcome Desk::deliver(const site::ChangePtr& change, const std::vector<Digest>& basis,
-                      const std::optional<Identity>& on_behalf_of) {
+Outcome ChangeClient::deliver(const site::ChangePtr& change, const std::vector<Digest>& basis,
+                              const std::optional<Identity>& on_behalf_of) {
   bool may_be_taken = false;
   for (int round = 0; round < overrulings_max; ++round) {
     Outcome outcome = offer(change, basis, on_behalf_of, may_be_taken);
@@ -194,8 +194,8 @@ Outcome Desk::deliver(const site::ChangePtr& change, const std::vector<Digest>& 
           "an earlier change was left with a lost node, and couldn't be overruled"};
 }
 
-Outcome Desk::offer(const site::ChangePtr& change, const std::vector<Digest>& basis,
-                    const std::optional<Identity>& on_behalf_of, bool& may_be_taken) {
+Outcome ChangeClient::offer(const site::ChangePtr& change, const std::vector<Digest>& basis,
+                            const std::optional<Identity>& on_behalf_of, bool& may_be_taken) {
   if (const auto fault = site::fault_in_permission(*change)) return {change->id, Result::refused, *fault};
   if (const auto fault = site::fault_in_release(*change, *site_))
     return {change->id, Result::refused, *fault};
@@ -234,7 +234,7 @@ Outcome Desk::offer(const site::ChangePtr& change, const std::vector<Digest>& ba
 }
 
 // No node talks to a banned concentrator, so it would go on admitting a user who has been removed.
-void Desk::tell_banned(const site::Change& change) const {
+void ChangeClient::tell_banned(const site::Change& change) const {
   const auto revokes_a_user = [](const site::Action& action) {
     const auto* revocation = std::get_if<site::RevokeCertificate>(&action);
     return revocation != nullptr && is_user(revocation->holder.role);
@@ -254,7 +254,7 @@ void Desk::tell_banned(const site::Change& change) const {
 }
 
 // Its peers drop it before it hears of its ban, and it would keep a device that takes one client for ever.
-void Desk::tell_of_own_ban(const site::Change& change) const {
+void ChangeClient::tell_of_own_ban(const site::Change& change) const {
   for (const site::NodeSpec& node : site_->nodes) {
     if (!is_user(identity_.role) || !node.banned || !only_bans(change, node.name)) continue;
     const Duration limit = net::steady_clock() + ban_patience;
@@ -278,7 +278,7 @@ void Desk::tell_of_own_ban(const site::Change& change) const {
   }
 }
 
-Digest Desk::commit(const Draft& draft) {
+Digest ChangeClient::commit(const Draft& draft) {
   const site::ChangePtr change = sign(draft);
   // By the draft, as a wrapped action that is beyond its signer reads back as a harmless one.
   if (const auto fault = site::fault_in_permission(change->by, draft.actions))
@@ -347,19 +347,19 @@ void finish_interrupted(const site::Site& site) {
 
 site::SitePtr open_current_site(const std::filesystem::path& folder) {
   site::SitePtr site = site::open_site(folder);
-  Desk desk(site, site::user_credential(*site));
-  if (!desk.try_refresh()) {
+  ChangeClient change_client(site, site::user_credential(*site));
+  if (!change_client.try_refresh()) {
     fmt::print(stderr, "No node could confirm that this folder has the site's latest changes.\n");
   }
-  return desk.site();
+  return change_client.site();
 }
 
-Desk open_desk(const std::filesystem::path& folder) {
+ChangeClient open_change_client(const std::filesystem::path& folder) {
   const site::SitePtr site = site::open_site(folder);
-  Desk desk(site, site::user_credential(*site));
-  desk.refresh();
-  finish_interrupted(*desk.site());
-  return desk;
+  ChangeClient change_client(site, site::user_credential(*site));
+  change_client.refresh();
+  finish_interrupted(*change_client.site());
+  return change_client;
 }
 
 }  // namespace meridian::changes

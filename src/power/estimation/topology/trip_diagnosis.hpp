@@ -11,11 +11,11 @@ double idle_gap_squared(const Layout& layout, BranchIndex branch, Complex from_p
 
 // Says what became of a branch that has lost its flow. The cause may lie beyond it: in a generator that
 // tripped, or in the next branch of a chain.
-class Inquest {
+class TripDiagnosis {
  public:
   // `lost` is every branch that has lost its flow, in increasing order.
-  Inquest(const Layout& layout, std::span<const Complex> values_pu, const Selection& selection,
-          std::span<const BranchIndex> lost)
+  TripDiagnosis(const Layout& layout, std::span<const Complex> values_pu, const Selection& selection,
+                std::span<const BranchIndex> lost)
       : layout_(layout), values_pu_(values_pu), selection_(selection), lost_(lost) {}
 
   // Then it is open, whatever else happened.

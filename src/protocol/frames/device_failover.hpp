@@ -9,7 +9,7 @@ namespace meridian::frames {
 
 // A plain device doesn't choose its concentrators, and concentrators don't talk to each other. So each
 // estimator, which hears them all, tells those further down a device's list when to stand in.
-class Cover {
+class DeviceFailover {
  public:
   void set_site(const site::Site& site, Slot present);  // Again whenever another model takes effect.
   void on_stations(NodeId concentrator, const wire::FeedStations& stations);

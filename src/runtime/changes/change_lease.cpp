@@ -1,4 +1,4 @@
-#include "changes/floor.hpp"
+#include "changes/change_lease.hpp"
 
 #include <algorithm>
 
@@ -13,13 +13,13 @@ constexpr Duration between_calls_with_intent = 10ms;  // Its change waits for th
 
 }  // namespace
 
-// An earlier life of this node may have given the floor away.
-Floor::Floor(node::Host& host, Intents& intents)
+// An earlier life of this node may have given the lease away.
+ChangeLease::ChangeLease(node::Host& host, Intents& intents)
     : host_(host), intents_(intents), given_until_(host.steady_time() + floor_life) {}
 
 // Only a node that has most stores can prolong it. Otherwise two with half each would block each other for
 // ever.
-RollAnswer Floor::answer(NodeId to, const RollCall& call) {
+RollAnswer ChangeLease::answer(NodeId to, const RollCall& call) {
   if (call.floor == FloorWish::none) return {call.asked_at};
   const Duration steady = host_.steady_time();
   if (steady >= given_until_ || (to == given_to_ && call.floor == FloorWish::keep)) {
@@ -31,8 +31,8 @@ RollAnswer Floor::answer(NodeId to, const RollCall& call) {
   return {call.asked_at, given_until_ - steady, intents_.ids(), intents_.are_saved()};
 }
 
-void Floor::seek(Instant now, const site::Site& site, const std::set<node::Peer>& compared,
-                 const std::optional<Digest>& intent) {
+void ChangeLease::seek(Instant now, const site::Site& site, const std::set<node::Peer>& compared,
+                       const std::optional<Digest>& intent) {
   const Duration steady = host_.steady_time();
   const Duration interval = intent ? between_calls_with_intent : between_calls;
   if (!called_at_ || steady >= *called_at_ + interval) {
@@ -48,14 +48,14 @@ void Floor::seek(Instant now, const site::Site& site, const std::set<node::Peer>
 }
 
 // Counted from the asking, and less a tenth: two machines' steady times differ by far less.
-void Floor::on_answer(const site::Site& site, NodeId store, const RollAnswer& answer) {
+void ChangeLease::on_answer(const site::Site& site, NodeId store, const RollAnswer& answer) {
   if (!is_held(site)) held_since_ = host_.steady_time();
   if (answer.floor_for <= Duration{}) return;
   Grant& grant = grants_[store];
   grant = {std::max(grant.until, answer.asked_at + answer.floor_for * 9 / 10), answer};
 }
 
-bool Floor::is_held(const site::Site& site, const std::optional<Digest>& intent) const {
+bool ChangeLease::is_held(const site::Site& site, const std::optional<Digest>& intent) const {
   const Duration steady = host_.steady_time();
   const auto gives_it = [&](NodeId store) {
     const auto grant = grants_.find(store);
@@ -66,7 +66,7 @@ bool Floor::is_held(const site::Site& site, const std::optional<Digest>& intent)
   return are_most_stores(site, gives_it);
 }
 
-std::set<Digest> Floor::noted_intents() const {
+std::set<Digest> ChangeLease::noted_intents() const {
   std::set<Digest> ids;
   for (const auto& [store, grant] : grants_) {
     if (grant.until > host_.steady_time())
@@ -75,7 +75,7 @@ std::set<Digest> Floor::noted_intents() const {
   return ids;
 }
 
-std::optional<Duration> Floor::held_since(const site::Site& site) const {
+std::optional<Duration> ChangeLease::held_since(const site::Site& site) const {
   return is_held(site) ? std::optional(held_since_) : std::nullopt;
 }
 

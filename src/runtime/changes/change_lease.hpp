@@ -1,7 +1,7 @@
 #pragma once
 
 // Changes that may be rivals are judged by one node at a time: the one to which most stores have given the
-// floor. It keeps the floor until its change is saved, and the next one calls the roll only once it has the
+// floor. It keeps the lease until its change is saved, and the next one calls the roll only once it has the
 // floor, so it knows of that change. Times are steady, so no step of a clock matters.
 
 #include <map>
@@ -12,22 +12,22 @@
 
 namespace meridian::changes {
 
-class Floor {
+class ChangeLease {
  public:
-  Floor(node::Host& host, Intents& intents);
+  ChangeLease(node::Host& host, Intents& intents);
 
   // A store's side.
   RollAnswer answer(NodeId to, const RollCall& call);
 
-  // A judge's side. Asks for the floor or renews it, if that is due, and asks to be woken for the next time.
+  // A judge's side. Asks for the lease or renews it, if that is due, and asks to be woken for the next time.
   void seek(Instant now, const site::Site& site, const std::set<node::Peer>& compared,
             const std::optional<Digest>& intent);
   void on_answer(const site::Site& site, NodeId store, const RollAnswer& answer);
-  // The steady time since which it has had the floor without a break. Nothing if it hasn't got it now.
+  // The steady time since which it has had the lease without a break. Nothing if it hasn't got it now.
   [[nodiscard]] std::optional<Duration> held_since(const site::Site& site) const;
-  // With an intent: whether most stores give it the floor and have that on their disks.
+  // With an intent: whether most stores give it the lease and have that on their disks.
   [[nodiscard]] bool is_held(const site::Site& site, const std::optional<Digest>& intent = {}) const;
-  // What the stores that give it the floor have noted.
+  // What the stores that give it the lease have noted.
   [[nodiscard]] std::set<Digest> noted_intents() const;
 
  private:

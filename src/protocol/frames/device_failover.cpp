@@ -1,10 +1,10 @@
-#include "frames/cover.hpp"
+#include "frames/device_failover.hpp"
 
 #include <algorithm>
 
 namespace meridian::frames {
 
-void Cover::set_site(const site::Site& site, Slot present) {
+void DeviceFailover::set_site(const site::Site& site, Slot present) {
   devices_.clear();
   for (const grid::Station& station : site.ready_model_at(present)->stations) {
     if (station.address.empty()) continue;
@@ -17,7 +17,7 @@ void Cover::set_site(const site::Site& site, Slot present) {
   changed_ = true;
 }
 
-void Cover::on_stations(NodeId concentrator, const wire::FeedStations& stations) {
+void DeviceFailover::on_stations(NodeId concentrator, const wire::FeedStations& stations) {
   std::vector<StationId>& delivered = delivered_[concentrator];
   delivered.clear();
   for (const wire::FeedStation& station : stations.stations) delivered.push_back(station.station);
@@ -25,12 +25,12 @@ void Cover::on_stations(NodeId concentrator, const wire::FeedStations& stations)
   changed_ = true;
 }
 
-void Cover::forget(NodeId concentrator) {
+void DeviceFailover::forget(NodeId concentrator) {
   changed_ |= delivered_.erase(concentrator) > 0;
   told_.erase(concentrator);
 }
 
-std::vector<std::pair<NodeId, wire::FeedStandIn>> Cover::take_changes() {
+std::vector<std::pair<NodeId, wire::FeedStandIn>> DeviceFailover::take_changes() {
   if (!std::exchange(changed_, false) || devices_.empty()) return {};
   std::map<NodeId, std::vector<StationId>> wanted;
   for (const Device& device : devices_) {

@@ -12,7 +12,8 @@ struct Draft {
   std::string note;
   // For a gateway: the user whom it has authenticated, by certificate or by site::authenticate_token.
   std::optional<Identity> on_behalf_of;
-  // For Desk::commit: files of the site's credentials that are written if, and only if, the change is taken.
+  // For ChangeClient::commit: files of the site's credentials that are written if, and only if, the change is
+  // taken.
   site::SecretFiles secrets;
   std::function<void()> before_secrets;  // Called once the change is saved.
 };
@@ -24,11 +25,11 @@ struct Overtaken : Error {
 
 // Where a command, or a gateway's HTTP interface, reads and submits changes. Its calls block for up to
 // several seconds. One thread at a time.
-class Desk {
+class ChangeClient {
  public:
   // With a user's credential, it also files every change that it sees in the site's folder if it can, so
   // that later commands and bundles start from them. Throws Error.
-  Desk(site::SitePtr site, const Credential& credential);
+  ChangeClient(site::SitePtr site, const Credential& credential);
 
   [[nodiscard]] const site::SitePtr& site() const { return site_; }
   [[nodiscard]] const net::TlsPtr& tls() const { return tls_; }
@@ -81,6 +82,6 @@ site::SitePtr open_current_site(const std::filesystem::path& folder);
 
 // The same for a command that must have the cluster: throws Error if it doesn't answer. It also
 // finishes what was interrupted.
-Desk open_desk(const std::filesystem::path& folder);
+ChangeClient open_change_client(const std::filesystem::path& folder);
 
 }  // namespace meridian::changes

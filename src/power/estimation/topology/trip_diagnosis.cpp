@@ -1,4 +1,4 @@
-#include "estimation/topology/inquest.hpp"
+#include "estimation/topology/trip_diagnosis.hpp"
 
 #include <algorithm>
 
@@ -28,7 +28,7 @@ double idle_gap_squared(const Layout& layout, BranchIndex branch, Complex from_p
 }
 
 // The buses that one reaches from one end of the branch without crossing one that is open or lost.
-struct Inquest::Pocket {
+struct TripDiagnosis::Pocket {
   BusIndex entrance = 0;
   bool cut_off = true;  // It is small, and the branch's other end isn't in it.
   bool live = false;
@@ -38,7 +38,7 @@ struct Inquest::Pocket {
   bool lost_another = false;  // One of its branches is known to have opened.
 };
 
-Inquest::Pocket Inquest::pocket_at(BusIndex entrance, BusIndex across, Lost lost) const {
+TripDiagnosis::Pocket TripDiagnosis::pocket_at(BusIndex entrance, BusIndex across, Lost lost) const {
   Pocket pocket{entrance};
   std::vector<BusIndex> buses{entrance};
   for (std::size_t next = 0; next < buses.size(); ++next) {
@@ -63,7 +63,7 @@ Inquest::Pocket Inquest::pocket_at(BusIndex entrance, BusIndex across, Lost lost
 }
 
 // As measured there, or across a branch that shows itself closed.
-std::optional<Complex> Inquest::voltage_at(BusIndex bus, Precision precision) const {
+std::optional<Complex> TripDiagnosis::voltage_at(BusIndex bus, Precision precision) const {
   for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
     const Meter& meter = layout_.meters[viewer];
     if (!selection_.in_use(viewer) || !selection_.in_use(meter.voltage)) continue;
@@ -77,7 +77,7 @@ std::optional<Complex> Inquest::voltage_at(BusIndex bus, Precision precision) co
 }
 
 // Branches in series lose their flow together, whichever of them opens.
-bool Inquest::is_joint(BusIndex bus) const {
+bool TripDiagnosis::is_joint(BusIndex bus) const {
   const auto is_empty = [&](BusIndex at) { return layout_.rows->zero_injection_row(at) >= 0; };
   const auto leads_on = [&](BusIndex next) {
     return !is_empty(next) || layout_.neighbours_of[next].size() > 1;
@@ -85,7 +85,7 @@ bool Inquest::is_joint(BusIndex bus) const {
   return is_empty(bus) && std::ranges::count_if(layout_.neighbours_of[bus], leads_on) == 2;
 }
 
-std::vector<BranchIndex> Inquest::unmetered_in_series(BranchIndex branch) const {
+std::vector<BranchIndex> TripDiagnosis::unmetered_in_series(BranchIndex branch) const {
   std::vector<BranchIndex> series;
   std::vector<BusIndex> buses{layout_.branches[branch].from, layout_.branches[branch].to};
   for (std::size_t next = 0; next < buses.size(); ++next) {
@@ -101,28 +101,28 @@ std::vector<BranchIndex> Inquest::unmetered_in_series(BranchIndex branch) const 
   return series;
 }
 
-bool Inquest::ends_differ(BranchIndex branch) const {
+bool TripDiagnosis::ends_differ(BranchIndex branch) const {
   const auto from = voltage_at(layout_.branches[branch].from);
   const auto to = voltage_at(layout_.branches[branch].to);
   return from && to && idle_gap_squared(layout_, branch, *from, *to) > square(voltage_gap_pu);
 }
 
-bool Inquest::ends_are_seen(BranchIndex branch) const {
+bool TripDiagnosis::ends_are_seen(BranchIndex branch) const {
   return voltage_at(layout_.branches[branch].from) && voltage_at(layout_.branches[branch].to);
 }
 
-bool Inquest::lost_another_near(BranchIndex branch) const {
+bool TripDiagnosis::lost_another_near(BranchIndex branch) const {
   const auto [from, to] = layout_.rows->ends_of(branch);
   return pocket_at(from, to, Lost::avoided).lost_another || pocket_at(to, from, Lost::avoided).lost_another;
 }
 
-bool Inquest::leads_to_source(BranchIndex branch) const {
+bool TripDiagnosis::leads_to_source(BranchIndex branch) const {
   const auto [from, to] = layout_.rows->ends_of(branch);
   const auto is_such = [](const Pocket& pocket) { return pocket.has_source && !pocket.live; };
   return is_such(pocket_at(from, to, Lost::crossed)) || is_such(pocket_at(to, from, Lost::crossed));
 }
 
-bool Inquest::shows_a_trip(BranchIndex branch) const {
+bool TripDiagnosis::shows_a_trip(BranchIndex branch) const {
   const auto [from, to] = layout_.rows->ends_of(branch);
   return pocket_at(from, to, Lost::avoided).shows_dead || pocket_at(to, from, Lost::avoided).shows_dead ||
          lacks_charging(layout_, selection_, values_pu_, branch) ||
@@ -130,13 +130,13 @@ bool Inquest::shows_a_trip(BranchIndex branch) const {
          has_another_opened_near(layout_, selection_, to, branch);
 }
 
-bool Inquest::ends_are_live(BranchIndex branch) const {
+bool TripDiagnosis::ends_are_live(BranchIndex branch) const {
   const auto [from, to] = layout_.rows->ends_of(branch);
   return pocket_at(from, to, Lost::avoided).live && pocket_at(to, from, Lost::avoided).live;
 }
 
 // Nothing shows a voltage on one side. A load that falls to nothing at once is taken as cut off.
-BranchState Inquest::beside_unlit(BranchIndex branch, const Pocket& unlit, const Pocket& other) const {
+BranchState TripDiagnosis::beside_unlit(BranchIndex branch, const Pocket& unlit, const Pocket& other) const {
   const auto passes_on = [&](const Pocket& side, const Pocket& opposite) {
     return !side.has_load && !side.shows_dead &&
            pocket_at(side.entrance, opposite.entrance, Lost::crossed).live;
@@ -152,7 +152,7 @@ BranchState Inquest::beside_unlit(BranchIndex branch, const Pocket& unlit, const
   return layout_.rows->zero_injection_row(unlit.entrance) < 0 ? BranchState::open : BranchState::in_doubt;
 }
 
-BranchState Inquest::outcome_for(BranchIndex branch) const {
+BranchState TripDiagnosis::outcome_for(BranchIndex branch) const {
   const BusIndex from = layout_.branches[branch].from;
   const BusIndex to = layout_.branches[branch].to;
   const std::array<Pocket, 2> sides{pocket_at(from, to, Lost::avoided), pocket_at(to, from, Lost::avoided)};
