@@ -1,7 +1,7 @@
 #pragma once
 
 #include "archive/reader/reader.hpp"
-#include "operations/children.hpp"
+#include "operations/local/children.hpp"
 
 namespace meridian::bench {
 

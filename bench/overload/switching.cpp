@@ -8,7 +8,7 @@
 
 #include "client/subscription.hpp"
 #include "net/run_on.hpp"
-#include "operations/access.hpp"
+#include "operations/access/access.hpp"
 #include "simulation/world/scada.hpp"
 
 namespace meridian::bench {

@@ -5,7 +5,7 @@
 
 #include "base/disk.hpp"
 #include "base/log.hpp"
-#include "operations/init.hpp"
+#include "operations/setup/init.hpp"
 #include "operations/status.hpp"
 #include "site/folder.hpp"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "operations/local_nodes.hpp"
+#include "operations/local/local_nodes.hpp"
 #include "rig/ledger.hpp"
 #include "simulation/simulation.hpp"
 

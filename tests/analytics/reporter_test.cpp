@@ -3,7 +3,7 @@
 #include "alarms/event_json.hpp"
 #include "alarms/standby.hpp"
 #include "analytics/ring.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 #include "site/small_site.hpp"
 
 namespace meridian::analytics {

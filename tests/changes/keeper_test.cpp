@@ -7,7 +7,7 @@
 
 #include "base/log.hpp"
 #include "changes/messages.hpp"
-#include "site/rivals.hpp"
+#include "site/history/rivals.hpp"
 #include "site/small_site.hpp"
 #include "world/machines/world.hpp"
 

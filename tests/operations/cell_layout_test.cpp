@@ -1,11 +1,11 @@
-#include "operations/cell_layout.hpp"
+#include "operations/setup/cell_layout.hpp"
 
 #include <gtest/gtest.h>
 
 #include "cells/cut.hpp"
 #include "grid/generator.hpp"
 #include "grid/placement.hpp"
-#include "operations/machines.hpp"
+#include "operations/setup/machines.hpp"
 #include "site/cell_view.hpp"
 #include "site/config_file.hpp"
 #include "site/groups.hpp"

@@ -1,4 +1,4 @@
-#include "operations/channel_checks.hpp"
+#include "operations/models/channel_checks.hpp"
 
 #include <gtest/gtest.h>
 

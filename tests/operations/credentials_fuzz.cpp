@@ -3,7 +3,7 @@
 
 #include "base/disk.hpp"
 #include "net/credentials.hpp"
-#include "operations/credentials.hpp"
+#include "operations/access/credentials.hpp"
 #include "site/folder.hpp"
 #include "site/secrets.hpp"
 #include "site/small_site.hpp"

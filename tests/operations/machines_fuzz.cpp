@@ -1,7 +1,7 @@
 #include <sys/mman.h>
 
 #include "base/disk.hpp"
-#include "operations/machines.hpp"
+#include "operations/setup/machines.hpp"
 #include "site/rules.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

@@ -1,10 +1,10 @@
-#include "operations/model_plan.hpp"
+#include "operations/models/model_plan.hpp"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "operations/model_edits.hpp"
+#include "operations/models/model_edits.hpp"
 #include "site/small_site.hpp"
 
 namespace meridian::operations {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/log.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 #include "world/cluster/cluster.hpp"
 
 namespace meridian::world {

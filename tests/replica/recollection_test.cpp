@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "base/log.hpp"
-#include "site/model_history.hpp"
+#include "site/history/model_history.hpp"
 #include "world/cluster/cluster.hpp"
 #include "world/cluster/tiny_grid.hpp"
 

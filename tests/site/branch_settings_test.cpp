@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "site/orders.hpp"
+#include "site/history/orders.hpp"
 #include "site/small_site.hpp"
 
 namespace meridian::site {

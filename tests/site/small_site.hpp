@@ -2,7 +2,7 @@
 
 #include "grid/generator.hpp"
 #include "grid/placement.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 #include "site/in_memory.hpp"
 
 namespace meridian::testing {

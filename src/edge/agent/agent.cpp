@@ -7,7 +7,7 @@
 #include "base/log.hpp"
 #include "devices/station_split.hpp"
 #include "net/run_on.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::agent {
 namespace {

@@ -1,6 +1,6 @@
 #include "alarms/event_json.hpp"
 
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::alarms {
 namespace {

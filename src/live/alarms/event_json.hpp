@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "alarms/entries.hpp"
-#include "site/actions.hpp"
+#include "site/history/actions.hpp"
 
 namespace meridian::alarms {
 

@@ -10,7 +10,7 @@
 #include "concentrator/intake.hpp"
 #include "concentrator/plain/plain_devices.hpp"
 #include "concentrator/save/resend_budget.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::concentrator {
 namespace {

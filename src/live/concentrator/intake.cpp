@@ -4,7 +4,7 @@
 
 #include "base/log.hpp"
 #include "frames/sighting.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::concentrator {
 namespace {

@@ -1,7 +1,7 @@
 #include "gateway/delivery.hpp"
 
 #include "estimation/finding_names.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::gateway {
 namespace {

@@ -1,6 +1,6 @@
 #include "gateway/retelling.hpp"
 
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::gateway {
 

@@ -13,7 +13,7 @@
 #include "replica/solve/store_inquiry.hpp"
 #include "replica/turns/corrections.hpp"
 #include "replica/turns/first_versions.hpp"
-#include "site/orders.hpp"
+#include "site/history/orders.hpp"
 #include "site/silence.hpp"
 #include "switching/follower.hpp"
 

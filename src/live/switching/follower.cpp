@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.hpp"
-#include "site/orders.hpp"
+#include "site/history/orders.hpp"
 
 namespace meridian::switching {
 namespace {

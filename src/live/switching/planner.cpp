@@ -1,8 +1,8 @@
 #include "switching/planner.hpp"
 
 #include "grid/cell_model.hpp"
-#include "site/history.hpp"
-#include "site/orders.hpp"
+#include "site/history/history.hpp"
+#include "site/history/orders.hpp"
 
 namespace meridian::switching {
 

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::changes {
 

@@ -12,7 +12,7 @@
 #include "node/session.hpp"
 #include "site/folder.hpp"
 #include "site/gateway_list.hpp"
-#include "site/rivals.hpp"
+#include "site/history/rivals.hpp"
 
 namespace meridian::changes {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "changes/messages.hpp"
 #include "net/tls.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 #include "site/secrets.hpp"
 
 namespace meridian::changes {

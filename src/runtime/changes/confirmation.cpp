@@ -1,7 +1,7 @@
 #include "changes/confirmation.hpp"
 
 #include "changes/quorum.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::changes {
 namespace {

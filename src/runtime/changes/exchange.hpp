@@ -4,7 +4,7 @@
 
 #include "changes/messages.hpp"
 #include "node/node.hpp"
-#include "site/change.hpp"
+#include "site/history/change.hpp"
 
 namespace meridian::changes {
 

@@ -5,8 +5,8 @@
 //
 // Whoever has the lease later learns of that intent, as two majorities meet. If no node that it hears has the
 // change, that was never saved. It then takes no other such change, and calls none saved, until the stranded
-// one has been overruled (see site/rivals.hpp). An overruling is judged in turn too, so it can be overruled
-// if it is stranded itself.
+// one has been overruled (see site/history/rivals.hpp). An overruling is judged in turn too, so it can be
+// overruled if it is stranded itself.
 
 #include "node/node.hpp"
 

@@ -20,9 +20,9 @@
 #include "changes/waiting_role.hpp"
 #include "site/cell_view.hpp"
 #include "site/config_file.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
+#include "site/history/rivals.hpp"
 #include "site/retention.hpp"
-#include "site/rivals.hpp"
 #include "site/secrets.hpp"
 
 namespace meridian::changes {

@@ -6,7 +6,7 @@
 
 #include <cstdio>
 
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 #include "site/secrets.hpp"
 
 namespace meridian::changes {

@@ -1,7 +1,7 @@
 #include "node/http_port.hpp"
 
 #include "net/run_on.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::node {
 

@@ -1,7 +1,7 @@
 #include "site/exact_phasors.hpp"
 
 #include "site/folder.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::site {
 namespace {

@@ -12,7 +12,7 @@
 #include "grid/model_tables.hpp"
 #include "site/config_file.hpp"
 #include "site/exact_phasors.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 #include "site/retention.hpp"
 #include "tables/csv_writer.hpp"
 #include "trust/hex.hpp"

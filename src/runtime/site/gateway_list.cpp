@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "site/groups.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::site {
 

@@ -3,7 +3,7 @@
 // The retention time is the one setting that destroys what can't be put back, and a file can be an old copy.
 // So meridian.toml can set a site's first time, and can lengthen the one in force. Only a change shortens it.
 
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::site {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "grid/cell_model.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::site {
 namespace {

@@ -11,7 +11,7 @@
 #include "estimation/state_estimator.hpp"
 #include "replica/gather/slot_readings.hpp"
 #include "replica/solve/archived_memory.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 #include "wire/estimate_record.hpp"
 
 namespace meridian::replay {

@@ -1,9 +1,9 @@
 #include "cli/change_options.hpp"
-#include "operations/access.hpp"
-#include "operations/authority.hpp"
-#include "operations/bundles.hpp"
-#include "operations/lost_secrets.hpp"
-#include "operations/station_keys.hpp"
+#include "operations/access/access.hpp"
+#include "operations/access/authority.hpp"
+#include "operations/access/bundles.hpp"
+#include "operations/access/lost_secrets.hpp"
+#include "operations/access/station_keys.hpp"
 
 namespace meridian::cli::access_commands {
 namespace {

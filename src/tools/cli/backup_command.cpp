@@ -2,8 +2,8 @@
 
 #include "backup/backup.hpp"
 #include "cli/archive_options.hpp"
-#include "operations/cluster_watch.hpp"
 #include "operations/restoration.hpp"
+#include "operations/roster/cluster_watch.hpp"
 #include "site/folder.hpp"
 
 namespace meridian::cli::backup_command {

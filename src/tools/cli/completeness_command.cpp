@@ -1,6 +1,6 @@
 #include "archive/reader/station_report.hpp"
 #include "cli/archive_options.hpp"
-#include "operations/cluster_watch.hpp"
+#include "operations/roster/cluster_watch.hpp"
 #include "tables/csv_writer.hpp"
 
 namespace meridian::cli::completeness_command {

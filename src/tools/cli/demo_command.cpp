@@ -1,6 +1,6 @@
 #include "cli/grid_options.hpp"
 #include "cli/site_options.hpp"
-#include "operations/demo.hpp"
+#include "operations/local/demo.hpp"
 
 namespace meridian::cli::demo_command {
 namespace {

@@ -3,11 +3,11 @@
 #include "archive/reader/reader.hpp"
 #include "cli/change_options.hpp"
 #include "grid/equipment/equipment.hpp"
-#include "operations/model_changes.hpp"
-#include "operations/model_difference.hpp"
-#include "operations/shadow.hpp"
+#include "operations/models/model_changes.hpp"
+#include "operations/models/model_difference.hpp"
+#include "operations/models/shadow.hpp"
 #include "site/folder.hpp"
-#include "site/orders.hpp"
+#include "site/history/orders.hpp"
 
 namespace meridian::cli::model_command {
 namespace {

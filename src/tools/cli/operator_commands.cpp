@@ -5,10 +5,10 @@
 #include "changes/audit.hpp"
 #include "changes/change_client.hpp"
 #include "cli/change_options.hpp"
-#include "operations/bundles.hpp"
+#include "operations/access/bundles.hpp"
 #include "operations/holds.hpp"
 #include "site/folder.hpp"
-#include "site/orders.hpp"
+#include "site/history/orders.hpp"
 #include "site/retention.hpp"
 #include "tables/text.hpp"
 

@@ -6,7 +6,7 @@
 #include "grid/generator.hpp"
 #include "grid/model_tables.hpp"
 #include "planning/report.hpp"
-#include "site/orders.hpp"
+#include "site/history/orders.hpp"
 #include "site/site.hpp"
 
 namespace meridian::cli::plan_command {

@@ -1,8 +1,8 @@
 #include "cli/change_options.hpp"
-#include "operations/handover.hpp"
-#include "operations/machines.hpp"
-#include "operations/regroup.hpp"
-#include "operations/roster_changes.hpp"
+#include "operations/roster/handover.hpp"
+#include "operations/roster/regroup.hpp"
+#include "operations/roster/roster_changes.hpp"
+#include "operations/setup/machines.hpp"
 
 namespace meridian::cli::roster_command {
 namespace {

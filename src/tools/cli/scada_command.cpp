@@ -1,6 +1,6 @@
 #include "base/log.hpp"
 #include "cli/command.hpp"
-#include "operations/access.hpp"
+#include "operations/access/access.hpp"
 #include "scada/poster.hpp"
 #include "scada/server_reader.hpp"
 #include "tables/text.hpp"

@@ -4,7 +4,7 @@
 
 #include "base/log.hpp"
 #include "cli/world_options.hpp"
-#include "operations/children.hpp"
+#include "operations/local/children.hpp"
 #include "simulation/treachery.hpp"
 #include "site/folder.hpp"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/command.hpp"
-#include "operations/init.hpp"
+#include "operations/setup/init.hpp"
 
 namespace meridian::cli {
 

@@ -1,6 +1,6 @@
 #include "base/log.hpp"
 #include "cli/command.hpp"
-#include "operations/local_nodes.hpp"
+#include "operations/local/local_nodes.hpp"
 #include "site/folder.hpp"
 
 namespace meridian::cli::up_command {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "operations/cluster_watch.hpp"
+#include "operations/roster/cluster_watch.hpp"
 
 namespace meridian::operations {
 

@@ -4,7 +4,7 @@
 
 #include "devices/address.hpp"
 #include "node/status_links.hpp"
-#include "operations/model_changes.hpp"
+#include "operations/models/model_changes.hpp"
 
 namespace meridian::operations {
 

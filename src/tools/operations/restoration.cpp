@@ -1,11 +1,11 @@
 #include "operations/restoration.hpp"
 
 #include "backup/restore.hpp"
-#include "operations/access.hpp"
-#include "operations/bundles.hpp"
+#include "operations/access/access.hpp"
+#include "operations/access/bundles.hpp"
 #include "site/folder.hpp"
 #include "site/gateway_list.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::operations {
 namespace {

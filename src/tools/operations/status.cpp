@@ -1,6 +1,6 @@
 #include "operations/status.hpp"
 
-#include "operations/late_models.hpp"
+#include "operations/models/late_models.hpp"
 #include "operations/upgrade.hpp"
 #include "site/roster.hpp"
 

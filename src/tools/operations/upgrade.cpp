@@ -4,8 +4,8 @@
 
 #include "base/version.hpp"
 #include "node/status_links.hpp"
-#include "operations/bundles.hpp"
-#include "operations/model_changes.hpp"
+#include "operations/access/bundles.hpp"
+#include "operations/models/model_changes.hpp"
 #include "operations/pmu_ids.hpp"
 #include "site/exact_phasors.hpp"
 #include "site/folder.hpp"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "operations/cluster_watch.hpp"
+#include "operations/roster/cluster_watch.hpp"
 
 namespace meridian::operations {
 

@@ -7,7 +7,7 @@
 #include "base/disk.hpp"
 #include "base/log.hpp"
 #include "net/loop.hpp"
-#include "site/orders.hpp"
+#include "site/history/orders.hpp"
 
 namespace meridian::simulation {
 namespace {

@@ -2,7 +2,7 @@
 #include "archive/reader/station_report.hpp"
 #include "archive/reader/trend.hpp"
 #include "gateway/retelling.hpp"
-#include "operations/cluster_watch.hpp"
+#include "operations/roster/cluster_watch.hpp"
 #include "web/queries.hpp"
 #include "web/rendering.hpp"
 

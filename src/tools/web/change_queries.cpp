@@ -3,7 +3,7 @@
 #include "alarms/event_json.hpp"
 #include "changes/audit.hpp"
 #include "changes/change_client.hpp"
-#include "site/orders.hpp"
+#include "site/history/orders.hpp"
 #include "tables/text.hpp"
 #include "web/queries.hpp"
 

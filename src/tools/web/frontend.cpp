@@ -8,7 +8,7 @@
 #include "gateway/sequencer.hpp"
 #include "operations/status.hpp"
 #include "site/groups.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 #include "web/event_board.hpp"
 #include "web/incident_borrower.hpp"
 #include "web/incident_file.hpp"

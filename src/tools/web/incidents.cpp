@@ -5,7 +5,7 @@
 #include <regex>
 
 #include "grid/disjoint_sets.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::web {
 namespace {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "client/record.hpp"
-#include "site/change.hpp"
+#include "site/history/change.hpp"
 #include "web/expected_findings.hpp"
 #include "web/request.hpp"
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "operations/status.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 // The assembler reads the file; the build makes this object depend on it.
 #define MERIDIAN_EMBED(symbol, file)                                                    \

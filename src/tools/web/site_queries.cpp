@@ -1,7 +1,7 @@
 #include "grid/coverage.hpp"
 #include "grid/geography.hpp"
 #include "operations/status.hpp"
-#include "site/orders.hpp"
+#include "site/history/orders.hpp"
 #include "trust/hex.hpp"
 #include "web/queries.hpp"
 #include "wire/estimate_record.hpp"

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "base/time_limits.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 #include "tables/text.hpp"
 #include "web/topology_queries.hpp"
 

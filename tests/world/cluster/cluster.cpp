@@ -8,7 +8,7 @@
 #include "gateway/gateway.hpp"
 #include "replica/replica.hpp"
 #include "site/cell_view.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 #include "site/in_memory.hpp"
 #include "store/store.hpp"
 #include "world/cluster/tiny_grid.hpp"

@@ -2,7 +2,7 @@
 
 #include "archive/reader/reader.hpp"
 #include "changes/messages.hpp"
-#include "site/change.hpp"
+#include "site/history/change.hpp"
 #include "world/cluster/clients.hpp"
 
 namespace meridian::world {

@@ -3,7 +3,7 @@
 #include "estimation/cell_state.hpp"
 #include "grid/topology.hpp"
 #include "replica/solve/ordered_branches.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::estimator {
 namespace {

@@ -7,7 +7,7 @@
 #include "archive/quorum.hpp"
 #include "base/log.hpp"
 #include "replica/solve/archived_memory.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::estimator {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "archive/reader/export_table.hpp"
 #include "c37118/big_endian.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::archive {
 namespace {

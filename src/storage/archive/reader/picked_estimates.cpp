@@ -1,6 +1,6 @@
 #include "archive/reader/picked_estimates.hpp"
 
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::archive {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::archive {
 namespace {

@@ -1,7 +1,7 @@
 #include "archive/summaries/basis.hpp"
 
-#include "site/history.hpp"
-#include "site/model_history.hpp"
+#include "site/history/history.hpp"
+#include "site/history/model_history.hpp"
 
 namespace meridian::archive {
 

@@ -6,7 +6,7 @@
 #include "archive/messages.hpp"
 #include "base/log.hpp"
 #include "frames/sighting.hpp"
-#include "site/history.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::store {
 namespace {
