@@ -5,7 +5,7 @@ foreach(shared scenarios monitoring examples)
 endforeach()
 
 # A link to something that only the source tree has becomes plain text.
-file(GLOB pages ${manual}/*.md ${manual}/docs/*.md ${manual}/journal/*.md)
+file(GLOB pages ${manual}/*.md ${manual}/docs/*.md ${manual}/docs/*/*.md ${manual}/journal/*.md)
 foreach(page ${pages})
   cmake_path(GET page PARENT_PATH folder)
   file(READ ${page} text)

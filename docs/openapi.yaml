@@ -88,7 +88,7 @@ paths:
         - {name: buses, in: query, schema: {type: string}, description: "Numbers, separated by commas."}
       responses:
         "200":
-          description: The events, whose fields docs/events.md describes.
+          description: The events, whose fields docs/use/events.md describes.
           content:
             application/json:
               schema:
@@ -295,7 +295,7 @@ paths:
         - {name: all, in: query, description: Also the points that are as the model has them., schema: {type: boolean, default: false}}
       responses:
         "200":
-          description: See docs/topology.md.
+          description: See docs/operate/topology.md.
           content:
             application/json:
               schema:

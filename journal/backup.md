@@ -2,7 +2,7 @@
 
 **The problem.** There was no command and no page. A trial of the product copied five running stores with rsync, which worked. But it took three copies of everything, needed a shell on every store's machine, left out the keys, and nothing could check the copy.
 
-**The decision.** `meridian backup` reads the stores over their links, as a sixth store would, and keeps one copy. [docs/backup.md](../docs/backup.md) describes the result.
+**The decision.** `meridian backup` reads the stores over their links, as a sixth store would, and keeps one copy. [docs/operate/backup.md](../docs/operate/backup.md) describes the result.
 
 ## Options
 

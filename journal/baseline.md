@@ -49,7 +49,7 @@ The medians and cores are the same, so the features in between cost nothing that
 ## The first commit that did all that a baseline should
 
 `efc0c5d` held 192,000 frames/s for ten minutes with no skip, flat memory and every acknowledged frame exported once, and did the same
-on ACTIVSg10k ([long runs](../docs/stores.md#long-runs)). Before it, a store's heap never shrank: 266 to 416 MB in one such run, and 544
+on ACTIVSg10k ([long runs](../docs/internals/stores.md#long-runs)). Before it, a store's heap never shrank: 266 to 416 MB in one such run, and 544
 to 648 in another. The tag stays on `a49a8d7`, since moving it to the newest code would leave nothing to measure against.
 
 ## Against `814986e`
@@ -92,7 +92,7 @@ A host short of cores was meant to do no worse than at the baseline. **That is n
 
 ## Attacks at `d295cbc`
 
-The [columns](../docs/benchmarks.md#attacks) are `attack_bench`'s. The table predates the test of injections, which changes the rows of the bends.
+The [columns](../docs/internals/benchmarks.md#attacks) are `attack_bench`'s. The table predates the test of injections, which changes the rows of the bends.
 
 At 11,000 buses with 150 subscribers, on a shared 32-core AMD EPYC guest, with `--seconds 2 --recovery 5.5`. The short scenarios ran in
 alphabetical order on four clusters, whose fresh seeds were 1339676718, 2278583143, 3394395442 and 1609486317. backfill ran for 120 s with

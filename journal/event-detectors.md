@@ -39,7 +39,7 @@ We tuned on 75 cases from ANDES, of which five stopped too early to be used.
 | A witness needs a jump, not two levels | 11 of 13 trips beside a signed station confirmed | 13 of 13 |
 | Packed tables, and a screen that reads ticks in order | 0.106 cores at 3,000 buses in the storm | 0.058, side by side |
 
-The last but one was found on the fresh cases, so it isn't a fresh figure. The others in docs/events.md were taken before it, and those of losses, lines and ringdowns were the same afterwards.
+The last but one was found on the fresh cases, so it isn't a fresh figure. The others in docs/use/events.md were taken before it, and those of losses, lines and ringdowns were the same afterwards.
 
 On the tuning cases with a station on one bus in ten and 3% of them silent, 28 of 31 generators, 3 of 6 islands and 5 of 5 sources were right.
 

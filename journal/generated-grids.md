@@ -2,7 +2,7 @@
 
 The solver's cost depends on a grid's sparsity, and the checks' difficulty on its zero injections and short branches.
 A random graph has none of these right, and no power flow solution. So the generator copies proportions measured on
-ACTIVSg10k, and then does a planner's work on the result. The comparison is in [docs/grids.md](../docs/grids.md).
+ACTIVSg10k, and then does a planner's work on the result. The comparison is in [docs/start/grids.md](../docs/start/grids.md).
 Two further measures, taken once with SciPy: the mean path is 22.9 branches against 22.0, and the Cholesky factor of the
 graph has 3.7 entries a bus against 4.0.
 

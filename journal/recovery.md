@@ -5,7 +5,7 @@
 At 11,000 buses on one 32-core machine, a site that had been restarted never became whole again. We sampled every node's metrics and
 every thread's processor time each 2 s through a drill: all killed twice, under `tools/history/attacks.toml`. Other work shared the
 machine, and each column is one run. In calm the site and the simulator take 17 to 21 cores.
-[docs/acknowledged-link.md](../docs/acknowledged-link.md#backfill) has the current figures.
+[docs/reference/acknowledged-link.md](../docs/reference/acknowledged-link.md#backfill) has the current figures.
 
 | From the last restart | Before | After the changes below |
 |---|---|---|

@@ -4,7 +4,7 @@
 The archive is a set that backfill, corrections and repair change at any time, and frames are judged only as they are read. So the hard part isn't adding up. It is knowing that a sum still holds.
 
 **The decision.** One store of each shard summarises each window with the ordinary reader, and names the stores' holdings that it read. A reader uses the summary only if three stores that have caught up hold just that, or nothing. Any three include a holder of every saved frame.
-Nothing has to be told when data changes, so no lost message can leave a stale summary in use. [docs/summaries.md](../docs/summaries.md) describes the result, and has the figures.
+Nothing has to be told when data changes, so no lost message can leave a stale summary in use. [docs/use/summaries.md](../docs/use/summaries.md) describes the result, and has the figures.
 
 ## Options
 

@@ -1,4 +1,4 @@
-# For a real site. A trial site needs neither `scheme` nor `tls_config`. docs/monitoring.md says how to write
+# For a real site. A trial site needs neither `scheme` nor `tls_config`. docs/operate/monitoring.md says how to write
 # targets.json.
 global:
   scrape_interval: 5s

@@ -1,4 +1,5 @@
-// Usable state age on a running cluster, with every answer checked. docs/benchmarks.md is the reference.
+// Usable state age on a running cluster, with every answer checked. docs/internals/benchmarks.md is the
+// reference.
 
 #include "rig/main.hpp"
 

@@ -283,7 +283,8 @@ int main(int argc, char** argv) {
   using namespace meridian;
   bench::Options options;
   CLI::App app(
-      "Tries every single unreported fault in turn, and counts cases. docs/security.md explains the columns");
+      "Tries every single unreported fault in turn, and counts cases. docs/operate/security.md explains the "
+      "columns");
   app.add_option("--grid", options.grid, "A case, in place of a generated grid");
   app.add_option("--buses", options.buses);
   app.add_option("--seed", options.seed);

@@ -1,5 +1,5 @@
-// What a running cluster does in its worst minute, held to limits. docs/overload-benchmark.md is the
-// reference.
+// What a running cluster does in its worst minute, held to limits. docs/internals/overload-benchmark.md is
+// the reference.
 
 #include "rig/main.hpp"
 

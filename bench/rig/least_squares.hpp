@@ -1,6 +1,6 @@
 #pragma once
 
-// Weighted least squares as docs/estimation.md describes it. It shares no code with
+// Weighted least squares as docs/reference/estimation.md describes it. It shares no code with
 // the product's solver or weights, so that it can check them.
 
 #include <memory>

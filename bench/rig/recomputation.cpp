@@ -18,7 +18,8 @@ using estimation::Reason;
 using estimation::Subject;
 using estimation::Verdict;
 
-// What one cell's findings say that its values rest on: see "What a value rests on" in docs/estimation.md.
+// What one cell's findings say that its values rest on: see "What a value rests on" in
+// docs/reference/estimation.md.
 struct Grounds {
   Basis full, signed_only;
   std::vector<bool> disputed;      // By bus: at a signed channel that its neighbours contradict.

@@ -1,4 +1,4 @@
-"""How many machines of each role a generated site needs. docs/sizing.md says where the figures come from."""
+"""How many machines of each role a generated site needs. docs/operate/sizing.md says where the figures come from."""
 
 import math
 from dataclasses import dataclass

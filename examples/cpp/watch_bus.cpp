@@ -1,4 +1,4 @@
-// Prints one bus's voltage at the next ten timestamps that have an estimate. docs/cpp.md explains it.
+// Prints one bus's voltage at the next ten timestamps that have an estimate. docs/use/cpp.md explains it.
 
 #include <iostream>
 

@@ -15,4 +15,4 @@ Waiting for every store, as deletion does, would stop a site that starts with on
 
 **Tests.** `Keeper.NodesWithEmptyDisksWaitForTheLastHolderOfAChange`, `Keeper.ANewSiteStartsWithOneMachineDown`, `Estimators.NodesWithEmptyDisksDoNotOutvoteASavedTap`.
 
-**Cost.** With two machines empty and a third down, estimators that start wait, and no change is taken. docs/recovery.md has the way out if the third is lost too.
+**Cost.** With two machines empty and a third down, estimators that start wait, and no change is taken. docs/operate/recovery.md has the way out if the third is lost too.

@@ -18,4 +18,4 @@ Each estimator now logs the station and rows, once for each path, if the configu
 ## RAW files
 
 Four files with three-winding units and WECC 240 show a mismatch of hundreds of MVA. [Their stored voltages are no solutions](../case-files.md#what-the-mismatch-showed), and `import` names the worst buses.
-A solved public file has [confirmed the three-winding model](../../docs/grids.md) since. We changed nothing.
+A solved public file has [confirmed the three-winding model](../../docs/start/grids.md) since. We changed nothing.

@@ -1,4 +1,4 @@
-"""Subscribes to Meridian's checked grid states, and reads its archive. See docs/python.md."""
+"""Subscribes to Meridian's checked grid states, and reads its archive. See docs/use/python.md."""
 
 from .archive import Archive, Incomplete, Series, in_pieces
 from .events import Events

@@ -1,4 +1,4 @@
-"""Decodes the sections of a compact estimate, as docs/estimate-format.md lays them out."""
+"""Decodes the sections of a compact estimate, as docs/reference/estimate-format.md lays them out."""
 
 from __future__ import annotations
 

@@ -149,7 +149,7 @@ class Estimate(Record):
     transformers: Sequence[Transformer] = ()
     ratio: NDArray[np.float64] = field(default_factory=no_values)
     shift: NDArray[np.float64] = field(default_factory=no_values)  # Degrees.
-    switching_code: bytes = b""  # The state that it was solved with: see docs/estimate-format.md.
+    switching_code: bytes = b""  # The state that it was solved with: see docs/reference/estimate-format.md.
     sections: Sequence[Section] = ()
     moved_ends: Sequence[MovedEnd] = ()
 

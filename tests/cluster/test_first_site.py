@@ -1,4 +1,4 @@
-"""The commands and tables of docs/first-site.md, as they stand on the page, against two mock PMUs."""
+"""The commands and tables of docs/start/first-site.md, as they stand on the page, against two mock PMUs."""
 
 import json
 import math
@@ -11,7 +11,7 @@ import pytest
 from harness import BINARY, PATIENCE_S, ROOT, end, meridian, read_rows, wait_for
 from plain_device import CFG2, DATA, TIME_BASE, PlainDevice
 
-PAGE = (ROOT / "docs" / "first-site.md").read_text()
+PAGE = (ROOT / "docs" / "start" / "first-site.md").read_text()
 # Volts or amperes, and degrees, from a power flow of the example's case.
 PHASORS = {
     101: {"BUS V1": (134667.6, -3.084), "NORTH I1": (359.15, 166.479), "MILLFORD I1": (155.97, -8.808)},

@@ -4,7 +4,7 @@
 
 namespace meridian::client {
 
-// A record as one line of JSON, without the line end (docs/subscribing.md).
+// A record as one line of JSON, without the line end (docs/use/subscribing.md).
 std::string to_json(const Estimate& estimate);
 std::string to_json(std::span<const wire::BusSection> sections);
 std::string to_json(const Skipped& skipped);

@@ -1,6 +1,6 @@
 #pragma once
 
-// alarms.csv, which docs/events.md describes.
+// alarms.csv, which docs/use/events.md describes.
 
 #include "analytics/equipment.hpp"
 #include "tables/csv_reader.hpp"

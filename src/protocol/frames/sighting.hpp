@@ -2,7 +2,7 @@
 
 // A data frame doesn't say which configuration it was made under, and a device may change without a sign. So
 // whoever reads a device records each time that it gives its configuration, and the archive's readers call a
-// frame good only between two such records that agree. docs/acknowledged-link.md has the bytes.
+// frame good only between two such records that agree. docs/reference/acknowledged-link.md has the bytes.
 
 #include "frames/station_configuration.hpp"
 

@@ -1,6 +1,7 @@
 #pragma once
 
-// The compact code of a few hundred buses, and that of findings. docs/estimate-format.md is the reference.
+// The compact code of a few hundred buses, and that of findings. docs/reference/estimate-format.md is the
+// reference.
 
 #include "wire/bus_columns.hpp"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // What replicas agree on, stores keep and gateways deliver. Its digest is the SHA-256 of its bytes.
-// docs/estimate-format.md is the reference.
+// docs/reference/estimate-format.md is the reference.
 
 #include <array>
 #include <functional>

@@ -1,7 +1,8 @@
 #pragma once
 
 // The acknowledged link between a station and a concentrator. LinkFrame and LinkReceipt may travel as
-// datagrams, so either may be lost, doubled or overtaken. docs/acknowledged-link.md describes the exchange.
+// datagrams, so either may be lost, doubled or overtaken. docs/reference/acknowledged-link.md describes the
+// exchange.
 
 #include "wire/frame_record.hpp"
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// Protocol 1, between a gateway and a subscriber. docs/subscribing.md is the reference. One more message is
-// site::GatewayList.
+// Protocol 1, between a gateway and a subscriber. docs/use/subscribing.md is the reference. One more message
+// is site::GatewayList.
 
 #include "wire/estimate_record.hpp"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The compact code of tap changers' settings. docs/estimate-format.md is the reference.
+// The compact code of tap changers' settings. docs/reference/estimate-format.md is the reference.
 
 #include "estimation/state.hpp"
 #include "grid/model.hpp"

@@ -1,7 +1,7 @@
 #pragma once
 
-// A block as it lies in a segment and travels between stores and readers. docs/store-formats.md has the
-// layout.
+// A block as it lies in a segment and travels between stores and readers. docs/reference/store-formats.md has
+// the layout.
 
 #include "archive/receipts/counts.hpp"
 

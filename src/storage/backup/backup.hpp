@@ -1,6 +1,6 @@
 #pragma once
 
-// A backup is one copy of all that a site has saved, in a folder. docs/backup.md is the manual.
+// A backup is one copy of all that a site has saved, in a folder. docs/operate/backup.md is the manual.
 
 #include "archive/reader/reader.hpp"
 #include "backup/backup_folder.hpp"

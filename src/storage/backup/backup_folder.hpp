@@ -1,6 +1,6 @@
 #pragma once
 
-// A backup's files. docs/store-formats.md has the layout.
+// A backup's files. docs/reference/store-formats.md has the layout.
 //
 // The manifest names everything else, and no file that it names is ever changed. A run adds files, replaces
 // the manifest, and only then removes what is no longer named. So a run that is cut short anywhere leaves the
