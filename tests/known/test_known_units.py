@@ -10,11 +10,12 @@ from lab import built, promise
 def unit(lab, folder, name):
     report = lab.folder / "report.json"
     subprocess.run([built(f"{folder}_tests"), "--gtest_also_run_disabled_tests",
-                    f"--gtest_filter=*.DISABLED_{name}", f"--gtest_output=json:{report}"], timeout=80)
-    [test] = [one for suite in json.loads(report.read_text())["testsuites"] for one in suite["testsuite"]]
-    if test["result"] == "SKIPPED":
+                    f"--gtest_filter=*.DISABLED_{name}:*.DISABLED_{name}/*", f"--gtest_output=json:{report}"],
+                   timeout=80)
+    tests = [one for suite in json.loads(report.read_text())["testsuites"] for one in suite["testsuite"]]
+    if tests[0]["result"] == "SKIPPED":
         pytest.skip("no outside data folder")
-    for failure in test.get("failures", []):
+    for failure in (one for test in tests for one in test.get("failures", [])):
         what, _, trace = failure["failure"].partition("Google Test trace:")
         assert "the promise" in trace, what
         promise(False, what)
@@ -26,6 +27,10 @@ def test_no_messages_multiply_on_half_the_cores(lab):
 
 def test_stores_have_nothing_to_repair_after_a_pause_of_the_concentrators(lab):
     unit(lab, "world", "AsAllConcentratorsPauseTheStoresNeedNoRepair")
+
+
+def test_no_messages_multiply_while_all_stores_lack_bandwidth(lab):
+    unit(lab, "world", "OfTheStoresBandwidth")
 
 
 def test_no_messages_multiply_while_all_estimators_lack_bandwidth(lab):

@@ -20,6 +20,9 @@ class Shortage : public ::testing::Test {
   static constexpr Duration pause_span = 3s;
   static constexpr double summary_messages_max = 3;  // For each timestamp, in calm and in every shortage.
 
+  explicit Shortage(std::uint64_t seed = 1)
+      : cluster_(seed, {.frames_per_second = 60, .stations = stations, .concentrators = 4}) {}
+
   void SetUp() override {
     log::configure("world", log::Level::silent);
     ASSERT_TRUE(cluster_.await_ready(10s));
@@ -104,7 +107,7 @@ class Shortage : public ::testing::Test {
     expect_recovery();
   }
 
-  Cluster cluster_{1, {.frames_per_second = 60, .stations = stations, .concentrators = 4}};
+  Cluster cluster_;
   Processor processor_{cluster_.world};
   Rates calm_;
   double cores_needed_ = 0;
@@ -114,10 +117,8 @@ TEST_F(Shortage, OfAThirdOfTheCores) {
   tolerate_repair();
   run_short_of_cores(2.0 / 3);
 }
-TEST_F(Shortage, DISABLED_OfHalfTheCores) { run_short_of_cores(0.5); }
 TEST_F(Shortage, OfNineTenthsOfTheCores) { run_short_of_cores(0.1); }
 TEST_F(Shortage, OfTheStoresBandwidth) { throttle(Role::store); }
-TEST_F(Shortage, DISABLED_OfTheEstimatorsBandwidth) { throttle(Role::estimator); }
 TEST_F(Shortage, OfTheConcentratorsBandwidth) {
   tolerate_repair();
   throttle(Role::concentrator);
@@ -132,14 +133,25 @@ TEST_F(Shortage, AsAllConcentratorsPause) {
   tolerate_repair();
   pause(Role::concentrator);
 }
-TEST_F(Shortage, DISABLED_AsAllConcentratorsPauseTheStoresNeedNoRepair) {
-  allow_one_resend();
-  pause(Role::concentrator);
-}
 TEST_F(Shortage, AsAllEstimatorsPause) {
   tolerate_repair();
   pause(Role::estimator);
 }
+
+// One seed can miss these bugs, so each counts as fixed only once all of them pass.
+class ShortageOnAnySeed : public Shortage, public ::testing::WithParamInterface<std::uint64_t> {
+ protected:
+  ShortageOnAnySeed() : Shortage(GetParam()) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ShortageOnAnySeed, ::testing::Range<std::uint64_t>(1, 6));
+
+TEST_P(ShortageOnAnySeed, DISABLED_OfHalfTheCores) { run_short_of_cores(0.5); }
+TEST_P(ShortageOnAnySeed, DISABLED_OfTheEstimatorsBandwidth) { throttle(Role::estimator); }
+TEST_P(ShortageOnAnySeed, DISABLED_AsAllConcentratorsPauseTheStoresNeedNoRepair) {
+  allow_one_resend();
+  pause(Role::concentrator);
+}
+TEST_P(ShortageOnAnySeed, DISABLED_OfTheStoresBandwidth) { throttle(Role::store); }
 
 using MessageBudget = Shortage;
 
