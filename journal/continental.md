@@ -179,3 +179,14 @@ On the same virtual AMD EPYC machines, in calm, with lab links; one run of 12 s 
 | A gateway: cores, MB, Mbit/s in | 0.35, 109, 83 | 0.6, 145, 86 | 1.1, 378, 249 |
 
 At 30,000 buses a cell hears 47 to 82 concentrators. With five of those to a machine, their frames reached the replicas 9 to 14 ms after W; with two, at 11,000, that is not seen. The floor's probe delivered nothing at that size.
+
+## Whose fault the unusable estimates were
+
+In the second run of three cells, 453 of the 580 unusable estimates lacked frames of one stations' machine, whose host had taken 0.43 of a core from it. The frames had left 3 to 19 ms after t, for four machines of concentrators, and those passed on
+other machines' frames of the same timestamps. So they waited on their way out of that machine. `hop_ms = 7` couldn't help: a concentrator says at t + W that a timestamp is complete, and the slowest lab link leaves only 1 ms for the real network.
+
+The definition counts frames that have *reached* a concentrator. So the kit now sends a probe every 2 ms along each way, and grades each estimate as sent and as arrived. It also plays at most 500 stations on a machine, and takes the time
+from an idle machine, where it had used a store's.
+
+**The question for a third run of three cells** (about 50 machines): with clocks that agree, are the estimates usable as arrived, in calm and in the storm while a machine of each role fails? And do the nodes' raised priorities delay the machines' own
+network, which here is partly an ordinary process? One machine has neither separate clocks nor that network.

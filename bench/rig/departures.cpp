@@ -15,13 +15,11 @@ std::pair<std::string, int> commonest(const std::map<std::string, int>& counts) 
 
 }  // namespace
 
-Departures::Departures(const site::Site& site, simulation::WorldPtr world, Slot from, Slot until,
-                       const Transits* transits, int stride)
+Departures::Departures(const site::Site& site, simulation::WorldPtr world, Slot from, Slot until, int stride)
     : site_(site),
       world_(std::move(world)),
       from_(from),
       until_(until),
-      transits_(transits),
       stride_(stride),
       record_of_(world_->model().stations.size()),
       frames_(place_of(until + stride - 1, 0)) {
@@ -53,10 +51,7 @@ void Departures::read(const std::filesystem::path& record, bool is_known_whole) 
 }
 
 void Departures::note(grid::StationIndex station, const simulation::Sighting& departure) {
-  const Instant time = transits_ != nullptr
-                           ? transits_->arrival(station, departure.concentrator, departure.time)
-                           : departure.time;
-  const Duration after = time - world_->rate().time_of(departure.slot);
+  const Duration after = departure.time - world_->rate().time_of(departure.slot);
   const auto is_out = [&](const Outage& outage) {
     return outage.concentrator == departure.concentrator && outage.from <= departure.slot &&
            departure.slot < outage.until;

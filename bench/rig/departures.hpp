@@ -2,7 +2,6 @@
 
 // When each station's frames really left for a working concentrator, by the simulators' own records.
 
-#include "rig/transits.hpp"
 #include "simulation/stations/witness.hpp"
 #include "simulation/world/world.hpp"
 #include "site/site.hpp"
@@ -21,10 +20,8 @@ class Departures {
     Duration median{};  // After t.
   };
 
-  // With `transits`, a frame's time is that of its arrival. The records may have only one slot in each
-  // `stride`.
-  Departures(const site::Site& site, simulation::WorldPtr world, Slot from, Slot until,
-             const Transits* transits = nullptr, int stride = 1);
+  // The records may have only one slot in each `stride`.
+  Departures(const site::Site& site, simulation::WorldPtr world, Slot from, Slot until, int stride = 1);
 
   // Before any read(): a concentrator doesn't work for the timestamps that are open at any time in this span.
   // One that the scenario's attacker owns is struck already.
@@ -56,7 +53,6 @@ class Departures {
   const site::Site& site_;
   simulation::WorldPtr world_;
   Slot from_, until_;
-  const Transits* transits_;
   int stride_;
   std::vector<Outage> outages_;
   std::vector<std::string> record_of_;  // By station.

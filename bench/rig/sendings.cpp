@@ -3,9 +3,11 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <list>
 #include <ranges>
 
 #include "base/codec.hpp"
+#include "simulation/stations/record_file.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::bench {
@@ -32,6 +34,23 @@ std::uint64_t content_of(const std::string& hex) {
 }
 
 }  // namespace
+
+void deal(const site::Site& site, const std::filesystem::path& record, const Transits& transits, Slot from,
+          Slot until, const std::vector<std::filesystem::path>& shares) {
+  std::list<simulation::RecordFile> files;
+  std::vector<std::unique_ptr<simulation::Witness>> clerks;
+  clerks.reserve(shares.size());
+  for (const std::filesystem::path& share : shares)
+    clerks.push_back(files.emplace_back(share, site.settings.rate, true).make_witness());
+  simulation::read_record(record, [&](simulation::Sighting one) {
+    if (!one.is_departure() || one.slot < from || one.slot >= until) return;
+    one.time = transits.arrival(one.concentrator, one.time);
+    if (one.time <= site.settings.rate.time_of(one.slot) + site.settings.wait)
+      clerks[one.slot % clerks.size()]->see(one);
+  });
+  clerks.clear();
+  for (simulation::RecordFile& file : files) file.close();
+}
 
 void Sendings::add(const simulation::Sighting& sighting) {
   using enum simulation::Happening;

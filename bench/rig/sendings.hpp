@@ -7,9 +7,15 @@
 #include <set>
 #include <unordered_map>
 
+#include "rig/transits.hpp"
 #include "simulation/stations/witness.hpp"
 
 namespace meridian::bench {
+
+// Gives each judge the departures that can have been in time for the timestamps that it grades, with the
+// times of their arrival.
+void deal(const site::Site& site, const std::filesystem::path& record, const Transits& transits, Slot from,
+          Slot until, const std::vector<std::filesystem::path>& shares);
 
 class Sendings {
  public:

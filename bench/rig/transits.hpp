@@ -1,6 +1,7 @@
 #pragma once
 
-// What the probes of bench/scale/transit.py show of the network between stations and concentrators.
+// What the probes of bench/scale/transit.py show of the network from one stations' machine to the
+// concentrators.
 
 #include <filesystem>
 #include <map>
@@ -11,14 +12,13 @@ namespace meridian::bench {
 
 class Transits {
  public:
-  Transits(const grid::Model& model, int parts);  // So many simulators share its stations.
-
-  // What that machine of concentrators received. Throws Error.
+  // The probes that reached that machine of concentrators. Throws Error.
   void read(const site::Site& site, const std::string& machine, const std::filesystem::path& file);
 
   // The earliest that a frame can have arrived, if packets between two machines keep their order: no sooner
-  // than the quickest probe would have, nor before the last probe that was ahead of it.
-  [[nodiscard]] Instant arrival(grid::StationIndex station, NodeId concentrator, Instant left) const;
+  // than the quickest probe would have, nor before the last probe that was ahead of it. Without probes it
+  // arrives as it leaves, so a missing probe never excuses an estimate.
+  [[nodiscard]] Instant arrival(NodeId concentrator, Instant left) const;
 
  private:
   struct Probe {
@@ -29,9 +29,7 @@ class Transits {
     Duration least{};
   };
 
-  int parts_;
-  std::vector<int> part_of_;                                        // By station, from 0.
-  std::map<NodeId, std::shared_ptr<const std::vector<Way>>> ways_;  // By concentrator, then part.
+  std::map<NodeId, std::shared_ptr<const Way>> ways_;  // By concentrator.
 };
 
 }  // namespace meridian::bench

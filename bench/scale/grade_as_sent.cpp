@@ -20,12 +20,11 @@ constexpr std::array<Duration, 3> allowances{1ms, 2ms, 5ms};
 
 struct Options {
   std::filesystem::path site, claims, file;
-  std::vector<std::filesystem::path> records;
+  std::vector<std::filesystem::path> records, arrivals;
   std::optional<Instant> from;
   double seconds = 60;
   int share_of = 0;
   std::vector<std::tuple<std::string, double, double>> struck;
-  std::vector<std::pair<std::string, std::string>> transits;
   simulation::WorldChoice world;
 };
 
@@ -81,6 +80,8 @@ Row row_of(const Claims& claims, const simulation::World& world, const Departure
 void run(const Options& options) {
   if (!options.world.scenario.empty() && !options.world.start)
     throw Error("--scenario needs the simulator's --start");
+  if (!options.arrivals.empty() && options.arrivals.size() != options.records.size())
+    throw Error("--arrivals needs a file for each record");
   const site::SitePtr site = site::load_site(options.site);
   const simulation::WorldPtr world = options.world.script_for(*site, *options.from).world();
   const Slot from = site->settings.rate.at_or_after(*options.from);
@@ -89,19 +90,17 @@ void run(const Options& options) {
   std::erase_if(all, [&](const Claims& claims) { return claims.slot < from || claims.slot >= until; });
   if (all.empty()) throw Error("{}: it has no estimate of that time", options.claims.string());
 
-  Transits transits(world->model(), static_cast<int>(options.records.size()));
-  for (const auto& [machine, file] : options.transits) transits.read(*site, machine, file);
-  const auto read_records = [&](const Transits* with) {
-    Departures departures(*site, world, from, until, with, std::max(options.share_of, 1));
+  const auto read_records = [&](const std::vector<std::filesystem::path>& records) {
+    Departures departures(*site, world, from, until, std::max(options.share_of, 1));
     strike_concentrators(*site, options, departures);
-    for (const std::filesystem::path& record : options.records) departures.read(record, options.share_of > 0);
+    for (const std::filesystem::path& record : records) departures.read(record, options.share_of > 0);
     // A share has only what was in time. Frames that it lacks count as tardy, and too many void the run.
     if (options.share_of == 0) departures.require_every_station();
     return departures;
   };
-  auto reading = std::async(std::launch::async, read_records, nullptr);
+  auto reading = std::async(std::launch::async, read_records, options.records);
   const std::optional<Departures> arrived =
-      options.transits.empty() ? std::nullopt : std::optional(read_records(&transits));
+      options.arrivals.empty() ? std::nullopt : std::optional(read_records(options.arrivals));
   const Departures sent = reading.get();
 
   std::vector<std::string> rows(all.size());
@@ -147,8 +146,7 @@ int main(int argc, char** argv) {
   app.add_option("--struck", options.struck,
                  "A concentrator or machine, and from and until when it didn't work, in seconds after --from")
       ->allow_extra_args(false);
-  app.add_option("--transits", options.transits, "A machine of concentrators, and its file from transit.py")
-      ->allow_extra_args(false);
+  app.add_option("--arrivals", options.arrivals, "The same records, from sendings_bench deal --transits");
   cli::add_world_options(app, options.world);
   CLI11_PARSE(app, argc, argv);
   log::configure("bench");

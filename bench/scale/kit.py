@@ -10,10 +10,9 @@ from dataclasses import fields
 from pathlib import Path
 
 from machine import Machine
-from plan import Plan, Size
+from plan import NODE_ROLES, Plan, Size
 
 PROGRAMS = "meridian", "audience_bench", "grade_bench", "sendings_bench", "floor_bench"
-NODE_ROLES = "store", "estimator", "concentrator", "gateway"
 GLIBC = re.compile(r"lib(c|m|dl|rt|pthread|resolv)\.so")  # It must be the machine's own.
 
 
@@ -35,12 +34,14 @@ def pack_programs(kit: Path, programs: list[Path]) -> None:
 def make(options: argparse.Namespace) -> None:
     plan = plan_of(options)
     roles = [tier.role for tier in plan.tiers for _ in range(tier.machines)]
+    zones = [zone for _, zone, count in plan.blocks() for _ in range(count)]
     hosts = [options.hosts.format(index) for index in range(len(roles))]
-    rows, counts = ["name,host,roles"], {tier.role: tier.count for tier in plan.tiers}
+    rows, counts = ["name,host,zone,roles"], {tier.role: tier.count for tier in plan.tiers}
     for tier in plan.tiers:
         for turn in range(tier.machines if tier.role in NODE_ROLES else 0):
             index = roles.index(tier.role) + turn
-            rows.append(f"m{index},{hosts[index]},{tier.role}*{len(range(turn, tier.count, tier.machines))}")
+            held = len(range(turn, tier.count, tier.machines))
+            rows.append(f"m{index},{hosts[index]},{zones[index]},{tier.role}*{held}")
     options.kit.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory() as scratch:
         Path(scratch, "machines.csv").write_text("\n".join(rows) + "\n")
@@ -53,7 +54,7 @@ def make(options: argparse.Namespace) -> None:
                         "--exclude=authority.key", "site"], check=True)
     pack_programs(options.kit, [options.programs / name for name in PROGRAMS] + options.chronyd)
     (options.kit / "plan.json").write_text(json.dumps({
-        "roles": roles, "hosts": hosts, "subscribers": options.subscribers,
+        "roles": roles, "hosts": hosts, "zones": zones, "subscribers": options.subscribers,
         "taking_everything": options.taking_everything, "share_packets": not options.station_machines,
         "limits": {"packets_s": options.packets_s, "mbit_s": options.mbit_s}}))
     print(plan)
@@ -74,6 +75,7 @@ def parse() -> argparse.Namespace:
         command.add_argument("--feed-room", type=float, default=1, help="times the subscribers' bytes")
         command.add_argument("--cells", type=int, default=0)
         command.add_argument("--groups", type=int, default=0)
+        command.add_argument("--zones", type=int, default=1)
     making.add_argument("kit", type=Path)
     making.add_argument("--hosts", required=True, help="their names, with {} for the index")
     making.add_argument("--programs", type=Path, default=Path(__file__).resolve().parents[2] / "build")
@@ -98,7 +100,11 @@ def parse() -> argparse.Namespace:
         command.add_argument("--seconds", type=int, default=120 if command is running else 20)
     running.add_argument("--warm-up", type=int, default=75, help="seconds from the start to the measuring")
     running.add_argument("--scenario", default="", help="such as storm")
-    running.add_argument("--fail", action="store_true", help="kill a machine of each role for a third of it")
+    running.add_argument("--fail", nargs="*", choices=NODE_ROLES,
+                         help="kill a machine of these roles, or of each, for the middle third")
+    running.add_argument("--lose-zone", help="freeze its nodes for the middle third, and then restart them")
+    running.add_argument("--probe-ms", type=float, default=2,
+                         help="how often to time the way to the concentrators; 0: never")
     running.add_argument("--no-shared-packets", dest="share_packets", action="store_false")
     return parser.parse_args()
 
@@ -113,7 +119,8 @@ def main() -> None:
     if options.command == "prepare":
         machine.prepare(options.set_clock)
     elif options.command == "run":
-        names = "label", "seconds", "warm_up", "scenario", "fail", "share_packets"
+        names = "label", "seconds", "warm_up", "scenario", "fail", "lose_zone", "probe_ms", "share_packets"
+        options.fail = NODE_ROLES if options.fail == [] else options.fail or []
         machine.run({name: getattr(options, name) for name in names} | {"from": options.at + options.warm_up})
     elif options.command == "floor":
         machine.floor(options.label, options.at, options.seconds)

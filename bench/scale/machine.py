@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import meter
+import transit
 
 CLOCK_PORT, FILES_PORT = 8123, 8124
 LINGERING_S = 900  # After a run, what the check needs ends by itself.
@@ -75,17 +76,19 @@ class Machine:
         with (self.data / "run" / f"{name}.log").open("ab") as log:
             self.running[name] = subprocess.Popen(
                 ["timeout", "--foreground", "-k", "10", f"{max(until - time.time(), 1):.0f}", *words],
-                env=self.environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                env=self.environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=self.data,
                 start_new_session=True)
         (self.data / "run" / f"{name}.pid").write_text(str(self.running[name].pid))
 
-    def stop(self) -> None:
+    def signal_all(self, number: signal.Signals) -> None:
         for file in (self.data / "run").glob("*.pid"):
             with suppress(OSError):
                 # Its number may have gone to another process since.
-                if str(self.data) in Path("/proc", file.read_text(), "cmdline").read_text():
-                    os.killpg(int(file.read_text()), signal.SIGKILL)
-            file.unlink()
+                if Path("/proc", file.read_text(), "cwd").readlink() == self.data:
+                    os.killpg(int(file.read_text()), number)
+
+    def stop(self) -> None:
+        self.signal_all(signal.SIGKILL)
 
     def prepare(self, set_clock: bool) -> None:
         self.stop()
@@ -94,8 +97,8 @@ class Machine:
         if not set_clock or (self.data / "chronyd.pid").exists():
             return
         source = (["local stratum 1", "allow", f"port {CLOCK_PORT}"] if self.index == 0 else
-                  [f"server {self.plan['hosts'][0]} port {CLOCK_PORT} iburst minpoll 0 maxpoll 1",
-                   "makestep 0.001 5"])
+                  [f"server {self.plan['hosts'][0]} port {CLOCK_PORT} minpoll -1 maxpoll 0 maxdelayquant 0.3",
+                   "makestep 0.0005 10"])
         self.call("chronyd", "-u", "root", "-t", 4 * 3600, *source, "cmdport 0", "bindcmdaddress /",
                   f"pidfile {self.data}/chronyd.pid")
 
@@ -105,7 +108,7 @@ class Machine:
         with socket.socket(type=socket.SOCK_DGRAM) as link, suppress(OSError):
             link.settimeout(1)
             link.connect((self.plan["hosts"][0], CLOCK_PORT))
-            for _ in range(8):
+            for _ in range(30):
                 asked = time.time()
                 link.send(b"\x23" + bytes(39) + os.urandom(8))
                 stamp = struct.unpack("!Q", link.recv(48)[40:])[0] / 2**32 - NTP_EPOCH_S
@@ -161,14 +164,24 @@ class Machine:
                 if name in owned else self.words("meridian", "node", self.site, name)
                 for name in self.nodes()}
 
-    def victim_of(self, role: str) -> int:
-        return self.having(role)[1]
+    def victims(self, run: dict[str, Any]) -> set[int]:
+        return {self.having(role)[1] for role in run["fail"]} | {
+            index for index, zone in enumerate(self.plan["zones"]) if zone == run["lose_zone"]}
+
+    def probe(self, run: dict[str, Any]) -> dict[str, list[str]]:
+        words = [sys.executable, str(Path(__file__).resolve().with_name("transit.py"))]
+        if not run["probe_ms"] or self.role not in ("stations", "concentrator"):
+            return {}
+        if self.role == "concentrator":
+            return {"probe": [*words, "answer"]}
+        fed = self.sendings(run, "stations", "--part", f"{self.part}/{self.parts}", "--machines").split()
+        return {"probe": [*words, "send", "run/probes", *fed, "--every-ms", str(run["probe_ms"])]}
 
     def run(self, run: dict[str, Any]) -> None:
         """From empty disks. The nodes stay up for `check`."""
         until, files = run["from"] + run["seconds"], self.data / "run"
         run["share_packets"] &= self.plan["share_packets"]
-        commands = self.commands(run)
+        commands = self.commands(run) | self.probe(run)
         self.begin(run["from"] - run["warm_up"])
         (files / "run.json").write_text(json.dumps(run))
 
@@ -180,12 +193,14 @@ class Machine:
         sleep_until(run["from"] - 3)
         errors_ms = [self.clock_error_ms()]
         sleep_until(run["from"])
-        fails = run["fail"] and bool(self.nodes()) and self.index == self.victim_of(self.role)
+        fails = self.index in self.victims(run)
         load = meter.measure([one.pid for one in self.running.values()], self.plan["hosts"][self.index],
                              run["seconds"] / (3 if fails else 1))
         if fails:
+            self.signal_all(signal.SIGSTOP if run["lose_zone"] else signal.SIGKILL)
+            sleep_until(until - run["seconds"] / 3 - 1)
             self.stop()
-            sleep_until(until - run["seconds"] / 3)
+            time.sleep(1)
             start_all()
         sleep_until(until + 1)
         died = [name for name, one in self.running.items() if one.poll()]
@@ -193,10 +208,13 @@ class Machine:
             self.running["stations"].terminate()
         if self.role in ("stations", "subscribers") and self.running[self.role].wait() != 0:
             died = [self.role]
+        if "probe" in self.running:
+            self.running["probe"].terminate()
         errors_ms.append(self.clock_error_ms())
         self.keep(run["label"], "load.json", json.dumps(load | {
             "machine": self.name, "of_machines": len(self.plan["roles"]), "failed": died,
-            "clock_errors_ms": errors_ms, "limits": self.plan["limits"]}).encode())
+            "clock_errors_ms": errors_ms, "limits": self.plan["limits"],
+            "transits_ms": transit.count_ms(files / "probes", run["from"], until)}).encode())
         logs = sorted(files.glob("*.log"))
         self.keep(run["label"], "log", b"".join(log.read_bytes()[-LOG_BYTES // len(logs):] for log in logs))
         for file in files.glob("ages.*"):
@@ -204,11 +222,17 @@ class Machine:
         if died:
             sys.exit(f"failed: {died}\n" + (files / f"{died[0]}.log").read_text()[-400:])
         if self.role == "stations":
-            shares = [files / "shares" / str(judge + 1) for judge in range(self.judges)]
-            self.sendings(run, "deal", files / "record", *shares)
+            for basis in self.bases(run):
+                shares = [files / "shares" / f"{basis}{judge + 1}" for judge in range(self.judges)]
+                self.sendings(run, "deal", files / "record", *shares,
+                              *(["--transits", files / "probes"] if basis == "arrived" else []))
             self.start("files", until + LINGERING_S,
                        [sys.executable, "-m", "http.server", "-b", self.plan["hosts"][self.index],
                         "-d", str(files / "shares"), str(FILES_PORT)])
+
+    @staticmethod
+    def bases(run: dict[str, Any]) -> list[str]:
+        return ["sent", "arrived"] if run["probe_ms"] else ["sent"]
 
     def check(self) -> None:
         run = json.loads((self.data / "run" / "run.json").read_text())
@@ -217,6 +241,10 @@ class Machine:
             self.keep(run["label"], "saved.json", with_retries(lambda: self.compare_archive(run)).encode())
         elif self.role == "subscribers" and self.part <= self.judges:
             self.grade_as_sent(run)
+        elif self.role == "clock":
+            status = subprocess.run(self.words("meridian", "status", self.site, "--json"),
+                                    env=self.environment, stdout=subprocess.PIPE)
+            self.keep(run["label"], "status", status.stdout)
 
     def compare_archive(self, run: dict[str, Any]) -> str:
         stations = ",".join(self.sendings(run, "stations", "--part", f"{self.part}/{self.parts}").split())
@@ -233,22 +261,27 @@ class Machine:
         files = self.data / "run"
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
-        def fetch(index: int) -> Path:
-            address = f"http://{self.plan['hosts'][index]}:{FILES_PORT}/{self.part}"
-            with opener.open(address, timeout=60) as source, (files / f"m{index}").open("wb") as copy:
+        def fetch(basis: str, index: int) -> Path:
+            address = f"http://{self.plan['hosts'][index]}:{FILES_PORT}/{basis}{self.part}"
+            file = files / basis / f"m{index}"
+            file.parent.mkdir(exist_ok=True)
+            with opener.open(address, timeout=60) as source, file.open("wb") as copy:
                 shutil.copyfileobj(source, copy)
                 if copy.tell() != int(source.headers["Content-Length"]):
                     raise OSError(f"{address} was cut short")
-            return files / f"m{index}"
+            return file
 
-        sources = self.having("stations")
-        first = len(sources) * (self.part - 1) // self.judges
-        with ThreadPoolExecutor(max(2, len(sources) // 30)) as pool:
-            records = list(pool.map(lambda index: with_retries(lambda: fetch(index)),
-                                    sources[first:] + sources[:first]))
+        def fetch_all(basis: str) -> list[Path]:
+            sources = self.having("stations")
+            first = len(sources) * (self.part - 1) // self.judges
+            with ThreadPoolExecutor(max(2, len(sources) // 30)) as pool:
+                return list(pool.map(lambda index: with_retries(lambda: fetch(basis, index)),
+                                     sources[first:] + sources[:first]))
+
+        records = [*fetch_all("sent"), *(["--arrivals", *fetch_all("arrived")] if run["probe_ms"] else [])]
         # It takes stations a few seconds to return to a concentrator.
-        struck = ["--struck", f"m{self.victim_of('concentrator')}", run["seconds"] / 3,
-                  2 * run["seconds"] / 3 + 3] if run["fail"] else []
+        struck = [word for index in self.victims(run) & set(self.having("concentrator"))
+                  for word in ("--struck", f"m{index}", run["seconds"] / 3, 2 * run["seconds"] / 3 + 3)]
         self.call("grade_bench", self.site, files / "claims", files / "grades.csv", *records,
                   "--share-of", self.judges, *struck, *self.span(run))
         self.keep(run["label"], "grades.csv", (files / "grades.csv").read_bytes())
@@ -256,7 +289,7 @@ class Machine:
     def floor(self, label: str, at: float, seconds: float) -> None:
         self.begin(at)
         ages = self.data / "run" / "ages.csv"
-        if self.role in ("stations", "store"):
+        if self.role in ("clock", "stations", "store"):
             return
         share = ["--machine", self.name] if self.nodes() else ["--file", str(ages)]
         self.call("floor_bench", self.site, *share, "--part", f"{self.part}/{self.parts}",

@@ -1,4 +1,4 @@
-"""How many machines of each role a generated site needs. docs/operate/sizing.md says where the figures come from."""
+"""How many machines of each role a generated site needs. docs/operate/sizing.md explains the figures."""
 
 import math
 from dataclasses import dataclass
@@ -8,6 +8,8 @@ FEED_MBIT_PER_BUS = 4.2 * 8 * 60e-6  # With a storm's findings.
 # Of the subscribers who filter, a tenth take the whole grid at every 6th or 60th timestamp.
 FEEDS_PER_FILTER = 0.05 / 6 + 0.05 / 60
 FILTER_MBIT = 3.0
+PLAYED_MAX = 500  # Stations on one machine. With 850, frames queued on their way out of it.
+NODE_ROLES = "store", "estimator", "concentrator", "gateway"
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,7 @@ class Size:
     feed_room: float = 1  # Room for so many times the subscribers' bytes, as when they ask standbys too.
     cells: int = 0  # 0: as `init` has it, like the next.
     groups: int = 0
+    zones: int = 1
 
 
 class Plan:
@@ -60,6 +63,7 @@ class Plan:
         wide_least = math.ceil(size.taking_everything / max(0.8 * size.mbit_s // feed_mbit, 1))
         per_concentrator = stations / concentrators
         self.tiers = [
+            Tier("clock", 1, 2, 0, 0, 0),  # A busy machine's answers wait one way, which puts clocks off.
             self._tier("store", stores, Load(4000, 0.24 * stations / stores), 3, least=stores),
             self._tier("estimator", 5 * self.cells, Load(12_000, 0.068 * halo * stations / self.cells), 8,
                        least=max(5, math.ceil(5 * self.cells / 2))),
@@ -70,7 +74,8 @@ class Plan:
             self._tier("subscribers", size.subscribers,
                        Load(400, (wide_mbit + narrow_mbit) / size.subscribers), 4,
                        least=wide_least),
-            self._tier("stations", stations, station, 4, least=size.station_machines)]
+            self._tier("stations", stations, station, 3,
+                       least=size.station_machines or math.ceil(stations / PLAYED_MAX))]
 
     def _tier(self, role: str, count: int, each: Load, cores: int, least: int) -> Tier:
         most = max(min(self._size.packets_s // each.packets_s, self._size.mbit_s // each.mbit_s), 1)
@@ -93,15 +98,24 @@ class Plan:
             count = each * (self.groups + 1) + self.relays
             mbit_s = max(group_mbit / each, wide_mbit / (each + self.relays))
         packets_s = 1100 * self.cells + 400 * size.subscribers / count
-        return Tier("gateway", count, 2 + math.ceil(max(size.buses - 15_000, 0) / 40_000), count, packets_s,
-                    mbit_s)
+        return Tier("gateway", count, 3 if size.buses <= 55_000 else 4, count, packets_s, mbit_s)
+
+    def blocks(self) -> list[tuple[Tier, str, int]]:
+        """The machines in order, as so many of a tier in a zone. Those without nodes are in none."""
+        blocks = []
+        for tier in self.tiers:
+            zones = self._size.zones
+            blocks += [(tier, f"zone{zone + 1}", len(range(zone, tier.machines, zones)))
+                       for zone in range(zones)] if tier.role in NODE_ROLES else [(tier, "", tier.machines)]
+        return blocks
 
     def __str__(self) -> str:
-        lines = ["first index  role          machines  cores each  holding  packets/s  Mbit/s"]
+        lines = ["first index  role          machines  cores each  holding  packets/s  Mbit/s  by zone"]
         index = 0
         for tier in self.tiers:
+            by_zone = "+".join(str(count) for its, zone, count in self.blocks() if its is tier and zone)
             lines.append(f"{index:11}  {tier.role:13}{tier.machines:9}{tier.cores:12}{tier.count:9}"
-                         f"{tier.packets_s:11.0f}{tier.mbit_s:8.0f}")
+                         f"{tier.packets_s:11.0f}{tier.mbit_s:8.0f}  {by_zone}")
             index += tier.machines
         cores = sum(tier.machines * tier.cores for tier in self.tiers)
         return "\n".join([*lines, f"{index} machines with {cores} cores; {self.cells} cells in {self.groups} "

@@ -4,8 +4,8 @@
 #include <fmt/ranges.h>
 
 #include <iostream>
-#include <list>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "cli/world_options.hpp"
 #include "rig/sendings.hpp"
@@ -14,21 +14,15 @@
 namespace meridian::bench {
 namespace {
 
-// Each judge gets the departures that can have been in time for the timestamps that it grades.
-void deal(const site::Site& site, const std::filesystem::path& record, Slot from, Slot until,
-          const std::vector<std::filesystem::path>& shares) {
-  std::list<simulation::RecordFile> files;
-  std::vector<std::unique_ptr<simulation::Witness>> clerks;
-  clerks.reserve(shares.size());
-  for (const std::filesystem::path& share : shares)
-    clerks.push_back(files.emplace_back(share, site.settings.rate, true).make_witness());
-  simulation::read_record(record, [&](const simulation::Sighting& one) {
-    if (one.slot >= from && one.slot < until &&
-        one.time <= site.settings.rate.time_of(one.slot) + site.settings.wait)
-      clerks[one.slot % clerks.size()]->see(one);
-  });
-  clerks.clear();
-  for (simulation::RecordFile& file : files) file.close();
+// Those to which these stations stream while nothing fails.
+std::set<std::string> machines_fed(const site::Site& site, std::span<const grid::StationIndex> stations) {
+  std::set<std::string> machines;
+  for (const grid::StationIndex index : stations) {
+    const grid::Station& station = site.models.front().model->stations[index];
+    for (const std::string& name : station.concentrators | std::views::take(station.paths))
+      machines.insert(fmt::format("{}={}", site.find_node(name)->machine, site.find_node(name)->host));
+  }
+  return machines;
 }
 
 std::set<NodeId> owned_concentrators(const site::Site& site, const simulation::WorldChoice& choice,
@@ -49,7 +43,8 @@ std::set<NodeId> owned_concentrators(const site::Site& site, const simulation::W
 int main(int argc, char** argv) try {
   using namespace meridian;
   CLI::App app("Works on one simulator's record of a run on separate machines.");
-  std::filesystem::path folder, record;
+  std::filesystem::path folder, record, probes;
+  bool their_machines = false;
   std::vector<std::filesystem::path> shares;
   std::optional<Instant> time;
   double seconds = 60;
@@ -63,10 +58,12 @@ int main(int argc, char** argv) try {
   const CLI::App* owned = app.add_subcommand("owned", "Print the concentrators that the attacker owns");
   CLI::App* stations = app.add_subcommand("stations", "Print a part's stations");
   stations->add_option("--part", part, "I/N")->delimiter('/')->required();
+  stations->add_flag("--machines", their_machines, "In their place, their concentrators' machines");
   CLI::App* deal =
       app.add_subcommand("deal", "Deal the departures out by timestamp, for grade_bench --share-of");
   deal->add_option("RECORD", record)->required();
   deal->add_option("FILE", shares, "One for each judge")->required();
+  deal->add_option("--transits", probes, "The folder of transit.py. The times are then of arrival");
   app.add_subcommand("compare",
                      "Hold the acknowledgements against `export --format frames` on standard input")
       ->add_option("RECORD", record)
@@ -82,10 +79,19 @@ int main(int argc, char** argv) try {
   } else if (*stations) {
     if (part.first < 1 || part.first > part.second) throw Error("--part I/N needs I from 1 to N");
     const grid::Model& model = *site->models.front().model;
-    for (const grid::StationIndex index : simulation::stations_of_part(model, part.first, part.second))
-      fmt::print("{}\n", model.stations[index].id);
+    const auto played = simulation::stations_of_part(model, part.first, part.second);
+    if (their_machines) {
+      fmt::print("{}\n", fmt::join(bench::machines_fed(*site, played), "\n"));
+    } else {
+      for (const grid::StationIndex index : played) fmt::print("{}\n", model.stations[index].id);
+    }
   } else if (*deal) {
-    bench::deal(*site, record, from, until, shares);
+    bench::Transits transits;
+    if (!probes.empty()) {
+      for (const auto& file : std::filesystem::directory_iterator(probes))
+        transits.read(*site, file.path().filename(), file);
+    }
+    bench::deal(*site, record, transits, from, until, shares);
   } else {
     std::ios::sync_with_stdio(false);
     bench::Sendings sendings(rate, from, until, bench::owned_concentrators(*site, world, *time));

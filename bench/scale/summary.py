@@ -27,6 +27,17 @@ def quantiles(ages_ms: list[float]) -> str:
                      for name, share in SHARES.items())
 
 
+def counted_quantiles(parts: list[list[tuple[int, int]]]) -> str:
+    """Each part says how often it saw each value."""
+    counts: Counter[int] = Counter()
+    for part in parts:
+        counts.update(dict(part))
+    values = sorted(counts)
+    ranks = list(accumulate(counts[value] for value in values))
+    return ", ".join(f"{name} {values[bisect_left(ranks, share * ranks[-1])]}"
+                     for name, share in SHARES.items())
+
+
 def print_cores(machines: list[dict[str, Any]]) -> None:
     roles: dict[str, float] = defaultdict(float)
     threads: dict[str, float] = defaultdict(float)
@@ -65,6 +76,8 @@ def print_load(machines: list[dict[str, Any]]) -> bool:
     errors_ms = [error for machine in machines for error in machine["clock_errors_ms"]]
     print(f"Clocks' errors ({errors_ms.count(None)} readings failed):",
           quantiles([abs(error) for error in errors_ms if error is not None]), "ms")
+    if any(transits := [machine["transits_ms"] for machine in machines]):
+        print("Probes from stations to concentrators took up to:", counted_quantiles(transits), "ms")
     failed = [f"{name} on {machine['machine']}" for machine in machines for name in machine["failed"]]
     if missing := machines[0]["of_machines"] - len({machine["machine"] for machine in machines}):
         failed.append(f"{missing} machines gave no results")
@@ -76,15 +89,9 @@ def print_load(machines: list[dict[str, Any]]) -> bool:
 def print_saved(parts: list[dict[str, Any]], expected: int) -> bool:
     acknowledged, lost, doubled, unanswered = (sum(part[key] for part in parts)
                                                for key in ("acknowledged", "lost", "doubled", "unanswered"))
-    counts: Counter[int] = Counter()
-    for part in parts:
-        counts.update(dict(part["delays_ms"]))
-    delays_ms = sorted(counts)
-    ranks = list(accumulate(counts[delay] for delay in delays_ms))
-    if ranks:
-        print("Acknowledged after:", ", ".join(f"{name} {delays_ms[bisect_left(ranks, share * ranks[-1])]}"
-                                               for name, share in SHARES.items()),
-              f"ms; {unanswered / (unanswered + ranks[-1]):.3%} of the live copies never, on their path")
+    if answered := sum(count for part in parts for _, count in part["delays_ms"]):
+        print("Acknowledged after:", counted_quantiles([part["delays_ms"] for part in parts]),
+              f"ms; {unanswered / (unanswered + answered):.3%} of the live copies never, on their path")
     sound = len(parts) == expected and acknowledged > 0 and lost + doubled == 0
     print(f"Archive{'' if sound else ' FAILED'}: of {acknowledged} acknowledged frames, {lost} are lost and "
           f"{doubled} doubled; {len(parts)} of {expected} stations' machines checked")

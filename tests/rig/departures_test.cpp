@@ -9,7 +9,7 @@
 #include "grid/placement.hpp"
 #include "rig/claims.hpp"
 #include "rig/grade.hpp"
-#include "simulation/stations/fleet.hpp"
+#include "rig/sendings.hpp"
 #include "simulation/stations/record_file.hpp"
 #include "support/files.hpp"
 
@@ -104,31 +104,25 @@ TEST_F(AsSent, AFaultElsewhereOrAtAnotherTimeExcusesNothing) {
 }
 
 TEST_F(AsSent, AFrameArrivesNoSoonerThanTheProbeAheadOfItOrTheQuickest) {
-  Bytes probes;
-  const auto add = [&](Duration left, Duration arrived, std::int32_t part) {
-    Writer{probes}((time + left).time_since_epoch().count(), (time + arrived).time_since_epoch().count(),
-                   part);
+  const auto probed = [&](std::initializer_list<Duration> left_and_arrived) {
+    Bytes probes;
+    for (const Duration after : left_and_arrived) Writer{probes}((time + after).time_since_epoch().count());
+    write_file(folder.path() / "probes", std::string(as_text(probes)));
+    Transits transits;
+    transits.read(site, "north", folder.path() / "probes");
+    return transits;
   };
-  add(16ms, 16200us, 1);
-  add(17ms, 25ms, 1);
-  add(16ms, 15900us, 2);
-  write_file(folder.path() / "probes", std::string(as_text(probes)));
-  Transits transits(*model, 2);
-  const auto first_part = simulation::stations_of_part(*model, 1, 2);
-  const grid::StationIndex of_first = first_part.front(),
-                           of_second = simulation::stations_of_part(*model, 2, 2).front();
-  transits.read(site, "north", folder.path() / "probes");
-  EXPECT_EQ(transits.arrival(of_first, 1, time + 1ms), time + 1200us);
-  EXPECT_EQ(transits.arrival(of_first, 1, time + 16900us), time + 17100us);
-  EXPECT_EQ(transits.arrival(of_first, 1, time + 18ms), time + 25ms);
-  EXPECT_EQ(transits.arrival(of_second, 1, time + 18ms), time + 18ms);
-  EXPECT_EQ(transits.arrival(of_first, 2, time + 18ms), time + 18ms);
+  const Transits transits = probed({16ms, 16200us, 17ms, 25ms});
+  EXPECT_EQ(transits.arrival(1, time + 1ms), time + 1200us);
+  EXPECT_EQ(transits.arrival(1, time + 16900us), time + 17100us);
+  EXPECT_EQ(transits.arrival(1, time + 18ms), time + 25ms);
+  EXPECT_EQ(probed({16ms, 15900us}).arrival(1, time + 18ms), time + 18ms);
+  EXPECT_EQ(probed({}).arrival(1, time + 18ms), time + 18ms);
+  EXPECT_EQ(transits.arrival(2, time + 18ms), time + 18ms);
 
-  Departures arrivals(site, world, slot, slot + 1, &transits);
-  arrivals.read(record(18ms));
-  EXPECT_EQ(std::ranges::count(arrivals.on_time(slot, 0ms), 0),
-            std::ranges::count_if(first_part, [](auto station) { return station < affected; }));
-  EXPECT_GT(std::ranges::count(arrivals.on_time(slot, 0ms), 0), 0);
+  deal(site, record(18ms), transits, slot, slot + 1, {folder.path() / "share"});
+  departures.read(folder.path() / "share");
+  EXPECT_EQ(std::ranges::count(departures.on_time(slot, 0ms), 0), affected);
 }
 
 TEST_F(AsSent, RecordsThatLeaveOutAStationOrTheEndAreRefused) {
