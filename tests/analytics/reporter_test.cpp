@@ -1,5 +1,6 @@
 #include "alarms/reporter.hpp"
 
+#include "alarms/entries.hpp"
 #include "alarms/event_json.hpp"
 #include "alarms/standby.hpp"
 #include "analytics/ring.hpp"
@@ -117,6 +118,24 @@ TEST(Reporter, TwoAlarmsThatShareABusBothOutlastARestart) {
   EXPECT_EQ(ring.told.size(), 2U);
   for (const auto& [id, event] : ring.told)
     EXPECT_NEAR(seconds_at(event.ended.value_or(ring_start)), 34, 0.3);
+}
+
+TEST(Reporter, ATripThatOutlastsItsIslandIsToldAfterATakeover) {
+  const auto part_and_rejoin = [](Ring::Moment& moment) {
+    if (moment.time_s >= 2) moment.findings = {branch_is(1)};
+    if (moment.time_s >= 2 && moment.time_s < 12) moment.findings.push_back(branch_is(3));
+  };
+  Ring before, after;
+  alarms::Reporter first(0), second(1);
+  before.play(first, 0, 6, part_and_rejoin);
+  for (const auto& [id, event] : before.told) second.on_logged(*alarms::event_in(alarms::entry_of(event)));
+  after.play(second, 7, 25, part_and_rejoin);
+  std::erase_if(after.told, [](const auto& entry) { return entry.second.kind != Kind::line_trip; });
+  ASSERT_EQ(after.told.size(), 1U);
+  const Event& trip = after.told.begin()->second;
+  EXPECT_EQ(trip.branch, "20-30/1");
+  EXPECT_NEAR(seconds_at(trip.began), 2, 0.1);
+  EXPECT_NEAR(trip.mw, 200, 2);
 }
 
 TEST(Standby, TakesOverFromBeforeTheOtherGatewayStopped) {

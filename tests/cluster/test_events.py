@@ -101,6 +101,31 @@ def test_a_trip_is_told_though_the_first_gateway_dies_as_it_happens(make_cluster
     assert [one["id"] for one in events(cluster, "--kinds", "line-trip")] == [trip["id"]]
 
 
+def test_no_time_is_unwatched_when_the_first_gateway_is_removed(make_cluster):
+    cluster = start(make_cluster, "--gateways", 3)
+    first = cluster.names("gateway")[0]
+    since = datetime.now(UTC).isoformat()
+    cluster.run("roster remove", first)
+    set_limit(cluster, "North")
+    wait_for(lambda: events(cluster), "the second gateway's alarm")
+    set_limit(cluster, "South")
+    wait_for(lambda: len(events(cluster)) == 2, "another, by when it has noted what it watched")
+    assert "no record" not in cluster.run("events", "--from", since).stderr
+
+
+def test_an_event_that_waits_for_the_stores_outlasts_its_gateways(make_cluster):
+    cluster = start(make_cluster, rate=30)
+    stores, gateways = cluster.names("store"), cluster.names("gateway")
+    cluster.kill(*stores)
+    cluster.run("disturb", "fault")
+    outbox = cluster.data_folder(gateways[0]) / "logbook"
+    wait_for(lambda: outbox.exists() and b"short circuit" in outbox.read_bytes(), "the gateway to keep it")
+    cluster.kill(*gateways)
+    cluster.start(*gateways, *stores)
+    wait_for(lambda: events(cluster, "--kinds", "fault"), "the fault")
+    wait_for(lambda: b"short circuit" not in outbox.read_bytes(), "the gateway to let it go")
+
+
 def test_an_alarm_keeps_its_id_through_lost_disks_and_gateways(make_cluster):
     cluster = start(make_cluster)
     table = set_limit(cluster, "North")

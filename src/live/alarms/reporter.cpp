@@ -11,7 +11,8 @@ void Reporter::on_logged(const Event& event) {
   }
   if (event.is_duplicate) return;
   const auto twin = std::ranges::find_if(logged_, [&](const auto& other) {
-    return own_.contains(other.first) && !other.second.ended && is_same(other.second, event);
+    return own_.contains(other.first) != own_.contains(event.id) && !other.second.ended &&
+           is_same(other.second, event);
   });
   if (!is_new || twin == logged_.end()) return detectors_.adopt(event);
 

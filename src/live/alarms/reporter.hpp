@@ -22,7 +22,10 @@ class Reporter {
       : delay_(rank * turn), detectors_({}, model_error, team) {}
 
   void set_table(analytics::AlarmTable table) { detectors_.set_table(std::move(table)); }
+  void set_rank(int rank) { delay_ = rank * turn; }
   void on_logged(const Event& event);  // By another gateway, or before a restart.
+  // This gateway told that event before a restart, and no other may have heard of it yet.
+  void claim(const std::string& id) { own_.insert(id); }
   // As Detectors::add. It gives what should be logged.
   std::vector<Event> add(const grid::ModelPtr& model, Instant time, CellId cell,
                          const estimation::State& state, const wire::Switched& switched = {});

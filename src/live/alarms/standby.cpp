@@ -8,8 +8,14 @@ constexpr std::ptrdiff_t unseen_least = 3;
 
 }  // namespace
 
+void Standby::set_rank(int rank) {
+  patience_ = 3s + rank * 2s;
+  kept_for_ = std::max(kept_for_, patience_ + lead_in);
+  notes_.clear();
+}
+
 void Standby::keep(const client::Estimate& estimate) {
-  const Instant oldest = estimate.time - patience_ - lead_in;
+  const Instant oldest = estimate.time - kept_for_;
   kept_.push_back(estimate);
   while (kept_.front().time < oldest) kept_.pop_front();
   std::erase_if(notes_, [&](const auto& note) { return note.second.until < oldest; });

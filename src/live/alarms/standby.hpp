@@ -12,8 +12,10 @@ namespace meridian::alarms {
 // looked at them. When that stops, the detectors can begin before the moment at which it did.
 class Standby {
  public:
-  explicit Standby(int rank) : patience_(3s + rank * 2s) {}
+  explicit Standby(int rank) { set_rank(rank); }
 
+  // It keeps its estimates, and forgets the notes, as other gateways are now before it.
+  void set_rank(int rank);
   void on_note(const std::string& name, logbook::Span looked_at) { notes_[name] = looked_at; }
   void keep(const client::Estimate& estimate);
 
@@ -22,7 +24,7 @@ class Standby {
   std::deque<client::Estimate> take() { return std::exchange(kept_, {}); }
 
  private:
-  Duration patience_;
+  Duration patience_{}, kept_for_{};
   std::map<std::string, logbook::Span> notes_;
   std::deque<client::Estimate> kept_;
 };

@@ -2,6 +2,7 @@
 
 #include "alarms/cell_states.hpp"
 #include "alarms/entries.hpp"
+#include "alarms/outbox_file.hpp"
 #include "alarms/reporter.hpp"
 #include "alarms/standby.hpp"
 #include "gateway/node_subscription.hpp"
@@ -26,6 +27,15 @@ std::optional<int> rank_among_gateways(const site::Site& site, const std::string
     ++rank;
   }
   return std::nullopt;
+}
+
+// It reaches back to the entries that were left unsaved, since another gateway may have ended them long ago.
+logbook::Span span_to_mirror(std::span<const logbook::Entry> left) {
+  logbook::Span span{wall_clock() - 1h};
+  for (const logbook::Entry& entry : left) {
+    if (entry.topic == logbook::Topic::event) span.from = std::min(span.from, entry.from);
+  }
+  return span;
 }
 
 // Writes each unbroken run of the timestamps that it is given as one entry of the logbook, which grows.
@@ -96,26 +106,41 @@ class EventMetrics {
 
 class Watch::Duty {
  public:
-  Duty(Watch& watch, site::SitePtr site, int rank)
+  Duty(Watch& watch, site::SitePtr site, std::span<const logbook::Entry> left)
       : watch_(watch),
         site_(std::move(site)),
-        rank_(rank),
-        standby_(rank),
-        mirror_(watch.thread_.loop(), site_, watch.tls_, {wall_clock() - 1h},
-                [this](const logbook::Entry& entry) { on_entry(entry); }) {
-    subscribe();
+        mirror_(watch.thread_.loop(), site_, watch.tls_, span_to_mirror(left),
+                [this](const logbook::Entry& entry) { on_entry(entry); }),
+        outbox_file_(watch.thread_.loop(), *watch.disk_, mirror_, left) {
+    for (const logbook::Entry& entry : left) left_names_.insert(entry.name);
+    set_site(site_);
   }
-
-  [[nodiscard]] int rank() const { return rank_; }
 
   void set_site(const site::SitePtr& site) {
     site_ = site;
     mirror_.set_site(site);
-    subscription_->set_site(site);
+    if (subscription_) subscription_->set_site(site);
+    const std::optional<int> rank = rank_among_gateways(*site, watch_.gateway_);
+    if (std::exchange(rank_, rank) == rank) return;
+    if (rank) {
+      standby_.set_rank(*rank);
+      if (reporter_) reporter_->set_rank(*rank);
+      for (const auto& [place, entry] : mirror_.book().by_place()) read_note(entry);
+    } else {
+      stand_down();
+      standby_.take();
+    }
+    subscribe();
   }
 
  private:
   void subscribe() {
+    if (!rank_) {
+      subscription_.reset();
+      every_ = 0;
+      next_slot_ = 0;
+      return;
+    }
     const int rate = site_->settings.rate.per_second;
     const bool is_large =
         site_->model_at(site_->settings.rate.nearest(wall_clock()))->network.buses.size() > large_grid_buses;
@@ -133,14 +158,18 @@ class Watch::Duty {
                          .on_local_restart = [this] { restart_.start_in(0ms); }});
   }
 
+  void read_note(const logbook::Entry& entry) {
+    if (entry.topic != logbook::Topic::duty) return;
+    const std::optional<int> rank = rank_among_gateways(*site_, entry.name.substr(0, entry.name.find(' ')));
+    if (rank && rank < rank_) standby_.on_note(entry.name, {entry.from, entry.until});
+  }
+
   void on_entry(const logbook::Entry& entry) {
     if (const std::optional<Event> event = event_in(entry)) {
       metrics_.note(*event);
       if (reporter_) reporter_->on_logged(*event);
     }
-    if (entry.topic == logbook::Topic::duty &&
-        rank_among_gateways(*site_, entry.name.substr(0, entry.name.find(' '))).value_or(rank_) < rank_)
-      standby_.on_note(entry.name, {entry.from, entry.until});
+    read_note(entry);
     if (entry.topic != logbook::Topic::limits || !reporter_) return;
     try {
       reporter_->set_table({limits_in(mirror_.book()).value_or(StoredLimits{}).table, "alarms.csv", nullptr});
@@ -163,7 +192,8 @@ class Watch::Duty {
   }
 
   void take_over(Instant now) {
-    reporter_.emplace(rank_, site_->settings.model_error, &team_);
+    reporter_.emplace(*rank_, site_->settings.model_error, &team_);
+    for (const std::string& name : std::exchange(left_names_, {})) reporter_->claim(name);
     for (const auto& [place, entry] : mirror_.book().by_place()) {
       if (entry.until > now - 1min) on_entry(entry);
     }
@@ -202,8 +232,8 @@ class Watch::Duty {
 
   Watch& watch_;
   site::SitePtr site_;
-  int rank_;
-  Standby standby_;
+  std::optional<int> rank_;  // With none, it only offers the stores what it still has.
+  Standby standby_{0};
   Team team_{static_cast<int>(1 + site_->models.largest().network.buses.size() / buses_per_thread)};
   std::optional<Reporter> reporter_;  // Unless it stands by.
   std::optional<CellStates> states_;
@@ -215,29 +245,37 @@ class Watch::Duty {
   node::Metric& unsaved_ =
       metrics_.gauge("unsaved", "Entries of the logbook that three stores have yet to save");
   logbook::Mirror mirror_;
+  OutboxFile outbox_file_;
+  std::set<std::string> left_names_;
   std::uint32_t every_ = 0;
   Slot next_slot_ = 0;
   net::Timer resubscribe_{watch_.thread_.loop(), [this] { subscribe(); }};
   // The gateway's time has stepped back, and detectors only go forward.
-  net::Timer restart_{watch_.thread_.loop(),
-                      [this] { watch_.duty_ = std::make_unique<Duty>(watch_, site_, rank_); }};
+  net::Timer restart_{watch_.thread_.loop(), [this] { watch_.begin_duty(site_); }};
   std::optional<gateway::NodeSubscription> subscription_;
 };
 
 Watch::Watch(site::SitePtr site, std::string gateway, net::TlsPtr tls, std::shared_ptr<net::LocalDoor> door,
              node::Metrics& metrics)
-    : gateway_(std::move(gateway)), tls_(std::move(tls)), door_(std::move(door)), metrics_(metrics) {
+    : gateway_(std::move(gateway)),
+      tls_(std::move(tls)),
+      door_(std::move(door)),
+      metrics_(metrics),
+      disk_(open_disk(site->data_folder(*site->find_node(gateway_)))) {
   set_site(std::move(site));
 }
 
 Watch::~Watch() { thread_.join(); }
 
 void Watch::set_site(site::SitePtr site) {
-  thread_.loop().post([this, site = std::move(site)] {
-    const std::optional<int> rank = rank_among_gateways(*site, gateway_);
-    if (duty_ && duty_->rank() == rank) return duty_->set_site(site);
-    duty_ = rank ? std::make_unique<Duty>(*this, site, *rank) : nullptr;
-  });
+  thread_.loop().post([this, site = std::move(site)] { duty_ ? duty_->set_site(site) : begin_duty(site); });
+}
+
+void Watch::begin_duty(site::SitePtr site) {
+  duty_.reset();  // This writes its outbox.
+  const std::vector<logbook::Entry> left = read_outbox(*disk_);
+  if (rank_among_gateways(*site, gateway_) || !left.empty())
+    duty_ = std::make_unique<Duty>(*this, std::move(site), left);
 }
 
 }  // namespace meridian::alarms

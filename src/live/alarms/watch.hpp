@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/disk.hpp"
 #include "net/mailbox.hpp"
 #include "net/tls.hpp"
 #include "node/metrics.hpp"
@@ -20,10 +21,13 @@ class Watch {
  private:
   class Duty;
 
+  void begin_duty(site::SitePtr site);
+
   std::string gateway_;
   net::TlsPtr tls_;
   std::shared_ptr<net::LocalDoor> door_;
   node::Metrics& metrics_;
+  std::unique_ptr<Disk> disk_;
   net::LoopThread thread_{"events", Precedence::low};
   std::unique_ptr<Duty> duty_;  // The thread's.
 };

@@ -22,7 +22,7 @@ struct Detectors::Parts {
       if (task == 3)
         std::ranges::for_each(limits, [&](LimitWatch& limit) { limit.on_tick(history, own[2]); });
     });
-    trips.tell_new(islands, own[0]);
+    trips.tell_new(islands, own[2]);
     for (Bulletin& one : own) {
       for (Event& event : one.take()) bulletin.tell(event);
     }
@@ -50,6 +50,7 @@ struct Detectors::Parts {
       case Kind::fault:
         return;
       case Kind::island:
+        trips.adopt(event);
         return islands.adopt(event);
       case Kind::oscillation:
         return oscillations.adopt(event);

@@ -35,6 +35,18 @@ struct Swing {
   MERIDIAN_FIELDS(bus, amplitude_deg, phase_deg)
 };
 
+// A line trip that an island's event speaks for. These are the fields of its own event, should it need one.
+struct HeldTrip {
+  Instant began;
+  Evidence evidence{};
+  BusNumber bus = 0;
+  std::string branch;
+  double mw = no_value;
+  std::vector<BusNumber> buses;
+  std::string text;
+  MERIDIAN_FIELDS(began, evidence, bus, branch, mw, buses, text)
+};
+
 // Something that the grid did. It names equipment as users do, so it outlasts any model. All its times are
 // timestamps of estimates, so the same estimates give the same event anywhere. docs/use/events.md has the
 // fields.
@@ -57,8 +69,9 @@ struct Event {
   std::string id;
   bool is_duplicate = false;           // It has ended only because it goes on under another id.
   std::vector<std::string> other_ids;  // Under which it was told too. They share acknowledgements.
+  std::vector<HeldTrip> held_trips;
   MERIDIAN_FIELDS(id, kind, began, raised, updated, ended, severity, evidence, input, bus, branch, limit, mw,
-                  hz, damping, value, buses, sources, shape, text, is_duplicate, other_ids)
+                  hz, damping, value, buses, sources, shape, text, is_duplicate, other_ids, held_trips)
 };
 
 constexpr double one_oscillation_within_hz = 0.03;

@@ -244,17 +244,27 @@ void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
   std::erase_if(watched_, [](const Watched& one) { return one.event.ended.has_value(); });
 }
 
-bool IslandDetector::has_at_border(const std::string& branch) const {
-  return std::ranges::any_of(watched_, [&](const Watched& one) {
-    return one.border.size() > 1 && std::ranges::count(one.border, branch) > 0;
-  });
+std::vector<HeldTrip> IslandDetector::hold(std::vector<HeldTrip> trips, Bulletin& bulletin) {
+  for (Watched& one : watched_) {
+    const auto held = std::ranges::stable_partition(trips, [&](const HeldTrip& trip) {
+      return one.border.size() < 2 || std::ranges::count(one.border, trip.branch) == 0;
+    });
+    const bool is_news =
+        !std::ranges::equal(held, one.event.held_trips, {}, &HeldTrip::branch, &HeldTrip::branch);
+    one.event.held_trips.assign(held.begin(), held.end());
+    trips.erase(held.begin(), held.end());
+    if (is_news && !one.event.id.empty()) bulletin.tell(one.event);
+  }
+  return trips;
 }
 
 void IslandDetector::adopt(const Event& event) {
   const auto own =
       std::ranges::find_if(watched_, [&](const Watched& one) { return is_same(one.event, event); });
   if (own == watched_.end()) {
-    if (!event.ended) watched_.push_back({event, event.began, std::max(event.updated, looked_at_)});
+    if (event.ended) return;
+    watched_.push_back({event, event.began, std::max(event.updated, looked_at_)});
+    for (const HeldTrip& trip : event.held_trips) watched_.back().border.push_back(trip.branch);
   } else if (event.ended) {
     watched_.erase(own);
   } else {

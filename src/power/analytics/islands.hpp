@@ -9,8 +9,9 @@ class IslandDetector {
  public:
   void on_tick(const History& history, Bulletin& bulletin);
   void adopt(const Event& event);  // As Detectors::adopt.
-  // Whether it is one of several branches whose opening has left an island. That event then speaks for it.
-  [[nodiscard]] bool has_at_border(const std::string& branch) const;
+  // An island's event speaks for the trips at its border, if several branches are open there. It carries
+  // them, so that whoever adopts it has them too. This takes all untold trips, and gives back the rest.
+  std::vector<HeldTrip> hold(std::vector<HeldTrip> trips, Bulletin& bulletin);
 
  private:
   struct Watched {

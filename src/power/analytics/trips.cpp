@@ -154,14 +154,29 @@ void TripDetector::note(const Equipment& equipment, const Tick& before, BranchIn
   open_[event.branch] = {event, count_read_near(equipment, before, index)};
 }
 
-void TripDetector::tell_new(const IslandDetector& islands, Bulletin& bulletin) {
-  for (auto& [name, trip] : open_) {
-    if (trip.event.id.empty() && !islands.has_at_border(name)) bulletin.tell(trip.event);
+void TripDetector::tell_new(IslandDetector& islands, Bulletin& bulletin) {
+  std::vector<HeldTrip> untold;
+  for (const auto& [name, trip] : open_) {
+    if (const Event& one = trip.event; one.id.empty())
+      untold.push_back({one.began, one.evidence, *one.bus, name, one.mw, one.buses, one.text});
   }
+  for (const HeldTrip& trip : islands.hold(std::move(untold), bulletin))
+    bulletin.tell(open_.at(trip.branch).event);
 }
 
 void TripDetector::adopt(const Event& event) {
-  if (event.ended) {
+  if (event.kind == Kind::island) {
+    if (event.ended) return;
+    for (const HeldTrip& held : event.held_trips)
+      open_.try_emplace(held.branch, Trip{{.kind = Kind::line_trip,
+                                           .began = held.began,
+                                           .evidence = held.evidence,
+                                           .bus = held.bus,
+                                           .branch = held.branch,
+                                           .mw = held.mw,
+                                           .buses = held.buses,
+                                           .text = held.text}});
+  } else if (event.ended) {
     std::erase_if(open_, [&](const auto& own) { return is_same(own.second.event, event); });
   } else {
     open_[event.branch].event = event;

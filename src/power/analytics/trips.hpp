@@ -18,8 +18,8 @@ class TripDetector {
   void search_unseen(const FlowChanges& changes, const SwitchingWord& word);
   // Tells of those that the two have found. One at an island's border waits, and is told if it outlasts the
   // island.
-  void tell_new(const IslandDetector& islands, Bulletin& bulletin);
-  void adopt(const Event& event);  // As Detectors::adopt.
+  void tell_new(IslandDetector& islands, Bulletin& bulletin);
+  void adopt(const Event& event);  // As Detectors::adopt. Of an island, it takes the held trips.
 
  private:
   struct Trip {

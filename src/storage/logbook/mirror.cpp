@@ -80,6 +80,13 @@ void Mirror::on_message(NodeId store, Link& link, ByteView message) {
   }
 }
 
+std::vector<Entry> Mirror::unsaved_entries() const {
+  std::vector<Entry> entries;
+  entries.reserve(outbox_.size());
+  for (const auto& [number, unsaved] : outbox_) entries.push_back(unsaved.entry);
+  return entries;
+}
+
 bool Mirror::has_room_for(std::size_t entries) const { return outbox_.size() + entries <= outbox_max; }
 
 void Mirror::put(const Entry& entry, bool has_more) {

@@ -20,6 +20,7 @@ class Mirror {
   // It is offered until three keepers have synced it.
   void put(const Entry& entry, bool has_more = false);
   [[nodiscard]] std::size_t unsaved() const { return outbox_.size(); }
+  [[nodiscard]] std::vector<Entry> unsaved_entries() const;
   [[nodiscard]] bool has_room_for(std::size_t entries) const;  // Otherwise the oldest are given up.
   [[nodiscard]] std::uint64_t last_put() const { return last_number_; }
   // Only for SCADA's reports, of which none takes another's place.
