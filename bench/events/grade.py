@@ -85,7 +85,7 @@ def write_readings(path: Path, channels: list[Row], values: Any, options: argpar
         for slot in range(0, len(values), RATE // options.rate):
             if slot % 12 == 0:
                 silent = {station for station in stations if random.uniform() < options.gaps}
-            time = f"2027-01-05T12:00:{slot / RATE:09.6f}Z"
+            time = f"2027-01-05T12:{slot // RATE // 60:02}:{slot / RATE % 60:09.6f}Z"
             file.writelines(f"{time},{channel['station']},{channel['channel']},{size:.6f},{angle:.4f}\n"
                             for channel, size, angle in zip(channels, np.abs(values[slot]).tolist(),
                                                             np.angle(values[slot], deg=True).tolist())
@@ -93,7 +93,7 @@ def write_readings(path: Path, channels: list[Row], values: Any, options: argpar
 
 
 def delay_of(event: Row, truth: Row) -> float:
-    return float(event["raised"][17:-1]) - float(truth["at"])
+    return 60 * int(event["raised"][14:16]) + float(event["raised"][17:-1]) - float(truth["at"])
 
 
 def is_right(event: Row, truth: Row, branches: Any) -> bool:
@@ -104,6 +104,7 @@ def is_right(event: Row, truth: Row, branches: Any) -> bool:
     if kind == "ringdown":
         return abs(float(event["hz"]) - 0.647) < 0.01 and abs(float(event["damping"]) - 0.034) < 0.01
     if kind == "oscillation":
+        is_there |= event["bus"] in map(str, truth.get("ends", []))
         return bool(is_there and delay <= 30 and abs(float(event["hz"]) - truth["hz"]) <= 0.01)
     if kind == "island":
         return bool(delay <= 1 and len(buses & set(truth["buses"])) >= 0.8 * len(buses | set(truth["buses"])))

@@ -8,7 +8,7 @@ import argparse
 import importlib
 import json
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Callable, Iterator
 
 import numpy as np
 
@@ -91,23 +91,43 @@ def forcings(system: Any, large: list[Truth], random: Any, count: int) -> Iterat
     for machine in [one for one in random.permutation(large) if one["device"] in governed & excited][:count]:
         yield {"kind": "oscillation", **machine, "hz": round(0.2 * 10 ** random.uniform(), 3), "seconds": 40,
                "through": str(random.choice(["TurbineGov", "Exciter"]))}
+    loads = [row for row, p in enumerate(system.PQ.p0.v) if 3 < p < 40]
+    for number in range(count):
+        rows = random.choice(loads, 1 + number % 2, replace=False).tolist()
+        yield {"kind": "oscillation", "bus": system.PQ.bus.v[rows[0]], "loads": rows, "seconds": 40,
+               "hz": round(0.2 * 10 ** random.uniform(), 3), "through": ("Load", "HVDC")[number % 2],
+               "ends": [system.PQ.bus.v[row] for row in rows]}
+    yield from ({"kind": "wander", "bus": int(seed), "seconds": 90} for seed in random.integers(1e6, size=2))
 
 
-def drive(system: Any, truth: Truth) -> None:
+def forcing_of(system: Any, truth: Truth) -> Callable[[float], None]:
+    """An HVDC link is two loads that swing against each other. Both converters draw Mvar with their MW."""
+    def swing_loads(wave: float) -> None:
+        for row, sign in zip(truth.get("loads", []), (1, -1)):
+            system.PQ.Req.v[row] += sign * 0.5 * wave
+            system.PQ.Xeq.v[row] += (0.25 if truth["through"] == "HVDC" else 0.1) * wave
+
+    if "device" not in truth:
+        return swing_loads
     controls = system.groups[truth["through"]]
     device = controls.find_idx("syn", [truth["device"]])[0]
     model = controls.idx2model(device)
     values, size = ((model.vref0.v, 0.03) if truth["through"] == "Exciter" else
                     (model.paux0.v, truth["mw"] / 400))
     row = model.idx2uid(device)
-    rest, loads = values[row], system.PQ.Req.v.copy()
-    wander, random = np.zeros(len(loads)), np.random.default_rng(truth["bus"])
+    rest = values[row]
+    return lambda wave: values.put(row, rest + size * wave)
+
+
+def drive(system: Any, truth: Truth) -> None:
+    force, active, reactive = forcing_of(system, truth), system.PQ.Req.v.copy(), system.PQ.Xeq.v.copy()
+    wander, random = np.zeros(len(active)), np.random.default_rng(truth["bus"])
 
     def step(time: float, _: Any) -> None:
-        wave = np.sin(2 * np.pi * truth["hz"] * max(time - truth["at"], 0))
-        values[row] = rest + size * (np.sign(wave) if truth["square"] else wave)
-        wander[:] = 0.99 * wander + 0.14 * truth["ambient"] * random.normal(size=len(loads))
-        system.PQ.Req.v[:] = loads * (1 + wander)
+        wander[:] = 0.99 * wander + 0.14 * truth["ambient"] * random.normal(size=len(active))
+        system.PQ.Req.v[:], system.PQ.Xeq.v[:] = active * (1 + wander), reactive
+        wave = np.sin(2 * np.pi * truth.get("hz", 0) * max(time - truth["at"], 0))
+        force(np.sign(wave) if truth["square"] else wave)
 
     system.TDS.callpert = step
 
@@ -125,7 +145,7 @@ def run(grid: str, truth: Truth) -> Any:
     system.PFlow.run()
     system.TDS.config.update(tf=truth.get("seconds", 10), tstep=1 / RATE, no_tqdm=1, criteria=0)
     system.TDS.init()
-    if truth["kind"] == "oscillation":
+    if truth["kind"] in ("oscillation", "wander"):
         drive(system, truth)
     system.TDS.run()
     series = system.dae.ts
