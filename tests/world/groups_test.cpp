@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "archive/reader/trend.hpp"
 #include "base/log.hpp"
 #include "world/cluster/copies.hpp"
 #include "world/cluster/holds.hpp"
@@ -33,6 +34,16 @@ class Groups : public ::testing::Test {
     return std::ranges::count_if(cluster_->nodes(), [&](const SimulatedHost* host) {
       return host->running() && status_of(host)["site"]["changes"] != changes;
     });
+  }
+
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition) const {
+    for (int step = 0; step < 90 && !condition(); ++step) cluster_->world.run_for(1s);
+    return condition();
+  }
+  [[nodiscard]] bool keep_only_summaries_of(archive::Window window) const {
+    return cluster_->commit_all(*cluster_->with(Role::store)[0], {site::SetKindRetention{true, 0s},
+                                                                  site::SetRetention{5s}}) == Result::saved &&
+           run_until([&] { return count_stores_with(*cluster_, window) == 0; });
   }
 
   struct Load {
@@ -161,6 +172,55 @@ TEST_F(Groups, EachDeletesWithoutTheOthersAndKeepsWhatIsHeld) {
   cluster.world.run_for(2s);
   EXPECT_TRUE(read_window(cluster, window).is_whole());
   EXPECT_TRUE(read_window(cluster, window + 1).says_deleted());
+}
+
+// Only the first group's stores have the logbook, and no store deletes before it knows of the events.
+TEST_F(Groups, AllDeleteWhenSummariesAreKeptForLonger) {
+  Cluster& cluster = start({.frames_per_second = 60, .stations = 4, .cells = 2, .groups = 2});
+  const archive::Window window = archive::window_of(cluster.present());
+  ASSERT_TRUE(run_until([&] { return count_stores_with(cluster, window) >= 6; }));
+  EXPECT_TRUE(keep_only_summaries_of(window));
+}
+
+// The first window is summarised and deleted before the move. The last before it is so only afterwards.
+TEST_F(Groups, SummariesFromBeforeTheMoveAreMadeServedAndRepaired) {
+  Cluster& cluster = start({.frames_per_second = 60, .stations = 4, .stores = 12, .cells = 2});
+  const std::vector<SimulatedHost*>& stores = cluster.with(Role::store);
+  for (SimulatedHost* gateway : cluster.with(Role::gateway)) gateway->shut_down();  // They only take time.
+  const archive::Window first = archive::window_of(cluster.present()) + 1;
+  ASSERT_TRUE(run_until([&] { return count_stores_with(cluster, first) > 0; }));
+  ASSERT_TRUE(keep_only_summaries_of(first));
+  const std::vector<site::Group> groups = even_groups(2, 2, 12);
+  const archive::Window moved = archive::window_of(cluster.present() + 60) + 1;
+  ASSERT_EQ(cluster.commit_all(*stores[0], {site::FoundGroup{1, groups[0]}, site::FoundGroup{2, groups[1]},
+                                            site::KeepByGroup{archive::first_slot_of(moved)}}),
+            Result::saved);
+  const auto count_saying = [&](Role role, const char* claim) {
+    return std::ranges::count_if(cluster.with(role),
+                                 [&](const SimulatedHost* host) { return status_of(host)[claim] == true; });
+  };
+  ASSERT_TRUE(run_until([&] { return count_saying(Role::estimator, "needs_other_groups") == 0; }));
+  ASSERT_EQ(cluster.commit(*stores[0], site::PartGroups{}), Result::saved);
+  ASSERT_TRUE(run_until(
+      [&] { return count_stores_with(cluster, moved - 1) + count_stores_with(cluster, moved) == 0; }));
+  for (std::size_t pair = 0; pair < 3; ++pair) {
+    for (std::size_t store = pair; store < stores.size(); store += 3) {  // Two of each shard at most.
+      stores[store]->shut_down();
+      auto image = stores[store]->disk().image();
+      std::erase_if(image, [](const auto& file) { return file.first.starts_with("summaries"); });
+      stores[store]->disk().restore(image);
+      stores[store]->start();
+    }
+    ASSERT_TRUE(run_until([&] { return count_saying(Role::store, "caught_up") == 12; }));
+  }
+
+  cluster.site = cluster.changed_site();
+  archive::ArchiveReader reader = cluster.reader();
+  const archive::SlotRange range{archive::first_slot_of(first), archive::first_slot_of(moved + 1)};
+  const archive::Trend trend = archive::read_trend(reader, {{range}, {1, 4}}, 1);
+  EXPECT_EQ(trend.completeness.doubts, std::set<std::string>{});
+  for (const archive::TrendSeries& series : trend.series)
+    EXPECT_EQ(series.points.at(0).count, range.until - range.from);
 }
 
 // Two stores are down at the stated window, and hear of the groups only afterwards.

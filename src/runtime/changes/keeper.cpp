@@ -15,7 +15,6 @@
 #include "changes/exchange.hpp"
 #include "changes/leave.hpp"
 #include "changes/quorum.hpp"
-#include "changes/ring_links.hpp"
 #include "changes/roll.hpp"
 #include "changes/waiting_role.hpp"
 #include "site/cell_view.hpp"
@@ -119,8 +118,7 @@ class Keeper final : public node::Node {
     roll_.forget(peer);
     exchange_.on_link_up(peer);
     canvass_.forget(peer);
-    ring_.on_link_up(*site_, peer);
-    if (!ring_.has(peer)) role_.on_link_up(now, peer);
+    role_.on_link_up(now, peer);
   }
 
   void on_link_down(Instant now, Peer peer) override {
@@ -129,8 +127,7 @@ class Keeper final : public node::Node {
     leave_.forget(peer);
     roll_.forget(peer);
     exchange_.on_link_down(peer);
-    if (!ring_.has(peer)) role_.on_link_down(now, peer);
-    ring_.on_link_down(peer);
+    role_.on_link_down(now, peer);
     cut_off_.forget(peer);
     if (!is_source(peer.role)) return;
     note_links();
@@ -140,7 +137,7 @@ class Keeper final : public node::Node {
   void on_message(Instant now, Peer from, ByteView message) override {
     const std::uint8_t kind = kind_of(message);
     if (is_user(from.role) && is_for_readers(kind) && !cut_off_.admits(from)) return;
-    if (!is_change_message(kind)) return ring_.has(from) ? void() : role_.on_message(now, from, message);
+    if (!is_change_message(kind)) return role_.on_message(now, from, message);
     if (kind == Submit::kind) {
       on_submit(now, from, decode<Submit>(message).record, "", {});
     } else if (kind == SubmitInFull::kind) {
@@ -681,7 +678,6 @@ class Keeper final : public node::Node {
   ChangeLease lease_;
   Exchange exchange_;
   Canvass canvass_{host_, self_, exchange_};
-  RingLinks ring_{host_, self_};
   Instant started_;
   Instant built_at_;
   std::map<decltype(Peer::id), std::string> station_serials_;

@@ -95,7 +95,7 @@ bool have_business(const Site& site, const NodeSpec& one, const NodeSpec& other)
   if (store->role != Role::store) return true;
   if (site.grouping.keeps_links_apart())
     return share_a_group(site, one, other) ||
-           (one.role == other.role && are_joined_in_ring(site, one, other));
+           (one.role == other.role && (was_regrouped(site) || are_joined_in_ring(site, one, other)));
   const auto outlets = site.outlets.find(writer->id);
   if (outlets == site.outlets.end()) return true;
   return std::ranges::any_of(outlets->second.shards, [&, id = store->id](std::size_t shard) {

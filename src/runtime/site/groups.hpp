@@ -5,7 +5,8 @@
 // whole grid.
 //
 // No other node has links beyond its own groups, apart from a concentrator's to the cells in whose halos its
-// stations lie, and a ring of links between the groups' stores that carries only the site's changes.
+// stations lie, and a ring of links between the groups' stores, for the site's changes and the spans that
+// events protect.
 
 #include "site/rules.hpp"
 
@@ -28,6 +29,11 @@ std::vector<GroupId> groups_of(const Site& site, const NodeSpec& node);
 bool share_a_group(const Site& site, const NodeSpec& one, const NodeSpec& other);
 // The stores or the estimators of the node's groups, ascending. That includes the node.
 std::vector<NodeId> fellows_of(const Site& site, NodeId node, Role role);
+
+// Its earlier estimates lie on all its stores, which stay linked to look after their summaries.
+inline bool was_regrouped(const Site& site) {
+  return site.grouping.groups.size() > 1 && site.grouping.from_slot > 0;
+}
 
 // Of two stores. Each is joined to two of the next group's and two of the last's, so links remain when a
 // store joins or leaves and only one end knows of it yet.

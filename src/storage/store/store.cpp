@@ -8,6 +8,7 @@
 #include "logbook/book_keeper.hpp"
 #include "site/retention.hpp"
 #include "store/coverage/loss_teller.hpp"
+#include "store/far_links.hpp"
 #include "store/read/side_files.hpp"
 #include "store/receipts/auditor.hpp"
 #include "store/repair/repair.hpp"
@@ -24,6 +25,8 @@ constexpr Duration slow_from = 1s;  // Every store's own frames put its deletion
 constexpr Duration between_slow_tellings = 3s;
 constexpr int reads_per_peer_max = 16;
 constexpr std::size_t unread_reply_bytes_max = 16 << 20;
+constexpr std::array kinds_between_groups{ProtectedSpans::kind, ChangedPages::kind, Errand::kind,
+                                          ErrandReply::kind};
 
 class Store final : public node::Node {
  public:
@@ -70,24 +73,28 @@ class Store final : public node::Node {
   void on_stop() override { coverage_.on_stop(); }
 
   void on_link_up(Instant now, node::Peer peer) override {
+    far_links_.on_link_up(peer);
     forget(peer);
+    if (peer.role == Role::store) summaries_.on_link_up(static_cast<NodeId>(peer.id));
+    if (peer.role == Role::store) event_spans_.on_link_up(static_cast<NodeId>(peer.id));
+    if (far_links_.has(peer)) return;
     if (peer.role == Role::store) repair_.on_link_up(now, static_cast<NodeId>(peer.id));
     if (peer.role == Role::store) loss_teller_.on_link_up(peer);
     if (peer.role == Role::store) origins_.on_link_up(static_cast<NodeId>(peer.id));
     if (peer.role == Role::estimator) origins_.on_estimator_link_up();
     coverage_.on_link_up(peer);
     if (Writers::includes(peer)) writers_.on_round(peer, 0);
-    if (peer.role != Role::store) return;
-    summaries_.on_link_up(static_cast<NodeId>(peer.id));
-    event_spans_.on_link_up(static_cast<NodeId>(peer.id));
   }
 
   void on_link_down(Instant now, node::Peer peer) override {
     forget(peer);
-    if (peer.role == Role::store) repair_.on_link_down(now, static_cast<NodeId>(peer.id));
+    if (peer.role == Role::store && !far_links_.has(peer))
+      repair_.on_link_down(now, static_cast<NodeId>(peer.id));
+    far_links_.on_link_down(peer);
   }
 
   void on_message(Instant now, node::Peer from, ByteView message) override {
+    if (far_links_.has(from) && std::ranges::count(kinds_between_groups, kind_of(message)) == 0) return;
     if (logbook_.takes(message)) return logbook_.on_message(now, from, message);
     if (switching_.takes(message)) return switching_.on_message(now, from, message);
     const bool from_store = from.role == Role::store;
@@ -256,6 +263,7 @@ class Store final : public node::Node {
     segment_store_.set_shards(site_->shard_map());
     if (fingerprint_of_shards(*before) != fingerprint_of_shards(*site_)) surplus_.void_evidence();
     repair_.on_site(*before);
+    far_links_.on_site();
   }
 
   void on_leave_to_delete(Duration until) override { keeper_.retention().on_leave(until); }
@@ -381,9 +389,12 @@ class Store final : public node::Node {
   }
 
   void forget(node::Peer peer) {
+    reads_by_peer_.erase(peer);
+    if (peer.role == Role::store) summaries_.on_link_down(static_cast<NodeId>(peer.id));
+    if (peer.role == Role::store) event_spans_.on_link_down(static_cast<NodeId>(peer.id));
+    if (far_links_.has(peer)) return;
     intake_.on_link_down(peer);
     writers_.on_link_down(peer);
-    reads_by_peer_.erase(peer);
     logbook_.forget(peer);
     switching_.forget(peer);
     coverage_.on_link_down(peer);
@@ -393,8 +404,6 @@ class Store final : public node::Node {
     origins_.on_link_down(static_cast<NodeId>(peer.id));
     for (Exchange* exchange : exchanges()) exchange->on_link_down(static_cast<NodeId>(peer.id));
     surplus_.void_evidence();
-    summaries_.on_link_down(static_cast<NodeId>(peer.id));
-    event_spans_.on_link_down(static_cast<NodeId>(peer.id));
   }
 
   void serve(Instant now, node::Peer from, ByteView request) {
@@ -415,6 +424,7 @@ class Store final : public node::Node {
 
   node::Host& host_;
   site::SitePtr site_;
+  FarLinks far_links_{host_, site_};
   wire::PressureGauge pressure_;
   Standing standing_;
   SegmentStore segment_store_;

@@ -75,7 +75,7 @@ class PageJudge {
   }
 
   [[nodiscard]] WindowSet current_at(const Word& keeper) const {
-    WindowSet current(WindowSpan{std::max(page_, home_.first_window), page_ + page_windows});
+    WindowSet current(home_.windows);
     for (const std::size_t shard : home_.shards) {
       std::vector<WindowSet> vouched;
       for (const NodeId store : site_.shards[shard].stores) {

@@ -182,9 +182,12 @@ Completeness read_bus_summaries(ArchiveReader& reader, SlotRange range, CellId c
   const auto summarize = [&](SlotRange part) {
     completeness.doubts.merge(summarize_estimates(reader, part, cell, buses, intervals, visit).doubts);
   };
-  FamilyRead(reader, Family::of_cell(cell), {buses.begin(), buses.end()}, std::ssize(buses), intervals, visit,
-             summarize)
-      .run(range, completeness);
+  for (const Family family : Family::all_of_cell(cell, *reader.site())) {
+    const auto [from, until] = FamilyHome(family, *reader.site()).windows;
+    FamilyRead(reader, family, {buses.begin(), buses.end()}, std::ssize(buses), intervals, visit, summarize)
+        .run({std::max(range.from, first_slot_of(from)), std::min(range.until, first_slot_of(until))},
+             completeness);
+  }
   return completeness;
 }
 

@@ -11,11 +11,19 @@ constexpr Window reads_like_a_comparison = 16;
 
 }  // namespace
 
-SummarySite::SummarySite(site::SitePtr its_site)
+SummarySite::SummarySite(site::SitePtr its_site, NodeId store)
     : site(std::move(its_site)),
       basis(*site),
       sightings_before(archive::window_of(site->settings.rate.slots_in(frames::sightings_needed_before)) + 1),
-      sightings_after(archive::window_of(site->settings.rate.slots_in(frames::sightings_needed_after)) + 1) {}
+      sightings_after(archive::window_of(site->settings.rate.slots_in(frames::sightings_needed_after)) + 1) {
+  const auto consider = [&](Family family) {
+    if (archive::FamilyHome home(family, *site); home.stores.contains(store))
+      homes.emplace(family, std::move(home));
+  };
+  for (std::size_t shard = 0; shard < site->shards.size(); ++shard) consider(Family::of_shard(shard));
+  for (CellId cell = 1; cell <= site->cell_count(); ++cell)
+    std::ranges::for_each(Family::all_of_cell(cell, *site), consider);
+}
 
 std::vector<std::uint64_t> SummarySite::prints_for(Family family, Window window, bool has_refusals) const {
   if (family.is_of_estimates()) return {};
@@ -33,7 +41,7 @@ std::optional<Holdings::Prints> Holdings::prints_of(const site::Site& site, Fami
   if (std::ranges::count(shards, Fingerprint{}) == std::ssize(shards)) return Prints{};
   std::unique_lock lock(mutex_);
   if (const auto known = known_.find(window); known != known_.end() && known->second.summary == summary)
-    return known->second.families[family];
+    return known->second.families[family.original()];
   lock.unlock();
   if (--reads_left < 0) return std::nullopt;
 
@@ -51,7 +59,7 @@ std::optional<Holdings::Prints> Holdings::prints_of(const site::Site& site, Fami
     known_.erase(known_order_.front());
     known_order_.pop_front();
   }
-  return (known_[window] = std::move(held)).families[family];
+  return (known_[window] = std::move(held)).families[family.original()];
 }
 
 std::vector<archive::SummarySources> Holdings::sources_of(const SummarySite& site, Family family,

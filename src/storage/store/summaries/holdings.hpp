@@ -6,9 +6,9 @@
 
 namespace meridian::store {
 
-// A site, and what summaries need of it.
+// A site, and what one store's summaries need of it.
 struct SummarySite {
-  explicit SummarySite(site::SitePtr its_site);
+  SummarySite(site::SitePtr its_site, NodeId store);
 
   // What a summary of that window must have been made from, besides blocks.
   [[nodiscard]] std::vector<std::uint64_t> prints_for(Family family, Window window, bool has_refusals) const;
@@ -19,6 +19,7 @@ struct SummarySite {
   }
 
   site::SitePtr site;
+  std::map<Family, archive::FamilyHome> homes;  // Of the families whose blocks it may hold.
   archive::Basis basis;
   Window sightings_before, sightings_after;  // How far off a sighting can bear on a window's frames.
 };

@@ -168,8 +168,8 @@ bool SummaryRound::fetch(Window page) {
 }
 
 WindowSet SummaryRound::wanted_in(Window page) const {
-  WindowSet wanted(
-      WindowSpan{std::max(page, home_.first_window), std::min(page + archive::page_windows, sealed_until_)});
+  WindowSet wanted(WindowSpan{std::max(page, home_.windows.from),
+                              std::min({page + archive::page_windows, home_.windows.until, sealed_until_})});
   if (const auto judged = currency_.pages.find(page); judged != currency_.pages.end())
     wanted = wanted.without(judged->second.current);
   // A store deletes only what a summary names, even where three others show that it adds nothing.

@@ -15,18 +15,6 @@ constexpr Duration between_summary_scrubs_least = 2s;
 constexpr double summary_scrub_bytes_per_second = 2e6;
 constexpr std::uint64_t stored_bytes_summarized_at_once = 512 << 20;  // Of all families, so one reads a part.
 
-// With whether it is a keeper.
-std::map<Family, bool> families_at(const site::Site& site, NodeId store) {
-  std::map<Family, bool> families;
-  const auto consider = [&](Family family) {
-    const archive::FamilyHome home(family, site);
-    if (home.stores.contains(store)) families[family] = std::ranges::count(home.keepers, store) > 0;
-  };
-  for (std::size_t shard = 0; shard < site.shards.size(); ++shard) consider(Family::of_shard(shard));
-  for (CellId cell = 1; cell <= site.cell_count(); ++cell) consider(Family::of_cell(cell));
-  return families;
-}
-
 }  // namespace
 
 Summaries::Summaries(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, Keeper& keeper,
@@ -49,11 +37,14 @@ Summaries::Summaries(node::Host& host, const site::SitePtr& site, SegmentStore& 
 
 const SummarySitePtr& Summaries::summary_site() {
   if (summary_site_ && summary_site_->site == site_) return summary_site_;
-  const std::map<Family, bool> before = std::exchange(duties_, families_at(*site_, host_.self()));
+  summary_site_ = std::make_shared<const SummarySite>(site_, host_.self());
+  const std::map<Family, bool> before = std::exchange(duties_, {});
+  for (const auto& [family, home] : summary_site_->homes)
+    duties_[family] = std::ranges::count(home.keepers, host_.self()) > 0;
   std::erase_if(whole_families_, [&](Family family) {
     return !duties_.contains(family) || duties_[family] != before.at(family);
   });
-  return summary_site_ = std::make_shared<const SummarySite>(site_);
+  return summary_site_;
 }
 
 bool Summaries::has_all() const {
@@ -63,17 +54,17 @@ bool Summaries::has_all() const {
 
 WindowSet Summaries::saved_among(const SummarySite& site, Kind kind, WindowSet windows) {
   Window reads_left = 2 * archive::page_windows;
-  for (const auto& [family, is_keeper] : families_at(*site.site, host_.self())) {
+  for (const auto& [family, home] : site.homes) {
     if (kind_of_family(family) != kind) continue;
+    const WindowSet its_own = windows.shared_with(WindowSet(home.windows));
     WindowSet saved;
-    for (const WindowSpan span : windows.spans()) {
+    for (const WindowSpan span : its_own.spans()) {
       for (const archive::PageState& state : holdings_.states(site, family, span, reads_left))
         saved.add(WindowSet(state.made).without(WindowSet(state.outdated)));
     }
     // Last, so that it isn't of an earlier edition than the one that was compared.
     saved = saved.shared_with(files_.on_three(family));
-    saved.add({0, archive::FamilyHome(family, *site.site).first_window});
-    windows = windows.shared_with(saved);
+    windows = windows.without(its_own.without(saved));
   }
   return windows;
 }
@@ -138,10 +129,12 @@ void Summaries::tell(const Changes& changes, const std::set<NodeId>& newcomers) 
   for (const auto* pages : {&changes.pages, &changes.all_pages})
     changed_pages_.insert(pages->begin(), pages->end());
   std::set<NodeId> concerned;
-  for (const auto& [family, is_keeper] : duties_) concerned.merge(archive::FamilyHome(family, *site_).stores);
+  for (const auto& [family, home] : summary_site()->homes) {
+    if (std::ranges::any_of(changes.pages, std::bind_front(&archive::FamilyHome::reaches_page, &home)))
+      concerned.insert(home.stores.begin(), home.stores.end());
+  }
   for (const NodeId store : told_) {
-    if (!changes.pages.empty() && concerned.contains(store))
-      host_.send({Role::store, store}, ChangedPages{changes.pages, made_});
+    if (concerned.contains(store)) host_.send({Role::store, store}, ChangedPages{changes.pages, made_});
   }
   made_.clear();
   for (const NodeId store : newcomers) {
@@ -197,11 +190,13 @@ void Summaries::run_round(Instant now, bool is_overloaded) {
     const std::set<Window>& pages = progress_.contains(family) ? changed_pages_ : pages_ever_named_;
     FamilyProgress& progress = progress_[family];
     progress.is_keeper = is_keeper;
+    const archive::FamilyHome& home = setting.site->homes.at(family);
     for (const Window page : pages) {
+      if (!home.reaches_page(page)) continue;
       progress.unfetched_pages.insert(page);
       if (progress.open_pages.insert(page).second) progress.wanting_pages.insert(page);
     }
-    const Window sealed_until = sealed_before(*site_, family, now);
+    const Window sealed_until = std::min(sealed_before(*site_, family, now), home.windows.until);
     const bool has_new_window = std::exchange(progress.sealed_until, sealed_until) != sealed_until;
     const bool is_due = steady >= progress.next_round || urgent_.contains(family) ||
                         (has_new_window && (progress.is_maker || retention_waits));

@@ -12,7 +12,6 @@
 #include "operations/roster/handover.hpp"
 #include "operations/setup/cell_layout.hpp"
 #include "operations/setup/machines.hpp"
-#include "site/retention.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -162,12 +161,6 @@ void regroup(changes::ChangeClient& change_client, std::optional<int> groups, co
   if (active_model(*change_client.site())->cells.count() == 1)
     throw Error("a site of one cell has no groups");
   if (!change_client.site()->allows(site::Release::v0_4)) throw Error("this takes `meridian upgrade` first");
-  if (const site::RetentionTimes kept(change_client.site()->settings);
-      change_client.site()->grouping.groups.empty() && kept.summaries != kept.estimates) {
-    throw Error(
-        "this site keeps summaries for longer than estimates, and groups would put the summaries of deleted "
-        "estimates out of reach");
-  }
   require_all_up(change_client);
   if (change_client.site()->grouping.groups.empty()) found_groups(change_client, groups, note);
   const site::SitePtr site = change_client.site();
