@@ -100,7 +100,7 @@ K18 and K50 to K52, on what colluding stations can do, are in [security](../docs
 
 ## What the fixes cost
 
-The [changelog](../CHANGELOG.md#what-the-fixes-cost) has every cost, with its figure. These weigh most:
+The [changelog](cost-of-the-fixes.md#what-release-03s-fixes-cost) has every cost, with its figure. These weigh most:
 
 | Cost | For |
 |---|---|
