@@ -54,3 +54,23 @@ Giving METIS smaller targets for cells with large halos was not tried.
   are kept, and in calm no sigma grows by over 1.9 times. Under a bend or an island single buses still grow 13 to 41-fold; the two that were traced are one that is contested in its cell alone, and one that stays anchored.
 - The first guess for how much a cell's sigma may exceed the global one was 1.5 times. Single buses reach 1.9 in calm.
 - One generated grid of 162,500 buses had no power flow solution in eight drafts. Above 82,000 the generator makes grids of at most 50,000.
+
+## Against the global estimate
+
+`build/cells_bench [--grid CASE | --buses N] --cells N SCENARIO...` gives the same readings to the cells and to one estimator of the whole
+grid, with the scenario's bends, trips and islands moved onto a border. A *departure* is a bus's distance between the two, in the global sigmas.
+Each figure is of release 0.2, and the worst of its scenarios, over 12 timestamps (6 at 82,000 buses) of one seed.
+
+| | Generated 11,000 in 4 | ACTIVSg10k in 3 | case9241pegase in 3 | Generated 82,000 in 17 |
+|---|---|---|---|---|
+| Largest cell with its halo, buses | 4,433 | 4,947 | 4,515 | 8,611 |
+| More frames, for the halos | 36% | 27% | 25% | 32% |
+| Departure in calm: p99.9, worst | 0.07, 0.15 | 0.07, 0.32 | 0.09, 0.35 | 0.05, 0.23 |
+| Departure in trouble: p99.9, worst | 0.07, 0.18 | 0.07, 0.33 | 0.24, 34 | 0.06, 0.91 |
+| A bus's sigma over its global one, at most: calm, trouble | 1.7, 1.7 | 1.6, 1.7 | 1.4, 15 | 1.8, 41 |
+| Tie flows' rms error in calm, MVA: global, cells | 0.59, 0.60 | 0.71, 0.73 | 0.81, 0.85 | 0.52, 0.53 |
+| More `contested` buses; more wrong `unchecked` ones | 0; 0 | 0; 0 | 1; 0 | 3.4; 1.7 |
+
+The scenarios were storm, smooth-bend, hidden-bend, slow-bend (`--from 40`), bend-during-swing, honest-swing, line-trip, unreported-trips and island; at
+82,000 buses the first two. The 11,000 buses are `--seed 2`. In none did a bus leave its bound, was an `anchored` or `checked` bus wrong, or was an estimate
+unusable, in cells or globally. The large figures on case9241pegase are one bus each. The departure of 34 is a bus under smooth-bend that is `anchored` globally and `contested` in its cell.

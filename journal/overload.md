@@ -41,7 +41,7 @@ A process that starts later may stay real-time by itself.
 ## The stores' tick
 
 It is now 50 ms, and 25 only while stores are slow to answer, and for the first 7 s. One 10-second run that began at 50 ms had concentrators at 4.9 cores and stores at 1.8, against 5.1 and 2.2 before on another guest.
-The [final runs](../docs/one-machine.md) had 5.5 and 2.7, so **no gain is shown, and the stores may have lost**. We don't know how long those runs spent at each tick, nor what the comparisons below cost in them.
+The [final runs](release-0.2-figures.md#calm) had 5.5 and 2.7, so **no gain is shown, and the stores may have lost**. We don't know how long those runs spent at each tick, nor what the comparisons below cost in them.
 The concentrators' profile is flat, and half of it is the kernel's: sending 27%, and switching threads 9%. Sending many receipts in one call would help only stations that share an address, so it was not built.
 
 ## A store's catch-up

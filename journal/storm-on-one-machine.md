@@ -39,3 +39,21 @@ At fcd9f950 the same three seeds had medians of 44, 135 and 47 ms, so it is a se
 A solve then takes 45 ms in place of 16 to 20, which keeps the proposers late. The replicas were seldom strained at the same time, so the rule that stops twins didn't hold. [Its causes](storms-slow-state.md) have an entry of their own.
 
 The runs of `overload_bench` at 9f74c550 are in [the drills' entry](overload-drills.md).
+
+## Commit 618f4076 against release 0.3
+
+Each cell gives seeds 11, 12 and 13. Times are in milliseconds.
+
+These are runs of `make bench ARGS="--scenario storm --seed N"`, which last 60 s, at commit `618f4076`. During the first two, the host kept the machine's processors waiting for about 80 s in all. Release 0.3's lasted 20 s, on another machine of the same kind. Its simulator holds taps and loads still, which is easier work.
+
+| | `618f4076` | Release 0.3 | Target |
+|---|---|---|---|
+| **Usable state age, p99.9** | **Infinite, infinite, 93** | Infinite, infinite, 94 | 45 |
+| Median | 51, 145, 41 | 141, 131, 50 | 30 |
+| Skipped or unusable | 362, 130 and 0 of 3,600 | 267, 237 and 1 of 1,200 | None |
+| Acknowledgement, p99 | 245, 232, 83 | Over 1,000 twice, and 203 | 100 |
+| Cores of all nodes | 17.2, 21.3, 14.4 | 21.4, 21.1, 20.5 | 11 |
+| Of the estimators | 8.7, 10.8, 7.1 | 11.6, 11.4, 10.8 | 5.5 |
+| Wrong `unchecked` values in the whole run | 2, 2, 0 | 0, 55, 5 | |
+
+**The targets for age and cores are missed.** Most of the age and of the cores go into checking the estimate. That leaves little slack, so a machine that loses a few cores skips timestamps.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""An operator's part in the drill of docs/tool-figures.md, one step at a time, for a site on any machines.
+"""An operator's part in bench/operations/drill, one step at a time, for a site on any machines.
 
 Usage: steps.py SITE RECORD STEP [ARGUMENT...]
 
