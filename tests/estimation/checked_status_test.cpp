@@ -147,6 +147,56 @@ TEST(CheckedStatus, AtTheDefaultSigmas) {
   }
 }
 
+// For pairs of unsigned neighbours in turn: every station near them is absent, and so is a share of the rest.
+// The first `liars` of the pair turn their readings, as a replay does.
+testing::Score score_of_isolated_pairs(int liars, double absent_share) {
+  const grid::ModelPtr& model = testing::trial_grid();
+  const Layout layout(model);
+  const simulation::Snapshot truth =
+      take_snapshot(simulation::World(model, {}, {.start = testing::trial_start}), testing::trial_start);
+  StateEstimator estimator(model, testing::steady);
+  estimator.estimate(truth.readings);
+  std::mt19937_64 random(1);
+  testing::Score score;
+  for (std::size_t at = 0; at < layout.line_end_pairs.size(); at += 20) {
+    const std::array pair{layout.owners[layout.line_end_pairs[at].first],
+                          layout.owners[layout.line_end_pairs[at].second]};
+    if (pair[0] == pair[1] || layout.is_signed(pair[0]) || layout.is_signed(pair[1])) continue;
+    std::vector<BusIndex> seen;
+    for (const Meter& meter : layout.meters) {
+      if (std::ranges::count(pair, meter.station) > 0) seen.push_back(meter.seen_bus);
+    }
+    Flags near;
+    mark_around(layout, seen, 2, near);
+    Readings readings = truth.readings;
+    for (StationReading& station : readings.stations) {
+      if (std::bernoulli_distribution(absent_share)(random)) station = {};
+    }
+    for (const Meter& meter : layout.meters) {
+      if (near[meter.seen_bus] != 0) readings.stations[meter.station] = {};
+    }
+    for (const StationIndex station : pair) readings.stations[station] = truth.readings.stations[station];
+    for (const StationIndex station : std::span(pair).first(liars)) {
+      for (auto [channel, last] = layout.channels_of(station); channel < last; ++channel)
+        readings.values_pu[channel] *= std::polar(1.0, 0.1);
+    }
+    score.add(*model, truth, estimator.estimate(readings));
+  }
+  return score;
+}
+
+// Two that no reading ties to the rest read just as they would if their buses had really turned.
+TEST(CheckedStatus, BehindGapsItTakesTwoLiars) {
+  EXPECT_EQ(score_of_isolated_pairs(1, 0).far_checked, 0);
+  EXPECT_GT(score_of_isolated_pairs(2, 0).far_checked, 0);
+}
+
+TEST(CheckedStatus, OnAThinTimestampItTakesATieToASignedStation) {
+  const testing::Score score = score_of_isolated_pairs(2, 0.45);
+  EXPECT_EQ(score.far_checked, 0);
+  EXPECT_GT(score.count(BusStatus::checked), 100 * score.timestamps);
+}
+
 TEST(CheckedStatus, OnPublicGrids) {
   SKIP_WITHOUT_OUTSIDE_DATA();
   std::vector<grid::Network> networks;

@@ -36,6 +36,14 @@ void list_tested_branches(const Layout& layout, const solver::Solution& full, co
   }
 }
 
+// With a third of the channels absent, many liars can go unaccused, as none of them meets an honest station.
+bool is_too_thin_to_accuse(const Layout& layout, const Selection& selection) {
+  int absent = 0;
+  selection.for_each_demoted(
+      [&](RowIndex row) { absent += layout.is_channel(row) && !selection.was_delivered(row) ? 1 : 0; });
+  return 3 * absent > layout.channel_count;
+}
+
 }  // namespace
 
 Crowds::Crowds(const Layout& layout, bool widens_sigmas)
@@ -163,8 +171,12 @@ void Crowds::find(const Evidence& evidence, const Selection& selection, Team& te
   beside_liars_.assign(layout_.bus_count, 0);
   seen_only_by_liars_.clear();
   least_sigmas_pu_.clear();
+  near_crowds_.assign(layout_.bus_count, 0);
   has_pockets_ = false;
-  if (selection.accused_stations() < 2) return;
+  if (selection.accused_stations() < 2) {
+    has_pockets_ = layout_.revision >= Revision::v0_4 && is_too_thin_to_accuse(layout_, selection);
+    return;
+  }
   accused_.clear();
   is_accused_.assign(layout_.channel_count, 0);
   selection.for_each_demoted([&](RowIndex row) {
@@ -190,8 +202,9 @@ void Crowds::find(const Evidence& evidence, const Selection& selection, Team& te
   });
 }
 
-// While several stations lie, a pocket that no test ties to a signed station may be all liars: gaps, or the
-// exclusions themselves, have left nobody to contradict them. Its stations then vouch only for each other.
+// While several stations may lie, a pocket that no test ties to a signed station may be all liars: gaps, or
+// the exclusions themselves, have left nobody to contradict them. Its stations then vouch only for each
+// other.
 void Crowds::mark_adrift(const Evidence& evidence, const Selection& selection) {
   if (!has_pockets_) return;
   Sieve<grid::DisjointSets::Pair> tested;
