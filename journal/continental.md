@@ -190,3 +190,10 @@ from an idle machine, where it had used a store's.
 
 **The question for a third run of three cells** (about 50 machines): with clocks that agree, are the estimates usable as arrived, in calm and in the storm while a machine of each role fails? And do the nodes' raised priorities delay the machines' own
 network, which here is partly an ordinary process? One machine has neither separate clocks nor that network.
+
+Nothing was skipped or lost, and clocks were within 0.6 ms. A probe took 2 ms in the median and 9 at p99 (26 in the storm). As sent, 273 of 1,800 calm estimates were unusable, and as arrived 93. With every program at niceness 19 those were 199 and 63,
+at the same ages, which one run can't tell from chance. Most of the rest would be usable if their frames took 1 or 2 ms more, which is the gap between probes. So the kit now also grades by the probe *behind* each frame. The truth lies between the two grades,
+and an estimate that fails the second is surely Meridian's fault, or its machine's. The run cost 24 core-hours.
+
+**The question for 30,000 buses** (about 105 machines): groups, their gateways and relays first appear at this size. Does it deliver every timestamp in calm, and in the storm while a machine of each role fails? And when one of three zones is lost, does a
+subscriber miss more than 15? Its nodes and stations need about 80 cores, so one machine can't say. The same machines serve for one zone and then for three.

@@ -31,6 +31,8 @@ Instant Transits::arrival(NodeId concentrator, Instant left) const {
   if (found == ways_.end()) return left;
   const Way& way = *found->second;
   const auto behind = std::ranges::lower_bound(way.probes, left, {}, &Probe::left);
+  if (bound_ == Bound::latest && behind != way.probes.end())
+    return std::max(left + way.least, behind->arrived);
   return std::max(left + way.least, behind == way.probes.begin() ? left : std::prev(behind)->arrived);
 }
 

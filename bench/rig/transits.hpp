@@ -12,12 +12,15 @@ namespace meridian::bench {
 
 class Transits {
  public:
+  enum class Bound { earliest, latest };
+
+  explicit Transits(Bound bound = Bound::earliest) : bound_(bound) {}
+
   // The probes that reached that machine of concentrators. Throws Error.
   void read(const site::Site& site, const std::string& machine, const std::filesystem::path& file);
 
-  // The earliest that a frame can have arrived, if packets between two machines keep their order: no sooner
-  // than the quickest probe would have, nor before the last probe that was ahead of it. Without probes it
-  // arrives as it leaves, so a missing probe never excuses an estimate.
+  // If packets between two machines keep their order, a frame arrives between the probes ahead of it and
+  // behind it, and no sooner than the quickest would have. Without probes it arrives as it leaves.
   [[nodiscard]] Instant arrival(NodeId concentrator, Instant left) const;
 
  private:
@@ -29,6 +32,7 @@ class Transits {
     Duration least{};
   };
 
+  Bound bound_;
   std::map<NodeId, std::shared_ptr<const Way>> ways_;  // By concentrator.
 };
 

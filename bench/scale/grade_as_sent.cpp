@@ -20,7 +20,7 @@ constexpr std::array<Duration, 3> allowances{1ms, 2ms, 5ms};
 
 struct Options {
   std::filesystem::path site, claims, file;
-  std::vector<std::filesystem::path> records, arrivals;
+  std::vector<std::filesystem::path> records, arrivals, sure_arrivals;
   std::optional<Instant> from;
   double seconds = 60;
   int share_of = 0;
@@ -80,8 +80,9 @@ Row row_of(const Claims& claims, const simulation::World& world, const Departure
 void run(const Options& options) {
   if (!options.world.scenario.empty() && !options.world.start)
     throw Error("--scenario needs the simulator's --start");
-  if (!options.arrivals.empty() && options.arrivals.size() != options.records.size())
-    throw Error("--arrivals needs a file for each record");
+  if (options.arrivals.size() != options.sure_arrivals.size() ||
+      (!options.arrivals.empty() && options.arrivals.size() != options.records.size()))
+    throw Error("--arrivals and --sure-arrivals each need a file for each record");
   const site::SitePtr site = site::load_site(options.site);
   const simulation::WorldPtr world = options.world.script_for(*site, *options.from).world();
   const Slot from = site->settings.rate.at_or_after(*options.from);
@@ -98,10 +99,13 @@ void run(const Options& options) {
     if (options.share_of == 0) departures.require_every_station();
     return departures;
   };
-  auto reading = std::async(std::launch::async, read_records, options.records);
-  const std::optional<Departures> arrived =
-      options.arrivals.empty() ? std::nullopt : std::optional(read_records(options.arrivals));
-  const Departures sent = reading.get();
+  // Each owes no more than the one before.
+  std::vector<std::pair<std::string_view, Departures>> bases;
+  bases.emplace_back("sent", read_records(options.records));
+  if (!options.arrivals.empty()) {
+    bases.emplace_back("arrived", read_records(options.arrivals));
+    bases.emplace_back("surely arrived", read_records(options.sure_arrivals));
+  }
 
   std::vector<std::string> rows(all.size());
   std::atomic<std::size_t> next = 0;
@@ -110,10 +114,11 @@ void run(const Options& options) {
     worker = std::async(std::launch::async, [&] {
       Grader grader(world->model(), site->settings.wait, nullptr);
       for (std::size_t i = next++; i < all.size(); i = next++) {
-        const Row as_sent = row_of(all[i], *world, sent, grader);
-        rows[i] = "sent," + as_sent.text;
-        if (arrived)
-          rows[i] += "arrived," + (as_sent.usable ? as_sent : row_of(all[i], *world, *arrived, grader)).text;
+        Row row;
+        for (const auto& [basis, departures] : bases) {
+          if (!row.usable) row = row_of(all[i], *world, departures, grader);
+          rows[i] += fmt::format("{},{}", basis, row.text);
+        }
       }
     });
   }
@@ -147,6 +152,7 @@ int main(int argc, char** argv) {
                  "A concentrator or machine, and from and until when it didn't work, in seconds after --from")
       ->allow_extra_args(false);
   app.add_option("--arrivals", options.arrivals, "The same records, from sendings_bench deal --transits");
+  app.add_option("--sure-arrivals", options.sure_arrivals, "And with --latest");
   cli::add_world_options(app, options.world);
   CLI11_PARSE(app, argc, argv);
   log::configure("bench");

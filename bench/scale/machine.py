@@ -156,7 +156,7 @@ class Machine:
         if self.role == "subscribers":
             return {"subscribers": self.words(
                 "audience_bench", self.site, files / "ages.csv", "--part", part, "--judges", self.judges,
-                "--claims", files / "claims", "--warm-up", run["warm_up"], "--threads", 2, *self.audience(),
+                "--claims", files / "claims", "--warm-up", run["warm_up"], "--threads", 4, *self.audience(),
                 *self.span(run))}
         owned = self.sendings(run, "owned").split() if self.role == "concentrator" and run["scenario"] else []
         return {name: self.words("meridian", "simulate", self.site, "--as-concentrator", name,
@@ -222,17 +222,18 @@ class Machine:
         if died:
             sys.exit(f"failed: {died}\n" + (files / f"{died[0]}.log").read_text()[-400:])
         if self.role == "stations":
-            for basis in self.bases(run):
+            for basis, options in self.bases(run).items():
                 shares = [files / "shares" / f"{basis}{judge + 1}" for judge in range(self.judges)]
-                self.sendings(run, "deal", files / "record", *shares,
-                              *(["--transits", files / "probes"] if basis == "arrived" else []))
+                self.sendings(run, "deal", files / "record", *shares, *options)
             self.start("files", until + LINGERING_S,
                        [sys.executable, "-m", "http.server", "-b", self.plan["hosts"][self.index],
                         "-d", str(files / "shares"), str(FILES_PORT)])
 
-    @staticmethod
-    def bases(run: dict[str, Any]) -> list[str]:
-        return ["sent", "arrived"] if run["probe_ms"] else ["sent"]
+    def bases(self, run: dict[str, Any]) -> dict[str, list[object]]:
+        """The ways to tell which frames an estimate owes, with their options for dealing."""
+        probed = ["--transits", self.data / "run" / "probes"]
+        arrivals = {"arrivals": probed, "sure-arrivals": [*probed, "--latest"]}
+        return {"sent": [], **(arrivals if run["probe_ms"] else {})}
 
     def check(self) -> None:
         run = json.loads((self.data / "run" / "run.json").read_text())
@@ -278,7 +279,9 @@ class Machine:
                 return list(pool.map(lambda index: with_retries(lambda: fetch(basis, index)),
                                      sources[first:] + sources[:first]))
 
-        records = [*fetch_all("sent"), *(["--arrivals", *fetch_all("arrived")] if run["probe_ms"] else [])]
+        records: list[object] = []
+        for basis in self.bases(run):
+            records += [*([f"--{basis}"] if records else []), *fetch_all(basis)]
         # It takes stations a few seconds to return to a concentrator.
         struck = [word for index in self.victims(run) & set(self.having("concentrator"))
                   for word in ("--struck", f"m{index}", run["seconds"] / 3, 2 * run["seconds"] / 3 + 3)]

@@ -68,7 +68,7 @@ class Plan:
             self._tier("estimator", 5 * self.cells, Load(12_000, 0.068 * halo * stations / self.cells), 8,
                        least=max(5, math.ceil(5 * self.cells / 2))),
             self._tier("concentrator", concentrators,
-                       Load(per_concentrator * station.packets_s + 3000, 0.48 * halo * per_concentrator), 3,
+                       Load(per_concentrator * station.packets_s + 3000, 0.48 * halo * per_concentrator), 4,
                        least=3),
             self._gateways(wide_mbit, wide_least, narrow_mbit),
             self._tier("subscribers", size.subscribers,

@@ -44,7 +44,7 @@ int main(int argc, char** argv) try {
   using namespace meridian;
   CLI::App app("Works on one simulator's record of a run on separate machines.");
   std::filesystem::path folder, record, probes;
-  bool their_machines = false;
+  bool their_machines = false, latest = false;
   std::vector<std::filesystem::path> shares;
   std::optional<Instant> time;
   double seconds = 60;
@@ -63,7 +63,9 @@ int main(int argc, char** argv) try {
       app.add_subcommand("deal", "Deal the departures out by timestamp, for grade_bench --share-of");
   deal->add_option("RECORD", record)->required();
   deal->add_option("FILE", shares, "One for each judge")->required();
-  deal->add_option("--transits", probes, "The folder of transit.py. The times are then of arrival");
+  deal->add_option("--transits", probes,
+                   "The folder of transit.py. The times are then the earliest of arrival");
+  deal->add_flag("--latest", latest, "The latest in their place");
   app.add_subcommand("compare",
                      "Hold the acknowledgements against `export --format frames` on standard input")
       ->add_option("RECORD", record)
@@ -86,7 +88,7 @@ int main(int argc, char** argv) try {
       for (const grid::StationIndex index : played) fmt::print("{}\n", model.stations[index].id);
     }
   } else if (*deal) {
-    bench::Transits transits;
+    bench::Transits transits(latest ? bench::Transits::Bound::latest : bench::Transits::Bound::earliest);
     if (!probes.empty()) {
       for (const auto& file : std::filesystem::directory_iterator(probes))
         transits.read(*site, file.path().filename(), file);

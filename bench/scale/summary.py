@@ -210,7 +210,7 @@ def print_ages(tables: list[list[Row]]) -> bool:
     broken = "; ".join(f"{count} {what}" for what, count in breaches.items() if count)
     print("promises:", f"BROKEN: {broken}" if broken else "kept")
     print(f"usable state age by schedule: {quantiles(usable)} ms")
-    for basis in "sent", "arrived":
+    for basis in "sent", "arrived", "surely arrived":
         counts &= print_grades(basis, grades, delivered_ms, len(usable))
     return counts and not broken
 

@@ -104,11 +104,11 @@ TEST_F(AsSent, AFaultElsewhereOrAtAnotherTimeExcusesNothing) {
 }
 
 TEST_F(AsSent, AFrameArrivesNoSoonerThanTheProbeAheadOfItOrTheQuickest) {
-  const auto probed = [&](std::initializer_list<Duration> left_and_arrived) {
+  const auto probed = [&](std::initializer_list<Duration> left_and_arrived, Transits::Bound bound = {}) {
     Bytes probes;
     for (const Duration after : left_and_arrived) Writer{probes}((time + after).time_since_epoch().count());
     write_file(folder.path() / "probes", std::string(as_text(probes)));
-    Transits transits;
+    Transits transits(bound);
     transits.read(site, "north", folder.path() / "probes");
     return transits;
   };
@@ -117,6 +117,9 @@ TEST_F(AsSent, AFrameArrivesNoSoonerThanTheProbeAheadOfItOrTheQuickest) {
   EXPECT_EQ(transits.arrival(1, time + 16900us), time + 17100us);
   EXPECT_EQ(transits.arrival(1, time + 18ms), time + 25ms);
   EXPECT_EQ(probed({16ms, 15900us}).arrival(1, time + 18ms), time + 18ms);
+  const Transits latest = probed({16ms, 16200us, 17ms, 25ms}, Transits::Bound::latest);
+  EXPECT_EQ(latest.arrival(1, time + 15ms), time + 16200us);
+  EXPECT_EQ(latest.arrival(1, time + 16900us), time + 25ms);
   EXPECT_EQ(probed({}).arrival(1, time + 18ms), time + 18ms);
   EXPECT_EQ(transits.arrival(2, time + 18ms), time + 18ms);
 
