@@ -49,7 +49,7 @@ The medians and cores are the same, so the features in between cost nothing that
 ## The first commit that did all that a baseline should
 
 `efc0c5d` held 192,000 frames/s for ten minutes with no skip, flat memory and every acknowledged frame exported once, and did the same
-on ACTIVSg10k ([long runs](../docs/internals/stores.md#long-runs)). Before it, a store's heap never shrank: 266 to 416 MB in one such run, and 544
+on ACTIVSg10k ([long runs](release-0.2-figures.md#long-runs)). Before it, a store's heap never shrank: 266 to 416 MB in one such run, and 544
 to 648 in another. The tag stays on `a49a8d7`, since moving it to the newest code would leave nothing to measure against.
 
 ## Against `814986e`

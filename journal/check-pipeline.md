@@ -78,3 +78,21 @@ made it 69 for the first and 59 for each further one, 228 in all. Most of that i
 ## A race
 
 Inner voltages had come to depend on the final sigmas, and were still worked out beside the step that widens those. One thread never showed it. They now follow that step.
+
+## Each stage at commit 8737f639
+
+A check has seven stages. `build/checks_bench --stages --absent 0.003 --from 6 --seconds 3 --seed 71 quiet storm` times them at 11,000 buses, with no head start.
+These are from one thread of a crowded AMD EPYC guest, on which times vary twofold.
+
+| Stage | Does | Calm, ms | The storm, ms |
+|---|---|---|---|
+| Channels | Intake, frozen readings and lost flows | 0.5 | 0.6 |
+| Anchor | The signed solve and its circles | 2.7 | 3.0 |
+| Solve | Branch states, the sides and the first full solve | 4.0 | 8.6 |
+| Test | Residuals, injections and branches, with any further solves | 1.6 | 4.3 |
+| Enclose | Loose bounds | 1.0 | 1.4 |
+| Grade | Witnesses, statuses, sigmas and findings | 2.4 | 6.4 |
+| Remember | History | 0.6 | 1.0 |
+| All, with the encoding | | 13.7 | 26.5 |
+
+With `--threads 3` a value is ready after 8 to 10 ms in calm, and 14 to 18 ms in the storm. The first two timestamps of an attack take up to five solves.

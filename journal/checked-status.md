@@ -45,3 +45,16 @@ Five `checked` buses were wrong in 1,160 timestamps of the storm, and more on so
 
 The first two were switched on together, and are told apart by the seeds that they cured. They cost 1 to 5% of the storm's `checked` buses, and none in calm.
 Withholding the status everywhere while lies are widespread would also have passed, and saved time. But then 1% of the stations could switch it off for the whole grid.
+
+## Accuracy and real events, as last measured
+
+`pytest -s tests/estimation` compares `meridian estimate --model-error 0` with a solver and an exact rank computation written in
+Python, on ACTIVSg10k and case9241pegase with 0, 5, 25 and 50% of the stations absent. No unobservable bus had a value, values
+agreed to 2e-5 of a sigma, and the real errors were 0.88 to 1.24 sigmas, root mean square. The open-line rules leave 89 to 91%
+of the buses that signed data determines anchored; a model declared exact has no circles.
+
+`estimation_tests --gtest_filter='RealEvents.*'` checks every estimate of the first half second, on 1,500 buses. A line trip, a
+generator trip, a fault, three unreported trips and an island that parts along 56 branches leave no bus wrong, every dead bus
+marked, and nothing named but the opened branches, their currents and their breakers. Each opened branch that is in any equation is named.
+
+On 3,000 buses, an 8° swing that set in after 40 s of calm and then a generator trip got no station accused in four seeds.

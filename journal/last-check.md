@@ -136,3 +136,61 @@ In one of them three cells had too few cores, so that stores stayed behind and s
 - A model that really differs. The changes were to sigmas, and to a tap by millionths, so that the simulated grid still fitted. No station was added or removed, and no cell was cut anew.
 - Which model was due between a concentrator's coming or going and the next tap.
 - The promises that these clients don't use: HTTP, the console, Python, agents, plain devices, C37.118 output, access, upgrades and the tools for files.
+
+## The results, promise by promise
+
+| Site | Size | Load | Layout |
+|---|---|---|---|
+| Full size | 11,000 buses, 3,200 stations, 40 concentrators, one cell | About 167,000 to 186,000 frames/s for 380 s | A trial site on 32 cores |
+| One cell | 1,500 buses, 436 stations, 6 concentrators | About 22,000 to 26,000 frames/s for 230 s | Six network namespaces as machines, in three zones, on 13 cores. Retention is 45 s. |
+| Three cells | The same | The same, for 240 s | The same, on 19 cores |
+
+All three ran on one 32-core AMD EPYC virtual machine, with W = 80 ms, under attacks, and with 9 to 12 subscribers. The stations shared those cores, and at times sent over 200 ms late. So the figures of time don't tell how separate machines would do.
+
+Only release 0.2 was checked on separate machines, and its figures are labelled so. That check had 11,000 buses in one cell and in three, the storm, 150 subscribers, and 24 virtual machines in three sites 8 to 16 ms apart round trip.
+
+### The six promises
+
+Paths are under `tests/`. `world` is the seeded simulation. Each promise is checked for each cell.
+
+| Promise | Test | In the last check | Beyond it |
+|---|---|---|---|
+| P1 One first record a timestamp, in order, across resumes too | `gateway`, `client`, `world` | Held | Skips, but no estimates, go back in time after every node has started with its clock ahead. |
+| P1 A correction follows its first record, with a higher version | `gateway/cells_test.cpp`, `client`, `world` | Held | |
+| P1 A version matches its digest, and is the same for every subscriber, in both protocols and in history | `agreement`, `wire`, `gateway/cells_test.cpp`, `world` | Held | **Does not hold** if most estimators lose their disks while their clocks step back, and no node or station contradicts them |
+| P1 An estimate shows its own timestamp's state, and a correction has every frame of the version before | `replica`, `world` | Held | |
+| P1 Nothing is decided without three estimators | `agreement`, `world` | Held | |
+| A correction reaches each subscriber, or it is told how many it missed | `gateway` | Held | The count is a lower bound of what it lacks at that moment, but for a 1 after most estimators restart. **Protocol 1 has no corrections** over several cells. |
+| Frames that came by t + 170 ms are in a version by t + 250 ms | `replica`, `gateway/sequencer_test.cpp` | **Missed in 12% of timestamps at full size, 0.3% with one cell and 1.9% with three** | **Release 0.2 on separate machines missed 1.6% with one cell, and 1.0% with three** |
+| Later frames make corrections for 10 s | `replica` | Corrections came. Whether every late frame made one wasn't checked. | They come as fast as the author can solve them, and not under overload |
+| P2 An acknowledged frame is archived once, and survives two machines; reads are then complete | `store`, `world` | Held for all 78.8 million frames that were checked. **With one cell, one window went on reading as damaged** after damage at one store and the loss of two others, though it lacked none of them. | Reads now go by receipts, and `store/losses_test.cpp` has a scripted form of that case. |
+| P2 Nothing is acknowledged without three stores | `store`, `world`, `cluster/test_faults.py` | Held | A trial site keeps all three on one machine, and `doctor` can't see two virtual machines on one host. |
+| P3 A station that sent nothing is named; a frame with a bad signature isn't used, nor exported as verified | `estimation`, `frames`, `archive`, `world` | Held | Without the MAC secret, `forward` relies on the concentrators' check. |
+| P4 An undetermined bus has no value | `solver`, `estimation` | Held | Holds. A bus that may have been cut off unseen is `contested`. |
+| P5 An estimate or a reasoned skip by t + 250 ms | `gateway`, `client`, `world` | Every timestamp had one. **Through the client library 11% came late at full size, by up to 2.3 s; with one cell 0.03%, and with three 0.2%. On a gateway's raw feed 3%, none and 0.03% did.** | The deadline is the `deadline_ms` that is set. **A subscriber that reads slowly gets estimates up to 2 s late, with no skip. One with a wrong clock and a single gateway can get records late.** On separate machines, release 0.2 had none late through the library, and **230 of 285,930 on the raw feeds of three cells**. |
+| P6 A bus is within its bound, or its loose bound | `estimation` | Held | Holds under its assumptions. **It doesn't under a time error that all stations share, or a wrong signed channel that nothing checks, as after an unannounced change of its scale. A short circuit, or a trip that no reading shows, can leave a bus outside its loose bound.** |
+| A lost cell is skipped by itself | `gateway/cells_test.cpp`, `world/cells_test.cpp`, `cluster/test_cells.py` | Held | |
+| A Saved change stands, and a model holds from its timestamp | `changes`, `cluster/test_model_changes.py`, `cluster/test_roster_changes.py` | Held | The rest of the manual has the exceptions |
+| Retention deletes nothing that is young or held | `store/retention_test.cpp`, `world/holds_test.cpp` | Held with one cell and with three. The full-size site had no retention time. | |
+| All of this holds at 82,000 buses, in cells | `audience_bench` | Not tried | **Does not hold**: every timestamp is skipped |
+
+### Under faults
+
+`cluster/test_faults.py`, `cluster/test_throttled.py` and `world` hold these on small sites. The middle three columns are the last check's. With three cells, a count is the worst cell's and a share is of all.
+
+| Fault | Promised | Full size | One cell | Three cells | Release 0.2 on separate machines |
+|---|---|---|---|---|---|
+| One machine is killed, frozen or replaced, or one store's disk is full | No skip | None, nor with an old disk | None, nor when it is cut off | **Up to 3 as it restarts**; none when it is cut off | None, nor when it is starved, slow or throttled, or has its clock stepped |
+| Two machines lose their disks | No skip | **30** in one of two tries | None | None; **2** when they return with old disks | None |
+| Full stores get room again, four exports run, disks are damaged and the model changes, one after another | No skip | **638 in 72 s** | None, without the exports | None, without the exports | |
+| Nodes are added and removed | No skip | None, for a gateway | None | None | |
+| All of those | Every estimate is usable | **1.1% are not** | **0.4% are not** | **1.6% are not** | **0.2% are not with one cell, and 14% with three** * |
+| The same | Acknowledgements go on while three stores work | **4 timestamps waited over 2 s**, as full stores got room | Held | Held | Held |
+| A site is lost for 10 s, and returns | At most 15 skipped or unusable | Not tried | None | 14 | Held with one cell; **121 to 224 unusable** with three |
+| One site is cut from the other two, and the model changes meanwhile | The same | Not tried | 4 | No skip, but **54 unusable** | Held with one cell; **127 to 144** with three, mostly skips |
+| Two sites are cut from each other, and the third sees both | The same | Not tried | None | None | Held with one cell; **22 to 51** with three, mostly skips |
+| Three replicas of a cell are frozen, and only two stores run | Skips say why; estimates are back within 10 s, and stay | Back in 0.6 s, but **102 skips after the first 10 s** | Back in 0.3 s | Back in 0.2 s | Held with one cell; with three, **15% were then unusable** |
+| Every node is killed, twice | Estimates are back within 10 s, and stay | Back in 5.4 s, but **367 skips after the first 10 s** | Back in 4.8 s | Back in 4.9 s | |
+| A store restarts, or all do | It catches up | Within 46 s | Within 8 s | Within 9 s | Within 28 s |
+
+\* Most lacked the stations of one simulator's machine, which was sending late. The record doesn't show that for the rest.

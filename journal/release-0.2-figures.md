@@ -424,3 +424,184 @@ machine was too busy to start the site. No target was missed.
 - cautious-bend keeps within the limits, so only the loose bound holds it.
 - Four seconds of the storm end before its bend begins. Three runs of `build/age_bench --buses 3000 --subscribers 30 --scenario storm --seconds 20`, seeds 501 to 503, had no unusable timestamp in 3,600.
 - A station is flagged when one of its two copies is refused, which is the large counts under the concentrators' and the signatures' scenarios.
+
+## The acknowledged link
+
+`bench/concentrator/ingest.py` gives these, with `--outage` and `--fault`. They are of release 0.2, and single runs of 1,100 to 1,700 buses, with every node and the simulator on one 32-core machine that other work kept busy.
+
+| | |
+|---|---|
+| Backfill after all stations were cut off for 20 s | 2.7 times the live rate, with ages as in calm |
+| Bytes that concentrators send for a 115-byte frame | 852; with field links 870 |
+| Acknowledgement p99 while a store pauses, is throttled to 10 Mbit/s or loses 5% of its packets | 62 to 80 ms |
+| The same for one of four to six concentrators | 85 to 289 ms in the 10 s in which its stations leave it, then 66 to 78 |
+
+## An estimator's faults, in simulated time
+
+`build/world_failover 8` measured an estimator's faults in release 0.2, in simulated time: 60 frames/s,
+W = 20 ms, solves of 2 to 4 ms, the worst of 8 seeds over the 3 s after the fault. No timestamp is skipped. *Delayed* counts those more than 5 ms older than the worst before the fault.
+
+| Fault | One site: worst age, ms | Delayed | Sites 8 ms apart: worst age, ms | Delayed |
+|---|---|---|---|---|
+| None; a slow disk; a stepped clock | 26 | 0 | 48 | 0 |
+| Killed | 26 | 0 | 50 | 0 |
+| Frozen; can't hear | 28 | 0 | 83 | 3 |
+| Can't send | 28 | 0 | 108 | 6 |
+| Pausing; throttled | 29 | 0 | 84 | 11 |
+| Jobs take 20 to 400 ms; links lag by 10 to 300 ms | 29 | 0 | 85 | 20 |
+| One slow core | 29 | 0 | 81 | 36 |
+| A proposer and its twin are destroyed | 67 | 3 | 139 | 8 |
+| Both are slow | 69 | 18 | 166 | 40 |
+
+A twin that waits adds one solve to a takeover; `build/world_failover 8 14` shows that, with solves of up to 14 ms. Between sites a takeover costs two round trips. With only three replicas left, every decision needs all of them, so a stall of one adds its length to the age.
+
+## The stores
+
+The figures here and under compression are of release 0.2 or earlier. They are from a 32-core AMD EPYC guest, with every node on the one machine and disk, at 11,000 buses and 192,000 frames/s by two paths. Each is one run; the
+last two shared the machine with other work.
+
+| What | Result | Command in `build/` |
+|---|---|---|
+| One station's last 10 s as CSV | Median 13 ms (6 channels), 18 ms (26, signed); 70 ms the first time, with connecting | `archive_bench queries` |
+| Binary export of 17 s, verified | 25 million values/s on 1 thread, 57 on 4, and 99 on 16 | the same |
+| Two stores destroyed, until three copies again; 15 s of it is the wait | 51 s for an archive of 10 minutes (14.3 GB to copy), one run | `archive_bench queries --repair 10` |
+| One store alone, at 240 frames/s for 5 s | 800,000 new frames/s, with answers p99 87 ms. Of 1,000,000 for 8 s, it refused 8%. | `archive_bench rate --seconds 5` |
+
+The queries are timed in the library, under live load; a command also has to load the site first. Signed frames are chained, as the simulator and the agent send them; unchained ones cost a
+signature check each. The exported span can lack a few percent of the frames due. It can begin 6 s after the simulator is started, which is the likely cause.
+
+### A long archive
+
+```sh
+/usr/bin/python3 bench/archive/growth.py build/meridian /tmp/growth   # 10 GB
+```
+
+This gives five stores 30 days of windows, the last day with full-size indexes, and starts them all together. A cold start reads only
+the catalogue, whose size doesn't depend on the indexes'. Two runs, both with a load average of 120 to 170 on 32 cores:
+
+| | |
+|---|---|
+| A cold start, until they take writes; until they have caught up | 0.6 and 2.3 s; 3.7 and 14.3 s |
+| One store's work for that | 1.4 and 2.7 s of processor time, 54 and 25 MB read |
+| Its steady work, with 100 buses and the scrubber | 0.05 and 0.07 cores |
+| The first start on a folder of release 0.1, which reads every index once | Writes after 24 s, caught up after 104 s (one run) |
+
+### Long runs
+
+```sh
+/usr/bin/python3 bench/archive/long_run.py build/meridian /tmp/run --buses 11000   # 12 minutes, 36 GB
+```
+
+This runs `meridian demo` for 20 s and then `--seconds` (600), with one subscriber. Then, under the same load, it exports the whole
+archive with every signature checked, and holds it against the simulator's record of acknowledgements. One slot a minute is compared
+byte for byte. Each column is one run of `efc0c5d` on 32 cores, two of which did other work. A console was open in the first.
+
+| | 11,000 buses | ACTIVSg10k |
+|---|---|---|
+| Frames a second | 192,000 | 174,540 |
+| Timestamps, each with one record; skipped | 36,000; 0 | 36,000; 0 |
+| Frames acknowledged, and each exported once | 117,809,486 | 107,214,149 |
+| Export, million values/s | 79 | 49 |
+| Age in ms at that one subscriber, median and p99.9: before the export; during it | 30, 52; 29, 45 | 28, 47; 32, 63 |
+| A store's peak memory in the first and last minute, and at most, MB | 363, 363, 400 | 299, 321, 361 |
+| The same for an estimator; gateway; concentrator, first and last | 638, 639; 186, 186; 44, 44 | 511, 513; 108, 117; 43, 44 |
+| Estimates that `replay` confirmed | 78 of 78 | 66 of 66 |
+
+The machine must have the cores to spare: with a load average of 165, the same run skipped 109 timestamps.
+
+## Compression
+
+`archive_bench queries` takes one window of 190 stations from the running full-size site, and checks that each block comes back exactly.
+
+| Bytes for each frame | |
+|---|---|
+| As sent, with its proof | 119.7 |
+| zstd, level 3 and 19 | 101.3 and 99.3 |
+| **Stored**, with its path, delay and configuration | **65.7** |
+| The least that any lossless code could leave | 58.7 |
+| ... of that the phasors' noise, measured from the data; worked out from the sigmas of channels.csv | 47.3; 47.3 |
+| ... the frequencies' noise, and signatures | 4.4 and 7.0 |
+
+So the archive keeps 66% of what zstd's best level leaves, and no code could reach half (49.7): the noise alone is more.
+Gaussian noise of size σ on a float whose last place is worth *u* has log₂(σ/*u* · √(2πe)) bits, about 19 of the 32 here. The simulator
+draws it afresh for each value, so the bits add up, and a code that knew the true signal would still need them. A signature is 63 bytes
+that only its key can predict. Devices that send 16-bit integers, or filter their noise, have another floor, which hasn't been measured.
+
+An estimate adds 39 KB. With three copies that comes to about 3.8 TB a day for the site, and more when there are corrections.
+
+## The solver
+
+```
+cmake --build build --target solver_bench
+build/solver_bench 11000 --timestamps 100     # or a case file
+```
+
+Each timestamp has fresh noise and a different 5% of the stations absent. The contenders take turns, so each starts
+with cold caches and sleeping helpers. The libraries get a pattern analysed once, a matrix already in the solver's
+order, and assembly by plain index lists. The last column of the output is each one's largest distance from the complete
+solve, in sigmas. The checked timestamp here does all its work at once, none of it while frames are still arriving.
+Its clock stops when the state is ready; what it then remembers for later timestamps counts only as processor time.
+
+Median milliseconds of release 0.2, whose checks took less time, over 150 timestamps, on a 32-core AMD EPYC guest with AVX-512, shared with other work (load average 30
+to 44). Times there vary twofold between runs, so the ratios have their range over three runs. The largest grid is three
+islands, and had one run of 20 timestamps.
+
+| | ACTIVSg10k | case9241pegase | 11,000 generated | 82,000 generated |
+|---|---|---|---|---|
+| Assemble, factor and solve, one thread: CHOLMOD simplicial | 4.97 | 2.35 | 2.93 | 63.7 |
+| KLU | 6.37 | 3.12 | 3.52 | 75.2 |
+| Eigen | 4.43 | 2.26 | 2.72 | 51.0 |
+| Meridian | 0.99 | 0.72 | 0.68 | 6.48 |
+| Meridian's speed over the fastest library (target 3) | 3.8 to 4.5 | 3.2 to 3.8 | 3.8 to 4.0 | 7.9 |
+| Complete solve, with observability, variances and residuals: 1 thread | 2.05 | 1.21 | 1.36 | 25.6 |
+| 4 threads | 1.02 | 0.81 | 0.87 | 11.2 |
+| 8 threads | 0.86 | 0.68 | 0.71 | 7.76 |
+| Whole checked timestamp: 1 thread | 12.3 | 10.8 | 8.82 | 108 |
+| 4 threads | 4.13 | 4.53 | 3.83 | 42.7 |
+| 8 threads | 2.94 | 3.50 | 2.74 | 24.8 |
+| Its speed over the fastest library's bare solve (target 1) | 1.03 to 1.51 | 0.59 to 0.65 | 0.95 to 1.04 | 2.06 |
+| 8 threads, processor time (mean) | 24.1 | 28.5 | 22.7 | 203 |
+| 8 threads, 300 stations forged | 6.92 | 7.56 | 6.02 | 46.8 |
+| The same, slowest | 11.3 | 13.5 | 9.48 | 72.1 |
+| The solver's analysis, once for each model | 120 | 54 | 84 | 896 |
+
+With 300 stations forged at 11,000 buses (`--timestamps 3000 --only forged`), one run on the idle machine gave a p99 of 12.9 ms and a
+p99.9 of 15.7, within the target of one frame interval, 16.7 ms. Beside other work the p99.9 was 18.5.
+The journal says why case9241pegase misses its target.
+
+## Fuzzing
+
+These are the inputs of each target's latest run. Each ran for 10 minutes without a failure, on release 0.2 or earlier, except that `iec104` and `cgmes` ran for about 90 s on release 0.4. The runs shared a heavily loaded machine, so the targets that start a cluster or shake hands got through few inputs.
+
+| Target | Inputs |
+|---|---|
+| `framing` | 38,208 |
+| `datagram` | 1,250,866 |
+| `mesh` | 30,745 |
+| `node_messages` | 110,075 |
+| `station_link` | 73,641 |
+| `feed` | 173,231 |
+| `messages` | 2,745,501 |
+| `store` | 16,895 |
+| `store_replies` | 99,348 |
+| `change` | 1,913,014 |
+| `subscription` | 16,673,837 |
+| `gateway_feed` | 16,109 |
+| `http` | 13,396 |
+| `request` | 1,219,012 |
+| `stream` | 1,532,795 |
+| `device_session` | 715,901 |
+| `device_server` | 509,982 |
+| `iec104` | 980,923 |
+| `csv` | 15,211 |
+| `case` | 112,392 |
+| `cgmes` | 17,805 |
+| `model` | 364,098 |
+| `places` | 152,662 |
+| `readings_file` | 914,237 |
+| `config` | 1,013,395 |
+| `machines` | 374,489 |
+| `credentials` | 16,616 |
+| `scenario` | 2,288,609 |
+| `block` | 511,875 |
+| `disk_spool` | 27,114 |
