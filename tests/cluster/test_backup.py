@@ -77,7 +77,7 @@ def lost(tmp_path_factory):
         cluster.kill("store-1")
         kept.large = cluster.run("backup", kept.backup)
         kept.small = cluster.run("backup", kept.backup)
-        flip(segments_at(kept.backup, start)[-1], 100)
+        flip(max(segments_at(kept.backup, start), key=lambda file: file.stat().st_size), 100)
         kept.mended = cluster.run("backup", kept.backup, "--mend")
         cluster.start("store-1")
         wait_caught_up(cluster)
@@ -159,9 +159,9 @@ def test_a_restored_site_that_starts_without_its_data_claims_nothing(lost, clust
 def test_damage_to_any_file_is_named(lost, tmp_path):
     backup = shutil.copytree(lost.backup, tmp_path / "backup")
     files = [backup / "manifest", backup / "manifest-spare", next(backup.glob("archive/*/index-*")),
-             segments_at(backup, lost.early[0])[-1],
-             *(max(backup.glob(f"{top}/*/*"), key=lambda file: file.stat().st_size)
-               for top in ("pieces", "pieces-spare"))]
+             segments_at(backup, lost.early[0])[-1], next(backup.glob("summaries/*/*.index")),
+             *(max(backup.glob(pattern), key=lambda file: file.stat().st_size)
+               for pattern in ("pieces/*/*", "pieces-spare/*/*", "summaries/*/*.tables"))]
     for file in files:
         content = file.read_bytes()
         for spoil in (lambda: flip(file, 0), lambda: flip(file, len(content) // 2), lambda: flip(file, -1),
@@ -209,12 +209,23 @@ def test_a_backup_has_summaries_and_keeps_expired_frames_until_it_is_pruned(make
     trend = "trend", *times, "--stations", 1, "--points", 1
     wait_for(lambda: list(cluster.data_folder("store-1").glob(f"receipts/*/{window + 1:012}")), "receipts")
     readings = cluster.run("export", *times, "--stations", 1).stdout
+    (tmp_path / "alarms.csv").write_text("name,kind,high\nToo fast,frequency,61\n")
+    cluster.run("alarms", tmp_path / "alarms.csv")
     cluster.run("backup", tmp_path / "whole")
     cluster.run("retention", 10, "--estimates", 0, "--summaries", 0)
     wait_for(lambda: cluster.run("export", *times, check=False).stdout.count("\n") == 1, "the frames to go")
     summary, history = cluster.run(*trend).stdout, cluster.run("history", *times, "--buses", 1).stdout
     wait_for(lambda: now().timestamp() > (window + 2) * 512 / 120 + 16, "the estimators' account")
     cluster.run("backup", tmp_path / "whole")
+
+    # What all five stores lose, the backup keeps.
+    cluster.kill(*cluster.names("store"))
+    for file in [*cluster.folder.glob("data/*/summaries/*/*.tables"), *cluster.folder.glob("data/*/logbook")]:
+        file.write_bytes(bytes(file.stat().st_size))
+    shutil.rmtree(cluster.data_folder("store-1") / "summaries")
+    cluster.start(*cluster.names("store"))
+    wait_for(lambda: "summaries may be incomplete" in cluster.run(*trend, check=False).stderr, "the loss")
+    wait_for(lambda: cluster.run("backup", tmp_path / "whole", check=False).returncode == 0, "a backup")
     cluster.run("backup", shutil.copytree(tmp_path / "whole", tmp_path / "pruned"), "--prune")
 
     for name in "whole", "pruned":
@@ -223,6 +234,7 @@ def test_a_backup_has_summaries_and_keeps_expired_frames_until_it_is_pruned(make
         meridian("restore", tmp_path / name, cluster.folder)
         cluster.up()
         wait_caught_up(cluster)
+        assert "Too fast" in cluster.run("alarms").stdout
         assert cluster.run(*trend).stdout == summary
         for command in "trend", "completeness":
             with_a_gap = cluster.run(command, *at_first, check=False)
@@ -231,18 +243,30 @@ def test_a_backup_has_summaries_and_keeps_expired_frames_until_it_is_pruned(make
         export = cluster.run("export", *times, "--stations", 1, check=False)
         assert export.stdout == readings if name == "whole" else "may have been deleted" in export.stderr
 
+    def summary_bytes():
+        cluster.run("backup", tmp_path / "pruned", "--prune")
+        return sum(file.stat().st_size for file in tmp_path.glob("pruned/summaries/*/*.tables"))
+
+    assert "another copy of this site" in cluster.run("backup", tmp_path / "whole", check=False).stderr
+    unpruned = summary_bytes()
+    cluster.simulate()
+    cluster.run("retention", 5, "--estimates", 5, "--summaries", 5)
+    wait_for(lambda: summary_bytes() < unpruned, "summaries to be pruned")
+
 
 def test_five_machines_are_restored_at_new_addresses(make_cluster, tmp_path):
     machines = tmp_path / "machines.csv"
     machines.write_text("name,host\n" + "".join(f"m{n},127.27.1.{n}\n" for n in range(1, 6)))
     cluster = make_cluster("--machines", machines)
 
+    def start_machine(site, data, n):
+        own, cluster.folder = cluster.folder, site / f"bundles/machines/m{n}"
+        cluster.spawn("up", "--data", data / f"m{n}")
+        cluster.folder = own
+
     def start_machines(data):
-        site = cluster.folder
         for n in range(1, 6):
-            cluster.folder = site / f"bundles/machines/m{n}"
-            cluster.spawn("up", "--data", data / f"m{n}")
-        cluster.folder = site
+            start_machine(cluster.folder, data, n)
         cluster.wait_up()
         cluster.simulate()
         cluster.wait_ready()
@@ -253,10 +277,13 @@ def test_five_machines_are_restored_at_new_addresses(make_cluster, tmp_path):
     time.sleep(3)
     readings = cluster.run("export", *times).stdout
     cluster.run("backup", tmp_path / "backup")
-    cluster.close()
-    shutil.rmtree(cluster.folder)
-
     hosts = ",".join(f"m{n}=127.27.2.{n}" for n in range(1, 6))
+    beside = meridian("restore", tmp_path / "backup", tmp_path / "second", "--host", hosts, check=False)
+    assert "still running on m1, m2" in beside.stderr and not list(tmp_path.glob("second*"))
+    cluster.run("credential renew", "store-1")
+    cluster.close()
+    original = cluster.folder.rename(tmp_path / "original")
+
     meridian("restore", tmp_path / "backup", cluster.folder, "--host", hosts)
     for n in range(1, 6):
         meridian("restore", tmp_path / "backup", tmp_path / f"new/m{n}", "--machine", f"m{n}")
@@ -264,3 +291,15 @@ def test_five_machines_are_restored_at_new_addresses(make_cluster, tmp_path):
     start_machines(tmp_path / "new")
     assert cluster.run("export", *times).stdout == readings
     assert "127.27.1." not in json.dumps(cluster.status())
+
+    cluster.run("backup", tmp_path / "backup")
+    assert "still runs" not in cluster.run("doctor", check=False).stdout
+    for n in range(1, 6):
+        start_machine(original, tmp_path / "old", n)
+    wait_for(lambda: "still runs at 127.27.1.5" in cluster.run("doctor", check=False).stdout, "doctor")
+    wait_for(lambda: "another copy" in meridian("backup", original, tmp_path / "backup", check=False).stderr,
+             "a refusal")
+    # Should the two ever meet, what the original has issued since the backup lets no old node in.
+    in_force = cluster.run("credential list").stdout
+    shutil.copytree(original / "changes", cluster.folder / "changes", dirs_exist_ok=True)
+    assert cluster.run("credential list").stdout == in_force

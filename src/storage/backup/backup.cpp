@@ -4,6 +4,9 @@
 #include "archive/quorum.hpp"
 #include "archive/receipts/messages.hpp"
 #include "backup/page_copier.hpp"
+#include "backup/summary_copy.hpp"
+#include "logbook/book.hpp"
+#include "logbook/book_file.hpp"
 #include "site/folder.hpp"
 #include "store/write/admission.hpp"
 
@@ -128,6 +131,27 @@ StoreCopy copy_side_files(Sources& sources, const site::NodeSpec& store, BackupF
   return sources.includes(store.id) ? after : before;
 }
 
+// It keeps what it had, whatever has become of the stores' own.
+FileCopy merge_logbooks(std::span<const StoreCopy> stores, BackupFolder& folder, const OnDamage& on_damage) {
+  const std::string name = logbook::file_name_of(logbook::Volume::events);
+  logbook::Book book;
+  const auto merge = [&](const FileCopy& file, Copies copies, const std::string& owner) {
+    Bytes content;
+    folder.read_file(file, copies, owner, on_damage, [&](ByteView piece) { Writer(content).raw(piece); });
+    for (const logbook::Entry& entry : logbook::decode_book(content).entries) book.merge(entry);
+  };
+  merge(folder.manifest().logbook, Copies::two, "the site");
+  for (const StoreCopy& store : stores) {
+    for (const FileCopy& file : store.side_files) {
+      if (file.source.name == name) merge(file, Copies::one, store.name);
+    }
+  }
+  Bytes content;
+  for (const auto& [place, entry] : book.by_place())
+    Writer(content).raw(logbook::encode_entries({&entry, 1}));
+  return folder.put_file(name, content);
+}
+
 // Bundles are made again, but only their credentials show which users and agents have one.
 bool belongs_in_backup(const fs::path& name) {
   const std::vector<std::string> parts(name.begin(), name.end());
@@ -148,23 +172,41 @@ std::vector<FileCopy> copy_site_files(const site::Site& site, BackupFolder& fold
     if (!belongs_in_backup(name) || left_out.contains(fs::weakly_canonical(entry->path()))) {
       entry.disable_recursion_pending();
     } else if (entry->is_regular_file()) {
-      const std::string content = read_file(entry->path());
-      FileCopy& copy = files.emplace_back(FileCopy{{name, content.size()}});
-      for (std::size_t at = 0; at < content.size(); at += store::SideFilePiece::bytes_max) {
-        const auto piece = std::string_view(content).substr(at, store::SideFilePiece::bytes_max);
-        copy.pieces.push_back(folder.put_piece(as_bytes(piece), Copies::two));
-      }
+      files.push_back(folder.put_file(name, as_bytes(read_file(entry->path()))));
     }
   }
   return files;
 }
 
-store::ByKind<WindowSet> find_deleted(Sources& sources, const WindowSet& expired) {
-  store::ByKind<WindowSet> deleted{expired, expired};
+struct Deleted {
+  store::ByKind<WindowSet> blocks;
+  WindowSet summaries;
+};
+
+Deleted find_deleted(Sources& sources, const WindowSet& expired) {
+  Deleted deleted{{expired, expired}};
   for (const auto& [store, reply] : sources.ask_all<store::SideFiles>(store::ListSideFiles{})) {
-    for (const store::Kind kind : store::kinds) deleted[kind].add(WindowSet(reply.thinned[kind]));
+    for (const store::Kind kind : store::kinds) deleted.blocks[kind].add(WindowSet(reply.thinned[kind]));
+    deleted.summaries.add(WindowSet(reply.without_summaries));
   }
   return deleted;
+}
+
+// Two copies of a site can have published different estimates for one timestamp, and no backup may have both.
+// So a backup follows a site through a restore only if that was from its own last run.
+std::string require_same_copy(const site::Site& site, const BackupFolder& folder) {
+  const Manifest& before = folder.manifest();
+  const fs::path marker = site.folder / site::restored_name;
+  std::string restored = fs::exists(marker) ? read_file(marker) : "";
+  if (before.run > 0 && restored != before.restored &&
+      site::read_marker(marker) != format_time(before.taken)) {
+    throw Error(
+        "{} was last brought up to date by another copy of this site. Make sure that only one of the "
+        "original "
+        "and its restored copies runs, and back that up into a new folder",
+        folder.path().string());
+  }
+  return restored;
 }
 
 struct Outlines {
@@ -190,13 +232,15 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   if (folder.manifest().site == Digest{}) folder.commit({site_id});
   const Manifest before = folder.manifest();
   if (before.site != site_id) throw Error("{} is a backup of another site", folder.path().string());
+  const std::string restored = require_same_copy(*site, folder);
 
   const Instant now = cluster_time();
   Sources sources(site, dial, options.bytes_per_second_max);
   Manifest after{site_id, before.run + 1, now, site->settings.rate.per_second};
+  after.restored = restored;
   const Window present = archive::window_of(site->slot_at(now));
   WindowSet settled = find_settled(sources, *site, present, after);
-  // Side files follow the stores', so this run would drop the last copy of the summaries and events.
+  // The backup takes on the stores' doubts, so it would then vouch for nothing.
   if (has_lost_its_past(before, after)) {
     throw Error(
         "the stores have lost all that this backup has, so it stays as it was: restore from it, or back up "
@@ -204,6 +248,7 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   }
   for (const NodeId store : site->nodes_with(Role::store))
     after.stores.push_back(copy_side_files(sources, *site->find_node(store), folder, options));
+  after.logbook = merge_logbooks(after.stores, folder, options.on_damage);
 
   Outlines outlines = ask_for_outlines(sources);
   const WindowSet pruned = options.prunes ? outlines.expired : WindowSet{};
@@ -216,8 +261,8 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
     for (Window page = archive::page_start(span.from); page < span.until; page += archive::page_windows)
       runs.try_emplace(page);
   }
-  PageCopier copier(folder, sources, *site, options, with_new_receipts,
-                    options.prunes ? find_deleted(sources, pruned) : store::ByKind<WindowSet>{});
+  const Deleted deleted = options.prunes ? find_deleted(sources, pruned) : Deleted{};
+  PageCopier copier(folder, sources, *site, options, with_new_receipts, deleted.blocks);
   for (const auto& [page, run] : runs) after.pages.push_back(copier.copy({page, run}, outlines.pages[page]));
 
   // Retention may have got to a window before this run did. Of those, what the last run said stands.
@@ -229,12 +274,18 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   open_to_backfill.add({archive::window_of(site->slot_at(now - store::Admission::backfill_max)), present});
   after.open_to_backfill = open_to_backfill.spans();
 
+  // After the blocks, so that it has the last summary of all that has been deleted.
+  SummaryCopy summaries(folder, site->settings.rate);
+  summaries.update(sources, *site, options);
+  after.summaries = summaries.pages_outside(deleted.summaries);
+
   // Last, so that they have the model of every estimate and the key of every frame.
   update_folder();
   after.estimates_before = std::max(before.estimates_before, site->slot_at(cluster_time()) + 1);
   after.site_files = copy_site_files(*site, folder);
   folder.commit(after);
   folder.remove_unnamed_files();
+  summaries.prune(deleted.summaries);
 
   BackupResult result{sources.bytes_received()};
   for (const WindowSpan span : copier.unfinished().spans())
@@ -248,6 +299,8 @@ Contents verify(const BackupFolder& folder, const OnDamage& on_damage) {
   const auto count = [&](ByteView bytes) { contents.bytes += bytes.size(); };
   for (const FileCopy& file : manifest.site_files)
     folder.read_file(file, Copies::two, "the site", on_damage, count);
+  folder.read_file(manifest.logbook, Copies::two, "the site", on_damage, count);
+  contents.bytes += SummaryCopy(folder, SlotRate{manifest.rate}).verify(on_damage);
   for (const StoreCopy& store : manifest.stores) {
     for (const FileCopy& file : store.side_files)
       folder.read_file(file, Copies::one, store.name, on_damage, count);

@@ -101,6 +101,7 @@ void BackupFolder::remove_unnamed_files() {
     }
   };
   name_pieces(manifest_.site_files, Copies::two);
+  name_pieces({manifest_.logbook}, Copies::two);
   for (const StoreCopy& store : manifest_.stores) name_pieces(store.side_files, Copies::one);
   for (const char* folder : piece_folders) keep_only(folder, pieces);
 
@@ -126,6 +127,15 @@ Digest BackupFolder::put_piece(ByteView bytes, Copies copies) {
     write_file(path_ / path, as_text(bytes), true);
   }
   return digest;
+}
+
+FileCopy BackupFolder::put_file(const std::string& name, ByteView content) {
+  FileCopy copy{{name, content.size()}};
+  for (std::size_t size = 0; !content.empty(); content = content.subspan(size)) {
+    size = std::min(content.size(), store::SideFilePiece::bytes_max);
+    copy.pieces.push_back(put_piece(content.first(size), Copies::two));
+  }
+  return copy;
 }
 
 bool BackupFolder::read_file(const FileCopy& file, Copies copies, const std::string& owner,

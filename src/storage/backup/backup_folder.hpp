@@ -4,12 +4,14 @@
 //
 // The manifest names everything else, and no file that it names is ever changed. A run adds files, replaces
 // the manifest, and only then removes what is no longer named. So a run that is cut short anywhere leaves the
-// last finished backup as it was.
+// last finished backup as it was. Only the summaries are changed in place, as a store changes its own, and
+// such a run may have added to them.
 
 #include <map>
 
 #include "archive/window_set.hpp"
 #include "store/read/side_files.hpp"
+#include "store/summaries/summary_files.hpp"
 
 namespace meridian::backup {
 
@@ -66,13 +68,16 @@ struct Manifest {
   std::vector<WindowSpan> settled;
   std::vector<WindowSpan> open_to_backfill;      // When they were last compared with the stores.
   std::vector<std::vector<WindowSpan>> doubted;  // By shard, as the stores had it.
+  FileCopy logbook;                              // All that any store had in its own, at any run.
+  std::vector<store::FamilyPage> summaries;
+  std::string restored;  // The site's file of that name, which tells it from other copies of itself.
   MERIDIAN_FIELDS(site, run, taken, rate, estimates_before, site_files, stores, pages, settled,
-                  open_to_backfill, doubted)
+                  open_to_backfill, doubted, logbook, summaries, restored)
 
   [[nodiscard]] std::string times_of(WindowSpan span) const;  // "from TIME to TIME"
 };
 
-// A site can't be restored without its own files, so their pieces are kept twice.
+// A site can't be restored without its own files, so their pieces are kept twice. So are the logbook's.
 enum class Copies : std::uint8_t { one = 1, two = 2 };
 
 // It is told of each damaged file, in a sentence that begins with its path in the backup.
@@ -91,6 +96,7 @@ class BackupFolder {
   void remove_unnamed_files();
 
   Digest put_piece(ByteView bytes, Copies copies);
+  FileCopy put_file(const std::string& name, ByteView content);  // In two copies.
   // Gives the pieces in order, with zeros for one that has no sound copy. False if there was such a one.
   bool read_file(const FileCopy& file, Copies copies, const std::string& owner, const OnDamage& on_damage,
                  const std::function<void(ByteView)>& visit) const;

@@ -4,6 +4,7 @@
 #include "archive/quorum.hpp"
 #include "archive/reader/parallel.hpp"
 #include "archive/shards.hpp"
+#include "backup/summary_copy.hpp"
 #include "backup/window_copy.hpp"
 #include "site/folder.hpp"
 #include "store/receipts/coverage_file.hpp"
@@ -32,15 +33,20 @@ class StoresToFill {
 
   void add(const site::NodeSpec& store, const fs::path& folder) {
     Disk& disk = *(stores_[store.id].disk = open_disk(folder));
-    for (const StoreCopy& copy : backup_.manifest().stores) {
-      if (copy.name != store.name) continue;
+    const Manifest& manifest = backup_.manifest();
+    const auto put_back = [&](const FileCopy& file, Copies copies) {
+      place_for(file, folder);
+      backup_.read_file(
+          file, copies, store.name, on_damage_,
+          [to = disk.create(file.source.name)](ByteView bytes) { to->write_at(to->size(), bytes); });
+    };
+    for (const StoreCopy& copy : manifest.stores) {
       for (const FileCopy& file : copy.side_files) {
-        place_for(file, folder);
-        backup_.read_file(
-            file, Copies::one, store.name, on_damage_,
-            [to = disk.create(file.source.name)](ByteView bytes) { to->write_at(to->size(), bytes); });
+        if (copy.name == store.name && file.source.name != manifest.logbook.source.name)
+          put_back(file, Copies::one);
       }
     }
+    if (archive::is_member(site_.shards.front(), store.id)) put_back(manifest.logbook, Copies::two);
   }
 
   // Any thread may call it.
@@ -145,15 +151,20 @@ void restore_site_files(const BackupFolder& backup, const fs::path& folder, Secr
       throw Error("the backup has no sound copy of the site's {}", file.source.name);
     write_file(path, content, is_secret);
   }
-  write_file(folder / site::restored_name, format_time(backup.manifest().taken) + "\n");
+  // The second line tells two restores of one backup apart.
+  write_file(folder / site::restored_name,
+             fmt::format("{}\n{}\n", format_time(backup.manifest().taken), format_time(wall_clock())));
 }
 
 void restore_data(const BackupFolder& backup, const site::Site& site,
                   const std::map<NodeId, fs::path>& folders, Window from, const OnDamage& on_damage) {
   StoresToFill stores(backup, site, on_damage);
+  SummaryCopy summaries(backup, site.settings.rate);
+  summaries.verify(on_damage);
   for (const auto& [id, folder] : folders) {
     const site::NodeSpec& node = *site.find_node(id);
     node.role == Role::store ? stores.add(node, folder) : fence_off_the_past(backup.manifest(), folder);
+    summaries.restore(site, id, folder);
   }
   stores.doubt({0, from});
   for (const PageEntry page : backup.manifest().pages) {

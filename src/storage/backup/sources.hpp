@@ -13,6 +13,8 @@ class Sources {
  public:
   Sources(site::SitePtr site, const archive::Dial& dial, double bytes_per_second_max);
 
+  std::map<NodeId, Bytes> exchange(const std::map<NodeId, Bytes>& requests);
+
   template <Message Reply>
   std::map<NodeId, Reply> ask(const std::map<NodeId, Bytes>& requests) {
     std::map<NodeId, Reply> replies;
@@ -33,7 +35,6 @@ class Sources {
   [[nodiscard]] std::uint64_t bytes_received() const { return bytes_received_; }
 
  private:
-  std::map<NodeId, Bytes> exchange(const std::map<NodeId, Bytes>& requests);
   void require_enough() const;
 
   site::SitePtr site_;

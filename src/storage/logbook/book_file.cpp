@@ -5,9 +5,10 @@
 namespace meridian::logbook {
 namespace {
 
-constexpr const char* name_of(Volume volume) { return volume == Volume::events ? "logbook" : "switching"; }
 constexpr std::uint8_t book_format = 1;
 constexpr std::string_view entry_mark = "MRDNNOTE";  // By which reading goes on after damage.
+
+}  // namespace
 
 Bytes encode_entries(std::span<const Entry> entries) {
   Bytes bytes;
@@ -20,18 +21,19 @@ Bytes encode_entries(std::span<const Entry> entries) {
   return bytes;
 }
 
-}  // namespace
-
 BookFile read_book(Disk& disk, Volume volume) {
-  const std::optional<Bytes> bytes = disk.read_whole(name_of(volume));
-  if (!bytes) return {};
+  const std::optional<Bytes> bytes = disk.read_whole(file_name_of(volume));
+  return bytes ? decode_book(*bytes) : BookFile{};
+}
+
+BookFile decode_book(ByteView bytes) {
   BookFile file;
-  const std::string_view text = as_text(*bytes);
+  const std::string_view text = as_text(bytes);
   std::size_t sound_bytes = 0;
   for (std::size_t at = text.find(entry_mark); at != std::string_view::npos; at = text.find(entry_mark, at)) {
     const std::size_t start = std::exchange(at, at + entry_mark.size());
     try {
-      Reader outer(ByteView(*bytes).subspan(at));
+      Reader outer(bytes.subspan(at));
       const auto record = outer.read<ByteView>();
       Reader inner(record);
       inner.read<std::uint64_t>();
@@ -51,12 +53,12 @@ BookFile read_book(Disk& disk, Volume volume) {
 }
 
 void replace_book(Disk& disk, std::span<const Entry> entries, Volume volume) {
-  disk.replace_whole(name_of(volume), encode_entries(entries));
+  disk.replace_whole(file_name_of(volume), encode_entries(entries));
 }
 
 void append_to_book(Disk& disk, std::span<const Entry> entries, Volume volume) {
-  const std::shared_ptr<File> file = disk.open(name_of(volume));
-  if (!file) throw DiskError("the file '{}' has gone", name_of(volume));
+  const std::shared_ptr<File> file = disk.open(file_name_of(volume));
+  if (!file) throw DiskError("the file '{}' has gone", file_name_of(volume));
   file->write_at(file->size(), encode_entries(entries));
   file->sync();
 }

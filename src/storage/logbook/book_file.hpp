@@ -1,7 +1,7 @@
 #pragma once
 
 // A store's file `logbook` or `switching`: each entry as an archive::record_file_of, after a mark and its
-// size. All three calls block, and throw DiskError.
+// size. Calls with a disk block, and throw DiskError.
 
 #include "base/disk.hpp"
 #include "logbook/messages.hpp"
@@ -12,6 +12,12 @@ struct BookFile {
   std::vector<Entry> entries;  // All that can be read, superseded ones too.
   bool is_sound = false;       // It is there and whole, so it can be appended to.
 };
+
+constexpr const char* file_name_of(Volume volume) {
+  return volume == Volume::events ? "logbook" : "switching";
+}
+Bytes encode_entries(std::span<const Entry> entries);
+BookFile decode_book(ByteView bytes);  // Throws archive::NewerFormat.
 
 BookFile read_book(Disk& disk, Volume volume = {});  // Also throws archive::NewerFormat.
 void replace_book(Disk& disk, std::span<const Entry> entries, Volume volume = {});

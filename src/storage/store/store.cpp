@@ -152,6 +152,7 @@ class Store final : public node::Node {
       case archive::AskLastEstimates::kind:
         if (from.role == Role::estimator) return serve(now, from, message);
         break;
+      case FetchSummaries::kind:
       case ListSideFiles::kind:
       case ReadSideFile::kind:
         if (may_back_up) return serve(now, from, message);

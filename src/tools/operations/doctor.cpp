@@ -16,6 +16,7 @@
 #include "operations/upgrade.hpp"
 #include "site/cell_view.hpp"
 #include "site/config_file.hpp"
+#include "site/folder.hpp"
 #include "site/retention.hpp"
 #include "site/secrets.hpp"
 
@@ -98,6 +99,12 @@ class Doctor {
         note(Severity::failure, "{} at {}:{}: {}", node.name, node.host, node.link_port,
              examination_.answers[i].value("error", ""));
       }
+    }
+    for (const std::string& host : examination_.hosts_of_old_site) {
+      note(Severity::failure,
+           "the site that this one was restored from still runs at {}: stop it there, as stations and "
+           "subscribers may be using it",
+           host);
     }
     return fmt::format("all {} nodes answer", site_.nodes.size());
   }
@@ -372,6 +379,32 @@ class Doctor {
   std::vector<Diagnosis> diagnoses_;
 };
 
+// The old nodes' credentials are revoked here, but they don't know it.
+std::set<std::string> find_old_site(site::Site site, std::span<const trust::CertificateFacts> in_force,
+                                    const net::TlsPtr& tls) {
+  if (!std::filesystem::exists(site.folder / site::restored_name)) return {};
+  std::vector<site::NodeSpec> former = site.history->origin->nodes;
+  for (const site::ChangePtr& change : site.history->changes) {
+    for (const site::Action& action : change->actions) {
+      if (const auto* put = std::get_if<site::PutNode>(&action)) former.push_back(put->node);
+    }
+  }
+  std::erase_if(former, [&](const site::NodeSpec& node) {
+    return site.find_node(node.id) == nullptr || site.find_node(node.id)->host == node.host;
+  });
+  site.revoked_serials.clear();
+  std::set<std::string> hosts;
+  for (std::size_t i = 0; const json& answer : node::query_status(site, former, tls)) {
+    const auto is_its_own = [&](const trust::CertificateFacts& facts) {
+      return facts.identity.serial == answer.value("serial", "");
+    };
+    // A machine may have kept its former address beside the new one.
+    if (!answer.contains("error") && std::ranges::none_of(in_force, is_its_own)) hosts.insert(former[i].host);
+    ++i;
+  }
+  return hosts;
+}
+
 }  // namespace
 
 Examination examine(const site::Site& site, const Credential& credential) {
@@ -381,6 +414,7 @@ Examination examine(const site::Site& site, const Credential& credential) {
                           .began = wall_clock()};
   examination.answers = node::query_status(site, site.nodes, tls);
   examination.ended = wall_clock();
+  examination.hosts_of_old_site = find_old_site(site, examination.certificates, tls);
   examination.awaits_a_station = excuse_gateways(site, examination.answers);
   if (load_holder(credential.holder_file).facts().identity.role < Role::operator_) return examination;
   for (std::size_t i = 0; i < site.nodes.size(); ++i) {

@@ -19,6 +19,7 @@ struct Examination {
   Instant began;  // By this machine's clock, the answers were made between these two.
   Instant ended;
   bool awaits_a_station = false;
+  std::set<std::string> hosts_of_old_site;  // Nodes of the site that this one was restored from answer there.
 };
 
 enum class Severity { good, warning, failure };

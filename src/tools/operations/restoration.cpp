@@ -1,6 +1,9 @@
 #include "operations/restoration.hpp"
 
+#include <fmt/ranges.h>
+
 #include "backup/restore.hpp"
+#include "node/status_links.hpp"
 #include "operations/access/access.hpp"
 #include "operations/access/bundles.hpp"
 #include "site/folder.hpp"
@@ -63,9 +66,38 @@ std::vector<std::string> restore_nodes(const backup::BackupFolder& backup, const
   return names;
 }
 
+// While addresses stay the same, no node can run twice. At new ones the restored nodes would be a second
+// site, with other estimates for the same timestamps, or would reach the first and have its nodes shut out.
+void require_stopped(const site::Site& site) {
+  const std::vector<nlohmann::json> answers =
+      node::query_status(site, site.nodes, std::make_shared<net::Tls>(site::user_credential(site)));
+  std::set<std::string> running;
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    if (!answers[i].contains("error")) running.insert(site.nodes[i].machine);
+  }
+  if (!running.empty())
+    throw Error(
+        "the site is still running on {}: stop it there first, as two copies of a site must never run at "
+        "once",
+        fmt::join(running, ", "));
+}
+
 // No cluster runs that could take this change, so it goes to the nodes in their bundles.
+site::SitePtr record_change(const site::SitePtr& site, const changes::Draft& draft) {
+  const trust::Holder holder = load_holder(site::user_credential(*site).holder_file);
+  const Identity user = holder.facts().identity;
+  const site::ChangePtr change = site::make_change(
+      {site->history->next_sequence(), wall_clock(), user, user.name, user.role, "restored from a backup"},
+      site::with_removals_noted(*site, draft.actions), &holder);
+  site::SitePtr changed = site::admit_change(site, change, wall_clock());
+  site::write_change(*open_disk(site->folder / site::changes_name), *change);
+  site::write_secrets(draft.secrets);
+  return changed;
+}
+
 void move_machines(const site::SitePtr& site, const std::map<std::string, std::string>& hosts) {
-  changes::Draft draft;
+  require_stopped(*site);
+  changes::Draft removal, draft;
   std::vector<Applicant> applicants;
   for (const auto& [machine, host] : hosts) {
     if (std::ranges::count(site->nodes, machine, &site::NodeSpec::machine) == 0)
@@ -74,20 +106,16 @@ void move_machines(const site::SitePtr& site, const std::map<std::string, std::s
     for (site::NodeSpec node : site->nodes) {
       if (node.machine != machine) continue;
       node.host = host;
-      std::ranges::move(revocations_for(*site, node.name), std::back_inserter(draft.actions));
+      std::ranges::move(revocations_for(*site, node.name), std::back_inserter(removal.actions));
+      removal.actions.emplace_back(
+          site::RemoveHolder{node.name});  // It may have been renewed since the backup.
       draft.actions.emplace_back(site::PutNode{node});
       applicants.push_back(applicant_for(node));
     }
   }
-  issue_into(draft, *site, applicants);
-  const trust::Holder holder = load_holder(site::user_credential(*site).holder_file);
-  const Identity user = holder.facts().identity;
-  const site::ChangePtr change = site::make_change(
-      {site->history->next_sequence(), wall_clock(), user, user.name, user.role, "restored from a backup"},
-      site::with_removals_noted(*site, draft.actions), &holder);
-  site::admit_change(site, change, wall_clock());
-  site::write_change(*open_disk(site->folder / site::changes_name), *change);
-  site::write_secrets(draft.secrets);
+  const site::SitePtr without_them = record_change(site, removal);
+  issue_into(draft, *without_them, applicants);
+  record_change(without_them, draft);
 }
 
 }  // namespace

@@ -102,6 +102,13 @@ const PageState* find_page(const SummaryStates& states, Window page) {
   return found != states.pages.end() && found->page == page ? &*found : nullptr;
 }
 
+bool include_all_saved_summaries(const std::map<NodeId, SummaryStates>& answers, const site::Shard& keepers) {
+  return covers_all_saved(keepers, [&](NodeId store) {
+    if (!answers.contains(store)) return Witness::silent;
+    return answers.at(store).has_all_summaries ? Witness::sure : Witness::unsure;
+  });
+}
+
 std::uint64_t basis_print(const Basis& basis, const AskSummaryStates& request) {
   std::uint64_t print = 0;
   for (const auto [from, until] : request.spans) {

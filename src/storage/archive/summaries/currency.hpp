@@ -27,6 +27,9 @@ struct Currency {
 
 const PageState* find_page(const SummaryStates& states, Window page);  // Null if it has nothing of it.
 
+// Whether the keepers that gave these answers have every saved summary between them.
+bool include_all_saved_summaries(const std::map<NodeId, SummaryStates>& answers, const site::Shard& keepers);
+
 // A store that judges frames by another site than the asker's vouches for nothing.
 std::uint64_t basis_print(const Basis& basis, const AskSummaryStates& request);
 

@@ -15,6 +15,15 @@ std::vector<Family> Family::all_of_cell(CellId cell, const site::Site& site) {
   return families;
 }
 
+std::vector<Family> Family::all_of(const site::Site& site) {
+  std::vector<Family> families;
+  families.reserve(site.shards.size());
+  for (std::size_t shard = 0; shard < site.shards.size(); ++shard) families.push_back(of_shard(shard));
+  for (CellId cell = 1; cell <= site.cell_count(); ++cell)
+    std::ranges::copy(all_of_cell(cell, site), std::back_inserter(families));
+  return families;
+}
+
 FamilyHome::FamilyHome(Family family, const site::Site& site) {
   if (family.is_of_estimates() ? family.original().number - Family::first_cell >= grid::cells_max
                                : family.number >= site.shards.size())

@@ -18,7 +18,8 @@ struct Family {
 
   static Family of_shard(std::size_t shard) { return {static_cast<std::uint32_t>(shard)}; }
   static Family of_cell(CellId cell) { return {first_cell + cell - 1}; }
-  static Family of_stream(Stream stream, const site::Site& site);               // As `original`.
+  static Family of_stream(Stream stream, const site::Site& site);  // As `original`.
+  static std::vector<Family> all_of(const site::Site& site);
   static std::vector<Family> all_of_cell(CellId cell, const site::Site& site);  // In order of time.
 
   [[nodiscard]] Family original() const { return {number & ~regrouped}; }

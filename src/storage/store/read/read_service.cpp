@@ -151,6 +151,7 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
             SideFiles answer = list_side_files(disk_, asked);
             for (const Kind kind : kinds)
               answer.thinned[kind] = segment_store_.thinned(kind).windows().spans();
+            answer.without_summaries = keeper_.retention().snapshot().without_summaries.spans();
             return encode(answer);
           },
           std::move(reply));

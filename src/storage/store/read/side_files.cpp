@@ -25,6 +25,7 @@ bool is_side_file(std::string_view name) {
   constexpr std::array unfinished{".draft", ".unfinished", ".aside"};
   const std::string_view top = name.substr(0, name.find('/'));
   return name.find("..") == std::string_view::npos && std::ranges::count(of_this_disk, top) == 0 &&
+         top != "summaries" &&
          std::ranges::none_of(prefixes, [&](const char* prefix) { return top.starts_with(prefix); }) &&
          std::ranges::none_of(of_blocks, [&](const char* suffix) { return top.ends_with(suffix); }) &&
          std::ranges::none_of(unfinished, [&](const char* suffix) { return name.ends_with(suffix); });

@@ -1,8 +1,8 @@
 #pragma once
 
-// A store's side files are all that it has besides its blocks and receipts, the site's changes, and the
-// records of its own disk. A backup copies them without knowing what they are, and puts them back as an old
-// disk would have them. So each must be replaced whole, or only appended to.
+// A store's side files are all that it has besides its blocks, receipts and summaries, the site's changes,
+// and the records of its own disk. A backup copies them without knowing what they are, and puts them back as
+// an old disk would have them. So each must be replaced whole, or only appended to.
 
 #include "archive/upkeep_messages.hpp"
 #include "base/disk.hpp"
@@ -31,7 +31,8 @@ struct SideFiles {
   std::vector<SideFile> files;
   ByKind<std::vector<archive::WindowSpan>>
       thinned;  // Where they say that retention has deleted just one kind.
-  MERIDIAN_FIELDS(id, files, thinned.frames, thinned.estimates)
+  std::vector<archive::WindowSpan> without_summaries;  // Those are past their retention time.
+  MERIDIAN_FIELDS(id, files, thinned.frames, thinned.estimates, without_summaries)
 };
 
 struct ReadSideFile {

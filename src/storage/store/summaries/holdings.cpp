@@ -16,13 +16,10 @@ SummarySite::SummarySite(site::SitePtr its_site, NodeId store)
       basis(*site),
       sightings_before(archive::window_of(site->settings.rate.slots_in(frames::sightings_needed_before)) + 1),
       sightings_after(archive::window_of(site->settings.rate.slots_in(frames::sightings_needed_after)) + 1) {
-  const auto consider = [&](Family family) {
+  for (const Family family : Family::all_of(*site)) {
     if (archive::FamilyHome home(family, *site); home.stores.contains(store))
       homes.emplace(family, std::move(home));
-  };
-  for (std::size_t shard = 0; shard < site->shards.size(); ++shard) consider(Family::of_shard(shard));
-  for (CellId cell = 1; cell <= site->cell_count(); ++cell)
-    std::ranges::for_each(Family::all_of_cell(cell, *site), consider);
+  }
 }
 
 std::vector<std::uint64_t> SummarySite::prints_for(Family family, Window window, bool has_refusals) const {

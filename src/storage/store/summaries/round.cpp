@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "archive/gaps.hpp"
-#include "store/summaries/peer_messages.hpp"
+#include "store/summaries/fetch.hpp"
 
 namespace meridian::store {
 namespace {
@@ -65,13 +65,8 @@ void SummaryRound::run() {
   }
   has_more |= (has_advanced_ && worked_on > 0) || (open.size() < open_before && open.size() > newest.size());
 
-  const auto witness_of = [&](NodeId store) {
-    const auto states = currency_.states.find(store);
-    if (states == currency_.states.end()) return archive::Witness::silent;
-    return states->second.has_all_summaries ? archive::Witness::sure : archive::Witness::unsure;
-  };
   progress_.has_all |= progress_.unfetched_pages.empty() &&
-                       archive::covers_all_saved(site_.shards[home_.own_shard], witness_of);
+                       archive::include_all_saved_summaries(currency_.states, site_.shards[home_.own_shard]);
 }
 
 void SummaryRound::drop_expired() {
@@ -138,33 +133,11 @@ bool SummaryRound::fetch(Window page) {
     if (print_at(store, page) != print_at(setting_.self, page) && print_at(store, page) != 0)
       others.insert(store);
   }
-  const auto offers =
-      reader_.ask_all<archive::Editions>(others, archive::AskEditions{0, family_, key.span()}, ample);
-  bool is_behind = offers.size() < others.size();
-  for (const auto& [store, offer] : offers) {
-    FetchSummaries request{0, family_, progress_.is_keeper};
-    const auto index = files_.index(key);
-    for (Window window = page; window < page + std::min(std::ssize(offer.editions), archive::page_windows);
-         ++window) {
-      const SummaryLabel* own = index->find(window);
-      if (offer.editions[window - page] > (own != nullptr ? own->edition : archive::Edition{}) &&
-          !unkept_.contains(window))
-        request.windows.push_back(window);
-    }
-    while (!request.windows.empty()) {
-      const auto replies = reader_.ask_all<FetchedSummaries>({store}, request, ample);
-      is_behind |= replies.empty();
-      if (replies.empty() || replies.at(store).summaries.empty()) break;
-      const std::vector<LabelledTable>& summaries = replies.at(store).summaries;
-      for (const LabelledTable& summary : summaries) {
-        if (std::erase(request.windows, summary.label.window) == 0 || summary.label.edition.number == 0)
-          throw Malformed("a store sent another summary than the one asked for");
-      }
-      files_.put(key, summaries);
-      is_behind = has_advanced_ = true;
-    }
-  }
-  return is_behind;
+  const SummaryFetch fetched =
+      fetch_later_editions([&](const auto& requests) { return reader_.ask(requests, ample); }, others, key,
+                           progress_.is_keeper, unkept_, files_);
+  has_advanced_ |= fetched.took_any;
+  return fetched.took_any || !fetched.heard_all;
 }
 
 WindowSet SummaryRound::wanted_in(Window page) const {

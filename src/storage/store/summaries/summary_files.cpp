@@ -158,6 +158,10 @@ std::vector<FamilyPage> SummaryFiles::pages() const {
   return pages;
 }
 
+std::array<std::string, 2> SummaryFiles::names_of(FamilyPage key) const {
+  return {file_of(key, "index"), tables_of(key, head(key).value_or(PageHead{}).generation)};
+}
+
 std::set<Window> SummaryFiles::take_changed_pages() {
   const std::scoped_lock lock(mutex_);
   return std::exchange(changed_pages_, {});
@@ -251,6 +255,19 @@ archive::Sheet SummaryFiles::sheet_of(FamilyPage key, const PageIndex& index, co
       sheet[subject] = archive::decode_summary(subject, bytes);
   });
   return sheet;
+}
+
+std::optional<std::string> SummaryFiles::damaged_file(FamilyPage key) {
+  const auto [index_name, tables_name] = names_of(key);
+  PageIndex stored = load_index(key);
+  if (stored.labels.empty()) return index_name;
+  try {
+    for (const TablePlace* place : stored.tables())
+      use_tables(key, stored.head.generation, [&](File& file) { read_table(file, *place); });
+  } catch (const Error&) {
+    return tables_name;
+  }
+  return std::nullopt;
 }
 
 void SummaryFiles::note_comparison(Family family, const PageHead& head) {
@@ -421,6 +438,11 @@ void SummaryFiles::save_head(FamilyPage key) {
   const Bytes content = archive::record_file_of(summaries_format, encode(heads_.at(key)));
   lock.unlock();
   unless_unusable([&] { disk_.create(file_of(key, "head"))->write_at(0, content); });
+}
+
+void SummaryFiles::drop_damage(FamilyPage key) {
+  suspect(key);
+  if (head(key)) scrub(0);
 }
 
 std::uint64_t SummaryFiles::scrub(std::uint64_t random) {

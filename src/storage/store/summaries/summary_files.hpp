@@ -41,6 +41,7 @@ struct LabelledTable {
 struct FamilyPage {
   Family family;
   Window page = 0;
+  MERIDIAN_FIELDS(family, page)
   auto operator<=>(const FamilyPage&) const = default;
 
   [[nodiscard]] WindowSpan span() const { return {page, page + archive::page_windows}; }
@@ -80,7 +81,9 @@ class SummaryFiles {
   [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
   [[nodiscard]] std::vector<PageHead> heads(Family family, WindowSpan span) const;
+  [[nodiscard]] std::optional<PageHead> head(FamilyPage key) const;
   [[nodiscard]] std::vector<FamilyPage> pages() const;
+  [[nodiscard]] std::array<std::string, 2> names_of(FamilyPage key) const;  // Its index, and its tables.
   std::set<Window> take_changed_pages();
   // Three machines have the page's editions with that print.
   void note_on_three(FamilyPage key, std::uint64_t print);
@@ -92,6 +95,7 @@ class SummaryFiles {
             const std::function<void(archive::SummaryParts::Part)>& visit);
   Bytes table_of(FamilyPage key, const PageIndex& index, const SummaryLabel& label);
   archive::Sheet sheet_of(FamilyPage key, const PageIndex& index, const SummaryLabel& label);
+  std::optional<std::string> damaged_file(FamilyPage key);  // It reads the whole page.
   // Keeps `outdated` and `compared_with`, unless the page has changed.
   void note_comparison(Family family, const PageHead& head);
 
@@ -104,11 +108,11 @@ class SummaryFiles {
   void save_head(FamilyPage key);  // It spares the next start the index, and the comparison.
   // Checks some tables, each call the next, and drops the damaged. Returns the cost in bytes.
   std::uint64_t scrub(std::uint64_t random);
+  void drop_damage(FamilyPage key);
 
  private:
   class PageReader;
 
-  [[nodiscard]] std::optional<PageHead> head(FamilyPage key) const;
   // A page that fails is the next to be scrubbed.
   void use_tables(FamilyPage key, std::uint32_t generation, const std::function<void(File&)>& use);
   PageIndex load_index(FamilyPage key);
