@@ -80,6 +80,8 @@ class Audience::Subscriber {
                            },
                        .on_correction = [](const client::Estimate&) {}}) {}
 
+  client::FeedTraffic take_traffic() { return subscription_.take_traffic(); }
+
   void narrow(std::pair<Slot, Slot>& span) const {
     if (arrivals_.empty()) return void(span.second = 0);
     span = {std::max(span.first, arrivals_.front().slot - every_ + 1),
@@ -203,6 +205,16 @@ std::pair<Slot, Slot> Audience::span_of_all() {
     }).get();
   }
   return span;
+}
+
+client::FeedTraffic Audience::take_traffic() {
+  client::FeedTraffic traffic;
+  for (const auto& own : threads_) {
+    net::run_on(own->thread.loop(), [&] {
+      for (const auto& subscriber : own->subscribers) traffic += subscriber->take_traffic();
+    }).get();
+  }
+  return traffic;
 }
 
 std::vector<Reception> Audience::receptions(Slot from, Slot until) {

@@ -49,6 +49,7 @@ class Audience {
   void wait_until_served(const std::function<void()>& pause) const;
   // From the first slot that every subscriber has had a record of, until the first that one still awaits.
   std::pair<Slot, Slot> span_of_all();
+  client::FeedTraffic take_traffic();  // Of all, since the last call.
   // Ask only for slots whose deadline has passed.
   std::vector<Reception> receptions(Slot from, Slot until);
   // First records that were not for the very next timestamp that their subscriber was due.

@@ -69,6 +69,15 @@ void await_stragglers(Audience& audience, Slot from, Slot until) {
     std::this_thread::sleep_for(200ms);
 }
 
+void print_traffic(const client::FeedTraffic& traffic, double seconds) {
+  const auto mbit_s = [seconds](std::uint64_t bytes) { return 8e-6 * static_cast<double>(bytes) / seconds; };
+  fmt::print(
+      "Subscribers took {:.1f} Mbit/s: {:.1f} of first versions, where {:.1f} were needed, and {:.1f} of "
+      "corrections. They asked standbys {} times.\n",
+      mbit_s(traffic.bytes), mbit_s(traffic.first_bytes), mbit_s(traffic.needed_bytes),
+      mbit_s(traffic.correction_bytes), traffic.races);
+}
+
 int run(Options options) {
   options.audience.part = options.part[0];
   options.audience.parts = options.part[1];
@@ -93,6 +102,10 @@ int run(Options options) {
   const SlotRate rate = site->settings.rate;
   const Slot from = rate.at_or_after(*options.from);
   const Slot until = from + rate.slots_in(from_seconds(options.seconds));
+  std::this_thread::sleep_until(*options.from);
+  audience.take_traffic();
+  std::this_thread::sleep_until(rate.time_of(until));
+  print_traffic(audience.take_traffic(), options.seconds);
   std::this_thread::sleep_until(rate.time_of(until) + site->settings.deadline + settling);
   await_stragglers(audience, from, until);
   write_file(options.file, table_of(audience, judge, world, rate, from, until));

@@ -12,6 +12,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import tomllib
 from collections import defaultdict
@@ -50,6 +51,21 @@ def print_gateways(site: Path, load: dict[str, Any], traffic: list[dict[str, Any
     return max(threads.values())
 
 
+def limit_link(ports: list[int], rates_mbit: list[float], begin: float, seconds: float) -> None:
+    """Puts all that these ports send in one queue of 100 ms, at each rate for an equal time."""
+    def tc(command: str) -> None:
+        subprocess.run(["tc", *command.split()], check=True)
+
+    tc("qdisc add dev lo root handle 1: htb")
+    for port in ports:
+        tc(f"filter add dev lo parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:1")
+    for step, mbit in enumerate(rates_mbit):
+        sleep_until(begin + step * seconds / len(rates_mbit))
+        tc(f"class replace dev lo parent 1: classid 1:1 htb rate {mbit}mbit burst 64k cburst 64k "
+           "quantum 64000")
+        tc(f"qdisc replace dev lo parent 1:1 handle 2: bfifo limit {round(mbit * 12_500)}")
+
+
 def run(options: argparse.Namespace, site: Path, running: list[subprocess.Popen[bytes]]) -> bool:
     def start(program: str, *arguments: object) -> subprocess.Popen[bytes]:
         with options.log.open("ab") as log:
@@ -64,7 +80,8 @@ def run(options: argparse.Namespace, site: Path, running: list[subprocess.Popen[
 
     start("decisions_bench", site, "--links", "lab",
           *(["--scenario", options.scenario, "--corrections"] if options.scenario else []))
-    for node in tomllib.loads((site / "meridian.toml").read_text())["node"]:
+    nodes = tomllib.loads((site / "meridian.toml").read_text())["node"]
+    for node in nodes:
         if node["role"] in ("store", "gateway"):
             start("meridian", "node", site, node["name"])
     give_up = time.time() + 150
@@ -77,6 +94,9 @@ def run(options: argparse.Namespace, site: Path, running: list[subprocess.Popen[
                      "--seconds", options.seconds, "--subscribers", options.subscribers,
                      "--taking-everything", options.taking_everything,
                      "--threads", options.taking_everything + options.subscribers // 30)
+    if options.link_mbit:
+        ports = [node["link_port"] for node in nodes if node["role"] == "gateway"]
+        threading.Thread(target=limit_link, args=(ports, options.link_mbit, begin, options.seconds)).start()
     sleep_until(begin)
     traffic, began = [reports()], time.time()
     load = meter.measure([one.pid for one in running], "127.0.0.1", options.seconds / 2)
@@ -102,7 +122,13 @@ def main() -> None:
     parser.add_argument("--init", default="", help="options for `meridian init`, in place of the plan's")
     parser.add_argument("--log", type=Path, default=Path(os.devnull))
     parser.add_argument("--programs", type=Path, default=Path(__file__).resolve().parents[2] / "build")
+    parser.add_argument("--link-mbit", type=float, nargs="+", help="the subscribers share a link that has "
+                        "these rates in turn; it needs root, for a network namespace")
+    parser.add_argument("--isolated", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
+    if options.link_mbit and not options.isolated:
+        os.execvp("unshare", ["unshare", "--net", "sh", "-c", 'ip link set lo up mtu 9000 && exec "$@"', "sh",
+                              sys.executable, *sys.argv, "--isolated"])
     plan = Plan(Size(options.buses, options.subscribers, options.taking_everything))
     gateways = next(tier.count for tier in plan.tiers if tier.role == "gateway")
     init = options.init or f"--gateways {gateways} --relays {plan.relays}"

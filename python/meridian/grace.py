@@ -3,34 +3,38 @@
 from __future__ import annotations
 
 LEAST_S = 0.003
-MOST_S = 0.048
-HALF_LIFE_S = 4.0
-STREAK_SPAN_S = 0.5
-RACES_BEFORE_MOVING = 3
+USUAL_MOST_S = 0.024  # With no debt.
+COPIES_SHARE = 0.02
+COPIES_FREE = 3  # Enough for two failures in a row.
+COPIES_TO_DOUBLE = 0.5  # Steep, as the copies are themselves a queue.
 
 
 class Grace:
     """How long the active gateway may be behind a standby's word. Times are of the steady clock.
 
-    A few bytes always outrun an estimate, and by far on a slow link of the subscriber's own, which a second
-    copy would only slow further. That shows as moves that don't help, so each move that closely follows
-    another doubles the grace.
+    A few bytes always outrun an estimate, and by far on a full link, which a second copy would only fill
+    further. So second copies are a debt, which is paid off at a small share of the feed's rate, and the grace
+    grows with the debt without limit.
     """
 
-    def __init__(self) -> None:
-        self._grace_s = LEAST_S
-        self._moved = self._raced = 0.0
-        self._races = 0
+    def __init__(self, interval_s: float) -> None:
+        self._interval_s = interval_s
+        self._mean_lag_s = self._paid_at = 0.0
 
     def at(self, steady: float) -> float:
-        return max(LEAST_S, self._grace_s / (1 << min(int((steady - self._moved) / HALF_LIFE_S), 8)))
+        debt = COPIES_SHARE * (self._paid_at - steady) / self._interval_s
+        return float(self._usual_s() * 2 ** min(max((debt - COPIES_FREE) / COPIES_TO_DOUBLE, 0), 20))
 
-    def note_race(self, steady: float) -> bool:
-        """The standby has been asked. Returns whether that has happened too often of late."""
-        self._races = self._races + 1 if steady - self._raced < STREAK_SPAN_S else 1
-        self._raced = steady
-        return self._races >= RACES_BEFORE_MOVING
+    def is_in_debt(self, steady: float) -> bool:
+        return steady < self._paid_at
 
-    def note_move(self, steady: float) -> None:
-        self._grace_s = min(MOST_S, self.at(steady) * (2 if steady - self._moved < STREAK_SPAN_S else 1))
-        self._moved, self._races = steady, 0
+    def note_lag(self, lag_s: float) -> None:
+        """A record was whole this long after a standby's word of it. A large one always takes a while."""
+        self._mean_lag_s += (min(lag_s, 2 * self._usual_s()) - self._mean_lag_s) / 8
+
+    def note_copies(self, span_s: float, steady: float) -> None:
+        """A second gateway sends this span of the feed."""
+        self._paid_at = max(self._paid_at, steady) + span_s / COPIES_SHARE
+
+    def _usual_s(self) -> float:
+        return min(max(3 * self._mean_lag_s, LEAST_S), USUAL_MOST_S)

@@ -45,6 +45,11 @@ CONNECT_MAX_S = 1.5  # A fresh attempt gets through a healed network sooner than
 SHARING_S = 2.0  # Two gateways that each lack other cells are both taken, or every record would need a race.
 RETURN_INTERVAL_S = 2.0  # Between steps back from gateways of the whole grid to its group's.
 ELSEWHERE_HEEDED_S = 20.0  # By then a new cut has come, and the old cells' last corrections.
+STALL_MAX_S = 0.1
+# Past the deadline it is most likely we who are behind, and a second copy would add to that.
+LATE_GRACE_LEAST_S = 1.0
+LATE_STALL_S = 0.4
+RETURN_PAUSE_LEAST_S, RETURN_PAUSE_MAX_S = 0.5, 8.0  # Before it tries its first choice again.
 FUTURE_MAX_S = 2.0
 # A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
 STEP_BACK_WAITED_MAX_S = 12.0
@@ -79,6 +84,7 @@ class Source:
     offered: int = 0  # The newest slot that it has said it has an estimate for.
     skipped_cells: list[int] = field(default_factory=list)  # For its next report.
     shares_until: float = 0
+    is_prompt: bool = False  # Its last word met no long queue, so our own link has room.
     named_missed: bool = False  # Its next count of missed corrections is of those.
     bus: NDArray[np.int32] = field(default_factory=lambda: np.empty(0, np.int32))
     clock_offset_s: float | None = None  # The gateway's time less our steady clock.
@@ -132,13 +138,17 @@ class Subscription:
         self._active = self._sources[0]
         self._expected_age_s = site.deadline_s
         self._corrections = on_correction is not None
-        self._grace = Grace()
         self._patience = Patience()
         self._sender: Source | None = None  # The last to bring an estimate that the next record needs.
         self._started: float | None = None
         self._last_read = 0.0
         self._overdue = False
         self._interval_s = wanted.every / site.frames_per_second
+        self._grace = Grace(self._interval_s)
+        self._lacking_since = math.inf  # What a standby has; and no part of the due record has come since.
+        self._raced_until: float | None = None  # While a race lasts: how far its copies are counted.
+        self._at_first_choice = self._went_back = 0.0
+        self._return_pause_s = RETURN_PAUSE_LEAST_S
         self._last_news = self._last_search = self._steered = 0.0
         self._polled = 0.0  # Silence counts only up to the last look at the sockets.
         self._catching_up = False
@@ -181,9 +191,10 @@ class Subscription:
             wait_s = TICK_S
             idle = not self._awaits_records()
         if self._sender:
-            self._move_to(self._sender)
+            self._note_completion(record.slot, self._sender, time.monotonic())
         self._sender = None
-        if time.monotonic() - self._steered > SEARCH_DELAY_S:  # A slow reader never waits.
+        # A slow reader never waits. And a race must not go on while the caller is away.
+        if time.monotonic() - self._steered > SEARCH_DELAY_S or self._raced_until is not None:
             self._steer(time.monotonic() - self._started)
         self._returned = time.monotonic()
         return record
@@ -315,6 +326,8 @@ class Subscription:
                 if estimates:
                     source.offered = slot
                     self._note_news(source, slot)
+                age_s = self._now_s() - slot / self._site.frames_per_second
+                source.is_prompt = age_s < self._expected_age_s + self._stall_s() / 4
                 if len(source.reports) < REPORTS_MAX:
                     source.reports[slot] = Report(estimates, source.skipped_cells, time.monotonic())
                 source.skipped_cells = []
@@ -389,6 +402,9 @@ class Subscription:
             self._start_over(time_s)
         if part.estimate.version == 1:
             self._note_news(source, slot)
+            # One that comes after our own skip shows a full link, to which other gateways would only add.
+            if source.subscribed and slot <= (self._merger.next_slot or 0):
+                self._lacking_since, self._last_news = math.inf, time.monotonic()
         self._note_reading(slot)
         held = self._merger.estimates_held(slot)
         self._merger.add(part)
@@ -564,24 +580,48 @@ class Subscription:
         if standbys and all(source.tls is not tls for source in self._linked()):
             self._hang_up(standbys[0])
 
-    def _move_to(self, source: Source) -> None:
-        if source is not self._active:
-            self._active = source
-            self._grace.note_move(time.monotonic())
+    def _note_completion(self, slot: int, sender: Source, steady: float) -> None:
+        words = [one.reports[slot].heard for one in self._sources if slot in one.reports]
+        self._grace.note_lag(steady - min(words, default=steady))
+        self._active = sender
+        self._return_to_the_first_choice(slot, steady)
+
+    def _return_to_the_first_choice(self, handed_over: int, steady: float) -> None:
+        """Races alone would pile feeds up at the quickest gateway. The pause doubles, as it may be slow."""
+        first = {s.link.gateway.name: s for s in self._sources if s.link}.get(self._first_gateway or "")
+        if first is self._active:
+            self._at_first_choice = steady
+        if steady - self._at_first_choice < self._return_pause_s or self._grace.is_in_debt(steady):
+            return
+        if first and first.is_prompt and first.offered >= handed_over - self._wanted.every:
+            is_again = steady - self._went_back < 2 * RETURN_PAUSE_MAX_S
+            pause_s = 2 * self._return_pause_s if is_again else RETURN_PAUSE_LEAST_S
+            self._active, self._return_pause_s = first, min(pause_s, RETURN_PAUSE_MAX_S)
+            self._at_first_choice = self._went_back = steady
+
+    def _stall_s(self) -> float:
+        """Half of the time between a punctual record and its deadline is left for the standby."""
+        return min(max((self._site.deadline_s - self._expected_age_s) / 2, TICK_S), STALL_MAX_S)
 
     def _race_time(self, source: Source, steady: float) -> float:
         """When a standby should be asked, because it has said that it has what we lack."""
         next_slot = self._merger.next_slot or math.inf
         source.reports = {slot: one for slot, one in source.reports.items() if slot >= next_slot}
-        age_s = self._now_s() - next_slot / self._site.frames_per_second
-        # Past the deadline and still reading, it is we who are behind, and a second copy would add to that.
-        if age_s > self._site.deadline_s and steady - self._last_read < SEARCH_DELAY_S:
+        slot = next((slot for slot, one in source.reports.items() if self._offers_more(slot, one)), None)
+        if slot is None:
             return math.inf
-        if any(one.skipped_cells and self._merger.has_skip_of_a_cell(slot, one.skipped_cells)
-               for slot, one in source.reports.items()):
+        better = source.reports[slot]
+        is_late = self._now_s() - next_slot / self._site.frames_per_second > self._site.deadline_s
+        is_skipped = self._merger.has_skip_of_a_cell(slot, better.skipped_cells)
+        if is_skipped and better.skipped_cells:
             source.shares_until = self._active.shares_until = steady + SHARING_S
-        better = (one.heard for slot, one in source.reports.items() if self._offers_more(slot, one))
-        return next(better, math.inf) + self._grace.at(steady)
+        if source.subscribed or (is_skipped and not is_late):
+            return better.heard
+        # A gateway that brings nothing of the record that is due fills no link, so no debt delays this.
+        self._lacking_since = min(self._lacking_since, steady)
+        stall_s = self._stall_s() if source.is_prompt and not is_late else LATE_STALL_S
+        grace_s = max(self._grace.at(steady), LATE_GRACE_LEAST_S if is_late else 0)
+        return min(self._lacking_since + stall_s, better.heard + grace_s)
 
     def _steer(self, running_s: float) -> float:
         """Returns how long it is until a standby is due to be asked."""
@@ -592,12 +632,17 @@ class Subscription:
         self._renew_a_standby(steady)
         self._return_to_a_group(steady)
         self._keep_links(steady)
-        races = {source: self._race_time(source, steady) for source in self._sources if source.protocol}
-        for source, race in races.items():
+        if self._raced_until is not None:
+            self._grace.note_copies(steady - self._raced_until, steady)
+            self._raced_until = steady
+        races = {}
+        for source in (one for one in self._sources if one.protocol):
+            races[source] = self._race_time(source, steady)
             if started and not self._active.protocol:
                 self._active = source
-            if race <= steady and not source.subscribed and self._grace.note_race(steady):
-                self._move_to(source)
+            if races[source] <= steady and not source.subscribed and source is not self._active:
+                self._grace.note_copies(len(source.reports) * self._interval_s, steady)
+                self._lacking_since = self._raced_until = steady
         for source, race in races.items():
             blind = self._overdue and (source.protocol == 1 or not started)
             wanted = source is self._active or self._two_gateways or race <= steady or blind
@@ -610,4 +655,6 @@ class Subscription:
                 source.link.send(request if wanted else bytes([Kind.UNSUBSCRIBE]))
                 if wanted:
                     self._last_read = steady  # It gets a moment to answer.
+        if sum(one.subscribed and steady >= one.shares_until for one in self._sources) < 2:
+            self._raced_until = None
         return min((race - steady for race in races.values() if race > steady), default=math.inf)

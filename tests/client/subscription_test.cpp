@@ -314,15 +314,113 @@ TEST(Subscription, ALateRecordThatNeverComesIsSkippedThoughLaterOnesDo) {
   EXPECT_TRUE(mock.run_until([&] { return served; }));
 }
 
-TEST(Grace, MovesAfterThreeRacesAndGrowsPatientWhenMovingDoesNotHelp) {
-  Grace grace;
-  EXPECT_FALSE(grace.note_race(100s) || grace.note_race(101s) || grace.note_race(101100ms));
-  EXPECT_TRUE(grace.note_race(101200ms));
-  grace.note_move(102s);
-  EXPECT_EQ(grace.at(102s), Grace::least);
-  for (int move = 0; move < 9; ++move) grace.note_move(102s + move * 100ms);
-  EXPECT_EQ(grace.at(103s), Grace::most);
-  EXPECT_EQ(grace.at(125s), Grace::least);
+// Its word of each timestamp comes at once, and its estimates some timestamps after they were sent.
+class QueueingGateway {
+ public:
+  QueueingGateway(MockSite& mock, NodeId id)
+      : name_(fmt::format("gateway-{}", id)),
+        listener_(mock.loop, {"127.0.0.1", 0}, mock.credentials.tls(Role::gateway, name_),
+                  [this, &mock](const net::ConnectionPtr& made) {
+                    const auto on_message = [this](ByteView message) {
+                      next_ =
+                          kind_of(message) == wire::Start::kind ? decode<wire::Start>(message).from_slot : 0;
+                    };
+                    link_.emplace(mock.loop, made, net::Stream::Handlers{.on_message = on_message},
+                                  net::Stream::Limits{});
+                    link_->send(encode(wire::Welcome{.now = wall_clock()}));
+                    link_->send(encode(wire::BusList{}));
+                    link_->send(encode(wire::Offer{}));
+                  }) {
+    mock.site->nodes.push_back({id, name_, Role::gateway, "", "", "127.0.0.1", listener_.port()});
+  }
+
+  void publish(Slot slot) {
+    if (!link_ || is_frozen) return;
+    if (next_ == 0) link_->send(encode(wire::Progress{slot, 1}));
+    for (; next_ > 0 && next_ <= slot; ++next_, ++sent) queue_.emplace(slot + lag, next_);
+    for (; !queue_.empty() && queue_.begin()->first <= slot; queue_.erase(queue_.begin()))
+      link_->send(encode(wire::Delivery{{.slot = queue_.begin()->second}}));
+  }
+  [[nodiscard]] bool is_serving() const { return next_ > 0; }
+
+  Slot lag = 8;
+  int sent = 0;
+  bool is_frozen = false;
+
+ private:
+  std::string name_;
+  Slot next_ = 0;
+  std::multimap<Slot, Slot> queue_;
+  std::optional<net::Stream> link_;
+  net::Listener listener_;
+};
+
+struct BehindAQueue : ::testing::Test {
+  BehindAQueue() {
+    mock.site->settings.deadline = 10s;
+    subscription.emplace(mock.loop, mock.site, mock.credentials.tls(Role::viewer, "viewer"),
+                         Options{.first_gateway = "gateway-1", .from_slot = next},
+                         Handlers{.on_estimate = [this](const Estimate&) { ++estimates; },
+                                  .on_skip = [](const Skipped& skip) { ADD_FAILURE() << skip.reason; }});
+    timer.start_in(0ms);
+  }
+  bool take(int count) {
+    return mock.run_until([this, until = estimates + count] { return estimates >= until; });
+  }
+
+  MockSite mock;
+  QueueingGateway first{mock, 1}, second{mock, 2};
+  Slot next = SlotRate{}.at_or_after(wall_clock() + 200ms);
+  int estimates = 0;
+  net::Timer timer{mock.loop, [this] {
+                     timer.start_in(5ms);
+                     for (; SlotRate{}.time_of(next) < wall_clock(); ++next) {
+                       first.publish(next);
+                       second.publish(next);
+                     }
+                   }};
+  std::optional<Subscription> subscription;
+};
+
+TEST_F(BehindAQueue, ASubscriberStopsAskingForSecondCopiesAndStillLeavesAFrozenGateway) {
+  ASSERT_TRUE(take(30));
+  first.sent = second.sent = estimates = 0;
+  ASSERT_TRUE(take(60));
+  EXPECT_LT(first.sent + second.sent, 1.5 * estimates);
+  (first.is_serving() ? first : second).is_frozen = true;
+  EXPECT_TRUE(take(20));
+  EXPECT_GE(subscription->take_traffic().races, 2);
+}
+
+TEST_F(BehindAQueue, ASubscriberReturnsToTheGatewayThatItChose) {
+  first.lag = second.lag = 0;
+  first.is_frozen = true;
+  ASSERT_TRUE(mock.run_until([&] { return estimates > 0 && !first.is_serving(); }));
+  first.is_frozen = false;
+  EXPECT_TRUE(mock.run_until([&] { return first.is_serving() && !second.is_serving(); }));
+}
+
+TEST(Grace, SecondCopiesSettleAtASmallShareHoweverLongTheQueue) {
+  constexpr Duration interval = 16ms;
+  for (const Duration lag : {30ms, 200ms, 2000ms}) {
+    Grace grace(interval);
+    Duration copies{};
+    for (Duration steady = 100s; steady < 700s; steady += interval) {
+      grace.note_lag(lag);
+      if (grace.at(steady) >= lag) continue;
+      grace.note_copies(lag, steady);
+      copies += lag;
+    }
+    EXPECT_NEAR(to_seconds(copies) / 600, Grace::copies_share, 0.005);
+  }
+}
+
+TEST(Grace, AllowsForTheUsualLagAndIsNoLongerAfterOneFailure) {
+  Grace grace(16ms);
+  grace.note_copies(20ms, 100s);
+  EXPECT_EQ(grace.at(100s), Grace::least);
+  for (int record = 0; record < 30; ++record) grace.note_lag(5ms);
+  EXPECT_GT(grace.at(100s), 10ms);
 }
 
 TEST(Patience, TriesEachGatewayQuicklyAndThenBacksOffUntilItHasBeenCalm) {

@@ -169,6 +169,18 @@ TEST_F(Cells, TheArchiveDoesNotTellWhatACellSavedBeforeItsModelHeld) {
   EXPECT_EQ(told, std::vector{cells_start + 1});
 }
 
+TEST_F(Cells, ALinkThatIsFullGetsWholeRecordsOldestFirst) {
+  Client& client = subscribe({});
+  client.link.queued = 1 << 30;
+  for (Slot slot = cells_start; slot < cells_start + 4; ++slot) decide({1, 2, 3}, slot);
+  client.link.queued_by_each = 50 << 10;
+  client.link.queued = 0;
+  client.read(now);
+  EXPECT_LT(client.pieces, 4 * cell_count);
+  EXPECT_GE(client.pieces, cell_count);
+  EXPECT_EQ(client.firsts.size(), client.pieces / cell_count);
+}
+
 TEST_F(Cells, EveryFilterAndProtocolAndTheArchiveGiveTheSameValues) {
   std::vector<std::int32_t> every_other;
   for (std::size_t row = 0; row < model.network.buses.size(); row += 2)

@@ -11,6 +11,7 @@ struct LinksOnlyHost : Host {
   [[nodiscard]] NodeId self() const override { return 1; }
   bool send(Peer, ByteView message) override {
     sent.emplace_back(message.begin(), message.end());
+    queued += queued_by_each;
     return true;
   }
   [[nodiscard]] std::size_t queued_bytes(Peer) const override { return queued; }
@@ -31,6 +32,7 @@ struct LinksOnlyHost : Host {
   std::vector<Bytes> sent;
   Instant wake = Instant::max();
   std::size_t queued = 0;
+  std::size_t queued_by_each = 0;
   std::size_t in_kernel = 0;
 };
 

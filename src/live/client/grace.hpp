@@ -1,46 +1,51 @@
 #pragma once
 
 #include <algorithm>
-#include <utility>
+#include <cmath>
 
 #include "base/time.hpp"
 
 namespace meridian::client {
 
-// How long the active gateway may be behind a standby's word before the standby is asked too, and when to
-// move although the active one keeps winning those races. Times are of the steady clock.
+// How long the active gateway may be behind a standby's word before the standby is asked too. Times are of
+// the steady clock.
 //
-// A few bytes always outrun an estimate, and by far on a slow link of the subscriber's own, which a second
-// copy would only slow further. That shows as moves that don't help, so each move that closely follows
-// another doubles the grace.
+// A few bytes always outrun an estimate, and by far on a full link, which a second copy would only fill
+// further. A subscriber can't tell whose link that is. So second copies are a debt, which is paid off at a
+// small share of the feed's rate, and the grace grows with the debt without limit. However late the records
+// are, the copies then settle at that share. journal/full-links.md has the figures.
 class Grace {
  public:
   static constexpr Duration least = 3ms;
-  static constexpr Duration most = 48ms;
-  static constexpr Duration half_life = 4s;
-  static constexpr Duration streak_span = 500ms;
-  static constexpr int races_before_moving = 3;
+  static constexpr Duration usual_most = 24ms;  // With no debt.
+  static constexpr double copies_share = 0.02;
+  static constexpr double copies_free = 3;         // Enough for two failures in a row.
+  static constexpr double copies_to_double = 0.5;  // Steep, as the copies are themselves a queue.
+
+  explicit Grace(Duration interval) : interval_(interval) {}  // Between the subscriber's records.
 
   [[nodiscard]] Duration at(Duration steady) const {
-    return std::max(least, grace_ / (1 << std::min<std::int64_t>((steady - moved_) / half_life, 8)));
+    const double doublings = std::clamp((debt(steady) - copies_free) / copies_to_double, 0.0, 20.0);
+    return from_seconds(to_seconds(usual()) * std::exp2(doublings));
   }
+  [[nodiscard]] bool is_in_debt(Duration steady) const { return steady < paid_at_; }
 
-  // The standby has been asked. Returns whether that has happened too often of late.
-  bool note_race(Duration steady) {
-    races_ = steady - std::exchange(raced_, steady) < streak_span ? races_ + 1 : 1;
-    return races_ >= races_before_moving;
-  }
+  // A record was whole this long after a standby's word of it. A large one always takes a while.
+  void note_lag(Duration lag) { mean_lag_ += (std::min(lag, 2 * usual()) - mean_lag_) / 8; }
 
-  void note_move(Duration steady) {
-    grace_ = std::min(most, at(steady) * (steady - moved_ < streak_span ? 2 : 1));
-    moved_ = steady;
-    races_ = 0;
+  // A second gateway sends this span of the feed.
+  void note_copies(Duration span, Duration steady) {
+    paid_at_ = std::max(paid_at_, steady) + from_seconds(to_seconds(span) / copies_share);
   }
 
  private:
-  Duration grace_ = least;
-  Duration moved_{}, raced_{};
-  int races_ = 0;
+  [[nodiscard]] Duration usual() const { return std::clamp(3 * mean_lag_, least, usual_most); }
+  [[nodiscard]] double debt(Duration steady) const {  // In records.
+    return copies_share * to_seconds(paid_at_ - steady) / to_seconds(interval_);
+  }
+
+  Duration interval_;
+  Duration mean_lag_{}, paid_at_{};
 };
 
 }  // namespace meridian::client

@@ -38,6 +38,11 @@ constexpr Duration return_interval =
     2s;  // Between steps back from gateways of the whole grid to its group's.
 constexpr Duration elsewhere_heeded =
     20s;  // By then a new cut has come, and the old cells' last corrections.
+// Past the deadline it is most likely we who are behind, and a second copy would add to that.
+constexpr Duration late_grace_least = 1s;
+constexpr Duration late_stall_span = 400ms;
+constexpr Duration return_pause_least = 500ms,
+                   return_pause_max = 8s;  // Before it tries its first choice again.
 constexpr Duration future_max = 2s;
 // A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
 constexpr Duration step_back_waited_max = 12s;
@@ -75,6 +80,8 @@ class Subscription::Links {
 
   [[nodiscard]] Instant now() const { return clock_.now(own_clock(), net::steady_clock()); }
 
+  FeedTraffic take_traffic() { return std::exchange(traffic_, {}); }
+
   void set_site(site::SitePtr site) {
     roster_.set_site(std::move(site));
     for (Link& link : links_) check_admission(link);
@@ -107,7 +114,9 @@ class Subscription::Links {
     std::optional<std::uint64_t> changes_known;
     site::GroupGateways of_groups;  // For its next list of gateways.
     bool has_planned = false;
-    bool was_returned_to = false;  // Only once, as it may be the slower.
+    bool is_prompt = false;         // Its last word met no long queue, so our own link has room.
+    std::size_t preview_bytes = 0;  // Of its last.
+    bool was_returned_to = false;   // Only once, as it may be the slower.
   };
 
   [[nodiscard]] Instant own_clock() const { return options_.clock ? options_.clock() : wall_clock(); }
@@ -151,13 +160,19 @@ class Subscription::Links {
 
   void on_message(Link& link, ByteView message) {
     link.last_heard = net::steady_clock();
+    traffic_.bytes += message.size();
     switch (kind_of(message)) {
-      case wire::Piece::kind:
-        return on_piece(link, link.reader.read(decode<wire::Piece>(message)));
+      case wire::Piece::kind: {
+        auto piece = decode<wire::Piece>(message);
+        (piece.mark == wire::Mark::first ? traffic_.first_bytes : traffic_.correction_bytes) +=
+            message.size();
+        return on_piece(link, link.reader.read(std::move(piece)), message.size());
+      }
       case wire::Preview::kind:
+        traffic_.first_bytes += link.preview_bytes = message.size();
         return link.reader.add(decode<wire::Preview>(message));
       case wire::Confirmation::kind:
-        return on_piece(link, link.reader.confirm(decode<wire::Confirmation>(message)));
+        return on_piece(link, link.reader.confirm(decode<wire::Confirmation>(message)), link.preview_bytes);
       case wire::Delivery::kind:
         return on_delivery(link, decode<wire::Delivery>(message));
       case wire::Progress::kind:
@@ -301,6 +316,7 @@ class Subscription::Links {
   void on_progress(Link& link, const wire::Progress& progress) {
     const Report report{progress, link.last_heard, std::exchange(link.skipped_cells, {})};
     if (progress.estimates > 0) link.offered = progress.slot;
+    link.is_prompt = now() < checked_time_of(progress.slot) + expected_age_ + stall_span_ / 4;
     if (progress.estimates > 0 && is_fresh(progress.slot)) note_news(link);
     if (progress.slot < merger_.next_slot()) return;
     if (link.reports.size() < reports_max) link.reports.push_back(report);
@@ -317,11 +333,11 @@ class Subscription::Links {
     advance();
   }
 
-  void on_piece(Link& link, Estimate estimate) {
+  void on_piece(Link& link, Estimate estimate, std::size_t bytes) {
     if (estimate.mark == wire::Mark::first)
       merger_.await_cells_from(estimate.slot, estimate.planned_model,
                                link.reader.cells_under(estimate.planned_model));
-    on_estimate(link, std::move(estimate));
+    on_estimate(link, std::move(estimate), bytes);
   }
 
   void on_delivery(Link& link, wire::Delivery delivery) {
@@ -332,7 +348,7 @@ class Subscription::Links {
     on_estimate(link, {std::move(delivery), {}, link.bus_numbers});
   }
 
-  void on_estimate(Link& link, Estimate estimate) {
+  void on_estimate(Link& link, Estimate estimate, std::size_t bytes = 0) {
     const Slot slot = estimate.slot;
     estimate.time = checked_time_of(slot);
     was_served_ = true;
@@ -341,10 +357,16 @@ class Subscription::Links {
     if (began_offset_ && estimate.time > Instant{net::steady_clock() + *began_offset_ + step_back_waited_max})
       start_over(estimate.time);
     if (first && is_fresh(slot)) note_news(link);
+    // One that comes after our own skip shows a full link, to which other gateways would only add.
+    if (estimate.mark == wire::Mark::first && link.subscribed && slot <= merger_.next_slot()) {
+      lacking_since_.reset();
+      last_news_ = link.last_heard;
+    }
     note_reading(slot);
     const std::size_t held = merger_.estimates_held(slot);
     merger_.add(std::move(estimate));
     const bool needed = first && slot == merger_.next_slot() && merger_.estimates_held(slot) > held;
+    if (slot >= merger_.next_slot() && merger_.estimates_held(slot) > held) traffic_.needed_bytes += bytes;
     advance(needed && link.subscribed ? &link : nullptr);
   }
 
@@ -352,6 +374,7 @@ class Subscription::Links {
   void excuse_own_pause(Duration steady) {
     if (timer_due_ >= steady - 2 * reading_span) return;
     last_read_ = stuck_since_ = steady;
+    if (lacking_since_) lacking_since_ = std::min(*lacking_since_ + (steady - timer_due_), steady);
     last_news_ = std::min(last_news_ + (steady - std::exchange(timer_due_, steady)), steady);
     for (Link& link : links_) link.last_heard = steady;
   }
@@ -499,7 +522,7 @@ class Subscription::Links {
     if (merger_.next_slot() != slot_before) {
       stuck_since_ = steady;
       if (reading) last_read_ = steady;  // Handlers may have taken long.
-      if (sender != nullptr) move_to(*sender, steady);
+      if (sender != nullptr) note_completion(slot_before.value_or(0), *sender, steady);
     }
 
     const Instant time = now();
@@ -530,8 +553,7 @@ class Subscription::Links {
   [[nodiscard]] Instant overdue_time(Instant time, Duration steady) const {
     const auto slot = merger_.next_slot();
     if (!slot) return time + (started_ + first_choice_grace - steady);
-    return site_->settings.rate.time_of(*slot) +
-           wire::expected_age(site_->settings.wait, site_->settings.hop);
+    return site_->settings.rate.time_of(*slot) + expected_age_;
   }
 
   // While no gateway has news it holds more links. The one that has done least makes way for another.
@@ -567,39 +589,73 @@ class Subscription::Links {
     }
   }
 
-  void move_to(Link& link, Duration steady) {
-    if (std::exchange(active_, &link) != &link) grace_.note_move(steady);
+  void note_completion(Slot slot, Link& sender, Duration steady) {
+    Duration word = sender.last_heard;
+    for (const Link& link : links_) {
+      if (!link.reports.empty() && link.reports.front().slot == slot)
+        word = std::min(word, link.reports.front().heard);
+    }
+    grace_.note_lag(sender.last_heard - word);
+    active_ = &sender;
+    return_to_the_first_choice(slot, steady);
+  }
+
+  // Large feeds are placed where there is room for them, and races alone would pile them up at the quickest
+  // gateway. Between two records a move costs no second copy. The pause doubles, as it may still be slow.
+  void return_to_the_first_choice(Slot handed_over, Duration steady) {
+    if (active_->gateway.name == options_.first_gateway) at_first_choice_ = steady;
+    if (steady - at_first_choice_ < return_pause_ || grace_.is_in_debt(steady)) return;
+    for (Link& link : links_) {
+      if (link.gateway.name != options_.first_gateway || !link.is_prompt ||
+          link.offered < handed_over - options_.filter.every)
+        continue;
+      active_ = &link;
+      const bool is_again = steady - std::exchange(returned_, steady) < 2 * return_pause_max;
+      return_pause_ = is_again ? std::min(2 * return_pause_, return_pause_max) : return_pause_least;
+      at_first_choice_ = steady;
+    }
   }
 
   // When a standby should be asked, because it has said that it has what we lack.
-  Duration race_time(Link& link, Duration steady) {
+  Duration race_time(Link& link, bool is_late, Duration steady) {
     while (!link.reports.empty() && link.reports.front().slot < merger_.next_slot()) link.reports.pop_front();
     const auto better =
         std::ranges::find_if(link.reports, [this](const Report& one) { return offers_more(one); });
-    if (better == link.reports.end()) return Duration::max();
-    if (!better->skipped_cells.empty() && merger_.has_skip_of_a_cell(better->slot, better->skipped_cells)) {
-      link.shares_until = steady + sharing_span;
+    if (better == link.reports.end() || !merger_.next_slot()) return Duration::max();
+    const bool is_skipped = merger_.has_skip_of_a_cell(better->slot, better->skipped_cells);
+    if (is_skipped && !better->skipped_cells.empty()) {
+      shared_until_ = link.shares_until = steady + sharing_span;
       if (active_ != nullptr) active_->shares_until = link.shares_until;
     }
-    return better->heard + (link.channel->is_local() ? 0ms : grace_.at(steady));
+    if (link.subscribed || link.channel->is_local() || (is_skipped && !is_late)) return better->heard;
+    // A gateway that brings nothing of the record that is due fills no link, so no debt delays this.
+    lacking_since_ = lacking_since_.value_or(steady);
+    const Duration stalled = *lacking_since_ + (link.is_prompt && !is_late ? stall_span_ : late_stall_span);
+    // Within the process nothing is on its way, so only silence counts.
+    const Duration since = active_->channel->is_local() ? *lacking_since_ : better->heard;
+    return std::min(stalled, since + std::max(grace_.at(steady), is_late ? late_grace_least : 0ms));
   }
 
   // Returns when a standby is next due to be asked.
   Duration steer(Duration until_overdue, Duration steady) {
     if (active_ == nullptr && !links_.empty()) active_ = &links_.front();
     const bool started = merger_.next_slot().has_value();
-    // Past the deadline and still reading, it is we who are behind, and a second copy would add to that.
-    const bool behind = -until_overdue > site_->settings.deadline && steady - last_read_ < search_delay;
+    if (raced_until_) grace_.note_copies(steady - *std::exchange(raced_until_, steady), steady);
+    const bool is_late = -until_overdue > site_->settings.deadline;
     for (Link& link : links_) {
       if (link.protocol == 0) continue;
-      const bool racing = race_time(link, steady) <= steady && started && !behind;
+      const bool racing = race_time(link, is_late, steady) <= steady;
       if (started && active_->protocol == 0) active_ = &link;
-      if (racing && !link.subscribed && &link != active_ && grace_.note_race(steady)) move_to(link, steady);
+      if (!racing || link.subscribed || &link == active_) continue;
+      ++traffic_.races;
+      grace_.note_copies(std::ssize(link.reports) * interval_, steady);
+      lacking_since_ = raced_until_ = steady;
+      subscribe(link, true);
     }
     Duration next_race = Duration::max();
     for (Link& link : links_) {
       if (link.protocol == 0) continue;
-      const Duration race = started && !behind ? race_time(link, steady) : Duration::max();
+      const Duration race = race_time(link, is_late, steady);
       if (race > steady) next_race = std::min(next_race, race);
       const bool blind = until_overdue <= 0ms && (link.protocol == 1 || !started);
       const bool wanted = &link == active_ || options_.hold_two_gateways || race <= steady || blind ||
@@ -608,6 +664,8 @@ class Subscription::Links {
       if (wanted != link.subscribed && (link.has_planned || link.gateway.cells.empty()))
         subscribe(link, wanted);
     }
+    if (steady < shared_until_ || std::ranges::count(links_, true, &Link::subscribed) < 2)
+      raced_until_.reset();
     return next_race;
   }
 
@@ -626,11 +684,21 @@ class Subscription::Links {
   Roster roster_;
   GatewayClock clock_;
   Merger merger_;
-  Grace grace_;
   Patience patience_;
+  FeedTraffic traffic_;
   std::list<Link> links_;
   Link* active_ = nullptr;
   Duration interval_ = site_->settings.rate.time_of(options_.filter.every).time_since_epoch();
+  Duration expected_age_ = wire::expected_age(site_->settings.wait, site_->settings.hop);
+  Grace grace_{interval_};
+  // Half of the time between a punctual record and its deadline is left for the standby.
+  Duration stall_span_ =
+      std::clamp<Duration>((site_->settings.deadline - expected_age_) / 2, Grace::least, 100ms);
+  std::optional<Duration>
+      lacking_since_;                    // What a standby has; and no part of the due record has come since.
+  std::optional<Duration> raced_until_;  // While a race lasts: how far its copies are counted.
+  Duration shared_until_{};
+  Duration at_first_choice_{}, returned_{}, return_pause_ = return_pause_least;
   Duration started_ = net::steady_clock();
   Duration last_news_ = started_;  // When any gateway last showed that it had a fresh estimate.
   Duration last_search_{};
@@ -661,6 +729,8 @@ Subscription::Subscription(net::Loop& loop, site::SitePtr site, net::TlsPtr tls,
 Subscription::~Subscription() = default;
 
 void Subscription::set_site(site::SitePtr site) { links_->set_site(std::move(site)); }
+
+FeedTraffic Subscription::take_traffic() { return links_->take_traffic(); }
 
 Instant Subscription::now() const { return links_->now(); }
 

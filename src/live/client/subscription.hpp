@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/feed_traffic.hpp"
 #include "client/record.hpp"
 #include "net/loop.hpp"
 #include "net/tls.hpp"
@@ -18,6 +19,7 @@ class Subscription {
 
   // This machine's clock, unless the gateways' contradict it.
   [[nodiscard]] Instant now() const;
+  [[nodiscard]] FeedTraffic take_traffic();  // Since the last call.
   // For a program that follows the site's changes itself, and so may know of gateways that no link tells of.
   void set_site(site::SitePtr site);
 

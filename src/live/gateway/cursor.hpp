@@ -28,6 +28,10 @@ class Cursor {
   void resume(std::vector<std::uint32_t> versions, Sink& sink);
 
   [[nodiscard]] Slot next_slot() const { return next_slot_; }
+  // The largest Slot if it has had every first record so far.
+  [[nodiscard]] Slot oldest_unsent() const {
+    return next_slot_ < sequence_.next_slot() ? next_slot_ : std::numeric_limits<Slot>::max();
+  }
   [[nodiscard]] bool has_corrections() const;
   // It has had every first record so far, and will take this slot's.
   [[nodiscard]] bool awaits(Slot slot) const {

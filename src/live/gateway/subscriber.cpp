@@ -380,23 +380,33 @@ bool Subscriber::send_first_records(CellId cell, Slot until_slot) {
   if (!running_) return true;
   if (cursors_.empty()) return send_joined_records(until_slot);
   if (protocol_ == 1) return send_from_one_cell(until_slot);
-  if (cell != 0) {
-    const auto found = cursors_.find(cell);
-    const auto send = [&] {
-      return found == cursors_.end() || found->second.send_first_records(*this, until_slot);
-    };
-    if (!takes_many_cells()) return send();
-    const bool all_sent = outlet_.gather(send);
-    // The piece that completes a record never waits.
-    if (const Slot until = std::min(until_slot, released_until(completed_until_)); until > completed_until_) {
-      completed_until_ = until;
-      outlet_.send_gathered();
-    }
-    return all_sent;
+  is_behind_ = !(cell == 0 || is_behind_ ? send_oldest_first(until_slot) : send_news_of(cell, until_slot));
+  return !is_behind_;
+}
+
+bool Subscriber::send_news_of(CellId cell, Slot until_slot) {
+  const auto found = cursors_.find(cell);
+  const auto send = [&] {
+    return found == cursors_.end() || found->second.send_first_records(*this, until_slot);
+  };
+  if (!takes_many_cells()) return send();
+  const bool all_sent = outlet_.gather(send);
+  // The piece that completes a record never waits.
+  if (const Slot until = std::min(until_slot, released_until(completed_until_)); until > completed_until_) {
+    completed_until_ = until;
+    outlet_.send_gathered();
   }
-  bool all_sent = true;
-  for (auto& [id, cursor] : cursors_) all_sent &= cursor.send_first_records(*this, until_slot);
   return all_sent;
+}
+
+// Cell by cell, the first cells would take all of a full link, and no record would be whole.
+bool Subscriber::send_oldest_first(Slot until_slot) {
+  while (true) {
+    Cursor& cursor = *std::ranges::min_element(std::views::values(cursors_), {}, &Cursor::oldest_unsent);
+    const Slot slot = cursor.oldest_unsent();
+    if (slot >= until_slot) return true;
+    if (!cursor.send_first_records(*this, slot + 1)) return false;
+  }
 }
 
 bool Subscriber::send_corrections() {

@@ -97,6 +97,8 @@ class Subscriber final : private Cursor::Sink {
   void add_cursors(const FeedPlan& plan, Slot slot);
   void send_names(Known& known, const Publication& estimate);
   void send_bus_list(const FeedPlanPtr& plan);
+  bool send_news_of(CellId cell, Slot until_slot);
+  bool send_oldest_first(Slot until_slot);
   bool send_from_one_cell(Slot until_slot);
   bool send_joined_records(Slot until_slot);
   // Of its slowest cell; or of any that hasn't got past `floor`.
@@ -111,6 +113,7 @@ class Subscriber final : private Cursor::Sink {
   FeedPlanPtr current_;      // That of the newest first record; null without a filter that can be served.
   FeedPlanPtr listed_;       // That of the last bus list.
   bool running_ = false;
+  bool is_behind_ = false;  // Its link had no room for some first record.
   Slot followed_slot_ = 0;  // Of the last first record that was an estimate, since it last started.
   std::map<CellId, Cursor> cursors_;
   std::list<Cursor> replaced_;  // Retired ones of protocol 1, whose cell has had the buses again since.
