@@ -1,0 +1,1 @@
+meridian_tests(sttp meridian_sttp)
