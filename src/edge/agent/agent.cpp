@@ -29,6 +29,9 @@ site::SitePtr load_site_in_doubt(const std::filesystem::path& folder) {
 
 devices::DeviceAddress address_in(const AgentOptions& options) {
   devices::DeviceAddress address = devices::parse_address(options.device);
+  if (address.transport == devices::Transport::sttp)
+    throw Error(
+        "an agent reads only C37.118: put an sttp:// address in stations.csv, and the concentrators read it");
   address.stream_id = address.stream_id.value_or(options.stations.front().station);
   if (address.transport == devices::Transport::push && address.data_port == 0) address.data_port = 4713;
   return address;

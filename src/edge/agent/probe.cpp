@@ -1,5 +1,7 @@
 #include "agent/probe.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -15,7 +17,8 @@ namespace {
 
 using tables::printable;
 
-constexpr std::size_t frames_max = 1'000'000;
+constexpr const char* idle_remark =
+    "  This input seems not to be wired up, and is left out of the rows below.\n";
 
 std::string describe_timing(const ProbeResult& result) {
   std::vector<Instant> stamps = result.stamps;
@@ -52,10 +55,7 @@ std::string describe_timing(const ProbeResult& result) {
 std::string describe_pmu(const c37118::Pmu& pmu, const c37118::PmuData& data, std::uint8_t time_quality) {
   constexpr std::array components{
       "zero sequence", "positive sequence", "negative sequence", "", "phase A", "phase B", "phase C"};
-  std::string text =
-      fmt::format("\nStation {} \"{}\": {} Hz, {} {} phasors\n  Status: {}", pmu.id, printable(pmu.name),
-                  pmu.nominal_hz, pmu.format.float_phasors ? "float" : "integer",
-                  pmu.format.polar ? "polar" : "rectangular", c37118::describe_status(data.status));
+  std::string text = "  Status: " + c37118::describe_status(data.status);
   if (const auto objection = frames::objection_to(data.status, time_quality)) {
     text += fmt::format(" (would be excluded: {})", to_string(*objection));
   }
@@ -86,6 +86,18 @@ std::string describe_pmu(const c37118::Pmu& pmu, const c37118::PmuData& data, st
 
 }  // namespace
 
+void ProbeResult::add(ByteView frame, bool is_live) {
+  latest = c37118::decode_data(configuration, frame);
+  idle.clear();
+  Reader blocks(c37118::body_of(frame));
+  for (const c37118::Pmu& pmu : configuration.pmus) {
+    const c37118::BlockLayout layout(pmu);
+    idle.push_back(frames::is_idle({layout, blocks.raw(c37118::block_bytes(pmu))}, layout));
+  }
+  stamps.push_back(c37118::time_of(latest.stamp, configuration.time_base));
+  if (is_live) delays.push_back(wall_clock() - stamps.back());
+}
+
 ProbeResult probe(const std::string& address_text, Duration span, std::optional<Duration> patience) {
   devices::DeviceAddress address = devices::parse_address(address_text);
   const bool is_push = address.transport == devices::Transport::push;
@@ -108,20 +120,12 @@ ProbeResult probe(const std::string& address_text, Duration span, std::optional<
              changed = true;
            },
        .on_data =
-           [&](const c37118::Header& header, ByteView frame, const devices::Arrival& arrival) {
+           [&](const c37118::Header&, ByteView frame, const devices::Arrival& arrival) {
              if (!arrival.live && result.stamps.size() <= 1) return;  // They came before the listening began.
              if (result.stamps.empty()) end.start_in(span);
-             if (result.stamps.size() == frames_max) return loop.stop();
+             if (result.stamps.size() == ProbeResult::frames_max) return loop.stop();
              if (std::exchange(changed, false)) result.configuration = latest;
-             result.latest = c37118::decode_data(latest, frame);
-             result.idle.clear();
-             Reader blocks(c37118::body_of(frame));
-             for (const c37118::Pmu& pmu : latest.pmus) {
-               const c37118::BlockLayout layout(pmu);
-               result.idle.push_back(frames::is_idle({layout, blocks.raw(c37118::block_bytes(pmu))}, layout));
-             }
-             result.stamps.push_back(c37118::time_of(header.stamp, latest.time_base));
-             if (arrival.live) result.delays.push_back(wall_clock() - result.stamps.back());
+             result.add(frame, arrival.live);
            },
        .on_trouble = [](const std::string&) {}});
   reader.stop_any_stream_it_starts();
@@ -140,27 +144,49 @@ std::string describe(const ProbeResult& result) {
                                  stream.stream_id, type, stream.pmus.size(), stream.time_base,
                                  c37118::data_frame_bytes(stream), describe_timing(result));
   for (std::size_t i = 0; i < stream.pmus.size(); ++i) {
-    text += describe_pmu(stream.pmus[i], result.latest.pmus[i], result.latest.stamp.quality);
-    if (result.idle[i]) text += "  This input seems not to be wired up, and is left out of the rows below.\n";
+    const c37118::Pmu& pmu = stream.pmus[i];
+    text += fmt::format("\nStation {} \"{}\": {} Hz, {} {} phasors\n", pmu.id, printable(pmu.name),
+                        pmu.nominal_hz, pmu.format.float_phasors ? "float" : "integer",
+                        pmu.format.polar ? "polar" : "rectangular");
+    text += describe_pmu(pmu, result.latest.pmus[i], result.latest.stamp.quality);
+    if (result.idle[i]) text += idle_remark;
   }
   return text;
 }
 
-DraftTables draft_tables(const ProbeResult& result) {
+std::string describe(const PublisherProbe& result) {
+  std::string text = fmt::format("An STTP publisher, at which {} device(s) send\n", result.devices.size());
+  for (const ProbeResult& device : result.devices) {
+    const c37118::Pmu& pmu = device.configuration.pmus.front();
+    text += fmt::format("\nStation {} \"{}\"\n{}{}", pmu.id, printable(pmu.name), describe_timing(device),
+                        describe_pmu(pmu, device.latest.pmus.front(), device.latest.stamp.quality));
+    if (device.idle.front()) text += idle_remark;
+  }
+  if (!result.silent.empty())
+    text += fmt::format("\nThese sent nothing, and are left out of the rows below: {}\n",
+                        fmt::join(result.silent, ", "));
+  return result.trouble.empty() ? text : fmt::format("{}\nTrouble: {}\n", text, result.trouble);
+}
+
+DraftTables draft_tables(std::span<const ProbeResult> results) {
   DraftTables drafts;
   tables::CsvWriter stations(tables::CsvWriter::append_to(drafts.stations),
                              {"station", "name", "address", "rate"});
   tables::CsvWriter channels(tables::CsvWriter::append_to(drafts.channels),
                              {"station", "channel", "kind", "bus", "to_bus", "circuit"});
-  const int rate = result.configuration.data_rate;
-  for (std::size_t i = 0; i < result.idle.size(); ++i) {
-    if (result.idle[i]) continue;
-    const c37118::Pmu& pmu = result.configuration.pmus[i];
-    // With the PMU's id in it, the row still works under another station number.
-    stations.row(pmu.id, printable(pmu.name), fmt::format("{}&pmu={}", result.address, pmu.id),
-                 rate > 0 ? std::to_string(rate) : "");
-    for (const DraftChannel& channel : draft_channels(pmu, result.latest.pmus[i]))
-      channels.row(pmu.id, channel.name, channel.is_current ? "I" : "V", "", "", "");
+  for (const ProbeResult& result : results) {
+    const int rate = result.configuration.data_rate;
+    for (std::size_t i = 0; i < result.idle.size(); ++i) {
+      if (result.idle[i]) continue;
+      const c37118::Pmu& pmu = result.configuration.pmus[i];
+      // With the PMU's id in it, the row still works under another station number.
+      const bool names_a_device = result.address.starts_with("sttp:");
+      stations.row(pmu.id, printable(pmu.name),
+                   names_a_device ? result.address : fmt::format("{}&pmu={}", result.address, pmu.id),
+                   rate > 0 ? std::to_string(rate) : "");
+      for (const DraftChannel& channel : draft_channels(pmu, result.latest.pmus[i]))
+        channels.row(pmu.id, channel.name, channel.is_current ? "I" : "V", "", "", "");
+    }
   }
   stations.finish();
   channels.finish();

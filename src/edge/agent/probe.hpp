@@ -9,6 +9,10 @@
 namespace meridian::agent {
 
 struct ProbeResult {
+  static constexpr std::size_t frames_max = 1'000'000;
+
+  void add(ByteView frame, bool is_live);  // It fits the configuration.
+
   std::string address;  // As it should stand in stations.csv.
   c37118::Configuration configuration;
   c37118::DataFrame latest;
@@ -21,11 +25,21 @@ struct ProbeResult {
 // `patience`.
 ProbeResult probe(const std::string& address, Duration span, std::optional<Duration> patience);
 
+struct PublisherProbe {
+  std::vector<ProbeResult> devices;
+  std::vector<std::string> silent;  // Acronyms.
+  std::string trouble;
+};
+// The same for an STTP publisher. The site's folder is needed only for a partner's certificate.
+PublisherProbe probe_publisher(const std::string& address, const std::filesystem::path& site_folder,
+                               Duration span, std::optional<Duration> patience);
+
 std::string describe(const ProbeResult& result);
+std::string describe(const PublisherProbe& result);
 
 struct DraftTables {
   std::string stations, channels;  // CSV. The buses are left for the engineer to fill in.
 };
-DraftTables draft_tables(const ProbeResult& result);
+DraftTables draft_tables(std::span<const ProbeResult> results);
 
 }  // namespace meridian::agent

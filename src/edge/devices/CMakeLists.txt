@@ -1,1 +1,1 @@
-meridian_library(devices meridian_frames meridian_net)
+meridian_library(devices meridian_frames meridian_net meridian_sttp)

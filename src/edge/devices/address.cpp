@@ -6,11 +6,13 @@
 #include <charconv>
 
 #include "base/error.hpp"
+#include "devices/sttp/partner_tls.hpp"
+#include "sttp/messages.hpp"
 
 namespace meridian::devices {
 namespace {
 
-constexpr std::array<std::string_view, 4> schemes{"tcp", "udp", "tcp+udp", "push"};  // By Transport.
+constexpr std::array<std::string_view, 5> schemes{"tcp", "udp", "tcp+udp", "push", "sttp"};  // By Transport.
 
 // Takes the text up to the first `separator` off the front, and drops the separator.
 std::string_view take_until(std::string_view& text, std::string_view separator) {
@@ -27,6 +29,9 @@ bool is_multicast_group(const std::string& host) {
 }
 
 std::string name_of_stream(const DeviceAddress& address) {
+  if (address.transport == Transport::sttp)
+    return fmt::format("sttp://{}{}{}", address.device.text(),
+                       address.partner.empty() ? "" : "?partner=", address.partner);
   std::string name =
       fmt::format("{}://{}?id={}", schemes.at(static_cast<std::size_t>(address.transport)),
                   address.transport == Transport::push ? address.device.host : address.device.text(),
@@ -55,7 +60,7 @@ DeviceAddress parse_address(std::string_view text) {
   std::ranges::transform(lower, lower.begin(), [](unsigned char letter) { return std::tolower(letter); });
   std::string_view rest = lower;
   const auto* scheme = std::ranges::find(schemes, take_until(rest, "://"));
-  if (scheme == schemes.end()) throw wrong("must begin with tcp://, udp://, tcp+udp:// or push://");
+  if (scheme == schemes.end()) throw wrong("must begin with tcp://, udp://, tcp+udp://, push:// or sttp://");
 
   DeviceAddress address{static_cast<Transport>(scheme - schemes.begin())};
   std::string_view place = take_until(rest, "?");
@@ -64,19 +69,21 @@ DeviceAddress parse_address(std::string_view text) {
   if (address.device.host.empty()) throw wrong("names no host");
   if (address.transport == Transport::push && !place.empty())
     throw wrong("takes the port to listen on as ?data_port=N");
-  address.device.port = !place.empty()                        ? number("port", place, 65'535)
-                        : address.transport == Transport::udp ? 4713
-                                                              : 4712;
+  address.device.port = !place.empty()                         ? number("port", place, 65'535)
+                        : address.transport == Transport::udp  ? 4713
+                        : address.transport == Transport::sttp ? sttp::default_port
+                                                               : 4712;
 
-  const bool has_datagrams = address.transport != Transport::tcp;
+  const bool is_sttp = address.transport == Transport::sttp;
+  const bool has_datagrams = address.transport != Transport::tcp && !is_sttp;
   while (!rest.empty()) {
     std::string_view value = take_until(rest, "&");
     const std::string_view name = take_until(value, "=");
-    if (name == "id") {
+    if (name == "id" && !is_sttp) {
       address.stream_id = number(name, value, 65'535, 0);
     } else if (name == "pmu") {
       address.pmu_id = number(name, value, 65'535, 0);
-    } else if (name == "cfg") {
+    } else if (name == "cfg" && !is_sttp) {
       using c37118::FrameType;
       address.configuration =
           std::array{FrameType::cfg1, FrameType::cfg2, FrameType::cfg3}[number(name, value, 3) - 1];
@@ -85,6 +92,12 @@ DeviceAddress parse_address(std::string_view text) {
     } else if (name == "group" && has_datagrams) {
       address.group = value;
       if (!is_multicast_group(address.group)) throw wrong("needs a group from 224.0.0.0 to 239.255.255.255");
+    } else if (name == "device" && is_sttp) {
+      address.acronym = value;
+      if (value.empty()) throw wrong("needs an acronym as its device");
+    } else if (name == "partner" && is_sttp) {
+      address.partner = value;
+      if (!is_partner_name(value)) throw wrong("needs a name of letters, digits, - and _ as its partner");
     } else {
       throw wrong(fmt::format("has an option '{}' that {}:// doesn't take", name, *scheme));
     }

@@ -12,10 +12,11 @@ enum class Transport : std::uint8_t {
   udp,      // udp://HOST[:4713][?data_port=N]      Commands and data as datagrams.
   tcp_udp,  // tcp+udp://HOST[:4712]?data_port=N    Commands over TCP, data as datagrams.
   push,     // push://HOST[?data_port=N][&group=G]  Datagrams that HOST sends unasked.
+  sttp,     // sttp://HOST[:7165][?device=ACRONYM | pmu=N][&partner=NAME]  A device at an STTP publisher.
 };
 
-// Where and how to reach a plain C37.118 device. Any form may also have id=N, the stream's id; pmu=N, the
-// station's id in that stream; and cfg=1|2|3, the configuration frame to prefer.
+// Where and how to reach a plain device. Any form but the last may also have id=N, the stream's id; pmu=N,
+// the station's id in that stream; and cfg=1|2|3, the configuration frame to prefer.
 struct DeviceAddress {
   Transport transport{};
   net::Address device;
@@ -24,6 +25,8 @@ struct DeviceAddress {
   std::uint16_t data_port = 0;  // On this machine.
   std::string group;            // A multicast address.
   c37118::FrameType configuration = c37118::FrameType::cfg2;
+  std::string acronym;
+  std::string partner;  // Whose certificate the publisher must show. Without one there is no TLS.
 };
 
 // The same text for all that share one connection.

@@ -5,6 +5,7 @@
 #include "devices/data_ports.hpp"
 #include "devices/pause_watch.hpp"
 #include "devices/session.hpp"
+#include "devices/source.hpp"
 #include "net/lookup.hpp"
 
 namespace meridian::devices {
@@ -15,8 +16,8 @@ struct DeviceSockets {
   net::Socket stream, datagrams;
 };
 
-// Keeps one plain device's stream coming, over any transport, for as long as it lives.
-class DeviceReader {
+// Reads one plain C37.118 device, over any transport.
+class DeviceReader final : public Source {
  public:
   // None of them may destroy the reader.
   struct Handlers {
@@ -32,9 +33,7 @@ class DeviceReader {
   // The address has a stream id, and for push:// a data port.
   DeviceReader(net::Loop& loop, DataPorts& ports, DeviceAddress address, Handlers handlers,
                DeviceSockets inherited = {});
-  DeviceReader(const DeviceReader&) = delete;
-  DeviceReader& operator=(const DeviceReader&) = delete;
-  ~DeviceReader();
+  ~DeviceReader() override;
 
   // For a device that takes few clients, one of which may be about to let go: it is dialled without
   // backing off for so long.
@@ -48,12 +47,11 @@ class DeviceReader {
   // receivers than this one, and one switch for all.
   void stop_any_stream_it_starts() { stops_any_stream_ = true; }
 
-  [[nodiscard]] bool is_connected() const { return in_session_ && session_.is_configured(); }
+  [[nodiscard]] bool is_connected() const override { return in_session_ && session_.is_configured(); }
   // How many connections in a row the device has served and then soon closed, as one does that drops its
   // client for a newer one.
   [[nodiscard]] int evictions() const { return evictions_; }
-  // Why no data comes, as far as it can tell. Empty while all is well.
-  [[nodiscard]] std::string trouble() const;
+  [[nodiscard]] std::string trouble() const override;
 
   // For a reader of a later process, which recalls it before its loop runs. That throws Malformed.
   [[nodiscard]] Session::Memory memory(std::uint64_t skipped = 0) const { return session_.memory(skipped); }
@@ -63,16 +61,15 @@ class DeviceReader {
   [[nodiscard]] bool needs_pmu_ids() const { return session_.needs_pmu_ids(); }
   [[nodiscard]] bool is_sighted() const { return session_.is_sighted(); }
   void set_sightings_saved(bool saved) { session_.set_sightings_saved(saved); }
-  [[nodiscard]] std::size_t frames_held() const { return session_.frames_held(); }
+  [[nodiscard]] std::size_t frames_held() const override { return session_.frames_held(); }
   [[nodiscard]] std::uint64_t frames_ever_held() const { return session_.frames_ever_held(); }
 
-  // Before it is let go: only the device's next configuration can confirm its last frames.
-  void confirm() {
+  void confirm() override {
     if (in_session_) session_.confirm(net::steady_clock());
     send_due_command();
   }
-  void give_up_held() { session_.give_up_held(); }
-  [[nodiscard]] bool awaits_an_answer() const { return in_session_ && session_.awaits_an_answer(); }
+  void give_up_held() override { session_.give_up_held(); }
+  [[nodiscard]] bool awaits_an_answer() const override { return in_session_ && session_.awaits_an_answer(); }
 
   // Whether no frame is half read, and no sighting untold.
   [[nodiscard]] bool is_at_rest() const;

@@ -2,17 +2,10 @@
 
 #include <functional>
 
-#include "devices/arrival.hpp"
 #include "devices/sighting_log.hpp"
+#include "devices/source.hpp"
 
 namespace meridian::devices {
-
-struct WantedStation {
-  StationId station = 0;
-  std::optional<std::uint16_t> pmu_id;  // Its id in the stream, if not the same.
-
-  bool operator==(const WantedStation&) const = default;
-};
 
 // Takes stations out of a stream. A stream of one station that has the station's id keeps its data frames
 // untouched. From any other, each station gets frames of its own: the stream's stamp, its own id, and its

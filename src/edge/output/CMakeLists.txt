@@ -1,1 +1,1 @@
-meridian_library(output meridian_changes meridian_client meridian_devices)
+meridian_library(output meridian_changes meridian_client meridian_devices meridian_sttp)

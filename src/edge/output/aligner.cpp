@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "c37118/data.hpp"
+#include "frames/decoder.hpp"
 
 namespace meridian::output {
 namespace {
@@ -40,6 +40,15 @@ bool read_alike(const frames::StationConfiguration& one, const frames::StationCo
 }
 
 }  // namespace
+
+std::uint16_t Aligner::Frame::status() const {
+  constexpr std::size_t time_quality_at = 10;
+  const auto word = c37118::load<std::uint16_t>(&bytes[c37118::header_bytes]);
+  const std::uint16_t of_clock = word & ~(c37118::status::invalid | c37118::status::device_error);
+  const bool header_objects =
+      frames::objection_to(of_clock, bytes[time_quality_at]) != frames::objection_to(of_clock, 0);
+  return header_objects || wrong_clock ? word | c37118::status::not_synchronised : word;
+}
 
 Aligner::Aligner(const site::SitePtr& site, const std::vector<StationId>& stations, Slot every, Duration wait)
     : rate_(site->settings.rate), every_(every), wait_(wait) {

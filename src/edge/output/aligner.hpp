@@ -15,6 +15,10 @@ class Aligner {
     frames::ConfigurationPtr configuration;  // Null if the station has no frame that can be passed on.
     Bytes bytes;
     bool wrong_clock = false;
+
+    // Its status word. No stream has room for its header, so what that or its concentrator says against its
+    // clock is added.
+    [[nodiscard]] std::uint16_t status() const;
   };
   struct Row {
     Slot slot = 0;

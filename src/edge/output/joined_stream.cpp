@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "frames/decoder.hpp"
-
 namespace meridian::output {
 namespace {
 
@@ -126,10 +124,7 @@ ByteView JoinedStream::frame_for(const Aligner::Row& row) {
       block = std::move(own.pmus.front());
       for (std::size_t i = 0; i < block.analogs.size(); ++i)
         block.analogs[i] = c37118::scaled_analog(frame.configuration->pmu(), i, block.analogs[i]);
-      // The stream has one header, so what the station's own said of its clock moves to its status word.
-      const bool header_objects =
-          frames::objection_to(block.status, own.stamp.quality) != frames::objection_to(block.status, 0);
-      if (header_objects || frame.wrong_clock) block.status |= status::not_synchronised;
+      block.status = frame.status();
       stamp.quality |= own.stamp.quality & ~c37118::clock_quality_mask;
     }
     block.status &= ~status::configuration_changing;

@@ -62,6 +62,7 @@ class Handshake {
     if (outcome == SSL_ERROR_WANT_READ) return readable_.start();
     if (outcome == SSL_ERROR_WANT_WRITE) return writable_.start();
     if (outcome != SSL_ERROR_NONE) return finish(take_tls_error());
+    if (tls_->peers() == Tls::Peers::pinned) return finish("");
     const auto peer = peer_identity(session);
     if (!peer) return finish("its certificate has no role");
     connection_->peer = *peer;

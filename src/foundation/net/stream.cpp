@@ -185,7 +185,9 @@ class Stream::State final : public Loop::Output, public std::enable_shared_from_
     if (plain.empty() || !is_open()) return;
     if (!connection_.session) return Writer(wire_.out).raw(plain);
     records_sealed_ += plain.size() / tls_record_bytes + 1;
-    if (records_sealed_ >= limits_.records_per_key) {
+    // A partner may speak TLS 1.2, which can't renew its keys.
+    if (records_sealed_ >= limits_.records_per_key &&
+        SSL_version(connection_.session.get()) > TLS1_2_VERSION) {
       records_sealed_ = 0;
       if (SSL_key_update(connection_.session.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1)
         return void(send_failure_ = take_tls_error());

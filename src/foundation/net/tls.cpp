@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include "base/error.hpp"
 #include "base/log.hpp"
@@ -9,7 +10,24 @@
 namespace meridian::net {
 namespace {
 
-std::shared_ptr<SSL_CTX> load_context(const Credential& credential) {
+bool holds(X509_STORE* store, const X509* certificate) {
+  STACK_OF(X509)* all = X509_STORE_get1_all_certs(store);
+  bool found = false;
+  for (int i = 0; i < sk_X509_num(all); ++i)
+    found = found || X509_cmp(sk_X509_value(all, i), certificate) == 0;
+  sk_X509_pop_free(all, X509_free);
+  return found;
+}
+
+// Whoever issued a pinned certificate has issued others too, so the issuer counts for nothing.
+int verify_pinned(X509_STORE_CTX* check, void* /*unused*/) {
+  if (holds(X509_STORE_CTX_get0_store(check), X509_STORE_CTX_get0_cert(check)))
+    return X509_verify_cert(check);
+  X509_STORE_CTX_set_error(check, X509_V_ERR_CERT_REJECTED);
+  return 0;
+}
+
+std::shared_ptr<SSL_CTX> load_context(const Credential& credential, Tls::Peers peers) {
   std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
@@ -19,9 +37,17 @@ std::shared_ptr<SSL_CTX> load_context(const Credential& credential) {
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  if (peers == Tls::Peers::pinned) {
+    SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+    SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
+    SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+    SSL_CTX_set_purpose(context, X509_PURPOSE_ANY);
+    X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
+    SSL_CTX_set_cert_verify_callback(context, verify_pinned, nullptr);
+  }
   if (SSL_CTX_load_verify_file(context, credential.authority_file.c_str()) != 1) {
-    throw Error("{}: can't load the authority's certificate: {}", credential.authority_file,
-                take_tls_error());
+    throw Error("{}: can't load the {}'s certificate: {}", credential.authority_file,
+                peers == Tls::Peers::pinned ? "partner" : "authority", take_tls_error());
   }
   if (SSL_CTX_use_certificate_file(context, credential.holder_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_use_PrivateKey_file(context, credential.holder_file.c_str(), SSL_FILETYPE_PEM) != 1) {
@@ -44,10 +70,11 @@ std::string subject_field(const X509* certificate, int field) {
 
 }  // namespace
 
-Tls::Tls(Credential credential)
+Tls::Tls(Credential credential, Peers peers)
     : credential_(std::move(credential)),
+      peers_(peers),
       loaded_version_(version_of(credential_)),
-      context_(load_context(credential_)) {}
+      context_(load_context(credential_, peers_)) {}
 
 Tls::Version Tls::version() const { return version_of(credential_); }
 
@@ -67,7 +94,7 @@ void Tls::refresh() const {
   if (on_disk == loaded_version()) return;
   std::shared_ptr<SSL_CTX> next = context();
   try {
-    next = load_context(credential_);
+    next = load_context(credential_, peers_);
   } catch (const Error& error) {
     log::warn("{}; going on with the credential loaded before", error.what());
   }
@@ -87,13 +114,7 @@ bool Tls::still_trusts(const SSL* session) const {
   if (SSL_get_SSL_CTX(session) == loaded.get() || SSL_get0_peer_certificate(session) == nullptr) return true;
   const STACK_OF(X509)* chain = SSL_get0_verified_chain(session);
   if (sk_X509_num(chain) < 1) return false;
-  const X509* root = sk_X509_value(chain, sk_X509_num(chain) - 1);
-  STACK_OF(X509)* authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(loaded.get()));
-  bool found = false;
-  for (int i = 0; i < sk_X509_num(authorities); ++i)
-    found = found || X509_cmp(sk_X509_value(authorities, i), root) == 0;
-  sk_X509_pop_free(authorities, X509_free);
-  return found;
+  return holds(SSL_CTX_get_cert_store(loaded.get()), sk_X509_value(chain, sk_X509_num(chain) - 1));
 }
 
 std::optional<Identity> peer_identity(const SSL* session) {

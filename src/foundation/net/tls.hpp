@@ -18,7 +18,16 @@ using SslPtr = std::unique_ptr<ssl_st, void (*)(ssl_st*)>;
 // A replaced credential file is used from the next connection on. Safe to share between threads.
 class Tls {
  public:
-  explicit Tls(Credential credential);  // Throws Error.
+  enum class Peers : std::uint8_t {
+    of_the_site,
+    // Another organisation's, which may speak TLS 1.2. In place of an authority, the credential names a file
+    // of the very certificates that they may show. They have no Identity.
+    pinned,
+  };
+
+  explicit Tls(Credential credential, Peers peers = Peers::of_the_site);  // Throws Error.
+
+  [[nodiscard]] Peers peers() const { return peers_; }
 
   [[nodiscard]] SslPtr new_session() const;
   // Changes when the holder's or the authority's file is replaced, also by one with an earlier time.
@@ -37,6 +46,7 @@ class Tls {
   [[nodiscard]] std::shared_ptr<ssl_ctx_st> context() const;
 
   Credential credential_;
+  Peers peers_;
   mutable std::mutex loading_;
   mutable std::mutex mutex_;  // Guards the next two, and is never held while a file is read.
   mutable Version loaded_version_;

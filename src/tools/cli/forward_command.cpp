@@ -2,86 +2,71 @@
 
 #include "base/log.hpp"
 #include "changes/change_client.hpp"
+#include "cli/bus_option.hpp"
 #include "cli/stream_options.hpp"
 #include "devices/server.hpp"
+#include "devices/sttp/partner_tls.hpp"
+#include "output/choices.hpp"
 #include "output/joined_stream.hpp"
-#include "output/site_follower.hpp"
-#include "output/tap_links.hpp"
+#include "output/sttp/partners.hpp"
+#include "sttp/messages.hpp"
+#include "tables/text.hpp"
 
 namespace meridian::cli::forward_command {
 namespace {
 
-constexpr Duration tending_interval = 250ms;
-constexpr Duration report_interval = 10s;
-// It listens once it knows every station's signals, or after this long, so that few clients see them change.
-constexpr Duration learning_time = 3s;
-constexpr Duration hop_allowance = 10ms;
-constexpr Duration pause_least = 50ms;
-constexpr Duration catching_up_time = 20ms;
+constexpr Duration reminder_interval = 10s;
 
 struct ForwardOptions : StreamOptions {
-  std::vector<StationId> stations;
+  std::string protocol = "c37118";
+  std::vector<std::string> stations, buses;
+  bool flows = false;
+  std::string status = "checked";
+  std::string partner;
   std::uint16_t stream_id = 1;
   int wait_ms = 0;
 };
 
-class Forwarder {
+output::SttpStream::Contents chosen_contents(const site::Site& site, const ForwardOptions& options) {
+  const grid::Model& model = *site.ready_model_at(wall_clock());
+  wire::Filter filter;
+  choose_buses(options.buses, filter);
+  if (filter.all_buses)
+    std::ranges::transform(model.network.buses, std::back_inserter(filter.buses), &grid::Bus::number);
+  std::vector<StationId> ids;
+  if (options.stations == std::vector<std::string>{"all"}) {
+    std::ranges::transform(model.stations, std::back_inserter(ids), &grid::Station::id);
+  } else {
+    for (const std::string& text : options.stations) {
+      if (!CLI::detail::lexical_cast(text, ids.emplace_back()))
+        throw Error("--stations takes all or station ids, not \"{}\"", text);
+    }
+  }
+  return {ids,
+          {filter.buses, options.flows, output::status_named(options.status)},
+          options.frames_per_second(site.settings.rate.per_second),
+          options.wait_ms * 1ms};
+}
+
+class C37118Forwarder {
  public:
-  Forwarder(net::Loop& loop, const site::SitePtr& site, const ForwardOptions& options)
+  C37118Forwarder(net::Loop& loop, const site::SitePtr& site, const ForwardOptions& options,
+                  const output::SttpStream::Contents& contents)
       : loop_(loop),
         address_(options.address),
         peers_(options.peers()),
-        aligner_(site, options.stations,
-                 site->settings.rate.per_second / options.frames_per_second(site->settings.rate.per_second),
-                 options.wait_ms > 0 ? options.wait_ms * 1ms : site->settings.wait + hop_allowance),
-        stream_(*site, options.stations, options.stream_id, site->settings.rate,
-                options.frames_per_second(site->settings.rate.per_second)),
-        follower_(loop, site, [this] { return links_.reached(); }),
-        links_(loop, std::make_shared<net::Tls>(site::user_credential(*site)), options.stations,
-               [this](NodeId via, const frames::ConfigurationPtr& configuration,
-                      const wire::FrameRecord& record) {
-                 aligner_.add(wall_clock(), via, configuration, record);
-                 send_timer_.start_in(0ms);  // Once the sockets have been read.
-               }) {
-    tend();
-    send_ready();
-  }
+        rows_(loop, site, contents.stations, contents.frames_per_second, contents.wait,
+              [this](const output::Aligner::Row& row) { send(row); }),
+        stream_(*site, contents.stations, options.stream_id, site->settings.rate,
+                contents.frames_per_second) {}
 
  private:
-  // After a pause of its own, what has come in time is still in the sockets, and no link has been silent.
-  bool is_catching_up() {
-    const Duration steady = net::steady_clock();
-    // Once between two sendings, or a process that is always late would never send.
-    if (send_due_ && steady - *send_due_ > pause_least) {
-      send_due_.reset();
-      caught_up_at_ = steady + catching_up_time;
-    }
-    return steady < caught_up_at_;
-  }
-
-  void tend() {
-    tending_timer_.start_in(tending_interval);
-    aligner_.set_site(follower_.site());
-    if (!is_catching_up()) links_.tend(*follower_.site());
-    if (!server_ && (stream_.has_heard_all() || net::steady_clock() - started_ > learning_time)) listen();
-    if (++tendings_ % (report_interval / tending_interval) != 0) return;
-    if (const std::vector<StationId> ids = stream_.left_out(); !ids.empty())
-      log::warn("the stream's configuration has no room for the signals of stations {}",
-                fmt::join(ids, ", "));
-    if (const auto [late, forged, disputed] = aligner_.take_dropped(); late + forged + disputed > 0) {
-      log::warn(
-          "not forwarded: {} copies that came after --wait-ms, {} with a bad signature, and {} frames whose "
-          "copies differ",
-          late, forged, disputed);
-    }
-  }
-
   void listen() {
     const c37118::Configuration& configuration = stream_.configuration();
     if (const std::size_t count = stream_.left_out().size(); count > 0) {
       throw Error(
           "a C37.118 stream has room for the signals of only {} of these stations: give the rest to another "
-          "command",
+          "command, or use --protocol sttp",
           configuration.pmus.size() - count);
     }
     stream_.end_announcements();
@@ -92,68 +77,100 @@ class Forwarder {
     std::fflush(stdout);
   }
 
-  void send_ready() {
-    if (is_catching_up()) return send_timer_.start_in(catching_up_time / 4);
-    if (aligner_.awaits_a_key()) {
-      follower_.hurry([this] {
-        aligner_.set_site(follower_.site());
-        send_timer_.start_in(0ms);
-      });
+  void send(const output::Aligner::Row& row) {
+    const bool changed = stream_.adopt(row);
+    if (!server_) {
+      if (stream_.has_heard_all() || !rows_.is_learning()) listen();
+      return;
     }
-    while (const auto row = aligner_.take(wall_clock())) {
-      const bool changed = stream_.adopt(*row);
-      if (!server_) continue;
-      if (changed) {
-        server_->set_configuration(stream_.configuration());
-        server_->send(c37118::encode_configuration(stream_.configuration()));
-      }
-      server_->send(stream_.frame_for(*row));
+    if (changed) {
+      server_->set_configuration(stream_.configuration());
+      server_->send(c37118::encode_configuration(stream_.configuration()));
     }
-    const auto rest = std::clamp<Duration>(aligner_.next_deadline() - wall_clock(), 0ms, tending_interval);
-    send_due_ = net::steady_clock() + rest;
-    send_timer_.start_in(rest);
+    server_->send(stream_.frame_for(row));
+    if (row.slot % rows_.site()->settings.rate.slots_in(reminder_interval) != 0) return;
+    if (const std::vector<StationId> ids = stream_.left_out(); !ids.empty())
+      log::warn("the stream's configuration has no room for the signals of stations {}",
+                fmt::join(ids, ", "));
   }
 
   net::Loop& loop_;
   net::Address address_;
   net::AllowedPeers peers_;
-  output::Aligner aligner_;
+  output::MeasuredRows rows_;
   output::JoinedStream stream_;
-  output::SiteFollower follower_;
-  output::TapLinks links_;
   std::optional<devices::DeviceServer> server_;
-  Duration started_ = net::steady_clock();
-  std::optional<Duration> send_due_;
-  Duration caught_up_at_{};
-  std::int64_t tendings_ = 0;
-  net::Timer tending_timer_{loop_, [this] { tend(); }};
-  net::Timer send_timer_{loop_, [this] { send_ready(); }};
 };
 
-const Command command("forward", "Serve stations' measured frames as one aligned C37.118 stream",
-                      [](CLI::App& app) -> Command::Run {
-                        const auto options = std::make_shared<ForwardOptions>();
-                        options->add_to(app);
-                        app.add_option("--stations", options->stations, "Station ids, as in 1,2,3")
-                            ->required()
-                            ->delimiter(',')
-                            ->allow_extra_args(false);
-                        app.add_option("--id", options->stream_id, "The stream's id (default: 1)")
-                            ->check(CLI::Range(1, grid::station_id_max));
-                        app.add_option(
-                               "--wait-ms", options->wait_ms,
-                               "How long after its time a frame may come (default: the site's wait + 10)")
-                            ->check(CLI::Range(1, 10'000));
-                        return [options] {
-                          log::configure("forward");
-                          net::Loop loop;
-                          loop.stop_on_signals();
-                          Forwarder forwarder(loop, changes::open_current_site(options->site), *options);
-                          set_precedence(Precedence::forwarding);
-                          loop.run();
-                          return 0;
-                        };
-                      });
+int run_ahead_of_others(net::Loop& loop) {
+  set_precedence(Precedence::forwarding);
+  loop.run();
+  return 0;
+}
+
+int serve_partner(net::Loop& loop, const site::SitePtr& site, const std::string& name) {
+  const std::vector<output::Partner> partners = output::read_partners(*site);
+  const auto partner = std::ranges::find(partners, name, &output::Partner::name);
+  if (partner == partners.end())
+    throw Error("{}: there is no partner {}", (site->folder / "partners.csv").string(), name);
+  output::SttpStream stream(loop, site, partner->contents,
+                            {net::listening_address(partner->address.host, partner->address.port),
+                             devices::partner_tls(site->folder, name), net::AllowedPeers()});
+  output::HealthPort health(loop, *partner, stream);
+  return run_ahead_of_others(loop);
+}
+
+int forward(const ForwardOptions& options) {
+  const bool is_sttp = options.protocol == "sttp";
+  if (!is_sttp && !options.buses.empty())
+    throw Error("--buses needs --protocol sttp; `meridian output` serves buses as C37.118");
+  if (options.partner.empty() && options.stations.empty() && options.buses.empty())
+    throw Error("say what to serve, with --stations{} or --partner", is_sttp ? ", --buses" : "");
+  log::configure("forward");
+  net::Loop loop;
+  loop.stop_on_signals();
+  const site::SitePtr site = changes::open_current_site(options.site);
+  if (!options.partner.empty()) return serve_partner(loop, site, tables::lower_case(options.partner));
+  const output::SttpStream::Contents contents = chosen_contents(*site, options);
+  if (is_sttp) {
+    output::SttpStream stream(loop, site, contents, {options.address, nullptr, options.peers()});
+    return run_ahead_of_others(loop);
+  }
+  C37118Forwarder forwarder(loop, site, options, contents);
+  return run_ahead_of_others(loop);
+}
+
+const Command command(
+    "forward", "Serve stations' frames as one C37.118 stream, or with estimates over STTP",
+    [](CLI::App& app) -> Command::Run {
+      const auto options = std::make_shared<ForwardOptions>();
+      options->add_to(app);
+      app.add_option("--protocol", options->protocol,
+                     "c37118 (the default), or sttp, whose usual port is 7165")
+          ->check(CLI::IsMember({"c37118", "sttp"}));
+      app.add_option("--stations", options->stations, "Station ids, as in 1,2,3, or all")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+      app.add_option("--id", options->stream_id, "A C37.118 stream's id (default: 1)")
+          ->check(CLI::Range(1, grid::station_id_max));
+      app.add_option("--wait-ms", options->wait_ms,
+                     "How long after its time a frame may come (default: the site's wait + 10)")
+          ->check(CLI::Range(1, 10'000));
+      app.add_option("--buses", options->buses,
+                     "Estimated buses to add to an STTP stream, as in 1,2,3, or all")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+      app.add_flag("--flows", options->flows, "Also the flows of the branches between those buses")
+          ->needs("--buses");
+      app.add_option("--status", options->status, "Send no estimated value below this (default: checked)")
+          ->needs("--buses");
+      app.add_option("--partner", options->partner, "Serve this row of partners.csv, by STTP over TLS")
+          ->excludes("--stations", "--buses", "--listen", "--allow", "--port", "--rate", "--wait-ms", "--id");
+      return [options, port = app.get_option("--port")] {
+        if (options->protocol == "sttp" && port->empty()) options->address.port = sttp::default_port;
+        return forward(*options);
+      };
+    });
 
 }  // namespace
 }  // namespace meridian::cli::forward_command

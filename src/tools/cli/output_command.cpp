@@ -2,6 +2,7 @@
 #include "cli/stream_options.hpp"
 #include "client/subscription.hpp"
 #include "devices/server.hpp"
+#include "output/choices.hpp"
 #include "output/site_follower.hpp"
 #include "output/virtual_stations.hpp"
 
@@ -24,25 +25,6 @@ struct OutputStream {
   devices::DeviceServer server;
 };
 
-BusStatus status_named(const std::string& name) {
-  for (const auto status :
-       {BusStatus::anchored, BusStatus::checked, BusStatus::unchecked, BusStatus::contested}) {
-    if (to_string(status) == name) return status;
-  }
-  throw Error("a status is anchored, checked, unchecked or contested, not \"{}\"", name);
-}
-
-// Only simulated stations can do with an assumed base voltage.
-void require_base_voltages(const site::Site& site, const grid::Model& model,
-                           const std::vector<std::int32_t>& numbers) {
-  if (site.trial && std::ranges::all_of(model.stations, &std::string::empty, &grid::Station::address)) return;
-  for (const grid::Bus& bus : model.network.buses) {
-    if (bus.base_kv <= 0 && std::ranges::count(numbers, bus.number) > 0)
-      throw Error("bus {}'s baseKV is 0, so it has no voltage in volts: put its base voltage in the case",
-                  bus.number);
-  }
-}
-
 int serve(const OutputArguments& arguments) {
   const net::AllowedPeers peers = arguments.peers();
   const site::SitePtr site = changes::open_current_site(arguments.site);
@@ -51,12 +33,12 @@ int serve(const OutputArguments& arguments) {
   const grid::ModelPtr model = site->model_at(site->settings.rate.nearest(wall_clock()));
 
   if (arguments.buses.size() > 65'000) throw Error("C37.118 has ids for at most 65,000 buses");
-  require_base_voltages(*site, *model, arguments.buses);
+  output::require_base_voltages(*site, *model, arguments.buses);
 
-  const BusStatus status = status_named(arguments.status);
+  const BusStatus status = output::status_named(arguments.status);
   const output::VirtualStations::LeastStatus least_status{
-      status,
-      arguments.frequency_status.empty() ? BusStatus::unchecked : status_named(arguments.frequency_status)};
+      status, arguments.frequency_status.empty() ? BusStatus::unchecked
+                                                 : output::status_named(arguments.frequency_status)};
 
   net::Loop loop;
   loop.stop_on_signals();

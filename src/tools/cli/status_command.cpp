@@ -4,6 +4,7 @@
 
 #include "cli/command.hpp"
 #include "operations/status.hpp"
+#include "output/sttp/partners.hpp"
 
 namespace meridian::cli::status_command {
 namespace {
@@ -30,7 +31,10 @@ int run(const Options& options) {
     std::this_thread::sleep_for(250ms);
     status = operations::gather_current_status(change_client);
   }
-  fmt::print("{}", options.json ? status.dump() + "\n" : operations::format_status(status));
+  const nlohmann::json partners = output::partners_health(*change_client.site(), change_client.tls());
+  if (!partners.empty()) status["partners"] = partners;
+  fmt::print("{}", options.json ? status.dump() + "\n"
+                                : operations::format_status(status) + output::describe_partners(partners));
   return options.wait_s > 0 && !is_ready() ? 1 : 0;
 }
 

@@ -5,7 +5,7 @@
 
 namespace meridian::cli {
 
-// What the commands that serve C37.118 have in common.
+// What the commands that serve C37.118 or STTP have in common.
 struct StreamOptions {
   std::string site;
   net::Address address{"127.0.0.1", 4712};
@@ -15,7 +15,7 @@ struct StreamOptions {
   void add_to(CLI::App& app) {
     app.add_option("site", site, "The site's folder")->required();
     app.add_option("--listen", address.host,
-                   "Where to listen (default: 127.0.0.1; C37.118 has no authentication)");
+                   "Where to listen (default: 127.0.0.1; the stream has no authentication)");
     app.add_option("--allow", allowed,
                    "The addresses and networks that may connect, such as 10.1.2.3,10.4.0.0/16")
         ->delimiter(',')
@@ -27,7 +27,8 @@ struct StreamOptions {
   [[nodiscard]] net::AllowedPeers peers() const {
     if (allowed.empty() && !net::AllowedPeers().contains(net::resolve(address))) {
       throw Error(
-          "C37.118 has no authentication, so --listen {} needs --allow with the addresses that may connect",
+          "the stream has no authentication, so --listen {} needs --allow with the addresses that may "
+          "connect",
           address.host);
     }
     return net::AllowedPeers(allowed);

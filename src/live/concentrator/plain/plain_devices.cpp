@@ -30,6 +30,8 @@ bool is_over_tcp(const devices::DeviceAddress& address) {
 
 void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest) {
   rate_ = site.settings.rate;
+  site_folder_ = site.folder;
+  nominal_hz_ = static_cast<int>(site.models.front().model->network.nominal_hz);
   is_upgraded_ = site.allows(site::Release::v0_4);
   earliest_ = earliest < latest ? std::optional(rate_.time_of(earliest)) : std::nullopt;
   const site::NodeSpec* self = site.find_node(self_);
@@ -85,7 +87,8 @@ void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& se
       const grid::StationIndex index = version.model->find_station(id);
       const auto address = index < 0 ? std::nullopt : address_of(version.model->stations[index], self, false);
       const auto found = address ? bindings.find(devices::name_of_stream(*address)) : bindings.end();
-      if (found != bindings.end()) found->second.back().stations.push_back({id, address->pmu_id});
+      if (found != bindings.end())
+        found->second.back().stations.push_back({id, address->pmu_id, address->acronym});
     }
   }
   for (auto& [name, stream] : streams_) {
@@ -100,6 +103,7 @@ void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& se
     };
     if (std::ranges::equal(next, stream.bindings, are_alike)) continue;
     stream.bindings = std::move(next);
+    stream.subscribed_from.reset();
     if (stream.configuration) bind_stations(name, stream);
     // An old sighting is saved later than live frames, so it mustn't be the first that they rely on.
     if (stream.relies_on_sightings) save_sighting(stream);
@@ -141,7 +145,7 @@ void PlainDevices::add_to_stream(const site::Site& site, const site::NodeSpec& s
   stream.hands_over = (self.draining || self.banned) && !pushes;
   stream.may_shut_others_out = station.paths == 1 && is_over_tcp(*address);
   if (std::ranges::count(stream.stations, station.id, &devices::WantedStation::station) == 0)
-    stream.stations.push_back({station.id, address->pmu_id});
+    stream.stations.push_back({station.id, address->pmu_id, address->acronym});
   stream.address = std::move(*address);
 }
 
@@ -160,7 +164,7 @@ bool PlainDevices::is_asked_for(const Stream& stream) const {
     known |= asked.has_value();
   }
   // Without its estimators nothing is known, so nothing changes.
-  return !known && stream.reader.has_value();
+  return !known && stream.reader != nullptr;
 }
 
 void PlainDevices::release() {
@@ -195,11 +199,12 @@ void PlainDevices::tick(Instant now, bool reaches_estimators, bool cut_off, bool
   std::erase_if(streams_, [](const auto& entry) { return entry.second.dropped && !entry.second.reader; });
   for (auto& [name, stream] : streams_) {
     if (stream.dropped) continue;
+    update_subscription(stream);
     review_tenure(name, stream, reaches_estimators, cut_off);
     if (stream.tenure.yields()) continue;
     const int place = stream.tenure.gives_way() ? stream.rank : stream.place;
     const bool wanted = !stream.hands_over && (place == 0 || is_asked_for(stream));
-    if (wanted == stream.reader.has_value()) {
+    if (wanted == (stream.reader != nullptr)) {
       stream.wish_changed_at.reset();
       stream.was_asked_last = false;
       continue;
@@ -238,7 +243,7 @@ void PlainDevices::confirm_all() {
     if (stream.reader) stream.reader->confirm();
   }
   const auto awaits_an_answer = [](const auto& entry) {
-    const std::optional<devices::DeviceReader>& reader = entry.second.reader;
+    const auto& reader = entry.second.reader;
     return reader && reader->is_connected() && reader->frames_held() == 0 && reader->awaits_an_answer();
   };
   devices::await_last_answers(loop_, [&] { return std::ranges::none_of(streams_, awaits_an_answer); });
@@ -247,9 +252,9 @@ void PlainDevices::confirm_all() {
 void PlainDevices::review_tenure(const std::string& name, Stream& stream, bool reaches_estimators,
                                  bool cut_off) {
   const Duration steady = net::steady_clock();
-  std::optional<devices::DeviceReader>& reader = stream.reader;
+  devices::DeviceReader* reader = stream.c37118_reader();  // A publisher serves any number.
   const Tenure::Step step =
-      stream.tenure.review(steady, {.is_read = reader.has_value(),
+      stream.tenure.review(steady, {.is_read = reader != nullptr,
                                     .is_connected = reader && reader->is_connected(),
                                     .evictions = reader ? reader->evictions() : 0,
                                     .is_first = stream.rank == 0,
@@ -263,6 +268,7 @@ void PlainDevices::review_tenure(const std::string& name, Stream& stream, bool r
                   ? "another reader keeps taking it, and is left to it while this one doesn't reach the site"
                   : "it seems to serve only its newest client, and is left to one concentrator");
     stop_reading(name, stream);
+    reader = nullptr;
   }
   if (!reader || reaches_estimators) stream.steps_aside_by.reset();
   if (!reader) return;
@@ -290,8 +296,36 @@ void PlainDevices::arm_watchdog() {
             to_seconds(freeze_max));
 }
 
+// Every value says which signal it is, so nothing is held, sighted or remembered.
+void PlainDevices::start_subscribing(const std::string& name, Stream& stream) {
+  const auto on_frame = [this, &stream](const devices::StationFrames::Frame& frame) {
+    if (std::ranges::binary_search(binding_for(stream, frame.stamp, frame.arrival).stations, frame.wanted))
+      on_frame_(frame.configuration, frame.bytes, frame.arrival);
+  };
+  stream.reader = std::make_unique<devices::SttpReader>(
+      loop_, devices::PublisherLink::Settings{stream.address, site_folder_, nominal_hz_},
+      devices::SttpReader::Handlers{
+          on_frame, [&name](const std::string& cause) { log::warn("publisher {}: {}", name, cause); }});
+  stream.subscribed_from.reset();
+  update_subscription(stream);
+}
+
+// An old model's stations stay in it for as long as their frames may be on their way.
+void PlainDevices::update_subscription(Stream& stream) const {
+  if (stream.address.transport != devices::Transport::sttp || !stream.reader) return;
+  const Slot oldest = rate_.at_or_before(earliest_.value_or(ticked_at_) - device_stamp_age_max);
+  const auto later = std::span(stream.bindings).subspan(1);
+  const auto first = std::ranges::upper_bound(later, oldest, {}, &Binding::from_slot) - later.begin();
+  if (std::exchange(stream.subscribed_from, first) == first) return;
+  std::set<devices::WantedStation> stations;
+  for (const Binding& binding : std::span(stream.bindings).subspan(first))
+    stations.insert(binding.stations.begin(), binding.stations.end());
+  stream.sttp_reader()->want({stations.begin(), stations.end()});
+}
+
 void PlainDevices::start_reading(const std::string& name, Stream& stream) {
-  stream.reader.emplace(
+  if (stream.address.transport == devices::Transport::sttp) return start_subscribing(name, stream);
+  stream.reader = std::make_unique<devices::DeviceReader>(
       loop_, ports_, stream.address,
       devices::DeviceReader::Handlers{
           .on_configuration =
@@ -300,8 +334,8 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
                 stream.configuration_before = std::exchange(stream.configuration, configuration);
                 stream.sighting.reset();
                 // One that is remembered from before the site's upgrade has no sighting in the archive.
-                stream.relies_on_sightings &= stream.reader->is_sighted();
-                stream.needs_pmu_ids |= is_upgraded_ || stream.reader->needs_pmu_ids();
+                stream.relies_on_sightings &= stream.c37118_reader()->is_sighted();
+                stream.needs_pmu_ids |= is_upgraded_ || stream.c37118_reader()->needs_pmu_ids();
                 bind_stations(name, stream);
               },
           .on_data = [this, &stream](
@@ -314,9 +348,10 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
                 save_sighting(stream);
               }});
   stream.relies_on_sightings = is_upgraded_;
-  stream.reader->set_sightings_saved(is_upgraded_);
-  if (is_over_tcp(stream.address)) stream.reader->keep_trying_for(lead + linger + 1s);
-  memories_.restore(name, *stream.reader, stream.address.transport == devices::Transport::push);
+  devices::DeviceReader& reader = *stream.c37118_reader();
+  reader.set_sightings_saved(is_upgraded_);
+  if (is_over_tcp(stream.address)) reader.keep_trying_for(lead + linger + 1s);
+  memories_.restore(name, reader, stream.address.transport == devices::Transport::push);
 }
 
 void PlainDevices::stop_reading(const std::string& name, Stream& stream) {
@@ -326,30 +361,33 @@ void PlainDevices::stop_reading(const std::string& name, Stream& stream) {
   stream.reader.reset();
 }
 
+const PlainDevices::Binding& PlainDevices::binding_for(Stream& stream, Instant stamp,
+                                                       const devices::Arrival& arrival) {
+  stream.is_read_out |= stream.dropped && stamp > stream.dropped->second;
+  if (stream.bindings.size() == 1) return stream.bindings.front();
+  // An older stamp is a wrong clock's, and will be marked so. It mustn't hide the frame from its station.
+  const Instant oldest = earliest_.value_or(ticked_at_) - (net::steady_clock() - arrival.at) - arrival.doubt -
+                         device_stamp_age_max;
+  const Slot slot = rate_.at_or_before(std::max(stamp, oldest) + frames::off_grid_max);
+  return *std::prev(std::ranges::upper_bound(stream.bindings.begin() + 1, stream.bindings.end(), slot, {},
+                                             &Binding::from_slot));
+}
+
 void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteView frame,
                            const devices::Arrival& arrival) {
-  auto binding = stream.bindings.begin();
   stream.tenure.note_frame();
-  if (stream.bindings.size() > 1 || stream.dropped) {
-    const Instant stamp = c37118::time_of(header.stamp, stream.configuration->time_base);
-    stream.is_read_out |= stream.dropped && stamp > stream.dropped->second;
-    // An older stamp is a wrong clock's, and will be marked so. It mustn't hide the frame from its station.
-    const Instant oldest = earliest_.value_or(ticked_at_) - (net::steady_clock() - arrival.at) -
-                           arrival.doubt - device_stamp_age_max;
-    const Slot slot = rate_.at_or_before(std::max(stamp, oldest) + frames::off_grid_max);
-    binding = std::prev(
-        std::ranges::upper_bound(binding + 1, stream.bindings.end(), slot, {}, &Binding::from_slot));
-  }
+  const Binding& binding =
+      binding_for(stream, c37118::time_of(header.stamp, stream.configuration->time_base), arrival);
   if (arrival.live || (released_.empty() && may_release()) || released_bytes_ >= released_bytes_max)
-    return hand_on(*binding->split, header, frame, arrival);
-  released_.push_back({binding->split, header, {frame.begin(), frame.end()}, arrival});
+    return hand_on(*binding.split, header, frame, arrival);
+  released_.push_back({binding.split, header, {frame.begin(), frame.end()}, arrival});
   released_bytes_ += sizeof(Released) + frame.size();
 }
 
 void PlainDevices::save_sighting(Stream& stream) {
   if (!is_upgraded_ || !stream.sighting) return;
   if (!std::exchange(stream.relies_on_sightings, true) && stream.reader) {
-    stream.reader->set_sightings_saved(true);
+    stream.c37118_reader()->set_sightings_saved(true);
     memories_.note_configuration(devices::name_of_stream(stream.address));
   }
   for (auto binding = stream.bindings.begin(); binding != stream.bindings.end(); ++binding) {

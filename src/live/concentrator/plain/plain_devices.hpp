@@ -7,6 +7,7 @@
 #include "concentrator/plain/tenure.hpp"
 #include "devices/reader.hpp"
 #include "devices/station_split.hpp"
+#include "devices/sttp/sttp_reader.hpp"
 #include "devices/watchdog.hpp"
 #include "node/node.hpp"
 
@@ -16,8 +17,7 @@ namespace meridian::concentrator {
 // `paths`, and others while the estimators ask it to stand in.
 class PlainDevices {
  public:
-  using OnFrame =
-      std::function<void(const frames::ConfigurationPtr&, ByteView frame, const devices::Arrival&)>;
+  using OnFrame = devices::OnStationFrame;
 
   // The host has a loop. `has_room` says whether frames that aren't live can be taken now.
   PlainDevices(node::Host& host, OnFrame on_frame, std::function<bool()> has_room)
@@ -51,7 +51,7 @@ class PlainDevices {
   // Whose frames a stream carries under one model.
   struct Binding {
     Slot from_slot = 0;
-    std::vector<devices::WantedStation> stations;
+    std::vector<devices::WantedStation> stations;  // Ascending.
     std::shared_ptr<devices::StationSplit> split;
     bool is_past = false;  // Only late frames go by it.
   };
@@ -78,7 +78,13 @@ class PlainDevices {
     std::optional<std::pair<devices::StreamSighting, devices::Arrival>> sighting;
     bool relies_on_sightings = false;  // From its first after the site's upgrade.
     std::string split_trouble;
-    std::optional<devices::DeviceReader> reader;
+    std::optional<std::ptrdiff_t>
+        subscribed_from;  // The first binding whose stations a publisher is asked for.
+    std::unique_ptr<devices::Source> reader;
+
+    // Each is null unless it is being read by that protocol.
+    [[nodiscard]] auto* c37118_reader() const { return dynamic_cast<devices::DeviceReader*>(reader.get()); }
+    [[nodiscard]] auto* sttp_reader() const { return dynamic_cast<devices::SttpReader*>(reader.get()); }
   };
 
   // A stream's frame that was held, or goes on again. A minute of those come at once, and are split
@@ -95,12 +101,15 @@ class PlainDevices {
                                                    bool complains);
   void bind_streams(const site::Site& site, const site::NodeSpec& self, Slot earliest, Slot latest);
   void add_to_stream(const site::Site& site, const site::NodeSpec& self, const grid::Station& station);
+  const Binding& binding_for(Stream& stream, Instant stamp, const devices::Arrival& arrival);
   void on_data(Stream& stream, const c37118::Header& header, ByteView frame, const devices::Arrival& arrival);
   void save_sighting(Stream& stream);
   void hand_on(devices::StationSplit& split, const c37118::Header& header, ByteView frame,
                const devices::Arrival& arrival);
   [[nodiscard]] bool may_release() const;
   void start_reading(const std::string& name, Stream& stream);
+  void start_subscribing(const std::string& name, Stream& stream);
+  void update_subscription(Stream& stream) const;
   void stop_reading(const std::string& name, Stream& stream);
   static void bind_stations(const std::string& name, Stream& stream);
   void release();
@@ -113,6 +122,8 @@ class PlainDevices {
   net::Loop& loop_;
   NodeId self_;
   SlotRate rate_;
+  std::filesystem::path site_folder_;
+  int nominal_hz_ = 60;
   Instant ticked_at_;
   bool is_upgraded_ = false;  // To release 0.4.
   bool is_stopping_ = false;

@@ -1,0 +1,118 @@
+#include "devices/sttp/publisher_link.hpp"
+
+#include "devices/sttp/partner_tls.hpp"
+
+namespace meridian::devices {
+namespace {
+
+constexpr Duration link_tick_interval = 80ms;
+static_assert(link_tick_interval < PauseWatch::pause_least);
+constexpr Duration bytes_patience = 12s;  // A publisher with nothing to send says so every five seconds.
+constexpr Duration values_patience = 60s;
+constexpr Duration values_missed_after = 3s;
+constexpr Duration first_redial = 100ms;
+constexpr int link_doublings_max = 4;
+// A publisher that fails soon after each start is asked for all its metadata ever less often.
+constexpr Duration proven_after = 2s;
+
+}  // namespace
+
+PublisherLink::PublisherLink(net::Loop& loop, Settings settings, Handlers handlers)
+    : loop_(loop),
+      settings_(std::move(settings)),
+      handlers_(std::move(handlers)),
+      timer_(loop, [this] { tick(); }) {
+  timer_.start_in(0ms);
+}
+
+void PublisherLink::want(std::vector<WantedStation> stations) {
+  wanted_ = std::move(stations);
+  if (metadata_) session_->subscribe(frames_.bind(*metadata_, wanted_));
+}
+
+void PublisherLink::tick() {
+  timer_.start_in(link_tick_interval);
+  const Duration now = net::steady_clock();
+  pauses_.note_running(now);
+  if (!attempt_ && now >= redial_at_) {
+    dialled_at_ = heard_at_ = values_at_ = now;
+    attempt_.emplace(loop_, settings_.address.device,
+                     [this](const std::optional<net::Endpoint>& publisher, const std::string& failure) {
+                       publisher ? dial(*publisher) : disconnect(failure);
+                     });
+  } else if (attempt_ && !pauses_.has_just_ended(now) &&
+             (now - heard_at_ > bytes_patience || now - values_at_ > values_patience)) {
+    disconnect(metadata_ ? "it sends no data" : "it doesn't answer as an STTP publisher does");
+  }
+  tell_state();
+}
+
+void PublisherLink::dial(const net::Endpoint& publisher) {
+  try {
+    if (!tls_ && !settings_.address.partner.empty())
+      tls_ = partner_tls(settings_.site_folder, settings_.address.partner);
+  } catch (const Error& error) {
+    return disconnect(error.what());
+  }
+  stream_.emplace(loop_, net::address_of(publisher), tls_,
+                  net::Stream::Handlers{.on_open = [this] { start_session(); },
+                                        .on_bytes = [this](ByteView bytes) { on_bytes(bytes); },
+                                        .on_close = [this](const std::string& cause) { disconnect(cause); }},
+                  net::Stream::Limits{});
+}
+
+void PublisherLink::start_session() {
+  session_.emplace(sttp::SubscriberSession::Handlers{
+      .send = [this](ByteView bytes) { stream_->write(bytes); },
+      .on_metadata =
+          [this](sttp::Metadata metadata) {
+            metadata_ = std::move(metadata);
+            if (handlers_.on_metadata) handlers_.on_metadata(*metadata_);
+            want(wanted_);
+          },
+      .on_values =
+          [this](const sttp::SignalIndexPtr& index, std::span<const sttp::Value> values) {
+            values_at_ = heard_at_;
+            frames_.add_packet(heard_at_, index, values, [this](StationFrames::Frame frame) {
+              frame.arrival = pauses_.date(frame.arrival, frame.stamp);
+              handlers_.on_frame(std::move(frame));
+            });
+          }});
+}
+
+void PublisherLink::on_bytes(ByteView bytes) {
+  heard_at_ = net::steady_clock();
+  pauses_.note_running(heard_at_);
+  try {
+    session_->receive(bytes);
+  } catch (const Error& error) {
+    disconnect(error.what());
+  }
+  if (session_ && values_at_ - dialled_at_ > proven_after) {
+    failures_ = 0;
+    failure_.clear();
+  }
+  tell_state();
+}
+
+// Frames that are half made go too. Another reader has them whole, and a part would differ from its copy.
+void PublisherLink::disconnect(const std::string& cause) {
+  failure_ = cause;
+  frames_ = StationFrames(settings_.nominal_hz);
+  metadata_.reset();
+  session_.reset();
+  stream_.reset();
+  attempt_.reset();
+  pauses_.on_hang_up();
+  redial_at_ = net::steady_clock() + first_redial * (1 << failures_);
+  failures_ = std::min(failures_ + 1, link_doublings_max);
+}
+
+void PublisherLink::tell_state() {
+  const bool lacks_values = metadata_ && net::steady_clock() - values_at_ > values_missed_after;
+  handlers_.on_state(metadata_.has_value(), !frames_.trouble().empty() ? frames_.trouble()
+                                            : lacks_values             ? "it sends no data"
+                                                                       : failure_);
+}
+
+}  // namespace meridian::devices

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "devices/address.hpp"
+#include "devices/pause_watch.hpp"
+#include "devices/sttp/station_frames.hpp"
+#include "net/lookup.hpp"
+#include "net/stream.hpp"
+
+namespace meridian::devices {
+
+// Keeps a subscription to chosen stations at one STTP publisher. It dials again after any failure, and
+// follows changes of the metadata.
+class PublisherLink {
+ public:
+  struct Settings {
+    DeviceAddress address;
+    std::filesystem::path site_folder;  // For a partner's certificate.
+    int nominal_hz = 60;
+  };
+  // The first two may throw Error, which ends the connection. The first may be empty.
+  struct Handlers {
+    std::function<void(const sttp::Metadata&)> on_metadata;
+    std::function<void(StationFrames::Frame)> on_frame;
+    // After each read, and several times a second. The trouble is as Source has it.
+    std::function<void(bool is_connected, const std::string& trouble)> on_state;
+  };
+
+  PublisherLink(net::Loop& loop, Settings settings, Handlers handlers);
+
+  void want(std::vector<WantedStation> stations);
+
+ private:
+  void tick();
+  void dial(const net::Endpoint& publisher);
+  void start_session();
+  void on_bytes(ByteView bytes);
+  void disconnect(const std::string& cause);
+  void tell_state();
+
+  net::Loop& loop_;
+  Settings settings_;
+  Handlers handlers_;
+  std::vector<WantedStation> wanted_;
+  net::TlsPtr tls_;
+  net::Timer timer_;
+
+  // These last for one connection.
+  std::optional<net::Lookup> attempt_;
+  std::optional<net::Stream> stream_;
+  std::optional<sttp::SubscriberSession> session_;
+  std::optional<sttp::Metadata> metadata_;
+  StationFrames frames_{settings_.nominal_hz};
+  Duration dialled_at_{}, heard_at_{}, values_at_{};
+
+  PauseWatch pauses_{net::steady_clock()};
+  Duration redial_at_{};
+  int failures_ = 0;  // In a row.
+  std::string failure_;
+};
+
+}  // namespace meridian::devices

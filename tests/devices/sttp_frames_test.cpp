@@ -1,0 +1,146 @@
+#include <gtest/gtest.h>
+
+#include "c37118/data.hpp"
+#include "devices/address.hpp"
+#include "devices/sttp/station_frames.hpp"
+#include "sttp/samples.hpp"
+
+namespace meridian::devices {
+namespace {
+
+using Values = std::vector<sttp::Value>;
+
+constexpr Slot first_sttp_slot = 1'800'000'000LL * 60;
+
+// Of PMU1: its status, magnitude, angle and frequency.
+Values values_at(int frame) {
+  const sttp::Ticks ticks = sttp::ticks_of(SlotRate().time_of(first_sttp_slot + frame));
+  return {{ticks, 0, 0, 0},
+          {ticks, 1, 0, static_cast<float>(1000 + frame)},
+          {ticks, 2, 0, 30},
+          {ticks, 3, 0, 59.5}};
+}
+
+// Reads PMU1 as station 7.
+struct SttpFrames : ::testing::Test {
+  SttpFrames() { connect(); }
+
+  void connect() {
+    frames = StationFrames(60);
+    made.clear();
+    index = std::make_shared<std::vector<sttp::Guid>>(frames.bind(*testing::sample_metadata(2), wanted));
+  }
+  void give(std::span<const sttp::Value> values, Duration now = 0s) {
+    frames.add_packet(now, index, values, [&](const StationFrames::Frame& frame) {
+      configuration = frame.configuration;
+      EXPECT_TRUE(made.emplace(SlotRate().nearest(frame.stamp) - first_sttp_slot, frame.bytes).second);
+    });
+  }
+  c37118::PmuData block(int frame) { return decode_data(configuration->parsed, made.at(frame)).pmus.at(0); }
+
+  std::vector<WantedStation> wanted{{7, {}, "pmu1"}};
+  StationFrames frames{60};
+  sttp::SignalIndexPtr index;
+  frames::ConfigurationPtr configuration;
+  std::map<Slot, Bytes> made;
+};
+
+TEST_F(SttpFrames, AFrameGoesOnWithItsLastValue) {
+  give(values_at(0));
+  EXPECT_EQ(configuration->station, 7);
+  EXPECT_EQ(configuration->pmu().phasors.at(0).name, "V");
+  EXPECT_EQ(block(0).status, 0);
+  EXPECT_LT(std::abs(block(0).phasors.at(0) - std::polar(1000.0, to_radians(30))), 1e-4);
+  EXPECT_EQ(block(0).frequency_hz, 59.5);
+}
+
+TEST_F(SttpFrames, TwoReadersMakeTheSameFramesWhateverTheOrderAndThePackets) {
+  constexpr int count = 40;
+  for (int frame = 0; frame < count; ++frame) give(values_at(frame));
+  const std::map<Slot, Bytes> expected = made;
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 50; ++trial) {
+    connect();
+    Values packet;
+    for (std::array<int, 4> next{}; std::ranges::min(next) < count;) {
+      const std::size_t signal = random() % 4;
+      if (next[signal] < count) packet.push_back(values_at(next[signal]++)[signal]);
+      if (random() % 5 == 0) give(std::exchange(packet, {}));
+    }
+    give(packet);
+    ASSERT_EQ(made, expected);
+  }
+}
+
+TEST_F(SttpFrames, AReaderThatJoinsInTheMiddleOfAFrameLeavesThatFrameOut) {
+  give({{values_at(0)[3]}});
+  give(values_at(1));
+  EXPECT_EQ(made.size(), 1U);
+}
+
+TEST_F(SttpFrames, ALateFrameMayComeInPieces) {
+  give(values_at(1));
+  for (const sttp::Value& value : values_at(0)) give({&value, 1});
+  EXPECT_EQ(block(0).frequency_hz, 59.5);
+}
+
+TEST_F(SttpFrames, ASignalThatStopsHoldsFramesUpOnlyOnce) {
+  give(values_at(0));
+  for (int frame = 1; frame < 70; ++frame) {
+    Values values = values_at(frame);
+    values.pop_back();
+    give(values);
+  }
+  EXPECT_EQ(made.size(), 70U);
+  EXPECT_TRUE(std::isnan(block(69).frequency_hz));
+  EXPECT_EQ(block(69).status, 0);
+  give(values_at(70));
+  EXPECT_EQ(block(70).frequency_hz, 59.5);
+}
+
+TEST_F(SttpFrames, ASilentDevicesLastValuesGoOnInTheEnd) {
+  give({{values_at(0)[3]}});
+  give({}, 6s);
+  EXPECT_EQ(block(0).frequency_hz, 59.5);
+}
+
+TEST_F(SttpFrames, QualityFlagsReachTheStatusWord) {
+  const auto status_with = [&](int frame, std::uint32_t quality, float number) {
+    Values values = values_at(frame);
+    values[1].quality = quality;
+    values[1].number = number;
+    give(values);
+    return block(frame).status;
+  };
+  EXPECT_EQ(status_with(0, sttp::quality::bad_data, 1), c37118::status::device_error);
+  EXPECT_EQ(status_with(1, sttp::quality::bad_time, 1), c37118::status::not_synchronised);
+  EXPECT_EQ(status_with(2, sttp::quality::bad_data, NAN), 0);
+}
+
+TEST_F(SttpFrames, NewMetadataDisturbsOnlyTheDevicesThatChanged) {
+  const Values values = values_at(0);
+  give(std::span(values).first(2));
+  sttp::Device device = testing::sample_device(1);
+  std::ranges::reverse(device.signals);
+  frames.bind({std::make_shared<sttp::Device>(device)}, wanted);
+  give(std::span(values).last(2));
+  EXPECT_NEAR(std::abs(block(0).phasors.at(0)), 1000, 1e-3);
+
+  device.phasors[0].label = "Renamed";
+  frames.bind({std::make_shared<sttp::Device>(device)}, wanted);
+  give(values_at(1));
+  EXPECT_EQ(configuration->pmu().phasors.at(0).name, "Renamed");
+
+  EXPECT_TRUE(frames.bind({}, wanted).empty());
+  EXPECT_EQ(frames.trouble(), "station 7: the publisher has no device \"pmu1\"");
+}
+
+TEST(SttpAddress, StationsOfOnePublisherShareAConnection) {
+  EXPECT_EQ(name_of_stream(parse_address("sttp://pdc?device=Shelby")), "sttp://pdc:7165");
+  EXPECT_EQ(name_of_stream(parse_address("sttp://pdc:9?pmu=2&partner=North")), "sttp://pdc:9?partner=north");
+  for (const char* wrong : {"sttp://pdc?id=1", "sttp://pdc?partner=../own", "tcp://pdc?device=a"})
+    EXPECT_THROW(parse_address(wrong), Error) << wrong;
+}
+
+}  // namespace
+}  // namespace meridian::devices
