@@ -102,7 +102,7 @@ def is_right(event: Row, truth: Row, branches: Any) -> bool:
         return False
     buses, is_there = set(map(int, event["buses"].split())), event["bus"] == str(truth.get("bus"))
     if kind == "ringdown":
-        return abs(float(event["hz"]) - 0.647) < 0.01 and abs(float(event["damping"]) - 0.034) < 0.01
+        return abs(float(event["hz"]) - 0.647) < 0.01 and abs(float(event["damping"] or 0) - 0.034) < 0.01
     if kind == "oscillation":
         is_there |= event["bus"] in map(str, truth.get("ends", []))
         return bool(is_there and delay <= 30 and abs(float(event["hz"]) - truth["hz"]) <= 0.01)
@@ -114,12 +114,17 @@ def is_right(event: Row, truth: Row, branches: Any) -> bool:
     return bool(is_there and delay <= 2 and has_its_size)
 
 
-def grade(options: argparse.Namespace, path: Path) -> tuple[str, bool, list[Row], str]:
+def names_a_wrong_source(event: Row, truth: Row) -> bool:
+    sources = truth.get("ends", [truth["bus"]]) if truth["kind"] == "oscillation" else []
+    return event["kind"] == "oscillation" and event["bus"] not in ("", *map(str, sources))
+
+
+def grade(options: argparse.Namespace, path: Path) -> tuple[str, Counter[str], str]:
     saved = np.load(path)
     truth, voltages = json.loads(str(saved["truth"])), saved["voltages"]
     case = path.with_name(truth["grid"] + ".m")
     if len(voltages) / RATE < truth["at"] + 2:
-        return "not simulated", False, [], f"{path.stem}: ANDES stopped early"
+        return "not simulated", Counter(), f"{path.stem}: ANDES stopped early"
     with tempfile.TemporaryDirectory() as name:
         site = Path(name) / "site"
         count = [f"--station-count={round(options.density * voltages.shape[1])}"] if options.density else []
@@ -128,7 +133,7 @@ def grade(options: argparse.Namespace, path: Path) -> tuple[str, bool, list[Row]
         channels, branches = thin_out(site / "channels.csv", options), read_branches(case)
         values = np.array([true_reading(channel, branches, voltages, truth) for channel in channels]).T
         if "hz" in truth and largest_swing_mw(channels, values, voltages, truth["hz"]) < LEAST_SWING_MW:
-            return "too small", False, [], f"{path.stem}: under the default threshold"
+            return "too small", Counter(), f"{path.stem}: under the default threshold"
         write_readings(site / "readings.csv", channels, values, options)
         tables = [f"--{table}={site}/{table}.csv" for table in ("stations", "channels", "readings")]
         out = options.out or site
@@ -142,12 +147,15 @@ def grade(options: argparse.Namespace, path: Path) -> tuple[str, bool, list[Row]
     others = [event for event in events if event not in right[:1]
               and (event["kind"] not in ("limit", "oscillation") or truth["kind"] == event["kind"])
               and (truth["kind"], event["kind"]) not in (("island", "line trip"), ("ringdown", "fault"))]
+    is_good = (all(event["bus"] == event["damping"] == "" for event in events) if truth["kind"] == "wander"
+               else bool(right))
     facts = {key: truth[key] for key in ("bus", "mw", "hz", "through", "square", "buses") if truth.get(key)}
-    lines = [f"{path.stem}: {'right' if right else 'MISSED'} {facts}"
+    lines = [f"{path.stem}: {'right' if is_good else 'MISSED'} {facts}"
              + (", beside a signed station" if str(truth.get("bus")) in beside else "")]
     lines += [f"    after {delay_of(event, truth):.2f} s, {event['status']}: {event['text']}"
               for event in (right[:1] + others if right else events)]
-    return truth["kind"], bool(right), others, "\n".join(lines)
+    wrong = sum(names_a_wrong_source(event, truth) for event in events)
+    return truth["kind"], Counter(right=int(is_good), others=len(others), wrong=wrong), "\n".join(lines)
 
 
 def main() -> None:
@@ -163,11 +171,12 @@ def main() -> None:
     options = parser.parse_args()
     tally: dict[str, Counter[str]] = {}
     with ProcessPoolExecutor(3) as pool:
-        for kind, right, others, text in pool.map(partial(grade, options), options.cases):
+        for kind, counts, text in pool.map(partial(grade, options), options.cases):
             print(text)
-            tally.setdefault(kind, Counter()).update(cases=1, right=right, others=len(others))
+            tally.setdefault(kind, Counter()).update(counts, cases=1)
     for kind, counts in tally.items():
-        print(f"{kind}: {counts['right']:d} of {counts['cases']} right, and {counts['others']} other events")
+        print(f"{kind}: {counts['right']:d} of {counts['cases']} right, {counts['others']} other events, "
+              f"and {counts['wrong']} wrong sources")
 
 
 if __name__ == "__main__":

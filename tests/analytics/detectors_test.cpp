@@ -76,6 +76,16 @@ TEST(Losses, OneBesideAMachineThatSwingsIsToldButNotThatMachinesAnswer) {
   EXPECT_TRUE(told_if(0.05).empty());
 }
 
+TEST(Losses, AMachineThatOvershootsInItsAnswerIsNotLost) {
+  const Event event = only(events_in(7, [](Moment& moment) {
+    if (moment.time_s < 4) return;
+    const double since_s = moment.time_s - 4;
+    const double swing_pu = since_s > 0.3 && since_s < 0.7 ? 2 : 0.8;
+    moment.injections_pu = {2.5 - swing_pu, -2.5, 4 + swing_pu / 2, -4, 4 + swing_pu / 2, -4};
+  }));
+  EXPECT_EQ(event.kind, Kind::load_loss);
+}
+
 TEST(Losses, ARampIsNone) {
   EXPECT_TRUE(events_in(12, [](Moment& moment) {
                 const double moved = std::clamp(moment.time_s - 4, 0.0, 2.0) * 2;
@@ -207,99 +217,35 @@ TEST(Islands, OneGoesOnWhileTheRestOfTheGridIsDark) {
   EXPECT_EQ(event.input, Input::dark);
 }
 
-// Bus 30 is driven, and the other generators damp it: their power falls as their frequency rises.
-void oscillate(Moment& moment, double hz, double damping, double at_s = 3) {
-  if (moment.time_s < at_s) return;
-  const double phase = turn_rad * hz * (moment.time_s - at_s), size = std::exp(-damping * phase);
-  for (const int place : {0, 2, 4})
-    moment.injections_pu.at(place) += (place == 2 ? 1 : -0.5) * size * std::sin(phase);
-  moment.turns_rad.fill(0.01 * (1 - size * std::cos(phase)));
+TEST(Islands, OneWhoseVoltageCollapsesIsNoShortCircuit) {
+  const std::vector<Event> events = events_in(4, [](Moment& moment) {
+    if (moment.time_s < 2) return;
+    moment.findings = {branch_is(1), branch_is(3)};
+    moment.vm_pu = {1, 1, 0.45, 0.3, 1, 1};
+  });
+  EXPECT_EQ(std::ranges::count(events, Kind::line_trip, &Event::kind), 2);
+  EXPECT_EQ(std::ranges::count(events, Kind::fault, &Event::kind), 0);
 }
 
-TEST(Oscillations, HaveTheirFrequencySizeAndSourceDespiteGaps) {
-  for (const auto& [hz, rate] :
-       {std::pair(0.1, 60), {0.27, 30}, {0.82, 50}, {1.4, 10}, {2.9, 25}, {5.0, 60}}) {
-    SCOPED_TRACE(hz);
-    std::mt19937 random(1);
-    const Event event = only(events_in(
-        33,
-        [&, frequency = hz](Moment& moment) {
-          oscillate(moment, frequency, 0);
-          moment.is_skipped = random() % 20 == 0 || (moment.time_s > 9 && moment.time_s < 9.3);
-        },
-        "kind\n", rate));
-    EXPECT_NEAR(event.hz, hz, 0.005);
-    EXPECT_NEAR(event.damping, 0, 0.005);
-    EXPECT_NEAR(event.mw, 100, 15);
-    EXPECT_EQ(event.bus, 30);
-    EXPECT_EQ(event.shape.size(), 6U);
-    EXPECT_FALSE(event.ended);
-  }
-}
-
-TEST(Oscillations, HarmonicsArePartOfTheirFundamental) {
-  const Event event = only(events_in(
-      40,
-      [](Moment& moment) {
-        oscillate(moment, 0.3, 0);
-        if (moment.time_s < 3) return;
-        const double third_pu = std::sin(turn_rad * 0.9 * (moment.time_s - 3)) / 3;
-        for (const int place : {0, 2, 4})
-          moment.injections_pu.at(place) += place == 2 ? third_pu : -third_pu / 2;
-      },
-      "kind\n", 15));
-  EXPECT_NEAR(event.hz, 0.3, 0.005);
-  EXPECT_TRUE(event.text.ends_with("It has harmonics at 0.90 Hz.")) << event.text;
-}
-
-TEST(Oscillations, ASmallSteadyOneIsToldThoughTheFlowsMoveFarMoreAtOtherFrequencies) {
-  const auto told_of = [](double amplitude_pu) {
-    std::mt19937 random(1);
-    double wander_pu = 0;
-    return events_in(
-        33,
-        [&](Moment& moment) {
-          wander_pu = 0.99 * wander_pu + std::normal_distribution(0.0, 0.05)(random);
-          const double swing_pu =
-              moment.time_s < 3 ? 0 : amplitude_pu * std::sin(turn_rad * 1.4 * moment.time_s);
-          const double slow_pu = 2.5 * std::sin(turn_rad * 0.37 * moment.time_s);
-          for (const int place : {0, 2, 4})
-            moment.injections_pu.at(place) += (place == 2 ? 1 : -0.5) * (wander_pu + swing_pu + slow_pu);
-        },
-        "kind,high\nloss,1000\n", 15);
+TEST(LostStep, RaisesNoFaultOrLossButACleanStepIsStillTold) {
+  const auto count_of = [](Kind kind, double slip_hz, double heave_pu) {
+    const std::vector<Event> events = events_in(4, [=](Moment& moment) {
+      // Bus 50 runs away, beyond two dark buses.
+      moment.statuses[3] = moment.statuses[5] = unobservable;
+      moment.turns_rad[4] = turn_rad * slip_hz * moment.time_s;
+      if (moment.time_s < 2) return;
+      if (kind == Kind::fault && moment.time_s < 2.06) moment.vm_pu = {0.7, 0.3, 0.7, 1, 1, 1};
+      if (kind == Kind::fault) return;
+      const double lost_pu = 4 + heave_pu * std::sin(turn_rad * 5 * moment.time_s);
+      for (const int place : {0, 1, 2}) moment.injections_pu.at(place) += place == 1 ? lost_pu : -lost_pu / 2;
+    });
+    return std::ranges::count(events, kind, &Event::kind);
   };
-  EXPECT_NEAR(only(told_of(0)).hz, 0.37, 0.01);
-  const std::vector<Event> both = told_of(0.3);
-  EXPECT_EQ(both.size(), 2U);
-  EXPECT_NEAR(std::ranges::max(both, {}, &Event::hz).hz, 1.4, 0.01);
-}
-
-TEST(Oscillations, NoGapOrDarkBusEndsOne) {
-  for (const double gap_s : {2.9, 9.0, 40.0}) {
-    for (const unsigned dark : {0U, 0b010101U, 0b101010U}) {
-      SCOPED_TRACE(fmt::format("{} s, {:b}", gap_s, dark));
-      const Event event = only(events_in(
-          70 + gap_s,
-          [&](Moment& moment) {
-            oscillate(moment, 0.82, 0);
-            if (moment.time_s < 40 || moment.time_s > 40 + gap_s) return;
-            moment.is_skipped = dark == 0;
-            for (int place = 0; place < Ring::size; ++place) {
-              if ((dark >> place & 1) != 0) moment.statuses.at(place) = unobservable;
-            }
-          },
-          "kind\n", 15));
-      EXPECT_FALSE(event.ended);
-    }
-  }
-}
-
-TEST(Oscillations, ARingdownIsToldOnlyIfItIsPoorlyDamped) {
-  const Event event = only(events_in(50, [](Moment& moment) { oscillate(moment, 0.65, 0.034); }));
-  EXPECT_NEAR(event.hz, 0.65, 0.002);
-  EXPECT_NEAR(event.damping, 0.034, 0.003);
-  EXPECT_TRUE(event.ended);
-  EXPECT_TRUE(events_in(40, [](Moment& moment) { oscillate(moment, 0.65, 0.08); }).empty());
+  EXPECT_EQ(count_of(Kind::fault, 0, 0), 1);
+  EXPECT_EQ(count_of(Kind::fault, 1, 0), 0);
+  EXPECT_EQ(count_of(Kind::load_loss, 0, 0.8), 1);
+  EXPECT_EQ(count_of(Kind::load_loss, 1, 0.8), 0);
+  EXPECT_EQ(count_of(Kind::load_loss, 1, 0), 1);
 }
 
 }  // namespace

@@ -1,82 +1,21 @@
 #include "analytics/energy_flow.hpp"
 
-#include <Eigen/Cholesky>
+#include <numeric>
 
-#include "analytics/places.hpp"
+#include "analytics/source_place.hpp"
 
 namespace meridian::analytics {
 namespace {
 
 constexpr std::size_t sources_max = 5, shape_buses_max = 300;
-
-struct Tone {
-  std::complex<float> phasor{NAN, NAN};
-  float error = NAN;  // From the noise between ticks.
-};
-
-// Fits a level, a slope and a sinusoid to a signal with gaps, by least squares under a Hann window.
-class ToneFit {
- public:
-  ToneFit(Ticks ticks, double hz) : ticks_(ticks), waves_(4, ticks.size()), weighted_(4, ticks.size()) {
-    const double span_s = to_seconds(ticks.back().middle - ticks.front().middle);
-    for (Eigen::Index at = 0; at < waves_.cols(); ++at) {
-      const double time_s = to_seconds(ticks[at].middle - ticks.front().middle),
-                   angle = 2 * std::numbers::pi * hz * time_s;
-      waves_.col(at) =
-          Eigen::Vector4d(std::cos(angle), -std::sin(angle), 1, time_s / span_s - 0.5).cast<float>();
-      weighted_.col(at) = waves_.col(at) * std::pow(std::sin(std::numbers::pi * time_s / span_s), 2);
-      normal_ += weighted_.col(at) * waves_.col(at).transpose();
-    }
-  }
-
-  [[nodiscard]] std::vector<Tone> of(Column Tick::* column) const {
-    struct Sums {
-      Eigen::Vector4f right = Eigen::Vector4f::Zero();
-      float last = NAN, last_step = 0, level = 0, bends = 0;
-    };
-    const std::size_t rows = (ticks_.front().*column).size();
-    std::vector<Sums> sums(rows);
-    std::vector<Eigen::Matrix4f> normals(rows, normal_);
-    const bool is_angle = column == &Tick::angle_rad;
-    for (Eigen::Index at = 0; at < waves_.cols(); ++at) {
-      const Column& values = ticks_[at].*column;
-      const Eigen::Vector4f weighted = weighted_.col(at);
-      const Eigen::Matrix4f share = weighted * waves_.col(at).transpose();
-      for (std::size_t row = 0; row < rows; ++row) {
-        if (std::isnan(values[row])) {
-          normals[row] -= share;
-          continue;
-        }
-        Sums& one = sums[row];
-        const float change = std::isnan(one.last) ? 0 : values[row] - one.last;
-        const float step = is_angle ? wrapped(change) : change,
-                    bend = step - std::exchange(one.last_step, step);
-        one.last = values[row];
-        one.level += step;
-        one.bends += bend * bend;
-        one.right += one.level * weighted;
-      }
-    }
-    std::vector<Tone> tones(rows);
-    for (std::size_t row = 0; row < rows; ++row) {
-      if (normals[row](2, 2) < 0.6F * normal_(2, 2)) continue;
-      const Eigen::Vector4f fit = normals[row].llt().solve(sums[row].right);
-      // A bend has six times a tick's variance, and the phasor 6 / n times.
-      tones[row] = {{fit[0], fit[1]}, std::sqrt(sums[row].bends) / static_cast<float>(ticks_.size())};
-    }
-    return tones;
-  }
-
- private:
-  Ticks ticks_;
-  Eigen::Matrix4Xf waves_, weighted_;
-  Eigen::Matrix4f normal_ = Eigen::Matrix4f::Zero();
-};
+// The figures behind these are in journal/oscillation-evidence.md.
+constexpr float energy_sigmas = 2.5F, excitation_sigmas = 4, phase_error_rad = 0.01F;
+constexpr float clean_sigmas = 3, clean_lead = 1.5F, clean_energy_sigmas = 1, steady_energy_sigmas = 0.25F;
 
 std::vector<Swing> shape_of(const Equipment& equipment, const std::vector<Tone>& angles) {
   std::vector<BusIndex> seen;
   for (BusIndex bus = 0; bus < equipment.bus_count(); ++bus) {
-    if (!std::isnan(angles[bus].error)) seen.push_back(bus);
+    if (angles[bus].is_known()) seen.push_back(bus);
   }
   std::ranges::stable_sort(seen, std::greater(), [&](BusIndex bus) { return std::norm(angles[bus].phasor); });
   std::vector<Swing> shape;
@@ -98,101 +37,169 @@ bool is_signed_swing(Ticks ticks, Column Tick::* column, BranchIndex branch, con
   return most - least > 2 * most_forgeable_pu(ticks, branch);
 }
 
-// In a place of several buses: the generator nearest to where most of the energy comes out.
-BusIndex likeliest_bus(const Equipment& equipment, const Places& places, BusIndex place,
-                       const auto& energy_into) {
-  std::vector<BusIndex> reached{std::ranges::max(places.buses_of(place), {}, [&](BusIndex bus) {
-    float sum = 0;
-    for (const grid::BranchEnd& end : places.ends_leaving(std::span(&bus, 1))) sum += energy_into(end);
-    return sum;
-  })};
-  for (std::size_t next = 0; next < reached.size(); ++next) {
-    if (equipment.has_generator[reached[next]]) return reached[next];
-    for (const grid::BranchEnd& end : equipment.topology.ends_at(reached[next])) {
-      if (places.of(end.far_bus) == place && std::ranges::count(reached, end.far_bus) == 0)
-        reached.push_back(end.far_bus);
-    }
-  }
-  return reached.front();
+bool is_traced(const Equipment& equipment, const GridTones& tones, BranchIndex index) {
+  const grid::Branch& branch = equipment.network.branches[index];
+  return tones.active_pu[index].is_known() && tones.angles_rad[branch.from].is_known() &&
+         tones.angles_rad[branch.to].is_known();
 }
 
-// `amount_into(end)` is summed for each place. A place with loads and no generator counts `load_weight`
-// times.
-std::vector<Source> rank_sources(const Equipment& equipment, const Places& places, const auto& amount_into,
-                                 const Column& variances, float load_weight) {
-  const Column made = places.net(amount_into);
-  const Column doubt = places.net([&](const grid::BranchEnd& end) { return variances[end.branch]; });
-  Column weights(made.size());
+// A figure for each place, and its error.
+struct Amounts {
+  Column values, sigmas;
+
+  [[nodiscard]] float least(BusIndex place, float by_sigmas) const {
+    return values[place] - by_sigmas * sigmas[place];
+  }
+};
+
+// What each place does to the swing.
+class Balances {
+ public:
+  Balances(const Equipment& equipment, const GridTones& tones, const Places& places) {
+    std::vector<Sums> sums(equipment.bus_count());
+    for (BranchIndex index = 0; index < equipment.branch_count(); ++index) {
+      const grid::Branch& branch = equipment.network.branches[index];
+      const Tone &active = tones.active_pu[index], &reactive = tones.reactive_pu[index];
+      if (places.of(branch.from) == places.of(branch.to) || !is_traced(equipment, tones, index)) continue;
+      for (const auto& [bus, sign] : {std::pair(branch.from, 1.0F), {branch.to, -1.0F}}) {
+        Sums& own = sums[places.of(bus)];
+        own.energy.add(sign, active, tones.angles_rad[branch.from]);
+        own.energy.add(sign, reactive, tones.log_magnitudes[branch.from]);
+        own.excitation.add(sign, reactive, tones.log_magnitudes[bus]);
+        own.active.add(sign, active, {1});
+        own.reactive.add(sign, reactive, {1});
+      }
+    }
+    for (const Sums& own : sums) {
+      unsure_energy = std::max(unsure_energy, phase_error_rad * std::abs(own.energy.value));
+      energy.values.push_back(own.energy.value.imag());
+      energy.sigmas.push_back(std::sqrt(own.energy.variance() / 2));
+      excitation.values.push_back(own.excitation.value.real());
+      excitation.sigmas.push_back(std::sqrt(own.excitation.variance() / 2));
+      swing.values.push_back(std::sqrt(std::norm(own.active.value) + std::norm(own.reactive.value)));
+      swing.sigmas.push_back(std::sqrt(own.active.variance() + own.reactive.variance()));
+    }
+  }
+
+  // The integral of dP·dθ + dQ·d(ln V) that it gives out. Lines and machines only store or dissipate that,
+  // so it flows outward from whatever drives the oscillation.
+  Amounts energy;
+  // A driven exciter may make no such energy. But its machine's Mvar rise with its voltage, where every
+  // other's fall.
+  Amounts excitation;
+  Amounts swing;  // Of its injection.
+  // A slight error of phase makes this much out of the energy that only passes to and fro.
+  float unsure_energy = 0;
+
+ private:
+  // A sum of tones, each times another's conjugate.
+  struct Product {
+    void add(float sign, const Tone& one, const Tone& other) {
+      value += sign * one.phasor * std::conj(other.phasor);
+      for (std::size_t side = 0; side < Tone::beside_count; ++side) {
+        errors.at(2 * side) += sign * one.beside.at(side) * std::conj(other.phasor);
+        errors.at(2 * side + 1) += sign * one.phasor * std::conj(other.beside.at(side));
+      }
+    }
+    [[nodiscard]] float variance() const {
+      float sum = 0;
+      for (const std::complex<float> error : errors) sum += std::norm(error);
+      return sum / Tone::beside_count;
+    }
+
+    std::complex<float> value;
+    std::array<std::complex<float>, 2UL * Tone::beside_count> errors;
+  };
+  struct Sums {
+    Product energy, excitation, active, reactive;
+  };
+};
+
+// By place: how hard it surely drives the swing. It is zero unless that counts beside what others take in.
+Column proven_drives(const Equipment& equipment, const GridTones& tones, const Places& places,
+                     const Balances& balances) {
+  // A load that follows the square of its voltage seems to make energy. One in the dark is taken to see the
+  // mean of its place.
+  struct Members {
+    bool has_generator = false, has_load = false;
+    float seeming = 0, dark_load_pu = 0, loops = 0, seen = 0;
+  };
+  std::vector<Members> members(equipment.bus_count());
   for (BusIndex bus = 0; bus < equipment.bus_count(); ++bus) {
-    const float weight = equipment.has_generator[bus]                  ? 1
-                         : equipment.network.buses[bus].zero_injection ? 0
-                                                                       : load_weight;
-    weights[places.of(bus)] = std::max(weights[places.of(bus)], weight);
+    Members& own = members[places.of(bus)];
+    own.has_generator |= equipment.has_generator[bus];
+    own.has_load |= !equipment.network.buses[bus].zero_injection;
+    const auto load_pu = static_cast<float>(equipment.network.buses[bus].load_pu.real());
+    const float loop =
+        -2 * (tones.log_magnitudes[bus].phasor * std::conj(tones.angles_rad[bus].phasor)).imag();
+    if (std::isnan(loop)) {
+      own.dark_load_pu += load_pu;
+    } else {
+      own.seeming += std::max(load_pu * loop, 0.0F);
+      own.loops += loop;
+      ++own.seen;
+    }
   }
-  float taken_most = 0, total = 0;
-  for (BusIndex place = 0; place < equipment.bus_count(); ++place)
-    taken_most = std::max(taken_most, -weights[place] * made[place]);
-  std::vector<std::pair<float, BusIndex>> ranked;
+  const float counts_from =
+      0.05F * std::abs(std::ranges::max(balances.energy.values, {}, [](float one) { return std::abs(one); }));
+  Column drives(members.size());
   for (BusIndex place = 0; place < equipment.bus_count(); ++place) {
-    const float surely = weights[place] * (made[place] - 3 * std::sqrt(doubt[place]));
-    if (!(surely > 0.05F * taken_most)) continue;
-    ranked.emplace_back(surely, place);
-    total += surely;
+    const Members& own = members[place];
+    const float made = balances.energy.least(place, energy_sigmas) - own.seeming -
+                       std::fmax(own.dark_load_pu * own.loops / own.seen, 0.0F);
+    const float drive = own.has_generator
+                            ? std::max(made, balances.excitation.least(place, excitation_sigmas) / 2)
+                        : own.has_load ? made / 2
+                                       : 0;
+    if (drive > std::max(counts_from, balances.unsure_energy)) drives[place] = drive;
   }
-  std::ranges::sort(ranked, std::greater());
-  ranked.resize(std::min(ranked.size(), sources_max));
-  std::vector<Source> sources;
-  sources.reserve(ranked.size());
-  for (const auto& [amount, place] : ranked)
-    sources.push_back(
-        {equipment.number_of(equipment.host_of(likeliest_bus(equipment, places, place, amount_into))),
-         amount / total});
-  return sources;
+  return drives;
+}
+
+// Slow swings' energy drowns in the wander of the whole grid's frequency. But other machines pass that wander
+// on in their injections, and the source's alone swings cleanly. A machine that resonates swings cleanly too,
+// but takes energy in.
+Column cleanest_swing(const Balances& balances, float energy_by_sigmas) {
+  Column clean(balances.swing.values.size()), drives = clean;
+  for (BusIndex place = 0; place < std::ssize(clean); ++place)
+    clean[place] = std::fmax(balances.swing.least(place, clean_sigmas), 0.0F);
+  const auto best = static_cast<BusIndex>(std::ranges::max_element(clean) - clean.begin());
+  const float most = std::exchange(clean[best], 0);
+  if (most > clean_lead * std::ranges::max(clean) && balances.energy.least(best, energy_by_sigmas) > 0 &&
+      balances.energy.values[best] > balances.unsure_energy)
+    drives[best] = most;
+  return drives;
+}
+
+void find_sources(const Equipment& equipment, const Tick& now, const GridTones& tones, Drive drive,
+                  Motion& motion) {
+  const Places places(equipment, [&](BranchIndex branch) {
+    return now.state_of(branch) == branch_flag::open || is_traced(equipment, tones, branch);
+  });
+  const Balances balances(equipment, tones, places);
+  Column drives = proven_drives(equipment, tones, places, balances);
+  if (std::ranges::max(drives) == 0)
+    drives = cleanest_swing(balances, drive == Drive::steady ? steady_energy_sigmas : clean_energy_sigmas);
+  const float total = std::reduce(drives.begin(), drives.end());
+  while (motion.sources.size() < sources_max && std::ranges::max(drives) > 0) {
+    const auto place = static_cast<BusIndex>(std::ranges::max_element(drives) - drives.begin());
+    const SourcePlace found = place_source(equipment, tones, places, place, balances.swing.values[place]);
+    motion.sources.push_back({equipment.number_of(equipment.host_of(found.bus)),
+                              std::exchange(drives[place], 0) / total, found.has_rivals});
+  }
 }
 
 }  // namespace
 
-// The energy that enters a branch is the integral of dP·dθ + dQ·d(ln V), over the oscillating parts. Lines
-// and machines only store or dissipate it, so it flows outward from whatever drives the oscillation.
-Motion trace_motion(const Equipment& equipment, Ticks ticks, double hz, bool is_reactive) {
-  const ToneFit fit(ticks, hz);
-  const std::vector<Tone> angles = fit.of(&Tick::angle_rad), magnitudes = fit.of(&Tick::vm_pu);
-  const std::vector<Tone> active = fit.of(&Tick::p_from_pu), reactive = fit.of(&Tick::q_from_pu);
-  const Column usual_vm = mean_of(ticks.last(std::min<std::size_t>(ticks.size(), 30)), &Tick::vm_pu);
-  Motion motion{.shape = shape_of(equipment, angles)};
-
-  Column energies(active.size()), variances(active.size());
-  for (BranchIndex branch = 0; branch < equipment.branch_count(); ++branch) {
-    if (ticks.back().state_of(branch) == branch_flag::open) continue;
-    const BusIndex bus = equipment.network.branches[branch].from;
-    const std::complex<float> angle = angles[bus].phasor, log_vm = magnitudes[bus].phasor / usual_vm[bus];
-    energies[branch] =
-        (active[branch].phasor * std::conj(angle) + reactive[branch].phasor * std::conj(log_vm)).imag();
-    variances[branch] = std::norm(active[branch].error * angle) + std::norm(reactive[branch].error * log_vm);
-    motion.is_confirmed = motion.is_confirmed ||
-                          is_signed_swing(ticks, &Tick::p_from_pu, branch, active[branch]) ||
-                          is_signed_swing(ticks, &Tick::q_from_pu, branch, reactive[branch]);
+Motion trace_motion(const Equipment& equipment, Ticks ticks, double hz, Drive drive) {
+  const GridTones tones(ticks, hz);
+  Motion motion{.shape = shape_of(equipment, tones.angles_rad)};
+  for (BranchIndex branch = 0; branch < equipment.branch_count() && !motion.is_confirmed; ++branch) {
+    motion.is_confirmed = ticks.back().state_of(branch) != branch_flag::open &&
+                          (is_signed_swing(ticks, &Tick::p_from_pu, branch, tones.active_pu[branch]) ||
+                           is_signed_swing(ticks, &Tick::q_from_pu, branch, tones.reactive_pu[branch]));
   }
-  const Places places(equipment, [&](BranchIndex branch) { return !std::isnan(energies[branch]); });
-  const auto into = [](const grid::BranchEnd& end, float at_from) {
-    return end.end == grid::End::from ? at_from : -at_from;
-  };
-
-  // An exciter that swings mostly Mvar may make no such energy. But its machine's Mvar rise with its voltage,
-  // where every other's fall.
-  if (is_reactive) {
-    const auto drive_into = [&](const grid::BranchEnd& end) {
-      const BusIndex bus = grid::bus_at(equipment.network.branches[end.branch], end.end);
-      const float drive = (reactive[end.branch].phasor * std::conj(magnitudes[bus].phasor)).real();
-      return std::isnan(drive) ? 0 : into(end, drive);
-    };
-    motion.sources = rank_sources(equipment, places, drive_into, variances, 0);
-  }
-  // A load that follows its voltage seems to make some energy too.
-  if (motion.sources.empty()) {
-    const auto energy_into = [&](const grid::BranchEnd& end) { return into(end, energies[end.branch]); };
-    motion.sources = rank_sources(equipment, places, energy_into, variances, 0.25F);
-  }
+  if (drive != Drive::none) find_sources(equipment, ticks.back(), tones, drive, motion);
   return motion;
 }
 

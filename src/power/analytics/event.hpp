@@ -24,8 +24,9 @@ std::string_view to_string(Input input);
 
 struct Source {
   BusNumber bus = 0;
-  float share = 0;  // Of the energy that all sources put into the oscillation.
-  MERIDIAN_FIELDS(bus, share)
+  float share = 0;          // Of the energy that all sources put into the oscillation.
+  bool has_rivals = false;  // No station tells it from some buses near it.
+  MERIDIAN_FIELDS(bus, share, has_rivals)
 };
 
 struct Swing {

@@ -8,6 +8,7 @@ namespace {
 constexpr Slot clearing_ticks = 8;  // Backup protection takes up to half a second.
 // As shares of the voltage before.
 constexpr float dip_share = 0.85F, felt_share = 0.97F, deep_share = 0.5F;
+constexpr double out_of_step_hz = 0.5;
 constexpr Duration one_fault_within = 300ms;
 
 struct Dip {
@@ -68,12 +69,13 @@ void FaultDetector::on_tick(const History& history, Bulletin& bulletin) {
     if (std::ranges::any_of(
             recent_, [&](const Event& event) { return std::ranges::binary_search(event.buses, number); }))
       continue;
+    if (frequency_spread_hz(equipment, before, dip.bus) > out_of_step_hz) continue;
     // It is felt as far as buses sag. One with no value, as a fault often leaves, may lie on the way.
     const FaultImprint imprint(before.back(), since, dip.bus);
     std::vector<BusIndex> reached{dip.bus}, felt;
     std::vector<bool> seen(equipment.bus_count());
     seen[dip.bus] = true;
-    bool is_confirmed = false, is_fed = false;
+    bool is_confirmed = false, is_fed = false, is_switched = false;
     for (std::size_t next = 0; next < reached.size(); ++next) {
       const Dip other = measure_dip(before, since, reached[next]);
       if (std::isfinite(other.share()) && other.share() > felt_share && !imprint.reaches(other.bus)) continue;
@@ -81,12 +83,15 @@ void FaultDetector::on_tick(const History& history, Bulletin& bulletin) {
       is_confirmed |= other.is_confirmed;
       is_fed |= other.share() > 0.1F && other.share() < dip_share;
       for (const grid::BranchEnd& end : equipment.topology.ends_at(other.bus)) {
+        is_switched |=
+            onset.has(end.branch, branch_flag::open) && !before.back().has(end.branch, branch_flag::open);
         if (!seen[end.far_bus]) reached.push_back(end.far_bus);
         seen[end.far_bus] = true;
       }
     }
-    // One bus alone is a bad reading. Buses that go to nothing and stay there have been switched off.
-    if (felt.size() < 2 || (dip.recovery == nullptr && !is_fed)) continue;
+    // One bus alone is a bad reading. Buses that go to nothing and stay there have been switched off, and
+    // those that stay low from the moment that a branch opens may only lack generation.
+    if (felt.size() < 2 || (dip.recovery == nullptr && (!is_fed || is_switched))) continue;
     const BusIndex faulted = equipment.host_of(imprint.faulted_bus(equipment));
     if (std::ranges::count(felt, faulted) == 0) felt.push_back(faulted);
     Event& event = recent_.emplace_back(Event{

@@ -95,6 +95,23 @@ double frequency_hz(const Equipment& equipment, Ticks ticks, BusIndex bus) {
   return equipment.network.nominal_hz + median(std::move(rates)) / (2 * std::numbers::pi);
 }
 
+double frequency_spread_hz(const Equipment& equipment, Ticks ticks, BusIndex bus) {
+  constexpr std::size_t buses_max = 60;
+  std::vector<BusIndex> reached{bus};
+  double least_hz = no_value, most_hz = no_value;
+  for (std::size_t next = 0; next < std::min(reached.size(), buses_max); ++next) {
+    const double hz = frequency_hz(equipment, ticks, reached[next]);
+    least_hz = std::fmin(least_hz, hz);
+    most_hz = std::fmax(most_hz, hz);
+    for (const grid::BranchEnd& end : equipment.topology.ends_at(reached[next])) {
+      if (ticks.back().state_of(end.branch) == branch_flag::closed &&
+          std::ranges::count(reached, end.far_bus) == 0)
+        reached.push_back(end.far_bus);
+    }
+  }
+  return most_hz - least_hz;
+}
+
 float most_forgeable_pu(Ticks ticks, BranchIndex branch) {
   float most = NAN;
   for (const Tick& tick : ticks) {

@@ -49,6 +49,10 @@ inline float wrapped(float angle_rad) {
 // A bus's frequency over these ticks, from how its angle turns. NaN unless it is seen in most of them.
 double frequency_hz(const Equipment& equipment, Ticks ticks, BusIndex bus);
 
+// How far apart the frequencies of the buses around this one are. Machines that lose step make voltages and
+// injections leap with nothing switched.
+double frequency_spread_hz(const Equipment& equipment, Ticks ticks, BusIndex bus);
+
 // Of the ticks in which a signed current on the branch was used. NaN if there are none.
 float most_forgeable_pu(Ticks ticks, BranchIndex branch);
 

@@ -7,6 +7,7 @@ constexpr Duration nadir_within = 30s;
 constexpr Duration same_instant = 600ms;
 constexpr double leap_turn_rad = to_radians(0.5);
 constexpr double alarming_loss_mw = 300;
+constexpr double swinging_apart_hz = 0.2;
 constexpr std::size_t candidates_max = 200;  // In one tick, largest first.
 
 struct InjectionStep {
@@ -96,13 +97,14 @@ struct Loss {
 };
 
 // The bus of the place whose generation or load fits the step best, if any can have lost so much.
-std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep& found) {
+std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep& found, bool may_be_answer) {
   const Equipment& equipment = changes.equipment();
   const StepWindow& window = changes.window();
   const bool is_generation = found.step.size < 0;
   // A machine gives or takes a little at any switching nearby, and much if it is left in an island.
   const double share_least =
-      interrupted_pu(changes, found.place.front()) > std::abs(found.step.size) / 2 ? 0.85 : 0.15;
+      may_be_answer || interrupted_pu(changes, found.place.front()) > std::abs(found.step.size) / 2 ? 0.85
+                                                                                                    : 0.15;
   const double size_pu = std::abs(found.step.size) +
                          (is_generation ? 1 : -1) * std::max(load_relief_pu(changes, found.place), 0.0);
   std::optional<Loss> best;
@@ -131,6 +133,17 @@ bool is_mirrored(const FlowChanges& changes, const InjectionStep& found) {
     return !changes.is_read(end.branch) && !changes.has_opened(end.branch) &&
            changes.of_place(end.far_bus) / found.step.size < -0.8F;
   });
+}
+
+// A machine that loses step gives less on average, but goes on heaving. One that has tripped is still.
+bool is_losing_step(const FlowChanges& changes, const InjectionStep& found, BusIndex bus) {
+  float least = NAN, most = NAN;
+  for (const float injected : flow_into(changes.places().ends_leaving(found.place), changes.window().after)) {
+    least = std::fmin(least, injected);
+    most = std::fmax(most, injected);
+  }
+  return most - least > std::abs(found.step.size) / 5 &&
+         frequency_spread_hz(changes.equipment(), changes.window().before, bus) > swinging_apart_hz;
 }
 
 FlowChanges::Witnesses witnesses_of_loss(const FlowChanges& changes, const InjectionStep& found) {
@@ -175,9 +188,13 @@ void LossDetector::search(const FlowChanges& changes, double least_mw, Bulletin&
                                 : told.mw > std::abs(found.step.size) * base_mva);
     });
     if (is_answer || is_told) continue;
-    const std::optional<Loss> loss = locate_loss(changes, found);
+    // With a swing on top, an answer can come to seem larger than the loss that was told before it.
+    const bool may_be_answer = std::ranges::any_of(open_, [&](const Event& told) {
+      return told.kind != kind && abs(told.began - began) < same_instant;
+    });
+    const std::optional<Loss> loss = locate_loss(changes, found, may_be_answer);
     const FlowChanges::Witnesses witnesses = witnesses_of_loss(changes, found);
-    if (!loss || !witnesses.any) continue;
+    if (!loss || !witnesses.any || is_losing_step(changes, found, loss->bus)) continue;
     const BusIndex host = equipment.host_of(loss->bus);
     const double mw = loss->size_pu * base_mva;
     Event& event = open_.emplace_back(Event{

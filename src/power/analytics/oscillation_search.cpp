@@ -120,6 +120,8 @@ Oscillation as_oscillation(const History& history, const Flows& flows, std::size
           is_reactive,
           mode.hz,
           mode.damping,
+          damping_error_of(mode, std::span(flows.signals[row]).subspan(onset + tick_rate.per_second),
+                           samples_per_second),
           std::max(mode.first_amplitude, mode.last_amplitude) / gain,
           mode.last_amplitude / gain,
           history.aged(sample_count - 1 - onset).front().first,

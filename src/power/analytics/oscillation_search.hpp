@@ -9,11 +9,15 @@ struct Oscillation {
   BranchIndex branch = 0;
   bool is_reactive = false;
   double hz = 0, damping = 0;
+  double damping_error = 0;
   double amplitude_pu = 0;  // The largest.
   double last_amplitude_pu = 0;
   Instant began;           // Or when the history does.
   Ticks ticks;             // Over which it was measured.
   bool is_steady = false;  // It has kept its size and phase all that while.
+
+  // Natural swings that seemed undamped had errors from 0.005 up: journal/oscillation-evidence.md.
+  [[nodiscard]] bool shows_damping() const { return damping_error < std::max(0.003, std::abs(damping) / 4); }
 };
 
 // The few strongest that have lasted for some cycles, whatever their damping.

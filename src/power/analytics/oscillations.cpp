@@ -8,7 +8,7 @@
 namespace meridian::analytics {
 namespace {
 
-constexpr double poor_damping = 0.05, alarming_damping = 0.03, driven_damping = 0.01;
+constexpr double poor_damping = 0.05, alarming_damping = 0.03, driven_damping = 0.015;
 constexpr int looks_least = 3;
 constexpr Duration retold_every = 5s, gone_after = 5s, bridged_gap_max = 3s;
 
@@ -36,28 +36,67 @@ Blindness blindness_to(const History& history, const Event& event) {
   return is_off ? Blindness{} : blind;
 }
 
+// From when the event's branch shows under a third of its swing, going by the last few cycles. Nothing if it
+// shows more, or wasn't read.
+std::optional<Instant> calm_since(const History& history, const Event& event) {
+  const Equipment& equipment = history.equipment();
+  const std::optional<grid::BranchEnd> end = equipment.find_end(event.buses.front(), event.branch);
+  const Slot length = std::lround(tick_rate.per_second * std::max(2.0, std::ceil(2 * event.hz)) / event.hz);
+  const Ticks ticks = history.aged(length);
+  if (!end) return std::nullopt;
+  const double rad = 2 * std::numbers::pi * event.hz / tick_rate.per_second;
+  for (Column Tick::* column : {&Tick::p_from_pu, &Tick::q_from_pu}) {
+    Complex sum;
+    int count = 0;
+    for (std::size_t at = 1; at < ticks.size(); ++at) {
+      const double step = (ticks[at].*column)[end->branch] - (ticks[at - 1].*column)[end->branch];
+      if (std::isnan(step)) continue;
+      sum += step * std::polar(1.0, rad * static_cast<double>(ticks[at].index - ticks.front().index));
+      ++count;
+    }
+    const double mw = 2 * std::abs(sum) / count / std::sin(rad / 2) * equipment.network.base_mva;
+    if (2L * count < length || mw > event.mw / 3) return std::nullopt;
+  }
+  return ticks.front().first;
+}
+
 void describe_oscillation(const History& history, const Oscillation& found, Event& event) {
   const Equipment& equipment = history.equipment();
-  Motion motion = trace_motion(equipment, found.ticks, found.hz, found.is_reactive);
+  const bool is_measured = found.shows_damping();
+  const Drive drive = found.is_steady || (is_measured && found.damping < driven_damping) ? Drive::steady
+                      : is_measured                                                      ? Drive::none
+                                                                                         : Drive::unknown;
+  Motion motion = trace_motion(equipment, found.ticks, found.hz, drive);
+  // A natural swing can be steady by chance, but then it has no source.
+  event.damping = is_measured || (found.is_steady && !motion.sources.empty()) ? found.damping : no_value;
+  const bool is_alarming = event.damping < alarming_damping || !motion.sources.empty();
+  event.severity = std::max(event.severity, is_alarming ? Severity::alarm : Severity::warning);
   const BusIndex seen_at = equipment.network.branches[found.branch].from;
-  event.severity =
-      std::max(event.severity, found.damping < alarming_damping ? Severity::alarm : Severity::warning);
   if (event.evidence != Evidence::confirmed)
     event.evidence = weigh_evidence(motion.is_confirmed, equipment, history.aged(15), {seen_at});
-  event.bus = motion.sources.empty() ? std::nullopt : std::optional(motion.sources.front().bus);
+  // A source that has shown stands until another does.
+  if (!motion.sources.empty()) {
+    event.sources = std::move(motion.sources);
+    event.bus = event.sources.front().bus;
+  }
   event.branch = equipment.name_of(found.branch);
   event.buses = {equipment.number_of(seen_at)};
   event.mw = 2 * found.amplitude_pu * equipment.network.base_mva;
-  event.sources = std::move(motion.sources);
   event.shape = std::move(motion.shape);
   event.hz = found.hz;
-  event.damping = found.damping;
+  const bool has_damping = !std::isnan(event.damping);
   event.text = fmt::format(
-      "An oscillation of {:.2f} Hz with {:.1f}% damping swings branch {} by {:.0f} {} peak to peak.",
-      event.hz, std::round(1000 * event.damping) / 10 + 0.0, event.branch, event.mw,
-      found.is_reactive ? "Mvar" : "MW");
-  if (event.bus && event.damping < driven_damping)
-    event.text += fmt::format(" Its likeliest source is at bus {}.", *event.bus);
+      "An oscillation of {:.2f} Hz{} swings branch {} by {:.0f} {} peak to peak.", event.hz,
+      has_damping ? fmt::format(" with {:.1f}% damping", std::round(1000 * event.damping) / 10 + 0.0) : "",
+      event.branch, event.mw, found.is_reactive ? "Mvar" : "MW");
+  if (!event.sources.empty()) {
+    event.text += fmt::format(" Its likeliest source is {} bus {}.",
+                              event.sources.front().has_rivals ? "at or near" : "at", *event.bus);
+  } else if (!has_damping) {
+    event.text += " The readings show neither its damping nor a source, so it may be a natural swing.";
+  } else if (drive == Drive::steady) {
+    event.text += " The readings don't show its source.";
+  }
 }
 
 bool is_harmonic(double hz, double of_hz) {
@@ -135,11 +174,12 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Bulle
         found.last_amplitude_pu < least_pu / 8)
       continue;
     known->looks = is_steady || found.is_steady ? known->looks + 1 : 1;
-    known->last_seen = now;
+    known->last_seen = known->upheld = now;
     // It is told as it was at its worst, so one that dies away keeps its size and its source.
     const bool is_no_smaller = 2 * found.last_amplitude_pu * equipment.network.base_mva > 0.8 * event.mw;
-    if (known->looks < looks_least || !(is_new || (is_no_smaller && now - event.updated >= retold_every)))
-      continue;
+    const bool is_news = is_new || (is_no_smaller && now - event.updated >= retold_every) ||
+                         (std::isnan(event.damping) && found.shows_damping());
+    if (known->looks < looks_least || !is_news) continue;
     describe_oscillation(history, found, event);
     Watched* fundamental = is_new ? fundamental_of(found.hz) : nullptr;
     if (fundamental != nullptr && may_be_one(fundamental->event, event)) {
@@ -154,9 +194,12 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Bulle
     if (one.event.id.empty()) continue;
     const Blindness blind = blindness_to(history, one.event);
     const bool is_dark = blind.present > 1s;
-    // None is found across a gap, or soon after a start.
-    if (is_dark || blind.longest > bridged_gap_max) one.last_seen = now;
-    if (now - one.last_seen > gone_after) one.event.ended = last_end_ = one.last_seen;
+    // None is found across a gap, or soon after a start. Then only its calm branch can end it.
+    if (is_dark || blind.longest > bridged_gap_max) one.upheld = now;
+    if (const auto calm = is_dark ? std::nullopt : calm_since(history, one.event); !calm || !one.calm_since)
+      one.calm_since = calm;
+    if (one.calm_since) one.upheld = std::max(one.last_seen, std::min(one.upheld, *one.calm_since));
+    if (now - one.upheld > gone_after) one.event.ended = last_end_ = one.upheld;
     const Input input = is_dark ? Input::dark : Input::good;
     if (std::exchange(one.event.input, input) != input || one.event.ended) bulletin.tell(one.event);
   }
@@ -169,8 +212,8 @@ void OscillationDetector::adopt(const Event& event) {
            (!event.ended || is_same(one.event, event));
   });
   const Instant last_look = tick_rate.time_of(looked_at_second_ * tick_rate.per_second);
-  if (!event.ended)
-    watched_.push_back({event, 1, event.hz, event.damping, std::max(event.updated, last_look)});
+  const Instant seen = std::max(event.updated, last_look);
+  if (!event.ended) watched_.push_back({event, 1, event.hz, event.damping, seen, seen});
 }
 
 }  // namespace meridian::analytics

@@ -16,6 +16,8 @@ class OscillationDetector {
     int looks = 0;
     double hz = 0, damping = 0;  // At the last one.
     Instant last_seen;
+    Instant upheld;  // It was last seen, or couldn't have been.
+    std::optional<Instant> calm_since;
     std::vector<double> harmonics_hz;
   };
 

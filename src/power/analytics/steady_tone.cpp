@@ -56,15 +56,43 @@ std::optional<SteadyTone> find_steady_tone(std::span<const float> signal, double
       beside.push_back(static_cast<float>(std::abs(turned_sums(since, other).back())));
   }
   if (std::abs(sums.back()) < prominence_least * median(beside)) return std::nullopt;
-  const auto share_of = [&](std::size_t from, std::size_t until) {
-    return (sums[(sums.size() - 1) * until / 4] - sums[(sums.size() - 1) * from / 4]) / sums.back();
-  };
-  for (std::size_t quarter = 0; quarter < 4; ++quarter) {
-    if (!(std::abs(4.0 * share_of(quarter, quarter + 1) - 1.0) < stray_max)) return std::nullopt;
+  // Each quarter has whole cycles, so that a square wave has as many edges in each.
+  const double cycle = full_turn / rad;
+  const std::ptrdiff_t length = std::lround(cycle * std::max(std::round(count / 4 / cycle), 1.0));
+  std::array<double, 4> sizes{};
+  for (std::ptrdiff_t quarter = 0; quarter < 4; ++quarter) {
+    const std::ptrdiff_t from = (last - onset - length) * quarter / 3;
+    const Complex share = (sums[from + length] - sums[from]) / sums.back();
+    sizes.at(quarter) = std::abs(share);
+    if (!(std::abs(share * count / static_cast<double>(length) - 1.0) < stray_max)) return std::nullopt;
   }
   const double amplitude = std::abs(sums.back()) / count / std::sin(rad / 2);
-  const double damping = std::log(std::abs(share_of(0, 2) / share_of(2, 4))) / (rad * count / 2);
+  const double damping =
+      std::log(sizes.front() / sizes.back()) / (rad * (count - static_cast<double>(length)));
   return SteadyTone{{hz, damping, amplitude, amplitude, amplitude / std::numbers::sqrt2}, onset};
+}
+
+double damping_error_of(const Mode& mode, std::span<const float> signal, double samples_per_second) {
+  const double rad = full_turn * mode.hz / samples_per_second;
+  const Complex pole = std::exp(Complex(-mode.damping, 1) * rad);
+  // What is left of each sample when the mode has run on freely from the two before.
+  Samples pushes(signal.size() - 2);
+  for (std::size_t at = 0; at < pushes.size(); ++at)
+    pushes[at] =
+        static_cast<float>(signal[at + 2] - 2 * pole.real() * signal[at + 1] + std::norm(pole) * signal[at]);
+  detrend(pushes);
+  const auto count = static_cast<double>(pushes.size());
+  const Samples spectrum = spectra_of({pushes}).front();
+  const std::ptrdiff_t centre = std::lround(rad / full_turn * count);
+  Series sizes;
+  for (std::ptrdiff_t bin = std::max(centre - 6, 2L); bin <= std::min(centre + 6, std::ssize(spectrum) - 1);
+       ++bin) {
+    const Complex turn = std::polar(1.0, full_turn * static_cast<double>(bin) / count);
+    sizes.push_back(static_cast<float>(spectrum[bin] / std::abs(turn - std::conj(pole))));
+  }
+  // Under that window, pushes of size s have a median amplitude of 2 s / sqrt(count). The error of the decay
+  // is s / (rms sqrt(count)) a sample.
+  return median(sizes) / (2 * mode.rms * rad);
 }
 
 }  // namespace meridian::analytics

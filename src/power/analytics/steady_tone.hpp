@@ -17,4 +17,8 @@ struct SteadyTone {
 std::optional<SteadyTone> find_steady_tone(std::span<const float> signal, double samples_per_second,
                                            double rough_hz, double reach_hz);
 
+// The standard error of a mode's damping, if the random pushes that show at the frequencies beside it act on
+// it too. Those can keep a well damped mode at one size for many cycles.
+double damping_error_of(const Mode& mode, std::span<const float> signal, double samples_per_second);
+
 }  // namespace meridian::analytics

@@ -1,0 +1,183 @@
+#include "analytics/ring.hpp"
+
+namespace meridian::analytics {
+namespace {
+
+using enum estimation::BusStatus;
+using Moment = Ring::Moment;
+
+// Bus 30 is driven, and the other generators damp it: their power falls as their frequency rises.
+void oscillate(Moment& moment, double hz, double damping, double at_s = 3) {
+  if (moment.time_s < at_s) return;
+  const double phase = turn_rad * hz * (moment.time_s - at_s), size = std::exp(-damping * phase);
+  for (const int place : {0, 2, 4})
+    moment.injections_pu.at(place) += (place == 2 ? 1 : -0.5) * size * std::sin(phase);
+  moment.turns_rad.fill(0.01 * (1 - size * std::cos(phase)));
+}
+
+TEST(Oscillations, HaveTheirFrequencySizeAndSourceDespiteGaps) {
+  for (const auto& [hz, rate] :
+       {std::pair(0.1, 60), {0.27, 30}, {0.82, 50}, {1.4, 10}, {2.9, 25}, {5.0, 60}}) {
+    SCOPED_TRACE(hz);
+    std::mt19937 random(1);
+    const Event event = only(events_in(
+        33,
+        [&, frequency = hz](Moment& moment) {
+          oscillate(moment, frequency, 0);
+          moment.is_skipped = random() % 20 == 0 || (moment.time_s > 9 && moment.time_s < 9.3);
+        },
+        "kind\n", rate));
+    EXPECT_NEAR(event.hz, hz, 0.005);
+    EXPECT_NEAR(event.damping, 0, 0.005);
+    EXPECT_NEAR(event.mw, 100, 15);
+    EXPECT_EQ(event.bus, 30);
+    EXPECT_EQ(event.shape.size(), 6U);
+    EXPECT_FALSE(event.ended);
+  }
+}
+
+TEST(Oscillations, HarmonicsArePartOfTheirFundamental) {
+  const Event event = only(events_in(
+      40,
+      [](Moment& moment) {
+        oscillate(moment, 0.3, 0);
+        if (moment.time_s < 3) return;
+        const double third_pu = std::sin(turn_rad * 0.9 * (moment.time_s - 3)) / 3;
+        for (const int place : {0, 2, 4})
+          moment.injections_pu.at(place) += place == 2 ? third_pu : -third_pu / 2;
+      },
+      "kind\n", 15));
+  EXPECT_NEAR(event.hz, 0.3, 0.005);
+  EXPECT_TRUE(event.text.ends_with("It has harmonics at 0.90 Hz.")) << event.text;
+}
+
+TEST(Oscillations, ASmallSteadyOneIsToldThoughTheFlowsMoveFarMoreAtOtherFrequencies) {
+  const auto told_of = [](double amplitude_pu) {
+    std::mt19937 random(1);
+    double wander_pu = 0;
+    return events_in(
+        33,
+        [&](Moment& moment) {
+          wander_pu = 0.99 * wander_pu + std::normal_distribution(0.0, 0.05)(random);
+          const double swing_pu =
+              moment.time_s < 3 ? 0 : amplitude_pu * std::sin(turn_rad * 1.4 * moment.time_s);
+          const double slow_pu = 2.5 * std::sin(turn_rad * 0.37 * moment.time_s);
+          for (const int place : {0, 2, 4})
+            moment.injections_pu.at(place) += (place == 2 ? 1 : -0.5) * (wander_pu + swing_pu + slow_pu);
+        },
+        "kind,high\nloss,1000\n", 15);
+  };
+  EXPECT_NEAR(only(told_of(0)).hz, 0.37, 0.01);
+  const std::vector<Event> both = told_of(0.3);
+  EXPECT_EQ(both.size(), 2U);
+  EXPECT_NEAR(std::ranges::max(both, {}, &Event::hz).hz, 1.4, 0.01);
+}
+
+TEST(Oscillations, NoGapOrDarkBusEndsOne) {
+  for (const double gap_s : {2.9, 9.0, 40.0}) {
+    for (const unsigned dark : {0U, 0b010101U, 0b101010U}) {
+      SCOPED_TRACE(fmt::format("{} s, {:b}", gap_s, dark));
+      const Event event = only(events_in(
+          70 + gap_s,
+          [&](Moment& moment) {
+            oscillate(moment, 0.82, 0);
+            if (moment.time_s < 40 || moment.time_s > 40 + gap_s) return;
+            moment.is_skipped = dark == 0;
+            for (int place = 0; place < Ring::size; ++place) {
+              if ((dark >> place & 1) != 0) moment.statuses.at(place) = unobservable;
+            }
+          },
+          "kind\n", 15));
+      EXPECT_FALSE(event.ended);
+    }
+  }
+}
+
+TEST(Oscillations, ARingdownIsToldOnlyIfItIsPoorlyDamped) {
+  const Event event = only(events_in(50, [](Moment& moment) { oscillate(moment, 0.65, 0.034); }));
+  EXPECT_NEAR(event.hz, 0.65, 0.002);
+  EXPECT_NEAR(event.damping, 0.034, 0.003);
+  EXPECT_TRUE(event.ended);
+  EXPECT_TRUE(events_in(40, [](Moment& moment) { oscillate(moment, 0.65, 0.08); }).empty());
+}
+
+TEST(Oscillations, OneThatStopsSoonAfterAGapIsEndedThen) {
+  const Event event = only(events_in(
+      80,
+      [](Moment& moment) {
+        if (moment.time_s < 43) oscillate(moment, 0.8, 0);
+        moment.is_skipped = moment.time_s > 30 && moment.time_s < 39;
+      },
+      "kind\n", 15));
+  EXPECT_NEAR(seconds_at(event.ended.value()), 43, 2);
+}
+
+TEST(Oscillations, ANaturalSwingThatRandomPushesKeepGoingHasNoFalseDampingOrSource) {
+  constexpr double damping = 0.03;
+  int count = 0;
+  for (const double hz : {0.4, 0.65, 0.9, 1.3}) {
+    const Complex pole = std::exp(Complex(-damping, 1) * turn_rad * hz / 15.0);
+    std::mt19937 random(std::lround(100 * hz));
+    Complex swing_pu;
+    const auto script = [&](Moment& moment) {
+      swing_pu = pole * swing_pu + std::normal_distribution(0.0, 0.1)(random);
+      for (const int place : {0, 2, 4})
+        moment.injections_pu.at(place) += (place == 2 ? 1 : -0.5) * swing_pu.imag();
+    };
+    Ring ring;
+    Detectors detectors;
+    for (int second = 0; second < 60; ++second) {
+      ring.play(detectors, second, second + 1, script, 15);
+      for (const auto& [id, event] : std::exchange(ring.told, {})) {
+        ++count;
+        EXPECT_FALSE(event.bus || std::abs(event.damping - damping) > 0.02) << event.text;
+      }
+    }
+  }
+  EXPECT_GT(count, 0);
+}
+
+TEST(Oscillations, OneWhoseDriveWaversIsStillToldWithItsSource) {
+  const Event event = only(events_in(
+      33,
+      [](Moment& moment) {
+        const double phase = turn_rad * 0.7 * moment.time_s + 0.3 * std::sin(0.4 * moment.time_s);
+        const double size = std::min(moment.time_s / 6, 1.0) * (1 + 0.2 * std::sin(0.55 * moment.time_s));
+        for (const int place : {0, 2, 4})
+          moment.injections_pu.at(place) += (place == 2 ? 1 : -0.5) * size * std::sin(phase);
+        moment.turns_rad.fill(-0.01 * size * std::cos(phase));
+      },
+      "kind\n", 15));
+  EXPECT_EQ(event.bus, 30);
+  EXPECT_EQ(event.severity, Severity::alarm);
+}
+
+TEST(Oscillations, ALoadThatDrivesOneIsToldFromADarkPlantBesideIt) {
+  for (const int source : {1, 2}) {
+    const Event event = only(events_in(
+        20,
+        [=](Moment& moment) {
+          oscillate(moment, 0.8, 0);
+          moment.injections_pu.at(source) += std::exchange(moment.injections_pu[2], 4) - 4;
+          moment.statuses[2] = unobservable;
+        },
+        "kind\n", 15));
+    EXPECT_EQ(event.bus, 10 * (source + 1));
+  }
+}
+
+TEST(Oscillations, AnExciterIsFoundThoughTheLargestSwingIsOfMegawatts) {
+  const Event event = only(events_in(
+      20,
+      [](Moment& moment) {
+        const double wave = std::sin(turn_rad * 0.8 * std::max(moment.time_s - 3, 0.0));
+        moment.vm_pu[2] += 0.005 * wave;
+        moment.injections_pu[0] += wave;
+        moment.injections_pu[4] -= wave;
+      },
+      "kind\n", 15));
+  EXPECT_EQ(event.bus, 30) << event.text;
+}
+
+}  // namespace
+}  // namespace meridian::analytics
