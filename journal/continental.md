@@ -197,3 +197,9 @@ and an estimate that fails the second is surely Meridian's fault, or its machine
 
 **The question for 30,000 buses** (about 105 machines): groups, their gateways and relays first appear at this size. Does it deliver every timestamp in calm, and in the storm while a machine of each role fails? And when one of three zones is lost, does a
 subscriber miss more than 15? Its nodes and stations need about 80 cores, so one machine can't say. The same machines serve for one zone and then for three.
+
+In one zone nothing was skipped or lost. The first subscriber had each estimate after 42 ms in calm and 50 in the storm, but the last only after 76 and 110. Subscribers had deserted the relays, which are a hop later: those sent 11 to 81 Mbit/s, and the
+five direct gateways of the whole grid up to 413. Two of the 15 estimators' machines lost 3 and 4 of their 8 cores to their hosts, and the other replicas took their turns.
+
+With the middle zone frozen for 20 s and then restarted, a subscriber skipped 74 timestamps on average, over half of them after the zone's return. The two direct gateways that were left sent 626 and 648 Mbit/s, and the stores took up to 486. That went back to
+one machine. In the seeded simulation, with zones 30 ms apart and solves of up to 26 ms, the same fault skips at most two timestamps, and none at the return. So the protocol has the time, and the machines lacked the bytes. The cluster cost 78 core-hours.

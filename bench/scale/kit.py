@@ -105,7 +105,7 @@ def parse() -> argparse.Namespace:
     running.add_argument("--lose-zone", help="freeze its nodes for the middle third, and then restart them")
     running.add_argument("--probe-ms", type=float, default=2,
                          help="how often to time the way to the concentrators; 0: never")
-    running.add_argument("--no-shared-packets", dest="share_packets", action="store_false")
+    running.add_argument("--share-packets", action=argparse.BooleanOptionalAction, help="as in the plan")
     return parser.parse_args()
 
 

@@ -180,7 +180,8 @@ class Machine:
     def run(self, run: dict[str, Any]) -> None:
         """From empty disks. The nodes stay up for `check`."""
         until, files = run["from"] + run["seconds"], self.data / "run"
-        run["share_packets"] &= self.plan["share_packets"]
+        if run["share_packets"] is None:
+            run["share_packets"] = self.plan["share_packets"]
         commands = self.commands(run) | self.probe(run)
         self.begin(run["from"] - run["warm_up"])
         (files / "run.json").write_text(json.dumps(run))
@@ -190,7 +191,8 @@ class Machine:
                 self.start(name, until + LINGERING_S, words)
 
         start_all()
-        sleep_until(run["from"] - 3)
+        turn_s = 3 * self.index / len(self.plan["roles"])  # So that the questions for the time don't queue.
+        sleep_until(run["from"] - 5 + turn_s)
         errors_ms = [self.clock_error_ms()]
         sleep_until(run["from"])
         fails = self.index in self.victims(run)
@@ -210,6 +212,7 @@ class Machine:
             died = [self.role]
         if "probe" in self.running:
             self.running["probe"].terminate()
+        time.sleep(turn_s)
         errors_ms.append(self.clock_error_ms())
         self.keep(run["label"], "load.json", json.dumps(load | {
             "machine": self.name, "of_machines": len(self.plan["roles"]), "failed": died,
@@ -238,7 +241,7 @@ class Machine:
     def check(self) -> None:
         run = json.loads((self.data / "run" / "run.json").read_text())
         if self.role == "stations":
-            time.sleep(self.part / 20)
+            time.sleep(self.part / 40)
             self.keep(run["label"], "saved.json", with_retries(lambda: self.compare_archive(run)).encode())
         elif self.role == "subscribers" and self.part <= self.judges:
             self.grade_as_sent(run)

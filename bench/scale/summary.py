@@ -61,7 +61,7 @@ def print_load(machines: list[dict[str, Any]]) -> bool:
         groups["+".join(sorted(set(machine["roles"]))) or "idle"].append(machine)
     for processor, count in Counter(machine["processor"] for machine in machines).most_common():
         print(f"{count} machines: {processor}")
-    print("role         machines cores  busy stolen  most: busy %    MB  packets/s  Mbit/s in   out"
+    print("role         machines cores   busy stolen  most: busy %    MB  packets/s  Mbit/s in   out"
           "  past limits")
     for role, group in sorted(groups.items()):
         cores, busy, stolen = (sum(machine[key] for machine in group) for key in ("cores", "busy", "stolen"))
@@ -69,7 +69,7 @@ def print_load(machines: list[dict[str, Any]]) -> bool:
                                   for key in ("largest_mb", "packets_s", "in_mbit_s", "out_mbit_s"))
         past = sum(one["packets_s"] > one["limits"]["packets_s"]
                    or max(one["in_mbit_s"], one["out_mbit_s"]) > one["limits"]["mbit_s"] for one in group)
-        print(f"{role:14}{len(group):7}{cores:6}{busy:6.1f}{stolen:7.1f}"
+        print(f"{role:14}{len(group):7}{cores:6}{busy:7.1f}{stolen:7.1f}"
               f"{max(100 * one['busy'] / one['cores'] for one in group):14.0f}{mb:6.0f}{packets:11.0f}"
               f"{into:11.0f}{out:6.0f}{past:13}")
     print_cores(machines)
