@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "frames/decoder.hpp"
+#include "grid/case_file.hpp"
 #include "grid/generator.hpp"
 #include "grid/placement.hpp"
 #include "grid/power_flow.hpp"
@@ -48,6 +49,23 @@ solver::Solution textbook_solution(const Snapshot& snapshot) {
   }
   Team team(1);
   return solver::Solver(rows, {.exact_zero_injections = true}, team).solve(problem);
+}
+
+TEST(World, ATripOnASmallGridMakesNoOtherLoadJump) {
+  const grid::ModelPtr small =
+      grid::seal(grid::place_stations(grid::read_case(MERIDIAN_SOURCE_DIR "/examples/five-buses/grid.raw")));
+  const Scenario trip = parse_scenario("[[event]]\nwhat='line-trip'\nat_s=1\nbus=3\nto_bus=4", "trip");
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    const World world(small, trip, {.seed = seed, .start = start});
+    const auto power_pu = [&](Slot slot, grid::BusIndex bus) {
+      return grid::injections_at(world.at(slot).flow->network, world.at(slot).voltages_pu())[bus].real();
+    };
+    for (const grid::BusIndex bus : {1, 2}) {
+      EXPECT_NEAR(power_pu(start + 59, bus), power_pu(start + 60, bus),
+                  0.15 * small->network.buses[bus].load_pu.real())
+          << seed;
+    }
+  }
 }
 
 TEST(World, AGeneratorThatTheSolvedCaseHasOffItsSetpointStaysThere) {

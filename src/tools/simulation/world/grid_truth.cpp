@@ -18,6 +18,10 @@ constexpr Duration step_period = 2s;
 
 // Every mode is scaled so that an amount of 1 moves its most affected bus by this much: about 1°.
 constexpr double mode_size_pu = 0.0175;
+// After an event that takes another share of the loads, and on a small grid a far larger one. The share
+// changes by no more than this, or loads would jump as if they had been switched too.
+constexpr double load_jump_share_max = 0.05;
+constexpr double nudge = 1e-4;
 
 // A slow drift of each load pattern, and a faint inter-area oscillation.
 constexpr std::array<double, Flow::mode_count> ambient_amounts{1, 1, 0.5, 0.05};
@@ -30,7 +34,6 @@ constexpr double ringing_decay_s = 3;
 
 // Injections a little off in the pattern of one mode. Small, so that Newton's method needs two steps or so.
 grid::Network nudged(grid::Network network, std::size_t mode, Dice dice) {
-  constexpr double nudge = 1e-4;
   for (std::size_t i = 0; i < network.buses.size(); ++i) {
     grid::Bus& bus = network.buses[i];
     const double own = dice(mode, i).between(-1, 1);
@@ -56,7 +59,8 @@ void keep_solved_voltages(grid::Network& network) {
   }
 }
 
-void add_modes(Flow& flow, grid::PowerFlow& power_flow, Dice dice) {
+// `undisturbed` is null if that is the flow itself.
+void add_modes(Flow& flow, const Flow* undisturbed, grid::PowerFlow& power_flow, Dice dice) {
   for (std::size_t mode = 0; mode < Flow::mode_count; ++mode) {
     const grid::PowerFlowResult nearby = power_flow.solve(nudged(flow.network, mode, dice), flow.voltages_pu);
     if (!nearby.converged) continue;  // At the very limit of its loading, the grid just stands still.
@@ -66,7 +70,13 @@ void add_modes(Flow& flow, grid::PowerFlow& power_flow, Dice dice) {
       largest_pu = std::max(largest_pu, std::abs(flow.buses[bus].modes_pu.at(mode)));
     }
     // The floor keeps the power flow's own rounding from being blown up.
-    for (Flow::Signal& bus : flow.buses) bus.modes_pu.at(mode) *= mode_size_pu / std::max(largest_pu, 1e-6);
+    double scale = mode_size_pu / std::max(largest_pu, 1e-6);
+    if (undisturbed != nullptr) {
+      const double share = undisturbed->load_shares.at(mode);
+      scale = std::clamp(scale, (share - load_jump_share_max) / nudge, (share + load_jump_share_max) / nudge);
+    }
+    flow.load_shares.at(mode) = scale * nudge;
+    for (Flow::Signal& bus : flow.buses) bus.modes_pu.at(mode) *= scale;
   }
 }
 
@@ -216,7 +226,7 @@ FlowPtr GridTruth::solve(Slot slot) const {
       flow->network, slot == dawn ? std::vector<Complex>() : flow->wiring.spread(undisturbed().voltages_pu));
   if (!result.converged) throw Error("the grid's power flow has no solution");
   flow->voltages_pu = std::move(result.voltages_pu);
-  add_modes(*flow, power_flow, dice_(0));
+  add_modes(*flow, slot == dawn ? nullptr : &undisturbed(), power_flow, dice_(0));
 
   std::set<grid::BranchIndex> unreported;
   for (const Plot* plot : active) {

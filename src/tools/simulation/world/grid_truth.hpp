@@ -51,7 +51,8 @@ struct Flow {
   grid::Network network;  // Sections that have split off follow the model's buses.
   Switches toggled;
   Wiring wiring;
-  std::vector<Complex> voltages_pu;  // As solved.
+  std::vector<Complex> voltages_pu;              // As solved.
+  std::array<double, mode_count> load_shares{};  // By how much an amount of 1 of each mode changes loads.
   std::vector<Signal> buses;
   // These two follow from the buses, but a station reads them from one stretch of memory.
   std::vector<Signal> channels;
