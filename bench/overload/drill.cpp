@@ -1,10 +1,13 @@
 #include "overload/drill.hpp"
 
+#include "base/log.hpp"
+
 namespace meridian::bench {
 namespace {
 
 constexpr Duration drain_patience = 120s;
 constexpr Duration longest_usual_trouble = 150s;
+constexpr Duration between_words = 5s;
 constexpr double usual_backlog_s = 0.3;
 
 MeasurementOptions measurement_for(const DrillOptions& options) {
@@ -54,7 +57,16 @@ double Drill::backlog_s() {
 }
 
 double Drill::drain() {
-  return seconds_until([this] { return backlog_s() <= usual_backlog_s; }, drain_patience);
+  Instant next_word = wall_clock() + between_words;
+  return seconds_until(
+      [&] {
+        if (wall_clock() >= next_word) {
+          log::info("the stations hold {:.1f} s of frames", backlog_s());
+          next_word += between_words;
+        }
+        return backlog_s() <= usual_backlog_s;
+      },
+      drain_patience);
 }
 
 std::map<std::string, double> Drill::sends_against_calm(const Usage& before, const Usage& after) const {
