@@ -88,6 +88,10 @@ class Audience::Subscriber {
             std::min(span.second, arrivals_.back().slot + every_)};
   }
 
+  [[nodiscard]] std::int64_t skips(Slot from, Slot until) const {
+    return std::distance(skip_reasons_.lower_bound(from), skip_reasons_.lower_bound(until));
+  }
+
   void add_to(std::vector<Reception>& receptions, Slot from) const {
     for (Slot i = 0; i < std::ssize(receptions); ++i)
       receptions[i].expected += (from + i) % every_ == 0 ? 1 : 0;
@@ -215,6 +219,16 @@ client::FeedTraffic Audience::take_traffic() {
     }).get();
   }
   return traffic;
+}
+
+std::int64_t Audience::most_skips(Slot from, Slot until) {
+  std::int64_t most = 0;
+  for (const auto& own : threads_) {
+    net::run_on(own->thread.loop(), [&] {
+      for (const auto& subscriber : own->subscribers) most = std::max(most, subscriber->skips(from, until));
+    }).get();
+  }
+  return most;
 }
 
 std::vector<Reception> Audience::receptions(Slot from, Slot until) {

@@ -52,6 +52,7 @@ class Audience {
   client::FeedTraffic take_traffic();  // Of all, since the last call.
   // Ask only for slots whose deadline has passed.
   std::vector<Reception> receptions(Slot from, Slot until);
+  std::int64_t most_skips(Slot from, Slot until);  // Of one subscriber.
   // First records that were not for the very next timestamp that their subscriber was due.
   [[nodiscard]] std::int64_t out_of_order() const { return out_of_order_; }
 

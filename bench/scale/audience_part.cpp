@@ -40,18 +40,21 @@ std::string table_of(Audience& audience, std::optional<Judge>& judge, const simu
   std::string text =
       "slot,first_ms,last_ms,expected,estimates,skips,digest,usable,missing,outside_bound,beyond_six_"
       "sigmas,unlike_their_findings,wrong_flows,unshown_share,unshown_share_max,last_of_one_cell_ms,skips_of_"
-      "one_cell,at_s\n";
+      "one_cell,at_s,most_skips_of_one,skip_reason\n";
+  const std::int64_t most_skips = audience.most_skips(from, until);
   Slot slot = from;
   for (const Reception& reception : receptions) {
     const bool any = reception.estimates > 0;
     std::string digests;
-    for (const auto& [cell, digest] : reception.digests) digests += fmt::format("{}:{:x} ", cell, digest);
-    text += fmt::format("{},{:.2f},{:.2f},{},{},{},{},{},{:.2f},{},{:.2f}\n", slot,
+    for (const auto& [cell, digest] : reception.digests)
+      digests += fmt::format("{}:{:x} ", cell, static_cast<std::uint32_t>(digest));
+    text += fmt::format("{},{:.2f},{:.2f},{},{},{},{},{},{:.2f},{},{:.2f},{},\"{}\"\n", slot,
                         any ? to_milliseconds(reception.best_age) : no_value,
                         any ? to_milliseconds(reception.worst_age) : no_value, reception.expected,
                         reception.estimates, reception.skips, reception.digests_differ ? "differs" : digests,
                         grade_columns(grades, slot, world), to_milliseconds(reception.worst_age_in_one_cell),
-                        reception.skips_in_one_cell, static_cast<double>(slot - from) / rate.per_second);
+                        reception.skips_in_one_cell, static_cast<double>(slot - from) / rate.per_second,
+                        most_skips, reception.skip_reason);
     ++slot;
   }
   return text;

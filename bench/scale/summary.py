@@ -164,6 +164,12 @@ def print_unshown(rows: list[Row]) -> bool:
     return share <= limit
 
 
+def print_skips(rows: list[Row]) -> None:
+    if reasons := Counter(row["skip_reason"] for row in rows if row.get("skip_reason")):
+        print(f"One subscriber skipped at most {max(int(row['most_skips_of_one']) for row in rows)}; for:",
+              "; ".join(f"{reason} {count}" for reason, count in reasons.most_common(5)))
+
+
 def print_ages(tables: list[list[Row]]) -> bool:
     """False if a promise was broken."""
     parts = [table for table in tables if not table or "fails" not in table[0]]
@@ -206,6 +212,7 @@ def print_ages(tables: list[list[Row]]) -> bool:
     print(f"{len(parts)} parts, {subscribers} subscribers; "
           f"timestamps: {len(usable)}, skipped {skipped}, "
           f"unusable by schedule {usable.count(math.inf) - skipped}, {ungraded} of them ungraded")
+    print_skips([row for part in parts for row in part])
     counts = print_unshown(grades or [row for part in parts for row in part])
     broken = "; ".join(f"{count} {what}" for what, count in breaches.items() if count)
     print("promises:", f"BROKEN: {broken}" if broken else "kept")
