@@ -1,5 +1,7 @@
 // What is lost for good stays known, and what only seemed lost comes back.
 
+#include <random>
+
 #include "archive/record_file.hpp"
 #include "store/coverage/origins.hpp"
 #include "store/receipts/coverage_file.hpp"
@@ -129,6 +131,45 @@ TEST(Losses, OfALastCopyWithNothingReadableAreKnown) {
   for (const int store : {0, 1, 2}) rig.stores[store]->start();
   rig.world.run_for(60s);
   expect_loss_known(rig);
+}
+
+// A read makes a store meet its damage, perhaps before it has heard of the two new disks.
+TEST(Losses, AreKnownHoweverStartsAndReadsInterleave) {
+  // In the first two, a new disk is away as the other judges. In the next two, the damaged store has just
+  // restarted.
+  std::set<std::uint64_t> seeds{23, 259, 661, 1746};
+  for (std::uint64_t seed = 1; seed <= seed_count(2); ++seed) seeds.insert(seed);
+  for (const std::uint64_t seed : seeds) {
+    SCOPED_TRACE(seed);
+    Rig rig(seed);
+    std::mt19937_64 random(seed);
+    ASSERT_EQ(rig.save(0, rig.station(victim).frame(rig.slot_now())), Outcome::saved);
+    // At first it has no receipt.
+    ASSERT_TRUE(rig.wait_until([&] { return !Rig::segments_of(rig.stores[2]).empty(); }, 20s));
+    rig.world.run_for(random() % 3 == 0 ? 35s : 0s);
+    for (const int store : {0, 1}) Rig::destroy(rig.stores[store]);
+    rig.stores[2]->kill();
+    for (const std::string& name : rig.stores[2]->disk().list()) {
+      if (name.ends_with(".log")) rig.stores[2]->disk().remove(name);
+    }
+    random() % 2 == 0 ? blank_first_segment_and_catalogue(rig.stores[2])
+                      : flip_bit_in_block(rig.stores[2], Rig::segments_of(rig.stores[2]).front());
+    const auto expect_doubt = [&] {
+      const Rig::Contents contents = rig.read_all();
+      EXPECT_TRUE(contents.frames.empty());
+      EXPECT_FALSE(contents.completeness.complete());
+    };
+    std::array order{0, 1, 2};
+    std::ranges::shuffle(order, random);
+    for (const int store : {order[0], order[1], order[2], static_cast<int>(random() % 5), 2}) {
+      rig.stores[store]->kill();
+      rig.stores[store]->start();
+      rig.world.run_for(1ms * (random() % (1 << random() % 14)));
+      if (random() % 2 == 0) expect_doubt();
+    }
+    rig.world.run_for(60s);
+    expect_doubt();
+  }
 }
 
 // Its store can't reach the fifth, and so gives no verdict, until the new disks have caught up.

@@ -302,6 +302,30 @@ TEST_F(Summaries, FramesCanGoBeforeEstimates) {
   EXPECT_EQ(answers(), before);
 }
 
+// The others have deleted its block by the time that it comes back.
+TEST_F(Summaries, DamageToWhatIsDeletedAnywayIsNoLoss) {
+  await_summaries();
+  SimulatedHost* late = rig.stores[2];
+  late->kill();
+  for (const std::string& name : Rig::segments_of(late)) {
+    const auto file = late->disk().open(name);
+    const auto index = store::read_index(*file, store::SegmentId::parse(name).value()).value();
+    if (const auto entry = index.find(signed_station)) file->write_at(entry->offset, Bytes(entry->size));
+  }
+  keep(15s, 0s, {});
+  rig.flow(40s, 60);
+  late->start();
+  rig.read_all();
+  rig.flow(60s, 60);
+  renew_accounts(rig);
+  EXPECT_TRUE(rig.wait_for("three_copies"));
+  EXPECT_EQ(Rig::status(late)["lost_windows"], 0);
+  EXPECT_EQ(Rig::status(late)["damaged_blocks"], 0);
+  EXPECT_EQ(frames_and_estimates(), std::pair(-1, count));
+  EXPECT_EQ((rig.sealed_copies()[{mac_station, past.from, rig.station(mac_station).frame(past.from).frame}]),
+            0);
+}
+
 TEST_F(Summaries, AnEventKeepsItsSpanForAsLongAsTheyLast) {
   SimulatedHost& gateway = rig.add_client({Role::gateway, rig.site->nodes_with(Role::gateway).front()});
   gateway.start();

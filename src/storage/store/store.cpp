@@ -418,6 +418,8 @@ class Store final : public node::Node {
                            [this, from, same_link = std::weak_ptr(reads)](Instant, const Bytes& reply) {
                              if (const auto link = same_link.lock()) {
                                --link->waiting;
+                               // A store that catches up by this answer must first hear of the damage in it.
+                               coverage_.on_damage(segment_store_.damaged_windows());
                                host_.send(from, ByteView(reply));
                              }
                            });

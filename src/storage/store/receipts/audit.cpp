@@ -110,7 +110,8 @@ Audit::Outcome Audit::conclude(Disk& disk) const {
     for (auto& [stream, block] : reports) {
       const CountedBlock on_three = block.what_three_hold(stream, *site);
       block.receipt.raise_to(on_three);
-      if (block.receipt.runs != on_three.runs) outcome.on_three.remove({window, window + 1});
+      if (block.receipt.runs != on_three.runs && !unkept[kind_of_stream(stream)].contains(window))
+        outcome.on_three.remove({window, window + 1});
       const std::size_t shard = archive::shard_of({window, stream}, *site);
       std::vector<NodeId> stores = shards[shard].sure;
       std::erase_if(stores, [&](NodeId store) { return !counted[store].contains(window); });

@@ -3,6 +3,7 @@
 #include "archive/receipts/messages.hpp"
 #include "site/site.hpp"
 #include "store/receipts/receipt_files.hpp"
+#include "store/retention/kind.hpp"
 
 namespace meridian::store {
 
@@ -15,7 +16,7 @@ struct Audit {
   };
   struct Outcome {
     archive::WindowSet heard;     // As far as all the replies went.
-    archive::WindowSet on_three;  // All that the receipts list is on three machines now.
+    archive::WindowSet on_three;  // All that the receipts list is on three machines now, or is unkept.
     archive::WindowSet written;
     archive::WindowSet unreadable;            // This store's receipts that were.
     std::vector<archive::WindowSet> settled;  // By shard: the receipts list all that was saved there.
@@ -24,6 +25,7 @@ struct Audit {
   site::SitePtr site;
   archive::WindowSpan span;
   archive::WindowSet own_receipts;
+  ByKind<archive::WindowSet> unkept;  // Retention lets the store delete these.
   std::vector<Shard> shards;
   std::map<NodeId, archive::Receipts> replies;
 

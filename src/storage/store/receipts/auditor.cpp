@@ -143,6 +143,7 @@ bool Auditor::count(Instant now) {
 Audit Auditor::begin(archive::WindowSpan span) {
   coverage_.begin_audit();
   Audit audit{site_, span, coverage_.receipts()};
+  for (const Kind kind : kinds) audit.unkept[kind] = keeper_.retention().unkept(kind);
   for (const site::Shard& shard : site_->shards)
     audit.shards.push_back({archive::is_member(shard, host_.self())});
   return audit;

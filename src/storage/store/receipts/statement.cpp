@@ -4,6 +4,11 @@
 
 namespace meridian::store {
 
+void Statements::set(NodeId store, Statement statement) {
+  damage_told_[store].add(WindowSet(statement.damaged));
+  all_[store] = std::move(statement);
+}
+
 WindowSet Statements::owed_by(const Statement& statement, std::size_t shard) const {
   WindowSet owed(statement.shards[shard].owed);
   owed.add(own().trails.news_for(statement.trails));
@@ -133,6 +138,7 @@ std::optional<WindowSet> Statements::doubts_of(std::size_t shard) const {
     owed_by_all = owed_by_all.shared_with(owed_by(all_.at(store), shard));
     if (disk == DiskState::intact) {
       damaged.emplace_back(all_.at(store).damaged);
+      if (is_own_disk_lost(shard) && damage_told_.contains(store)) damaged.back().add(damage_told_.at(store));
       continue;
     }
     lost.add(store);
@@ -149,8 +155,15 @@ std::optional<WindowSet> Statements::doubts_of(std::size_t shard) const {
     if (!are_all_known || (sure.empty() && !own().has_heard_estimators)) return std::nullopt;
     doubts.add(owed_by_all);
   }
-  if (!lost.enough())
-    doubts.add(WindowSet::in_at_least(archive::copies - lost.count(), damaged).shared_with(owed_by_all));
+  const auto with_three_faults = [&](const archive::MachineCount& disks) {
+    return disks.enough()
+               ? WindowSet{}
+               : WindowSet::in_at_least(archive::copies - disks.count(), damaged).shared_with(owed_by_all);
+  };
+  doubts.add(with_three_faults(lost));
+  // Once this store is sure, nobody counts its disk as lost. So it waits for one that may be the third fault.
+  if (is_own_disk_lost(shard) && !with_three_faults(perhaps_lost).without(doubts).empty())
+    return std::nullopt;
   return doubts;
 }
 

@@ -62,7 +62,7 @@ class Statements {
   Statement& own() { return all_.at(self_); }
   [[nodiscard]] const Statement& own() const { return all_.at(self_); }
   [[nodiscard]] const std::map<NodeId, Statement>& all() const { return all_; }
-  void set(NodeId store, Statement statement) { all_[store] = std::move(statement); }
+  void set(NodeId store, Statement statement);
   void forget(NodeId store) { all_.erase(store); }
 
   // With those that a present loss of disks adds. Nothing while too few have been heard to tell.
@@ -95,6 +95,8 @@ class Statements {
   const site::SitePtr& site_;
   NodeId self_;
   std::map<NodeId, Statement> all_;
+  // All that each has told of in this run. One that is killed can forget damage that a catch-up has met.
+  std::map<NodeId, WindowSet> damage_told_;
 };
 
 }  // namespace meridian::store

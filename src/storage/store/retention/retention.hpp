@@ -33,6 +33,7 @@ class Retention {
   }
   [[nodiscard]] bool is_held(Window window) const;
   [[nodiscard]] WindowSet held() const;
+  [[nodiscard]] WindowSet unkept(Kind kind) const;
   [[nodiscard]] WindowSet unkept() const { return unkept(Kind::frames).shared_with(unkept(Kind::estimates)); }
   // For idle threads, which mustn't hold a lock that the node's thread takes.
   struct Snapshot {
@@ -59,7 +60,6 @@ class Retention {
  private:
   [[nodiscard]] WindowSet past_time(Kind kind) const;  // And neither held nor protected.
   [[nodiscard]] WindowSet without_summaries() const;
-  [[nodiscard]] WindowSet unkept(Kind kind) const;
   [[nodiscard]] WindowSet thinned(SegmentStore& segment_store, Kind kind) const;
   void release(SegmentStore& segment_store, Kind kind, const Awaited& awaited);
   void thin(SegmentStore& segment_store, Kind kind, Window until);
