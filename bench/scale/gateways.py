@@ -70,7 +70,7 @@ def run(options: argparse.Namespace, site: Path, running: list[subprocess.Popen[
     def start(program: str, *arguments: object) -> subprocess.Popen[bytes]:
         with options.log.open("ab") as log:
             words = ["timeout", options.seconds + 300, options.programs / program, *arguments]
-            running.append(subprocess.Popen(list(map(str, words)), stderr=log, start_new_session=True))
+            running.append(subprocess.Popen(list(map(str, words)), stderr=log, process_group=0))
         return running[-1]
 
     def reports() -> dict[str, Any]:

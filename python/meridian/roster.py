@@ -25,7 +25,8 @@ class Roster:
         self._in_turn = [gateway for gateway in site.gateways if gateway.name not in self._shunned]
         random.shuffle(self._in_turn)
         self._in_turn.sort(key=lambda gateway: gateway.name != first_gateway)
-        self._first = first_gateway  # Until it has been taken.
+        self._first = first_gateway
+        self._has_dialled = False
         self.needed: set[int] = set()  # Only gateways with all these cells are offered. 0 is the whole grid.
 
     def __len__(self) -> int:
@@ -35,10 +36,11 @@ class Roster:
         return [one for one in self._in_turn if not one.cells or one.cells >= self.needed]
 
     def _goes_first(self, gateway: Gateway) -> bool:
-        if self._first:
+        if self._first and not self._has_dialled:
             return gateway.name == self._first
         rest = self._rests.get(gateway)
-        return bool(gateway.cells) and (not rest or time.monotonic() > rest[0] + FAILURE_REMEMBERED_S)
+        is_preferred = bool(gateway.cells) or gateway.name == self._first
+        return is_preferred and (not rest or time.monotonic() > rest[0] + FAILURE_REMEMBERED_S)
 
     @property
     def changes_known(self) -> int:
@@ -73,13 +75,13 @@ class Roster:
             zones.count(self._zones.get(one.name)), searching or not self._goes_first(one)))
         return self._take(best)
 
-    def next_of_a_group(self, taken: list[Gateway]) -> Gateway | None:
+    def next_preferred(self, taken: list[Gateway]) -> Gateway | None:
         free = (one for one in self._covering() if one not in taken and self._goes_first(one))
         return self._take(next(free, None))
 
     def _take(self, gateway: Gateway | None) -> Gateway | None:
         if gateway:
-            self._first = None
+            self._has_dialled = True
             self._serving.discard(gateway)
             self._in_turn.remove(gateway)
             self._in_turn.append(gateway)

@@ -49,7 +49,7 @@ STALL_MAX_S = 0.1
 # Past the deadline it is most likely we who are behind, and a second copy would add to that.
 LATE_GRACE_LEAST_S = 1.0
 LATE_STALL_S = 0.4
-RETURN_PAUSE_LEAST_S, RETURN_PAUSE_MAX_S = 0.5, 8.0  # Before it tries its first choice again.
+HOME_PAUSE_LEAST_S, HOME_PAUSE_MAX_S, SHORT_STAY_S = 0.1, 8.0, 0.5
 FUTURE_MAX_S = 2.0
 # A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
 STEP_BACK_WAITED_MAX_S = 12.0
@@ -93,7 +93,6 @@ class Source:
     tls: ssl.SSLContext | None = None  # As it was dialled.
     changes_known: int | None = None
     of_groups: list[Gateway] = field(default_factory=list)  # For its next list of gateways.
-    was_returned_to: bool = False  # Only once, as it may be the slower.
 
     @property
     def is_of_a_group(self) -> bool:
@@ -147,8 +146,9 @@ class Subscription:
         self._grace = Grace(self._interval_s)
         self._lacking_since = math.inf  # What a standby has; and no part of the due record has come since.
         self._raced_until: float | None = None  # While a race lasts: how far its copies are counted.
-        self._at_first_choice = self._went_back = 0.0
-        self._return_pause_s = RETURN_PAUSE_LEAST_S
+        self._home: Source | None = None  # Where it goes back to after a race.
+        self._at_home = self._came_home = 0.0
+        self._home_pause_s = HOME_PAUSE_LEAST_S
         self._last_news = self._last_search = self._steered = 0.0
         self._polled = 0.0  # Silence counts only up to the last look at the sockets.
         self._catching_up = False
@@ -241,7 +241,9 @@ class Subscription:
                 log.warning("%s: %s", source.link.gateway.name, cause)
         source.link, source.reasons, source.protocol, source.subscribed = None, None, 0, False
         source.offered, source.skipped_cells, source.named_missed = 0, [], False
-        source.changes_known, source.of_groups, source.was_returned_to = None, [], False
+        source.changes_known, source.of_groups = None, []
+        if source is self._home:
+            self._home = None
         source.reports.clear()
 
     def _taken(self) -> list[Gateway]:
@@ -506,8 +508,8 @@ class Subscription:
             return math.inf
         if source.protocol == 1 and not self._overdue:
             return time.monotonic() + TICK_S  # Such a standby has no way to show that it works.
-        if source.is_of_a_group and not self._overdue and len(self._linked()) > LINKS_IN_CALM:
-            return time.monotonic() + HANDSHAKE_MAX_S if self._stands_by_for_a_group(source) else 0
+        if not self._is_a_refuge(source) and not self._overdue and len(self._linked()) > LINKS_IN_CALM:
+            return time.monotonic() + HANDSHAKE_MAX_S if self._could_be_home(source) else 0
         return source.on_trial_since + (self._interval_s + TRIAL_S if source.reasons else HANDSHAKE_TRIAL_S)
 
     def _keep_links(self, steady: float) -> None:
@@ -538,11 +540,12 @@ class Subscription:
         link = source.link
         return link is not None and not link.gateway.cells and link.gateway.name != self._first_gateway
 
-    def _stands_by_for_a_group(self, source: Source) -> bool:
+    def _could_be_home(self, source: Source) -> bool:
         age_s = self._now_s() - source.offered / self._site.frames_per_second
-        return source.is_of_a_group and age_s < self._interval_s + self._site.deadline_s
+        works = source is self._active or age_s < self._interval_s + self._site.deadline_s
+        return works and source.link is not None and not self._is_a_refuge(source)
 
-    def _return_to_a_group(self, steady: float) -> None:
+    def _leave_a_refuge(self, steady: float) -> None:
         """Or every failure would leave more subscribers with the few gateways of the whole grid.
 
         It dials a third link, and _keep_links lets go of one once that has had its trial.
@@ -552,11 +555,12 @@ class Subscription:
         self._next_return = steady + RETURN_INTERVAL_S
         if steady > self._elsewhere_until:
             self._roster.needed = self._merger.cells_needed()
-        for source in filter(self._stands_by_for_a_group, self._sources):
-            if self._is_a_refuge(self._active) and not source.was_returned_to:
-                self._active, source.was_returned_to = source, True
+        for source in filter(self._could_be_home, self._sources):
+            is_first = source.link and source.link.gateway.name == self._first_gateway
+            if is_first or (self._home and self._is_a_refuge(self._home)):
+                self._home = source
         if len(self._linked()) == LINKS_IN_CALM and any(map(self._is_a_refuge, self._sources)):
-            if gateway := self._roster.next_of_a_group(self._taken()):
+            if gateway := self._roster.next_preferred(self._taken()):
                 self._dial(next(source for source in self._sources if not source.link), gateway)
                 self._last_search = steady + self._interval_s
 
@@ -583,21 +587,19 @@ class Subscription:
     def _note_completion(self, slot: int, sender: Source, steady: float) -> None:
         words = [one.reports[slot].heard for one in self._sources if slot in one.reports]
         self._grace.note_lag(steady - min(words, default=steady))
-        self._active = sender
-        self._return_to_the_first_choice(slot, steady)
+        self._home, self._active = self._home or self._active, sender
+        self._return_home(self._home, slot, steady)
 
-    def _return_to_the_first_choice(self, handed_over: int, steady: float) -> None:
-        """Races alone would pile feeds up at the quickest gateway. The pause doubles, as it may be slow."""
-        first = {s.link.gateway.name: s for s in self._sources if s.link}.get(self._first_gateway or "")
-        if first is self._active:
-            self._at_first_choice = steady
-        if steady - self._at_first_choice < self._return_pause_s or self._grace.is_in_debt(steady):
-            return
-        if first and first.is_prompt and first.offered >= handed_over - self._wanted.every:
-            is_again = steady - self._went_back < 2 * RETURN_PAUSE_MAX_S
-            pause_s = 2 * self._return_pause_s if is_again else RETURN_PAUSE_LEAST_S
-            self._active, self._return_pause_s = first, min(pause_s, RETURN_PAUSE_MAX_S)
-            self._at_first_choice = self._went_back = steady
+    def _return_home(self, home: Source, handed_over: int, steady: float) -> None:
+        """Races alone would pile feeds up at the quickest gateway. After a short stay the pause doubles."""
+        if home is self._active:
+            self._at_home = steady
+        if self._at_home - self._came_home > self._interval_s + SHORT_STAY_S:
+            self._home_pause_s = HOME_PAUSE_LEAST_S
+        if (steady - self._at_home >= self._home_pause_s and not self._grace.is_lengthened(steady)
+                and home.offered >= handed_over - self._wanted.every):
+            self._active, self._home_pause_s = home, min(2 * self._home_pause_s, HOME_PAUSE_MAX_S)
+            self._at_home = self._came_home = steady
 
     def _stall_s(self) -> float:
         """Half of the time between a punctual record and its deadline is left for the standby."""
@@ -630,7 +632,7 @@ class Subscription:
         self._return_from_the_future()
         self._overdue = self._is_overdue(running_s)
         self._renew_a_standby(steady)
-        self._return_to_a_group(steady)
+        self._leave_a_refuge(steady)
         self._keep_links(steady)
         if self._raced_until is not None:
             self._grace.note_copies(steady - self._raced_until, steady)

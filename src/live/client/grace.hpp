@@ -17,7 +17,7 @@ namespace meridian::client {
 class Grace {
  public:
   static constexpr Duration least = 3ms;
-  static constexpr Duration usual_most = 24ms;  // With no debt.
+  static constexpr Duration usual_most = 48ms;  // With no debt.
   static constexpr double copies_share = 0.02;
   static constexpr double copies_free = 3;         // Enough for two failures in a row.
   static constexpr double copies_to_double = 0.5;  // Steep, as the copies are themselves a queue.
@@ -28,10 +28,12 @@ class Grace {
     const double doublings = std::clamp((debt(steady) - copies_free) / copies_to_double, 0.0, 20.0);
     return from_seconds(to_seconds(usual()) * std::exp2(doublings));
   }
-  [[nodiscard]] bool is_in_debt(Duration steady) const { return steady < paid_at_; }
+  [[nodiscard]] bool is_lengthened(Duration steady) const { return debt(steady) > copies_free; }
 
   // A record was whole this long after a standby's word of it. A large one always takes a while.
-  void note_lag(Duration lag) { mean_lag_ += (std::min(lag, 2 * usual()) - mean_lag_) / 8; }
+  void note_lag(Duration lag) {
+    high_lag_ += (std::min(lag, usual()) - high_lag_) / (lag > high_lag_ ? 8 : 256);
+  }
 
   // A second gateway sends this span of the feed.
   void note_copies(Duration span, Duration steady) {
@@ -39,13 +41,14 @@ class Grace {
   }
 
  private:
-  [[nodiscard]] Duration usual() const { return std::clamp(3 * mean_lag_, least, usual_most); }
+  [[nodiscard]] Duration usual() const { return std::clamp(2 * high_lag_, least, usual_most); }
   [[nodiscard]] double debt(Duration steady) const {  // In records.
     return copies_share * to_seconds(paid_at_ - steady) / to_seconds(interval_);
   }
 
   Duration interval_;
-  Duration mean_lag_{}, paid_at_{};
+  Duration high_lag_{};  // It rises quickly and falls slowly, so few lags are longer.
+  Duration paid_at_{};
 };
 
 }  // namespace meridian::client

@@ -53,7 +53,7 @@ std::size_t Roster::size() const {
 
 bool Roster::goes_first(const Entry& entry, Duration steady) const {
   if (entry.gateway.name == first_ && !entry.was_taken) return true;
-  return !entry.gateway.cells.empty() &&
+  return (!entry.gateway.cells.empty() || entry.gateway.name == first_) &&
          (entry.rest_limit == rest_least || steady > entry.rests_until + failure_remembered);
 }
 
@@ -64,8 +64,8 @@ site::GatewayAddress Roster::take(std::vector<Entry>::iterator entry) {
   return in_turn_.back().gateway;
 }
 
-std::optional<site::GatewayAddress> Roster::take_of_a_group(std::span<const std::string> linked,
-                                                            Duration steady) {
+std::optional<site::GatewayAddress> Roster::take_preferred(std::span<const std::string> linked,
+                                                           Duration steady) {
   const auto found = std::ranges::find_if(in_turn_, [&](const Entry& entry) {
     return covers(entry) && goes_first(entry, steady) && std::ranges::count(linked, entry.gateway.name) == 0;
   });

@@ -38,8 +38,8 @@ class Roster {
   // A group's gateways go first, to spare the few that have every cell, unless the subscriber is `searching`.
   std::optional<site::GatewayAddress> take_next(std::span<const std::string> linked, Duration steady,
                                                 bool searching = false);
-  // The next, if it is a group's gateway that hasn't failed of late.
-  std::optional<site::GatewayAddress> take_of_a_group(std::span<const std::string> linked, Duration steady);
+  // The next, if it is `first` or a group's gateway, and hasn't failed of late.
+  std::optional<site::GatewayAddress> take_preferred(std::span<const std::string> linked, Duration steady);
   void note_failure(const std::string& name, Duration steady);
   void note_service(const std::string& name);
 

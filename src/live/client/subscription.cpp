@@ -41,8 +41,7 @@ constexpr Duration elsewhere_heeded =
 // Past the deadline it is most likely we who are behind, and a second copy would add to that.
 constexpr Duration late_grace_least = 1s;
 constexpr Duration late_stall_span = 400ms;
-constexpr Duration return_pause_least = 500ms,
-                   return_pause_max = 8s;  // Before it tries its first choice again.
+constexpr Duration home_pause_least = 100ms, home_pause_max = 8s, short_stay = 500ms;
 constexpr Duration future_max = 2s;
 // A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
 constexpr Duration step_back_waited_max = 12s;
@@ -116,7 +115,6 @@ class Subscription::Links {
     bool has_planned = false;
     bool is_prompt = false;         // Its last word met no long queue, so our own link has room.
     std::size_t preview_bytes = 0;  // Of its last.
-    bool was_returned_to = false;   // Only once, as it may be the slower.
   };
 
   [[nodiscard]] Instant own_clock() const { return options_.clock ? options_.clock() : wall_clock(); }
@@ -405,7 +403,7 @@ class Subscription::Links {
     }
     return_from_the_future(steady);
     renew_a_standby(steady);
-    return_to_a_group(steady);
+    leave_a_refuge(steady);
     advance();
   }
 
@@ -413,14 +411,16 @@ class Subscription::Links {
     return link.gateway.cells.empty() && link.gateway.name != options_.first_gateway;
   }
 
-  [[nodiscard]] bool stands_by_for_a_group(const Link& link) const {
-    return link.channel && !link.gateway.cells.empty() && link.offered > 0 && is_plausible(link.offered) &&
-           now() < site_->settings.rate.time_of(link.offered) + interval_ + site_->settings.deadline;
+  [[nodiscard]] bool could_be_home(const Link& link) const {
+    if (!link.channel || is_a_refuge(link)) return false;
+    return &link == active_ ||
+           (link.offered > 0 && is_plausible(link.offered) &&
+            now() < site_->settings.rate.time_of(link.offered) + interval_ + site_->settings.deadline);
   }
 
-  // Or every failure would leave more subscribers with the few gateways of the whole grid. It dials a third
-  // link, and keep_links lets go of one once that has had its trial.
-  void return_to_a_group(Duration steady) {
+  // Or every failure would leave more subscribers with the few gateways of the whole grid, and none with a
+  // relay. It dials a third link, and keep_links lets go of one once that has had its trial.
+  void leave_a_refuge(Duration steady) {
     if (steady < next_return_ || !merger_.last_estimate() || active_ == nullptr) return;
     next_return_ = steady + return_interval;
     if (steady > elsewhere_until_) {
@@ -429,13 +429,14 @@ class Subscription::Links {
       roster_.need(std::move(cells));
     }
     for (Link& link : links_) {
-      if (is_a_refuge(*active_) && stands_by_for_a_group(link) && !std::exchange(link.was_returned_to, true))
-        active_ = &link;
+      const bool is_better =
+          link.gateway.name == options_.first_gateway || (home_ != nullptr && is_a_refuge(*home_));
+      if (is_better && could_be_home(link)) home_ = &link;
     }
     if (links_.size() != links_in_calm ||
         std::ranges::none_of(links_, [this](const Link& one) { return is_a_refuge(one); }))
       return;
-    if (const auto gateway = roster_.take_of_a_group(linked_names(), steady)) {
+    if (const auto gateway = roster_.take_preferred(linked_names(), steady)) {
       dial(*gateway, steady);
       last_search_ = steady + interval_;
     }
@@ -561,14 +562,15 @@ class Subscription::Links {
     const bool searching = overdue && steady - last_news_ > interval_ + search_delay;
     if (searching) last_search_ = steady;
     if (active_ != nullptr && !active_->channel) active_ = nullptr;
+    if (home_ != nullptr && !home_->channel) home_ = nullptr;
     links_.remove_if([](const Link& link) { return !link.channel; });
 
     const auto trial_end = [&](const Link& link) {
       // A standby of protocol 1 has no way to show that it works.
       if (link.channel->is_local() || (!searching && &link == active_)) return Duration::max();
       if (!searching && link.protocol == 1) return steady;
-      if (!searching && links_.size() > links_in_calm && !link.gateway.cells.empty())
-        return stands_by_for_a_group(link) ? Duration::max() - 1s : Duration{};
+      if (!searching && links_.size() > links_in_calm && !is_a_refuge(link))
+        return could_be_home(link) ? Duration::max() - 1s : Duration{};
       return link.on_trial_since + (link.welcomed ? interval_ + trial_span : handshake_trial_span);
     };
     const std::size_t wanted = std::min(searching ? links_max : links_in_calm, roster_.size());
@@ -578,6 +580,7 @@ class Subscription::Links {
     if ((surplus || failed) && patience_.allows_hanging_up(steady)) {
       patience_.note_hanging_up(steady, roster_.size() - wanted);
       if (&*worst == active_) active_ = nullptr;
+      if (&*worst == home_) home_ = nullptr;
       give_up(*worst);
       links_.erase(worst);
     }
@@ -596,24 +599,23 @@ class Subscription::Links {
         word = std::min(word, link.reports.front().heard);
     }
     grace_.note_lag(sender.last_heard - word);
+    if (home_ == nullptr) home_ = active_;
     active_ = &sender;
-    return_to_the_first_choice(slot, steady);
+    if (home_ != nullptr) return_home(slot, steady);
   }
 
-  // Large feeds are placed where there is room for them, and races alone would pile them up at the quickest
-  // gateway. Between two records a move costs no second copy. The pause doubles, as it may still be slow.
-  void return_to_the_first_choice(Slot handed_over, Duration steady) {
-    if (active_->gateway.name == options_.first_gateway) at_first_choice_ = steady;
-    if (steady - at_first_choice_ < return_pause_ || grace_.is_in_debt(steady)) return;
-    for (Link& link : links_) {
-      if (link.gateway.name != options_.first_gateway || !link.is_prompt ||
-          link.offered < handed_over - options_.filter.every)
-        continue;
-      active_ = &link;
-      const bool is_again = steady - std::exchange(returned_, steady) < 2 * return_pause_max;
-      return_pause_ = is_again ? std::min(2 * return_pause_, return_pause_max) : return_pause_least;
-      at_first_choice_ = steady;
-    }
+  // Feeds are spread over the gateways, and races alone would pile them up at the quickest. Its word shows
+  // that the link has caught up, and between two records a move costs no second copy. After each short stay
+  // the pause doubles.
+  void return_home(Slot handed_over, Duration steady) {
+    if (active_ == home_) at_home_ = steady;
+    if (at_home_ - came_home_ > interval_ + short_stay) home_pause_ = home_pause_least;
+    if (steady - at_home_ < home_pause_ || grace_.is_lengthened(steady) ||
+        home_->offered < handed_over - options_.filter.every)
+      return;
+    active_ = home_;
+    at_home_ = came_home_ = steady;
+    home_pause_ = std::min(2 * home_pause_, home_pause_max);
   }
 
   // When a standby should be asked, because it has said that it has what we lack.
@@ -688,6 +690,7 @@ class Subscription::Links {
   FeedTraffic traffic_;
   std::list<Link> links_;
   Link* active_ = nullptr;
+  Link* home_ = nullptr;  // Where it goes back to after a race.
   Duration interval_ = site_->settings.rate.time_of(options_.filter.every).time_since_epoch();
   Duration expected_age_ = wire::expected_age(site_->settings.wait, site_->settings.hop);
   Grace grace_{interval_};
@@ -698,7 +701,7 @@ class Subscription::Links {
       lacking_since_;                    // What a standby has; and no part of the due record has come since.
   std::optional<Duration> raced_until_;  // While a race lasts: how far its copies are counted.
   Duration shared_until_{};
-  Duration at_first_choice_{}, returned_{}, return_pause_ = return_pause_least;
+  Duration at_home_{}, came_home_{}, home_pause_ = home_pause_least;
   Duration started_ = net::steady_clock();
   Duration last_news_ = started_;  // When any gateway last showed that it had a fresh estimate.
   Duration last_search_{};
