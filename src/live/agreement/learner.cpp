@@ -255,7 +255,9 @@ class Learner::Impl {
     lacking_.erase(lacking_.begin(), lacking_.lower_bound({floor_, 0}));
     if (key.slot < floor_) return;
 
-    Instance& instance = instances_[key];
+    // Most votes are of the newest, and a search of eleven seconds' instances misses the cache.
+    const auto newest = instances_.empty() ? instances_.end() : std::prev(instances_.end());
+    Instance& instance = instances_.try_emplace(newest, key)->second;
     if (instance.delivered) return;
     instance.holders.set(from);
     update(instance.tally);

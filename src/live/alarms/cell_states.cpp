@@ -27,9 +27,11 @@ CellStates::CellStates(grid::ModelPtr model) : model_(std::move(model)) {
 void CellStates::for_each(const client::Estimate& estimate,
                           const std::function<void(CellId, const estimation::State&)>& visit,
                           Team* team) const {
+  const std::vector<const wire::TapSetting*> settings =
+      estimate.taps.by_branch(model_->network.branches.size());
   if (model_->cells.count() == 1) {
     if (estimate.buses.size() == model_->network.buses.size())
-      visit(1, state_of(estimate, estimate.buses, {}));
+      visit(1, state_of(estimate, estimate.buses, {}, settings));
     return;
   }
   const wire::BusColumns buses = client::in_model_order(estimate, *model_);
@@ -37,7 +39,8 @@ void CellStates::for_each(const client::Estimate& estimate,
   Team alone(1);
   (team != nullptr ? *team : alone).run(static_cast<int>(states.size()), [&](int i) {
     const client::CellOutcome& cell = estimate.cells[i];
-    if (cell.version > 0 && cell.cell <= model_->cells.count()) states[i] = state_of(estimate, buses, cell);
+    if (cell.version > 0 && cell.cell <= model_->cells.count())
+      states[i] = state_of(estimate, buses, cell, settings);
   });
   for (std::size_t i = 0; i < states.size(); ++i) {
     if (states[i]) visit(estimate.cells[i].cell, *states[i]);
@@ -45,7 +48,8 @@ void CellStates::for_each(const client::Estimate& estimate,
 }
 
 estimation::State CellStates::state_of(const client::Estimate& estimate, const wire::BusColumns& buses,
-                                       const client::CellOutcome& cell) const {
+                                       const client::CellOutcome& cell,
+                                       std::span<const wire::TapSetting* const> settings) const {
   const grid::CellMap& map = model_->cells;
   const std::span<const grid::BusIndex> rows = map.buses_of(cell.cell);
   estimation::State state;
@@ -65,8 +69,6 @@ estimation::State CellStates::state_of(const client::Estimate& estimate, const w
       state.findings.push_back({finding.subject, index->second, finding.verdict, finding.reason});
   }
   if (estimate.taps.settings.empty()) return state;
-  const std::vector<const wire::TapSetting*> settings =
-      estimate.taps.by_branch(model_->network.branches.size());
   for (const grid::TapChanger& changer : model_->tap_changers) {
     if (map.cell_of_branch(changer.branch) != cell.cell) continue;
     const grid::Branch& branch = model_->network.branches[changer.branch];

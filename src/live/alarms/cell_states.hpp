@@ -28,7 +28,8 @@ class CellStates {
   };
 
   [[nodiscard]] estimation::State state_of(const client::Estimate& estimate, const wire::BusColumns& buses,
-                                           const client::CellOutcome& cell) const;
+                                           const client::CellOutcome& cell,
+                                           std::span<const wire::TapSetting* const> settings) const;
 
   grid::ModelPtr model_;
   tsl::robin_map<Name, std::int32_t, NameHash> indices_;

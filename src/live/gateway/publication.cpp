@@ -62,6 +62,13 @@ void Publication::decode_ahead(const std::vector<bool>& chunks, const net::Loop&
   });
 }
 
+void Publication::drop_forms() const {
+  pieces_ = previews_ = deliveries_ = {};
+  if (!is_compact()) return;
+  record_.buses = {};
+  std::ranges::fill(decoded_, 0);
+}
+
 wire::BusColumns Publication::take(const FeedPlan::Cell& plan, std::size_t row_count) const {
   if (is_compact() && row_count > 0) {
     record_.buses.resize(catalogue_->model().cells.buses_of(cell()).size());

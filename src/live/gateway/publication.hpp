@@ -31,6 +31,9 @@ class Publication {
   // Decodes these chunks side by side, ahead of those who need them.
   void decode_ahead(const std::vector<bool>& chunks, const net::Loop& loop) const;
 
+  // Frees the rows and messages that it has made. A later taker has them made again.
+  void drop_forms() const;
+
   // These need a plan that has this cell. Subscribers who share a plan share the message.
   // A wire::Piece or a wire::Preview, if it is compact.
   [[nodiscard]] SharedBytes piece_for(const FeedPlanPtr& plan, bool as_preview = false) const;

@@ -8,6 +8,9 @@ namespace {
 
 constexpr std::size_t waiting_max = 256;
 constexpr std::size_t corrections_kept_max = 256;
+// Decoded rows and messages take ten times a record's bytes. Past the newest few they are seldom wanted, and
+// their memory serves the next ones while it is still in the cache.
+constexpr std::size_t forms_kept = 2;
 constexpr Duration log_span = 16s;  // Longer than a subscriber says what it holds.
 constexpr Duration outage_least = 500ms;
 // After the age that is expected, the time for the third replica in line to come in.
@@ -123,6 +126,8 @@ void Sequencer::release_first(Instant now, FirstRecord record) {
   skips_in_a_row_ = record.estimate ? 0 : skips_in_a_row_ + 1;
   firsts_.push_back(std::move(record));
   ++next_slot_;
+  if (firsts_.size() > forms_kept && firsts_.rbegin()[forms_kept].estimate)
+    firsts_.rbegin()[forms_kept].estimate->drop_forms();
   // Under a long deadline more than the history's slots can fall due at once, and nobody has had them yet.
   const Slot kept = site_->settings.rate.slots_in(history);
   const Slot kept_max = site_->settings.rate.slots_in(history + site_->settings.deadline);
@@ -179,6 +184,7 @@ void Sequencer::log(Correction correction) {
   if (correction.estimate) {
     held_.push_back(next_correction_);
     ++corrections_released_;
+    if (held_.size() > forms_kept) entry(held_.rbegin()[forms_kept]).estimate->drop_forms();
   }
   corrections_.push_back(std::move(correction));
   ++next_correction_;

@@ -39,6 +39,9 @@ Column unrest_of(Ticks ticks, Column Tick::* column) {
 
 // The flows that move enough to matter, on the grid of ticks. Gaps are bridged by straight lines.
 struct Flows {
+  using Name = std::pair<BranchIndex, bool>;  // And whether it is reactive.
+  static constexpr std::size_t gathered_together = 64;
+
   Flows(const History& history, double amplitude_least_pu) : ticks(history.aged(sample_count - 1)) {
     for (const Tick& tick : ticks)
       places.push_back(static_cast<float>(
@@ -46,36 +49,54 @@ struct Flows {
     first = std::max<std::ptrdiff_t>(0, std::lround(places.front()));
     if (sample_count - first < samples_least || 2 * std::ssize(ticks) < sample_count - first) return;
     const std::array unrest{unrest_of(ticks, &Tick::p_from_pu), unrest_of(ticks, &Tick::q_from_pu)};
-    const Ticks recent = ticks.last(ticks.size() / 3);
+    std::vector<std::uint8_t> unread(unrest[0].size(), branch_flag::unread);  // In all recent ticks.
+    for (const Tick& tick : ticks.last(ticks.size() / 3))
+      std::ranges::transform(unread, tick.branch_flags, unread.begin(), std::bit_and<std::uint8_t>());
+    std::vector<Name> moving;
     for (BranchIndex branch = 0; branch < history.equipment().branch_count(); ++branch) {
-      const auto is_unread = [&](const Tick& tick) { return tick.has(branch, branch_flag::unread); };
       for (const bool is_reactive : {false, true}) {
-        if (unrest.at(is_reactive ? 1 : 0)[branch] < amplitude_least_pu / 4 ||
-            std::ranges::all_of(recent, is_unread))
-          continue;
-        Samples samples = resampled(is_reactive ? &Tick::q_from_pu : &Tick::p_from_pu, branch);
-        if (samples.empty()) continue;
-        Samples level = samples;
-        detrend(std::span(level).subspan(first));
-        std::fill_n(level.begin(), first, 0.0F);
-        if (const auto [least, most] = std::ranges::minmax(level); most - least < 1.2 * amplitude_least_pu)
-          continue;
-        names.emplace_back(branch, is_reactive);
-        signals.push_back(std::move(samples));
-        levelled.push_back(std::move(level));
+        if (unrest.at(is_reactive ? 1 : 0)[branch] >= amplitude_least_pu / 4 && unread[branch] == 0)
+          moving.emplace_back(branch, is_reactive);
       }
+      if (moving.size() >= gathered_together) add(std::exchange(moving, {}), amplitude_least_pu);
+    }
+    add(moving, amplitude_least_pu);
+  }
+
+  // Tick by tick, since following one flow through the ticks misses the cache at each.
+  void add(const std::vector<Name>& moving, double amplitude_least_pu) {
+    std::vector<Series> values(moving.size(), Series(ticks.size()));
+    for (std::size_t at = 0; at < ticks.size(); ++at) {
+      const Tick& tick = ticks[at];
+      for (std::size_t row = 0; row < moving.size(); ++row) {
+        const auto [branch, is_reactive] = moving[row];
+        const float value = (is_reactive ? tick.q_from_pu : tick.p_from_pu)[branch];
+        values[row][at] = tick.has(branch, branch_flag::unread) ? NAN : value;
+      }
+    }
+    for (std::size_t row = 0; row < moving.size(); ++row) {
+      Samples samples = resampled(values[row]);
+      if (samples.empty()) continue;
+      Samples level = samples;
+      detrend(std::span(level).subspan(first));
+      std::fill_n(level.begin(), first, 0.0F);
+      if (const auto [least, most] = std::ranges::minmax(level); most - least < 1.2 * amplitude_least_pu)
+        continue;
+      names.push_back(moving[row]);
+      signals.push_back(std::move(samples));
+      levelled.push_back(std::move(level));
     }
   }
 
-  // Empty if a third of it is missing or unread.
-  [[nodiscard]] Samples resampled(Column Tick::* column, BranchIndex branch) const {
+  // Empty if a third of it is missing.
+  [[nodiscard]] Samples resampled(const Series& values) const {
     Samples samples(sample_count);
     std::ptrdiff_t filled = 0;
     std::size_t known = 0;
     float last = NAN, last_place = -1;
     for (std::size_t at = 0; at < ticks.size(); ++at) {
-      const float value = (ticks[at].*column)[branch];
-      if (std::isnan(value) || ticks[at].has(branch, branch_flag::unread)) continue;
+      const float value = values[at];
+      if (std::isnan(value)) continue;
       const float slope = known++ == 0 ? 0 : (value - last) / (places[at] - last_place);
       for (; filled < sample_count && static_cast<float>(filled) <= places[at] + 0.01F; ++filled)
         samples[filled] = value + slope * (static_cast<float>(filled) - places[at]);
@@ -90,7 +111,7 @@ struct Flows {
   Ticks ticks;
   std::vector<float> places;  // Of each tick, among the samples.
   std::ptrdiff_t first = 0;   // The history may be shorter than the samples.
-  std::vector<std::pair<BranchIndex, bool>> names;
+  std::vector<Name> names;
   std::vector<Samples> signals, levelled;
 };
 
