@@ -203,3 +203,6 @@ five direct gateways of the whole grid up to 413. Two of the 15 estimators' mach
 
 With the middle zone frozen for 20 s and then restarted, a subscriber skipped 74 timestamps on average, over half of them after the zone's return. The two direct gateways that were left sent 626 and 648 Mbit/s, and the stores took up to 486. That went back to
 one machine. In the seeded simulation, with zones 30 ms apart and solves of up to 26 ms, the same fault skips at most two timestamps, and none at the return. So the protocol has the time, and the machines lacked the bytes. The cluster cost 78 core-hours.
+
+**The question for a second loss of a zone**, on the same plan of 101 machines: subscribers now ration their second copies and return to their relays. Does that even out the gateways' bytes, and bring the skips under 15? At 82,000 buses a direct gateway has room
+for only one or two whole feeds, so this must be known first. Loopback has no such limit on each machine, and no distance.
