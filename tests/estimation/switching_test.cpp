@@ -278,6 +278,25 @@ TEST(UnreportedSplits, LeaveNoTrustedFlowWildHoweverMany) {
   EXPECT_LT(lost / 48, 30);  // For each timestamp.
 }
 
+// The signed solve doubts such a line, and an unsigned meter then shows that it is open.
+TEST(Recomputing, GivesThePublishedSigmasBesideATripThatOnlyUnsignedReadingsSettle) {
+  for (const std::uint64_t seed : {52, 158, 245, 251, 286}) {
+    SCOPED_TRACE(seed);
+    const grid::ModelPtr model = model_with_substations(200, seed);
+    const simulation::World world =
+        world_of(model, "[[event]]\nwhat='line-trip'\nat_s=0.05\nbranches=4", seed);
+    StateEstimator estimator(model, steady), again(model, steady);
+    for (Slot slot = trial_start; slot < trial_start + 10; ++slot) {
+      Readings readings = take_snapshot(world, slot).readings;
+      readings.arrangement = nullptr;
+      for (std::size_t silent = slot % 5; silent < readings.stations.size(); silent += 5)
+        readings.stations[silent].unusable = Reason::no_frame;
+      const State state = estimator.estimate(readings);
+      expect_same_buses(state, again.recompute(readings, state.findings));
+    }
+  }
+}
+
 TEST(CellsOfSubstations, OnlyThoseThatSeeASplitFollowIt) {
   grid::Model draft = *model_with_substations(1200, 4);
   cells::cut_into_cells(draft.network, 4);

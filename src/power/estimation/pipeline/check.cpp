@@ -316,10 +316,10 @@ State Check::recompute(const Readings& readings, PositionsPtr positions, const s
 
   // The findings don't say which solve gave up a branch or a zero injection, and the signed solve may only go
   // by its own verdicts. It reaches them again, as they follow from the signed readings alone.
-  signed_solve_
-      .run(signed_solve_.pick(intake_.values_pu(), intake_.bits(), silent_breakers, selection_,
-                              std::move(nearby), *positions_))
-      .apply_to(selection_);
+  const SignedSolve::Verdicts& verdicts = signed_solve_.run(signed_solve_.pick(
+      intake_.values_pu(), intake_.bits(), silent_breakers, selection_, std::move(nearby), *positions_));
+  // The full solve goes by the findings alone: later evidence may have settled a doubt of the signed solve's.
+  if (layout_.revision < Revision::v0_4) verdicts.apply_to(selection_);
   // The currents of a branch that is not closed are named with it, though no test has demoted them.
   const auto only_follows_branch = [&](const Finding& finding) {
     return finding.subject == Subject::channel &&
