@@ -137,7 +137,8 @@ class PieceReader:
         findings = [
             Finding(SUBJECTS[subject], VERDICTS[verdict], reasons[reason], *plan.names[subject, index])
             for subject, verdict, reason, indices in groups
-            if reasons[reason] != "tap moved"  # That is for clients that read no tap settings.
+            # Those are for clients of earlier releases.
+            if not (SUBJECTS[subject] == "branch" and reasons[reason] in ("tap moved", "no frame"))
             for index in indices
         ]
         findings = [_with_own_name(one) if one.subject == "zero injection" else one for one in findings]

@@ -12,18 +12,25 @@
 namespace meridian::bench {
 namespace {
 
+Complex true_flow_pu(const simulation::Moment& moment, std::size_t row) {
+  const grid::Branch& branch = moment.flow->network.branches[row];
+  const std::vector<Complex> truth_pu = moment.voltages_pu();
+  return truth_pu.at(branch.from) * std::conj(current_into(branch, grid::End::from, truth_pu));
+}
+
 class SwitchedFlows : public ::testing::Test {
  protected:
   static constexpr Slot slot = testing::trial_start + 330;
 
-  [[nodiscard]] simulation::World world_with(const std::string& events) const {
+  [[nodiscard]] simulation::World world_with(const std::string& events, std::uint64_t seed = 3) const {
     return {model,
             simulation::parse_scenario("event = [" + events + "]", "test"),
-            {.seed = 3, .start = testing::trial_start}};
+            {.seed = seed, .start = testing::trial_start}};
   }
 
   [[nodiscard]] client::Estimate publish(const simulation::World& world,
-                                         const grid::SwitchingState& switching) const {
+                                         const grid::SwitchingState& switching,
+                                         bool for_older_readers = false) const {
     estimation::Readings readings = take_snapshot(world, slot).readings;
     const grid::ArrangementPtr arrangement = readings.arrangement = arrange(*model, switching);
     estimation::State state = estimation::StateEstimator(model, {}, arrangement).estimate(readings);
@@ -34,22 +41,25 @@ class SwitchedFlows : public ::testing::Test {
     Team alone(1);
     const Bytes record =
         wire::EstimateEncoder(model).encode(label, state, alone, [] { return wire::Frequencies{}; });
-    return gateway::make_delivery(wire::decode_estimate(record, *model), {}, *model, {});
+    wire::EstimateRecord decoded = wire::decode_estimate(record, *model);
+    decoded.findings.clear();
+    for (const auto& finding :
+         wire::decode_findings(wire::CompactRecord(record).split().front(), for_older_readers))
+      decoded.findings.push_back({finding});
+    return gateway::make_delivery(decoded, {}, *model, {});
   }
 
   // Expects each trusted flow to be right, and counts them.
   [[nodiscard]] int trusted_flows(const simulation::World& world, const client::Estimate& estimate) const {
     const client::FlowColumns flows = client::FlowCalculator(model).flows(estimate);
     const simulation::Moment moment = world.at(slot);
-    const std::vector<Complex> truth_pu = moment.voltages_pu();
     int count = 0;
     for (std::size_t row = 0; row < flows.status.size(); ++row) {
       if (static_cast<estimation::BusStatus>(flows.status[row] & ~client::FlowColumns::open_bit) >=
           estimation::BusStatus::contested)
         continue;
       const grid::Branch& branch = moment.flow->network.branches[row];
-      const Complex power_pu =
-          truth_pu.at(branch.from) * std::conj(current_into(branch, grid::End::from, truth_pu));
+      const Complex power_pu = true_flow_pu(moment, row);
       EXPECT_EQ(std::isnan(flows.mw[row]), !branch.in_service) << row;
       if (branch.in_service) {
         EXPECT_NEAR(flows.mw[row], 100 * power_pu.real(), 10 + 5 * std::abs(power_pu)) << row;
@@ -74,6 +84,35 @@ TEST_F(SwitchedFlows, ReadersThatKnowNoSectionsTrustFewerFlowsAndNoWrongOne) {
   const int with_sections = trusted_flows(world, estimate);
   estimate.switched = {};
   EXPECT_LT(trusted_flows(world, estimate), with_sections);
+}
+
+TEST_F(SwitchedFlows, ReadersThatTrustUnmeteredFlowsGetNoWrongOneBesideUnreportedSplits) {
+  // Release 0.3 judges a flow as this one would if every branch had a sound meter.
+  grid::Model metered = *model;
+  metered.stations.emplace_back().id = std::numeric_limits<StationId>::max();
+  for (grid::BranchIndex branch = 0; branch < std::ssize(metered.network.branches); ++branch)
+    metered.channels.push_back(
+        {.station = static_cast<grid::StationIndex>(model->stations.size()), .branch = branch});
+  const client::FlowCalculator older(std::make_shared<const grid::Model>(std::move(metered)));
+
+  int trusted = 0;
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    const simulation::World world = world_with(R"({what = "bus-split", splits = 4, reported = false})", seed);
+    client::Estimate estimate = publish(world, {}, true);
+    estimate.taps = {};
+    const client::FlowColumns flows = older.flows(estimate);
+    const simulation::Moment moment = world.at(slot);
+    for (std::size_t row = 0; row < flows.status.size(); ++row) {
+      if (flows.status[row] >= static_cast<int>(estimation::BusStatus::contested)) continue;
+      const Complex true_mva = 100.0 * true_flow_pu(moment, row);
+      EXPECT_LT(std::abs(Complex(flows.mw[row], flows.mvar[row]) - true_mva), 25 + 0.18 * std::abs(true_mva))
+          << "seed " << seed << ", branch " << row;
+      ++trusted;
+    }
+    for (const wire::NamedFinding& finding : publish(world, {}).findings)
+      EXPECT_NE(finding.reason, estimation::Reason::no_frame) << "this release's readers drop those";
+  }
+  EXPECT_GT(trusted, 12 * 100);
 }
 
 TEST_F(SwitchedFlows, FindingsAloneTellOfABranchThatTheOperatorOpened) {

@@ -397,7 +397,7 @@ Bytes encode_findings(std::span<const estimation::Finding> findings) {
   return out;
 }
 
-std::vector<estimation::Finding> decode_findings(ByteView bytes, bool with_moved_taps) {
+std::vector<estimation::Finding> decode_findings(ByteView bytes, bool for_older_readers) {
   Reader in(bytes);
   const auto groups = in.read<std::vector<FindingGroup>>();
   GolombReader& reader = scratch_of_thread().reader;
@@ -409,7 +409,9 @@ std::vector<estimation::Finding> decode_findings(ByteView bytes, bool with_moved
     if (group.count > reader.numbers_left()) throw Malformed("findings are cut short");
     gaps.resize(group.count);
     reader.get(gaps, fixed_order(group.order));
-    if (group.reason == estimation::Reason::tap_moved && !with_moved_taps) continue;
+    const bool is_unmetered =
+        group.subject == estimation::Subject::branch && group.reason == estimation::Reason::no_frame;
+    if ((is_unmetered || group.reason == estimation::Reason::tap_moved) && !for_older_readers) continue;
     std::uint32_t index = 0;
     auto next = findings.insert(findings.end(), gaps.size(), {group.subject, 0, group.verdict, group.reason});
     for (const std::uint32_t gap : gaps) (next++)->index = static_cast<std::int32_t>(index += gap);

@@ -32,7 +32,7 @@ void decode_voltages(const ChunkLayout& layout, ByteView bytes, BusColumns& colu
 
 // They come back sorted by subject, verdict, reason and index.
 Bytes encode_findings(std::span<const estimation::Finding> findings);
-// `tap_moved` is only for those who get no tap settings. Throws Malformed.
-std::vector<estimation::Finding> decode_findings(ByteView bytes, bool with_moved_taps = false);
+// `tap_moved`, and a branch's `no_frame`, are only for earlier releases' readers. Throws Malformed.
+std::vector<estimation::Finding> decode_findings(ByteView bytes, bool for_older_readers = false);
 
 }  // namespace meridian::wire

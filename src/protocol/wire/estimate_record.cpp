@@ -116,6 +116,7 @@ Bytes EstimateEncoder::encode(EstimateRecord label, const estimation::State& sta
     if (section == 0) {
       std::vector<estimation::Finding> findings = published.findings;
       if (has_taps) taps_.add_findings(published, findings);
+      name_unmetered_flows(*model_, state, findings);
       return encode_findings(findings);
     }
     if (section < mark) return encode_chunk((*layout_)[section - 1], published.buses);

@@ -116,4 +116,30 @@ void restate_for_model(const grid::Model& model, const grid::Arrangement& arrang
     findings.push_back({of_branch, branch, estimation::Verdict::missing, branch_in_doubt});
 }
 
+void name_unmetered_flows(const grid::Model& model, const estimation::State& state,
+                          std::vector<estimation::Finding>& findings) {
+  using enum estimation::Subject;
+  const grid::Model& whole = whole_of(model);
+  if (!whole.network.equipment) return;
+  std::vector<std::uint8_t> is_named(model.channels.size()), is_settled(model.network.branches.size());
+  for (const estimation::Finding& finding : state.findings) {
+    if (concerns_refused_copy(finding)) continue;
+    if (finding.subject == branch) is_settled[finding.index] = 1;
+    if (finding.subject == channel) is_named[finding.index] = 1;
+    if (finding.subject != station) continue;
+    const grid::Station& named = model.stations[finding.index];
+    std::fill_n(is_named.begin() + named.first_channel, named.channel_count, 1);
+  }
+  for (std::size_t index = 0; index < is_named.size(); ++index) {
+    if (is_named[index] == 0 && model.channels[index].branch >= 0)
+      is_settled[model.channels[index].branch] = 1;
+  }
+  for (grid::BranchIndex own = 0; own < std::ssize(is_settled); ++own) {
+    const grid::BranchIndex index = model.part ? model.part->branches[own] : own;
+    if (is_settled[own] == 0 && model.network.branches[own].in_service &&
+        whole.cells.cell_of_branch(index) == cell_of(model))
+      findings.push_back({branch, index, estimation::Verdict::missing, estimation::Reason::no_frame});
+  }
+}
+
 }  // namespace meridian::wire

@@ -32,7 +32,8 @@ struct Switched {
   Bytes code;  // Of a grid::SwitchingState: the positions that the cell sees.
   std::vector<BusSection> sections;
   std::vector<MovedEnd> moved_ends;
-  MERIDIAN_FIELDS(code, sections, moved_ends)
+  std::uint64_t progress = 0;  // Of two estimates of a cell, the one with later reports of SCADA's has more.
+  MERIDIAN_FIELDS(code, sections, moved_ends, progress)
 
   [[nodiscard]] grid::SwitchingState state() const { return grid::SwitchingState::from_code(code); }
   // What that makes of a model or a cell's. Null if it has no positions.
@@ -52,6 +53,13 @@ void restate_for_model(const grid::Model& model, const grid::Arrangement& arrang
 inline bool needs_restating(const grid::Arrangement& arrangement) {
   return !arrangement.switched.empty() || arrangement.key != Digest{};
 }
+
+// A split that nobody has reported leaves its bus's neighbours a little off, which across a stiff branch is a
+// wrong flow. Only a meter rules that out, but earlier releases' readers trust a flow that has none. So in a
+// model with switches, this adds `no frame` for each such branch, by the whole model's rows. Later readers
+// drop those.
+void name_unmetered_flows(const grid::Model& model, const estimation::State& state,
+                          std::vector<estimation::Finding>& findings);
 
 // Whether a finding says no more than the switching state does, and so is no disagreement with it.
 bool follows_from(const grid::Arrangement& arrangement, const estimation::Finding& finding);
