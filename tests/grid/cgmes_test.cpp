@@ -186,6 +186,34 @@ TEST(Cgmes, TapChangersOfEveryKind) {
                {"PhaseTapChangerNonLinear.xMax", "320"},
                {"PhaseTapChangerAsymmetrical.windingConnectionAngle", "90"}}),
          std::sqrt(1.01), 5.7106, 1.25);
+  expect(with("PhaseTapChangerSymmetrical", "t.end1",
+              {{"PhaseTapChangerNonLinear.voltageStepIncrement", "10"},
+               {"PhaseTapChangerNonLinear.xMin", "144"},
+               {"PhaseTapChangerNonLinear.xMax", "176"}}),
+         1, 5.7248, 1.05);
+}
+
+TEST(Cgmes, SolvedFlowsSettleAShuntsSectionsAndNameWhatTheyContradict) {
+  const auto with_flows = [](const char* shunt_mvar, const char* line_mw) {
+    Cim cim = two_substations("TopologicalNode");
+    cim.connect("LinearShuntCompensator", "c", {"sa"},
+                {{"LinearShuntCompensator.bPerSection", "1e-4"}, {"ShuntCompensator.maximumSections", "3"}});
+    for (const std::string node : {"n1", "sa"})
+      cim.add("SvVoltage", "v" + node,
+              {{"SvVoltage.TopologicalNode", '#' + node}, {"SvVoltage.v", "400"}, {"SvVoltage.angle", "0"}});
+    cim.add("SvPowerFlow", "f1",
+            {{"SvPowerFlow.Terminal", "#c.1"}, {"SvPowerFlow.p", "0"}, {"SvPowerFlow.q", shunt_mvar}});
+    cim.add("SvPowerFlow", "f2",
+            {{"SvPowerFlow.Terminal", "#line1.1"}, {"SvPowerFlow.p", line_mw}, {"SvPowerFlow.q", "-8"}});
+    const ImportedCase imported = cim.read();
+    return fmt::format("{} on; {}", imported.network.equipment->shunts[0].sections.position,
+                       fmt::join(imported.notes, "; "));
+  };
+  using ::testing::IsSubstring;
+  EXPECT_PRED_FORMAT2(::testing::IsNotSubstring, "SV file's", with_flows("-16", "0"));
+  EXPECT_PRED_FORMAT2(IsSubstring, "3 on; ", with_flows("-48", "0"));
+  EXPECT_PRED_FORMAT2(IsSubstring, "C: the SV file's flow in this shunt", with_flows("-40", "0"));
+  EXPECT_PRED_FORMAT2(IsSubstring, "LINE1: the SV file's flow in this line", with_flows("-16", "5"));
 }
 
 Cim with_every_table() {

@@ -1,10 +1,13 @@
 #include <gtest/gtest.h>
 
+#include "base/disk.hpp"
+#include "grid/cell_table.hpp"
 #include "grid/channel_sums.hpp"
 #include "grid/cim_sample.hpp"
 #include "grid/model_tables.hpp"
 #include "grid/power_flow.hpp"
 #include "grid/samples.hpp"
+#include "support/files.hpp"
 #include "tables/refusal.hpp"
 
 namespace meridian::grid {
@@ -52,6 +55,32 @@ TEST(NamedTables, ANewExportKeepsTheMapping) {
   EXPECT_EQ(places_of(*with_channels(network, named_rows)), places_of(*model));
   EXPECT_EQ(places_of(*seal(parse_model(network, format_tables(*model)))), places_of(*model));
   EXPECT_EQ(with_channels(model->network, named_rows)->hash, model->hash);
+}
+
+TEST(NamedTables, ABitMayNameTheBreakerThatAloneConnectsABranch) {
+  testing::Cim cim = testing::two_substations();
+  const auto with_bit = [&](const std::string& place) {
+    return seal(parse_model(cim.read().network, {"station\n1", "station,channel,kind,equipment\n1,a,V,BAR-B",
+                                                 "station,bit,equipment,end\n1,Q," + place}));
+  };
+  EXPECT_EQ(with_bit("NORTH/Q2")->hash, with_bit("line2,1")->hash);
+  EXPECT_EQ(with_bit("_q3")->hash, with_bit("line2,2")->hash);
+  cim.connect("ConformLoad", "works", {"nb"});
+  EXPECT_REFUSED(with_bit("coupler"), "breakers.csv:2: opening \"coupler\" alone");
+  cim.connect("Disconnector", "bypass", {"na", "n2"}, {{"Switch.open", "true"}});
+  EXPECT_REFUSED(with_bit("q2"), "breakers.csv:2: opening \"q2\" alone");
+}
+
+TEST(NamedTables, CellsGoByNamesToo) {
+  Network network = testing::two_substations().read().network;
+  const testing::ScratchFolder folder;
+  const auto read = [&](const std::string& rows) {
+    write_file(folder.path() / "cells.csv", "bus,cell\n" + rows);
+    read_cells(network, folder.path() / "cells.csv");
+  };
+  read("NORTH/BAR-B,2\n_sa,1\n7,3\n");
+  for (const Bus& bus : network.buses) EXPECT_EQ(bus.cell, bus.name.starts_with("NORTH") ? 2 : 1);
+  EXPECT_THROW(read("NORTH/BAR-X,2\n"), Error);
 }
 
 TEST(NamedTables, WhatIsUnclearIsRefused) {

@@ -1,9 +1,11 @@
 #include "grid/cell_table.hpp"
 
+#include <set>
+
 #include "grid/cell_map.hpp"
-#include "grid/topology.hpp"
-#include "tables/csv_reader.hpp"
+#include "grid/table_names.hpp"
 #include "tables/csv_writer.hpp"
+#include "tables/text.hpp"
 
 namespace meridian::grid {
 namespace {
@@ -39,17 +41,18 @@ void read_cells(Network& network, const std::filesystem::path& path) {
   tables::CsvReader table(path, {"bus", "cell"});
   const tables::Column number = table.column("bus");
   const tables::Column cell = table.column("cell");
-  const Topology topology(network);
+  const BusNames names(table, network);
   std::vector<CellId> cells(network.buses.size(), no_cell);
+  std::set<NodeIndex> listed;
   while (table.next()) {
-    const BusIndex bus =
-        topology.find_bus(table.integer(number, 0, std::numeric_limits<std::int32_t>::max()));
     const auto chosen = static_cast<CellId>(table.integer(cell, 1, cells_max));
-    if (bus < 0) continue;
-    if (cells[bus] != no_cell) table.fail("bus {} is listed twice", table.text(number));
-    cells[bus] = chosen;
+    // The table may have been written for an earlier model, with a bus that has gone or joined another.
+    if (tables::parse_number(table.text(number)) && !names.has(number)) continue;
+    const NodeIndex node = names.node_in(number);
+    if (!listed.insert(node).second) table.fail("bus {} is listed twice", table.text(number));
+    if (const BusIndex bus = names.bus_of(node); node == bus || cells[bus] == no_cell) cells[bus] = chosen;
   }
-  place_the_rest(network, topology, std::move(cells));
+  place_the_rest(network, Topology(network), std::move(cells));
 }
 
 void write_cells(const std::filesystem::path& path, const Network& network) {

@@ -186,7 +186,7 @@ void read_breakers(CsvReader table, Model& model) {
   NameLines names;
   while (table.next()) {
     const StationIndex station = station_in(table, station_id, model);
-    const BranchEnd end = place.branch_end();
+    const BranchEnd end = place.switched_end();
     model.breakers.push_back({station, names.claim(table, bit, station), end.branch, end.end,
                               !table.has(closed_when) || table.integer(closed_when, 0, 1) == 1});
   }

@@ -1,5 +1,6 @@
 #include "grid/table_names.hpp"
 
+#include "grid/arrangement.hpp"
 #include "grid/star.hpp"
 #include "tables/text.hpp"
 
@@ -140,6 +141,50 @@ BranchEnd PlaceColumns::branch_end() const {
   }
   if (const auto end = end_of_plain_feeder()) return *end;
   return table_.has(branch_) ? end_by_row() : end_by_far_bus();
+}
+
+// Open switches count too: past a bypass, the breaker's bit says nothing of the branch.
+std::optional<BranchEnd> PlaceColumns::only_end_behind(NodeIndex node, SwitchIndex breaker) const {
+  constexpr std::size_t bay_nodes_max = 32;
+  const Equipment& equipment = *network_.equipment;
+  if (terminals_at_.empty()) {
+    terminals_at_.resize(equipment.nodes.size());
+    for_each_terminal(equipment, [&](NodeIndex at) { ++terminals_at_[at]; });
+    for (SwitchIndex index = 0; const Switch& one : equipment.switches) {
+      switches_at_.emplace(one.from, index);
+      switches_at_.emplace(one.to, index++);
+    }
+  }
+  std::vector bay{node};
+  std::optional<BranchEnd> found;
+  int terminals = 0, breaker_sides = 0;
+  for (std::size_t next = 0; next < bay.size(); ++next) {  // NOLINT(modernize-loop-convert): it grows.
+    const NodeIndex at = bay[next];
+    if (bay.size() > bay_nodes_max) return std::nullopt;
+    terminals += terminals_at_[at];
+    for (const BranchEnd& end : topology_.ends_at(bus_of(at))) {
+      if (node_at(end) == at) found = end;
+    }
+    for (auto [one, last] = switches_at_.equal_range(at); one != last; ++one) {
+      const Switch& device = equipment.switches[one->second];
+      const NodeIndex beyond = device.from == at ? device.to : device.from;
+      breaker_sides += one->second == breaker ? 1 : 0;
+      if (one->second != breaker && std::ranges::count(bay, beyond) == 0) bay.push_back(beyond);
+    }
+  }
+  return terminals == 1 && breaker_sides == 1 ? found : std::nullopt;
+}
+
+BranchEnd PlaceColumns::switched_end() const {
+  const auto ref =
+      names_equipment() && named_ends().empty() ? named({EquipmentKind::switching_device}) : std::nullopt;
+  if (!ref) return branch_end();
+  const Switch& breaker = network_.equipment->switches[ref->index];
+  for (const NodeIndex side : {breaker.to, breaker.from}) {
+    if (const auto end = only_end_behind(side, ref->index)) return *end;
+  }
+  table_.fail("opening {} alone takes no one branch out, so its bit can't be used; report it through SCADA",
+              tables::excerpt(table_.text(equipment_)));
 }
 
 std::optional<BranchEnd> PlaceColumns::end_of_plain_feeder() const {

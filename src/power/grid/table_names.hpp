@@ -16,6 +16,7 @@ class BusNames {
 
   // By a bus's number or name, or by the number, mRID or name of a node. Bus i's anchor is node i.
   [[nodiscard]] NodeIndex node_in(tables::Column column) const;
+  [[nodiscard]] bool has(tables::Column column) const { return !nodes_in(column).empty(); }
   [[nodiscard]] BusIndex bus_in(tables::Column column) const { return bus_of(node_in(column)); }
   [[nodiscard]] BusIndex bus_of(NodeIndex node) const {
     return network_.equipment ? network_.equipment->nodes[node].bus : node;
@@ -44,6 +45,7 @@ class PlaceColumns : public BusNames {
   [[nodiscard]] NodeIndex node() const;  // That of `bus`, or that which the equipment is at.
   [[nodiscard]] BusIndex bus() const { return bus_of(node()); }
   [[nodiscard]] BranchEnd branch_end() const;
+  [[nodiscard]] BranchEnd switched_end() const;  // The same, or the end that the named switch alone connects.
   // If the row names a load, generator or shunt that has no feeder in the network yet.
   [[nodiscard]] std::optional<Feeder> feeder() const;
   [[nodiscard]] bool names_an_end() const { return table_.has(bus_) || table_.has(end_); }
@@ -60,6 +62,10 @@ class PlaceColumns : public BusNames {
   [[nodiscard]] BranchEnd end_by_row() const;
   [[nodiscard]] std::optional<BranchEnd> end_of_plain_feeder() const;
 
+  [[nodiscard]] std::optional<BranchEnd> only_end_behind(NodeIndex node, SwitchIndex breaker) const;
+
+  mutable std::unordered_multimap<NodeIndex, SwitchIndex> switches_at_;
+  mutable std::vector<int> terminals_at_;  // By node.
   tables::Column bus_ = table_.column("bus");
   tables::Column to_bus_ = table_.column("to_bus");
   tables::Column circuit_ = table_.column("circuit");

@@ -6,7 +6,9 @@
 #include <algorithm>
 
 #include "base/disk.hpp"
+#include "base/log.hpp"
 #include "grid/case_file.hpp"
+#include "grid/case_report.hpp"
 #include "grid/cell_table.hpp"
 #include "grid/equipment/anchors.hpp"
 #include "grid/model_tables.hpp"
@@ -158,7 +160,13 @@ grid::Model read_model_files(const fs::path& folder, const char* case_file, cons
   const auto if_present = [&](const char* name) {
     return fs::exists(folder / name) ? folder / name : fs::path{};
   };
-  grid::Network network = grid::read_case(folder / case_file);
+  grid::ImportedCase imported = grid::import_case(folder / case_file);
+  // A site's own grid.m was remarked on when it was made.
+  if (std::string_view(case_file) != case_name) {
+    if (const auto note = grid::note_on_mismatch(imported.network)) imported.notes.push_back(*note);
+    for (const std::string& note : imported.notes) log::warn("{}: {}", case_file, note);
+  }
+  grid::Network network = std::move(imported.network);
   grid::keep_anchors(network, earlier);
   if (fs::exists(folder / cells_name)) grid::read_cells(network, folder / cells_name);
   return grid::read_model(std::move(network),

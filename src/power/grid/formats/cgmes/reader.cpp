@@ -205,6 +205,39 @@ class ModelReader {
     found_.branches.push_back({std::move(label), std::move(branch)});
   }
 
+  [[nodiscard]] Complex solved_voltage_pu(NodeIndex node) const {
+    return nodes_.is_solved() ? found_.nodes[node].bus.voltage_pu : Complex{};
+  }
+
+  [[nodiscard]] std::optional<Complex> solved_flow_pu(const Object& terminal) const {
+    const Object* solved = solved_flows_.only(&terminal, "SvPowerFlow.p");
+    if (solved == nullptr) return std::nullopt;
+    return Complex{solved->number("SvPowerFlow.p"), solved->number("SvPowerFlow.q")} / base_mva_;
+  }
+
+  // Whether the SV file gives that terminal another flow than this, which runs through such an admittance.
+  [[nodiscard]] bool is_contradicted(const Object& terminal, Complex flow_pu, Complex admittance_pu) const {
+    constexpr double miss_min_mva = 1, miss_share_min = 0.005, voltage_rounding_pu = 2e-5;
+    return std::abs(solved_flow_pu(terminal).value_or(flow_pu) - flow_pu) >
+           miss_min_mva / base_mva_ + miss_share_min * std::abs(flow_pu) +
+               voltage_rounding_pu * std::abs(admittance_pu);
+  }
+
+  void compare_with_solved_flow(const Branch& branch, const Object& first, NodeIndex from, NodeIndex to) {
+    const Complex from_pu = solved_voltage_pu(from), to_pu = solved_voltage_pu(to);
+    if (!branch.in_service || branch.impedance_pu == Complex{} || from_pu * to_pu == Complex{}) return;
+    const BranchAdmittance y = admittance_of(branch);
+    if (is_contradicted(first, from_pu * std::conj(y.ff * from_pu + y.ft * to_pu), y.ft))
+      note_contradiction(branch.transformer ? "transformer" : "line");
+  }
+
+  void note_contradiction(std::string_view kind) {
+    builder_.note(
+        fmt::format("the SV file's flow in this {} doesn't follow from its parameters; they are used as they "
+                    "are, so check them",
+                    kind));
+  }
+
   void add_conductor(const Object& line, const ObjectList& terminals) {
     const std::string type(line.type());
     const Complex ohms{line.number(type + ".r"), line.number(type + ".x")};
@@ -219,6 +252,7 @@ class ModelReader {
                           {line.number("ACLineSegment.gch", 0), line.number("ACLineSegment.bch", 0)});
     branch.in_service = is_in_service(line);
     branch.rating_mva = rating_mva_at(terminals);
+    compare_with_solved_flow(branch, *terminals[0], from, to);
     add_branch(line.label(), from, to, std::move(branch));
   }
 
@@ -239,6 +273,7 @@ class ModelReader {
       auto [branch, taps] = transformers_.between({ends[first], kv_at(nodes[first])}, {second, kv_at(to)});
       branch.in_service = is_in_service(unit);
       branch.rating_mva = rating_mva;
+      compare_with_solved_flow(branch, *terminals[first], nodes[first], to);
       add_branch(std::move(label), nodes[first], to, std::move(branch), std::move(taps));
     };
     const Label label = unit.label();
@@ -283,20 +318,36 @@ class ModelReader {
     return shunt.whole("ShuntCompensator.sections", shunt.whole("ShuntCompensator.normalSections", 1));
   }
 
+  void fit_to_solved_flow(Steps<Complex>& sections, const Object& terminal, Complex voltage_pu) {
+    const auto fits = [&](Complex admittance_pu) {
+      return !is_contradicted(terminal, std::norm(voltage_pu) * std::conj(admittance_pu), admittance_pu);
+    };
+    if (fits(sections.at(sections.position))) return;
+    // Some writers give a flow of zero in place of none.
+    if (solved_flow_pu(terminal) == Complex{} || std::ranges::count_if(sections.values, fits) != 1)
+      return note_contradiction("shunt");
+    sections.position =
+        static_cast<int>(std::ranges::find_if(sections.values, fits) - sections.values.begin());
+    builder_.note(
+        "the SV file's count of this shunt's sections doesn't fit its flow, so the count is taken from the "
+        "flow");
+  }
+
   void add_shunt(const Object& shunt, const Object& terminal) {
     const NodeIndex node = nodes_.connect(terminal);
     Steps<Complex> sections{0, is_in_service(shunt) ? sections_of(shunt) : 0, admittances_of(shunt)};
     if (!sections.has(sections.position))
       shunt.fail("{} of its {} sections are on", sections.position, sections.values.size() - 1);
     for (Complex& value : sections.values) value *= kv_at(node) * kv_at(node) / base_mva_;
+    if (is_in_service(shunt) && solved_voltage_pu(node) != Complex{})
+      fit_to_solved_flow(sections, terminal, solved_voltage_pu(node));
     found_.shunts.push_back({shunt.label(), node, std::move(sections)});
   }
 
   // What it takes from the grid. `holder` is the class that has its p and q.
   [[nodiscard]] Complex demand_pu_of(const Object& equipment, const Object& terminal,
                                      std::string_view holder) const {
-    if (const Object* solved = solved_flows_.only(&terminal, "SvPowerFlow.p"))
-      return Complex{solved->number("SvPowerFlow.p"), solved->number("SvPowerFlow.q")} / base_mva_;
+    if (const std::optional<Complex> solved = solved_flow_pu(terminal)) return *solved;
     const bool is_source = holder == "EnergySource";
     return Complex{equipment.number(fmt::format("{}.{}", holder, is_source ? "activePower" : "p"), 0),
                    equipment.number(fmt::format("{}.{}", holder, is_source ? "reactivePower" : "q"), 0)} /

@@ -111,9 +111,18 @@ void Transformers::apply_formulas(const Object& changer, double reactance_ohms, 
   const double most_ohms = reactance_limit_ohms(changer, "xMax");
   const double added_max = added.empty() ? 0 : std::ranges::max(added);
   if (added_max == 0 || reactance_ohms <= 0 || most_ohms <= 0) return;
-  for (std::size_t step = 0; step < added.size(); ++step)
-    steps.values[step].series.imag(
-        std::lerp(reactance_ohms, most_ohms, std::pow(added[step] / added_max, 2)) / reactance_ohms);
+  const double least_ohms = reactance_limit_ohms(changer, "xMin");
+  // Some writers mean by these the reactances at the lowest and highest steps. The winding's is then half
+  // way.
+  const bool runs_end_to_end = least_ohms > 0 && std::abs(least_ohms + most_ohms - 2 * reactance_ohms) <
+                                                     0.01 * std::abs(most_ohms - least_ohms);
+  for (std::size_t step = 0; step < added.size(); ++step) {
+    const double share = static_cast<double>(step) / std::max(1.0, static_cast<double>(added.size()) - 1);
+    const double ohms = runs_end_to_end
+                            ? std::lerp(least_ohms, most_ohms, share)
+                            : std::lerp(reactance_ohms, most_ohms, std::pow(added[step] / added_max, 2));
+    steps.values[step].series.imag(ohms / reactance_ohms);
+  }
 }
 
 Transformers::Changer Transformers::read_changer(const Object& changer, double reactance_ohms) const {
