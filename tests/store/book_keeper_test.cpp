@@ -1,4 +1,5 @@
 #include "logbook/messages.hpp"
+#include "logbook/reports.hpp"
 #include "store/rig.hpp"
 
 namespace meridian::testing {
@@ -25,6 +26,45 @@ TEST(BookKeeper, TellsThatItHasCaughtUpToAReaderThatWasNotWaitingThen) {
   for (SimulatedHost* store : std::span(rig.stores).subspan(1)) store->start();
   ask_later();
   EXPECT_TRUE(page.is_caught_up);
+}
+
+logbook::Page reports_at(Rig& rig, const SimulatedHost& store) {
+  SimulatedHost& reader = *rig.estimators.back();
+  std::deque<Bytes>& inbox = Rig::client(reader).inbox[store.peer()];
+  inbox.clear();
+  reader.send(store.peer(), encode(logbook::Ask{.volume = logbook::Volume::switching}));
+  rig.world.run_for(1s);
+  std::erase_if(inbox, [](const Bytes& message) { return kind_of(message) != logbook::Page::kind; });
+  return decode<logbook::Page>(inbox.at(0));
+}
+
+TEST(BookKeeper, PutsBackAReportThatAWriterDatedAhead) {
+  Rig rig;
+  SimulatedHost& writer = rig.add_client({Role::operator_, 1000});
+  writer.start();
+  writer.dial(rig.stores[0]->peer());
+  rig.world.run_for(1s);
+  const logbook::Entry entry = logbook::entries_of({{7, rig.world.now() + 24h, 1}}).front();
+  writer.send(rig.stores[0]->peer(), encode(logbook::Put{1, entry, logbook::Volume::switching}));
+  rig.world.run_for(1s);
+  EXPECT_LT(reports_in(reports_at(rig, *rig.stores[0]).entries.at(0)).at(0).time, rig.world.now());
+}
+
+// Two of the four may have old disks, and the fifth the only other copy of a report.
+TEST(BookKeeper, FourRestartedStoresVouchForNoReportsUntilTheyHaveReadTheFifths) {
+  Rig rig;
+  SimulatedHost& fifth = *rig.stores.back();
+  fifth.starved_worker = "logbook";
+  for (SimulatedHost* store : rig.stores) store->kill();
+  for (SimulatedHost* store : rig.stores) store->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  fifth.kill();
+  rig.world.run_for(5s);
+  EXPECT_FALSE(reports_at(rig, *rig.stores[0]).is_caught_up);
+  fifth.starved_worker = "";
+  fifth.start();
+  rig.world.run_for(5s);
+  EXPECT_TRUE(reports_at(rig, *rig.stores[0]).is_caught_up);
 }
 
 }  // namespace

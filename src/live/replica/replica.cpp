@@ -9,7 +9,9 @@
 #include "estimation/cell_state.hpp"
 #include "replica/save/saver.hpp"
 #include "replica/solve/changeover.hpp"
+#include "replica/solve/decided_switching.hpp"
 #include "replica/solve/ordered_branches.hpp"
+#include "replica/solve/peer_solvers.hpp"
 #include "replica/solve/store_inquiry.hpp"
 #include "replica/turns/corrections.hpp"
 #include "replica/turns/first_versions.hpp"
@@ -31,6 +33,9 @@ constexpr std::size_t early_models_max = 4;
 constexpr Duration burst_lead = 10s;
 constexpr std::size_t burst_buses_max = 120'000;
 constexpr std::size_t models_reported_max = 8;
+// An estimate has every report of SCADA's that was saved this long before its timestamp, or says that it may
+// not.
+constexpr Duration report_lag_max = 1500ms;
 
 int solver_threads(const site::Site& site) {
   if (site.settings.solver_threads > 0) return site.settings.solver_threads;
@@ -65,6 +70,8 @@ class Estimator final : public node::Node {
         recollection_(host, settings_.rate),
         inquiry_(host, site_, recollection_),
         follower_(host, site_),
+        decided_switching_(settings_.model_error == 0),
+        peer_solvers_(host, member_),
         steps_(host),
         // The solver's threads start on this one, and take its priority.
         setup_{
@@ -121,6 +128,8 @@ class Estimator final : public node::Node {
       if (intake_.on_message(from.id, message)) first_versions_.advance();
     } else if (kind_of(message) == agreement::Basis::kind) {
       bases_.on_basis(member_.seats().require(from), decode<agreement::Basis>(message));
+    } else if (kind_of(message) == PeerSolvers::Built::kind) {
+      peer_solvers_.on_built(member_.seats().require(from), decode<PeerSolvers::Built>(message));
     } else if (saver_.on_message(now, from, message)) {
       return;
     } else if (from.role != Role::store || kind_of(message) == agreement::StoreWitnessed::kind) {
@@ -151,6 +160,10 @@ class Estimator final : public node::Node {
   }
 
   void on_models_confirmed(Slot last) override { last_confirmed_ = last; }
+
+  void on_reports_mark(node::Peer store, std::uint64_t mark, Duration asked_at) override {
+    follower_.on_mark(store, mark, asked_at);
+  }
 
   [[nodiscard]] nlohmann::json status(Instant now) const override;
 
@@ -196,14 +209,18 @@ class Estimator final : public node::Node {
   }
 
   [[nodiscard]] bool is_confirmed(Slot slot, const switching::Setting& setting) const {
+    const Duration slot_age = member_.now() - settings_.rate.time_of(slot);
+    const bool is_fresh =
+        follower_.whole_until(setting.progress) >= host_.steady_time() - slot_age - report_lag_max;
     const bool is_due = site_->model_at(slot)->hash == setting.model->hash &&
-                        setting.orders == site::lineage_of_orders(*site_, slot) && setting.has_all_reports;
+                        setting.orders == site::lineage_of_orders(*site_, slot) && setting.has_all_reports &&
+                        is_fresh;
     return slot <= last_confirmed_ && (is_due || !site_->allows(site::Release::v0_4));
   }
 
-  [[nodiscard]] switching::SettingPtr setting_of(const grid::ModelPtr& model, Slot slot) const {
+  [[nodiscard]] switching::SettingPtr setting_of(const grid::ModelPtr& model, Slot slot) {
     if (const auto found = changeovers_.find(model->hash); found != changeovers_.end())
-      return found->second.at(slot);
+      return decided_switching_.caught_up(found->second.at(slot), slot, follower_.settings_of(*model));
     return std::make_shared<const switching::Setting>(
         switching::Setting{.model = model, .has_all_reports = !follower_.has_seen_reports()});
   }
@@ -217,6 +234,9 @@ class Estimator final : public node::Node {
 
   void keep_solvers(const std::vector<grid::ModelPtr>& models) {
     follower_.on_tick(member_.now(), models);
+    const Slot oldest = member_.slot_at(-agreement::proposing_window);
+    decided_switching_.forget_before(oldest);
+    decided_switching_.forget_lost(follower_.progress(), follower_.whole_until(follower_.progress()));
     std::erase_if(changeovers_, [&](const auto& one) {
       return std::ranges::count(models, one.first, &grid::Model::hash) == 0;
     });
@@ -225,16 +245,21 @@ class Estimator final : public node::Node {
     for (const grid::ModelPtr& model : models) {
       const auto planned = follower_.settings_of(*model);
       if (planned.empty()) continue;
+      const switching::SettingPtr in_use =
+          changeovers_.contains(model->hash) ? setting_of(model, member_.slot_at(0s)) : planned.front();
       Changeover& changeover = changeovers_[model->hash];
-      changeover.advance(planned, member_.slot_at(-agreement::proposing_window), first,
-                         std::bind_front(&SolverLane::is_ready_for, &first_versions_.lane()));
+      changeover.advance(planned, oldest, first, [&](const switching::Setting& setting) {
+        return first_versions_.lane().is_ready_for(setting) &&
+               (setting.key() == in_use->key() || changeover.serves(setting.key()) ||
+                peer_solvers_.may_serve(setting.key()));
+      });
       changeover.add_wanted(wanted);
+      wanted.push_back(in_use);
     }
+    peer_solvers_.end_tick();
     for (auto& [slot, open] : std::ranges::subrange(slots_.upper_bound(first), slots_.end())) {
-      if (!open.readings || (open.solved_version == 0 && slot > member_.slot_at(0s))) {
-        const switching::SettingPtr before = std::exchange(open.setting, setting_of(open.model, slot));
-        if (open.readings && open.setting != before) open.readings->set(open.setting);
-      }
+      if (!open.readings || (open.solved_version == 0 && slot > member_.slot_at(0s)))
+        open.set(setting_of(open.model, slot));
       wanted.push_back(open.setting);
     }
     first_versions_.lane().keep_solvers(wanted);
@@ -283,6 +308,10 @@ class Estimator final : public node::Node {
     bool ours = false;
     const wire::EstimateRecord record = wire::decode_without_buses(*value.record);
     if (key.version == 1) note_model_used(record.model, key.slot);
+    if (decided_switching_.note(record, host_.steady_time())) {
+      for (auto& [slot, open] : std::ranges::subrange(slots_.lower_bound(key.slot), slots_.end()))
+        open.set(decided_switching_.caught_up(open.setting, slot, follower_.settings_of(*open.model)));
+    }
     const auto found = slots_.find(key.slot);
     const bool has_its_model =
         found != slots_.end() && grid::whole_of(*found->second.model).hash == record.model;
@@ -332,6 +361,8 @@ class Estimator final : public node::Node {
   Recollection recollection_;
   StoreInquiry inquiry_;
   switching::Follower follower_;
+  DecidedSwitching decided_switching_;
+  PeerSolvers peer_solvers_;
   StepStore steps_;
   SolverLane::Setup setup_;
   Bases bases_;

@@ -10,7 +10,8 @@ namespace {
 
 constexpr Duration order_lead = 1500ms;  // Time enough to build the solver of a split.
 constexpr Duration start_patience = 5s;
-constexpr Duration spreading_time = 2s;  // By then stores that are up have read each other.
+constexpr Duration spreading_time = 2s;     // By then stores that are up have read each other.
+constexpr Duration corrections_span = 20s;  // No timestamp is solved on an older setting.
 
 // A model that is still to come is planned for from its own first slot.
 Slot first_slot_for(const site::Site& site, const grid::Model& model, Slot present) {
@@ -41,20 +42,54 @@ const std::vector<NodeId>& Follower::own_stores() const {
 void Follower::forget(node::Peer peer) {
   if (const auto store = stores_.find(static_cast<NodeId>(peer.id));
       peer.role == Role::store && store != stores_.end())
-    store->second = {store->second.cursor};
+    store->second = {store->second.cursor, store->second.read_until, store->second.settled_until};
 }
 
 // A store that has caught up has synced every report that was saved before its start.
 bool Follower::on_message(node::Peer from, ByteView message) {
   if (from.role != Role::store || kind_of(message) != logbook::Page::kind) return false;
-  const auto store = stores_.find(static_cast<NodeId>(from.id));
-  if (store == stores_.end()) return true;
-  const logbook::Page& page = pages_.emplace_back(store->first, decode<logbook::Page>(message)).second;
-  store->second = {page.end, false, page.is_last, page.is_last && page.is_caught_up};
-  has_seen_reports_ |= !page.entries.empty();
+  const auto found = stores_.find(static_cast<NodeId>(from.id));
+  if (found == stores_.end()) return true;
+  Store& store = found->second;
+  auto page = decode<logbook::Page>(message);
+  if (!page.entries.empty()) {
+    has_seen_reports_ = true;
+    store.settled_until = std::min(store.settled_until, store.read_until);
+    pages_.push_back({found->first, store.read_until, std::move(page.entries)});
+  }
+  store.cursor = page.end;
+  store.is_asked = false;
+  store.is_read = page.is_last;
+  store.is_caught_up = page.is_last && page.is_caught_up;
+  if (page.is_last) on_mark(from, page.end.mark(), page.reader_time);
   is_whole_ |= std::ranges::count_if(stores_, [](const auto& one) { return one.second.is_caught_up; }) >=
                logbook::copies;
   return true;
+}
+
+void Follower::on_mark(node::Peer from, std::uint64_t mark, Duration asked_at) {
+  const auto found = stores_.find(static_cast<NodeId>(from.id));
+  if (found == stores_.end() || mark == 0) return;
+  if (Store& store = found->second; mark == store.cursor.mark() && (store.is_caught_up || !has_seen_reports_))
+    store.read_until = std::max(store.read_until, asked_at);
+}
+
+// A saved report is on three of five stores, and so on one of any three. The plans therefore have it, if they
+// have all that three stores had at some later time.
+void Follower::vouch() {
+  std::vector<Duration> times(logbook::copies,
+                              site_->allows(site::Release::v0_4) ? never : host_.steady_time());
+  for (const auto& [id, store] : stores_) times.push_back(std::min(store.read_until, store.settled_until));
+  std::ranges::sort(times, std::greater{});
+  const Duration until = std::max(times[logbook::copies - 1], whole_until(plans_.progress));
+  whole_until_[plans_.progress] = until;
+  while (whole_until_.size() > 1 && whole_until_.begin()->second < host_.steady_time() - corrections_span)
+    whole_until_.erase(whole_until_.begin());
+}
+
+Duration Follower::whole_until(Progress progress) const {
+  const auto later = whole_until_.upper_bound(progress);
+  return later == whole_until_.begin() ? never : std::prev(later)->second;
 }
 
 void Follower::ask_stores() {
@@ -66,9 +101,9 @@ void Follower::ask_stores() {
     last_unread_at_ = host_.steady_time();
   is_whole_ |= !has_seen_reports_ && host_.steady_time() > last_unread_at_ + spreading_time;
   for (const NodeId id : own) {
-    if (Store& store = stores_[id]; !store.is_asked)
-      store.is_asked =
-          host_.send({Role::store, id}, logbook::Ask{{}, store.cursor, logbook::Volume::switching});
+    if (Store& store = stores_[id]; !store.is_asked && std::ranges::count(pages_, id, &News::store) == 0)
+      store.is_asked = host_.send(
+          {Role::store, id}, logbook::Ask{{}, store.cursor, logbook::Volume::switching, host_.steady_time()});
   }
 }
 
@@ -77,8 +112,9 @@ void Follower::on_tick(Instant now, const std::vector<grid::ModelPtr>& models) {
     silence_ = to_seconds(now - plans_.heartbeat->time);
     is_stale_ = is_stale(*plans_.heartbeat, now) ? 1 : 0;
   }
-  if (is_busy_) return;
   ask_stores();
+  vouch();
+  if (is_busy_) return;
   const Slot present = site_->slot_at(now - site_->settings.deadline);  // The oldest that may be unsolved.
   Bytes inputs{static_cast<std::uint8_t>(is_whole_)};
   for (const grid::ModelPtr& model : models) {
@@ -91,26 +127,31 @@ void Follower::on_tick(Instant now, const std::vector<grid::ModelPtr>& models) {
   is_busy_ = true;
   const auto job = std::make_shared<Job>(
       Job{site_, present, models, std::exchange(pages_, {}), own_stores(), is_whole_, must_plan});
-  worker_.submit([this, job] { work(*job); },
-                 [this, job](Instant) {
-                   is_busy_ = false;
-                   if (job->plans) plans_ = *std::move(job->plans);
-                 });
+  worker_.submit([this, job] { work(*job); }, [this, job](Instant) { finish(*job); });
+}
+
+void Follower::finish(Job& job) {
+  is_busy_ = false;
+  if (job.plans) plans_ = *std::move(job.plans);
+  for (const News& news : pages_) job.unsettled.try_emplace(news.store, news.since);
+  for (auto& [id, store] : stores_)
+    store.settled_until = job.unsettled.try_emplace(id, Duration::max()).first->second;
 }
 
 void Follower::work(Job& job) {
   saved_.keep_stores(job.stores);
   if (job.is_whole) saved_.note_whole();
   bool has_news = job.must_plan;
-  for (const auto& [store, page] : std::exchange(job.pages, {})) {
+  for (const auto& [store, since, entries] : std::exchange(job.pages, {})) {
     try {
-      for (const logbook::Entry& entry : page.entries) has_news |= saved_.add(store, entry);
+      for (const logbook::Entry& entry : entries) has_news |= saved_.add(store, entry, since);
     } catch (const Malformed& error) {
       log::warn("a store's reports of switches can't be read: {}", error.what());
     }
   }
+  job.unsettled = saved_.unsettled();
   if (!has_news) return;
-  job.plans = {.heartbeat = saved_.heartbeat()};
+  job.plans = {.heartbeat = saved_.heartbeat(), .progress = saved_.progress()};
   for (const grid::ModelPtr& model : job.models) {
     const Slot first = first_slot_for(*job.site, *model, job.present);
     job.plans->settings[model->hash] =

@@ -40,8 +40,13 @@ std::vector<SettingPtr> Planner::plan(const site::Site& site, const SavedReports
     std::vector<grid::Position> positions = orders[lineage] = orders_[lineage];
     positions.insert(positions.end(), reported.begin(), reported.end());
     std::erase_if(positions, [&](const grid::Position& position) { return !sees(position); });
-    Setting setting{
-        model_, grid::SwitchingState(std::move(positions)), nullptr, slot, lineage, reports.is_whole()};
+    Setting setting{model_,
+                    grid::SwitchingState(std::move(positions)),
+                    nullptr,
+                    slot,
+                    lineage,
+                    reports.is_whole(),
+                    reports.progress()};
     const auto same = std::ranges::find(planned_, setting.state, &Setting::state);
     if (!setting.state.empty())
       setting.arrangement = same != planned_.end()

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "switching/points.hpp"
+#include "switching/setting.hpp"
 
 namespace meridian::switching {
 
@@ -10,23 +11,31 @@ namespace meridian::switching {
 // three of them have, or have a newer one than. It never goes back, even if a store does.
 class SavedReports {
  public:
-  // Whether more is saved now. Throws Malformed.
-  bool add(NodeId store, const logbook::Entry& entry);
+  // Whether more is saved now. The store had none of it at the time `since`. Throws Malformed.
+  bool add(NodeId store, const logbook::Entry& entry, Duration since = {});
   void keep_stores(std::span<const NodeId> stores);
   void note_whole() { is_whole_ = true; }  // It has been given all that was saved before it began.
 
   [[nodiscard]] bool is_whole() const { return is_whole_; }
   [[nodiscard]] std::optional<Report> heartbeat() const;
+  [[nodiscard]] Progress progress() const { return progress_; }
+  // For each store that has shown a report which isn't known to be saved: the earliest `since` of those.
+  [[nodiscard]] std::map<NodeId, Duration> unsettled() const;
   [[nodiscard]] bool empty() const { return empty_; }
   [[nodiscard]] std::vector<grid::Position> departures(
       std::span<const Point> points) const;  // From points_of.
 
  private:
+  struct Shown {
+    std::vector<Report> reports;
+    Duration since{};
+  };
   struct Bucket {
     std::vector<Report> saved;
-    std::map<NodeId, std::vector<Report>> newer;  // Than those, by the store that has them.
+    std::map<NodeId, Shown> newer;  // Than those, by the store that has them.
   };
   std::vector<Bucket> buckets_{std::size_t{1} << logbook::bucket_bits};
+  Progress progress_ = 0;
   bool empty_ = true, is_whole_ = false;
 };
 

@@ -31,7 +31,7 @@ void Confirmation::ask(Instant now, const site::Site& site, const std::set<node:
         std::min(last_slot_, slot);  // The upgrade may be just finished, or the time have stepped back.
     for (auto& [store, agreed] : agreed_) agreed = std::min(agreed, slot);
     for (const node::Peer peer : compared) {
-      if (peer.role == Role::store) host_.send(peer, ModelCheck{slot, lineage_at(site, slot)});
+      if (peer.role == Role::store) host_.send(peer, ModelCheck{slot, lineage_at(site, slot), steady});
     }
   }
   host_.wake_by(now + (next_check_ - steady));

@@ -160,9 +160,9 @@ class Keeper final : public node::Node {
     } else if (kind == RecallNotice::kind && is_source(from.role)) {
       recall_.on_notice(from, decode<RecallNotice>(message));
     } else if (kind == ModelCheck::kind && from.role == Role::estimator && self_.role == Role::store) {
-      if (can_confirm(decode<ModelCheck>(message))) host_.send(from, message);
+      confirm(from, decode<ModelCheck>(message));
     } else if (kind == ModelCheck::kind && from.role == Role::store && self_.role == Role::estimator) {
-      confirmation_.on_agreement(*site_, from, decode<ModelCheck>(message));
+      on_confirmed(from, decode<ModelCheck>(message));
     } else if (kind == DiskProbe::kind && from.role >= Role::operator_) {
       probe_disk(from);
     } else if (kind == RestartRequest::kind && from.role == Role::administrator) {
@@ -338,8 +338,16 @@ class Keeper final : public node::Node {
     return first;
   }
 
-  [[nodiscard]] bool can_confirm(const ModelCheck& check) const {
-    return recall_.is_sure() && check.slot < first_unapplied_slot() && agrees_with(*site_, check);
+  void confirm(node::Peer estimator, ModelCheck check) {
+    if (!recall_.is_sure() || check.slot >= first_unapplied_slot() || !agrees_with(*site_, check)) return;
+    check.reports_mark = role_.started() != nullptr ? role_.started()->reports_mark() : 0;
+    host_.send(estimator, check);
+  }
+
+  void on_confirmed(node::Peer store, const ModelCheck& check) {
+    confirmation_.on_agreement(*site_, store, check);
+    if (role_.started() != nullptr)
+      role_.started()->on_reports_mark(store, check.reports_mark, check.asked_at);
   }
 
   void seek_confirmation(Instant now) {

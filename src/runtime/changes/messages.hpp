@@ -128,8 +128,10 @@ struct RecallNotice {
 struct ModelCheck {
   static constexpr std::uint8_t kind = 0xA1;
   Slot slot = 0;
-  Digest lineage{};  // Of the model at that slot.
-  MERIDIAN_FIELDS(slot, lineage)
+  Digest lineage{};                // Of the model at that slot.
+  Duration asked_at{};             // By the estimator's steady clock.
+  std::uint64_t reports_mark = 0;  // The store fills it in: see node::Node.
+  MERIDIAN_FIELDS(slot, lineage, asked_at, reports_mark)
 };
 
 // Between stores, and between them and a gateway that judges, on a site of several groups: see canvass.hpp.

@@ -94,19 +94,15 @@ void BookKeeper::on_loss(Span span) {
 }
 
 bool BookKeeper::has_read(const site::Shard& shard) {
-  std::size_t read = 0, caught_up = 0, awaited = 0;
+  std::size_t read = 0, caught_up = 0;
   for (const NodeId keeper : shard.stores) {
     if (keeper == host_.self()) continue;
     Followed& peer = followed_[keeper];
     if (!peer.is_asked) peer.is_asked = host_.send({Role::store, keeper}, Ask{{}, peer.cursor, volume_});
-    awaited += peer.is_asked && !peer.is_read ? 1 : 0;
     read += peer.is_read ? 1 : 0;
     caught_up += peer.was_caught_up ? 1 : 0;
   }
-  // The store itself may catch up with fewer, as when a site is founded while a machine is down.
-  const bool has_all_there_is =
-      volume_ == Volume::switching && knows_losses_ && awaited == 0 && read + 1 >= copies;
-  return has_all_there_is || caught_up >= copies || read + 1 == shard.stores.size();
+  return caught_up >= copies || read + 1 == shard.stores.size();
 }
 
 void BookKeeper::follow() {
@@ -129,6 +125,7 @@ void BookKeeper::answer() {
     page.volume = volume_;
     page.end.life = life_;
     page.is_caught_up = is_caught_up_;
+    page.reader_time = one->first.role == Role::estimator ? ask.reader_time + (now - since) : Duration{};
     ask.after = page.end;
     const bool is_due = (is_caught_up_ && !told_caught_up_.contains(one->first)) ||
                         (is_user(one->first.role) && now - since >= Ask::heartbeat);

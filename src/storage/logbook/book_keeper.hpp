@@ -26,6 +26,7 @@ class BookKeeper {
   void on_store_caught_up() { knows_losses_ = true; }
   void on_loss(Span span);  // Entries about it may have gone with the disks.
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_ || !is_keeper(); }
+  [[nodiscard]] Cursor end_of_synced() const { return {life_, synced_.last_place()}; }
   // Null until it has every saved entry.
   [[nodiscard]] const Book* whole_book() const { return is_caught_up_ ? &book_ : nullptr; }
 

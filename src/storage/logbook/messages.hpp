@@ -16,6 +16,8 @@ enum class Volume : std::uint8_t { events, switching };
 struct Cursor {
   std::uint64_t life = 0, place = 0;
   MERIDIAN_FIELDS(life, place)
+
+  [[nodiscard]] std::uint64_t mark() const { return life + place; }  // Lives are random, so no two are alike.
 };
 
 // It gets one Page: at once if there is news or the cursor is of another life, and otherwise when there is.
@@ -26,7 +28,8 @@ struct Ask {
   Span span;
   Cursor after;
   Volume volume{};
-  MERIDIAN_FIELDS(volume, span, after)
+  Duration reader_time{};  // By any steady clock of the reader's.
+  MERIDIAN_FIELDS(volume, span, after, reader_time)
 };
 
 struct Page {
@@ -36,7 +39,8 @@ struct Page {
   bool is_last = false;
   bool is_caught_up = false;  // The store has all that it said was saved before this start.
   Volume volume{};
-  MERIDIAN_FIELDS(volume, entries, end, is_last, is_caught_up)
+  Duration reader_time{};  // The Ask's, plus its wait at the store. The page was made no earlier.
+  MERIDIAN_FIELDS(volume, entries, end, is_last, is_caught_up, reader_time)
 };
 
 struct Put {

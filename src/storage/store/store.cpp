@@ -269,6 +269,8 @@ class Store final : public node::Node {
 
   void on_leave_to_delete(Duration until) override { keeper_.retention().on_leave(until); }
 
+  [[nodiscard]] std::uint64_t reports_mark() const override { return switching_.end_of_synced().mark(); }
+
   [[nodiscard]] nlohmann::json status(Instant now) const override {
     const auto problem = keeper_.why_not_accepting();
     nlohmann::json status{{"ready", !problem},

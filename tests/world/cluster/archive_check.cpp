@@ -57,12 +57,16 @@ class SimulatedStoreLink final : public archive::StoreLink {
 
 }  // namespace
 
+Bytes Cluster::ask(const SimulatedHost& store, ByteView message) {
+  SimulatedStoreLink link(world, store.self(), Role::administrator);
+  link.send(message, {});
+  return link.receive(20s);
+}
+
 std::optional<changes::Result> Cluster::commit_all(SimulatedHost& store,
                                                    const std::vector<site::Action>& actions) {
   try {
-    SimulatedStoreLink link(world, store.self(), Role::administrator);
-    link.send(submission_of(actions), {});
-    return decode<changes::Outcome>(link.receive(20s)).result;
+    return decode<changes::Outcome>(ask(store, submission_of(actions))).result;
   } catch (const Error&) {
     return std::nullopt;
   }

@@ -6,6 +6,8 @@
 #include "changes/messages.hpp"
 #include "concentrator/concentrator.hpp"
 #include "gateway/gateway.hpp"
+#include "grid/equipment/equipment.hpp"
+#include "grid/synthetic/substations.hpp"
 #include "replica/replica.hpp"
 #include "site/cell_view.hpp"
 #include "site/history/history.hpp"
@@ -32,6 +34,13 @@ void give_groups_their_own_nodes(site::Site& site) {
 site::SitePtr make_site(std::uint64_t seed, const Layout& layout) {
   grid::Model model = make_ring(layout.stations);
   for (grid::Station& station : model.stations) station.paths = layout.paths;
+  if (layout.substations) {
+    for (grid::Bus& bus : model.network.buses) bus.substation = std::min(bus.substation, 2);
+    grid::add_substations(model.network);
+    const auto equipment = std::make_shared<grid::Equipment>(*model.network.equipment);
+    equipment->switches.push_back({{"coupler", "coupler"}, 2, 3, grid::SwitchKind::breaker, false});
+    model.network.equipment = equipment;
+  }
   const site::Settings settings{.rate = {layout.frames_per_second},
                                 .wait = layout.wait,
                                 .hop = layout.between_zones + 2ms,

@@ -21,6 +21,7 @@ struct Layout {
   site::Release release = site::Release::current;
   int cells = 1;   // Equal arcs of the ring. With its halo each lacks some stations if it has over 12.
   int groups = 0;  // Each has `stores` stores, and if there are several, a gateway.
+  bool substations = false;  // The last switch is open, and between two buses.
 };
 
 // Runs of cells and of shards, as even as can be.
@@ -54,6 +55,8 @@ class Cluster {
     return commit_all(store, {action});
   }
   std::optional<changes::Result> commit_all(SimulatedHost& store, const std::vector<site::Action>& actions);
+  // As an administrator, running the world until the answer comes. Throws Error if none does.
+  Bytes ask(const SimulatedHost& store, ByteView message);
   [[nodiscard]] site::SitePtr changed_site() const;  // With every change that was submitted.
   archive::ArchiveReader reader();                   // Its calls run the world while they wait.
 

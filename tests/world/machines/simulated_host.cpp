@@ -7,8 +7,9 @@ namespace meridian::world {
 
 class SimulatedHost::Worker final : public node::Worker {
  public:
-  Worker(SimulatedHost& host, int threads, node::Priority priority)
+  Worker(SimulatedHost& host, std::string name, int threads, node::Priority priority)
       : host_(host),
+        name_(std::move(name)),
         idle_threads_(threads),
         weight_(priority == node::Priority::live     ? 1
                 : priority == node::Priority::normal ? 0.2
@@ -37,7 +38,8 @@ class SimulatedHost::Worker final : public node::Worker {
     host_.disk_.take_time_spent();
     job.work();
     const Duration on_disk = host_.disk_.take_time_spent();
-    const Duration work = host_.world_.random().between(host_.job_time / 2, host_.job_time);
+    const Duration longest = host_.job_times.contains(name_) ? host_.job_times[name_] : host_.job_time;
+    const Duration work = host_.world_.random().between(longest / 2, longest);
     auto finish = [this, done = std::move(job.done)](Instant now) {
       if (done) done(now);
       run_next();
@@ -49,6 +51,7 @@ class SimulatedHost::Worker final : public node::Worker {
   }
 
   SimulatedHost& host_;
+  std::string name_;
   int idle_threads_;
   double weight_;  // Against the node's own thread.
   std::deque<Job> jobs_;
@@ -100,7 +103,7 @@ void SimulatedHost::wake_by(Instant time) {
 }
 
 node::Worker& SimulatedHost::make_worker(const std::string& name, int threads, node::Priority priority) {
-  return workers_.emplace_back(*this, name == starved_worker ? 0 : threads, priority);
+  return workers_.emplace_back(*this, name, name == starved_worker ? 0 : threads, priority);
 }
 
 node::Metric& SimulatedHost::metric(node::MetricType /*type*/, const std::string& name,

@@ -62,6 +62,7 @@ class SimulatedHost final : public node::Host {
   Duration job_time = 1ms;      // A worker's job takes up to this long, apart from the disk.
   std::size_t cores = 64;       // Its workers' jobs wait for one, so work that is done twice costs time.
   double bytes_per_second = 0;  // Each way, shared evenly by the links that are busy. 0: no limit.
+  std::map<std::string, Duration> job_times;  // In place of `job_time`, for the workers of these names.
   // If given, it takes the place of `cores`, and the node's own thread needs time too. Hosts may share one.
   Processor* processor = nullptr;
 

@@ -63,7 +63,8 @@ enum class Attendance : std::uint8_t { partial, all_signed, all };
 struct OpenSlot {
   std::uint64_t number = 0;  // Tells it from an earlier opening of the same slot, before a clock step.
   grid::ModelPtr model;
-  switching::SettingPtr setting;  // It may change until the slot's time, or until its frames are read.
+  // It may change until the slot's time or until its frames are read, and then only to a decided estimate's.
+  switching::SettingPtr setting;
 
   // Until the timetable says to work on the slot, its frames are only kept.
   // Blocks of (concentrator, its records). They are few and of one size: malloc is slow among thousands of
@@ -99,6 +100,11 @@ struct OpenSlot {
   std::map<std::pair<std::uint32_t, agreement::Seat>, agreement::Basis> bases;  // By version and maker.
   bool cutoff_seen = false;    // A prompt correction has been considered since its last frames were due.
   int revision_examined = -1;  // At this revision there was nothing to correct.
+
+  void set(switching::SettingPtr next) {
+    if (readings && next != setting) readings->set(next);
+    setting = std::move(next);
+  }
 
   // Returns the concentrator's total for this slot.
   int count_records(NodeId via, int count) {

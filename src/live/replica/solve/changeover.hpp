@@ -20,6 +20,9 @@ class Changeover {
 
   // After a first advance(). Only the very first may lack its solver.
   [[nodiscard]] const switching::SettingPtr& at(Slot slot) const;
+  [[nodiscard]] bool serves(const switching::Setting::Key& key) const {
+    return std::ranges::count(serving_, key, &switching::Setting::key) > 0;
+  }
   // Those whose solvers are to be kept or built.
   void add_wanted(std::vector<switching::SettingPtr>& settings) const;
 

@@ -44,6 +44,7 @@ struct SolverLane::Engine {
       if (wire::needs_restating(*arrangement))
         wire::restate_for_model(*input.model, *arrangement, restated.emplace(*state));
     }
+    label.switched.progress = input.setting->progress;
     const estimation::State& published = restated ? *restated : *state;
     packed.record = std::make_shared<const Bytes>(encoder.encode(
         std::move(label), published, estimator.team(), [&] { return frequencies.of(input, published); }));
@@ -192,7 +193,7 @@ void SolverLane::start_ahead(node::Worker& worker, const switching::Setting& set
 }
 
 void SolverLane::solve_ahead(Slot slot, const std::shared_ptr<const SlotInput>& input) {
-  if (ahead_) return;
+  if (ahead_ || !is_ready_for(*input->setting)) return;
   ahead_input_ = input;
   change_over_to(input->setting->key());
   stop_ahead_ = {};
@@ -225,20 +226,25 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
   record_.note(stands ? stood : hinders ? hindered : none);
   struct Job {
     std::shared_ptr<const SlotInput> input;
-    EnginePtr engine;
+    EnginePtr engine, former;
     agreement::Value value;
     estimation::StatePtr state;
   };
   if (is_outdated(input->setting->key())) drop_models_except({});
+  EnginePtr former =
+      !is_ready_for(*input->setting) && last_used_.first == input->model->hash ? last_engine_ : nullptr;
   change_over_to(input->setting->key());
   last_input_ = input;
   EnginePtr engine = engines_[last_used_];
-  auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), {}, {}});
+  auto job = std::make_shared<Job>(Job{std::move(input), std::move(engine), std::move(former), {}, {}});
   worker_.submit_with_epilogue(
       [this, job, key, stop = stop_solve_.get_token(), remembered = recall_for(*job->input),
        is_confirmed = setup_.is_confirmed(key.slot, *job->input->setting)] {
         const SlotInput& slot = *job->input;
         if (!job->engine) job->engine = std::make_shared<Engine>(*slot.setting, options());
+        if (const EnginePtr before = std::move(job->former);
+            before && before->revision == job->engine->revision)
+          job->engine->estimator.take_over_from(before->estimator);
         job->engine->catch_up(setup_.steps, slot.readings.time);
         job->state = job->engine->estimator.conclude(slot.readings, &remembered, stop);
         if (!job->state) return;

@@ -1,0 +1,113 @@
+// Estimates follow SCADA's saved reports without going back, and say so when they may lack one.
+
+#include <gtest/gtest.h>
+
+#include <regex>
+
+#include "base/log.hpp"
+#include "logbook/messages.hpp"
+#include "switching/points.hpp"
+#include "wire/estimate_record.hpp"
+#include "world/cluster/cluster.hpp"
+
+namespace meridian::world {
+namespace {
+
+class FollowingScada : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    log::configure("test", log::Level::silent);
+    ASSERT_TRUE(cluster.await_ready(10s));
+    cluster.world.run_for(1s);
+  }
+
+  [[nodiscard]] SimulatedHost& replica(std::size_t index) const {
+    return *cluster.with(Role::estimator).at(index);
+  }
+  [[nodiscard]] SimulatedHost& store(std::size_t index) const { return *cluster.with(Role::store).at(index); }
+
+  // Saves it on the last three stores.
+  void report(switching::Kind kind, std::int32_t index, float value) {
+    const switching::Point point = point_at(cluster.site->model_at(0)->network, kind, index);
+    const logbook::Entry entry = logbook::entries_of({{point.id, cluster.world.now(), value}}).front();
+    for (const std::size_t holder : {2, 3, 4})
+      cluster.ask(store(holder), encode(logbook::Put{1, entry, logbook::Volume::switching}));
+  }
+
+  // A letter for each first version of the next seconds: `n` if it has a switching state and otherwise `o`,
+  // as a capital if it is unconfirmed.
+  std::string watch(Duration span = 4s) {
+    const Slot first = cluster.present() + 1;
+    cluster.world.run_for(span);
+    const Slot until = cluster.present() + 1;
+    cluster.world.run_for(1s);
+    cluster.world.mend_all();
+    cluster.world.run_for(3s);
+    std::string letters(until - first, '-');
+    cluster.reader().read_estimates({first, until}, [&](Slot slot, std::uint32_t version, ByteView bytes) {
+      const wire::EstimateRecord record = wire::decode_without_buses(bytes);
+      const auto doubts = std::ranges::count(record.findings, estimation::Reason::model_unconfirmed,
+                                             &wire::FindingRecord::reason);
+      if (version == 1) letters[slot - first] = (record.switched.code.empty() ? "oO" : "nN")[doubts];
+    });
+    return letters;
+  }
+
+  Cluster cluster{1, {.substations = true}};
+};
+
+::testing::AssertionResult fits(const std::string& letters, const char* pattern) {
+  return ::testing::AssertionResult(std::regex_match(letters, std::regex(pattern))) << letters;
+}
+
+TEST_F(FollowingScada, AReplicaThatIsCutOffFromTheStoresFollowsTheOthersAndSaysThatItMayLag) {
+  for (const SimulatedHost* one : cluster.with(Role::store)) cluster.world.cut(*one, replica(0));
+  report(switching::Kind::branch, 2, 0);
+  EXPECT_TRUE(fits(watch(), "o{0,2}n+(Nn*)+"));
+}
+
+TEST_F(FollowingScada, EstimatesSayThatTheyMayLackAReportWhileNoReplicaGetsRoundToIt) {
+  for (SimulatedHost* one : cluster.with(Role::estimator)) one->job_times["switching"] = 6s;
+  EXPECT_TRUE(fits(watch(), "o+")) << "with no news, a slow worker holds nothing up";
+  report(switching::Kind::branch, 2, 0);
+  EXPECT_TRUE(fits(watch(20s), "o{0,15}O+[nN]+n"));
+}
+
+TEST_F(FollowingScada, NoEstimateIsInDoubtOrGoesBackThroughTwoLostMachines) {
+  report(switching::Kind::branch, 1, 1);
+  for (const std::size_t lost : {0, 1}) {
+    store(lost).kill();
+    replica(lost).kill();
+  }
+  cluster.world.run_for(2s);
+  report(switching::Kind::branch, 2, 0);
+  EXPECT_TRUE(fits(watch(), "o?n+"));
+}
+
+TEST_F(FollowingScada, ReportsThatAllStoresLostHoldNoLaterOneBack) {
+  report(switching::Kind::branch, 1, 0);
+  report(switching::Kind::branch, 2, 0);
+  for (SimulatedHost* one : cluster.with(Role::store)) one->kill();
+  for (SimulatedHost* one : cluster.with(Role::store)) {
+    one->disk().remove("switching");
+    one->start();
+  }
+  for (SimulatedHost* one : cluster.with(Role::estimator)) {
+    one->shut_down();
+    one->start();
+    cluster.world.run_for(6s);
+  }
+  report(switching::Kind::branch, 1, 1);
+  cluster.world.run_for(2s);
+  EXPECT_TRUE(fits(watch(), "o+"));
+}
+
+TEST_F(FollowingScada, ReplicasThatBuildSolversAtDifferentSpeedsChangeOverTogether) {
+  for (const std::size_t slow : {1, 2, 3, 4}) replica(slow).job_times["splits"] = 200ms;
+  const auto& switches = cluster.site->model_at(0)->network.equipment->switches;
+  report(switching::Kind::switch_, static_cast<std::int32_t>(switches.size()) - 1, 1);
+  EXPECT_TRUE(fits(watch(), "o{3,9}n+"));
+}
+
+}  // namespace
+}  // namespace meridian::world
