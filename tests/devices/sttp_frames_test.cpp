@@ -26,20 +26,19 @@ struct SttpFrames : ::testing::Test {
   SttpFrames() { connect(); }
 
   void connect() {
-    frames = StationFrames(60);
+    frames.bind({}, {});
     made.clear();
     index = std::make_shared<std::vector<sttp::Guid>>(frames.bind(*testing::sample_metadata(2), wanted));
   }
-  void give(std::span<const sttp::Value> values, Duration now = 0s) {
-    frames.add_packet(now, index, values, [&](const StationFrames::Frame& frame) {
-      configuration = frame.configuration;
-      EXPECT_TRUE(made.emplace(SlotRate().nearest(frame.stamp) - first_sttp_slot, frame.bytes).second);
-    });
-  }
+  void give(std::span<const sttp::Value> values, Duration now = 0s) { frames.add_packet(now, index, values); }
   c37118::PmuData block(int frame) { return decode_data(configuration->parsed, made.at(frame)).pmus.at(0); }
 
   std::vector<WantedStation> wanted{{7, {}, "pmu1"}};
-  StationFrames frames{60};
+  StationFrames frames{
+      60, [this](const StationFrames::Frame& frame) {
+        configuration = frame.configuration;
+        EXPECT_TRUE(made.emplace(SlotRate().nearest(frame.stamp) - first_sttp_slot, frame.bytes).second);
+      }};
   sttp::SignalIndexPtr index;
   frames::ConfigurationPtr configuration;
   std::map<Slot, Bytes> made;
@@ -133,6 +132,36 @@ TEST_F(SttpFrames, NewMetadataDisturbsOnlyTheDevicesThatChanged) {
 
   EXPECT_TRUE(frames.bind({}, wanted).empty());
   EXPECT_EQ(frames.trouble(), "station 7: the publisher has no device \"pmu1\"");
+}
+
+TEST_F(SttpFrames, NoFrameIsLostOrHeldUpWhenASignalGoesOrComes) {
+  const auto give_three = [&](int frame) {
+    const Values values = values_at(frame);
+    give(std::span(values).first(3));
+  };
+  sttp::Device device = testing::sample_device(1);
+  give(values_at(0));
+  give_three(1);  // The metadata comes later than the change.
+  device.signals.pop_back();
+  index = std::make_shared<std::vector<sttp::Guid>>(
+      frames.bind({std::make_shared<sttp::Device>(device)}, wanted));
+  give_three(2);
+  frames.bind(*testing::sample_metadata(1), wanted);
+  give_three(3);  // And the subscription later than the metadata.
+  EXPECT_EQ(made.size(), 4U);
+}
+
+TEST_F(SttpFrames, AMissingDigitalWordIsNotTakenForZeros) {
+  sttp::Device device = testing::sample_device(1);
+  device.signals.back().kind = sttp::Kind::digital;
+  frames.bind({std::make_shared<sttp::Device>(device)}, wanted);
+  for (const int frame : {0, 1, 2}) {
+    Values values = values_at(frame);
+    values.back().number = frame == 1 ? NAN : 5;
+    give(values);
+    EXPECT_EQ(block(frame).status, 0);
+    EXPECT_EQ(block(frame).digitals, std::vector<std::uint16_t>(frame == 1 ? 0 : 1, 5));
+  }
 }
 
 TEST(SttpAddress, StationsOfOnePublisherShareAConnection) {

@@ -10,18 +10,17 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   FuzzedDataProvider input(data, size);
   Bytes up, down;
   Duration now{};
-  devices::StationFrames frames(60);
   const std::array<devices::WantedStation, 3> wanted{{{1}, {2, {}, "pmu1"}, {9, 3}}};
-  const auto check = [](const devices::StationFrames::Frame& frame) {
+  devices::StationFrames frames(60, [](const devices::StationFrames::Frame& frame) {
     MERIDIAN_CHECK(frames::place(*frame.configuration, frame.bytes, {}));
-  };
+  });
   sttp::PublisherSession publisher(testing::sample_metadata(2), {},
                                    [&](ByteView bytes) { Writer(down).raw(testing::bend(bytes, input)); });
   sttp::SubscriberSession subscriber(
       {[&](ByteView bytes) { Writer(up).raw(bytes); },
        [&](const sttp::Metadata& metadata) { subscriber.subscribe(frames.bind(metadata, wanted)); },
        [&](const sttp::SignalIndexPtr& index, std::span<const sttp::Value> values) {
-         frames.add_packet(now, index, values, check);
+         frames.add_packet(now, index, values);
        }});
   up.at(5) &= input.ConsumeIntegral<std::uint8_t>();  // What is compressed.
   testing::may_refuse([&] {

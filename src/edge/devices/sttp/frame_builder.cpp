@@ -49,7 +49,6 @@ FrameBuilder::FrameBuilder(const sttp::Device& device, StationId station, int no
   const auto add_place = [&](sttp::Kind kind, int position = 0) {
     const auto found = offered.find({kind, position});
     signals_.push_back(found == offered.end() ? sttp::Guid{} : found->second->id);
-    signal_count_ += signals_.back() == sttp::Guid{} ? 0 : 1;
   };
 
   c37118::Pmu pmu{.name = device.acronym.substr(0, cfg3_name_bytes),
@@ -78,7 +77,8 @@ FrameBuilder::FrameBuilder(const sttp::Device& device, StationId station, int no
         name = fmt::format("DV{}.{}", signal->position, bit++);
     }
   }
-  if (signal_count_ == 0) throw Error("it has no measured signals");
+  if (std::ranges::count(signals_, sttp::Guid{}) == std::ssize(signals_))
+    throw Error("it has no measured signals");
   configuration_ = frames::parse_configuration(
       station,
       c37118::encode_configuration({.type = c37118::FrameType::cfg3,
@@ -86,6 +86,21 @@ FrameBuilder::FrameBuilder(const sttp::Device& device, StationId station, int no
                                     .pmus = {pmu},
                                     .data_rate = static_cast<std::int16_t>(device.frames_per_second)}));
   progress_.resize(signals_.size());
+  expected_.resize(signals_.size());
+}
+
+void FrameBuilder::expect(std::vector<bool> places) {
+  expected_ = std::move(places);
+  expected_count_ = std::ranges::count(expected_, true);
+}
+
+void FrameBuilder::succeed(FrameBuilder& former, const OnFrame& on_frame) {
+  for (const Draft& draft : std::exchange(former.drafts_, {})) former.finish(draft, on_frame);
+  has_a_predecessor_ = true;
+}
+
+void FrameBuilder::finish_all_but_the_newest(const OnFrame& on_frame) {
+  for (; drafts_.size() > 1; drafts_.pop_front()) finish(drafts_.front(), on_frame);
 }
 
 void FrameBuilder::add(Duration now, std::size_t place, const sttp::Value& value, const OnFrame& on_frame) {
@@ -102,7 +117,7 @@ void FrameBuilder::add(Duration now, std::size_t place, const sttp::Value& value
   if (!std::exchange(draft->numbers[place], value.number)) ++draft->count;
   // A frame has one status for all its values, and one that is absent says nothing against the others.
   if (!std::isnan(value.number)) draft->status |= status_for_quality(value.quality);
-  if (draft->count < signal_count_) return;
+  if (draft->count < expected_count_) return;
   finish(*draft, on_frame);
   drafts_.erase(draft);
 }
@@ -113,7 +128,7 @@ void FrameBuilder::finish_overdue(Duration now, const OnFrame& on_frame) {
     const Draft& draft = drafts_.front();
     bool was_passed = false;
     for (std::size_t place = 0; place < signals_.size(); ++place) {
-      if (draft.numbers[place] || signals_[place] == sttp::Guid{}) continue;
+      if (draft.numbers[place] || !expected_[place]) continue;
       const Progress& signal = progress_[place];
       if (signal.filled > draft.serial) {
         was_passed = true;
@@ -122,8 +137,26 @@ void FrameBuilder::finish_overdue(Duration now, const OnFrame& on_frame) {
       }
     }
     // The subscription may have begun in the middle of the first, and another reader has that frame whole.
-    if (draft.serial > 1 || !was_passed) finish(draft, on_frame);
+    if (draft.serial > 1 || has_a_predecessor_ || !was_passed) finish(draft, on_frame);
   }
+}
+
+const frames::ConfigurationPtr& FrameBuilder::configuration_with(
+    std::span<const std::optional<float>> words) {
+  std::vector<std::size_t> missing;
+  for (std::size_t index = words.size(); index-- > 0;) {
+    if (!word_of(words[index])) missing.push_back(index);
+  }
+  if (missing.empty()) return configuration_;
+  if (missing != left_out_) {
+    c37118::Configuration rest = configuration_->parsed;
+    std::vector<c37118::DigitalWord>& digitals = rest.pmus.front().digitals;
+    for (const std::size_t index : missing)
+      digitals.erase(digitals.begin() + static_cast<std::ptrdiff_t>(index));
+    reduced_ = frames::parse_configuration(configuration_->station, c37118::encode_configuration(rest));
+    left_out_ = std::move(missing);
+  }
+  return reduced_;
 }
 
 void FrameBuilder::finish(const Draft& draft, const OnFrame& on_frame) {
@@ -136,14 +169,10 @@ void FrameBuilder::finish(const Draft& draft, const OnFrame& on_frame) {
   if ((draft.ticks & (sttp::leap_second_bit | sttp::leap_deleted_bit)) == sttp::leap_second_bit)
     stamp.quality = c37118::leap_occurred;
   const auto words = std::span(draft.numbers).last(pmu.digitals.size());
-  // A word can't be NaN, and zeros could pass for open breakers.
-  const bool lacks_a_word =
-      !std::ranges::all_of(words, [](std::optional<float> word) { return word_of(word).has_value(); });
 
   c37118::begin_frame(frame_, {c37118::FrameType::data, configuration_->station, stamp});
   auto number = draft.numbers.begin();
-  put<std::uint16_t>(
-      frame_, word_of(*number++).value_or(0) | draft.status | (lacks_a_word ? c37118::status::invalid : 0));
+  put<std::uint16_t>(frame_, word_of(*number++).value_or(0) | draft.status);
   const auto put_next = [&](double factor) {
     const float sent = (number++)->value_or(NAN);
     put(frame_, std::isnan(sent) ? NAN : static_cast<float>(sent * factor));
@@ -153,9 +182,11 @@ void FrameBuilder::finish(const Draft& draft, const OnFrame& on_frame) {
     put_next(to_radians(1));
   }
   for (std::size_t i = 0; i < 2 + pmu.analogs.size(); ++i) put_next(1);
-  for (const std::optional<float> word : words) put(frame_, word_of(word).value_or(0));
+  for (const std::optional<float> word : words) {
+    if (const auto bits = word_of(word)) put(frame_, *bits);
+  }
   c37118::finish_frame(frame_);
-  on_frame(time, frame_);
+  on_frame(configuration_with(words), time, frame_);
 }
 
 }  // namespace meridian::devices

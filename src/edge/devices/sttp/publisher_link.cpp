@@ -14,6 +14,7 @@ constexpr Duration first_redial = 100ms;
 constexpr int link_doublings_max = 4;
 // A publisher that fails soon after each start is asked for all its metadata ever less often.
 constexpr Duration proven_after = 2s;
+constexpr std::size_t values_at_once_max = 30'000;
 
 }  // namespace
 
@@ -73,11 +74,18 @@ void PublisherLink::start_session() {
       .on_values =
           [this](const sttp::SignalIndexPtr& index, std::span<const sttp::Value> values) {
             values_at_ = heard_at_;
-            frames_.add_packet(heard_at_, index, values, [this](StationFrames::Frame frame) {
-              frame.arrival = pauses_.date(frame.arrival, frame.stamp);
-              handlers_.on_frame(std::move(frame));
-            });
+            // A bit of a packet can be a value, and a value can finish a large frame.
+            for (std::size_t start = 0; start < values.size(); start += values_at_once_max) {
+              if (!handlers_.has_room()) throw Error("it sends frames faster than they can be taken in");
+              frames_.add_packet(heard_at_, index,
+                                 values.subspan(start, std::min(values.size() - start, values_at_once_max)));
+            }
           }});
+}
+
+void PublisherLink::hand_on(StationFrames::Frame frame) {
+  frame.arrival = pauses_.date(frame.arrival, frame.stamp);
+  handlers_.on_frame(std::move(frame));
 }
 
 void PublisherLink::on_bytes(ByteView bytes) {
@@ -95,10 +103,9 @@ void PublisherLink::on_bytes(ByteView bytes) {
   tell_state();
 }
 
-// Frames that are half made go too. Another reader has them whole, and a part would differ from its copy.
 void PublisherLink::disconnect(const std::string& cause) {
   failure_ = cause;
-  frames_ = StationFrames(settings_.nominal_hz);
+  frames_.bind({}, {});
   metadata_.reset();
   session_.reset();
   stream_.reset();

@@ -17,12 +17,13 @@ class PublisherLink {
     std::filesystem::path site_folder;  // For a partner's certificate.
     int nominal_hz = 60;
   };
-  // The first two may throw Error, which ends the connection. The first may be empty.
   struct Handlers {
-    std::function<void(const sttp::Metadata&)> on_metadata;
+    std::function<void(const sttp::Metadata&)> on_metadata;  // May be empty. An Error ends the connection.
     std::function<void(StationFrames::Frame)> on_frame;
     // After each read, and several times a second. The trouble is as Source has it.
     std::function<void(bool is_connected, const std::string& trouble)> on_state;
+    // Asked before each packet. Without room, the connection ends.
+    std::function<bool()> has_room = [] { return true; };
   };
 
   PublisherLink(net::Loop& loop, Settings settings, Handlers handlers);
@@ -34,6 +35,7 @@ class PublisherLink {
   void dial(const net::Endpoint& publisher);
   void start_session();
   void on_bytes(ByteView bytes);
+  void hand_on(StationFrames::Frame frame);
   void disconnect(const std::string& cause);
   void tell_state();
 
@@ -49,7 +51,8 @@ class PublisherLink {
   std::optional<net::Stream> stream_;
   std::optional<sttp::SubscriberSession> session_;
   std::optional<sttp::Metadata> metadata_;
-  StationFrames frames_{settings_.nominal_hz};
+  StationFrames frames_{settings_.nominal_hz,
+                        [this](StationFrames::Frame frame) { hand_on(std::move(frame)); }};
   Duration dialled_at_{}, heard_at_{}, values_at_{};
 
   PauseWatch pauses_{net::steady_clock()};

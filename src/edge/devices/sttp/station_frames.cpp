@@ -29,45 +29,56 @@ std::vector<sttp::Guid> StationFrames::bind(const sttp::Metadata& metadata,
     try {
       FrameBuilder builder(device_of(metadata, wanted), wanted.station, nominal_hz_);
       std::ranges::remove_copy(builder.signals(), std::back_inserter(ids), sttp::Guid{});
-      const auto old = before.find(wanted);
-      const bool is_unchanged = old != before.end() && old->second.signals() == builder.signals() &&
-                                old->second.configuration()->hash == builder.configuration()->hash;
-      builders_.emplace(wanted, std::move(is_unchanged ? old->second : builder));
+      if (auto old = before.extract(wanted)) {
+        FrameBuilder& former = old.mapped();
+        if (former.signals() == builder.signals() &&
+            former.configuration()->hash == builder.configuration()->hash) {
+          builder = std::move(former);
+        } else {
+          builder.succeed(former, passing_on(wanted));
+        }
+      }
+      builders_.emplace(wanted, std::move(builder));
     } catch (const Error& error) {
       trouble_ = fmt::format("station {}: {}", wanted.station, error.what());
     }
   }
+  for (auto& [wanted, builder] : before) builder.finish_all_but_the_newest(passing_on(wanted));
   return ids;
 }
 
+FrameBuilder::OnFrame StationFrames::passing_on(const WantedStation& wanted) const {
+  return [this, &wanted](const frames::ConfigurationPtr& configuration, Instant stamp, ByteView frame) {
+    on_frame_({wanted, configuration, stamp, {frame.begin(), frame.end()}, {true, heard_at_}});
+  };
+}
+
 void StationFrames::route(const sttp::SignalIndexPtr& index) {
-  std::map<sttp::Guid, std::vector<Route>> by_id;
-  for (auto& station : builders_) {
-    for (std::size_t place = 0; const sttp::Guid& id : station.second.signals())
-      by_id[id].push_back({&station, place++});
-  }
-  by_id.erase(sttp::Guid{});
+  std::map<sttp::Guid, std::size_t> numbers;
+  for (std::size_t number = 0; const sttp::Guid& id : *index) numbers.emplace(id, number++);
+  numbers.erase(sttp::Guid{});
   routes_.assign(index->size(), {});
-  for (std::size_t number = 0; number < index->size(); ++number) {
-    if (auto found = by_id.extract((*index)[number])) routes_[number] = std::move(found.mapped());
+  for (auto& station : builders_) {
+    std::vector<bool> expected;
+    for (const sttp::Guid& id : station.second.signals()) {
+      const auto found = numbers.find(id);
+      if (found != numbers.end()) routes_[found->second].push_back({&station, expected.size()});
+      expected.push_back(found != numbers.end());
+    }
+    station.second.expect(std::move(expected));
   }
   routed_index_ = index;
 }
 
 void StationFrames::add_packet(Duration now, const sttp::SignalIndexPtr& index,
-                               std::span<const sttp::Value> values,
-                               const std::function<void(Frame)>& on_frame) {
+                               std::span<const sttp::Value> values) {
   if (index != routed_index_) route(index);
-  Builders::value_type* station = nullptr;
-  const FrameBuilder::OnFrame pass_on = [&](Instant stamp, ByteView frame) {
-    on_frame(
-        {station->first, station->second.configuration(), stamp, {frame.begin(), frame.end()}, {true, now}});
-  };
+  heard_at_ = now;
   std::vector<Builders::value_type*> touched;
   for (const sttp::Value& value : values) {
-    for (const Route& way : routes_[value.signal]) {
-      if (std::exchange(station, way.station) != way.station) touched.push_back(station);
-      station->second.add(now, way.place, value, pass_on);
+    for (const auto& [station, place] : routes_[value.signal]) {
+      if (touched.empty() || touched.back() != station) touched.push_back(station);
+      station->second.add(now, place, value, passing_on(station->first));
     }
   }
   // Silent devices are looked at only while others send: on a link that has stalled, the rest may yet come.
@@ -75,10 +86,8 @@ void StationFrames::add_packet(Duration now, const sttp::SignalIndexPtr& index,
     swept_at_ = now;
     for (auto& any : builders_) touched.push_back(&any);
   }
-  for (Builders::value_type* next : touched) {
-    station = next;
-    station->second.finish_overdue(now, pass_on);
-  }
+  for (Builders::value_type* station : touched)
+    station->second.finish_overdue(now, passing_on(station->first));
 }
 
 }  // namespace meridian::devices

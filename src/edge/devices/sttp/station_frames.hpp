@@ -17,15 +17,15 @@ class StationFrames {
     Arrival arrival;
   };
 
-  explicit StationFrames(int nominal_hz) : nominal_hz_(nominal_hz) {}
+  StationFrames(int nominal_hz, std::function<void(Frame)> on_frame)
+      : nominal_hz_(nominal_hz), on_frame_(std::move(on_frame)) {}
 
   // Returns the signals to subscribe to. A station whose device is as before goes on undisturbed.
   std::vector<sttp::Guid> bind(const sttp::Metadata& metadata, std::span<const WantedStation> stations);
   // Why some station was left out, if one was.
   [[nodiscard]] const std::string& trouble() const { return trouble_; }
 
-  void add_packet(Duration now, const sttp::SignalIndexPtr& index, std::span<const sttp::Value> values,
-                  const std::function<void(Frame)>& on_frame);
+  void add_packet(Duration now, const sttp::SignalIndexPtr& index, std::span<const sttp::Value> values);
 
  private:
   using Builders = std::map<WantedStation, FrameBuilder>;
@@ -34,14 +34,16 @@ class StationFrames {
     std::size_t place = 0;
   };
 
+  [[nodiscard]] FrameBuilder::OnFrame passing_on(const WantedStation& wanted) const;
   void route(const sttp::SignalIndexPtr& index);
 
   int nominal_hz_;
+  std::function<void(Frame)> on_frame_;
   Builders builders_;
   std::string trouble_;
   sttp::SignalIndexPtr routed_index_;
   std::vector<std::vector<Route>> routes_;  // By a signal's number. Two stations may read one device.
-  Duration swept_at_{};
+  Duration heard_at_{}, swept_at_{};
 };
 
 // The only device that has the station's acronym or id. Throws Error.

@@ -18,8 +18,6 @@ SttpReader::SttpReader(net::Loop& loop, const PublisherLink::Settings& settings,
   const PublisherLink::Handlers on_its_thread{
       .on_frame =
           [this](StationFrames::Frame frame) {
-            if (waiting_bytes_ > waiting_bytes_max)
-              throw Error("it sends frames faster than they can be taken in");
             waiting_bytes_ += bytes_taken_by(frame);
             unsent_.frames.push_back(std::move(frame));
           },
@@ -28,7 +26,8 @@ SttpReader::SttpReader(net::Loop& loop, const PublisherLink::Settings& settings,
             const State state{is_connected, trouble};
             if (std::exchange(unsent_.state, state) != state || !unsent_.frames.empty())
               reports_->post(std::make_shared<Report>(std::exchange(unsent_, {state})));
-          }};
+          },
+      .has_room = [this] { return waiting_bytes_ < waiting_bytes_max; }};
   thread_.loop().post(
       [this, settings, on_its_thread] { link_.emplace(thread_.loop(), settings, on_its_thread); });
 }
