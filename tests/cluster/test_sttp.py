@@ -12,7 +12,7 @@ import uuid
 from datetime import UTC, datetime
 
 import pytest
-from harness import end, meridian, read_rows, wait_for, write_rows
+from harness import ROOT, end, meridian, read_rows, wait_for, write_rows
 from sttp_client import CALCULATED, DOUBTED, METADATA, Subscriber
 
 
@@ -104,7 +104,15 @@ def test_a_subscriber_gets_what_the_site_has_whatever_its_neighbours_do(cluster)
     assert any(abs(value) > 1 for (_, tag), (value, _) in values.items() if tag.endswith(":MW"))
 
 
-def test_a_partner_archives_its_own_stations_once_and_nobody_else_gets_in(cluster, make_cluster, tmp_path):
+def test_a_partner_archives_its_own_stations_once_and_nobody_else_gets_in(make_cluster, tmp_path):
+    (tmp_path / "stations.csv").write_text("station\n1\n2\n3\n")
+    (tmp_path / "channels.csv").write_text(
+        "station,channel,kind,bus,to_bus\n1,V,V,1\n1,I,I,1,2\n2,V,V,2\n3,V,V,3\n")
+    tables = ("--stations", tmp_path / "stations.csv", "--channels", tmp_path / "channels.csv")
+    cluster = make_cluster("--grid", ROOT / "examples" / "five-buses" / "grid.raw", *tables)
+    cluster.up()
+    cluster.simulate()
+    cluster.wait_ready()
     stations, port = ["1", "2"], free_port()
     ours, theirs = make_certificate(cluster.folder), make_certificate(tmp_path)
     shutil.copy(theirs / "own.crt", ours / "north.crt")
@@ -118,6 +126,7 @@ def test_a_partner_archives_its_own_stations_once_and_nobody_else_gets_in(cluste
     for stranger in (None, tls_as(ours)):
         with pytest.raises(OSError):
             Subscriber(port, stranger)
+    assert "a TLS handshake failed: certificate verify failed" in cluster.run("status").stdout
     everything = Subscriber(start_stream(cluster, "--protocol", "sttp", "--stations", "all", "--port", 0)[1])
     partner = Subscriber(port, tls_as(theirs))
     partner.subscribe(";".join(str(uuid.UUID(bytes=signal)) for signal in everything.tags))
@@ -131,8 +140,7 @@ def test_a_partner_archives_its_own_stations_once_and_nobody_else_gets_in(cluste
         tuple(row[:3]) for row in csv.reader(drafted_channels.splitlines()[1:])}
     (tmp_path / "stations.csv").write_text(drafted_stations)
     write_rows(tmp_path / "channels.csv", channels)
-    north = make_cluster("--grid", cluster.folder / "grid.m", "--stations", tmp_path / "stations.csv",
-                         "--channels", tmp_path / "channels.csv")
+    north = make_cluster("--grid", cluster.folder / "grid.m", *tables)
     shutil.copytree(theirs, north.folder / "partners")
     partner.link.shutdown(socket.SHUT_RDWR)
     north.up()

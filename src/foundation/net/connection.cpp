@@ -163,9 +163,11 @@ class Listener::Doorman {
     }
     ++owner_.handshake_count_;
     const auto entry = handshakes_.emplace(handshakes_.end());
-    const auto done = [this, entry](const ConnectionPtr& connection, const std::string&) {
+    const auto done = [this, entry](const ConnectionPtr& connection, const std::string& failure) {
       drop(entry);
-      if (connection) owner_.hand_over(connection);
+      if (connection) return owner_.hand_over(connection);
+      const std::scoped_lock lock(owner_.failure_mutex_);
+      owner_.last_failure_ = failure;
     };
     *entry = std::make_unique<Handshake>(thread_.loop(), std::move(socket), owner_.tls_,
                                          Handshake::Side::listener, done);
@@ -192,6 +194,11 @@ Listener::Listener(Loop& loop, const Address& address, TlsPtr tls,
 }
 
 Listener::~Listener() = default;
+
+std::string Listener::last_failure() const {
+  const std::scoped_lock lock(failure_mutex_);
+  return last_failure_;
+}
 
 void Listener::hand_over(const ConnectionPtr& connection) {
   loop_.post([listener = std::weak_ptr(accepted_), connection] {

@@ -38,6 +38,7 @@ class Listener {
   [[nodiscard]] std::uint16_t port() const { return socket_.local_port(); }
   // For so long, handshakes get a tenth of a core. The others wait in the kernel's queue, at no cost.
   void ration_for(Duration span) { rationed_until_ = steady_clock() + span; }
+  [[nodiscard]] std::string last_failure() const;  // Of a handshake. Empty if none has failed.
 
  private:
   class Doorman;
@@ -50,6 +51,8 @@ class Listener {
   Socket socket_;
   std::atomic<std::size_t> handshake_count_ = 0;
   std::atomic<Duration> rationed_until_{};
+  mutable std::mutex failure_mutex_;
+  std::string last_failure_;
   int threads_;
   std::vector<std::unique_ptr<Doorman>> doormen_;
 };

@@ -39,8 +39,10 @@ std::string state_of_partner(const json& partner) {
                       partner.value("/stations/of"_json_pointer, 0));
   if (partner.contains("estimates"))
     text += partner["estimates"] == true ? ", and estimates flow" : ", and no estimates flow";
-  const std::string trouble = partner.value("last_trouble", "");
-  return subscribers.empty() && !trouble.empty() ? fmt::format("{} ({})", text, trouble) : text;
+  if (!subscribers.empty()) return text;
+  if (const std::string trouble = partner.value("last_trouble", ""); !trouble.empty()) text += "; " + trouble;
+  const std::string failure = partner.value("last_failed_handshake", "");
+  return failure.empty() ? text : fmt::format("{}; a TLS handshake failed: {}", text, failure);
 }
 
 }  // namespace

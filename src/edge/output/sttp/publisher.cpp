@@ -166,7 +166,9 @@ nlohmann::json Publisher::health() const {
                     {"signals", subscriber.signals.load()},
                     {"values_sent", subscriber.values_sent.load()}});
   }
-  return {{"subscribers", list}, {"last_trouble", last_trouble_}};
+  return {{"subscribers", list},
+          {"last_trouble", last_trouble_},
+          {"last_failed_handshake", listener_.last_failure()}};
 }
 
 }  // namespace meridian::output
