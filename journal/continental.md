@@ -206,3 +206,9 @@ one machine. In the seeded simulation, with zones 30 ms apart and solves of up t
 
 **The question for a second loss of a zone**, on the same plan of 101 machines: subscribers now ration their second copies and return to their relays. Does that even out the gateways' bytes, and bring the skips under 15? At 82,000 buses a direct gateway has room
 for only one or two whole feeds, so this must be known first. Loopback has no such limit on each machine, and no distance.
+
+Second copies fell to 2 to 5% of the bytes, and the relays kept their subscribers. Skipped timestamps fell from 739 to 325, and the worst subscriber had 261, so it is still a miss, and bytes were not the whole cause. Most skips came in two bursts, of 2 s at the loss and
+4 s at the return. In those, up to two thirds of all frames *left the stations* late: a simulator's thread is half busy with 240 stations, and then has all their redialling and resending too. When that many fall silent, a solve waits up to 100 ms for the
+estimates before it, which with a round trip of 60 ms is probably what passes the deadline. The run cost 36 core-hours. Stations' machines now get three threads on four cores.
+
+**The question for 82,000 buses** (283 machines, the fewest that the plan's limits allow): in one zone, 30,000 buses skipped nothing. Do 17 cells reach 1,000 subscribers for two minutes of calm, and two of the storm with a machine of each role killed? And at what age and cost?

@@ -152,6 +152,7 @@ class Machine:
         if self.role == "stations":
             return {"stations": self.words(
                 "meridian", "simulate", self.site, "--part", part, "--record", files / "record",
+                "--threads", min(max(len(os.sched_getaffinity(0)) - 1, 1), 5),  # And a core for the network.
                 *self.world(run), *(["--share-packets"] if run["share_packets"] else []))}
         if self.role == "subscribers":
             return {"subscribers": self.words(

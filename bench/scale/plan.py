@@ -74,7 +74,7 @@ class Plan:
             self._tier("subscribers", size.subscribers,
                        Load(400, (wide_mbit + narrow_mbit) / size.subscribers), 4,
                        least=wide_least),
-            self._tier("stations", stations, station, 3,
+            self._tier("stations", stations, station, 4,
                        least=size.station_machines or math.ceil(stations / PLAYED_MAX))]
 
     def _tier(self, role: str, count: int, each: Load, cores: int, least: int) -> Tier:
