@@ -138,6 +138,14 @@ TEST(Reporter, ATripThatOutlastsItsIslandIsToldAfterATakeover) {
   EXPECT_NEAR(trip.mw, 200, 2);
 }
 
+TEST(Entries, AnEventWithAnUnknownSeverityIsPassedOver) {
+  logbook::Entry entry = alarms::entry_of(Event{.severity = Severity::alarm});
+  EXPECT_TRUE(alarms::event_in(entry));
+  const std::string other = alarms::entry_of(Event{.severity = Severity::info}).body;
+  ++*std::ranges::mismatch(entry.body, other).in1;
+  EXPECT_FALSE(alarms::event_in(entry));
+}
+
 TEST(Standby, TakesOverFromBeforeTheOtherGatewayStopped) {
   alarms::Standby standby(1);
   client::Estimate estimate;

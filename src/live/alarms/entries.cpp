@@ -28,6 +28,15 @@ std::optional<Record> record_in(const logbook::Entry& entry) {
   }
 }
 
+bool is_understood(const Event& event) {
+  const auto has_known_evidence = [](const auto& one) {
+    return one.evidence <= analytics::Evidence::contradicted;
+  };
+  return static_cast<int>(event.kind) < kind_count && event.severity <= analytics::Severity::alarm &&
+         event.input <= analytics::Input::dark && has_known_evidence(event) &&
+         std::ranges::all_of(event.held_trips, has_known_evidence);
+}
+
 std::bitset<kind_count> kinds_named(const std::vector<std::string>& names) {
   std::bitset<kind_count> kinds;
   for (std::string name : names) {
@@ -72,7 +81,7 @@ logbook::Entry entry_of(const Event& event) {
 
 std::optional<Event> event_in(const logbook::Entry& entry) {
   std::optional<Event> event = entry.topic == Topic::event ? record_in<Event>(entry) : std::nullopt;
-  return event && static_cast<int>(event->kind) < kind_count ? event : std::nullopt;
+  return event && is_understood(*event) ? event : std::nullopt;
 }
 
 logbook::Entry entry_of(const StoredLimits& limits, const logbook::Book& book, Instant now) {

@@ -10,7 +10,7 @@ namespace meridian::alarms {
 using analytics::Event;
 
 logbook::Entry entry_of(const Event& event);
-// Nothing for another topic, or for an event of a kind that only a later release knows.
+// Nothing for another topic, or for an event with a kind or status that only a later release knows.
 std::optional<Event> event_in(const logbook::Entry& entry);
 
 struct StoredLimits {
