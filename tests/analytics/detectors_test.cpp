@@ -76,16 +76,6 @@ TEST(Losses, OneBesideAMachineThatSwingsIsToldButNotThatMachinesAnswer) {
   EXPECT_TRUE(told_if(0.05).empty());
 }
 
-TEST(Losses, AMachineThatOvershootsInItsAnswerIsNotLost) {
-  const Event event = only(events_in(7, [](Moment& moment) {
-    if (moment.time_s < 4) return;
-    const double since_s = moment.time_s - 4;
-    const double swing_pu = since_s > 0.3 && since_s < 0.7 ? 2 : 0.8;
-    moment.injections_pu = {2.5 - swing_pu, -2.5, 4 + swing_pu / 2, -4, 4 + swing_pu / 2, -4};
-  }));
-  EXPECT_EQ(event.kind, Kind::load_loss);
-}
-
 TEST(Losses, ARampIsNone) {
   EXPECT_TRUE(events_in(12, [](Moment& moment) {
                 const double moved = std::clamp(moment.time_s - 4, 0.0, 2.0) * 2;

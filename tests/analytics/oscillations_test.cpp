@@ -1,3 +1,5 @@
+#include <set>
+
 #include "analytics/ring.hpp"
 
 namespace meridian::analytics {
@@ -164,6 +166,25 @@ TEST(Oscillations, ALoadThatDrivesOneIsToldFromADarkPlantBesideIt) {
         "kind\n", 15));
     EXPECT_EQ(event.bus, 10 * (source + 1));
   }
+}
+
+TEST(Oscillations, BothEndsOfALinkThatDrivesOneAreItsSourcesAndItsEdgesAreNoLosses) {
+  std::vector<Event> events = events_in(
+      33,
+      [](Moment& moment) {
+        if (moment.time_s < 3) return;
+        const double sent_pu = std::fmod(moment.time_s - 3, 4) < 2 ? 1 : -1;
+        moment.injections_pu[1] -= sent_pu;
+        moment.injections_pu[3] += sent_pu;
+      },
+      "kind\n", 15);
+  // Its first cycle can't be told from losses.
+  std::erase_if(events, [](const Event& one) {
+    return one.ended || (one.kind == Kind::load_loss && seconds_at(one.began) < 6);
+  });
+  const Event event = only(events);
+  ASSERT_EQ(event.sources.size(), 2U);
+  EXPECT_EQ(std::set({event.sources[0].bus, event.sources[1].bus}), std::set({20, 40}));
 }
 
 TEST(Oscillations, AnExciterIsFoundThoughTheLargestSwingIsOfMegawatts) {

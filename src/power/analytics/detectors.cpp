@@ -35,7 +35,8 @@ struct Detectors::Parts {
     if (const StepWindow window(history); window.is_filled()) {
       const FlowChanges changes(*equipment, window);
       trips.search_unseen(changes, word);
-      losses.search(changes, table.loss_least_mw.value_or(std::clamp(equipment->load_mw / 100, 10.0, 100.0)),
+      losses.search(history, changes,
+                    table.loss_least_mw.value_or(std::clamp(equipment->load_mw / 100, 10.0, 100.0)),
                     bulletin);
     }
   }

@@ -147,11 +147,30 @@ Column proven_drives(const Equipment& equipment, const GridTones& tones, const P
     const Members& own = members[place];
     const float made = balances.energy.least(place, energy_sigmas) - own.seeming -
                        std::fmax(own.dark_load_pu * own.loops / own.seen, 0.0F);
-    const float drive = own.has_generator
-                            ? std::max(made, balances.excitation.least(place, excitation_sigmas) / 2)
-                        : own.has_load ? made / 2
-                                       : 0;
+    const float excited = balances.excitation.least(place, excitation_sigmas);
+    const float drive = own.has_generator ? std::max(made, excited / 2) : own.has_load ? made / 2 : 0;
     if (drive > std::max(counts_from, balances.unsure_energy)) drives[place] = drive;
+  }
+  return drives;
+}
+
+// A load doesn't resonate. So one that swings by far more than its voltage explains is driven, as both ends
+// of an HVDC link can be.
+Column restless_loads(const Equipment& equipment, const GridTones& tones, const Places& places,
+                      const Balances& balances) {
+  Column loads_pu(equipment.bus_count()), voltage_swings = loads_pu, drives = loads_pu;
+  for (BusIndex bus = 0; bus < equipment.bus_count(); ++bus) {
+    const BusIndex place = places.of(bus);
+    loads_pu[place] += equipment.has_generator[bus]
+                           ? NAN
+                           : static_cast<float>(std::abs(equipment.network.buses[bus].load_pu));
+    voltage_swings[place] = std::fmax(voltage_swings[place], std::abs(tones.log_magnitudes[bus].phasor));
+  }
+  const float counts_from = std::ranges::max(balances.swing.values) / 4;
+  for (BusIndex place = 0; place < equipment.bus_count(); ++place) {
+    const float own = balances.swing.least(place, clean_sigmas) - 3 * loads_pu[place] * voltage_swings[place];
+    if (loads_pu[place] > 0 && own > counts_from && balances.energy.least(place, -energy_sigmas) > 0)
+      drives[place] = own;
   }
   return drives;
 }
@@ -178,6 +197,7 @@ void find_sources(const Equipment& equipment, const Tick& now, const GridTones& 
   });
   const Balances balances(equipment, tones, places);
   Column drives = proven_drives(equipment, tones, places, balances);
+  if (std::ranges::max(drives) == 0) drives = restless_loads(equipment, tones, places, balances);
   if (std::ranges::max(drives) == 0)
     drives = cleanest_swing(balances, drive == Drive::steady ? steady_energy_sigmas : clean_energy_sigmas);
   const float total = std::reduce(drives.begin(), drives.end());

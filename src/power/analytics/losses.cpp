@@ -7,7 +7,8 @@ constexpr Duration nadir_within = 30s;
 constexpr Duration same_instant = 600ms;
 constexpr double leap_turn_rad = to_radians(0.5);
 constexpr double alarming_loss_mw = 300;
-constexpr double swinging_apart_hz = 0.2;
+constexpr Slot recurs_within_ticks = 10L * tick_rate.per_second;
+constexpr double swinging_apart_hz = 0.2, slipping_hz = 1;
 constexpr std::size_t candidates_max = 200;  // In one tick, largest first.
 
 struct InjectionStep {
@@ -97,14 +98,13 @@ struct Loss {
 };
 
 // The bus of the place whose generation or load fits the step best, if any can have lost so much.
-std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep& found, bool may_be_answer) {
+std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep& found) {
   const Equipment& equipment = changes.equipment();
   const StepWindow& window = changes.window();
   const bool is_generation = found.step.size < 0;
   // A machine gives or takes a little at any switching nearby, and much if it is left in an island.
   const double share_least =
-      may_be_answer || interrupted_pu(changes, found.place.front()) > std::abs(found.step.size) / 2 ? 0.85
-                                                                                                    : 0.15;
+      interrupted_pu(changes, found.place.front()) > std::abs(found.step.size) / 2 ? 0.85 : 0.15;
   const double size_pu = std::abs(found.step.size) +
                          (is_generation ? 1 : -1) * std::max(load_relief_pu(changes, found.place), 0.0);
   std::optional<Loss> best;
@@ -143,7 +143,24 @@ bool is_losing_step(const FlowChanges& changes, const InjectionStep& found, BusI
     most = std::fmax(most, injected);
   }
   return most - least > std::abs(found.step.size) / 5 &&
-         frequency_spread_hz(changes.equipment(), changes.window().before, bus) > swinging_apart_hz;
+         (frequency_spread_hz(changes.equipment(), changes.window().before, bus) > swinging_apart_hz ||
+          frequency_spread_hz(changes.equipment(), changes.window().after, bus) > slipping_hz);
+}
+
+// A large oscillation can have edges as sharp as a loss's. But it has often been at the new level before.
+bool is_recurring(const History& history, const FlowChanges& changes, const InjectionStep& found) {
+  const std::vector<grid::BranchEnd> ends = changes.places().ends_leaving(found.place);
+  const auto injected_in = [&](const Tick& tick) {  // Old ticks have only the from ends' flows.
+    float sum = 0;
+    for (const grid::BranchEnd& end : ends)
+      sum += (end.end == grid::End::from ? 1.0F : -1.0F) * tick.p_from_pu[end.branch];
+    return sum;
+  };
+  const float before = median(series_of(changes.window().before, injected_in));
+  return std::ranges::count_if(history.aged(recurs_within_ticks, 2 * StepWindow::middle_age),
+                               [&](const Tick& tick) {
+                                 return (injected_in(tick) - before) / found.step.size > 0.7F;
+                               }) > tick_rate.per_second;
 }
 
 FlowChanges::Witnesses witnesses_of_loss(const FlowChanges& changes, const InjectionStep& found) {
@@ -169,7 +186,8 @@ void describe_loss(Event& event) {
 
 }  // namespace
 
-void LossDetector::search(const FlowChanges& changes, double least_mw, Bulletin& bulletin) {
+void LossDetector::search(const History& history, const FlowChanges& changes, double least_mw,
+                          Bulletin& bulletin) {
   const Equipment& equipment = changes.equipment();
   const double base_mva = equipment.network.base_mva;
   const std::vector<InjectionStep> steps = injection_steps(changes, least_mw / base_mva);
@@ -188,13 +206,11 @@ void LossDetector::search(const FlowChanges& changes, double least_mw, Bulletin&
                                 : told.mw > std::abs(found.step.size) * base_mva);
     });
     if (is_answer || is_told) continue;
-    // With a swing on top, an answer can come to seem larger than the loss that was told before it.
-    const bool may_be_answer = std::ranges::any_of(open_, [&](const Event& told) {
-      return told.kind != kind && abs(told.began - began) < same_instant;
-    });
-    const std::optional<Loss> loss = locate_loss(changes, found, may_be_answer);
+    const std::optional<Loss> loss = locate_loss(changes, found);
     const FlowChanges::Witnesses witnesses = witnesses_of_loss(changes, found);
-    if (!loss || !witnesses.any || is_losing_step(changes, found, loss->bus)) continue;
+    if (!loss || !witnesses.any || is_losing_step(changes, found, loss->bus) ||
+        is_recurring(history, changes, found))
+      continue;
     const BusIndex host = equipment.host_of(loss->bus);
     const double mw = loss->size_pu * base_mva;
     Event& event = open_.emplace_back(Event{
