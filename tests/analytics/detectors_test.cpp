@@ -197,6 +197,18 @@ TEST(Islands, SpeakForTheirBordersTripsUntilTheyEnd) {
   EXPECT_EQ(only(later).branch, "20-30/1");
 }
 
+TEST(Islands, OneThatRejoinsWithinATickLeavesNoTrips) {
+  const Event event = only(events_in(
+      18,
+      [](Moment& moment) {
+        if (moment.time_s >= 2 && moment.time_s < 4.03) moment.findings = {branch_is(1), branch_is(3)};
+        moment.turns_rad[2] = moment.turns_rad[3] =
+            turn_rad * 0.1 * std::clamp(moment.time_s - 3.6, 0.0, 0.43);
+      },
+      "kind,high\nloss,100000\n"));
+  EXPECT_TRUE(event.kind == Kind::island && event.ended);
+}
+
 TEST(Islands, OneGoesOnWhileTheRestOfTheGridIsDark) {
   const Event event = only(events_in(30, [](Moment& moment) {
     moment.statuses[2] = moment.statuses[5] = unobservable;

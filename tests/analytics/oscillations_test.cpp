@@ -103,6 +103,16 @@ TEST(Oscillations, ARingdownIsToldOnlyIfItIsPoorlyDamped) {
   EXPECT_TRUE(events_in(40, [](Moment& moment) { oscillate(moment, 0.65, 0.08); }).empty());
 }
 
+TEST(Oscillations, ASlowOneEndsWhenItStops) {
+  const Event event = only(events_in(
+      65,
+      [](Moment& moment) {
+        if (moment.time_s < 33) oscillate(moment, 0.3, 0);
+      },
+      "kind\n", 15));
+  EXPECT_NEAR(seconds_at(event.ended.value()), 33, 2.5);
+}
+
 TEST(Oscillations, OneThatStopsSoonAfterAGapIsEndedThen) {
   const Event event = only(events_in(
       80,

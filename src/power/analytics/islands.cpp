@@ -247,7 +247,8 @@ void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
 std::vector<HeldTrip> IslandDetector::hold(std::vector<HeldTrip> trips, Bulletin& bulletin) {
   for (Watched& one : watched_) {
     const auto held = std::ranges::stable_partition(trips, [&](const HeldTrip& trip) {
-      return one.border.size() < 2 || std::ranges::count(one.border, trip.branch) == 0;
+      return (one.border.size() < 2 || std::ranges::count(one.border, trip.branch) == 0) &&
+             std::ranges::count(one.event.held_trips, trip.branch, &HeldTrip::branch) == 0;
     });
     const bool is_news =
         !std::ranges::equal(held, one.event.held_trips, {}, &HeldTrip::branch, &HeldTrip::branch);
@@ -262,9 +263,7 @@ void IslandDetector::adopt(const Event& event) {
   const auto own =
       std::ranges::find_if(watched_, [&](const Watched& one) { return is_same(one.event, event); });
   if (own == watched_.end()) {
-    if (event.ended) return;
-    watched_.push_back({event, event.began, std::max(event.updated, looked_at_)});
-    for (const HeldTrip& trip : event.held_trips) watched_.back().border.push_back(trip.branch);
+    if (!event.ended) watched_.push_back({event, event.began, std::max(event.updated, looked_at_)});
   } else if (event.ended) {
     watched_.erase(own);
   } else {

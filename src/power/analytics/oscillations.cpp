@@ -11,6 +11,7 @@ namespace {
 constexpr double poor_damping = 0.05, alarming_damping = 0.03, driven_damping = 0.015;
 constexpr int looks_least = 3;
 constexpr Duration retold_every = 5s, gone_after = 5s, bridged_gap_max = 3s;
+constexpr Duration history_span = History::ticks_max * 1s / tick_rate.per_second;
 
 // For how long the flow of an oscillation's branch has been unknown: now, and at most in the history.
 struct Blindness {
@@ -199,7 +200,13 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Bulle
     if (const auto calm = is_dark ? std::nullopt : calm_since(history, one.event); !calm || !one.calm_since)
       one.calm_since = calm;
     if (one.calm_since) one.upheld = std::max(one.last_seen, std::min(one.upheld, *one.calm_since));
-    if (now - one.upheld > gone_after) one.event.ended = last_end_ = one.upheld;
+    if (now - one.upheld > gone_after) {
+      // It can be found for as long as the history reaches back to it.
+      const bool has_lingered = one.calm_since && one.upheld - *one.calm_since < history_span;
+      last_end_ = one.upheld;
+      one.event.ended =
+          has_lingered ? std::min(std::max(*one.calm_since, one.event.raised), last_end_) : last_end_;
+    }
     const Input input = is_dark ? Input::dark : Input::good;
     if (std::exchange(one.event.input, input) != input || one.event.ended) bulletin.tell(one.event);
   }
