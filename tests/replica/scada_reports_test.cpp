@@ -82,6 +82,9 @@ TEST_F(FollowingScada, NoEstimateIsInDoubtOrGoesBackThroughTwoLostMachines) {
   cluster.world.run_for(2s);
   report(switching::Kind::branch, 2, 0);
   EXPECT_TRUE(fits(watch(), "o?n+"));
+  store(2).kill();
+  store(2).start();
+  EXPECT_TRUE(fits(watch(), "n+")) << "a third store restarts, and can't catch up";
 }
 
 TEST_F(FollowingScada, ReportsThatAllStoresLostHoldNoLaterOneBack) {
