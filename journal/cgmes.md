@@ -53,7 +53,21 @@ The files list a transformer's magnetising admittance at its first winding, but 
 Espheim's SV file lacks two live buses. Starting those from zero made it worse, 9,880 MVA, because a tie converges slowly; they now start from their neighbours.
 
 Two of the last row contradict themselves: SmallGrid's SV file has one section of a shunt on and the flow of five, and MicroGrid's flows fit a winding angle of 5° where its EQ file says 30°. That Svedala has every line out of service, and 67 kV on a 50 kV bus.
-What is left in the other rows was not traced.
+
+## The eight that didn't balance
+
+Each branch's and shunt's flow is now compared with the SV file's, where that has one, and a note names the equipment that differs. No model that balances gets such a note.
+
+| Model | MVA | Cause | Now |
+|---|---|---|---|
+| Early SmallGrid | 33 | 13 shunts' counts of sections contradict their flows. | The flow decides: 0.007 |
+| MicroGrid type 4 | 1.3 | `xMin` and `xMax` are those of the end steps. Taking them so gave the mismatch to 0.03 MVA at one bus. | Read so where the winding's reactance is half way: 0.26 |
+| Nordheim to Galia | 3.4 | Two phase shifters were solved with 11.67 ohms, where the standard's curve gives 11.93. Taking their limits for the end steps' made it 7.4. | Both are named. |
+| Early MicroGrid | 83 | The winding angle, and a table that has a ratio of 1.005 at a step that was solved with 1 | The transformers are named. |
+| Early Svedala | 426 | The SV file contradicts itself, as with 272 Mvar in a reactor of 150 that is off. | 21 pieces are counted, and the first of each kind named. |
+| Espheim | 18 | The SV file lacks two live buses. | That is noted. |
+| SmallGrid with HVDC | 53 | Two buses stand exactly at their shunts' target voltages, which the listed sections don't give. | Only the buses are named: the file has no branch flows. |
+| MicroGrid type 2 | 2.1 | A converter's transformer carries 1.5% more than its reactance gives at step 4. No file says why. | Only the bus is named. |
 
 ## Speed
 

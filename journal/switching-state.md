@@ -36,6 +36,33 @@ They need a signature, the audit record, a time of effect, and the rules by whic
 
 A tap beyond its range stays a change of the model, as no estimate has a setting for it, and subscribers' flows would be wrong.
 
+## A replica that is behind
+
+Replicas take turns, and each reads the reports by itself. With one cut off from the stores, every fifth estimate went back to the old state. With the workers that plan a state held up, all stayed old and said nothing.
+
+**Freshness.** A saved report is on one of any three stores. So a state lacks nothing from before a time if it has all that three stores had later. An estimate whose evidence is 1.5 s older than its timestamp says `model unconfirmed`.
+
+| Evidence while there is no news | Result |
+|---|---|
+| An empty page from each store every 200 ms | Built first. It took the simulation's messages from stores to estimators to 6.7 a timestamp, over the budget of 6.2. |
+| The store's place in its book, added to its confirmation of the model | Chosen. It adds 16 bytes and no message. |
+
+At first only stores that had caught up counted. With two down, a third that restarted could then never vouch again.
+
+**Order.** An estimate carries the sum of its points' newest source times, in 8 bytes. A replica that sees a greater sum decided takes that estimate's reports. The time of the evidence was argued as the order, but two replicas can have it the wrong way round just as a report is saved. A replica publishes only its own sum, so a state that the stores have lost dies with the last replica that remembers it.
+
+**Changing over together.** A replica that must follow a split without its solver loses its turns. So each tells the others when its own is built. It then waits for all that it hears, for at most 200 ms once three have theirs, and 1 s otherwise. The test of the hand-over also showed that a solver built on demand inherited no history.
+
+On a site of 400 buses, 12 changes of layout cost no skip, and no estimate went back or was marked. This was not timed at 11,000 buses.
+
+## Why `replay` differed
+
+The difference of 0.00008 pu that was seen once is of the size of the record's rounding, so the search was for sigmas. Seeded runs with splits, trips, late reports and gaps gave 4 differences in 8,820 estimates, all in sigmas. None came from a split. The signed solve doubted a tripped line, and an unsigned meter settled it as open. `replay` applied the doubt first, and doubt is final. It now takes the full solve's selection from the findings alone, and 19,984 estimates gave no difference. The original run was not kept, so that it had this cause is an inference.
+
+## Released clients' flows
+
+Release 0.3 calls a flow with no sound meter `unchecked`. Beside splits that were still to be reported, 916 of its 1.26 million trusted flows were off by over 25 MVA and 18%, and 1,892 with gaps. This release called every one `contested`. In a model with switches such branches now get a finding that only older readers keep, and none of 2.7 million is wrong. Bus-branch models get none: there the old clients answer as they always did, and the findings would cost every estimate bytes.
+
 ## What was measured
 
 All but the first row are from a crowded machine, where times vary twofold.
@@ -55,5 +82,6 @@ A split's analysis runs below live priority, and its new solver does one solve b
 
 - An order is stored inside an acknowledgement, for the sake of older programs, and one was unwrapped only if a user had signed it. So an order through a gateway was saved, and did nothing. Every test of an order's effect had used the command.
 - A starting estimator first took three stores that showed no report as proof that there is none. Two new disks and a store that was down do just that. It now wants three that have caught up, or three that have shown none for 2 s, by when they have read their peers.
+- Stores were let vouch for the reports after reading only two peers, for a site that is founded with a machine down. Stores never catch up in that case, so the rule did nothing for it, and is gone.
 - Only the gateway put back reports that were dated ahead. A writer with a wrong clock that goes straight to the stores would have fixed a point for years. The stores now do it too.
 - The new messages shifted the seeded simulation's random stream, and a test of overload failed: gateways sent 52 fetches after a pause, against a limit of 51. Twelve seeds gave 14 to 52, one fetch for each estimate that was decided before the gateway had dialled again. A backlog is now asked for six at a time.
