@@ -22,6 +22,8 @@ class Roster:
         self._rests: dict[Gateway, tuple[float, float]] = {}  # Until when, and the next limit.
         self._serving: set[Gateway] = set()  # When they were last dialled.
         self._shunned = {name for name in site.relays if name != first_gateway}
+        if first_gateway in site.relays and any(gateway.cells for gateway in site.gateways):
+            self._shunned.clear()  # Relays carry most of such a site's whole feeds.
         self._in_turn = [gateway for gateway in site.gateways if gateway.name not in self._shunned]
         random.shuffle(self._in_turn)
         self._in_turn.sort(key=lambda gateway: gateway.name != first_gateway)

@@ -454,6 +454,19 @@ TEST(Roster, SpreadsLinksOverDataCentresAndRestsAGatewayThatFailed) {
   EXPECT_EQ(roster.take_next(linked, 1s + Roster::rest_least)->name, "b1");
 }
 
+TEST(Roster, OnlyBesideGroupsDoesARelaysSubscriberTakeOtherRelays) {
+  const auto site = std::make_shared<site::Site>();
+  for (const std::string name : {"direct", "relay-1", "relay-2"})
+    site->nodes.emplace_back(site::NodeSpec{1, name, Role::gateway}).relay = name != "direct";
+  for (const auto& [first, alone, beside_groups] : {std::tuple("direct", 1, 1), {"relay-1", 2, 3}}) {
+    Roster roster(site, first);
+    roster.need({0});
+    EXPECT_EQ(roster.size(), alone);
+    roster.learn(site::list_gateways(*site), {.gateways = {{{"of a group", "", 0, {1}}}}});
+    EXPECT_EQ(roster.size(), beside_groups);
+  }
+}
+
 TEST(Roster, WithNoLinkLeftAGatewayThatWasServingGetsOneTryAtOnce) {
   const auto site = std::make_shared<site::Site>();
   site->nodes.push_back({1, "a", Role::gateway});

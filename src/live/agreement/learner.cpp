@@ -85,6 +85,7 @@ class Learner::Impl {
     switch (kind_of(message)) {
       case Propose::kind: {
         const auto propose = decode<Propose>(message);
+        if (is_beside_groups_) fit_allowance(propose.key);
         return hear(seat, propose.key, propose.round, [&](Tally& tally) {
           keep_checked(tally, propose.key, propose.digest, propose.record);
           tally.count(seat, propose.round, propose.digest);
@@ -170,6 +171,14 @@ class Learner::Impl {
     };
     return (std::ranges::count_if(replicas_, is_strained) >= majority ? strained_silence_max : usual) +
            sending_time(value_bytes_);
+  }
+
+  // A value that comes after it was fetched had only been in a queue, which the fetch has lengthened.
+  void fit_allowance(Key passed_on) {
+    const auto found = instances_.find(passed_on);
+    const bool was_fetched = found != instances_.end() && found->second.asked >= 0;
+    allowance_ = std::clamp(was_fetched ? 2 * allowance_ : allowance_ - 1ms, whole_grid_allowance,
+                            4 * whole_grid_allowance);
   }
 
   void on_health(Replica& replica, const Heartbeat& heartbeat) {
@@ -273,7 +282,7 @@ class Learner::Impl {
     } else if (lacking_.insert(key).second) {
       holding_.emplace_back(watch_.steady(), key);
       instance.ask_at =
-          watch_.steady() + wait_for_value(is_beside_groups_ ? whole_grid_allowance : overtaking_allowance);
+          watch_.steady() + wait_for_value(is_beside_groups_ ? allowance_ : overtaking_allowance);
       watch_.wake_at(instance.ask_at);
     }
   }
@@ -288,7 +297,7 @@ class Learner::Impl {
       const bool is_due = instance.ask_at <= watch_.steady();
       if (is_due && awaits_newer && instance.asked < 0) break;
       if (is_due) {
-        instance.ask_at = watch_.steady() + wait_for_value(fetch_retry);
+        instance.ask_at = watch_.steady() + wait_for_value(is_beside_groups_ ? allowance_ : fetch_retry);
         // Two at once, since any one of them may be a replica that can't hear us. But a backlog, as
         // after a pause, isn't fetched twice over.
         instance.is_of_backlog = is_old || lacking_.size() > replica_count;
@@ -322,6 +331,7 @@ class Learner::Impl {
   bool may_fetch_several_;  // A gateway that started before the upgrade goes on without.
   std::bitset<replica_count> unlinked_;
   bool is_beside_groups_;
+  Duration allowance_ = whole_grid_allowance;
   Released released_;
   GivenUp given_up_;
   OnDecision on_decision_;

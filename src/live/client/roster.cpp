@@ -14,9 +14,13 @@ Roster::Roster(site::SitePtr site, std::string first) : site_(std::move(site)), 
 }
 
 void Roster::learn(site::GatewayList list, const site::GroupGateways& of_groups) {
-  std::erase_if(list.gateways, [this](const site::GatewayAddress& gateway) {
-    const site::NodeSpec* node = site_->find_node(gateway.name);
-    return gateway.name != first_ && node != nullptr && node->relay;
+  const auto is_relay = [this](const std::string& name) {
+    const site::NodeSpec* node = site_->find_node(name);
+    return node != nullptr && node->relay;
+  };
+  const bool takes_relays = is_relay(first_) && !of_groups.gateways.empty();
+  std::erase_if(list.gateways, [&](const site::GatewayAddress& gateway) {
+    return !takes_relays && gateway.name != first_ && is_relay(gateway.name);
   });
   if (list.changes < changes_known_ || list.gateways.empty()) return;
   changes_known_ = list.changes;

@@ -18,7 +18,8 @@ class Roster {
       10s;  // For so long after its rest, a group's gateway doesn't go first.
 
   // Throws Error if there is no gateway, or none named `first`, unless that is empty. It leaves out
-  // relays other than that one, which would otherwise take in cells for strangers.
+  // relays other than that one, which would otherwise take in cells for strangers. But beside groups'
+  // gateways, relays carry most whole feeds, and their subscribers would swamp the rest.
   Roster(site::SitePtr site, std::string first);
 
   // A gateway may be behind, so an older list is ignored.
