@@ -118,6 +118,13 @@ TEST_F(Forwarding, NeitherAForgeryNorADisputedFrameIsPassedOn) {
   EXPECT_EQ(std::pair(dropped.forged, dropped.disputed), std::pair(1UL, 1UL));
 }
 
+TEST_F(Forwarding, AForgeryDoesNotEndTheWaitForTheGenuineFrame) {
+  offer(1, first, 1, 5000);
+  EXPECT_TRUE(sent_at(first, 10ms).empty());
+  offer(1, first, 2);
+  EXPECT_LT(std::abs(sent_at(first, 10ms).at(0).phasors.at(0) - sample_data().phasors[0]), 1);
+}
+
 TEST_F(Forwarding, WhatOnlyACfg3OrAStationsOwnHeaderSaysStillReachesTheClient) {
   streams[1].type = c37118::FrameType::cfg3;
   streams[1].pmus[0].phasors[0] = {"North bus voltage, phase A", false, 10, 0.3};

@@ -12,6 +12,13 @@ constexpr Duration heard_span = 2s;  // A station that is silent for longer isn'
 constexpr Duration ahead_max = 1s;
 constexpr Duration behind_max = 10s;  // Past its wait. Beyond either, it is the clock that has jumped.
 constexpr std::size_t keyless_max = 4096;
+constexpr std::size_t checks_at_once = 32;
+
+Aligner::Frame frame_of(const frames::ConfigurationPtr& configuration, const wire::FrameRecord& record) {
+  return {configuration,
+          {record.frame.begin(), record.frame.end()},
+          record.delay_ms == wire::delay_of_wrong_clock};
+}
 
 bool names_a_newer_key(const site::Site& site, const wire::FrameRecord& record) {
   const auto keys =
@@ -27,7 +34,7 @@ bool is_due(const frames::StationConfiguration& configuration, Slot slot, SlotRa
 }
 
 bool read_alike(const frames::StationConfiguration& one, const frames::StationConfiguration& other) {
-  if (one.hash == other.hash) return true;
+  if (&one == &other || one.hash == other.hash) return true;
   // Analog values are passed on too, so a scale that only one of two kinds gives them is a difference.
   const auto scale_alike = [&](std::size_t analog) {
     return std::ranges::all_of(std::array{0.0, 1.0}, [&](double sent) {
@@ -54,15 +61,18 @@ Aligner::Aligner(const site::SitePtr& site, const std::vector<StationId>& statio
     : rate_(site->settings.rate), every_(every), wait_(wait) {
   for (const StationId id : stations) {
     if (site->models.station_from(id, 0) == nullptr) throw Error("this site has no station {}", id);
-    if (!stations_.emplace(id, Station{stations_.size()}).second)
-      throw Error("station {} is listed twice", id);
+    places_.resize(std::max<std::size_t>(places_.size(), id + 1), -1);
+    if (std::exchange(places_[id], stations_.size()) >= 0) throw Error("station {} is listed twice", id);
+    stations_.push_back({id});
   }
   set_site(site);
 }
 
 void Aligner::set_site(const site::SitePtr& site) {
   if (std::exchange(site_, site) == site) return;
+  finish_checks();
   verifier_.emplace(site, site::estimators_secret(*site));
+  for (Station& station : stations_) station.model_from.reset();
   for (const Keyless& kept : std::exchange(keyless_, {})) {
     Reader record(kept.record);
     add(kept.came, kept.via, kept.configuration, wire::read_frame_record(record));
@@ -75,53 +85,95 @@ void Aligner::add(Instant now, NodeId via, const frames::ConfigurationPtr& confi
   if (!placement || !placement->on_grid || placement->slot != record.slot || record.slot % every_ != 0 ||
       rate_.time_of(record.slot) > now + ahead_max)
     return;
-  const grid::Station* modelled = site_->models.station_from(record.station, record.slot);
-  if (modelled == nullptr) return;
-  Station& station = stations_.at(record.station);
+  const std::size_t place = places_.at(record.station);
+  Station& station = stations_.at(place);
+  const Slot model_from = site_->models.from(record.slot).front().from_slot;
+  if (std::exchange(station.model_from, model_from) != model_from) {
+    const grid::Station* modelled = site_->models.station_from(station.id, record.slot);
+    station.paths = modelled != nullptr ? modelled->paths : 0;
+    station.is_signed = modelled != nullptr && modelled->is_signed();
+  }
+  if (station.paths == 0) return;
   station.last_heard = now;
   station.configuration = configuration;
   if (record.slot < next_) return void(dropped_.late += now >= rate_.time_of(record.slot) + wait_ ? 1 : 0);
 
-  Copies& copies = open_.try_emplace(record.slot, stations_.size()).first->second[station.place];
+  Copies& copies = open_.try_emplace(record.slot, stations_.size()).first->second[place];
   if (copies.proved) return;
   // A MAC can't be checked without the estimators' secret, so then its two paths must agree.
-  if (modelled->is_signed() && !verifier_->lacks_key_for(record)) {
+  if (station.is_signed && !verifier_->lacks_key_for(record)) {
     if (names_a_newer_key(*site_, record) && keyless_.size() < keyless_max)
       return wire::append(keyless_.emplace_back(Keyless{now, via, configuration, record.slot}).record,
                           record);
-    if (verifier_->verify(*configuration, record)) return void(++dropped_.forged);
-    copies = {.settled = true, .proved = true};
+    return begin_check(copies, configuration, record);
   }
   Frame& frame = copies.frame;
   if (!frame.configuration) {
-    frame = {configuration,
-             {record.frame.begin(), record.frame.end()},
-             record.delay_ms == wire::delay_of_wrong_clock};
+    frame = frame_of(configuration, record);
     copies.first_via = via;
   } else if (!read_alike(*frame.configuration, *configuration) ||
              !std::ranges::equal(frame.bytes, record.frame)) {
     copies.disputed = true;
   }
-  copies.settled |= modelled->paths == 1 || via != copies.first_via;
+  copies.settled |= station.paths == 1 || via != copies.first_via;
 }
 
-bool Aligner::is_complete(Instant now, const std::vector<Copies>& row) const {
-  return std::ranges::all_of(stations_, [&](const auto& entry) {
-    const Station& station = entry.second;
-    return row[station.place].settled || !station.configuration || now - station.last_heard > heard_span ||
-           !is_due(*station.configuration, next_, rate_);
-  });
+void Aligner::begin_check(Copies& copies, const frames::ConfigurationPtr& configuration,
+                          const wire::FrameRecord& record) {
+  const trust::VerifyingKey::Check check = verifier_->begin_check(*configuration, record);
+  // The hash h covers the frame, so this is the other path's copy.
+  const auto is_the_same = [&](const trust::VerifyingKey::Check& other) {
+    return other.key == check.key && other.r == check.r && other.s == check.s && other.h == check.h;
+  };
+  if (std::exchange(copies.awaits_its_check, true) && !check.good.has_value() &&
+      std::ranges::any_of(checks_, is_the_same))
+    return;
+  checks_.push_back(check);
+  unchecked_.push_back({&copies, frame_of(configuration, record)});
+  if (checks_.size() == checks_at_once) finish_checks();
+}
+
+void Aligner::finish_checks() {
+  trust::VerifyingKey::finish_checks(checks_);
+  for (std::size_t index = 0; auto& [copies, frame] : unchecked_) {
+    copies->awaits_its_check = false;
+    if (checks_[index++].good != true) {
+      ++dropped_.forged;
+    } else if (!copies->proved) {
+      *copies = {.frame = std::move(frame), .settled = true, .proved = true};
+    }
+  }
+  checks_.clear();
+  unchecked_.clear();
+}
+
+// It is asked after every read, so it starts where it stopped last time.
+bool Aligner::is_complete(Instant now, const std::vector<Copies>& row) {
+  for (std::size_t count = 0; count < row.size();
+       ++count, awaited_ = awaited_ + 1 < row.size() ? awaited_ + 1 : 0) {
+    const Station& station = stations_[awaited_];
+    if (!row[awaited_].settled && !row[awaited_].awaits_its_check && station.configuration &&
+        now - station.last_heard <= heard_span && is_due(*station.configuration, next_, rate_))
+      return false;
+  }
+  return true;
 }
 
 std::optional<Aligner::Row> Aligner::take(Instant now) {
   if (now > next_deadline() + behind_max || rate_.time_of(next_) > now + 2 * ahead_max) {
     next_ = (rate_.at_or_after(now) + every_ - 1) / every_ * every_;
+    finish_checks();
     open_.clear();
     keyless_.clear();
   }
   const auto found = open_.find(next_);
-  const bool early = found != open_.end() && now >= rate_.time_of(next_) && is_complete(now, found->second);
-  if (!early && now < next_deadline()) return std::nullopt;
+  const auto is_ready = [&] {
+    return now >= next_deadline() ||
+           (found != open_.end() && now >= rate_.time_of(next_) && is_complete(now, found->second));
+  };
+  if (!is_ready()) return std::nullopt;
+  finish_checks();
+  if (!is_ready()) return std::nullopt;  // A forgery stood for a frame that may yet come.
 
   Row row{std::exchange(next_, next_ + every_), std::vector<Frame>(stations_.size())};
   dropped_.forged += std::erase_if(keyless_, [&](const Keyless& kept) { return kept.slot < next_; });

@@ -44,15 +44,20 @@ class Aligner {
 
  private:
   struct Station {
-    std::size_t place = 0;
+    StationId id = 0;
     frames::ConfigurationPtr configuration;  // Its latest.
     Instant last_heard;
+    // What the model that holds from that slot says of it. No paths if it lacks the station.
+    std::optional<Slot> model_from;
+    int paths = 0;
+    bool is_signed = false;
   };
   struct Copies {
     Frame frame;
     NodeId first_via = 0;
     bool settled = false;  // No other copy need be waited for.
     bool proved = false;
+    bool awaits_its_check = false;
     bool disputed = false;
   };
 
@@ -64,16 +69,29 @@ class Aligner {
     Bytes record;
   };
 
-  [[nodiscard]] bool is_complete(Instant now, const std::vector<Copies>& row) const;
+  struct Unchecked {
+    Copies* copies = nullptr;
+    Frame frame;
+  };
+
+  void begin_check(Copies& copies, const frames::ConfigurationPtr& configuration,
+                   const wire::FrameRecord& record);
+  void finish_checks();
+  [[nodiscard]] bool is_complete(Instant now, const std::vector<Copies>& row);
 
   SlotRate rate_;
   Slot every_;
   Duration wait_;
   site::SitePtr site_;
   std::optional<frames::Verifier> verifier_;
-  std::map<StationId, Station> stations_;
+  std::vector<Station> stations_;
+  std::vector<std::int32_t> places_;  // By id.
+  std::size_t awaited_ = 0;           // The place that last kept a row from being complete.
   std::map<Slot, std::vector<Copies>> open_;
   std::deque<Keyless> keyless_;
+  // Signatures are several times cheaper together. None waits past the end of its row, or of the verifier.
+  std::vector<trust::VerifyingKey::Check> checks_;
+  std::vector<Unchecked> unchecked_;
   Slot next_ = 0;
   Dropped dropped_;
 };

@@ -22,8 +22,11 @@ MeasuredRows::MeasuredRows(net::Loop& loop, const site::SitePtr& site, const std
       links_(
           loop, std::make_shared<net::Tls>(site::user_credential(*site)), stations,
           [this](NodeId via, const frames::ConfigurationPtr& configuration, const wire::FrameRecord& record) {
-            aligner_.add(wall_clock(), via, configuration, record);
-            send_timer_.start_in(0ms);  // Once the sockets have been read.
+            if (!read_at_) {
+              read_at_ = wall_clock();
+              send_timer_.start_in(0ms);  // Once the sockets have been read.
+            }
+            aligner_.add(*read_at_, via, configuration, record);
           }),
       tending_timer_(loop, [this] { tend(); }),
       send_timer_(loop, [this] { send_ready(); }) {
@@ -56,6 +59,7 @@ void MeasuredRows::tend() {
 }
 
 void MeasuredRows::send_ready() {
+  read_at_.reset();
   if (is_catching_up()) return send_timer_.start_in(catching_up_time / 4);
   if (aligner_.awaits_a_key()) {
     follower_.hurry([this] {

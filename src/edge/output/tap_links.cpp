@@ -1,7 +1,6 @@
 #include "output/tap_links.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/log.hpp"
 #include "site/identifies.hpp"
@@ -47,19 +46,18 @@ void TapLinks::tend(const site::Site& site) {
     // It may hold the place that its successor was refused. That is worth a gap only for other stations.
     const Link& old = entry.second;
     return !old.stream || net::steady_clock() - old.last_heard > silence_max ||
-           (!successor->second.stream && !std::ranges::equal(std::views::keys(old.stations),
-                                                             std::views::keys(successor->second.stations)));
+           (!successor->second.stream && old.stations != successor->second.stations);
   });
   for (const auto& [id, stations] : wanted) {
     if (const auto old = links_.find(id);
-        old != links_.end() && (old->second.credential != credential ||
-                                !std::ranges::equal(std::views::keys(old->second.stations), stations)))
+        old != links_.end() && (old->second.credential != credential || old->second.stations != stations))
       outdated_.insert(links_.extract(old));
     Link& link = links_[id];
     if (link.stream && net::steady_clock() - link.last_heard > silence_max)
       hang_up(link, "it is silent, or of a release that doesn't forward");
     if (link.stream) continue;
-    for (const StationId station : stations) link.stations[station] = nullptr;
+    link.stations = stations;
+    for (const StationId station : stations) link.configurations[station] = nullptr;
     link.credential = credential;
     dial(site, *site.find_node(id), link);
   }
@@ -81,9 +79,7 @@ void TapLinks::dial(const site::Site& site, const site::NodeSpec& node, Link& li
           [&link, revoked = site.revoked_serials] {
             if (!site::identifies(link.stream->peer(), Role::concentrator, link.name, revoked))
               return hang_up(link, "it showed the wrong credential");
-            wire::TapRequest request;
-            for (const auto& [station, configuration] : link.stations) request.stations.push_back(station);
-            link.stream->send(encode(request));
+            link.stream->send(encode(wire::TapRequest{{link.stations.begin(), link.stations.end()}}));
           },
       .on_message = [this, &link, via = node.id](ByteView message) { on_message(via, link, message); },
       .on_close = [&link](const std::string& cause) { hang_up(link, cause); }};
@@ -92,8 +88,8 @@ void TapLinks::dial(const site::Site& site, const site::NodeSpec& node, Link& li
 }
 
 void TapLinks::on_message(NodeId via, Link& link, ByteView message) {
-  link.last_heard = net::steady_clock();
   if (kind_of(message) == wire::TapAlive::kind) {
+    link.last_heard = net::steady_clock();
     if (!decode<wire::TapAlive>(message).accepted)
       return hang_up(link, "it serves as many forwarders as it may");
     link.trouble.clear();
@@ -103,10 +99,14 @@ void TapLinks::on_message(NodeId via, Link& link, ByteView message) {
   const auto tapped = decode<wire::TapFrame>(message);
   Reader reader(tapped.record);
   const wire::FrameRecord record = wire::read_frame_record(reader);
-  const auto station = link.stations.find(record.station);
-  if (station == link.stations.end()) throw Malformed("it sent a station that wasn't asked for");
-  if (!tapped.configuration.empty())
-    station->second = frames::parse_configuration(record.station, tapped.configuration);
+  const auto station = link.configurations.find(record.station);
+  if (station == link.configurations.end()) throw Malformed("it sent a station that wasn't asked for");
+  if (!tapped.configuration.empty()) {
+    frames::ConfigurationPtr& known = configurations_[record.station];
+    if (!known || !std::ranges::equal(known->frame, tapped.configuration))
+      known = frames::parse_configuration(record.station, tapped.configuration);
+    station.value() = known;
+  }
   if (!station->second) throw Malformed("it sent a frame without its configuration");
   on_frame_(via, station->second, record);
 }

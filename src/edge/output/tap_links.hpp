@@ -1,5 +1,7 @@
 #pragma once
 
+#include <tsl/robin_map.h>
+
 #include <map>
 
 #include "frames/station_configuration.hpp"
@@ -24,7 +26,8 @@ class TapLinks {
  private:
   struct Link {
     std::string name;
-    std::map<StationId, frames::ConfigurationPtr> stations;  // The only ones that it is heard for.
+    std::set<StationId> stations;  // The only ones that it is heard for.
+    tsl::robin_map<StationId, frames::ConfigurationPtr> configurations;  // Of those.
     std::optional<net::Stream> stream;
     net::Tls::Version credential;
     Duration last_heard{};
@@ -40,6 +43,8 @@ class TapLinks {
   net::TlsPtr tls_;
   std::vector<StationId> stations_;
   OnFrame on_frame_;
+  // The last that any link gave. Two paths share it, which halves what each frame touches in memory.
+  std::map<StationId, frames::ConfigurationPtr> configurations_;
   std::map<NodeId, Link> links_;
   // A link asks only once. One with an outdated list or credential goes on until its successor is served, as
   // a change can outdate all of a station's links at once.

@@ -62,11 +62,13 @@ bool MeasuredSignals::has_heard_all() const {
 }
 
 void MeasuredSignals::adopt(Station& station, const frames::ConfigurationPtr& configuration) {
+  const frames::ConfigurationPtr before = std::exchange(station.configuration, configuration);
+  if (before && before->hash == configuration->hash) return;
   const c37118::Pmu& pmu = configuration->pmu();
   sttp::Device device{fmt::format("STATION_{}", station.id), station.name, station.id,
                       std::gcd(frames_per_second_, std::max<int>(configuration->shape.data_rate, 1))};
   add_signals(pmu, device);
-  station.configuration = configuration;
+  station.layout = c37118::BlockLayout(pmu);
   station.handles = list_.set(std::move(device));
   station.factors.clear();
   for (std::size_t i = 0; i < pmu.phasors.size(); ++i)
@@ -78,22 +80,32 @@ std::vector<sttp::Value> MeasuredSignals::values_of(const Aligner::Row& row) {
   std::vector<sttp::Value> values;
   values.reserve(values_most_);
   for (std::size_t place = 0; place < stations_.size(); ++place) {
+    if (const std::size_t ahead = place + 2; ahead < stations_.size()) {
+      const auto prefetch = [](const auto& array) {
+        prefetch_bytes(array.data(), std::span(array).size_bytes());
+      };
+      prefetch(row.frames[ahead].bytes);
+      prefetch(stations_[ahead].handles);
+      prefetch(stations_[ahead].factors);
+    }
     const Aligner::Frame& frame = row.frames[place];
     Station& station = stations_[place];
     if (!frame.configuration) continue;
-    if (!station.configuration || station.configuration->hash != frame.configuration->hash)
-      adopt(station, frame.configuration);
+    if (station.configuration != frame.configuration) adopt(station, frame.configuration);
     if (station.handles.empty()) continue;
 
-    const c37118::Pmu& pmu = station.configuration->pmu();
-    const c37118::RawBlock block(c37118::BlockLayout(pmu), c37118::body_of(frame.bytes));
+    const c37118::RawBlock block(station.layout, c37118::body_of(frame.bytes));
     const std::uint16_t word = frame.status();
     const std::uint32_t quality = quality_of_frame(word);
     auto handle = station.handles.begin();
     const auto add = [&](double number) {
       const auto sent = static_cast<float>(number);
-      values.push_back(
-          {ticks, *handle++, std::isfinite(sent) ? quality : quality | sttp::quality::bad_data, sent});
+      // In place: a whole Value would be copied before its fields had been stored, which stalls.
+      sttp::Value& value = values.emplace_back();
+      value.ticks = ticks;
+      value.signal = *handle++;
+      value.quality = std::isfinite(sent) ? quality : quality | sttp::quality::bad_data;
+      value.number = sent;
     };
     add(word);
     for (std::size_t i = 0; i < station.factors.size(); ++i) {
@@ -103,8 +115,9 @@ std::vector<sttp::Value> MeasuredSignals::values_of(const Aligner::Row& row) {
     }
     add(block.frequency_hz());
     add(block.rocof_hz_s());
-    for (std::size_t i = 0; i < pmu.analogs.size(); ++i) add(c37118::scaled_analog(pmu, i, block.analog(i)));
-    for (std::size_t i = 0; i < pmu.digitals.size(); ++i) add(block.digital(i));
+    for (std::size_t i = 0; i < station.layout.analogs; ++i)
+      add(c37118::scaled_analog(station.configuration->pmu(), i, block.analog(i)));
+    for (std::size_t i = 0; handle != station.handles.end(); ++i) add(block.digital(i));
   }
   values_most_ = std::max(values_most_, values.size());
   return values;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "c37118/data.hpp"
 #include "output/aligner.hpp"
 #include "output/sttp/signal_list.hpp"
 
@@ -21,6 +22,7 @@ class MeasuredSignals {
     StationId id = 0;
     std::string name;
     frames::ConfigurationPtr configuration;
+    c37118::BlockLayout layout{c37118::Pmu{}};
     std::vector<std::uint32_t> handles;  // In the order of the frame.
     std::vector<Complex> factors;        // Of its phasors.
   };

@@ -47,7 +47,8 @@ class Publisher::Subscriber {
 
   void publish(const sttp::MetadataPtr& metadata, const SharedValues& values) {
     const std::size_t weight = std::max(values->size(), batch_values_least);
-    if ((waiting_values_ += weight) > waiting_values_max) is_overrun_ = true;
+    waiting_values_ += weight;
+    if (waiting_values_ > waiting_values_max) is_overrun_ = true;
     if (is_overrun_) return;
     thread_.loop().post([this, metadata, values, weight] {
       waiting_values_ -= weight;
