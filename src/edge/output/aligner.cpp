@@ -79,6 +79,12 @@ void Aligner::set_site(const site::SitePtr& site) {
   }
 }
 
+void Aligner::prefetch(const wire::FrameRecord& record) const {
+  const std::size_t place = places_.at(record.station);
+  prefetch_object(stations_.at(place));
+  if (const auto row = open_.find(record.slot); row != open_.end()) prefetch_object(row->second[place]);
+}
+
 void Aligner::add(Instant now, NodeId via, const frames::ConfigurationPtr& configuration,
                   const wire::FrameRecord& record) {
   const auto placement = frames::place(*configuration, record.frame, rate_);

@@ -29,6 +29,7 @@ class Aligner {
   Aligner(const site::SitePtr& site, const std::vector<StationId>& stations, Slot every, Duration wait);
 
   void set_site(const site::SitePtr& site);
+  void prefetch(const wire::FrameRecord& record) const;  // What `add` will read.
   void add(Instant now, NodeId via, const frames::ConfigurationPtr& configuration,
            const wire::FrameRecord& record);
   // Whether a frame waits that names a newer key than the site has. A later site may still prove it in time.

@@ -19,19 +19,19 @@ MeasuredRows::MeasuredRows(net::Loop& loop, const site::SitePtr& site, const std
       aligner_(site, stations, site->settings.rate.per_second / frames_per_second,
                wait > 0ms ? wait : site->settings.wait + hop_allowance),
       follower_(loop, site, [this] { return links_.reached(); }),
-      links_(
-          loop, std::make_shared<net::Tls>(site::user_credential(*site)), stations,
-          [this](NodeId via, const frames::ConfigurationPtr& configuration, const wire::FrameRecord& record) {
-            if (!read_at_) {
-              read_at_ = wall_clock();
-              send_timer_.start_in(0ms);  // Once the sockets have been read.
-            }
-            aligner_.add(*read_at_, via, configuration, record);
-          }),
+      links_(loop, std::make_shared<net::Tls>(site::user_credential(*site)), stations,
+             [this](std::span<const TapLinks::Tapped> batch) { take_in(batch); }),
       tending_timer_(loop, [this] { tend(); }),
       send_timer_(loop, [this] { send_ready(); }) {
   tend();
   send_timer_.start_in(0ms);
+}
+
+void MeasuredRows::take_in(std::span<const TapLinks::Tapped> batch) {
+  for (const TapLinks::Tapped& tapped : batch) aligner_.prefetch(tapped.record);
+  const Instant now = wall_clock();
+  for (const auto& [via, configuration, record] : batch) aligner_.add(now, via, *configuration, record);
+  send_timer_.start_in(0ms);  // Once the sockets have been read.
 }
 
 // After a pause of its own, what has come in time is still in the sockets, and no link has been silent.
@@ -59,7 +59,7 @@ void MeasuredRows::tend() {
 }
 
 void MeasuredRows::send_ready() {
-  read_at_.reset();
+  links_.hand_on();
   if (is_catching_up()) return send_timer_.start_in(catching_up_time / 4);
   if (aligner_.awaits_a_key()) {
     follower_.hurry([this] {

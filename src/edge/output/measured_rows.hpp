@@ -24,6 +24,7 @@ class MeasuredRows {
 
  private:
   bool is_catching_up();
+  void take_in(std::span<const TapLinks::Tapped> batch);
   void tend();
   void send_ready();
 
@@ -34,7 +35,6 @@ class MeasuredRows {
   Duration started_ = net::steady_clock();
   std::optional<Duration> send_due_;
   Duration caught_up_at_{};
-  std::optional<Instant> read_at_;  // When the frames of this turn of the loop came.
   std::int64_t tendings_ = 0;
   net::Timer tending_timer_, send_timer_;
 };

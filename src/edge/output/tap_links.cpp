@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "base/prefetch.hpp"
 #include "site/identifies.hpp"
 #include "wire/frame_tap.hpp"
 
@@ -10,6 +11,7 @@ namespace meridian::output {
 namespace {
 
 constexpr Duration silence_max = 2s;
+constexpr std::size_t batch_frames_max = 32;
 constexpr std::size_t message_bytes_max = 2 * frames::configuration_bytes_max;
 
 // In any of the site's models, so that frames flow across a change.
@@ -32,6 +34,7 @@ std::map<NodeId, std::set<StationId>> by_concentrator(const site::Site& site,
 }  // namespace
 
 void TapLinks::tend(const site::Site& site) {
+  hand_on();
   const auto wanted = by_concentrator(site, stations_);
   const net::Tls::Version credential = tls_->version();
   const auto is_unwanted = [&](const auto& entry) {
@@ -102,13 +105,27 @@ void TapLinks::on_message(NodeId via, Link& link, ByteView message) {
   const auto station = link.configurations.find(record.station);
   if (station == link.configurations.end()) throw Malformed("it sent a station that wasn't asked for");
   if (!tapped.configuration.empty()) {
+    hand_on();
     frames::ConfigurationPtr& known = configurations_[record.station];
     if (!known || !std::ranges::equal(known->frame, tapped.configuration))
       known = frames::parse_configuration(record.station, tapped.configuration);
     station.value() = known;
   }
   if (!station->second) throw Malformed("it sent a frame without its configuration");
-  on_frame_(via, station->second, record);
+  prefetch_object(station->second->shape);
+  if (batch_.empty()) batch_timer_.start_in(0ms);
+  batch_.push_back({via, &station->second});
+  Writer(batch_records_).raw(tapped.record.first(tapped.record.size() - reader.rest().size()));
+  if (batch_.size() == batch_frames_max) hand_on();
+}
+
+void TapLinks::hand_on() {
+  if (batch_.empty()) return;
+  for (Reader records(batch_records_); Tapped & tapped : batch_)
+    tapped.record = wire::read_frame_record(records);
+  on_frames_(batch_);
+  batch_.clear();
+  batch_records_.clear();
 }
 
 void TapLinks::hang_up(Link& link, const std::string& cause) {

@@ -14,11 +14,19 @@ namespace meridian::output {
 // it.
 class TapLinks {
  public:
-  using OnFrame = std::function<void(NodeId via, const frames::ConfigurationPtr&, const wire::FrameRecord&)>;
+  struct Tapped {
+    NodeId via = 0;
+    const frames::ConfigurationPtr* configuration = nullptr;
+    wire::FrameRecord record;
+  };
+  // A few dozen at once. A station's state has left the cache by its next frame, and so the misses overlap.
+  using OnFrames = std::function<void(std::span<const Tapped>)>;
 
-  TapLinks(net::Loop& loop, net::TlsPtr tls, std::vector<StationId> stations, OnFrame on_frame)
-      : loop_(loop), tls_(std::move(tls)), stations_(std::move(stations)), on_frame_(std::move(on_frame)) {}
+  TapLinks(net::Loop& loop, net::TlsPtr tls, std::vector<StationId> stations, OnFrames on_frames)
+      : loop_(loop), tls_(std::move(tls)), stations_(std::move(stations)), on_frames_(std::move(on_frames)) {}
 
+  // Hands on what has been read, which it otherwise does later in the loop's turn.
+  void hand_on();
   // Makes and drops links to match the site. Call it a few times a second.
   void tend(const site::Site& site);
   [[nodiscard]] std::vector<NodeId> reached() const;
@@ -42,7 +50,10 @@ class TapLinks {
   net::Loop& loop_;
   net::TlsPtr tls_;
   std::vector<StationId> stations_;
-  OnFrame on_frame_;
+  OnFrames on_frames_;
+  std::vector<Tapped> batch_;  // It points into the links, so it goes on before they change.
+  Bytes batch_records_;
+  net::Timer batch_timer_{loop_, [this] { hand_on(); }};
   // The last that any link gave. Two paths share it, which halves what each frame touches in memory.
   std::map<StationId, frames::ConfigurationPtr> configurations_;
   std::map<NodeId, Link> links_;

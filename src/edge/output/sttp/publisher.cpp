@@ -12,9 +12,9 @@ namespace {
 constexpr Duration review_interval = 1s;  // Also the least time between two changes of metadata.
 constexpr Duration greeting_patience = 10s;
 constexpr Duration reading_patience = 15s;
-// What may wait for a subscriber's thread: about four seconds of 3,200 stations, or 15 of a few.
-constexpr std::size_t waiting_values_max = 12'000'000;
-constexpr std::size_t batch_values_least = 12'000;
+// What may wait while a subscriber's thread writes its metadata: 720 MB, or seven seconds of 3,200 stations.
+constexpr std::size_t waiting_values_max = 30'000'000;
+constexpr std::size_t batch_values_least = 15'000;
 
 using SharedValues = std::shared_ptr<const std::vector<sttp::Value>>;
 
