@@ -197,17 +197,21 @@ TEST(Oscillations, BothEndsOfALinkThatDrivesOneAreItsSourcesAndItsEdgesAreNoLoss
   EXPECT_EQ(std::set({event.sources[0].bus, event.sources[1].bus}), std::set({20, 40}));
 }
 
-TEST(Oscillations, AnExciterIsFoundThoughTheLargestSwingIsOfMegawatts) {
-  const Event event = only(events_in(
-      20,
-      [](Moment& moment) {
-        const double wave = std::sin(turn_rad * 0.8 * std::max(moment.time_s - 3, 0.0));
-        moment.vm_pu[2] += 0.005 * wave;
-        moment.injections_pu[0] += wave;
-        moment.injections_pu[4] -= wave;
-      },
-      "kind\n", 15));
-  EXPECT_EQ(event.bus, 30) << event.text;
+TEST(Oscillations, AnExciterIsFoundAmidLargerSwingsOfMegawattsUnlessALoadMakesThose) {
+  const auto source_if = [](int swinging) {
+    return only(events_in(
+                    20,
+                    [=](Moment& moment) {
+                      const double wave = std::sin(turn_rad * 0.8 * std::max(moment.time_s - 3, 0.0));
+                      moment.vm_pu[2] += 0.005 * wave;
+                      moment.injections_pu[0] += wave;
+                      moment.injections_pu.at(swinging) -= wave;
+                    },
+                    "kind\n", 15))
+        .bus;
+  };
+  EXPECT_EQ(source_if(4), 30);
+  EXPECT_EQ(source_if(5), 60);
 }
 
 }  // namespace

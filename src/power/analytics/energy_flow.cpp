@@ -76,6 +76,8 @@ class Balances {
       energy.sigmas.push_back(std::sqrt(own.energy.variance() / 2));
       excitation.values.push_back(own.excitation.value.real());
       excitation.sigmas.push_back(std::sqrt(own.excitation.variance() / 2));
+      active_swing.values.push_back(std::abs(own.active.value));
+      active_swing.sigmas.push_back(std::sqrt(own.active.variance()));
       swing.values.push_back(std::sqrt(std::norm(own.active.value) + std::norm(own.reactive.value)));
       swing.sigmas.push_back(std::sqrt(own.active.variance() + own.reactive.variance()));
     }
@@ -87,7 +89,8 @@ class Balances {
   // A driven exciter may make no such energy. But its machine's Mvar rise with its voltage, where every
   // other's fall.
   Amounts excitation;
-  Amounts swing;  // Of its injection.
+  // Of its injection. The first also has the Mvar that branches use which end there.
+  Amounts swing, active_swing;
   // A slight error of phase makes this much out of the energy that only passes to and fro.
   float unsure_energy = 0;
 
@@ -168,7 +171,8 @@ Column restless_loads(const Equipment& equipment, const GridTones& tones, const 
   }
   const float counts_from = std::ranges::max(balances.swing.values) / 4;
   for (BusIndex place = 0; place < equipment.bus_count(); ++place) {
-    const float own = balances.swing.least(place, clean_sigmas) - 3 * loads_pu[place] * voltage_swings[place];
+    const float own =
+        balances.active_swing.least(place, clean_sigmas) - 3 * loads_pu[place] * voltage_swings[place];
     if (loads_pu[place] > 0 && own > counts_from && balances.energy.least(place, -energy_sigmas) > 0)
       drives[place] = own;
   }
@@ -196,8 +200,8 @@ void find_sources(const Equipment& equipment, const Tick& now, const GridTones& 
     return now.state_of(branch) == branch_flag::open || is_traced(equipment, tones, branch);
   });
   const Balances balances(equipment, tones, places);
-  Column drives = proven_drives(equipment, tones, places, balances);
-  if (std::ranges::max(drives) == 0) drives = restless_loads(equipment, tones, places, balances);
+  Column drives = restless_loads(equipment, tones, places, balances);
+  if (std::ranges::max(drives) == 0) drives = proven_drives(equipment, tones, places, balances);
   if (std::ranges::max(drives) == 0)
     drives = cleanest_swing(balances, drive == Drive::steady ? steady_energy_sigmas : clean_energy_sigmas);
   const float total = std::reduce(drives.begin(), drives.end());
