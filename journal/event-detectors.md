@@ -39,7 +39,7 @@ We tuned on 75 cases from ANDES, of which five stopped too early to be used.
 | A witness needs a jump, not two levels | 11 of 13 trips beside a signed station confirmed | 13 of 13 |
 | Packed tables, and a screen that reads ticks in order | 0.106 cores at 3,000 buses in the storm | 0.058, side by side |
 
-The last but one was found on the fresh cases, so it isn't a fresh figure. The others in docs/use/events.md were taken before it, and those of losses, lines and ringdowns were the same afterwards.
+The last but one was found on the fresh cases, so it isn't a fresh figure. The other figures were taken before it, and those of losses, lines and ringdowns were the same afterwards.
 
 On the tuning cases with a station on one bus in ten and 3% of them silent, 28 of 31 generators, 3 of 6 islands and 5 of 5 sources were right.
 
@@ -78,4 +78,4 @@ We guessed that dark buses lose the source. But WECC has so many junctions that 
 
 ## What is still wrong
 
-Our ordinary grid really has a bus over 1.15 pu in about one small grid in twelve, and the default limit tells of it. We left that, since the alarm is true. A grid that loses step raises further islands and losses that an engineer wouldn't name so.
+Our ordinary grid really has a bus over 1.15 pu in about one small grid in twelve, and the default limit tells of it. We left that, since the alarm is true. A grid that loses step raises further islands that an engineer wouldn't name so. [Later work](oscillation-evidence.md) replaced the ranking of sources.

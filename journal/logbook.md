@@ -49,3 +49,15 @@ A model that hadn't written the code read it and struck it. The first two faults
 | A value is back inside for a moment on each side of a gap in the estimates | The gap counted towards the delay, and the alarm was ended. | A gap of over 2 s starts that delay again. |
 | The rest of the grid goes dark | An island was ended. | It is then `dark`. |
 | The stores return after over 2 minutes | The webhook could move on before a gateway had logged what it kept. | It also waits for that gateway's note. |
+
+## What lived in one gateway's memory
+
+| Lost | Cure | Not chosen |
+|---|---|---|
+| Events that waited for the stores, at a restart | The gateway writes its outbox to its disk once an entry has waited 250 ms. | Writing every entry first would cost a sync every 2 s in calm. |
+| The standby's estimates, when its rank changed: 1.1 s unwatched in the test | One object lasts through all ranks, and through none. | |
+| Trips folded into an island, at a takeover | The island's event carries them. | Its border's names alone can't tell a trip from a branch that was open before. |
+
+The demo then showed over 30 false trips as an island rejoined. In that one tick it still had its own frequency, but no open border. A held trip now stays held until the island ends.
+
+A new fuzzer found at once that an unknown severity threw in whoever listed the event.

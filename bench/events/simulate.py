@@ -100,7 +100,7 @@ def forcings(system: Any, large: list[Truth], random: Any, count: int) -> Iterat
     yield from ({"kind": "wander", "bus": int(seed), "seconds": 90} for seed in random.integers(1e6, size=2))
 
 
-def forcing_of(system: Any, truth: Truth) -> Callable[[float], None]:
+def forcing_of(system: Any, truth: Truth) -> Callable[[float], object]:
     """An HVDC link is two loads that swing against each other. Both converters draw Mvar with their MW."""
     def swing_loads(wave: float) -> None:
         for row, sign in zip(truth.get("loads", []), (1, -1)):
