@@ -34,6 +34,17 @@ TEST(Frame, MatchesTheStandardsVectors) {
   EXPECT_EQ(to_hex(encode_command(1, Command::start)), "aa410012000100000000000000000002950f");
 }
 
+TEST(Frame, TheChecksumOfEveryLengthIsThatOfOneBitAtATime) {
+  Bytes bytes;
+  std::uint16_t crc = 0xFFFF;
+  for (std::uint32_t state = 1; bytes.size() < 600;) {
+    ASSERT_EQ(checksum(Bytes(bytes)), crc) << bytes.size();
+    state = state * 1'664'525 + 1'013'904'223;
+    crc ^= bytes.emplace_back(state >> 24) << 8;
+    for (int bit = 0; bit < 8; ++bit) crc = crc << 1 ^ (crc >= 0x8000 ? 0x1021 : 0);
+  }
+}
+
 TEST(Frame, AnyFlippedBitIsCaught) {
   Bytes frame = sample_frame(sample_stream(7), noon);
   for (std::size_t bit = 0; bit < 8 * frame.size(); ++bit) {

@@ -5,25 +5,6 @@
 namespace meridian::c37118 {
 namespace {
 
-constexpr std::uint16_t polynomial = 0x1021;
-constexpr std::size_t stride = 8;
-
-// Entry [k][b] is the remainder of byte b followed by k zero bytes. An estimator checks every frame of a slot
-// just before it solves, so the checksum takes eight independent look-ups a step rather than one.
-constexpr auto remainders = [] {
-  std::array<std::array<std::uint16_t, 256>, stride> table{};
-  for (unsigned byte = 0; byte < 256; ++byte) {
-    auto remainder = static_cast<std::uint16_t>(byte << 8);
-    for (auto& row : table) {
-      for (int bit = 0; bit < 8; ++bit) {
-        remainder = static_cast<std::uint16_t>(remainder << 1 ^ ((remainder & 0x8000) != 0 ? polynomial : 0));
-      }
-      row[byte] = remainder;
-    }
-  }
-  return table;
-}();
-
 bool starts_a_month(std::int64_t second) {
   constexpr std::int64_t seconds_a_day = 86'400;
   if (second % seconds_a_day != 0) return false;
@@ -51,17 +32,6 @@ bool in_leap_second(Stamp stamp) {
   // before, and has `occurred` set by then.
   return (flags == leap_pending && starts_a_month(stamp.second)) ||
          (flags == leap_occurred && starts_a_month(std::int64_t{stamp.second} + 1));
-}
-
-std::uint16_t checksum(ByteView bytes) {
-  unsigned crc = 0xFFFF;
-  for (; bytes.size() >= stride; bytes = bytes.subspan(stride)) {
-    crc = remainders[7][bytes[0] ^ (crc >> 8)] ^ remainders[6][bytes[1] ^ (crc & 0xFF)] ^
-          remainders[5][bytes[2]] ^ remainders[4][bytes[3]] ^ remainders[3][bytes[4]] ^
-          remainders[2][bytes[5]] ^ remainders[1][bytes[6]] ^ remainders[0][bytes[7]];
-  }
-  for (const std::uint8_t byte : bytes) crc = (crc << 8 & 0xFFFF) ^ remainders[0][byte ^ (crc >> 8)];
-  return static_cast<std::uint16_t>(crc);
 }
 
 std::optional<Header> read_header(ByteView frame) {

@@ -140,8 +140,11 @@ void read_frames(const Shape& shape, std::size_t row_count, std::uint8_t* table,
   const std::size_t stride = shape.row_size();
   std::vector<std::int32_t> column(row_count);
   const auto scatter = [&](Field field) {
-    for (std::size_t row = 0; row < row_count; ++row)
-      put(table + row * stride + field.offset, field.width, column[row]);
+    // By value, or each byte that is written could have changed them.
+    const auto of_width = [values = Column(column), at = table + field.offset, stride](auto width) {
+      for (std::size_t row = 0; row < values.size(); ++row) put(at + row * stride, width, values[row]);
+    };
+    field.width == 4 ? of_width(std::integral_constant<std::size_t, 4>{}) : of_width(field.width);
   };
   const auto read = [&](Field field) {
     columns.read(column);

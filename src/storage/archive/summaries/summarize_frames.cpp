@@ -5,44 +5,43 @@
 namespace meridian::archive {
 namespace {
 
+constexpr std::uint16_t exact_delays_ms = 256;
+constexpr std::size_t values_at_once = 1000;  // They stay in the first cache.
+
 // Keeps the histogram of a long backfill small.
 std::uint16_t coarsen(std::uint16_t delay_ms) {
-  const int dropped_bits = delay_ms < 256 ? 0 : static_cast<int>(std::bit_width(delay_ms)) - 6;
+  const int dropped_bits = static_cast<int>(std::bit_width(delay_ms)) - 6;
   return static_cast<std::uint16_t>(delay_ms >> dropped_bits << dropped_bits);
 }
 
-// It ranks angles without an arc tangent, which would cost ten times all the rest.
-struct RunningSums : Sums {
-  Extent rank;  // The way round a diamond: from -2 at -180 degrees to 2 at 180.
+// It ranks angles without an arc tangent, which would cost ten times all the rest. A rank is the way round a
+// diamond: from -2 at -180 degrees to 2 at 180.
+double angle_deg_of(double rank) {
+  const double across = 1 - std::abs(rank);
+  return to_degrees(std::atan2(std::copysign(1 - std::abs(across), rank), across));
+}
 
-  void add(double value) {
-    if (!std::isfinite(value)) return;
-    ++count;
-    magnitudes += value;
-    magnitude.widen({value, value});
-  }
-
-  void add(Complex value) {
-    const double size = std::sqrt(std::norm(value));
-    if (!std::isfinite(size)) return;
-    add(size);
-    const Complex unit = size > 0 ? value * (1 / size) : 1;
-    directions += unit;
-    const double across = unit.real() / (std::abs(unit.real()) + std::abs(unit.imag()));
-    const double own_rank = std::copysign(1 - across, unit.imag());
+// Of one column of a table. A column at a time keeps the sums in registers.
+Sums sum_column(std::span<const Complex> table, std::size_t column, std::size_t columns, bool is_phasor) {
+  Sums sums;
+  Extent rank;
+  for (std::size_t at = column; at < table.size(); at += columns) {
+    const Complex value = table[at];
+    const double size = is_phasor ? std::sqrt(std::norm(value)) : value.real();
+    if (!std::isfinite(size)) continue;
+    ++sums.count;
+    sums.magnitudes += size;
+    sums.magnitude.widen({size, size});
+    if (!is_phasor) continue;
+    const Complex ray = size > 0 ? value : 1;
+    sums.directions += size > 0 ? value * (1 / size) : 1;
+    const double own_rank =
+        std::copysign(1 - ray.real() / (std::abs(ray.real()) + std::abs(ray.imag())), ray.imag());
     rank.widen({own_rank, own_rank});
   }
-
-  [[nodiscard]] Sums with_angles() const {
-    Sums sums = static_cast<const Sums&>(*this);
-    const auto angle_of = [](double of_rank) {
-      const double across = 1 - std::abs(of_rank);
-      return to_degrees(std::atan2(std::copysign(1 - std::abs(across), of_rank), across));
-    };
-    if (rank.low <= rank.high) sums.angle_deg = {angle_of(rank.low), angle_of(rank.high)};
-    return sums;
-  }
-};
+  if (rank.low <= rank.high) sums.angle_deg = {angle_deg_of(rank.low), angle_deg_of(rank.high)};
+  return sums;
+}
 
 struct FrameSummarizing {
   const Query& query;
@@ -62,27 +61,27 @@ class BlockSummaries final : public Part {
     count_arrival(slot);
     for (const CheckedFrame& frame : slot.frames) {
       if (frame.copy != 1) continue;
-      const bool is_left_out = frame.copies > 1 || frame.objection();
-      const bool is_late = frame.timing.is_late(), is_unconfirmed = frame.is_unconfirmed();
-      for (auto& [channel, sums] : running_) {
-        const std::uint64_t before = sums.count;
-        if (is_left_out) {
-          ++sums.left_out;
-        } else if (channel < 0) {
-          sums.add(frame.decoded.frequency_hz);
-        } else {
-          sums.add(frame.values_pu[channel]);
-        }
-        if (is_late) sums.marked[0] += sums.count - before;
-        if (is_unconfirmed) sums.marked[1] += sums.count - before;
+      if (frame.copies > 1 || frame.objection()) {
+        for (SignalSums& signal : parts_.back().values.signals) ++signal.sums.left_out;
+        continue;
       }
+      if (const std::array marks{frame.timing.is_late(), frame.is_unconfirmed()};
+          marks != marks_ || rows_.size() >= values_at_once) {
+        add_up_rows();
+        marks_ = marks;
+      }
+      for (const int channel : channels_)
+        rows_.push_back(channel < 0 ? frame.decoded.frequency_hz : frame.values_pu[channel]);
     }
   }
 
   void close() override {
-    for (std::size_t at = 0; at < running_.size(); ++at)
-      parts_.back().values.signals[at].sums = running_[at].second.with_angles();
-    running_.clear();
+    if (parts_.empty()) return;
+    add_up_rows();
+    for (std::uint16_t delay_ms = 0; delay_ms < exact_delays_ms; ++delay_ms) {
+      if (const auto count = std::exchange(short_delays_[delay_ms], 0); count > 0)
+        parts_.back().frames.arrivals.count_delay(delay_ms, count);
+    }
   }
 
   void finish() override {
@@ -98,8 +97,18 @@ class BlockSummaries final : public Part {
     Summary values, frames;
   };
 
+  void add_up_rows() {
+    for (std::size_t column = 0; column < channels_.size(); ++column) {
+      Sums sums = sum_column(rows_, column, channels_.size(), channels_[column] >= 0);
+      sums.marked = {marks_[0] ? sums.count : 0, marks_[1] ? sums.count : 0};
+      parts_.back().values.signals[column].sums.merge(sums);
+    }
+    rows_.clear();
+  }
+
   void begin_part(const StationSlot& slot) {
     close();
+    channels_.clear();
     IntervalPart& part = parts_.emplace_back(IntervalPart{task_.intervals.at(slot.slot())});
     station_ = slot.station();
     model_ = &slot.model;
@@ -113,14 +122,14 @@ class BlockSummaries final : public Part {
     if (task_.detail == Detail::arrivals) return;
     if (task_.query.wants(std::string(frequency_name))) {
       part.values.signals.emplace_back();
-      running_.emplace_back(-1, RunningSums{});
+      channels_.push_back(-1);
     }
     for (int at = 0; at < std::ssize(slot.channels); ++at) {
       const grid::Channel& channel = slot.channels[at];
       if (!task_.query.wants(channel)) continue;
       part.values.signals.push_back(
           {channel.name, static_cast<float>(grid::base_value_of(model_->network, channel))});
-      running_.emplace_back(at, RunningSums{});
+      channels_.push_back(at);
     }
   }
 
@@ -146,7 +155,7 @@ class BlockSummaries final : public Part {
     arrivals.readings += copies;
     arrivals.conflicts += copies > 1 ? 1 : 0;
     arrivals.unusable += is_usable ? 0 : 1;
-    arrivals.count_delay(coarsen(delay_ms), 1);
+    delay_ms < exact_delays_ms ? void(++short_delays_[delay_ms]) : arrivals.count_delay(coarsen(delay_ms), 1);
     // A faster device has several frames in a slot.
     if (arrivals.stretches.empty() || arrivals.stretches.back().last < slot.slot())
       arrivals.append({model_from_, data_rate != 0 ? data_rate : listed_rate_, slot.slot(), slot.slot()},
@@ -160,7 +169,10 @@ class BlockSummaries final : public Part {
   Slot until_ = 0, model_from_ = 0;
   const grid::Model* model_ = nullptr;
   int listed_rate_ = 0;
-  std::vector<std::pair<int, RunningSums>> running_;  // By channel; -1 is the frequency.
+  std::vector<int> channels_;    // Of its signals; -1 is the frequency.
+  std::vector<Complex> rows_;    // A value of each, for the readings that are yet to be added up.
+  std::array<bool, 2> marks_{};  // Of all those, as Sums::marked.
+  std::array<std::uint32_t, exact_delays_ms> short_delays_{};  // Counts that are yet to be added.
 };
 
 }  // namespace

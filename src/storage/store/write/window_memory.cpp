@@ -17,7 +17,9 @@ void WindowMemory::Unmap::operator()(std::byte* page) const { munmap(page, huge_
 
 WindowMemory::~WindowMemory() {
   const std::scoped_lock lock(spare_->mutex_);
-  if (pages_.size() > spare_->pages_.size()) pages_.swap(spare_->pages_);
+  spare_->pages_max_ = std::max(spare_->pages_max_, pages_.size());
+  for (; !pages_.empty() && spare_->pages_.size() < spare_->pages_max_; pages_.pop_back())
+    spare_->pages_.push_back(std::move(pages_.back()));
 }
 
 WindowMemory::Page WindowMemory::take_page() {

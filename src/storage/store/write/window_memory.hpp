@@ -19,11 +19,12 @@ class WindowMemory final : public std::pmr::memory_resource {
   using Page = std::unique_ptr<std::byte, Unmap>;
 
  public:
-  // The pages of the window that went last.
+  // The pages of windows that have gone: as many as the largest had.
   class Spare {
     friend WindowMemory;
     std::mutex mutex_;
     std::vector<Page> pages_;
+    std::size_t pages_max_ = 0;
   };
 
   explicit WindowMemory(std::shared_ptr<Spare> spare) : spare_(std::move(spare)) {}
