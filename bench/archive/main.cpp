@@ -36,6 +36,8 @@ int main(int argc, char** argv) {
   fill->add_option("site", filling.site)->required();
   fill->add_option("--hours", filling.hours)->capture_default_str();
   fill->add_option("--stations", filling.stations, "Those that have frames (default: all)")->delimiter(',');
+  fill->add_option("--window-every", filling.window_every, "The others stay empty")
+      ->check(CLI::PositiveNumber);
   fill->add_option("--frame-every", filling.frame_every, "In slots")->check(CLI::PositiveNumber);
   fill->add_option("--estimate-every", filling.estimate_every, "In slots")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);

@@ -72,6 +72,7 @@ void fill_archive(const FillOptions& options) {
   const archive::SlotRange dip{middle, middle + site->settings.rate.slots_in(100ms)};
   shelve_past(*site, archive::window_of(site->slot_at(wall_clock())), span, [&](Window window) {
     std::vector<store::Addition> blocks;
+    if ((window - archive::window_of(middle)) % options.window_every != 0) return blocks;
     for (const grid::Station& station : model->stations) {
       if (options.stations.empty() || std::ranges::count(options.stations, station.id) > 0)
         blocks.push_back(frames_of(*site, station.id, window, options.frame_every, dip));

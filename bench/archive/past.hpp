@@ -16,6 +16,7 @@ struct FillOptions {
   std::filesystem::path site;
   double hours = 720;
   std::vector<StationId> stations;  // None means all.
+  archive::Window window_every = 1;
   Slot frame_every = 1, estimate_every = 1;
 };
 // A past that ends now, with a dip of 100 ms in its middle.

@@ -1,12 +1,11 @@
 """Times trends and completeness on a generated archive, through the command and HTTP, and checks the answers.
 
-    /usr/bin/python3 bench/archive/trends.py build FOLDER --shape month    # 36 GB
-    /usr/bin/python3 bench/archive/trends.py build FOLDER --shape wide     # 20 GB
-    /usr/bin/python3 bench/archive/trends.py build FOLDER --shape dense    # 6 GB
+    /usr/bin/python3 bench/archive/trends.py build FOLDER --shape month
 
-`month` has every frame of two stations for 30 days, and an estimate of 100 buses in each window. `wide` has
-all stations of 11,000 buses for 2.5 hours, with four frames and an estimate in each window. `dense` has two
-minutes of everything, for what summaries cost. The stores start without summaries. A folder that has been
+`month` has two stations for 30 days, with eight frames and an estimate of 100 buses in each window. `day` has
+all stations of 11,000 buses for 24 hours, with 32 frames and an estimate in every 64th window. The widest
+summaries of both are about as large as at the full rate. `dense` has two minutes of everything, for what
+making summaries costs, and reading a span's ends. The stores start without summaries. A folder that has been
 filled is used again. "Cold" drops the summaries' files from the page cache; the kernel may keep their inodes.
 """
 
@@ -27,8 +26,8 @@ from pathlib import Path
 from typing import Any
 
 SHAPES: dict[str, tuple[int, float, list[str]]] = {
-    "month": (100, 720.0, ["--stations=1,6", "--estimate-every=512"]),
-    "wide": (11_000, 2.5, ["--frame-every=128", "--estimate-every=512"]),
+    "month": (100, 720.0, ["--stations=1,6", "--frame-every=64", "--estimate-every=512"]),
+    "day": (11_000, 24.0, ["--window-every=64", "--frame-every=16", "--estimate-every=512"]),
     "dense": (11_000, 2 / 60, []),
 }
 
@@ -94,15 +93,16 @@ class Site:
 
 
 def check_dips(rows: list[dict[str, str]]) -> None:
-    """Every signal and bus is steady, but for one dip to half."""
+    """Every signal and bus is steady, but for one dip to half that lasts six timestamps."""
     series: dict[tuple[str, ...], list[float]] = {}
     for row in rows:
         if row["quantity"] == "magnitude" and row["minimum"]:
             series.setdefault((row["station"], row["channel"], row["bus"]), []).append(float(row["minimum"]))
     assert series
     for minima in series.values():
-        lowest, second, *_, highest = sorted(minima)
-        assert abs(lowest / highest - 0.5) < 0.02 and second / highest > 0.98, (lowest, second)
+        highest = max(minima)
+        dips = [minimum / highest for minimum in minima if minimum < 0.98 * highest]
+        assert 1 <= len(dips) <= 6 and all(abs(dip - 0.5) < 0.02 for dip in dips), dips
 
 
 def main() -> None:
