@@ -138,7 +138,7 @@ TEST(Oscillations, ANaturalSwingThatRandomPushesKeepGoingHasNoFalseDampingOrSour
     };
     Ring ring;
     Detectors detectors;
-    for (int second = 0; second < 60; ++second) {
+    for (int second = 0; second < 150; ++second) {
       ring.play(detectors, second, second + 1, script, 15);
       for (const auto& [id, event] : std::exchange(ring.told, {})) {
         ++count;
