@@ -67,5 +67,22 @@ TEST(BookKeeper, FourRestartedStoresVouchForNoReportsUntilTheyHaveReadTheFifths)
   EXPECT_TRUE(reports_at(rig, *rig.stores[0]).is_caught_up);
 }
 
+TEST(BookKeeper, ANewDiskVouchesForThreeCopiesOnlyOnceItHasTheLogbook) {
+  Rig rig;
+  ASSERT_TRUE(rig.wait_for("three_copies"));
+  SimulatedHost& store = *rig.stores[0];
+  Rig::destroy(&store);
+  store.starved_worker = "logbook";
+  store.start();
+  rig.world.run_for(40s);
+  EXPECT_EQ(Rig::status(&store)["caught_up"], true);
+  EXPECT_EQ(Rig::status(&store)["three_copies"], false);
+  EXPECT_EQ(Rig::status(&store)["repair_done"], false);
+  store.kill();
+  store.starved_worker = "";
+  store.start();
+  EXPECT_TRUE(rig.wait_for("three_copies"));
+}
+
 }  // namespace
 }  // namespace meridian::testing

@@ -74,13 +74,14 @@ void BookKeeper::forget(node::Peer peer) {
 
 void BookKeeper::on_tick() {
   if (!is_keeper()) {
-    is_caught_up_ = false;
+    is_caught_up_ = has_saved_catch_up_ = false;
     place_when_read_.reset();
     told_caught_up_.clear();
     return followed_.clear();
   }
   if (life_ == 0) return load();
   follow();
+  has_saved_catch_up_ |= is_caught_up_ && saved_place_ >= place_when_read_;
   answer();
   save();
 }

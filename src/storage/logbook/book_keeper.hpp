@@ -26,6 +26,8 @@ class BookKeeper {
   void on_store_caught_up() { knows_losses_ = true; }
   void on_loss(Span span);  // Entries about it may have gone with the disks.
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_ || !is_keeper(); }
+  // What it caught up on has been synced too, so another keeper may now go.
+  [[nodiscard]] bool has_saved_catch_up() const { return has_saved_catch_up_ || !is_keeper(); }
   [[nodiscard]] Cursor end_of_synced() const { return {life_, synced_.last_place()}; }
   // Null until it has every saved entry.
   [[nodiscard]] const Book* whole_book() const { return is_caught_up_ ? &book_ : nullptr; }
@@ -59,7 +61,7 @@ class BookKeeper {
   Book book_, synced_;
   std::optional<std::uint64_t> place_when_read_;  // When it had read all that the others have.
   std::uint64_t life_ = 0;                        // Until the file is loaded.
-  bool is_busy_ = false, is_caught_up_ = false, knows_losses_ = false;
+  bool is_busy_ = false, is_caught_up_ = false, has_saved_catch_up_ = false, knows_losses_ = false;
   Duration retry_at_{};
 
   std::uint64_t saved_place_ = 0;

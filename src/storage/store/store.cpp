@@ -278,7 +278,7 @@ class Store final : public node::Node {
                           {"caught_up", has_caught_up() && has_saved_summaries()},
                           {"three_copies", has_three_copies()},
                           {"logbook_caught_up", logbook_.is_caught_up() && switching_.is_caught_up()},
-                          {"repair_done", repair_.is_done() && has_saved_summaries()},
+                          {"repair_done", repair_.is_done() && has_saved_other_records()},
                           {"repair_lacks_room", repair_.lacks_room()},
                           {"receipts_done", auditor_.is_done(now)},
                           {"summaries_done", summaries_.is_done()},
@@ -364,7 +364,12 @@ class Store final : public node::Node {
   }
   // Or at this one. Until it has caught up, its disk counts as lost even if it has every frame.
   [[nodiscard]] bool has_three_copies() const {
-    return has_caught_up() && has_saved_summaries() && repair_.has_three_copies() && !wiped_until();
+    return has_caught_up() && has_saved_other_records() && repair_.has_three_copies() && !wiped_until();
+  }
+
+  // A roster change lets a store go on the others' word, which must cover events and SCADA's reports too.
+  [[nodiscard]] bool has_saved_other_records() const {
+    return has_saved_summaries() && logbook_.has_saved_catch_up() && switching_.has_saved_catch_up();
   }
 
   // Where none outlasts its blocks, all can be made again.
