@@ -212,3 +212,9 @@ Second copies fell to 2 to 5% of the bytes, and the relays kept their subscriber
 estimates before it, which with a round trip of 60 ms is probably what passes the deadline. The run cost 36 core-hours. Stations' machines now get three threads on four cores.
 
 **The question for 82,000 buses** (283 machines, the fewest that the plan's limits allow): in one zone, 30,000 buses skipped nothing. Do 17 cells reach 1,000 subscribers for two minutes of calm, and two of the storm with a machine of each role killed? And at what age and cost?
+
+They do, for subscribers of one cell, who skipped nothing. The first subscriber had each estimate after 35 ms in calm and 39 in the storm, and never later than 45. With three threads the stations sent 0.04% of their frames late, where at 30,000 buses it had been 3%,
+and only 4% of the estimates were unusable as sent, where it had been 59%. So that had been the rig. Subscribers of the whole grid skipped 376 of 7,200 timestamps in calm and 4,688 in the storm. Each of their 25 gateways took in 333 to 390 Mbit/s in calm, twice a whole feed,
+presumably as nearly every timestamp is corrected. The plan had counted only what they send. One judge's grading hung, and its 339 calm timestamps are ungraded. The cluster cost 335 core-hours, of which 92 went on starting it and copying the kit.
+
+**The question for a third loss of a zone**: was the second one's miss the simulators' too? The site and its machines are the same, and each stations' machine has five threads on six cores.
