@@ -29,7 +29,16 @@ constexpr int failed_channels_max = 2;
 }  // namespace
 
 ResidualTest::ResidualTest(const Layout& layout, Team& team, const Taps* taps)
-    : layout_(layout), team_(team), taps_(taps), shadows_(layout.bus_count) {}
+    : layout_(layout), team_(team), taps_(taps), shadows_(layout.bus_count) {
+  for (BranchIndex branch = 0; branch < layout.rows->branch_count(); ++branch) {
+    const auto currents = layout.currents_on[branch];
+    if (currents.size() != 2) continue;
+    const Meter& meter = layout.meters[currents.front()];
+    const double own_share = alarm_score * meter.variance_relative;
+    const double most = own_share < 1 ? alarm_score * meter.variance_fixed / (1 - own_share) : solver::absent;
+    twice_metered_.push_back({currents.front(), static_cast<float>(1.01 * most)});
+  }
+}
 
 bool ResidualTest::in_shadow(BusIndex bus) const { return shadows_[bus] > 0; }
 
@@ -77,7 +86,7 @@ void ResidualTest::score_idle_branch(BranchIndex branch, const solver::Problem& 
     return solution.used[channel] != 0 &&
            std::norm(value) <= alarm_score * layout_.meters[channel].variance_of(value);
   };
-  if (currents.size() != 2 || !std::ranges::all_of(currents, reads_nothing)) return;
+  if (!std::ranges::all_of(currents, reads_nothing)) return;
   const FlowMisfit misfit = flow_misfit(layout_, problem, solution, branch);
   if (misfit.redundancy >= solver::redundancy_min && misfit.score > alarm_score)
     found.push_back({currents.front(), misfit.score});
@@ -167,10 +176,13 @@ const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Probl
     std::vector<Suspect> idle;
     team_.run(taps_ != nullptr ? 2 : 1, [&](int task) {
       if (task == 0) {
-        return gather(team_, layout_.rows->branch_count(), 1024, idle,
-                      [&](BranchIndex branch, std::vector<Suspect>& found) {
-                        score_idle_branch(branch, problem, solution, found);
-                      });
+        return gather(
+            team_, static_cast<int>(twice_metered_.size()), 1024, idle,
+            [&](int at, std::vector<Suspect>& found) {
+              const auto [current, idle_squared_max] = twice_metered_[at];
+              if (solution.used[current] != 0 && std::norm(problem.values_pu[current]) <= idle_squared_max)
+                score_idle_branch(layout_.places[current], problem, solution, found);
+            });
       }
       for (const Taps::Move& move : taps_->moves(problem, solution, solver, candidate_score))
         candidates_.push_back({move.row, move.score + (alarm_score - turn_score), false, move.branch});

@@ -48,7 +48,14 @@ class ResidualTest {
                                const solver::Solver& solver);
   void cast_shadow(RowIndex row, double level, int full_hops, int hops_max);
 
+  // A branch's first current of two. If its |z|² is any larger, it doesn't read as nothing.
+  struct TwiceMetered {
+    ChannelIndex current;
+    float idle_squared_max;
+  };
+
   const Layout& layout_;
+  std::vector<TwiceMetered> twice_metered_;
   Team& team_;
   const Taps* taps_;
   std::vector<Suspect> candidates_;
