@@ -387,9 +387,8 @@ void FullSolve::find_suspects(int round) {
 }
 
 void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quarantined,
-                      const UsualSteps& usual, const std::function<SignedSolve*()>& anchor_if_ready,
-                      Selection& selection) {
-  const int changes = selection.changes();
+                      const UsualSteps& usual, Selection& selection) {
+  changes_when_weighed_ = selection.changes();
   // Where the tests took nothing out last time, the solve needn't wait to hear that they don't this time.
   const bool beside = nothing_taken_out_ && team_.threads() > 1;
   team_.run(beside ? 2 : 1, [&](int task) { task == 0 ? weigh(values_pu, selection) : expect(selection); });
@@ -408,8 +407,12 @@ void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quaran
     if (selection.closed(branch)) selection.set_branch(branch, BranchState::in_doubt);
   }
   doubt_idle_branches_beside_open(layout_, values_pu, selection);
-  nothing_taken_out_ = selection.changes() == changes;
-  SignedSolve* const anchor = nothing_taken_out_ ? nullptr : anchor_if_ready();
+}
+
+void FullSolve::solve_first(std::span<const Complex> values_pu, SignedSolve* finished_anchor,
+                            const Selection& selection) {
+  nothing_taken_out_ = selection.changes() == changes_when_weighed_;
+  SignedSolve* const anchor = nothing_taken_out_ ? nullptr : finished_anchor;
   team_.run(anchor != nullptr ? 2 : 1, [&](int task) {
     if (task == 1) {
       anchor->undisputed(selection);

@@ -12,10 +12,12 @@ class FullSolve {
  public:
   FullSolve(const Layout& layout, const Taps& taps, double model_error, Team& team);
 
-  // The neighbour test and the first solve, which don't need the signed solve and so can run beside it. If it
-  // has finished by the time of that solve, it gets a head start on what finish() will ask of it.
+  // The neighbour test, and then the first solve. They don't need the signed solve, and so can run beside it.
+  // If it has finished by the time of the second, it gets a head start on what finish() will ask of it.
   void begin(std::span<const Complex> values_pu, const Culprits& quarantined, const UsualSteps& usual,
-             const std::function<SignedSolve*()>& anchor_if_ready, Selection& selection);
+             Selection& selection);
+  void solve_first(std::span<const Complex> values_pu, SignedSolve* finished_anchor,
+                   const Selection& selection);
   // Blames and solves again until every test passes. If the rounds run out first, what still fails is flagged
   // as unfinished.
   void finish(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
@@ -33,10 +35,8 @@ class FullSolve {
   [[nodiscard]] const solver::Solver& solver() const { return solver_; }
   // After begin: the stations in quarantine for their injections tell the truth again, and are in use.
   [[nodiscard]] bool bends_have_ended() const { return neighbour_test_.held_bends() == HeldBends::ended; }
-  // By the last begin().
+  // By the last solve_first().
   [[nodiscard]] bool took_nothing_out() const { return nothing_taken_out_; }
-  // After begin: finish will have to solve again.
-  [[nodiscard]] bool has_suspects() const { return !suspects_->empty() || taps_are_held_; }
   // After finish: what counts towards a quarantine, or towards its end.
   [[nodiscard]] Culprits convictions(std::span<const Complex> values_pu, const Selection& selection) const;
   // After begin, by bus: near a real event.
@@ -91,6 +91,7 @@ class FullSolve {
   bool taps_are_held_ = false;  // In problem_: for the tests, or by centre_taps().
   const std::vector<ResidualTest::Suspect>* suspects_ = nullptr;  // Of the last solve.
   Culprits convicted_;
+  int changes_when_weighed_ = 0;
   int solves_ = 0;
   bool lies_are_widespread_ = false;
   bool nothing_taken_out_ = true;

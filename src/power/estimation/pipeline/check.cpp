@@ -88,9 +88,9 @@ void Check::solve(const SignedSolve::Verdicts& verdicts, const std::atomic<bool>
   branches_.doubt_unheard(intake_.bits(), remembered_, intake_.values_pu(), selection_);
   doubt_faulted_lines(layout_, analysis_.feeds, intake_.values_pu(), model_error_, selection_);
   lost_flows_.blame(intake_.values_pu(), selection_);
-  full_solve_.begin(
-      intake_.values_pu(), history_.quarantined(time_), usual_steps_,
-      [&] { return is_anchored.load() ? &signed_solve_ : nullptr; }, selection_);
+  full_solve_.begin(intake_.values_pu(), history_.quarantined(time_), usual_steps_, selection_);
+  if (layout_.revision >= Revision::v0_4) branches_.doubt_if_opened_by_liars(intake_.bits(), selection_);
+  full_solve_.solve_first(intake_.values_pu(), is_anchored.load() ? &signed_solve_ : nullptr, selection_);
   flag_frozen(frozen_, selection_);
   if (!full_solve_.bends_have_ended()) history_.flag_fringes(selection_);
 }

@@ -251,6 +251,17 @@ void BranchReader::doubt_unheard(Bits bits, const Remembered& remembered, std::s
   }
 }
 
+void BranchReader::doubt_if_opened_by_liars(Bits bits, Selection& selection) const {
+  const auto is_accused = [&](ChannelIndex current) { return selection.is_accused(current); };
+  const auto is_sound = [&](ChannelIndex current) { return selection.standing(current) == Standing::used; };
+  selection.for_each_switched([&](BranchIndex branch) {
+    const auto currents = layout_.currents_on[branch];
+    if (has_opened(selection, branch) && !ends_of(bits, branch).open &&
+        std::ranges::any_of(currents, is_accused) && std::ranges::none_of(currents, is_sound))
+      selection.set_branch(branch, BranchState::in_doubt);
+  });
+}
+
 bool BranchReader::decide(Bits bits, std::span<const grid::BreakerIndex> silent,
                           std::span<const Complex> values_pu, const LostFlows& lost_flows,
                           const Solved& solved, Selection& selection) const {

@@ -114,6 +114,9 @@ class BranchReader {
   void doubt_unheard(Bits bits, const Remembered& remembered, std::span<const Complex> values_pu,
                      Selection& selection) const;
 
+  // Before the first solve. decide() won't leave a branch open on the word of accused currents alone,
+  // whatever that solve shows, and would then need another.
+  void doubt_if_opened_by_liars(Bits bits, Selection& selection) const;
   // After the tests. Gives each branch that isn't as modelled the state of verdict_on(). True if that changes
   // any. `silent` is as for read().
   bool decide(Bits bits, std::span<const grid::BreakerIndex> silent, std::span<const Complex> values_pu,
