@@ -152,31 +152,43 @@ void Taps::find_exposures(const std::vector<std::vector<solver::Term>>& pulls, c
   }
 }
 
-// What this solve leaves of a move in its residuals. It takes a pass over the whole grid.
-Taps::Information Taps::information_of(const Transformer& transformer, const solver::Problem& problem,
-                                       const solver::Solution& solution, const solver::Solver& solver) const {
-  Transformer used{transformer.branch};
-  for (const Miss& miss : transformer.misses) {
+// With this solve's rows and weights, and what it leaves of a move in its residuals.
+Taps::Transformer Taps::as_solved(const Transformer& usual, const solver::Problem& problem,
+                                  const solver::Solution& solution, const solver::Solver& solver) const {
+  Transformer used{usual.branch};
+  for (const Miss& miss : usual.misses) {
     if (solution.used[miss.row] == 0) continue;
     used.misses.push_back(miss);
     used.weight += std::norm(miss.per_move) / problem.variances[miss.row];
   }
   const std::vector<solver::Term> pull = pull_of(used, problem);
-  std::vector<Complex> shifts(layout_.rows->node_count());
-  for (const solver::Term& term : pull) shifts[term.node] = term.coefficient;
-  solver.multiply_by_covariance(shifts);
+  std::vector<NodeIndex> nodes(pull.size());
+  std::ranges::transform(pull, nodes.begin(), &solver::Term::node);
+  std::vector<Complex> block(nodes.size() * nodes.size());
+  solver.covariance_block(nodes, block);
   double followed = 0;
-  for (const solver::Term& term : pull) followed += (std::conj(term.coefficient) * shifts[term.node]).real();
+  for (auto covariance = block.begin(); const solver::Term& a : pull) {
+    for (const solver::Term& b : pull)
+      followed += (std::conj(a.coefficient) * *covariance++ * b.coefficient).real();
+  }
   constexpr double share_min = 1e-9;  // Less is rounding.
-  if (!(used.weight - followed > share_min * used.weight)) return {.own = solver::absent};
+  used.information =
+      used.weight - followed > share_min * used.weight ? used.weight - followed : solver::absent;
+  return used;
+}
+
+// What the errors that a station's channels share add to the variance of the residuals' pull on a tap. It
+// takes a pass over the whole grid.
+double Taps::shared_variance(const Transformer& used, const solver::Problem& problem,
+                             const solver::Solution& solution, const solver::Solver& solver) const {
+  std::vector<Complex> shifts(layout_.rows->node_count());
+  for (const solver::Term& term : pull_of(used, problem)) shifts[term.node] = term.coefficient;
+  solver.multiply_by_covariance(shifts);
   const auto weight_of = [&](ChannelIndex channel) {
     const auto miss = std::ranges::find(used.misses, channel, &Miss::row);
     return miss == used.misses.end() ? 0 : std::conj(miss->per_move) / problem.variances[channel];
   };
-  return {used.weight - followed,
-          has_shared_errors(layout_)
-              ? variance_from_shared_errors(layout_, problem, solution, shifts, weight_of)
-              : 0};
+  return variance_from_shared_errors(layout_, problem, solution, shifts, weight_of);
 }
 
 // The case's flows give a first score. But a move on a stiff transformer makes the flows round it many times
@@ -212,13 +224,16 @@ std::vector<Taps::Move> Taps::moves(const solver::Problem& problem, const solver
 
   std::vector<Move> found;
   for (std::size_t rank = 0; auto& [transformer, row, pull, usual] : candidates) {
-    const auto [information, shared] =
-        rank++ < rescored_max ? information_of(*transformer, problem, solution, solver) : Information{usual};
+    const bool is_rescored = rank++ < rescored_max;
+    const Transformer used = is_rescored ? as_solved(*transformer, problem, solution, solver) : Transformer{};
+    const double information = is_rescored ? used.information : usual;
     const Complex voltage = solution.voltages_pu[layout_.branches[transformer->branch].from];
     const double size = (pull / voltage).real() / information;
-    const double score = square(size) * std::norm(voltage) * information / (1 + shared / information);
-    if (std::abs(size) > tap_move_min && std::abs(size) < tap_move_max && score > score_min)
-      found.push_back({transformer->branch, row, score});
+    double score = square(size) * std::norm(voltage) * information;
+    if (!(std::abs(size) > tap_move_min && std::abs(size) < tap_move_max && score > score_min)) continue;
+    if (is_rescored && has_shared_errors(layout_))
+      score /= 1 + shared_variance(used, problem, solution, solver) / information;
+    if (score > score_min) found.push_back({transformer->branch, row, score});
   }
   return found;
 }

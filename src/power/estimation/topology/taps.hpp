@@ -44,11 +44,6 @@ class Taps {
     double weight = 0;       // Of a move, if the estimate didn't follow it.
     double information = 0;  // What is left of that in the residuals.
   };
-  // The variance of the residuals' pull on a tap that has not moved.
-  struct Information {
-    double own = 0;     // If every channel's error is its own. A move of 1 adds this much to the pull.
-    double shared = 0;  // What errors that a station's channels share add.
-  };
   struct Exposure {
     float per_variance = 0;  // The sigma that taps add, for each unit of the solve's variance.
     float sigma_min_pu = 0;
@@ -60,9 +55,10 @@ class Taps {
   void list_transformers(const solver::Problem& usual);
   [[nodiscard]] std::vector<solver::Term> pull_of(const Transformer& transformer,
                                                   const solver::Problem& usual) const;
-  [[nodiscard]] Information information_of(const Transformer& transformer, const solver::Problem& problem,
-                                           const solver::Solution& solution,
-                                           const solver::Solver& solver) const;
+  [[nodiscard]] Transformer as_solved(const Transformer& usual, const solver::Problem& problem,
+                                      const solver::Solution& solution, const solver::Solver& solver) const;
+  [[nodiscard]] double shared_variance(const Transformer& used, const solver::Problem& problem,
+                                       const solver::Solution& solution, const solver::Solver& solver) const;
   void find_exposures(const std::vector<std::vector<solver::Term>>& pulls, const solver::Solver& solver,
                       const solver::Solution& usual, double tap_sigma);
 
