@@ -32,6 +32,10 @@ class Lists {
   [[nodiscard]] std::span<const std::int32_t> operator[](std::int32_t key) const {
     return {items_.data() + first_[key], items_.data() + first_[key + 1]};
   }
+  // Those of all the keys in [begin, end).
+  [[nodiscard]] std::span<const std::int32_t> between(std::int32_t begin, std::int32_t end) const {
+    return {items_.data() + first_[begin], items_.data() + first_[end]};
+  }
 
  private:
   Stream<std::int32_t> first_{0};

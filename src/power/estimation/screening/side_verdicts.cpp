@@ -26,6 +26,10 @@ SideVerdicts::SideVerdicts(const Layout& layout, const Sides& sides, const std::
 void SideVerdicts::describe() {
   verdicts_.assign(sides_.count(), {});
   sides_.list_outsiders(outsiders_);
+  between_sides_ = conflicts_;
+  std::erase_if(between_sides_, [&](const ViewPair& pair) {
+    return sides_.side_of(pair.first) == sides_.side_of(pair.second);
+  });
   for (const ChannelIndex view : outsiders_) {
     Side& side = side_of(view);
     const StationIndex station = station_of(view);

@@ -65,8 +65,7 @@ class SideVerdicts {
   // Calls visit(own view, opposing view) both ways round, for each conflict between two sides.
   template <class Visit>
   void for_each_conflict(const Visit& visit) const {
-    for (const auto [first, second] : conflicts_) {
-      if (sides_.side_of(first) == sides_.side_of(second)) continue;
+    for (const auto [first, second] : between_sides_) {
       visit(first, second);
       visit(second, first);
     }
@@ -92,11 +91,12 @@ class SideVerdicts {
   [[nodiscard]] float fit_of_side(ChannelIndex view) const {
     return sides_.fit_of_side(sides_.side_of(view));
   }
-  [[nodiscard]] StationIndex station_of(ChannelIndex view) const { return layout_.meters[view].station; }
+  [[nodiscard]] StationIndex station_of(ChannelIndex view) const { return layout_.owners[view]; }
 
   const Layout& layout_;
   const Sides& sides_;
   const std::vector<ViewPair>& conflicts_;
+  std::vector<ViewPair> between_sides_;
   std::vector<Side> verdicts_;  // By side.
   std::vector<ChannelIndex> outsiders_;
   std::vector<ChannelIndex> undecided_;  // Those of them that lost no quarrel.

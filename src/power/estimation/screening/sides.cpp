@@ -31,6 +31,13 @@ constexpr int buses_per_batch = 512;
 constexpr int branches_per_batch = 512;
 constexpr int split_buses_per_batch = 32;
 
+constexpr int ranks = 96;  // One more is for the links that join nothing.
+
+int rank_of(float fit) {
+  return std::max(ranks * static_cast<int>(!(fit > join_min)),
+                  std::min(std::max(ranks - 1 - static_cast<int>(8 * fit), 0), ranks));
+}
+
 bool is_across_a_ratio(const Layout& layout, ChannelIndex channel) {
   return layout.sights[channel].tap_variance > 0 &&
          !layout.branches[layout.meters[channel].branch].shifts_phase;
@@ -92,7 +99,8 @@ void Sides::for_each_pair_at(BusIndex bus, const Visit& visit) const {
 
 // For a view whose claim exists. A blurred one that agrees with sharper ones doesn't vouch for them.
 inline bool Sides::vouches(ChannelIndex channel) const {
-  return sharp_[channel] != 0 || views_[channel].variance <= 2 * claims_[claim_of_[channel]].variance;
+  return (sharp_[channel] |
+          static_cast<int>(views_[channel].variance <= 2 * claims_[claim_of_[channel]].variance)) != 0;
 }
 
 void Sides::weigh_bus(BusIndex bus) {
@@ -204,6 +212,7 @@ const std::vector<ViewPair>& Sides::compare(const solver::Problem& problem) {
     task == 0 ? team_.run_ranges(layout_.channel_count, 1024, take_views) : forget_splits();
   });
   team_.run_ranges(layout_.bus_count, buses_per_batch, [&](int begin, int end) {
+    prefetch_entries(layout_.viewers_of.between(begin, end), views_);
     for (int at = begin; at < end; ++at) weigh_bus(weighing_order_[at]);
   });
   split_turned_buses();
@@ -320,7 +329,7 @@ inline void Sides::add_link(Claim first, Claim second, float fit, Batch& batch) 
   const bool sure = (static_cast<int>(fit >= sure_fit) &
                      static_cast<int>(std::max(first, second) < layout_.bus_count)) != 0;
   batch.sure.offer({first, second}, sure);
-  batch.weak.offer({first, second, fit}, !sure);
+  batch.weak.offer({first, second, fit, 0}, !sure);
 }
 
 [[gnu::flatten]] void Sides::link_across(BranchIndex begin, BranchIndex end, const Selection& selection,
@@ -444,6 +453,9 @@ const std::vector<Sides::Jump>& Sides::link(const UsualSteps& usual, const Selec
                 batches_[number]);
     for (std::size_t at = split_.size() * number / across; at < split_.size() * (number + 1) / across; ++at)
       link_within(split_[at], batches_[across + number]);
+    for (Batch* batch : {&batches_[number], &batches_[across + number]}) {
+      for (Link& link : batch->weak.kept()) link.rank = rank_of(link.fit);
+    }
   });
   for (const Batch& batch : batches_)
     jumps_.insert(jumps_.end(), batch.jumps.kept().begin(), batch.jumps.kept().end());
@@ -460,21 +472,15 @@ void Sides::join_sure_links() {
 
 // A counting sort: the order within a step of an eighth doesn't matter, as long as it is always the same.
 void Sides::sort_weak_links() {
-  static constexpr int ranks = 96;  // One more is for those that join nothing.
-  const auto rank_of = [](const Link& link) {
-    return std::max(ranks * static_cast<int>(!(link.fit > join_min)),
-                    std::clamp(ranks - 1 - static_cast<int>(8 * link.fit), 0, ranks));
-  };
   std::array<std::int32_t, ranks + 2> starts{};
   for (const Batch& batch : batches_) {
-    for (const Link& link : batch.weak.kept()) ++starts[rank_of(link) + 1];
+    for (const Link& link : batch.weak.kept()) ++starts[link.rank + 1];
   }
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
   sorted_links_.resize(starts.back());
   const std::int32_t joining = starts[ranks];
   for (const Batch& batch : batches_) {
-    for (const Link& link : batch.weak.kept())
-      sorted_links_[starts[rank_of(link)]++] = {link.first, link.second};
+    for (const Link& link : batch.weak.kept()) sorted_links_[starts[link.rank]++] = {link.first, link.second};
   }
   sorted_links_.resize(joining);
 }
@@ -659,7 +665,7 @@ std::vector<float> Sides::border_fits(std::span<const StationIndex> without) con
       return;
     const Claim inside = first == trusted ? link.first : link.second;
     const auto is_its_own = [&](ChannelIndex viewer) {
-      return claim_of_[viewer] == inside && layout_.meters[viewer].station == without[side];
+      return claim_of_[viewer] == inside && layout_.owners[viewer] == without[side];
     };
     if (std::ranges::none_of(layout_.viewers_of[bus_of_claim_[inside]], is_its_own))
       found.emplace_back(side, link.fit);

@@ -81,6 +81,7 @@ class Sides {
   struct Link {
     Claim first, second;
     float fit;
+    std::int32_t rank;  // Its turn to be joined.
   };
   using Pair = grid::DisjointSets::Pair;
   // The links across some branches, or within some split buses. One thread makes them.
