@@ -1,8 +1,12 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdint>
 #include <cstring>
+#include <functional>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -28,17 +32,30 @@ void for_each_difference(FlagsView a, FlagsView b, const Visit& visit) {
   }
 }
 
-// Calls visit(index) where a byte is not 0. Quick when that is seldom.
+// A bit for each of up to 64 bytes that is not 0.
+[[gnu::always_inline]] inline std::uint64_t bits_of(std::span<const std::byte> bytes) {
+  static_assert(std::endian::native == std::endian::little);
+  constexpr std::uint64_t low_bits = 0x7f7f7f7f7f7f7f7f;
+  constexpr std::uint64_t gatherer = 0x0002040810204081;  // Brings the bytes' top bits into the top byte.
+  std::array<std::uint64_t, 8> words{};
+  std::memcpy(words.data(), bytes.data(), bytes.size());
+  if (std::reduce(words.begin(), words.end(), std::uint64_t{0}, std::bit_or{}) == 0) return 0;
+  std::uint64_t bits = 0;
+  for (const std::uint64_t word : words) {
+    const std::uint64_t top_bits = (((word & low_bits) + low_bits) | word) & ~low_bits;
+    bits = bits >> 8 | (top_bits * gatherer >> 56 << 56);
+  }
+  return bits;
+}
+
+// Calls visit(index) where a byte is not 0. That must change no later byte.
 template <class Visit>
 void for_each_set(std::span<const std::byte> bytes, const Visit& visit) {
-  for (std::size_t begin = 0; begin < bytes.size(); begin += sizeof(std::uint64_t)) {
-    const std::size_t end = std::min(begin + sizeof(std::uint64_t), bytes.size());
-    std::uint64_t word = 1;
-    if (end - begin == sizeof word) std::memcpy(&word, &bytes[begin], sizeof word);
-    if (word == 0) continue;
-    for (std::size_t index = begin; index < end; ++index) {
-      if (bytes[index] != std::byte{0}) visit(static_cast<std::int32_t>(index));
-    }
+  constexpr std::size_t piece = 64;
+  for (std::size_t begin = 0; begin < bytes.size(); begin += piece) {
+    std::uint64_t bits =
+        begin + piece <= bytes.size() ? bits_of(bytes.subspan(begin, piece)) : bits_of(bytes.subspan(begin));
+    for (; bits != 0; bits &= bits - 1) visit(static_cast<std::int32_t>(begin) + std::countr_zero(bits));
   }
 }
 
