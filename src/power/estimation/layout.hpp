@@ -32,6 +32,11 @@ class Lists {
   [[nodiscard]] std::span<const std::int32_t> operator[](std::int32_t key) const {
     return {items_.data() + first_[key], items_.data() + first_[key + 1]};
   }
+  // Before a search that reads many of them out of order.
+  [[gnu::always_inline]] void fetch() const {
+    solver::fetch_whole(first_);
+    solver::fetch_whole(items_);
+  }
   // Those of all the keys in [begin, end).
   [[nodiscard]] std::span<const std::int32_t> between(std::int32_t begin, std::int32_t end) const {
     return {items_.data() + first_[begin], items_.data() + first_[end]};

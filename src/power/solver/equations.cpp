@@ -202,6 +202,8 @@ void NormalEquations::eliminate(const Inputs& inputs) {
   factored_rows_.assign(inputs.used.begin(), inputs.used.end());
   factored_pins_.assign(inputs.pinned.begin(), inputs.pinned.end());
   const Pattern& pattern = factor_.pattern();
+  fetch_whole(pattern.slot_of);
+  fetch_whole(pattern.task_at);
   for (Share& share : shares_) share.pinned.clear();
   for_each_flag(inputs.pinned, 1, [&](BusIndex bus) {
     shares_[pattern.task_at[pattern.slot_of[bus]]].pinned.push_back(pattern.slot_of[bus]);

@@ -256,6 +256,7 @@ void Observability::Parts::answer() {
   }
   std::erase_if(pending, [&](RowIndex row) { return settles(row); });
 
+  for (const RowIndex row : pending) prefetch(terms_of(spans[row]).coefficients.data(), spans[row].first);
   for (const BusIndex bus : unknown) column_of[bus] = -1;
   unknown.clear();
   entries.clear();

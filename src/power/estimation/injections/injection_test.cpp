@@ -196,6 +196,8 @@ void InjectionTest::find_excesses(const Evidence& evidence, const Selection& sel
   std::vector<Excess> excesses;
   gather(team_, last_row - first_row, 128, excesses, [&](int index, std::vector<Excess>& found) {
     const InjectionModel::Row& row = model_.rows[first_row + index];
+    solver::fetch_ahead(&row, 1);
+    solver::fetch_ahead(model_.terms.data() + row.first_term, row.last_term - row.first_term);
     const Complex injection = model_.injection_at(first_row + index, evidence.solution.voltages_pu);
     // Written so that NaN, from a bus with no value, passes.
     if (!(std::norm(injection - row.range.nearest_to(injection)) > square(excess_min_pu))) return;

@@ -122,6 +122,8 @@ void Fringe::carry_signed_values(const Evidence& evidence) {
   for (const BusIndex bus : region_) {
     is_open[bus] = evidence.is_anchor(bus) ? 0 : 1;
     solver::prefetch(&expected_[bus]);
+    solver::prefetch(&anchors.voltages_pu[bus]);
+    solver::prefetch(&evidence.solution.voltages_pu[bus]);
     for (const Leg leg : legs_at(bus)) solver::prefetch(&evidence.usual.across(leg.branch));
   }
   // Anchors are seldom far, so few buses are improved twice, and a plain queue is quicker than a heap.
@@ -150,6 +152,12 @@ void Fringe::carry_signed_values(const Evidence& evidence) {
 std::vector<Fringe::Bus> Fringe::find(std::span<const BusIndex> plotted, int lines_max,
                                       const Evidence& evidence, std::span<const BusIndex> lesser) {
   if (plotted.empty() && lesser.empty()) return {};
+  if (!plotted.empty()) {
+    layout_.neighbours_of.fetch();
+    solver::fetch_whole(first_legs_);
+    solver::fetch_whole(evidence.solution.variances);
+    solver::fetch_whole(evidence.signed_state.variances);
+  }
   find_region(plotted, lesser, lines_max + 1);  // The nearest signed value may be further out.
   const Flags ringed = add_pockets(lines_max, evidence);
   if (spurs_ == Spurs::included) add_spurs(lines_max, evidence);

@@ -191,6 +191,7 @@ void SideVerdicts::find_groups_nearby(bool Side::* fate) {
     if (of(view).*fate && of(view).stations > 1 && !of(view).is_behind_a_tap())
       reach(layout_.meters[view].seen_bus, {0, sides_.side_of(view)});
   }
+  if (!queue.empty()) layout_.neighbours_of.fetch();
   for (std::size_t next = 0; next < queue.size(); ++next) {
     const Nearby here = nearby_[queue[next]];
     for (const BusIndex neighbour : layout_.neighbours_of[queue[next]])

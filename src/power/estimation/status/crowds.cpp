@@ -62,6 +62,7 @@ Crowds::Crowds(const Layout& layout, bool widens_sigmas)
 void Crowds::mark_beside_liars(const Evidence& evidence, const Selection& selection) {
   constexpr StationIndex nobody = -1;
   constexpr StationIndex several = -2;
+  layout_.neighbours_of.fetch();
   std::vector<StationIndex> liars(layout_.bus_count, nobody);
   std::vector<std::pair<BusIndex, StationIndex>> ring;
   std::vector<std::pair<BusIndex, StationIndex>> next_ring;
@@ -109,6 +110,8 @@ void Crowds::allow_for_bends(std::span<const BusIndex> plotted, std::span<const 
 // their own buses, and only small lies of the next. Three accused stations in a row give them away. So may an
 // impossible injection, or a signed station that all its neighbours contradict.
 void Crowds::mark_near_crowds(const Evidence& evidence, const Selection& selection, Team& team) {
+  layout_.viewers_of.fetch();
+  solver::fetch_whole(layout_.owners);
   std::vector<BusIndex> plotted, unsettled;
   std::vector<BusIndex> crowded(evidence.absurd.begin(), evidence.absurd.end());
   StationIndex station = -1;

@@ -167,6 +167,10 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
     find_gaps_across(layout, solved, own(idle), note);
     seeds.at(piece) = std::move(found);
   });
+  for (const Quarrel& seed : std::views::join(seeds)) {
+    solver::prefetch(&solved.solution.variances[seed.bus]);
+    prefetch_entries(layout.viewers_of[seed.bus], layout.owners, layout.meters);
+  }
   for (const Quarrel& seed : std::views::join(seeds)) reach(seed.bus, seed.shift_pu, seed.is_over_a_reading);
   for (int hop = 0; hop < reach_hops; ++hop) {
     for (const auto& [bus, shift_pu] : std::exchange(ring, {})) {
