@@ -249,7 +249,9 @@ Layout::Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, Revisio
     if (generator.in_service) has_source[generator.bus] = 1;
     if (generator.in_service || generator.power_max_pu > 0) may_have_source[generator.bus] = 1;
   }
+  shunts_pu.resize(bus_count);
   for (BusIndex bus = 0; bus < bus_count; ++bus) {
+    shunts_pu[bus] = model->network.buses[bus].shunt_pu;
     if (model->network.buses[bus].load_pu.real() < 0) may_have_source[bus] = 1;
   }
 }

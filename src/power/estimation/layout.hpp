@@ -172,6 +172,7 @@ struct Layout {
   Lists channels_touching;              // By bus: channels whose equation has it.
   Lists neighbours_of;                  // By bus.
   std::vector<std::int32_t> island;     // By bus, with the branches as the model has them.
+  Stream<Complex> shunts_pu;            // By bus.
   std::vector<float> shunt_reaches_pu;  // By bus: how far its susceptance may be from the model's.
   Flags has_source;                     // By bus: a generator in service.
   Flags may_have_source;  // By bus: that, one that may have been started since, or a load that gives power.

@@ -57,7 +57,7 @@ class Rows {
   [[nodiscard]] std::span<const InnerNode> inner_nodes() const { return inner_nodes_; }
   // The node itself, or the bus that it stands for.
   [[nodiscard]] BusIndex bus_at(NodeIndex node) const {
-    return node < bus_count() ? node : bus_of(size_ + node - bus_count());
+    return node < bus_count() ? node : ends_[inner_nodes_[node - bus_count()].branch].first;
   }
   // Its inner node, or else its `from` bus.
   [[nodiscard]] NodeIndex from_node(BranchIndex branch) const { return from_nodes_[branch]; }

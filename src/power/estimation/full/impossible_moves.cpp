@@ -34,9 +34,16 @@ Complex ImpossibleMoves::move_of(BranchIndex branch, const solver::Solution& sol
 std::vector<BranchIndex> ImpossibleMoves::find(const solver::Solution& solution, double turn_min_pu) const {
   constexpr double turned_score = 14;  // Once in ten million tests.
   constexpr double noise_share_min = 0.004;
+  const auto has_hardly_moved = [&](BranchIndex branch) {
+    const Complex move_pu = move_of(branch, solution);
+    return !(std::abs(move_pu.imag()) > turn_min_pu || std::abs(move_pu.real()) > tap_move_max);
+  };
+  for (const solver::InnerNode& inner : layout_.rows->inner_nodes())
+    solver::prefetch(&solution.voltages_pu[layout_.rows->ends_of(inner.branch).first]);
   std::vector<BranchIndex> found;
   for (std::int32_t substation = 0; substation < substation_count_; ++substation) {
     const auto branches = substations_[substation];
+    if (std::ranges::all_of(branches, has_hardly_moved)) continue;
     double sum = 0;
     for (const BranchIndex branch : branches) sum += solution.redundancies[layout_.rows->weak_row(branch)];
     const double noise_share = std::max(std::abs(sum - std::round(sum)), noise_share_min);

@@ -29,7 +29,7 @@ Balance balance_at(const Layout& layout, const Solved& solved, const Selection& 
                    BusIndex bus) {
   const solver::Solution& solution = solved.solution;
   const Complex voltage = solution.voltages_pu[bus];
-  const Complex shunt = layout.model->network.buses[bus].shunt_pu;
+  const Complex shunt = layout.shunts_pu[bus];
   const auto injection_of = [&](Complex current) { return direction_of(voltage) * std::conj(current); };
   const auto is_used = [&](ChannelIndex channel) { return solution.used[channel] != 0; };
 

@@ -14,13 +14,18 @@ constexpr Duration release_interval = 750ms;
 
 }  // namespace
 
+Quarantine::Record& Quarantine::record_of(std::int32_t index) {
+  if (index >= std::ssize(records_)) records_.resize(index + 1);
+  return records_[index];
+}
+
 void Quarantine::release_due(Instant now) {
   last_turn_ = std::exchange(turn_, now);
-  std::erase_if(held_, [&](std::int32_t index) { return records_[index].release <= now; });
+  std::erase_if(held_, [&](std::int32_t index) { return record_of(index).release <= now; });
 }
 
 void Quarantine::convict(std::int32_t index, Instant now) {
-  Record& record = records_[index];
+  Record& record = record_of(index);
   if (record.last_conviction == now) return;
   // A solver's turns can be far apart: under overload, at a low rate of frames, or if it makes corrections.
   const Instant lately = std::clamp(last_turn_, now - term_min, now - conviction_memory);
@@ -37,14 +42,14 @@ void Quarantine::convict(std::int32_t index, Instant now) {
 }
 
 void Quarantine::clear(std::int32_t index, Instant now) {
-  Record& record = records_[index];
+  Record& record = record_of(index);
   if (now - record.last_conviction > conviction_memory) record.release = std::min(record.release, now);
 }
 
 std::vector<std::int32_t> Quarantine::held_at(Instant time) const {
   std::vector<std::int32_t> held = held_;
   std::erase_if(held, [&](std::int32_t index) {
-    const Record& record = records_.at(index);
+    const Record& record = records_[index];
     return time <= record.held_from || record.release <= time;
   });
   return held;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_map>
+#include <algorithm>
 #include <vector>
 
 #include "base/time.hpp"
@@ -17,9 +17,9 @@ class Quarantine {
   // It has passed a test. After the convictions of the same timestamp.
   void clear(std::int32_t index, Instant now);
   // Before release_due, which then lets it go.
-  void pardon(std::int32_t index, Instant now) { records_[index].release = now; }
+  void pardon(std::int32_t index, Instant now) { record_of(index).release = now; }
   void forget_from(std::int32_t first) {
-    std::erase_if(records_, [&](const auto& record) { return record.first >= first; });
+    records_.resize(std::min<std::size_t>(records_.size(), first));
     std::erase_if(held_, [&](std::int32_t index) { return index >= first; });
   }
 
@@ -33,7 +33,9 @@ class Quarantine {
     Instant release;
   };
 
-  std::unordered_map<std::int32_t, Record> records_;  // Of all that were ever convicted.
+  Record& record_of(std::int32_t index);
+
+  std::vector<Record> records_;  // Up to the last index that was ever convicted.
   std::vector<std::int32_t> held_;
   Instant turn_, last_turn_;
 };

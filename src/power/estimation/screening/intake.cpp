@@ -117,7 +117,8 @@ std::vector<LoneCopies> Intake::lone_copies() const {
 
 // The selection names a station by its channels, and one that has only breaker bits has none.
 void Intake::apply_or_note(const Finding& finding, Selection& selection) {
-  if (finding.subject == Subject::station && layout_.model->stations.at(finding.index).channel_count == 0)
+  if (finding.subject == Subject::station &&
+      layout_.first_channels.at(finding.index) == layout_.first_channels.at(finding.index + 1))
     return notes_.push_back(finding);
   selection.apply(finding);
 }

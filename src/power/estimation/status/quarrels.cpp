@@ -93,12 +93,13 @@ double shift_by_excess(const Layout& layout, const InjectionModel& injections, c
 
 // The solve holds an idle branch's ends together. If it is really open, they are wrong by a gap that may
 // well be too small for an alarm. Calls reach(bus, shift_pu) for each sign of such a gap.
-void find_gaps_across(const Layout& layout, const Solved& solved, std::span<const BranchIndex> idle,
-                      const auto& reach) {
+void find_gaps_across(const Layout& layout, const Solved& solved, const ShownTies& ties,
+                      std::span<const BranchIndex> idle, const auto& reach) {
   constexpr double telling_score = 6;
   constexpr double telling_gap_pu = 0.005;
   constexpr double noise_factor = 1.5;  // Noise may hide a third of a gap.
   const auto ask_voltages_at = [&](BusIndex bus) {
+    if (!ties.is_read(bus)) return;
     for (const ChannelIndex viewer : layout.viewers_of[bus]) {
       if (layout.places[viewer] < layout.rows->branch_count()) break;
       const double miss_pu = size_of(solved.solution.residuals_pu[viewer]);
@@ -164,7 +165,7 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
     for (const BusIndex bus : own(solved_injections.in_excess()))
       note(bus, shift_by_excess(layout, injections, solved, selection, model_error, bus,
                                 solved_injections[bus].injection_pu));
-    find_gaps_across(layout, solved, own(idle), note);
+    find_gaps_across(layout, solved, ties, own(idle), note);
     seeds.at(piece) = std::move(found);
   });
   for (const Quarrel& seed : std::views::join(seeds)) {
