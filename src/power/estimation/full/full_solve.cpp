@@ -374,16 +374,19 @@ void FullSolve::find_suspects(int round) {
     suspects_ = &residual_test_.find(problem_, *solution_, solver_, round,
                                      [&](RowIndex row) { return neighbour_test_.is_likely_fault(row); });
   };
-  test();
-  // Where a sensor is at fault, even a small turn helps to tell which.
-  const double turn_min_pu = suspects_->empty() || neighbour_test_.found_a_plot() ? held_turn_min_pu : 0;
+  // Where a sensor is at fault, even a small turn helps to tell which. Only that needs a test before the
+  // hold.
+  const bool is_plot = neighbour_test_.found_a_plot();
+  if (!is_plot) test();
+  const double turn_min_pu = is_plot || suspects_->empty() ? held_turn_min_pu : 0;
   const std::vector<BranchIndex> held = impossible_moves_.find(*solution_, turn_min_pu);
-  if (held.empty()) return;
-  for (const BranchIndex branch : held) changed_[layout_.rows->weak_row(branch)] = 1;
-  impossible_moves_.hold(held, *solution_, problem_);
-  taps_are_held_ = true;
-  solve_problem();
-  test();
+  if (!held.empty()) {
+    for (const BranchIndex branch : held) changed_[layout_.rows->weak_row(branch)] = 1;
+    impossible_moves_.hold(held, *solution_, problem_);
+    taps_are_held_ = true;
+    solve_problem();
+  }
+  if (is_plot || !held.empty()) test();
 }
 
 void FullSolve::begin(std::span<const Complex> values_pu, const Culprits& quarantined,
