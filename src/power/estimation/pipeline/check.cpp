@@ -201,7 +201,7 @@ void Check::grade_selection() {
   flag_unread_last_words(layout_, remembered_.unread, full_solve_.solution(), signed_solve_.state(),
                          selection_);
   const BusStates::Evidence evidence = examine_buses();
-  bus_states_.flag_contradicted(selection_);
+  bus_states_.flag_contradicted(evidence, selection_, team_);
   team_.run(was_solved_again_ ? 2 : 3, [&](int task) {
     if (task == 0) state_.buses = bus_states_.assess(evidence, selection_, team_);
     if (task == 1) list_findings();

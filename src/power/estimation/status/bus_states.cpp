@@ -227,9 +227,10 @@ BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const 
 }
 
 void BusStates::examine(const Evidence& evidence, const Selection& selection, Team& team) {
-  team.run(3, [&](int task) {
+  team.run(4, [&](int task) {
     if (task == 0) crowds_.find(evidence.for_crowds(), selection, team);
-    if (task == 1) {
+    if (task == 1) mark_flagged(evidence, selection, team);
+    if (task == 2) {
       witnesses_.summon(evidence.problem, selection, evidence.sole_paths, team);
       for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
         const bool is_anchored = anchors(evidence.signed_only, bus) && is_proven(evidence.signed_only, bus);
@@ -238,17 +239,21 @@ void BusStates::examine(const Evidence& evidence, const Selection& selection, Te
       mark_unsteady(evidence);
       witnesses_.examine(evidence.problem, evidence.full, selection, wanted_, team);
     }
-    if (task == 2) mark_dead(evidence, selection);
+    if (task == 3) mark_dead(evidence, selection);
   });
 }
 
-std::vector<BusState> BusStates::assess(const Evidence& evidence, const Selection& selection, Team& team) {
-  std::vector<BusState> states;
+void BusStates::flag_contradicted(const Evidence& evidence, Selection& selection, Team& team) {
+  if (!witnesses_.flag_contradicted(selection)) return;
   team.run(2, [&](int task) {
     if (task == 0) return mark_flagged(evidence, selection, team);
     crowds_.mark_adrift(evidence.for_crowds(), selection);
-    states.resize(layout_.bus_count);
   });
+}
+
+std::vector<BusState> BusStates::assess(const Evidence& evidence, const Selection& selection,
+                                        Team& team) const {
+  std::vector<BusState> states(layout_.bus_count);
   team.run_ranges(layout_.bus_count, 1024, [&](BusIndex begin, BusIndex end) {
     for (BusIndex bus = begin; bus < end; ++bus) states[bus] = state_of(evidence, bus);
   });

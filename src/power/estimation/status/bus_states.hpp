@@ -27,11 +27,12 @@ class BusStates {
   // The caller keeps `ties` up to date.
   BusStates(const Analysis& analysis, const ShownTies& ties, double model_error, bool asks_for_ties);
 
-  // All that needn't wait for the witnesses' flags, and the witnesses themselves.
   void examine(const Evidence& evidence, const Selection& selection, Team& team);
-  // Flags the stations whose buses contradict their witnesses.
-  void flag_contradicted(Selection& selection) const { witnesses_.flag_contradicted(selection); }
-  std::vector<BusState> assess(const Evidence& evidence, const Selection& selection, Team& team);
+  // Flags the stations whose buses contradict their witnesses. That is rare, and what went by the flags is
+  // then done again.
+  void flag_contradicted(const Evidence& evidence, Selection& selection, Team& team);
+  [[nodiscard]] std::vector<BusState> assess(const Evidence& evidence, const Selection& selection,
+                                             Team& team) const;
   // After that, once the states have their loose bounds. A bus that no reading ties to the grid may have
   // been cut off unseen. So it is contested, and its loose bound reaches to nothing or, if it may have a
   // generator, to any voltage.

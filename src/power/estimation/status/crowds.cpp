@@ -178,7 +178,7 @@ void Crowds::find(const Evidence& evidence, const Selection& selection, Team& te
   has_pockets_ = false;
   if (selection.accused_stations() < 2) {
     has_pockets_ = layout_.revision >= Revision::v0_4 && is_too_thin_to_accuse(layout_, selection);
-    return;
+    return mark_adrift(evidence, selection);
   }
   accused_.clear();
   is_accused_.assign(layout_.channel_count, 0);
@@ -200,7 +200,10 @@ void Crowds::find(const Evidence& evidence, const Selection& selection, Team& te
   has_pockets_ = true;
   team.run(3, [&](int task) {
     if (task == 0) mark_near_crowds(evidence, selection, team);
-    if (task == 1) mark_beside_liars(evidence, selection);
+    if (task == 1) {
+      mark_beside_liars(evidence, selection);
+      mark_adrift(evidence, selection);
+    }
     if (task == 2) find_seen_only_by_liars(selection);
   });
 }
@@ -220,7 +223,7 @@ void Crowds::mark_adrift(const Evidence& evidence, const Selection& selection) {
     tied[pockets.known_set_of(bus)] |=
         evidence.undisputed.variances[bus] <= square(anchored_sigma_max_pu) ? 1 : 0;
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
-    adrift_[bus] = signed_islands_[layout_.island[bus]] > tied[pockets.find(bus)] ? 1 : near_crowds_[bus];
+    adrift_[bus] = signed_islands_[layout_.island[bus]] > tied[pockets.find(bus)] ? 1 : 0;
 }
 
 void Crowds::for_each_least_sigma(const std::function<void(BusIndex, double)>& visit) const {

@@ -19,12 +19,12 @@ class Crowds {
   // Not `widens_sigmas` in a network that is declared exact.
   Crowds(const Layout& layout, bool widens_sigmas);
 
-  // The witnesses accuse nobody, so this needn't wait for their flags. The next must.
   void find(const Evidence& evidence, const Selection& selection, Team& team);
+  // The part of that which must be done again if rows are flagged, though not accused.
   void mark_adrift(const Evidence& evidence, const Selection& selection);
 
   [[nodiscard]] bool is_beside_liars(BusIndex bus) const { return beside_liars_[bus] != 0; }
-  [[nodiscard]] bool is_adrift(BusIndex bus) const { return adrift_[bus] != 0; }
+  [[nodiscard]] bool is_adrift(BusIndex bus) const { return adrift_[bus] != 0 || near_crowds_[bus] != 0; }
   // Calls visit(bus, sigma_pu) for each that needs so large a sigma if it is unchecked, bounds permitting.
   void for_each_least_sigma(const std::function<void(BusIndex, double)>& visit) const;
 

@@ -263,13 +263,15 @@ void Witnesses::examine(const solver::Problem& problem, const solver::Solution& 
   });
 }
 
-void Witnesses::flag_contradicted(Selection& selection) const {
+bool Witnesses::flag_contradicted(Selection& selection) const {
+  if (std::ranges::count(outcomes_, Outcome::contradicted) == 0) return false;
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     if (outcomes_[bus] != Outcome::contradicted) continue;
     for (const StationIndex station : unsigned_stations_near(layout_, selection, bus)) {
       selection.demote_station(station, Standing::flagged, Reason::residual);
     }
   }
+  return true;
 }
 
 }  // namespace meridian::estimation

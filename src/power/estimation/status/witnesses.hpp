@@ -28,8 +28,8 @@ class Witnesses {
                const Flags& wanted, Team& team);
 
   [[nodiscard]] bool checked(BusIndex bus) const { return outcomes_[bus] == Outcome::checked; }
-  // Flags the unsigned stations at buses where the estimate failed a test.
-  void flag_contradicted(Selection& selection) const;
+  // Flags the unsigned stations at buses where the estimate failed a test. False if there are no such buses.
+  bool flag_contradicted(Selection& selection) const;
 
  private:
   enum class Outcome : std::uint8_t { unheard, unchecked, checked, contradicted };
