@@ -26,6 +26,9 @@ constexpr Duration retry_interval = 2ms;  // While a subscriber's link is full.
 // The pieces of a record of many cells wait this long for each other. Longer, and they would still be in the
 // way when the last one comes.
 constexpr Duration gathering_max = 2ms;
+// Fewer bytes than this are in nobody's way, and wait longer to save a write.
+constexpr std::size_t few_bytes = 16 << 10;
+constexpr Duration few_bytes_gathering_max = 30ms;
 // A new gateway serves nobody until it has heard a decision, or for this long: it would only be skipping
 // what the others deliver, by a clock that it hasn't compared yet.
 constexpr Duration warm_up_max = 1s;
@@ -441,7 +444,7 @@ class Gateway final : public node::Node {
       if (!one->takes(only)) continue;
       one->send_progress();
       all_sent &= one->send_corrections();
-      if (one->outlet().has_gathered() && !gathering_since_) gathering_since_ = now;
+      if (one->outlet().gathered_bytes() > 0 && !gathering_since_) gathering_since_ = now;
     }
     flush(false);
     if (gathering_since_) host_.wake_by(*gathering_since_ + gathering_max);
@@ -452,7 +455,13 @@ class Gateway final : public node::Node {
     if (!gathering_since_) return;
     if (abs(now - *gathering_since_) < gathering_max) return host_.wake_by(*gathering_since_ + gathering_max);
     gathering_since_.reset();
-    for (auto& [peer, one] : subscribers_) one.outlet().send_gathered();
+    const bool sends_all = abs(now - sent_all_gathered_) >= few_bytes_gathering_max;
+    if (sends_all) sent_all_gathered_ = now;
+    for (auto& [peer, one] : subscribers_) {
+      if (sends_all || one.outlet().gathered_bytes() >= few_bytes) one.outlet().send_gathered();
+      if (one.outlet().gathered_bytes() > 0) gathering_since_ = now;
+    }
+    if (gathering_since_) host_.wake_by(now + gathering_max);
     flush();
   }
 
@@ -516,7 +525,7 @@ class Gateway final : public node::Node {
   bool groups_count_ = false;
   bool has_backlog_ = false;
   std::optional<Instant> gathering_since_;
-  Instant started_, announced_, reviewed_;
+  Instant started_, announced_, reviewed_, sent_all_gathered_;
   std::array<node::Metric*, 5> bus_counts_{};
   node::Metric &estimates_, &skips_, &corrections_, &age_sum_, &subscriber_count_;
 };

@@ -26,7 +26,7 @@ class Outlet {
     is_gathering_ = false;
     return result;
   }
-  [[nodiscard]] bool has_gathered() const { return !gathered_.empty(); }
+  [[nodiscard]] std::size_t gathered_bytes() const { return gathered_bytes_; }
   void send_gathered() {
     for (const SharedBytes& message : gathered_)
       local_ ? local_->to_client->post(message, message->size()) : host_->send_shared(peer_, message);

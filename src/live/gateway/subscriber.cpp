@@ -13,6 +13,7 @@ constexpr std::size_t queued_bytes_max = 256 << 10;  // For each cell.
 // Small corrections go together, up to a few packets. Larger ones go one at a time, each once the last has
 // left.
 constexpr std::size_t idle_bytes_max = 4 << 10;
+constexpr std::size_t previewed_rows_least = 64;
 constexpr std::size_t joined_kept = 8;
 constexpr Duration corrected_within = 16s;
 // After a former cell's last correction, and before clients and relays stop asking for that cell.
@@ -318,6 +319,9 @@ void Subscriber::send_preview(const Publication& proposal) {
       !known->plan->cells.contains(proposal.cell()) || !proposal.is_compact() || !has_room()) {
     return;
   }
+  // One packet gains nothing by going ahead, and its confirmation would be a second write.
+  if (!want_.filter.findings && known->plan->cells.at(proposal.cell()).rows.size() < previewed_rows_least)
+    return;
   // Those of slots that were skipped.
   std::erase_if(previewed_, [&](const auto& entry) {
     return entry.first.second == proposal.cell() && entry.first.first < cursor->second.next_slot();

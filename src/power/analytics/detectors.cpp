@@ -16,7 +16,7 @@ struct Detectors::Parts {
     // The four share no state, and tell in one order however many threads there are.
     std::vector<Bulletin> own(4, Bulletin(last));
     team->run(4, [&](int task) {
-      if (task == 0) oscillations.on_tick(history, table.oscillation_least_mw, own[3]);
+      if (task == 0) oscillations.on_tick(history, table.oscillation_least_mw, *team, own[3]);
       if (task == 1) find_steps(own[0]);
       if (task == 2) islands.on_tick(history, own[1]);
       if (task == 3)

@@ -16,12 +16,12 @@ constexpr std::size_t peaks_max = 4, signals_fitted = 5;
 
 // By row: how far its values lie from the straight line that fits them, as a root mean square. It reads each
 // tick in order, which is many times quicker than following every row through the ticks.
-Column unrest_of(Ticks ticks, Column Tick::* column) {
-  const Column centre = mean_of(ticks.last(std::min<std::size_t>(ticks.size(), 10)), column);
+// `centre` has a recent value for each row from `first_row` on.
+Column unrest_of(Ticks ticks, Column Tick::* column, std::size_t first_row, std::span<const float> centre) {
   Column sums(centre.size()), slopes = sums, squares = sums;
   const auto count = static_cast<float>(ticks.size());
   for (std::size_t at = 0; at < ticks.size(); ++at) {
-    const Column& values = ticks[at].*column;
+    const auto values = std::span(ticks[at].*column).subspan(first_row);
     const float ramp = (2 * static_cast<float>(at) + 1) / count - 1;
     for (std::size_t row = 0; row < centre.size(); ++row) {
       const float offset = values[row] - centre[row], value = std::isnan(offset) ? 0 : offset;
@@ -40,23 +40,45 @@ Column unrest_of(Ticks ticks, Column Tick::* column) {
 // The flows that move enough to matter, on the grid of ticks. Gaps are bridged by straight lines.
 struct Flows {
   using Name = std::pair<BranchIndex, bool>;  // And whether it is reactive.
-  static constexpr std::size_t gathered_together = 64;
+  static constexpr std::size_t gathered_together = 64, branches_per_task = 4096;
 
-  Flows(const History& history, double amplitude_least_pu) : ticks(history.aged(sample_count - 1)) {
+  Flows(const History& history, double amplitude_least_pu, Team& team)
+      : ticks(history.aged(sample_count - 1)) {
     for (const Tick& tick : ticks)
       places.push_back(static_cast<float>(
           sample_count - 1 - to_seconds(ticks.back().middle - tick.middle) * samples_per_second));
     first = std::max<std::ptrdiff_t>(0, std::lround(places.front()));
     if (sample_count - first < samples_least || 2 * std::ssize(ticks) < sample_count - first) return;
-    const std::array unrest{unrest_of(ticks, &Tick::p_from_pu), unrest_of(ticks, &Tick::q_from_pu)};
-    std::vector<std::uint8_t> unread(unrest[0].size(), branch_flag::unread);  // In all recent ticks.
+    const Ticks last = ticks.last(std::min<std::size_t>(ticks.size(), 10));
+    const Column p_pu = mean_of(last, &Tick::p_from_pu), q_pu = mean_of(last, &Tick::q_from_pu);
+    std::vector<Flows> parts((p_pu.size() + branches_per_task - 1) / branches_per_task, *this);
+    team.run(static_cast<int>(parts.size()), [&](int task) {
+      const std::size_t from = task * branches_per_task,
+                        count = std::min(branches_per_task, p_pu.size() - from);
+      parts[task].search(from, std::span(p_pu).subspan(from, count), std::span(q_pu).subspan(from, count),
+                         amplitude_least_pu);
+    });
+    for (Flows& part : parts) {
+      std::ranges::move(part.names, std::back_inserter(names));
+      std::ranges::move(part.signals, std::back_inserter(signals));
+      std::ranges::move(part.levelled, std::back_inserter(levelled));
+    }
+  }
+
+  // The branches from `from` on, whose recent flows these are.
+  void search(std::size_t from, std::span<const float> p_pu, std::span<const float> q_pu,
+              double amplitude_least_pu) {
+    const std::array unrest{unrest_of(ticks, &Tick::p_from_pu, from, p_pu),
+                            unrest_of(ticks, &Tick::q_from_pu, from, q_pu)};
+    std::vector<std::uint8_t> unread(p_pu.size(), branch_flag::unread);  // In all recent ticks.
     for (const Tick& tick : ticks.last(ticks.size() / 3))
-      std::ranges::transform(unread, tick.branch_flags, unread.begin(), std::bit_and<std::uint8_t>());
+      std::ranges::transform(unread, std::span(tick.branch_flags).subspan(from), unread.begin(),
+                             std::bit_and());
     std::vector<Name> moving;
-    for (BranchIndex branch = 0; branch < history.equipment().branch_count(); ++branch) {
+    for (std::size_t row = 0; row < unread.size(); ++row) {
       for (const bool is_reactive : {false, true}) {
-        if (unrest.at(is_reactive ? 1 : 0)[branch] >= amplitude_least_pu / 4 && unread[branch] == 0)
-          moving.emplace_back(branch, is_reactive);
+        if (unrest.at(is_reactive ? 1 : 0)[row] >= amplitude_least_pu / 4 && unread[row] == 0)
+          moving.emplace_back(from + row, is_reactive);
       }
       if (moving.size() >= gathered_together) add(std::exchange(moving, {}), amplitude_least_pu);
     }
@@ -257,8 +279,8 @@ std::vector<Oscillation> find_steady(const History& history, const Flows& flows,
 
 }  // namespace
 
-std::vector<Oscillation> find_oscillations(const History& history, double amplitude_least_pu) {
-  const Flows flows(history, amplitude_least_pu);
+std::vector<Oscillation> find_oscillations(const History& history, double amplitude_least_pu, Team& team) {
+  const Flows flows(history, amplitude_least_pu, team);
   const std::vector<Samples> spectra = spectra_of(flows.levelled);
   std::vector<Oscillation> found = find_largest(history, flows, spectra, amplitude_least_pu);
   for (const Oscillation& steady : find_steady(history, flows, spectra, amplitude_least_pu)) {

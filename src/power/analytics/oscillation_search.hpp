@@ -1,6 +1,7 @@
 #pragma once
 
 #include "analytics/history.hpp"
+#include "base/team.hpp"
 
 namespace meridian::analytics {
 
@@ -21,6 +22,6 @@ struct Oscillation {
 };
 
 // The few strongest that have lasted for some cycles, whatever their damping.
-std::vector<Oscillation> find_oscillations(const History& history, double amplitude_least_pu);
+std::vector<Oscillation> find_oscillations(const History& history, double amplitude_least_pu, Team& team);
 
 }  // namespace meridian::analytics

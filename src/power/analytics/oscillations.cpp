@@ -145,7 +145,7 @@ void OscillationDetector::tell(Watched& one, Bulletin& bulletin) {
   bulletin.tell(event);
 }
 
-void OscillationDetector::on_tick(const History& history, double least_mw, Bulletin& bulletin) {
+void OscillationDetector::on_tick(const History& history, double least_mw, Team& team, Bulletin& bulletin) {
   const Slot second = history.newest().index / tick_rate.per_second;
   if (std::exchange(looked_at_second_, second) == second) return;
   const Equipment& equipment = history.equipment();
@@ -153,7 +153,7 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Bulle
   const double least_pu = least_mw / 2 / equipment.network.base_mva;
 
   // One that has been told lasts until it is down to half the threshold, or has all but died away.
-  for (const Oscillation& found : find_oscillations(history, least_pu / 2)) {
+  for (const Oscillation& found : find_oscillations(history, least_pu / 2, team)) {
     if (const Watched* fundamental = fundamental_of(found.hz);
         fundamental != nullptr && std::ranges::any_of(fundamental->harmonics_hz, [&](double hz) {
           return std::abs(hz - found.hz) < one_oscillation_within_hz;

@@ -7,7 +7,7 @@ namespace meridian::analytics {
 // Once a second, looks for oscillations of 0.1 to 5 Hz with under 5% damping in the flows that are read.
 class OscillationDetector {
  public:
-  void on_tick(const History& history, double least_mw, Bulletin& bulletin);
+  void on_tick(const History& history, double least_mw, Team& team, Bulletin& bulletin);
   void adopt(const Event& event);  // As Detectors::adopt.
 
  private:
