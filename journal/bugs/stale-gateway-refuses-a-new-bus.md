@@ -14,4 +14,4 @@
 
 **Cost.** A true refusal takes up to two more connections, and up to 0.6 s if only one gateway of several is up. A client that reaches only stale gateways gets skips, unless those are all that there are. HTTP still gives the answer of the gateway that is asked.
 
-**What is left.** A model testing the fix paused the good gateway for 1.5 s, and 5 of 5 Python clients with an old bundle ended. The stale gateway's three refusals take about 0.5 s, and count though the other dial is still open. Counting none during a handshake wasn't tried. `test_a_stale_gateway_ends_no_client_while_another_is_slow_to_answer` shows it.
+**A second fix.** A model testing the fix paused the good gateway for 1.5 s, and 5 of 5 Python clients with an old bundle ended. The stale gateway's three refusals take about 0.5 s, and counted though the other dial was still open. Both clients now wait up to 5 s for a gateway that they have dialled. `test_a_stale_gateway_ends_no_client_while_another_is_slow_to_answer` fails without that.

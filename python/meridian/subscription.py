@@ -56,6 +56,7 @@ STEP_BACK_WAITED_MAX_S = 12.0
 REPORTS_MAX = 64
 # The first to answer may have missed a change. By the last of these, the others have said what they know.
 REFUSALS_TO_END = 3
+SECOND_OPINION_WAIT_S = 5.0  # For one that has been dialled and is slow to answer.
 TICK_S = 0.004
 CREDENTIAL_LOOK_S = 0.25
 
@@ -160,6 +161,7 @@ class Subscription:
         self._refusers: set[str] = set()
         self._refused_at_changes: int | None = None  # How many the best informed of them knew of.
         self._refusals = 0  # By those that knew as many.
+        self._first_refused = 0.0
         self._unconfirmed_offset_s: float | None = None  # The time at which it began less the steady time.
 
     @property
@@ -385,7 +387,11 @@ class Subscription:
         if self._refused_at_changes != refuser.changes_known:
             self._refused_at_changes, self._refusals = refuser.changes_known, 0
         self._refusals += 1
-        return self._refusals >= REFUSALS_TO_END
+        if self._refusals == 1:
+            self._first_refused = time.monotonic()
+        is_awaited = any(one.changes_known is None for one in self._linked())
+        has_waited = time.monotonic() - self._first_refused > SECOND_OPINION_WAIT_S
+        return self._refusals >= REFUSALS_TO_END and (has_waited or not is_awaited)
 
     def _settle_protocol(self, source: Source, protocol: int) -> None:
         if source.link and source.reasons and not source.protocol:

@@ -45,8 +45,10 @@ Instant GatewayClock::now(Instant machine_time, Duration steady) const {
   std::vector offsets{own};
   for (const auto& [gateway, sample] : samples_) offsets.push_back(sample.offset);
   std::ranges::sort(offsets);
-  // Of two middle ones the earlier counts: late skips do less harm than false ones.
-  const Duration median = offsets[(offsets.size() - 1) / 2];
+  // Of two middle ones the earlier counts: late skips do less harm than false ones. But it can't be
+  // earlier than an estimate that has come.
+  Duration median = offsets[(offsets.size() - 1) / 2];
+  if (median < estimate_offset_) median = offsets[offsets.size() / 2];
   return Instant{steady + std::clamp(own, median, median + travel_max)};
 }
 

@@ -20,6 +20,8 @@ class GatewayClock {
   // How many of the clocks, this machine's included, haven't reached `time`.
   [[nodiscard]] int count_before(Instant time, Instant machine_time, Duration steady) const;
 
+  void note_estimate(Instant time, Duration steady) { estimate_offset_ = time.time_since_epoch() - steady; }
+
  private:
   struct Sample {
     Duration offset{};  // The gateway's time less our steady clock.
@@ -31,6 +33,7 @@ class GatewayClock {
   };
 
   std::map<std::string, Kept> samples_;
+  Duration estimate_offset_ = Duration::min();
   std::string trusted_;
 };
 

@@ -48,6 +48,7 @@ constexpr Duration step_back_waited_max = 12s;
 constexpr std::size_t reports_max = 64;
 // The first to answer may have missed a change. By the last of these, the others have said what they know.
 constexpr int refusals_to_end = 3;
+constexpr Duration second_opinion_wait = 5s;  // For one that has been dialled and is slow to answer.
 
 }  // namespace
 
@@ -262,7 +263,10 @@ class Subscription::Links {
     if (refuser.protocol != 2 || !refuser.changes_known || refusers_.size() >= roster_.size()) return true;
     if (*refuser.changes_known < roster_.changes_known()) return false;
     if (std::exchange(refused_at_changes_, refuser.changes_known) != refuser.changes_known) refusals_ = 0;
-    return ++refusals_ >= refusals_to_end;
+    if (++refusals_ == 1) first_refused_ = refuser.last_heard;
+    const auto may_yet_answer = [](const Link& link) { return link.channel && !link.changes_known; };
+    return refusals_ >= refusals_to_end && (refuser.last_heard - first_refused_ > second_opinion_wait ||
+                                            std::ranges::none_of(links_, may_yet_answer));
   }
 
   // While a refusal stands, the gateway that took the filter may be the one that is behind.
@@ -354,6 +358,7 @@ class Subscription::Links {
     // It may come before any clock shows that the feed began in the past.
     if (began_offset_ && estimate.time > Instant{net::steady_clock() + *began_offset_ + step_back_waited_max})
       start_over(estimate.time);
+    if (estimate.mark == wire::Mark::first) clock_.note_estimate(estimate.time, link.last_heard);
     if (first && is_fresh(slot)) note_news(link);
     // One that comes after our own skip shows a full link, to which other gateways would only add.
     if (estimate.mark == wire::Mark::first && link.subscribed && slot <= merger_.next_slot()) {
@@ -716,6 +721,7 @@ class Subscription::Links {
   std::set<std::string> refusers_;
   std::optional<std::uint64_t> refused_at_changes_;  // How many the best informed of them knew of.
   int refusals_ = 0;                                 // By those that knew as many.
+  Duration first_refused_{};
   bool began_alone_ = false;
   std::optional<Duration> began_offset_;  // The time at which it began less the steady time.
   bool catching_up_ = options_.from_slot > 0;

@@ -89,3 +89,18 @@ def test_a_site_that_starts_with_its_clocks_ahead_and_no_stations_publishes_no_e
     promise(soon(lambda: len(estimates(feed.records())) > site.rate, 25), "no estimates begin by themselves")
     times = list(map(time_of, estimates(firsts(feed.records()))))
     assert times == sorted(times) and times[-1] < time.time()
+
+
+def test_a_subscriber_with_a_slow_clock_and_one_gateway_gets_skips_in_an_outage(lab):
+    site = lab.wired().begin()
+    site.kill(*site.role("gateway")[1:])
+    site.give_clocks("user")(-60)
+    output = site.logs / "slow.jsonl"
+    with output.open("w") as file:
+        words = BINARY, "watch", site.folder, "--json"
+        process = subprocess.Popen(words, env=os.environ | site.environments["user"], stdout=file)
+    lab.callback(process.kill)
+    watch = Watch(process, output)
+    watch.next()
+    site.kill(*site.role("estimator")[:3])
+    promise(soon(lambda: watch.records()[-1]["type"] == "skipped", 5), "it is silent")

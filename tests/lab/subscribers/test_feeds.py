@@ -370,3 +370,21 @@ def test_more_http_streams_than_feeds_resume_and_get_each_timestamp_once(lab):
         slots = [round(time_of(record) * site.rate) for record in firsts(records)]
         assert len(slots) > 2 * site.rate and slots == list(range(due, due + len(slots)))
     assert api.open("live", **{"from": iso(time.time() - 100)}).status == 400
+
+
+def test_a_stale_gateway_ends_no_client_while_another_is_slow_to_answer(lab):
+    site = lab.wired(chain(3)).begin()
+    older = shutil.copytree(site.folder, site.logs / "older", ignore=shutil.ignore_patterns("data"))
+    site.feed.process.kill()
+    site.cut(["gateway-2"], site.nodes.keys() - {"gateway-2"})
+    site.feed = site.watch("--gateway", "gateway-1")
+    site.stage("longer", lambda model: (model / "grid.m").write_text(chain(4).case()))
+    site.change_model("model activate", "longer")
+    slow = site.running["gateway-1"]
+    slow.send_signal(signal.SIGSTOP)
+    threading.Timer(1.5, slow.send_signal, [signal.SIGCONT]).start()
+    try:
+        with client.Subscription(client.Site.load(older), client.Filter(buses=[4])) as feed:
+            wait_for(lambda: isinstance(next(feed), client.Estimate), "an estimate")
+    except client.Refused as refusal:
+        promise(False, str(refusal))
