@@ -173,6 +173,7 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
   std::vector<NodeId> gateways = site->nodes_with(Role::gateway);
   std::erase_if(gateways, [&](NodeId id) { return site->find_node(id)->group != 0; });
   const gateway::BusFinder finder(*site->models.front().model);
+  std::vector<std::map<int, client::Options>> by_thread(threads_.size());
   for (int number = options.part - 1; number < options.subscribers; number += options.parts) {
     ++subscribers_;
     client::Options subscription{.hold_two_gateways = options.two_gateways,
@@ -182,11 +183,18 @@ Audience::Audience(const site::SitePtr& site, const AudienceOptions& options, Ju
                     subscription);
     }
     if (fits_a_group(*site, finder, subscription)) subscription.first_gateway.clear();
-    Thread& own = *threads_[number < options.judges ? 0 : 1 + number / options.parts % shared];
+    by_thread[number < options.judges ? 0 : 1 + number / options.parts % shared].emplace(number,
+                                                                                         subscription);
+  }
+  // All in one turn. One by one, each would wait for the records of those before it.
+  for (std::size_t thread = 0; thread < threads_.size(); ++thread) {
+    Thread& own = *threads_[thread];
     net::run_on(own.thread.loop(), [&] {
-      own.subscribers.push_back(std::make_unique<Subscriber>(*this, own.thread.loop(), site, tls, number,
-                                                             subscription, judge, options.part - 1,
-                                                             options.judges));
+      for (const auto& [number, subscription] : by_thread[thread]) {
+        own.subscribers.push_back(std::make_unique<Subscriber>(*this, own.thread.loop(), site, tls, number,
+                                                               subscription, judge, options.part - 1,
+                                                               options.judges));
+      }
     }).get();
   }
 }

@@ -7,6 +7,7 @@ import random
 
 LEAST_S = 0.5
 MOST_S = 8.0
+SEARCH_DELAY_LEAST_S, SEARCH_DELAY_MOST_S = 0.08, 1.28
 CALM_S = 20.0  # With no link given up for this long, it starts afresh.
 
 
@@ -20,7 +21,17 @@ class Patience:
     def __init__(self) -> None:
         self._in_a_row = 0
         self._limit_s = self._pause_s = LEAST_S
-        self._hung_up = -math.inf
+        self._hung_up = self._searched_in_vain = -math.inf
+        self._search_delay_s = SEARCH_DELAY_LEAST_S
+
+    def search_delay_s(self, steady: float) -> float:
+        """How long no gateway may have news before more are dialled."""
+        return SEARCH_DELAY_LEAST_S if steady - self._searched_in_vain > CALM_S else self._search_delay_s
+
+    def note_needless_search(self, steady: float) -> None:
+        """A link that it already had brought the next news, so the silence was everyone's."""
+        self._search_delay_s = min(4 * self.search_delay_s(steady), SEARCH_DELAY_MOST_S)
+        self._searched_in_vain = steady
 
     def allows_hanging_up(self, steady: float) -> bool:
         return steady >= self._hung_up + self._pause_s

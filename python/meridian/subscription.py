@@ -37,7 +37,7 @@ STUCK_MAX_S = 2.0  # Later records alone don't keep it waiting for longer: gatew
 CLOCK_SAMPLE_LIFE_S = 2.0
 LOWER_CLOCK_SPAN_S = 1.0  # A clock that goes back is followed within two of these.
 TRAVEL_MAX_S = 0.015  # A gateway's clock reads behind by as long as its messages take to come.
-SEARCH_DELAY_S = 0.08  # When no gateway has had news for this long, others are tried.
+STEERING_PAUSE_MAX_S = 0.08
 TRIAL_S = 1.0  # What a gateway is given to show that it has estimates.
 HANDSHAKE_TRIAL_S = 4.0  # In a crowd, giving up a handshake wastes what the gateway has spent on it.
 HANDSHAKE_MAX_S = 10.0  # Also for the welcome: to dial a busy gateway again would add to its work.
@@ -143,6 +143,7 @@ class Subscription:
         self._started: float | None = None
         self._last_read = 0.0
         self._overdue = False
+        self._before_search: list[Link | None] = []  # Until the next news.
         self._interval_s = wanted.every / site.frames_per_second
         self._grace = Grace(self._interval_s)
         self._lacking_since = math.inf  # What a standby has; and no part of the due record has come since.
@@ -196,7 +197,7 @@ class Subscription:
             self._note_completion(record.slot, self._sender, time.monotonic())
         self._sender = None
         # A slow reader never waits. And a race must not go on while the caller is away.
-        if time.monotonic() - self._steered > SEARCH_DELAY_S or self._raced_until is not None:
+        if time.monotonic() - self._steered > STEERING_PAUSE_MAX_S or self._raced_until is not None:
             self._steer(time.monotonic() - self._started)
         self._returned = time.monotonic()
         return record
@@ -425,6 +426,9 @@ class Subscription:
         if slot < (self._merger.next_slot or 0) and age_s > self._site.deadline_s:
             return
         self._last_news = source.on_trial_since = time.monotonic()
+        if source.link in self._before_search:
+            self._patience.note_needless_search(self._last_news)
+        self._before_search = []
         if source.link:
             self._roster.note_service(source.link.gateway)
 
@@ -520,7 +524,11 @@ class Subscription:
 
     def _keep_links(self, steady: float) -> None:
         """While no gateway has news it holds more links, and gives the one that has done least to another."""
-        searching = self._overdue and self._polled - self._last_news > self._interval_s + SEARCH_DELAY_S
+        # In a crowd the first handshakes take long, and more of them would take longer.
+        is_joining = (self._merger.next_slot is None and len(self._linked()) == LINKS_IN_CALM
+                      and not any(one.protocol for one in self._sources))
+        delay_s = self._interval_s + self._patience.search_delay_s(steady)
+        searching = self._overdue and not is_joining and self._polled - self._last_news > delay_s
         if searching:
             self._last_search = steady
         for source in self._sources:
@@ -541,6 +549,8 @@ class Subscription:
             if not source.link and len(self._linked()) < wanted:
                 widely = searching and len(self._linked()) >= LINKS_IN_CALM
                 self._dial(source, self._roster.next_apart_from(self._taken(), widely))
+                if source.link and len(self._linked()) == LINKS_IN_CALM + 1:
+                    self._before_search = [one.link for one in self._linked() if one is not source]
 
     def _is_a_refuge(self, source: Source) -> bool:
         link = source.link

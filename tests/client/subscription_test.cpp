@@ -139,6 +139,22 @@ TEST(Subscription, FindsTheOneGatewayOfSixThatHasEstimates) {
   EXPECT_TRUE(mock.run_until([&] { return served; }));
 }
 
+TEST(Subscription, DialsNoMoreGatewaysWhileItsFirstTwoAreSlowToAnswer) {
+  MockSite mock;
+  std::list<net::Listener> listeners;
+  std::vector<net::ConnectionPtr> links;
+  for (const NodeId id : {1, 2, 3}) {
+    const std::string name = fmt::format("gateway-{}", id);
+    listeners.emplace_back(mock.loop, net::Address{"127.0.0.1", 0}, mock.credentials.tls(Role::gateway, name),
+                           [&](const net::ConnectionPtr& made) { links.push_back(made); });
+    mock.site->nodes.push_back({id, name, Role::gateway, "", "", "127.0.0.1", listeners.back().port()});
+  }
+  const Duration began = net::steady_clock();
+  const Subscription subscription(mock.loop, mock.site, mock.credentials.tls(Role::viewer, "viewer"), {}, {});
+  ASSERT_TRUE(mock.run_until([&] { return links.size() >= 3; }));
+  EXPECT_GT(net::steady_clock() - began, 1500ms);
+}
+
 TEST(Subscription, ComesBackToThePresentWhenAClockThatWasAheadIsPutRight) {
   MockSite mock;
   mock.add(true);
@@ -421,6 +437,14 @@ TEST(Grace, AllowsForTheUsualLagAndIsNoLongerAfterOneFailure) {
   EXPECT_EQ(grace.at(100s), Grace::least);
   for (int record = 0; record < 30; ++record) grace.note_lag(5ms);
   EXPECT_GT(grace.at(100s), 8ms);
+}
+
+TEST(Patience, SearchesLaterAfterEachNeedlessSearchUntilItHasBeenCalm) {
+  Patience patience;
+  EXPECT_EQ(patience.search_delay(100s), Patience::search_delay_least);
+  for (const Duration steady : {100s, 101s, 102s}) patience.note_needless_search(steady);
+  EXPECT_EQ(patience.search_delay(103s), Patience::search_delay_most);
+  EXPECT_EQ(patience.search_delay(103s + Patience::calm_span), Patience::search_delay_least);
 }
 
 TEST(Patience, TriesEachGatewayQuicklyAndThenBacksOffUntilItHasBeenCalm) {

@@ -28,8 +28,7 @@ constexpr Duration reading_span = 8ms;  // Records may still be in the socket th
 constexpr Duration catching_up_span = 500ms;
 // Later records alone don't keep it waiting for longer. A gateway has dropped the one that is due by then.
 constexpr Duration stuck_max = 2s;
-constexpr Duration search_delay = 80ms;  // When no gateway has had news for this long, others are tried.
-constexpr Duration trial_span = 1s;      // What a gateway is given to show that it has estimates.
+constexpr Duration trial_span = 1s;  // What a gateway is given to show that it has estimates.
 // A handshake isn't hurried: in a crowd, giving one up wastes what the gateway has spent on it.
 constexpr Duration handshake_trial_span = 4s;
 // Two gateways that each lack other cells are both taken for this long, or every record would need a race.
@@ -98,7 +97,7 @@ class Subscription::Links {
   struct Link {
     site::GatewayAddress gateway;
     PieceReader reader;
-    Duration last_heard{};
+    Duration dialled{}, last_heard{};
     Duration on_trial_since{};             // When it last had news, or was first in a position to.
     std::unique_ptr<GatewayLink> channel;  // Null once it has been hung up.
     bool welcomed = false;
@@ -122,7 +121,7 @@ class Subscription::Links {
 
   void dial(const site::GatewayAddress& gateway, Duration steady) {
     Link& link = links_.emplace_back(
-        Link{gateway, PieceReader(options_.filter.findings, options_.for_relay), steady, steady});
+        Link{gateway, PieceReader(options_.filter.findings, options_.for_relay), steady, steady, steady});
     net::Stream::Handlers handlers{
         .on_open =
             [this, &link] {
@@ -305,6 +304,7 @@ class Subscription::Links {
 
   void note_news(Link& link) {
     last_news_ = link.on_trial_since = link.last_heard;
+    if (link.dialled < std::exchange(widened_, {})) patience_.note_needless_search(last_news_);
     roster_.note_service(link.gateway.name);
   }
 
@@ -312,6 +312,7 @@ class Subscription::Links {
     const Digest model = plan.model;
     link.reader.add(std::move(plan));
     if (!merger_.last_estimate()) merger_.await_cells(model, link.reader.cells_under(model));
+    if (!merger_.next_slot()) last_news_ = link.last_heard;  // Only now can a record come.
     if (!std::exchange(link.has_planned, true) && !link.gateway.cells.empty()) advance();
   }
 
@@ -564,7 +565,11 @@ class Subscription::Links {
 
   // While no gateway has news it holds more links. The one that has done least makes way for another.
   void keep_links(bool overdue, Duration steady) {
-    const bool searching = overdue && steady - last_news_ > interval_ + search_delay;
+    // In a crowd the first handshakes take long, and more of them would take longer.
+    const bool is_joining = !merger_.next_slot() && links_.size() == links_in_calm &&
+                            std::ranges::none_of(links_, &Link::has_planned);
+    const bool searching =
+        overdue && !is_joining && steady - last_news_ > interval_ + patience_.search_delay(steady);
     if (searching) last_search_ = steady;
     if (active_ != nullptr && !active_->channel) active_ = nullptr;
     if (home_ != nullptr && !home_->channel) home_ = nullptr;
@@ -576,12 +581,18 @@ class Subscription::Links {
       if (!searching && link.protocol == 1) return steady;
       if (!searching && links_.size() > links_in_calm && !is_a_refuge(link))
         return could_be_home(link) ? Duration::max() - 1s : Duration{};
-      return link.on_trial_since + (link.welcomed ? interval_ + trial_span : handshake_trial_span);
+      const bool is_admitted = link.welcomed && (link.protocol != 2 || link.has_planned);
+      return link.on_trial_since + (is_admitted ? interval_ + trial_span : handshake_trial_span);
     };
     const std::size_t wanted = std::min(searching ? links_max : links_in_calm, roster_.size());
     const auto worst = std::ranges::min_element(links_, {}, trial_end);
     const bool surplus = links_.size() > wanted && steady - last_search_ > trial_span;
-    const bool failed = links_.size() == wanted && roster_.size() > wanted && steady > trial_end(*worst);
+    // If all its links bring only late records, so would the next.
+    const auto is_timely = [&](const Link& link) {
+      return steady < link.on_trial_since + interval_ + trial_span / 2;
+    };
+    const bool failed = links_.size() == wanted && roster_.size() > wanted && steady > trial_end(*worst) &&
+                        (searching || std::ranges::any_of(links_, is_timely));
     if ((surplus || failed) && patience_.allows_hanging_up(steady)) {
       patience_.note_hanging_up(steady, roster_.size() - wanted);
       if (&*worst == active_) active_ = nullptr;
@@ -593,6 +604,7 @@ class Subscription::Links {
       const auto gateway =
           roster_.take_next(linked_names(), steady, searching && links_.size() >= links_in_calm);
       if (!gateway) break;
+      if (links_.size() == links_in_calm) widened_ = steady;
       dial(*gateway, steady);
     }
   }
@@ -710,6 +722,7 @@ class Subscription::Links {
   Duration started_ = net::steady_clock();
   Duration last_news_ = started_;  // When any gateway last showed that it had a fresh estimate.
   Duration last_search_{};
+  Duration widened_{};  // When a search took a third link, if there has been no news since.
   Duration next_return_{};
   std::set<CellId> elsewhere_;  // What groups' gateways have lately said that it needs.
   Duration elsewhere_until_{};
