@@ -71,9 +71,10 @@ TEST_F(SttpFrames, TwoReadersMakeTheSameFramesWhateverTheOrderAndThePackets) {
   }
 }
 
-TEST_F(SttpFrames, AReaderThatJoinsInTheMiddleOfAFrameLeavesThatFrameOut) {
+TEST_F(SttpFrames, FramesFromBeforeTheWholeSubscriptionHeldAreLeftOut) {
   give({{values_at(0)[3]}});
-  give(values_at(1));
+  give({{values_at(1)[1], values_at(1)[3]}});
+  give(values_at(2));
   EXPECT_EQ(made.size(), 1U);
 }
 

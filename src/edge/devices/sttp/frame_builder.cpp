@@ -113,7 +113,8 @@ void FrameBuilder::add(Duration now, std::size_t place, const sttp::Value& value
     draft = drafts_.insert(drafts_.end(),
                            {value.ticks, ++serial_, now, std::vector<std::optional<float>>(signals_.size())});
   }
-  progress_[place] = {draft->serial, serial_};
+  Progress& signal = progress_[place];
+  signal = {signal.first > 0 ? signal.first : draft->serial, draft->serial, serial_};
   if (!std::exchange(draft->numbers[place], value.number)) ++draft->count;
   // A frame has one status for all its values, and one that is absent says nothing against the others.
   if (!std::isnan(value.number)) draft->status |= status_for_quality(value.quality);
@@ -126,18 +127,19 @@ void FrameBuilder::finish_overdue(Duration now, const OnFrame& on_frame) {
   const auto frames_a_second = static_cast<std::uint64_t>(configuration_->shape.data_rate);
   for (; !drafts_.empty(); drafts_.pop_front()) {
     const Draft& draft = drafts_.front();
-    bool was_passed = false;
+    bool precedes_a_signal = false;
     for (std::size_t place = 0; place < signals_.size(); ++place) {
       if (draft.numbers[place] || !expected_[place]) continue;
       const Progress& signal = progress_[place];
-      if (signal.filled > draft.serial) {
-        was_passed = true;
-      } else if (serial_ - signal.heard <= frames_a_second && now - draft.begun < draft_patience) {
+      precedes_a_signal |= signal.first > draft.serial;
+      if (signal.filled <= draft.serial && serial_ - signal.heard <= frames_a_second &&
+          now - draft.begun < draft_patience)
         return;
-      }
     }
-    // The subscription may have begun in the middle of the first, and another reader has that frame whole.
-    if (draft.serial > 1 || has_a_predecessor_ || !was_passed) finish(draft, on_frame);
+    // A subscription may come into force one signal at a time, and another reader has those first frames
+    // whole.
+    const bool is_of_the_start = precedes_a_signal && !has_a_predecessor_ && serial_ <= frames_a_second;
+    if (!is_of_the_start) finish(draft, on_frame);
   }
 }
 

@@ -47,7 +47,8 @@ class FrameBuilder {
   };
   // Of one signal, as serials.
   struct Progress {
-    std::uint64_t filled = 0;  // The frame of its last value,
+    std::uint64_t first = 0;   // The frame of its first value,
+    std::uint64_t filled = 0;  // that of its last,
     std::uint64_t heard = 0;   // and the newest frame at that time.
   };
 
