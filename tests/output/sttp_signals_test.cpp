@@ -29,8 +29,8 @@ TEST(MeasuredSignals, CarryTheFramesDoubtsAndKeepTheirIdsWhenTheFrameChanges) {
   c37118::PmuData data = testing::sample_data();
   const std::string tag = fmt::format("STATION_1-{}:MAG", stream.pmus[0].phasors[0].name);
   const auto sent = [&](bool wrong_clock = false, std::uint8_t time_quality = 0) {
-    const Aligner::Frame frame{testing::configuration_of(stream),
-                               testing::sample_frame(stream, {0, 0, time_quality}, data), wrong_clock};
+    const Bytes bytes = testing::sample_frame(stream, {0, 0, time_quality}, data);
+    const Aligner::Frame frame{testing::configuration_of(stream), bytes, wrong_clock};
     return by_tag(list, signals.values_of({0, {frame}})).at(tag);
   };
   EXPECT_TRUE(signals.values_of({0, {{}}}).empty());

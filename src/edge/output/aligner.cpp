@@ -15,9 +15,7 @@ constexpr std::size_t keyless_max = 4096;
 constexpr std::size_t checks_at_once = 32;
 
 Aligner::Frame frame_of(const frames::ConfigurationPtr& configuration, const wire::FrameRecord& record) {
-  return {configuration,
-          {record.frame.begin(), record.frame.end()},
-          record.delay_ms == wire::delay_of_wrong_clock};
+  return {configuration, record.frame, record.delay_ms == wire::delay_of_wrong_clock};
 }
 
 bool names_a_newer_key(const site::Site& site, const wire::FrameRecord& record) {
@@ -57,6 +55,16 @@ std::uint16_t Aligner::Frame::status() const {
   return header_objects || wrong_clock ? word | c37118::status::not_synchronised : word;
 }
 
+Aligner::OpenRow::OpenRow(Slot slot, std::size_t stations)
+    : row{slot, std::vector<Frame>(stations), std::make_unique<std::pmr::monotonic_buffer_resource>()},
+      copies(stations) {}
+
+void Aligner::OpenRow::keep(std::size_t place, Frame frame) {
+  auto* const copy = static_cast<std::uint8_t*>(row.memory->allocate(frame.bytes.size(), 1));
+  frame.bytes = {copy, std::ranges::copy(frame.bytes, copy).out};
+  row.frames[place] = std::move(frame);
+}
+
 Aligner::Aligner(const site::SitePtr& site, const std::vector<StationId>& stations, Slot every, Duration wait)
     : rate_(site->settings.rate), every_(every), wait_(wait) {
   for (const StationId id : stations) {
@@ -82,7 +90,8 @@ void Aligner::set_site(const site::SitePtr& site) {
 void Aligner::prefetch(const wire::FrameRecord& record) const {
   const std::size_t place = places_.at(record.station);
   prefetch_object(stations_.at(place));
-  if (const auto row = open_.find(record.slot); row != open_.end()) prefetch_object(row->second[place]);
+  if (const auto row = open_.find(record.slot); row != open_.end())
+    prefetch_object(row->second.row.frames[place]);
 }
 
 void Aligner::add(Instant now, NodeId via, const frames::ConfigurationPtr& configuration,
@@ -104,18 +113,19 @@ void Aligner::add(Instant now, NodeId via, const frames::ConfigurationPtr& confi
   station.configuration = configuration;
   if (record.slot < next_) return void(dropped_.late += now >= rate_.time_of(record.slot) + wait_ ? 1 : 0);
 
-  Copies& copies = open_.try_emplace(record.slot, stations_.size()).first->second[place];
+  OpenRow& open = open_.try_emplace(record.slot, record.slot, stations_.size()).first->second;
+  Copies& copies = open.copies[place];
   if (copies.proved) return;
   // A MAC can't be checked without the estimators' secret, so then its two paths must agree.
   if (station.is_signed && !verifier_->lacks_key_for(record)) {
     if (names_a_newer_key(*site_, record) && keyless_.size() < keyless_max)
       return wire::append(keyless_.emplace_back(Keyless{now, via, configuration, record.slot}).record,
                           record);
-    return begin_check(copies, configuration, record);
+    return begin_check(open, place, configuration, record);
   }
-  Frame& frame = copies.frame;
+  const Frame& frame = open.row.frames[place];
   if (!frame.configuration) {
-    frame = frame_of(configuration, record);
+    open.keep(place, frame_of(configuration, record));
     copies.first_via = via;
   } else if (!read_alike(*frame.configuration, *configuration) ||
              !std::ranges::equal(frame.bytes, record.frame)) {
@@ -124,29 +134,33 @@ void Aligner::add(Instant now, NodeId via, const frames::ConfigurationPtr& confi
   copies.settled |= station.paths == 1 || via != copies.first_via;
 }
 
-void Aligner::begin_check(Copies& copies, const frames::ConfigurationPtr& configuration,
+void Aligner::begin_check(OpenRow& open, std::size_t place, const frames::ConfigurationPtr& configuration,
                           const wire::FrameRecord& record) {
   const trust::VerifyingKey::Check check = verifier_->begin_check(*configuration, record);
   // The hash h covers the frame, so this is the other path's copy.
   const auto is_the_same = [&](const trust::VerifyingKey::Check& other) {
     return other.key == check.key && other.r == check.r && other.s == check.s && other.h == check.h;
   };
-  if (std::exchange(copies.awaits_its_check, true) && !check.good.has_value() &&
+  if (std::exchange(open.copies[place].awaits_its_check, true) && !check.good.has_value() &&
       std::ranges::any_of(checks_, is_the_same))
     return;
   checks_.push_back(check);
-  unchecked_.push_back({&copies, frame_of(configuration, record)});
+  unchecked_.push_back(
+      {&open, place, frame_of(configuration, record), {record.frame.begin(), record.frame.end()}});
   if (checks_.size() == checks_at_once) finish_checks();
 }
 
 void Aligner::finish_checks() {
   trust::VerifyingKey::finish_checks(checks_);
-  for (std::size_t index = 0; auto& [copies, frame] : unchecked_) {
-    copies->awaits_its_check = false;
+  for (std::size_t index = 0; auto& [open, place, frame, bytes] : unchecked_) {
+    Copies& copies = open->copies[place];
+    copies.awaits_its_check = false;
     if (checks_[index++].good != true) {
       ++dropped_.forged;
-    } else if (!copies->proved) {
-      *copies = {.frame = std::move(frame), .settled = true, .proved = true};
+    } else if (!copies.proved) {
+      copies = {.settled = true, .proved = true};
+      frame.bytes = bytes;
+      open->keep(place, std::move(frame));
     }
   }
   checks_.clear();
@@ -175,19 +189,20 @@ std::optional<Aligner::Row> Aligner::take(Instant now) {
   const auto found = open_.find(next_);
   const auto is_ready = [&] {
     return now >= next_deadline() ||
-           (found != open_.end() && now >= rate_.time_of(next_) && is_complete(now, found->second));
+           (found != open_.end() && now >= rate_.time_of(next_) && is_complete(now, found->second.copies));
   };
   if (!is_ready()) return std::nullopt;
   finish_checks();
   if (!is_ready()) return std::nullopt;  // A forgery stood for a frame that may yet come.
 
-  Row row{std::exchange(next_, next_ + every_), std::vector<Frame>(stations_.size())};
+  const Slot slot = std::exchange(next_, next_ + every_);
   dropped_.forged += std::erase_if(keyless_, [&](const Keyless& kept) { return kept.slot < next_; });
-  if (found == open_.end()) return row;
+  if (found == open_.end()) return Row{slot, std::vector<Frame>(stations_.size())};
+  Row row = std::move(found->second.row);
   for (std::size_t place = 0; place < row.frames.size(); ++place) {
-    Copies& copies = found->second[place];
-    dropped_.disputed += copies.disputed ? 1 : 0;
-    if (!copies.disputed) row.frames[place] = std::move(copies.frame);
+    if (!found->second.copies[place].disputed) continue;
+    ++dropped_.disputed;
+    row.frames[place] = {};
   }
   open_.erase(found);
   return row;

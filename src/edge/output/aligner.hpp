@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <memory_resource>
 
 #include "frames/proof.hpp"
 
@@ -13,7 +14,7 @@ class Aligner {
  public:
   struct Frame {
     frames::ConfigurationPtr configuration;  // Null if the station has no frame that can be passed on.
-    Bytes bytes;
+    ByteView bytes;
     bool wrong_clock = false;
 
     // Its status word. No stream has room for its header, so what that or its concentrator says against its
@@ -22,7 +23,8 @@ class Aligner {
   };
   struct Row {
     Slot slot = 0;
-    std::vector<Frame> frames;  // In the order of the stations.
+    std::vector<Frame> frames;                                    // In the order of the stations.
+    std::unique_ptr<std::pmr::monotonic_buffer_resource> memory;  // Has their bytes.
   };
 
   // Every `every`th slot is taken. Throws Error for a station that the site lacks.
@@ -54,12 +56,18 @@ class Aligner {
     bool is_signed = false;
   };
   struct Copies {
-    Frame frame;
     NodeId first_via = 0;
     bool settled = false;  // No other copy need be waited for.
     bool proved = false;
     bool awaits_its_check = false;
     bool disputed = false;
+  };
+  struct OpenRow {
+    OpenRow(Slot slot, std::size_t stations);
+    void keep(std::size_t place, Frame frame);  // With a copy of its bytes.
+
+    Row row;
+    std::vector<Copies> copies;
   };
 
   struct Keyless {
@@ -71,11 +79,13 @@ class Aligner {
   };
 
   struct Unchecked {
-    Copies* copies = nullptr;
+    OpenRow* open = nullptr;
+    std::size_t place = 0;
     Frame frame;
+    Bytes bytes;  // Not in the row's memory, which forgeries could then fill.
   };
 
-  void begin_check(Copies& copies, const frames::ConfigurationPtr& configuration,
+  void begin_check(OpenRow& open, std::size_t place, const frames::ConfigurationPtr& configuration,
                    const wire::FrameRecord& record);
   void finish_checks();
   [[nodiscard]] bool is_complete(Instant now, const std::vector<Copies>& row);
@@ -88,7 +98,7 @@ class Aligner {
   std::vector<Station> stations_;
   std::vector<std::int32_t> places_;  // By id.
   std::size_t awaited_ = 0;           // The place that last kept a row from being complete.
-  std::map<Slot, std::vector<Copies>> open_;
+  std::map<Slot, OpenRow> open_;
   std::deque<Keyless> keyless_;
   // Signatures are several times cheaper together. None waits past the end of its row, or of the verifier.
   std::vector<trust::VerifyingKey::Check> checks_;

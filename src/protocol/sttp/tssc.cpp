@@ -46,18 +46,20 @@ class BlockWriter {
   explicit BlockWriter(std::uint8_t* start) : end_(start) {}
 
   void put_code(Point& context, int code) {
-    int rank = 0;
-    while (rank < context.short_count && context.short_codes[rank] != code) ++rank;
-    rank < context.short_count ? put_bits(1, rank + 1) : put_bits(code, rank + code_bits);
+    const auto is_at = [&](int place) {
+      return static_cast<unsigned>(context.short_codes[place] == code) << place;
+    };
+    const int rank = std::countr_zero(is_at(0) | is_at(1) | is_at(2) | 1U << context.short_count);
+    const int is_long = static_cast<int>(rank == context.short_count);
+    put_bits(1 + is_long * (code - 1), rank + 1 + is_long * (code_bits - 1));
     context.count(code);
   }
 
   // It may scribble on four bytes past the end.
   void put_nibbles(std::uint32_t bits, int count) {
-    if (count % 2 != 0) {
-      put_bits(bits & 0xF, 4);
-      bits >>= 4;
-    }
+    const int odd_bits = (count & 1) * 4;
+    put_bits(bits & ((1U << odd_bits) - 1), odd_bits);
+    bits >>= odd_bits;
     std::memcpy(end_, &bits, sizeof bits);
     end_ += count / 2;
   }
@@ -75,15 +77,20 @@ class BlockWriter {
   }
 
  private:
-  // At most eight.
+  // At most eight. It has no branches, as noise decides the counts. An unfinished byte is written again
+  // later.
   void put_bits(std::uint32_t bits, int count) {
-    if (pending_count_ == 0) bit_byte_ = end_++;
+    const int before = pending_count_;
+    begin_bit_byte(static_cast<int>(before == 0) & static_cast<int>(count > 0));
     pending_ = pending_ << count | bits;
-    pending_count_ += count;
-    if (pending_count_ < 8) return;
-    pending_count_ -= 8;
+    pending_count_ = (before + count) & 7;
     *bit_byte_ = pending_ >> pending_count_;
-    if (pending_count_ > 0) bit_byte_ = end_++;
+    begin_bit_byte(static_cast<int>(before + count > 8));
+  }
+
+  void begin_bit_byte(int once_or_not) {
+    bit_byte_ += (end_ - bit_byte_) * once_or_not;
+    end_ += once_or_not;
   }
 
   std::uint8_t* end_;
@@ -213,7 +220,7 @@ void TsscMemory::move_to(Ticks time) {
   times = {time, times[0]};
 }
 
-void TsscEncoder::encode(std::span<const Value> values, Bytes& out) {
+[[gnu::flatten]] void TsscEncoder::encode(std::span<const Value> values, Bytes& out) {
   block_.resize(std::max(block_.size(), (values.size() + 1) * value_bytes_max));
   BlockWriter writer(block_.data());
   for (const Value& value : values) {
