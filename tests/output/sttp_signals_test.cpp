@@ -3,6 +3,7 @@
 #include "frames/sample_site.hpp"
 #include "output/sttp/estimated_signals.hpp"
 #include "output/sttp/measured_signals.hpp"
+#include "output/sttp/quick_angle.hpp"
 #include "site/small_site.hpp"
 #include "sttp/metadata_tables.hpp"
 
@@ -46,6 +47,14 @@ TEST(MeasuredSignals, CarryTheFramesDoubtsAndKeepTheirIdsWhenTheFrameChanges) {
   EXPECT_EQ(sent().signal, good.signal);
   EXPECT_EQ(sent().number, good.number);
   EXPECT_EQ(sent().quality, quality::bad_data);
+}
+
+TEST(QuickAngle, HasTenDigitsAllRoundTheCircle) {
+  std::vector<Complex> phasors{{0, 0}, {-1, 0}, {-1, -0.0}, {0, 1}, {1, 1}, {1e30, 1e-30}};
+  for (int step = -3200; step <= 3200; ++step) phasors.push_back(std::polar(1e5, step * 1e-3));
+  for (const Complex phasor : phasors)
+    ASSERT_NEAR(quick_angle_rad(phasor), std::arg(phasor), 1e-10 * std::abs(std::arg(phasor))) << phasor;
+  EXPECT_TRUE(std::isnan(quick_angle_rad({no_value, no_value})));
 }
 
 TEST(EstimatedSignals, AreNeverGoodWithoutAValue) {

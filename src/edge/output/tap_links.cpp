@@ -60,7 +60,7 @@ void TapLinks::tend(const site::Site& site) {
       hang_up(link, "it is silent, or of a release that doesn't forward");
     if (link.stream) continue;
     link.stations = stations;
-    for (const StationId station : stations) link.configurations[station] = nullptr;
+    link.configurations.clear();
     link.credential = credential;
     dial(site, *site.find_node(id), link);
   }
@@ -102,19 +102,17 @@ void TapLinks::on_message(NodeId via, Link& link, ByteView message) {
   const auto tapped = decode<wire::TapFrame>(message);
   Reader reader(tapped.record);
   const wire::FrameRecord record = wire::read_frame_record(reader);
-  const auto station = link.configurations.find(record.station);
-  if (station == link.configurations.end()) throw Malformed("it sent a station that wasn't asked for");
   if (!tapped.configuration.empty()) {
+    if (!link.stations.contains(record.station)) throw Malformed("it sent a station that wasn't asked for");
     hand_on();
     frames::ConfigurationPtr& known = configurations_[record.station];
     if (!known || !std::ranges::equal(known->frame, tapped.configuration))
       known = frames::parse_configuration(record.station, tapped.configuration);
-    station.value() = known;
+    link.configurations[record.station] = known;
   }
-  if (!station->second) throw Malformed("it sent a frame without its configuration");
-  prefetch_object(station->second->shape);
   if (batch_.empty()) batch_timer_.start_in(0ms);
-  batch_.push_back({via, &station->second});
+  batch_.push_back({via});
+  batch_links_.push_back(&link);
   Writer(batch_records_).raw(tapped.record.first(tapped.record.size() - reader.rest().size()));
   if (batch_.size() == batch_frames_max) hand_on();
 }
@@ -123,8 +121,20 @@ void TapLinks::hand_on() {
   if (batch_.empty()) return;
   for (Reader records(batch_records_); Tapped & tapped : batch_)
     tapped.record = wire::read_frame_record(records);
+  for (std::size_t index = 0; Tapped & tapped : batch_) {
+    Link& link = *batch_links_[index++];
+    const auto found = link.configurations.find(tapped.record.station);
+    if (found != link.configurations.end()) {
+      tapped.configuration = &found->second;
+    } else {
+      hang_up(link, "it sent a frame without its configuration");
+    }
+  }
+  std::erase_if(batch_, [](const Tapped& tapped) { return tapped.configuration == nullptr; });
+  for (const Tapped& tapped : batch_) prefetch_object((*tapped.configuration)->shape);
   on_frames_(batch_);
   batch_.clear();
+  batch_links_.clear();
   batch_records_.clear();
 }
 

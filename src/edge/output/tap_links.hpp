@@ -35,7 +35,7 @@ class TapLinks {
   struct Link {
     std::string name;
     std::set<StationId> stations;  // The only ones that it is heard for.
-    tsl::robin_map<StationId, frames::ConfigurationPtr> configurations;  // Of those.
+    tsl::robin_map<StationId, frames::ConfigurationPtr> configurations;  // Of those that it has sent.
     std::optional<net::Stream> stream;
     net::Tls::Version credential;
     Duration last_heard{};
@@ -52,6 +52,7 @@ class TapLinks {
   std::vector<StationId> stations_;
   OnFrames on_frames_;
   std::vector<Tapped> batch_;  // It points into the links, so it goes on before they change.
+  std::vector<Link*> batch_links_;
   Bytes batch_records_;
   net::Timer batch_timer_{loop_, [this] { hand_on(); }};
   // The last that any link gave. Two paths share it, which halves what each frame touches in memory.

@@ -6,6 +6,7 @@
 
 #include "frames/decoder.hpp"
 #include "frames/signal_names.hpp"
+#include "output/sttp/quick_angle.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::output {
@@ -111,7 +112,7 @@ std::vector<sttp::Value> MeasuredSignals::values_of(const Aligner::Row& row) {
     for (std::size_t i = 0; i < station.factors.size(); ++i) {
       const Complex phasor = block.unscaled_phasor(i) * station.factors[i];
       add(std::sqrt(std::norm(phasor)));
-      add(to_degrees(std::arg(phasor)));
+      add(to_degrees(quick_angle_rad(phasor)));
     }
     add(block.frequency_hz());
     add(block.rocof_hz_s());
