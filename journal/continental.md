@@ -218,3 +218,11 @@ and only 4% of the estimates were unusable as sent, where it had been 59%. So th
 presumably as nearly every timestamp is corrected. The plan had counted only what they send. One judge's grading hung, and its 339 calm timestamps are ungraded. The cluster cost 335 core-hours, of which 92 went on starting it and copying the kit.
 
 **The question for a third loss of a zone**: was the second one's miss the simulators' too? The site and its machines are the same, and each stations' machine has five threads on six cores.
+
+Half of it was. Late frames fell from 4.2% to 0.9%, skipped timestamps to 149, and the worst subscriber's to 131. About 85 of those came in the first 2 s after the loss, while ages stood near 212 ms, and 40 at the return. The seeded simulation also shows ages of
+190 to 225 ms for over a second, but just makes the deadline. We suspect that the wait for a thin timestamp leaves too little for a real solve and delivery, and haven't traced it. The run cost 42 core-hours.
+
+**The question for 11,000 buses on 20 stations' machines** (62 machines): what are the age and the usable share on separate machines, beside three floors, in calm and in the storm while an estimator's machine fails? It is also the rehearsal and the yardstick for the next run, with the same nodes'
+machines, and gives the concentrators' cost with and without shared packets.
+
+**The question for 950 stations' machines**: do that many separate clocks and links change the age, or the number of usable estimates? And is every acknowledged frame in the archive? No smaller cluster has them.

@@ -38,7 +38,7 @@ class Size:
     station_machines: int = 0  # 0: as few as will do, and their stations share packets.
     packets_s: float = 60_000
     mbit_s: float = 300
-    feed_room: float = 1  # Room for so many times the subscribers' bytes, as when they ask standbys too.
+    feed_room: float = 1  # Room for so many times the subscribers' bytes, which are spread unevenly.
     cells: int = 0  # 0: as `init` has it, like the next.
     groups: int = 0
     zones: int = 1
@@ -96,7 +96,8 @@ class Plan:
             each = max(math.ceil(group_mbit / size.mbit_s) + 1, 3)  # `init` gives the whole grid as many.
             self.relays = max(wide - each, 0)
             count = each * (self.groups + 1) + self.relays
-            mbit_s = max(group_mbit / each, wide_mbit / (each + self.relays))
+            taken_in_mbit = 2 * size.buses * FEED_MBIT_PER_BUS  # With corrections. No number of them helps.
+            mbit_s = max(group_mbit / each, wide_mbit / (each + self.relays), taken_in_mbit)
         packets_s = 1100 * self.cells + 400 * size.subscribers / count
         return Tier("gateway", count, 3 if size.buses <= 55_000 else 4, count, packets_s, mbit_s)
 
