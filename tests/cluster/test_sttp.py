@@ -126,7 +126,7 @@ def test_a_partner_archives_its_own_stations_once_and_nobody_else_gets_in(make_c
     for stranger in (None, tls_as(ours)):
         with pytest.raises(OSError):
             Subscriber(port, stranger)
-    assert "a TLS handshake failed: certificate verify failed" in cluster.run("status").stdout
+    assert "127.0.0.1: its certificate is not the partner's" in cluster.run("status").stdout
     everything = Subscriber(start_stream(cluster, "--protocol", "sttp", "--stations", "all", "--port", 0)[1])
     partner = Subscriber(port, tls_as(theirs))
     partner.subscribe(";".join(str(uuid.UUID(bytes=signal)) for signal in everything.tags))

@@ -61,12 +61,22 @@ class Handshake {
     const int outcome = SSL_get_error(session, SSL_do_handshake(session));
     if (outcome == SSL_ERROR_WANT_READ) return readable_.start();
     if (outcome == SSL_ERROR_WANT_WRITE) return writable_.start();
-    if (outcome != SSL_ERROR_NONE) return finish(take_tls_error());
+    if (outcome != SSL_ERROR_NONE) return finish(explain_failure(session));
     if (tls_->peers() == Tls::Peers::pinned) return finish("");
     const auto peer = peer_identity(session);
     if (!peer) return finish("its certificate has no role");
     connection_->peer = *peer;
     finish("");
+  }
+
+  // A partner's certificate is swapped by hand, so its faults are spelt out.
+  std::string explain_failure(const SSL* session) const {
+    std::string cause = take_tls_error();
+    if (tls_->peers() != Tls::Peers::pinned) return cause;
+    if (const long verdict = SSL_get_verify_result(session); verdict != X509_V_OK)
+      cause = verdict == X509_V_ERR_CERT_REJECTED ? "its certificate is not the partner's"
+                                                  : X509_verify_cert_error_string(verdict);
+    return side_ == Side::dialer ? cause : fmt::format("{}: {}", peer_host_, cause);
   }
 
   // Without read-ahead OpenSSL reads nothing past the handshake, so a Stream can take over the socket.
@@ -77,6 +87,7 @@ class Handshake {
     side_ == Side::dialer ? SSL_set_connect_state(session) : SSL_set_accept_state(session);
     timeout_.start_in(handshake_timeout);
     begun_ = steady_clock();
+    if (tls_->peers() == Tls::Peers::pinned) peer_host_ = address_of(connection_->socket.remote()).host;
   }
 
   void finish(const std::string& failure) {
@@ -91,6 +102,7 @@ class Handshake {
   Side side_;
   Done done_;
   std::optional<Duration> begun_;
+  std::string peer_host_;  // A socket that has been reset no longer tells.
   Event readable_, writable_;
   Timer timeout_;
 };

@@ -105,6 +105,9 @@ void PublisherLink::on_bytes(ByteView bytes) {
 
 void PublisherLink::disconnect(const std::string& cause) {
   failure_ = cause;
+  // In TLS 1.3 our end is done before the other has judged it.
+  if (tls_ && session_ && heard_at_ == dialled_at_)
+    failure_ += "; it may not accept the certificate in own.pem";
   frames_.bind({}, {});
   metadata_.reset();
   session_.reset();

@@ -42,7 +42,7 @@ std::string state_of_partner(const json& partner) {
   if (!subscribers.empty()) return text;
   if (const std::string trouble = partner.value("last_trouble", ""); !trouble.empty()) text += "; " + trouble;
   const std::string failure = partner.value("last_failed_handshake", "");
-  return failure.empty() ? text : fmt::format("{}; a TLS handshake failed: {}", text, failure);
+  return failure.empty() ? text : fmt::format("{}; TLS failed with {}", text, failure);
 }
 
 }  // namespace

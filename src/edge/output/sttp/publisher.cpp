@@ -154,6 +154,11 @@ void Publisher::forget_those_gone() {
 
 void Publisher::publish(const sttp::MetadataPtr& metadata, std::vector<sttp::Value> values) {
   metadata_ = metadata;
+  if (const Duration now = net::steady_clock(); now - logged_at_ > review_interval) {
+    logged_at_ = now;
+    const std::string before = std::exchange(logged_failure_, listener_.last_failure());
+    if (logged_failure_ != before) log::warn("TLS failed with {}", logged_failure_);
+  }
   forget_those_gone();
   const auto shared = std::make_shared<const std::vector<sttp::Value>>(std::move(values));
   for (Subscriber& subscriber : subscribers_) subscriber.publish(metadata, shared);

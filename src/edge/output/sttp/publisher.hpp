@@ -41,6 +41,8 @@ class Publisher {
   std::list<Subscriber> subscribers_;
   std::string last_trouble_;
   net::Listener listener_;
+  std::string logged_failure_;
+  Duration logged_at_{};
 };
 
 }  // namespace meridian::output
