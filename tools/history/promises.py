@@ -50,6 +50,12 @@ def shortfall(
     return ""
 
 
+def _by_bus(finding: feed.Finding) -> feed.Finding:
+    """A plan has one name for a zero injection. Protocol 1 says `ZI7` or `bus 7`, depending on the reason."""
+    is_at_bus = finding.subject == feed.ZERO_INJECTION
+    return finding._replace(name=finding.name.replace("ZI", "bus ")) if is_at_bus else finding
+
+
 @dataclass
 class Judge:
     rate: int
@@ -96,7 +102,7 @@ class Judge:
 
     def same(self, record: Record, one: Unpacked, other: Unpacked) -> None:
         """A version as the two protocols give it."""
-        holds = sorted(one[0]) == sorted(other[0])
+        holds = sorted(map(_by_bus, one[0])) == sorted(map(_by_bus, other[0]))
         if (a := one[1]) and (b := other[1]):
             holds &= np.array_equal(a.status, b.status) and np.array_equal(a.bound, b.bound, equal_nan=True)
             holds &= np.allclose(a.voltage, b.voltage, rtol=0, atol=1e-6, equal_nan=True)

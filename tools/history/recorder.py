@@ -21,6 +21,7 @@ from .site import Site
 SILENCE_S = 3  # A gateway speaks four times a second.
 STALL_S, STALL_EVERY_S = 6, 20
 ROAM_EVERY_S = 1.3
+STOP_S = 20  # Long enough that a second signal never interrupts a recorder's last write.
 CORRECTED_S = 16  # No version of a timestamp is decided later than this.
 
 
@@ -153,4 +154,7 @@ def recording(site: Site, folder: Path) -> Iterator[None]:
         for process in processes:
             process.terminate()
         for process in processes:
-            process.join()
+            # Python drops a SystemExit that is raised while a link's generator is being finalised.
+            while process.is_alive():
+                process.join(STOP_S)
+                process.terminate()
