@@ -1,4 +1,4 @@
-"""Reads estimates of formats 2 and 3 by docs/reference/estimate-format.md alone, sharing no code with the clients."""
+"""Reads estimates of formats 2 and 3 by docs/reference/estimate-format.md, with no code of the clients."""
 
 from __future__ import annotations
 
