@@ -48,6 +48,27 @@ The run also reported 163 timestamps without exactly one record for each subscri
 
 ## Full links
 
-With three cells on 37 machines the gateways sent 2,760 Mbit/s, where the plan had 1,100. The last subscriber's ages stood near 220 ms, and fell to between 50 and 90 near the end. Our guess is second copies: a queue makes the active gateway seem late, the standby is asked too, and that lengthens the queue. The bytes weren't counted by kind, so this isn't shown.
+With three cells on 37 machines the gateways sent 2,760 Mbit/s, where the plan had 1,100. The last subscriber's ages stood near 220 ms, and fell to between 50 and 90 near the end. Our guess is second copies: a queue makes the active gateway seem late, the standby is asked too, and that lengthens the queue. [A later count](full-links.md) bore that out.
 
 We tried [a grace of up to 192 ms](../experiments/longer-grace), with 24 subscribers behind a link that was held to 60% of their traffic for 3 s and then given 140%. Of 900 timestamps, 228 and 845 were skipped without it, and 832 and 255 with it. The machine was overloaded and the measured traffic unsteady, so that settles nothing, and the change stays out.
+
+## 82,000 buses again
+
+The bytes that a gateway of the whole grid took in had a second likely source. The search for oscillations held its events thread for a large part of each second, and that thread's subscription then asked a standby for its backlog. These changes were made together, and not timed apart:
+
+- [Second copies are rationed](full-links.md).
+- The search reads its ticks in order. It had taken 13% and 27% of that gateway's time, and `unrest_of` 8% more.
+- A gateway keeps decoded rows only for each cell's two newest estimates. Two seconds of them were about 250 MB.
+
+| One run of 20 s each, at `6298ca85` | 22 gateways, four of the whole grid | The plan's 28, with seven relays |
+|---|---|---|
+| Seconds that the machine's cores waited for their host | 5 | 295 |
+| Skipped for someone, of 1,200 | 0 | 1,200 |
+| Last subscriber: median, p99.9, ms | 46, 106 | |
+| First versions, Mbit/s: needed, of all | 3,425 of 3,457 | 2,058 of 2,591 |
+| A gateway of the whole grid, Mbit/s: in, out | 181, 685 | 401, 228 |
+| Its own thread; events; a group's gateway, in cores | 0.84; 0.65; 0.25 | 0.54; 0.48; 0.26 |
+
+The second run had a stalled host, and so had two runs before the changes, whose subscribers' program failed. It still suggested that fetches multiply, so such a gateway now waits longer after each needless one. The search was also shared among the detectors' threads afterwards, and small pieces now wait for the rest of their record.
+
+Half a core is missed. The profile is flat: decoding for lists of buses that span groups is the largest part, at about a sixth. On separate machines these gateways and all relays took in twice a feed's bytes, probably because they get every correction whether or not anybody wants it. The next steps are to send corrections only on demand, and to let clients join the groups' feeds themselves.

@@ -49,7 +49,7 @@ STALL_MAX_S = 0.1
 # Past the deadline it is most likely we who are behind, and a second copy would add to that.
 LATE_GRACE_LEAST_S = 1.0
 LATE_STALL_S = 0.4
-HOME_PAUSE_LEAST_S, HOME_PAUSE_MAX_S, SHORT_STAY_S = 0.1, 8.0, 0.5
+HOME_PAUSE_LEAST_S, HOME_PAUSE_MAX_S, SHORT_STAY_S = 0.1, 32.0, 0.5
 FUTURE_MAX_S = 2.0
 # A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
 STEP_BACK_WAITED_MAX_S = 12.0

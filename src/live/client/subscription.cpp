@@ -40,7 +40,7 @@ constexpr Duration elsewhere_heeded =
 // Past the deadline it is most likely we who are behind, and a second copy would add to that.
 constexpr Duration late_grace_least = 1s;
 constexpr Duration late_stall_span = 400ms;
-constexpr Duration home_pause_least = 100ms, home_pause_max = 8s, short_stay = 500ms;
+constexpr Duration home_pause_least = 100ms, home_pause_max = 32s, short_stay = 500ms;
 constexpr Duration future_max = 2s;
 // A smaller step back of the cluster's time is waited out. Stations can't tell such an error from a delay.
 constexpr Duration step_back_waited_max = 12s;
