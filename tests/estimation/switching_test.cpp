@@ -80,6 +80,22 @@ TEST(OperatorsWord, OnATapGivesTheVoltageBehindItAndScadasDoesNot) {
   }
 }
 
+// An idle branch on the far bar has no current, and its ends seem to differ.
+TEST(UnreportedSplits, OpenNoBranch) {
+  for (const std::uint64_t seed : {101, 102, 103, 104}) {
+    const grid::ModelPtr model = model_with_substations(120, seed);
+    const simulation::World world(model, {}, {});
+    Switcher switcher(model->network, seed);
+    for (grid::BusIndex bus = 0; bus < std::ssize(model->network.buses); ++bus) {
+      const Switches cut = switcher.split_of(bus);
+      if (cut.empty()) continue;
+      const State state = estimate_once(model, SwitchedGrid(world, cut).read(arranged(*model, {})));
+      EXPECT_EQ(std::ranges::count(state.findings, Reason::branch_open, &Finding::reason), 0)
+          << "seed " << seed << ", bus " << model->network.buses[bus].number;
+    }
+  }
+}
+
 class Substations : public ::testing::Test {
  protected:
   [[nodiscard]] Switches switches_at(grid::NodeIndex node) const {

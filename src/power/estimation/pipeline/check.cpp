@@ -112,8 +112,12 @@ std::vector<BranchIndex> Check::overruled() const {
 }
 
 bool Check::decide_branches() {
+  const auto may_have_split = [&](BusIndex bus) {
+    return positions_->yards &&
+           looks_split(*positions_->yards, bus, intake_.values_pu(), model_error_, selection_);
+  };
   return branches_.decide(intake_.bits(), silent_breakers_, intake_.values_pu(), lost_flows_, last_solve(),
-                          selection_);
+                          may_have_split, selection_);
 }
 
 // True if the solve no longer fits the selection.

@@ -105,8 +105,7 @@ void loosen_split_buses(const Positions& positions, std::span<const Complex> val
   const Glimpses glimpses(layout, values_pu, model_error, selection);
   std::vector<BusIndex> suspects, split;
   std::ranges::copy_if(yards.buses(), std::back_inserter(suspects), [&](BusIndex bus) {
-    return yards.can_split(bus) && !yards.show(bus, selection, values_pu).is_whole &&
-           glimpses.disagree(layout.viewers_of[bus]);
+    return looks_split(yards, bus, values_pu, model_error, selection);
   });
   std::ranges::copy_if(suspects, std::back_inserter(split), [&](BusIndex bus) {
     return glimpses.show_a_split(bus, yards.show(bus, selection, values_pu).is_parted, suspects);
@@ -140,6 +139,12 @@ void loosen_split_buses(const Positions& positions, std::span<const Complex> val
 bool views_disagree(const Layout& layout, BusIndex bus, std::span<const Complex> values_pu,
                     double model_error, const Selection& selection) {
   return Glimpses(layout, values_pu, model_error, selection).disagree(layout.viewers_of[bus]);
+}
+
+bool looks_split(const Yards& yards, BusIndex bus, std::span<const Complex> values_pu, double model_error,
+                 const Selection& selection) {
+  return yards.can_split(bus) && !yards.show(bus, selection, values_pu).is_whole &&
+         views_disagree(yards.layout(), bus, values_pu, model_error, selection);
 }
 
 }  // namespace meridian::estimation

@@ -14,4 +14,8 @@ void loosen_split_buses(const Positions& positions, std::span<const Complex> val
 bool views_disagree(const Layout& layout, BusIndex bus, std::span<const Complex> values_pu,
                     double model_error, const Selection& selection);
 
+// They do, and nothing shows that the bus is whole.
+bool looks_split(const Yards& yards, BusIndex bus, std::span<const Complex> values_pu, double model_error,
+                 const Selection& selection);
+
 }  // namespace meridian::estimation

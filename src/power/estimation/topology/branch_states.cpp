@@ -264,7 +264,8 @@ void BranchReader::doubt_if_opened_by_liars(Bits bits, Selection& selection) con
 
 bool BranchReader::decide(Bits bits, std::span<const grid::BreakerIndex> silent,
                           std::span<const Complex> values_pu, const LostFlows& lost_flows,
-                          const Solved& solved, Selection& selection) const {
+                          const Solved& solved, const std::function<bool(BusIndex)>& may_have_split,
+                          Selection& selection) const {
   const auto shows_open = [&](grid::BreakerIndex breaker) {
     return bits[breaker] == BreakerReading::open &&
            !is_discredited(layout_, selection, layout_.model->breakers[breaker].station);
@@ -283,7 +284,8 @@ bool BranchReader::decide(Bits bits, std::span<const grid::BreakerIndex> silent,
         .has_open_bit =
             selection.words().said_open[branch] != 0 || std::ranges::any_of(breakers_on_[branch], shows_open),
         .had_open_bit = std::ranges::any_of(breakers_on_[branch], is_silent),
-        .ends_differ = has_ends_apart(layout_, solved, branch),
+        .ends_differ =
+            has_ends_apart(layout_, solved, branch) && !may_have_split(from) && !may_have_split(to),
         .fall = lost_flows.fall_of(branch)};
     evidence.is_near_another_opening = evidence.fall == Fall::between_live_buses &&
                                        (has_another_opened_near(layout_, selection, from, branch) ||

@@ -118,9 +118,11 @@ class BranchReader {
   // whatever that solve shows, and would then need another.
   void doubt_if_opened_by_liars(Bits bits, Selection& selection) const;
   // After the tests. Gives each branch that isn't as modelled the state of verdict_on(). True if that changes
-  // any. `silent` is as for read().
+  // any. `silent` is as for read(). The voltage of a bus that `may_have_split` need not be that of a branch's
+  // end there.
   bool decide(Bits bits, std::span<const grid::BreakerIndex> silent, std::span<const Complex> values_pu,
-              const LostFlows& lost_flows, const Solved& solved, Selection& selection) const;
+              const LostFlows& lost_flows, const Solved& solved,
+              const std::function<bool(BusIndex)>& may_have_split, Selection& selection) const;
 
   // Names the bits that differ from the model, or may, and turns the finding of a remembered branch that has
   // no meter from flagged to excluded. BranchMemory goes by these.
