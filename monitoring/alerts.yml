@@ -64,6 +64,13 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Part of the archive may have fewer than three copies."}
+      - alert: SummariesBehind
+        expr: >-
+          meridian_store_summary_pages_waiting > 0
+          and meridian_store_summary_pages_waiting >= meridian_store_summary_pages_waiting offset 2h
+        for: 2h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} isn't catching up with its summaries, so trends are slow and retention may wait."}
       - alert: FramesNotSaved
         expr: >-
           sum by (node) (rate(meridian_concentrator_frames_total[30s])) > 0

@@ -5,8 +5,8 @@
 `month` has two stations for 30 days, with eight frames and an estimate of 100 buses in each window. `day` has
 all stations of 11,000 buses for 24 hours, with 32 frames and an estimate in every 64th window. The widest
 summaries of both are about as large as at the full rate. `dense` has two minutes of everything, for what
-making summaries costs, and reading a span's ends. The stores start without summaries. A folder that has been
-filled is used again. "Cold" drops the summaries' files from the page cache; the kernel may keep their inodes.
+making summaries costs, and reading a span's ends. The stores start without summaries. FOLDER must be new.
+"Cold" drops the summaries' files from the page cache; the kernel may keep their inodes.
 """
 
 from __future__ import annotations
@@ -113,10 +113,9 @@ def main() -> None:
     options = parser.parse_args()
     buses, hours, fill = SHAPES[options.shape]
     site = Site(options.build, options.folder)
-    if not site.folder.exists():
-        site.run("init", f"--buses={buses}")
-        filler = options.build / "archive_bench"
-        subprocess.run([filler, "fill", site.folder, f"--hours={hours}", *fill], check=True)
+    site.run("init", f"--buses={buses}")
+    filler = options.build / "archive_bench"
+    subprocess.run([filler, "fill", site.folder, f"--hours={hours}", *fill], check=True)
     nodes = subprocess.Popen([site.binary, "up", site.folder], stderr=subprocess.DEVNULL)
     try:
         stores = [store["detail"] for store in site.await_summaries() if "sealed_from" in store["detail"]]

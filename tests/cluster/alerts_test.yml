@@ -60,3 +60,12 @@ tests:
         exp_samples:
           - {labels: '{alertname="GridAlarm"}', value: 1}
           - {labels: '{alertname="EventsUnwatched"}', value: 1}
+  - name: one store works through an old archive, and another is stuck
+    interval: 1m
+    input_series:
+      - {series: 'meridian_store_summary_pages_waiting{node="store-1"}', values: 600-1x250}
+      - {series: 'meridian_store_summary_pages_waiting{node="store-2"}', values: 1x250}
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertname="SummariesBehind", alertstate="firing"})
+        eval_time: 245m
+        exp_samples: [{labels: '{node="store-2"}', value: 1}]

@@ -3,7 +3,10 @@
 
 #include "archive/messages.hpp"
 #include "archive/reader/export.hpp"
+#include "store/retention/event_spans.hpp"
 #include "store/rig.hpp"
+#include "store/summaries/errands.hpp"
+#include "store/summaries/peer_messages.hpp"
 
 using namespace meridian;
 using meridian::testing::Rig;
@@ -24,6 +27,10 @@ void act(Rig& rig, world::SimulatedHost& viewer, Reader& input) {
   Bytes records;
   wire::append(records, frame.record());
   const Bytes item = encode(frame.item());
+  const archive::Family family = archive::Family::of_shard(0);
+  const archive::WindowSpan span{archive::window_of(frame.slot), archive::window_of(frame.slot) + 1};
+  const Bytes sources = encode(archive::AskEditions{1, family, span, true, true});
+  const Bytes fetch = encode(store::FetchSummaries{1, family, true, {span.from}});
   const std::vector<std::pair<world::SimulatedHost*, Bytes>> messages{
       {rig.concentrators[1],
        encode(archive::Write{{{1, archive::Content::frames, 0, {{5, *frame.configuration}}, records}}})},
@@ -31,7 +38,14 @@ void act(Rig& rig, world::SimulatedHost& viewer, Reader& input) {
       {rig.estimators[0], encode(archive::Write{{{1, archive::Content::estimate, 0, {}, item}}})},
       {&viewer, encode(archive::ListBlocks{1, {0, frame.slot}, true, true, false, {1, 5}})},
       {&viewer, encode(archive::FetchBlocks{1, false, {{archive::window_of(frame.slot), 5}}})},
-      {rig.stores[1], encode(archive::Survey{0, 0, archive::window_end, true})}};
+      {rig.stores[1], encode(archive::Survey{0, 0, archive::window_end, true})},
+      {&viewer, encode(archive::AskSummaryStates{1, family, {span}})},
+      {&viewer, encode(archive::AskEditions{1, family, span})},
+      {&viewer, encode(archive::ReadSummaries{1, family, {5}, span.from, 1, {span}})},
+      {rig.stores[1], encode(store::Errand{1, sources})},
+      {rig.stores[1], encode(store::Errand{1, fetch})},
+      {rig.stores[1], encode(store::ChangedPages{{archive::page_start(span.from)}, {family}})},
+      {rig.stores[1], encode(store::ProtectedSpans{{span}})}};
   const std::size_t choice = input.read<std::uint8_t>() % (messages.size() + 1);
   if (choice < messages.size()) {
     auto [sender, message] = messages[choice];

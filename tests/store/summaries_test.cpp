@@ -432,6 +432,14 @@ TEST(SummariesUnderFaults, LoseNoSavedFrameThroughBackfillDeletionAndOldOrEmptyD
   }
 }
 
+TEST(EventSpans, OneFromBefore1970HarmsNoStore) {
+  Rig rig;
+  ASSERT_TRUE(rig.stores[1]->send(rig.stores[0]->peer(), store::ProtectedSpans{{{-5, 3}}}));
+  rig.flow(1s, 30);
+  ASSERT_TRUE(rig.wait_all_saved());
+  rig.expect_exactly_the_saved();
+}
+
 TEST(EventSpans, ForgedEventsStayWithinTheirBudgetAndCrowdOutNoConfirmedOne) {
   const SlotRate rate;
   const Instant day{std::chrono::days{20'000}};

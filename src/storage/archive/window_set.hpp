@@ -82,7 +82,8 @@ class WindowSet {
     return Span{span->first, span->second};
   }
   [[nodiscard]] bool overlaps(Span span) const {
-    return before(span.until).value_or(Span{}).until > span.from;
+    const std::optional<Span> last = before(span.until);
+    return last && last->until > span.from;
   }
 
   [[nodiscard]] bool contains(Window window) const { return overlaps({window, window + 1}); }
