@@ -31,3 +31,7 @@ We didn't try applying it at every timestamp. Two liars who also silence the sta
 
 One storm, seed 13 at 11,000 buses, counted over 1,000 wrong `contested` values in a run. In one process, those that we looked at were all of one bus, whose only station is in the bend and is excluded. It is 0.48 pu off.
 Its record says `contested`, with the largest sigma that there is, 0.05 pu, and a loose bound of 2.6 pu. The judge counts anything over six sigmas, but the status and the bound are both true, so we changed nothing.
+
+## One concentrator
+
+With the change, a concentrator that bends all its stations left no wrong value either, among 3.2 million `checked` ones in 10,000 timestamps with the same gaps.
