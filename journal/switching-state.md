@@ -47,7 +47,7 @@ Replicas take turns, and each reads the reports by itself. With one cut off from
 | An empty page from each store every 200 ms | Built first. It took the simulation's messages from stores to estimators to 6.7 a timestamp, over the budget of 6.2. |
 | The store's place in its book, added to its confirmation of the model | Chosen. It adds 16 bytes and no message. |
 
-At first only stores that had caught up counted. With two down, a third that restarted could then never vouch again.
+Only stores that have caught up count. With two down, a third that restarts then leaves every estimate unconfirmed, so for a while we let it count too. That was wrong. In a drill, reports were saved on three stores while the estimators stood still. Two of those were killed, the third lost its disk, and about 23 estimates lacked five saved reports with no mark.
 
 **Order.** An estimate carries the sum of its points' newest source times, in 8 bytes. A replica that sees a greater sum decided takes that estimate's reports. The time of the evidence was argued as the order, but two replicas can have it the wrong way round just as a report is saved. A replica publishes only its own sum, so a state that the stores have lost dies with the last replica that remembers it.
 

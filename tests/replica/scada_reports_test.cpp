@@ -84,7 +84,7 @@ TEST_F(FollowingScada, NoEstimateIsInDoubtOrGoesBackThroughTwoLostMachines) {
   EXPECT_TRUE(fits(watch(), "o?n+"));
   store(2).kill();
   store(2).start();
-  EXPECT_TRUE(fits(watch(), "n+")) << "a third store restarts, and can't catch up";
+  EXPECT_TRUE(fits(watch(), "[nN]*N")) << "a third store restarts, perhaps on an old disk";
 }
 
 TEST_F(FollowingScada, ReportsThatAllStoresLostHoldNoLaterOneBack) {

@@ -67,13 +67,12 @@ bool Follower::on_message(node::Peer from, ByteView message) {
   return true;
 }
 
-// A store counts even if it hasn't caught up, which it can't while two others are down. What was saved before
-// this replica began is `is_whole_`'s concern. To hide a later report, all its three holders must fail at
-// once.
+// One that hasn't caught up may have lost a report with its disk, while its two other holders are down.
 void Follower::on_mark(node::Peer from, std::uint64_t mark, Duration asked_at) {
   const auto found = stores_.find(static_cast<NodeId>(from.id));
-  if (found != stores_.end() && mark != 0 && mark == found->second.cursor.mark())
-    found->second.read_until = std::max(found->second.read_until, asked_at);
+  if (found == stores_.end() || mark == 0) return;
+  if (Store& store = found->second; mark == store.cursor.mark() && (store.is_caught_up || !has_seen_reports_))
+    store.read_until = std::max(store.read_until, asked_at);
 }
 
 // A saved report is on three of five stores, and so on one of any three. The plans therefore have it, if they
