@@ -7,7 +7,7 @@ install(FILES packaging/completion.bash RENAME meridian
         DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
 install(DIRECTORY docs journal DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES README.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
-install(DIRECTORY scenarios monitoring examples DESTINATION ${CMAKE_INSTALL_DATADIR}/meridian)
+install(DIRECTORY scenarios monitoring examples DESTINATION ${CMAKE_INSTALL_DATADIR}/meridian USE_SOURCE_PERMISSIONS)
 install(CODE "set(manual \$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_DOCDIR})
               include(${PROJECT_SOURCE_DIR}/cmake/InstallManual.cmake)")
 install(DIRECTORY python/meridian DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
