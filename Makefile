@@ -31,11 +31,14 @@ programs-sanitized:
 	tools/install-packages build
 	$(call compile,$(BUILD)-sanitized,-DMERIDIAN_SANITIZE=ON -DMERIDIAN_BENCHMARKS=OFF,all)
 
+# One suite's failure hides none in the next.
 test: programs
 	tools/install-packages test
-	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure
-	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(CLUSTERS) --dist loadfile --ignore tests/lab --ignore tests/known tests
-	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(TINY_CLUSTERS) tests/lab tests/known
+	failed=0; \
+	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure || failed=1; \
+	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(CLUSTERS) --dist loadfile --ignore tests/lab --ignore tests/known tests || failed=1; \
+	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(TINY_CLUSTERS) tests/lab tests/known || failed=1; \
+	exit $$failed
 
 # These hold real programs to their usual deadlines, so they need an idle machine.
 test-timed: programs
