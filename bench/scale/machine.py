@@ -97,7 +97,7 @@ class Machine:
         if not set_clock or (self.data / "chronyd.pid").exists():
             return
         source = (["local stratum 1", "allow", f"port {CLOCK_PORT}"] if self.index == 0 else
-                  [f"server {self.plan['hosts'][0]} port {CLOCK_PORT} minpoll -1 maxpoll 0 maxdelayquant 0.3",
+                  [f"server {self.plan['hosts'][0]} port {CLOCK_PORT} minpoll -1 maxpoll 0",
                    "makestep 0.0005 10"])
         self.call("chronyd", "-u", "root", "-t", 4 * 3600, *source, "cmdport 0", "bindcmdaddress /",
                   f"pidfile {self.data}/chronyd.pid")
