@@ -43,4 +43,22 @@ That is 186 MB/s, where a full-size site makes about 15. Its effect on the state
 
 - A side file that is written in place, at the same size, would not be copied again. None is today, and only a comment says that none may be.
 - The backup trusts the stores' blocks, and has its own checksums only from the moment it writes them.
-- Nothing can stop an operator from running a restored site beside the old one.
+- The summaries have one copy, and a damaged index costs a whole page of one family.
+
+## A backup must not get worse
+
+Copying side files without knowing them was wrong for the two kinds that are saved data. When all five stores' logbooks and summaries were spoilt, the next run copied that, and the restored site had lost its alarm limits.
+
+| Option | Outcome |
+|---|---|
+| Refuse the run | One lost summary would stop all later backups. |
+| Keep the old file if the new one is worse | A page that has lost one window and gained another needs both. |
+| **Merge by the stores' own rules** | Chosen. The backup fetches later editions with the code that a store uses, and merges logbooks entry by entry. It also keeps one copy of the summaries where it had five. |
+
+## Two copies of one site
+
+An address can be used only once on a network, so a second copy needs new addresses or another network. `restore --host` now refuses while an old node answers, and `doctor` asks at the old addresses later.
+The restore also voids credentials that the original issued to the moved nodes after the backup, once the restored site hears of them. A backup follows a site through a restore only from its own last run, since two copies that took turns would have merged two contents of one version.
+
+I considered having restored nodes dial the old addresses for ever, and shut out whatever answers. A rehearsal on a network that reaches the real site would then stop that site. Copies that can't be reached remain a limit.
+Neither check sees an old node that has revoked the administrator's credential in the backup.

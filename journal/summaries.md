@@ -46,3 +46,21 @@ Summaries have the frames' time unless they are given their own. Keeping them fo
 At first all deletion waited for the window's receipt. In one of 25 seeds of random faults, a store with an old disk then kept everything, as the others had deleted what it wanted to count with them. Now only the deletion of one kind waits for that.
 
 An event protects a fixed 90 s, not its whole length, so that every store finds the same span whenever it looks. Only five stores have the logbook, and a large site's others have no link to them, so stores pass the spans on.
+
+## A second look
+
+| Seen | Cause | Change |
+|---|---|---|
+| After `roster regroup`, a bus's trend had 512 of 2,560 timestamps | A cell's summaries had one home, which moved to its group. The earlier ones were no longer served, repaired or awaited. | The windows before the move and those after are two families. The first keeps its home, and all the stores of such a site stay linked for it. |
+| With groups, and summaries kept for longer, only the first group deleted anything | Stores wait to hear which spans events protect, and the links between groups dropped that message | Those links now carry it, and the messages about summaries. I found this by reading, while working on the row above. |
+| Ten false losses, and frames that never went | A store came back with damage in a kind that the others had deleted | Receipts excuse such damage without asking for three copies of what is past its time. The loss shows until they have. |
+| A store crashed on the 86th random input, once the fuzz target sent these messages | An empty set of windows "overlapped" any span from before 1970 | Fixed in the set. 6,000 random inputs then passed, without sanitizers. |
+
+For the first row I also considered moving the old summaries to the new group. That needs no lasting links. But an older site usually regroups soon after its upgrade, before its old estimates have summaries, and only stores that reach every shard can make those.
+The price is that a regrouped site keeps idle links between all its stores, as it had before.
+
+**Cost.** The 0.37 cores above were all that the stores did in that run, their start and the receipts included. The threads that make summaries took 24.6 s for 119 s of archive, or 0.21 cores, and 0.50 in a live storm on a full machine.
+The profile is flat: hashing the chains took 11%, summing 10% and CRCs 8%. CRCs now use carry-less multiplication, and sums go by column. I didn't get a quiet measurement of either by itself.
+Afterwards, an hour of one signal of each of 100 stations reached pandas in 2.58, 3.18 and 2.71 s on 32 cores. It had taken 3.2 to 4.2 s on 11, so some of that gain may be the machine's.
+
+A month of one signal still misses 100 ms on a busy machine, and wasn't timed on a quiet one. The first kind of query that the benchmark times is always slower than larger ones after it. I suspect that each of a gateway's query threads is then still making its own connections.
