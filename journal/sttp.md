@@ -19,13 +19,13 @@ Only the last of these was built. The others were rejected by argument.
 
 Two readers must make the same bytes. So a frame closes by the data: when it is whole, when each missing signal has moved on to a later frame, or when that signal has been absent for a second's frames. A clock closes only the last frame of a device that has fallen silent, and only while the link carries other values.
 
-The reader has a thread of its own, because metadata can be tens of megabytes. In a trial, a mock publisher sent oversized, damaged and over-compressed messages in a loop, beside a sound one with 300 stations. The mock cost up to a tenth of a core on its own thread. Meanwhile the model changed, one concentrator was paused and two were killed. The five stations that were exported lacked no timestamp, and one station handed over to another at the model's very slot.
+The reader has a thread of its own, because metadata can be tens of megabytes. In a trial, a mock publisher sent oversized, damaged and over-compressed messages in a loop, beside a sound one with 300 stations. The mock cost up to a tenth of a core on its own thread. Meanwhile the model changed, one concentrator was paused and two were killed. In three such trials the five stations that were exported lacked no timestamp, and one station handed over to another at the model's very slot.
 
 What went wrong:
 
 - The first version dropped unfinished frames when a device's metadata changed. Frames that waited for a removed signal were then lost by both readers. They are handed on now.
 - It marked a frame invalid if a digital word was missing, since a word can't be NaN. One word that is never sent would have cost the station. Such a frame now goes under a configuration without that word.
-- Two of three such trials had a few conflicts. The first guess was that the test's publisher reused values that were still queued, and it was wrong. The C++ publisher brings a subscription into force one signal at a time: in 40 subscriptions, one first packet had 2,968 of 3,000 values. The reader left out only a partial first frame, and now leaves out all from before its signals had begun. That this caused those conflicts is inferred, as their rows weren't kept.
+- Two of three such trials had a few conflicts. The first guess was that the test's publisher reused values that were still queued, and it was wrong. The C++ publisher brings a subscription into force one signal at a time: in 40 subscriptions, one first packet had 2,968 of 3,000 values. The reader left out only a partial first frame, and now leaves out all from before its signals had begun. That didn't remove them all: one of two later trials had one conflict in five stations, near the time of a new subscription. The whole frame was kept beside the partial one. Its cause wasn't traced. That publisher changes its routes while it sends, and it crashed in a separate trial in which subscribers came and went, so it may have sent the two readers different values. It also stopped answering before the end of both later trials.
 - When a device gains a signal, two readers can switch a frame apart. That frame is kept in both forms, as a conflict. It can't be avoided without dropping a value, since one reader has what the other lacks.
 
 Frames came up to a second late around each new subscription to those 3,000 signals. The publisher seems to stall while it parses the list of ids, but that wasn't traced.
@@ -69,4 +69,4 @@ The rest is the tap, which has one message for each copy of each frame. The next
 | The Python subscriber, 3 stations, ten minutes | 4,168,520 values, likewise |
 | The C++ publisher, 8 stations, ten minutes, with a phasor added half-way | 2,671,364 values equal, and one frame in conflict. The archive lacks only the first 13 frames, and the new phasor's first 50, from before they were subscribed to. |
 
-Those runs came before the changes for speed, and left digital words out of the subscribers' comparisons. Neither library was tried with TLS, which was checked against Python's `ssl` and Meridian itself.
+Those runs came before the changes for speed. After them, both subscribers took three stations for ten minutes again, and each had 4.15 million values equal to `export`'s, within one part in ten million. The subscribers' comparisons left out digital words. The Python library ran without its filter parser, which a subscriber doesn't use. Neither library was tried with TLS, which was checked against Python's `ssl` and Meridian itself.
