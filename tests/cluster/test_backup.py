@@ -303,3 +303,33 @@ def test_five_machines_are_restored_at_new_addresses(make_cluster, tmp_path):
     in_force = cluster.run("credential list").stdout
     shutil.copytree(original / "changes", cluster.folder / "changes", dirs_exist_ok=True)
     assert cluster.run("credential list").stdout == in_force
+
+
+def test_a_site_with_groups_is_restored_whole(tmp_path):
+    cluster = Cluster(tmp_path, "--buses", 200, "--rate", 30, "--cells", 2, "--groups", 2)
+    try:
+        cluster.up()
+        cluster.simulate()
+        cluster.wait_ready()
+        wait_caught_up(cluster)
+        start = now() + timedelta(seconds=1)
+        times = span(start, start + timedelta(seconds=2))
+
+        def answers():
+            frames = without_paths(cluster.run("export", *times, "--format", "frames").stdout)
+            return frames, cluster.run("history", *times).stdout
+
+        window_end = (int((start.timestamp() + 2) * 30) // 512 + 1) * 512 / 30
+        wait_for(lambda: time.time() > window_end + 23, "the last version of the window's estimates")
+        cluster.run("backup", tmp_path / "backup")
+        before = answers()
+        assert len(before[0]) > 1000 and before[1].count("\n") >= 10
+        cluster.close()
+        shutil.rmtree(cluster.folder)
+
+        meridian("restore", tmp_path / "backup", cluster.folder)
+        cluster.up()
+        wait_caught_up(cluster, "three_copies")
+        assert answers() == before
+    finally:
+        cluster.close()
