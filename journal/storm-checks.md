@@ -31,6 +31,21 @@ Builds shared one core, on twelve seeds. The figures are shares of a check's pro
 The digests of every scenario at 1,000 buses, two storms at 11,000 and one on case2383wp stayed the same. So did every grade of 24 more storms. The second change could alter an answer, and is left out of older revisions.
 Instructions at 1,500 buses didn't fall: 14,205 a bus before, and 14,185 after. The gains are in waiting for memory and in mispredicted branches.
 
+## On a running cluster
+
+`age_bench --scenario storm --seconds 10 --seed 71` ran three times for each row, in turn, on a quiet 32-core machine. No timestamp was skipped or unusable.
+
+| | Median age, ms | Worst of 600, ms | Estimators' cores |
+|---|---|---|---|
+| Before, b150228a | 44.6, 44.2, 46.7 | 73, 78, 130 | 6.98, 6.88, 7.31 |
+| After, d9d8b29e | 43.0, 43.4, 41.8 | 85, 72, 80 | 6.75, 6.77, 6.55 |
+| The same on four solver threads in place of six | 44.2, 44.5, 44.7 | 82, 81, 78 | 6.20, 6.39, 6.52 |
+
+No gain in the tail is shown. Four threads save about 0.4 cores and cost 1.5 ms, so we stayed at six.
+
+On 62 machines, 6 of a storm's 3,600 estimates lacked values for too many buses. That storm's median estimate already lacked 37 of the 49 that are allowed. Four of the six excluded 1 to 25 honest channels, where the median is none,
+and the other two lacked 4 and 7 stations. We only read the grades, and didn't trace the exclusions or the steady loss.
+
 ## What failed
 
 | Tried | Result |
