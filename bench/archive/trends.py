@@ -14,6 +14,7 @@ from __future__ import annotations
 import argparse
 import csv
 import json
+import math
 import os
 import statistics
 import subprocess
@@ -92,7 +93,7 @@ class Site:
         return list(csv.DictReader(table.splitlines()))
 
 
-def check_dips(rows: list[dict[str, str]]) -> None:
+def check_dips(rows: list[dict[str, str]], hours: float) -> None:
     """Every signal and bus is steady, but for one dip to half that lasts six timestamps."""
     series: dict[tuple[str, ...], list[float]] = {}
     for row in rows:
@@ -101,8 +102,10 @@ def check_dips(rows: list[dict[str, str]]) -> None:
     assert series
     for minima in series.values():
         highest = max(minima)
-        dips = [minimum / highest for minimum in minima if minimum < 0.98 * highest]
-        assert 1 <= len(dips) <= 6 and all(abs(dip - 0.5) < 0.02 for dip in dips), dips
+        dips = [point for point, minimum in enumerate(minima) if minimum < 0.98 * highest]
+        point_s = hours * 3600 / len(minima)
+        assert dips and dips[-1] - dips[0] <= math.ceil(0.1 / point_s), dips
+        assert all(abs(minima[point] / highest - 0.5) < 0.02 for point in range(dips[0], dips[-1] + 1))
 
 
 def main() -> None:
@@ -125,12 +128,13 @@ def main() -> None:
         span = {"from": f"{first + half_window:%FT%T.%fZ}", "to": f"{last - half_window:%FT%T.%fZ}"}
         with (site.folder / "channels.csv").open() as file:
             channels = [row for row in csv.DictReader(file) if row["station"] in ("1", "6")]
-        check_dips(site.measure("trend", span, stations="1", channels=channels[0]["channel"], points="600"))
-        check_dips(site.measure("trend", span, buses="1", points="600"))
-        check_dips(site.measure("trend", span, stations="1", channels=channels[0]["channel"], points="6000"))
+        signal = {"stations": "1", "channels": channels[0]["channel"]}
+        check_dips(site.measure("trend", span, **signal, points="600"), hours)
+        check_dips(site.measure("trend", span, buses="1", points="600"), hours)
+        check_dips(site.measure("trend", span, **signal, points="6000"), hours)
         print(f"{len(channels)} channels:")
-        check_dips(site.measure("trend", span, stations="1,6", points="600"))
-        check_dips(site.measure("trend", span, buses="1,2,3,4,5,6,7,8,9,10", points="600"))
+        check_dips(site.measure("trend", span, stations="1,6", points="600"), hours)
+        check_dips(site.measure("trend", span, buses="1,2,3,4,5,6,7,8,9,10", points="600"), hours)
         print("frames:", sum(int(row["present"]) for row in site.measure("completeness", span)))
     finally:
         nodes.terminate()
