@@ -49,3 +49,5 @@ An earlier run of the new code shared its cores with tests. It skipped 124 times
 `overload_bench reconnect` showed a second loop. A thousand subscribers opened 8,300 connections in about 13 s, on 12 crowded cores. Slow handshakes made each dial two more gateways after 300 ms, and give up links that were only waiting for their plan. A client now waits 2 s for its first two links, gives a plan 4 s, and searches later after each search that proved needless. Pieces of under 64 buses also go without a preview, which saves a third of such a subscriber's writes. These weren't timed apart.
 
 The benchmark made its subscribers one at a time, each behind a turn of a busy thread. It now makes each thread's in one turn, which is the harder case for the gateways.
+
+**The row is still missed, and the changes showed no gain.** With all of them, the same crowded cores saw 8,200 connections. One run in between opened none to spare, so the loop probably takes a shortage of cores. In the one run that counted causes, most of the extra dials were searches by subscribers who had already been served, and then heard nothing for a while. The only run at full size came before these changes, on a stalled host: all were served after 23.6 s, and the others skipped 2,204 timestamps.
