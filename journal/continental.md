@@ -160,7 +160,7 @@ The first run's gateways sent 732 Mbit/s a machine, where the plan allowed 220, 
 full links had caused them? Loopback has no such limits. The run also allows 7 ms for the hop, as most of the first one's unusable estimates would have been usable with 5 ms more.
 
 It skipped nothing, and the subscribers took at most 1,560 Mbit/s in all, where they had taken about 2,700. So full links seem to cause more bytes, probably as subscribers turn to their standbys. The longer hop didn't cure the unusable estimates, but one machine's frames account for most of them,
-and the clocks, which had had only a minute to settle, were up to 4.9 ms off. [The figures](../docs/scale.md#three-cells-on-separate-machines) are in the manual. The two runs cost 26 core-hours.
+and the clocks, which had had only a minute to settle, were up to 4.9 ms off. The last subscriber's median and p99.9 were 51 and 87 ms, and 580 of 1,800 estimates were unusable as sent. The first run had skipped 1,638 of 2,400. The two runs cost 26 core-hours.
 
 ## From 11,000 to 30,000 buses, before groups
 
@@ -214,8 +214,8 @@ estimates before it, which with a round trip of 60 ms is probably what passes th
 **The question for 82,000 buses** (283 machines, the fewest that the plan's limits allow): in one zone, 30,000 buses skipped nothing. Do 17 cells reach 1,000 subscribers for two minutes of calm, and two of the storm with a machine of each role killed? And at what age and cost?
 
 They do, for subscribers of one cell, who skipped nothing. The first subscriber had each estimate after 35 ms in calm and 39 in the storm, and never later than 45. With three threads the stations sent 0.04% of their frames late, where at 30,000 buses it had been 3%,
-and only 4% of the estimates were unusable as sent, where it had been 59%. So that had been the rig. Subscribers of the whole grid skipped 376 of 7,200 timestamps in calm and 4,688 in the storm. Each of their 25 gateways took in 333 to 390 Mbit/s in calm, twice a whole feed,
-presumably as nearly every timestamp is corrected. The plan had counted only what they send. One judge's grading hung, and its 339 calm timestamps are ungraded. The cluster cost 335 core-hours, of which 92 went on starting it and copying the kit.
+and only 4% of the estimates were unusable as sent, where it had been 59%. So that had probably been the rig. Subscribers of the whole grid skipped 376 of 7,200 timestamps in calm and 4,688 in the storm. Each of their 25 gateways took in 333 to 390 Mbit/s in calm, twice a whole feed,
+presumably as nearly every timestamp is corrected. The plan had counted only what they send. One judge's grading was cut off, and its 339 calm timestamps are ungraded. The cluster cost 335 core-hours, of which 92 went on starting it and copying the kit.
 
 **The question for a third loss of a zone**: was the second one's miss the simulators' too? The site and its machines are the same, and each stations' machine has five threads on six cores.
 
@@ -226,3 +226,12 @@ Half of it was. Late frames fell from 4.2% to 0.9%, skipped timestamps to 149, a
 machines, and gives the concentrators' cost with and without shared packets.
 
 **The question for 950 stations' machines**: do that many separate clocks and links change the age, or the number of usable estimates? And is every acknowledged frame in the archive? No smaller cluster has them.
+
+With 20, the last subscriber's median was 44.5 ms in calm and 50.4 in the storm, over floors of 37.5, 32.2 and 31.2. Shared packets took the concentrators from 3.9 cores to 3.2, and the median to 40.6, in one run of 20 s. One machine's clock went unset for five minutes,
+probably because chronyd's `maxdelayquant`, which we had added to keep queues out of the time, refused all its answers. Without it, all of 992 clocks were within 2.5 ms, but their median error was 0.4 ms in place of 0.1.
+
+With 950, the median was 50.6 ms, and p99.9 was 85 where it had been 121. Nothing was skipped, and each of the 10,944,000 acknowledged frames was in the archive once. As sent, 65 estimates were unusable where 9 had been. None of those lacked frames from one machine
+alone, and 64 are usable if frames take 5 ms. We put that down to the clocks and the tunnels, but sent no probes that could show it. So separate stations don't change the age, and do need a W with a few milliseconds to spare. There was no calm run: starting the machines and
+copying the kit took 250 of the 343 core-hours. The rehearsal took 33.
+
+[The manual](../docs/scale.md) has all the figures. What is left, in order: gateways of the whole grid at 82,000 buses, the first two seconds after a distant zone's loss, and the cores.
