@@ -1,6 +1,7 @@
 #pragma once
 
 #include "analytics/history.hpp"
+#include "base/team.hpp"
 
 namespace meridian::analytics {
 
