@@ -57,3 +57,18 @@ These are runs of `make bench ARGS="--scenario storm --seed N"`, which last 60 s
 | Wrong `unchecked` values in the whole run | 2, 2, 0 | 0, 55, 5 | |
 
 **The targets for age and cores are missed.** Most of the age and of the cores go into checking the estimate. That leaves little slack, so a machine that loses a few cores skips timestamps.
+
+## Commit f4261f3c against release 0.3
+
+The two ran alternately on one 32-core EPYC without IFMA, for 60 s with each of the seeds 11, 12 and 13. Release 0.3's grid stands still, which is easier. The host kept the processors waiting for 31 s in the first run of `f4261f3c`, and for 58, 6 and 13 s in those of 0.3.
+
+| | `f4261f3c` | Release 0.3 |
+|---|---|---|
+| Usable state age, p99.9, ms | 170, 94, 78 | Infinite three times |
+| Median, ms | 49, 46, 46 | 222, 189, 236 |
+| Skipped or unusable, of 3,600 | 0, 0, 0 | 1,376, 1,035, 1,591 |
+| Acknowledgement, p99, ms | 133, 83, 83 | 2,500, 2,950, 18,100 |
+| Cores of all nodes | 16.8, 16.2, 16.0 | 20.0, 21.0, 20.3 |
+| Of the estimators | 8.5, 8.6, 8.1 | 9.6, 10.6, 10.0 |
+| Wrong `unchecked` values | 2, 0, 0 | 3, 2,080, 834 |
+| Wrong `contested` values | 0, 0, 533 | 0, 0, 58 |
