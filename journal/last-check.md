@@ -1,4 +1,99 @@
-# The last check of release 0.3, at bf9ec937
+# The last check
+
+## Release 0.4, at 802fb35f
+
+A model that didn't write the code recorded clients while nodes failed under load, and held the record against the promises. There was one run on each of three sites. Seeds, faults and sizes were fixed beforehand, and no run was repeated. [The promises](../docs/promises.md#the-last-check) have the main figures.
+
+Every safety rule of [the history checker](../docs/internals/history-checker.md) held. Two added rules broke: `replay` didn't confirm 13 estimates, and some frames' delays read differently after the upgrade. Each run broke rules of time.
+
+### What ran
+
+| | Full size | Three cells | Upgraded |
+|---|---|---|---|
+| Options of `init` | `--buses 11000` | `--buses 1500 --cells 3 --groups 2 --substations --gateways 7` | `--buses 1500 --gateways 3`, by release 0.3 |
+| Seed | 840811 | 840803 | 840801 |
+| Attacks | The storm | [The drill's](../tools/history/attacks.toml), with an outage of 40 s | The same |
+| Frames a second | 182,000 | 23,000 to 25,000 | The same |
+| Seconds under faults | 240 | 135 | 150 |
+| Cores | 32 | 20 | 12 |
+| Subscribers | 10 | 12 | 9 |
+
+The two small sites ran side by side, and then the large one alone, on an otherwise idle virtual machine. Their files were in memory, so no disk was ever slow. The figures of time therefore don't compare directly with those of 0.3 below, whose attacks and faults also differed. At full size the stations sent up to 0.34 s late, and the recorder's timer woke up to 0.24 s late.
+
+The full-size run was this command:
+
+```sh
+python3 -m tools.history drill FOLDER --buses 11000 --seed 840811 --scenario scenarios/storm.toml \
+  --faults kill freeze old-disk no-majority kill-all-twice destroy full-disk export damage change
+```
+
+The other two used a script that isn't in this repository, which adds faults and rules to the checker. With three cells, a bus split or joined every 10 s and a line tripped every 14 s, through these faults:
+
+1. One node of each role is killed, and then one of each is frozen.
+2. Two estimators sleep through SCADA's reports, and wake while all stores are paused.
+3. The first gateway and the groups' gateways freeze while the second is killed. Then random gateways stall.
+4. Two stores of each group are dead, while a third and an estimator restart.
+5. Reports are saved on only three stores while all estimators stand still. Two of those stores are killed, and the third loses its disk.
+6. All stores are killed. Meanwhile the first gateway is killed twice, and then the second.
+7. Every node is killed twice.
+
+The site of 0.3 changed its model, and then half of its nodes restarted into 0.4 in random order. A new store and a new estimator lost their disks while an old one of each was frozen. The rest restarted, and `meridian upgrade` ran. Then one node of each role was killed, all stores paused, four stores and four estimators lost their disks two at a time, and every node was killed twice. Its three copies of `watch` were of 0.3 throughout. The stations were of 0.4, with `--still`.
+
+### Which promises are checked
+
+| Promises | Checked by |
+|---|---|
+| P1 to P6, loose bounds, corrections, history's marks, and skips, usable estimates and acknowledgements under faults | The history checker, within [its limits](../docs/internals/history-checker.md#what-it-cant-see) |
+| SCADA's reports, events, `replay`, and data from before an upgrade | The added rules below |
+| Zones, cuts, clocks, unsynced writes, retention, holds, summaries, backups, roster changes, access, agents, devices, STTP, C37.118 output, HTTP's feeds, Python, the console, flows, frequencies and the status `checked` | Nothing in this check |
+
+One user reported five branches of each cell as invalid and as good in turn, two a second, through each gateway in turn. Each estimate's switching state was decoded from its bytes and held against those reports. To show that this rule can fail, each estimate was also judged as if it were 2.5 s later, which broke it 22,588 and 5,808 times. Another user listed the events at every gateway each second, and acknowledged them. No violation was planted for the other added rules.
+
+| Rule | Full size | Three cells | Upgraded |
+|---|---|---|---|
+| A confirmed estimate has each report that was saved 1.5 s before | | 0 of 90,230 | 0 of 50,650, most from before the first report |
+| A switch doesn't go back and forth | | 0 of 119,590 | 0 of 47,070 |
+| No estimate is unconfirmed under faults that allow no skip and stop no acknowledgement | | 0 of 7,413 | 0 of 8,509 |
+| An event that was shown is kept, is told once, and keeps its acknowledgement | | 0 of 8 | 0 of 5 |
+| Each gateway of the whole grid lists each event alike | | 0 of 24 | 0 of 15 |
+| Five seconds of readings, their history and the audit have each line that 0.3 gave | | | 0 of 1,105,207 |
+| So does the export of those frames | | | **487 of 114,901** |
+| A delivered estimate is in history | 0 of 14,693 | 0 of 23,346 | 0 of 10,227 |
+| Reads are complete at the end | 0 of 62 | 0 of 38 | 0 of 42 |
+| Nothing is acknowledged without three stores, or decided without three estimators | 0 of 1,140 | | |
+| A bus is within its loose bound | 0 of 16,980,759 | 0 of 1,304,647 | 0 of 1,710,857 |
+| A first record comes by t + 250 ms on a gateway's raw feed | **572 of 56,950** | 0 of 62,244 | 0 of 25,967 |
+| An estimate is usable in a recovery's first 10 s, or under faults past the promises | **22 of 906** | **166 of 12,684** | **12 of 79** |
+| No first estimate leaves most buses dark | **15 of 30,780** | 0 of 24,710 | 0 of 24,666 |
+| No more buses go dark than before | **3 of 8** | 0 of 6 | 0 of 1 |
+
+The 487 lines were compared with their `delay_ms`. In the one that was looked at, the frame was the same and its delay had gone from 16 to 2 ms. Each store keeps the copy of whichever path reached it first, so the rule asked too much. The checker found every acknowledged frame's bytes in the archive, those that 0.3 stored among them.
+
+At full size, 110 timestamps were skipped in the first 10 s after three stores and three estimators returned, although the first estimate came after 0.3 s. A change of the model in the storm made records up to 0.45 s old for about a second, and caused all 8 unusable estimates and all the dark ones.
+
+With three cells, ten lines tripped and eight were told. One tripped while every node was dead, in a span that `events` names as unwatched. The estimates showed the other only once SCADA had reported it, and SCADA's word alone raises no event. A generator of 69 MW tripped untold, under the threshold of 100 MW.
+
+### What replay didn't confirm
+
+Six estimates of one cell came just after one node of each role was killed, and seven of two cells came just after all estimators woke. Each differed at one to three buses.
+
+The first guess was a mixture of steady and unsteady signed currents, which `replay` doesn't try. That was wrong. Nine of the 13 were solved again with the buses printed. None of those buses has a bound, and their voltages agree to within rounding. They were published as `unchecked` with sigmas of 0.0007 to 0.0027 pu, and `replay` makes them `checked` with 0.0003. So the live estimator widened them for a reason that `replay` doesn't reproduce. The rule that widens sigmas beside doubtful readings, in `status/quarrels.cpp`, is the first place to look.
+
+### What the trials found
+
+Eight trials ran on earlier commits, with 120 to 500 buses on one to three crowded cores. One of them ended without a verdict, because three cells didn't fit on two cores. The others lost no acknowledged frame, and their times weren't judged.
+
+| Finding | Outcome |
+|---|---|
+| A store with an empty disk vouched for SCADA's reports. Under fault 5 above, about 23 estimates lacked saved reports and didn't say so. | Fixed in `cf107080`. The same seed and fault then broke the rule in 0 of 4,730 cases, against 113 of 10,430. |
+| A bus split was told as the trip of an idle transformer at that bus, with no fault or attack. It showed on two grids. | Fixed in `ce9fd961` |
+| Two of three bus splits during the attacks got honest stations excluded, and made estimates unusable. Without the attacks, the same splits excluded no station. | Open |
+| With only three concentrators, one owned and one dead, `replay` said `frames not saved`. | That is the documented limit. |
+| The checker took `ZI7` and `bus 7` for different findings, and a recorder could miss its signal to stop. | Both are fixed. |
+
+Two comparisons were narrowed after a trial of the upgrade. After `meridian upgrade`, the JSON of 0.3's `watch` differs from that of 0.4's `history`, as the older program knows nothing of taps. So there only their digests, authors and counts are compared. And the frames' `concentrator` column is left out, since stores differ in which copy came first.
+
+## Release 0.3, at bf9ec937
 
 A model that didn't write the code recorded what stations, subscribers and operators sent and got while nodes failed under load, and held the record against the promises.
 There was one run on each of three sites. The seeds, faults and limits were fixed beforehand, and no run was repeated.
@@ -6,7 +101,7 @@ There was one run on each of three sites. The seeds, faults and limits were fixe
 No acknowledged frame or Saved change was lost, no held span was deleted, no version differed, and no bus was guessed or outside a bound.
 The check was not clean. One window of the archive went on reading as damaged, and every run broke rules of time, the full-size one by far the most.
 
-## Method
+### Method
 
 The recorder and the rules are those of [the history checker](../docs/internals/history-checker.md). A script that isn't in this repository added faults and rules to them.
 Every node was the unchanged program, in its own process. All ran on one 32-core AMD EPYC virtual machine: the two small sites side by side, and then the large one alone.
@@ -54,7 +149,7 @@ Throughout, one user put a hold on three windows of every four, each 10 s before
 
 The violations were planted in copies of each run's own record. The first three rules apply only to the small sites.
 
-## Results
+### Results
 
 Each figure is the number of cases that broke a rule, of those checked. With three cells, a timestamp counts once for each cell.
 
@@ -105,7 +200,7 @@ At full size the calm phase and the first four faults cost no skip. The skips th
 The stations shared the nodes' cores. They sent up to 0.27 s late on the small sites and 1.05 s late on the large one, which by itself leaves first estimates dark. The recorder's own timer woke up to 23, 41 and 430 ms late.
 The machine's host took 3.4% of the processor time during the small runs, and 0.1% during the large one. The record doesn't divide the lateness between the product and the machine.
 
-### The window that read as damaged
+#### The window that read as damaged
 
 With one cell, bits flipped in a running store's segments, and 6 s later two other stores were destroyed. That is three stores, one more than is promised.
 The store repaired all but one block. After 60 s it still had `three_copies` false, and both `export` and `history` of that window exited with 3 and spoke of damage. They lacked no acknowledged frame and no delivered estimate.
@@ -113,7 +208,7 @@ The store repaired all but one block. After 60 s it still had `three_copies` fal
 By the segments' indexes, the block is the one that holds history's marks of a power cut. The damaged copy was an earlier form of it, and all three stores held a later one. With two stores gone, [only the very same block will do](../docs/internals/stores.md#damage).
 This was seen once. The cause is read from the files, and wasn't tested. The same faults left no such window with three cells.
 
-## Mistakes of the checker
+### Mistakes of the checker
 
 The check ran a copy of `tools/history` with the first two of these mended, and with a larger cache. The repository's copy still has all four.
 
@@ -122,12 +217,12 @@ The check ran a copy of `tools/history` with the first two of these mended, and 
 - It wants a long mark in history to reach its fault. With one cell, retention had deleted the window in between. The estimators' logs show that the mark was the power cut's, from 14.5 s before it, as documented.
 - It wants a correction to name no station as missing that the version before didn't. That fails if the twin never had a frame that the author excluded for its signature, though no used frame is lost. It showed twice, in a trial run.
 
-## Trial runs
+### Trial runs
 
 The script was prepared on the earlier commit `10571c49`, on 100 to 300 buses and four crowded cores. Two of seven runs were ended early for overload. None of the rest lost an acknowledged frame, and their times weren't judged.
 In one of them three cells had too few cores, so that stores stayed behind and steps timed out. History then lacked 1,313 of 72,315 delivered versions, and marked all of them as unknown, mostly by whole windows. The cause wasn't found. Estimates that wait for longer than the retention time are the first thing to try.
 
-## What the check can't see
+### What the check can't see
 
 - All that [the history checker can't](../docs/internals/history-checker.md#what-it-cant-see), but for cuts. A killed process loses no unsynced write, and no clock was wrong.
 - Separate machines, delay between zones, slow or lossy links, and 150 subscribers. At full size: cuts, retention, several cells, and adding or removing a store or concentrator.
@@ -137,7 +232,7 @@ In one of them three cells had too few cores, so that stores stayed behind and s
 - Which model was due between a concentrator's coming or going and the next tap.
 - The promises that these clients don't use: HTTP, the console, Python, agents, plain devices, C37.118 output, access, upgrades and the tools for files.
 
-## The results, promise by promise
+### The results, promise by promise
 
 | Site | Size | Load | Layout |
 |---|---|---|---|
@@ -149,7 +244,7 @@ All three ran on one 32-core AMD EPYC virtual machine, with W = 80 ms, under att
 
 Only release 0.2 was checked on separate machines, and its figures are labelled so. That check had 11,000 buses in one cell and in three, the storm, 150 subscribers, and 24 virtual machines in three sites 8 to 16 ms apart round trip.
 
-### The six promises
+#### The six promises
 
 Paths are under `tests/`. `world` is the seeded simulation. Each promise is checked for each cell.
 
@@ -174,7 +269,7 @@ Paths are under `tests/`. `world` is the seeded simulation. Each promise is chec
 | Retention deletes nothing that is young or held | `store/retention_test.cpp`, `world/holds_test.cpp` | Held with one cell and with three. The full-size site had no retention time. | |
 | All of this holds at 82,000 buses, in cells | `audience_bench` | Not tried | **Does not hold**: every timestamp is skipped |
 
-### Under faults
+#### Under faults
 
 `cluster/test_faults.py`, `cluster/test_throttled.py` and `world` hold these on small sites. The middle three columns are the last check's. With three cells, a count is the worst cell's and a share is of all.
 
