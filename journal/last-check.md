@@ -69,7 +69,7 @@ One user reported five branches of each cell as invalid and as good in turn, two
 
 The 487 lines were compared with their `delay_ms`. In the one that was looked at, the frame was the same and its delay had gone from 16 to 2 ms. Each store keeps the copy of whichever path reached it first, so the rule asked too much. The checker found every acknowledged frame's bytes in the archive, those that 0.3 stored among them.
 
-At full size, 110 timestamps were skipped in the first 10 s after three stores and three estimators returned, although the first estimate came after 0.3 s. A change of the model in the storm made records up to 0.45 s old for about a second, and caused all 8 unusable estimates and all the dark ones.
+At full size, 110 timestamps were skipped in the first 10 s after three stores and three estimators returned, although the first estimate came after 0.3 s. A change of the model in the storm made records up to 0.45 s old for about a second, and caused all 8 unusable estimates and all that left most buses dark.
 
 With three cells, ten lines tripped and eight were told. One tripped while every node was dead, in a span that `events` names as unwatched. The estimates showed the other only once SCADA had reported it, and SCADA's word alone raises no event. A generator of 69 MW tripped untold, under the threshold of 100 MW.
 
@@ -77,7 +77,7 @@ With three cells, ten lines tripped and eight were told. One tripped while every
 
 Six estimates of one cell came just after one node of each role was killed, and seven of two cells came just after all estimators woke. Each differed at one to three buses.
 
-The first guess was a mixture of steady and unsteady signed currents, which `replay` doesn't try. That was wrong. Nine of the 13 were solved again with the buses printed. None of those buses has a bound, and their voltages agree to within rounding. They were published as `unchecked` with sigmas of 0.0007 to 0.0027 pu, and `replay` makes them `checked` with 0.0003. So the live estimator widened them for a reason that `replay` doesn't reproduce. The rule that widens sigmas beside doubtful readings, in `status/quarrels.cpp`, is the first place to look.
+The first guess was a mixture of steady and unsteady signed currents, which `replay` doesn't try. That was wrong. Nine of the 13 were solved again with the buses printed. None of those buses has a bound, and their voltages agree to within rounding. They were published as `unchecked` with sigmas of 0.0007 to 0.0027 pu, and `replay` makes them `checked` with 0.0003. So the live estimator widened them for a reason that `replay` doesn't reproduce. The likeliest is `BusStates::widen_doubtful_sigmas`, which widens a bus near accused stations only if it is `unchecked`. That status depends on which paths delivered, and `replay` doesn't know those. This was read from the code, and wasn't tested.
 
 ### What the trials found
 
@@ -87,11 +87,11 @@ Eight trials ran on earlier commits, with 120 to 500 buses on one to three crowd
 |---|---|
 | A store with an empty disk vouched for SCADA's reports. Under fault 5 above, about 23 estimates lacked saved reports and didn't say so. | Fixed in `cf107080`. The same seed and fault then broke the rule in 0 of 4,730 cases, against 113 of 10,430. |
 | A bus split was told as the trip of an idle transformer at that bus, with no fault or attack. It showed on two grids. | Fixed in `ce9fd961` |
-| Two of three bus splits during the attacks got honest stations excluded, and made estimates unusable. Without the attacks, the same splits excluded no station. | Open |
+| In one trial, two of three bus splits during the attacks got honest stations excluded, and made estimates unusable. Without the attacks, the same splits excluded no station. | Open |
 | With only three concentrators, one owned and one dead, `replay` said `frames not saved`. | That is the documented limit. |
 | The checker took `ZI7` and `bus 7` for different findings, and a recorder could miss its signal to stop. | Both are fixed. |
 
-Two comparisons were narrowed after a trial of the upgrade. After `meridian upgrade`, the JSON of 0.3's `watch` differs from that of 0.4's `history`, as the older program knows nothing of taps. So there only their digests, authors and counts are compared. And the frames' `concentrator` column is left out, since stores differ in which copy came first.
+Two comparisons were narrowed after a trial of the upgrade. After `meridian upgrade`, the JSON of 0.3's `watch` differs from that of 0.4's `history`, presumably because the older program knows nothing of taps. So there only their digests, authors and counts are compared. And the frames' `concentrator` column is left out, since stores differ in which copy came first.
 
 ## Release 0.3, at bf9ec937
 
