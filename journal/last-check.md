@@ -77,7 +77,9 @@ With three cells, ten lines tripped and eight were told. One tripped while every
 
 Six estimates of one cell came just after one node of each role was killed, and seven of two cells came just after all estimators woke. Each differed at one to three buses.
 
-The first guess was a mixture of steady and unsteady signed currents, which `replay` doesn't try. That was wrong. Nine of the 13 were solved again with the buses printed. None of those buses has a bound, and their voltages agree to within rounding. They were published as `unchecked` with sigmas of 0.0007 to 0.0027 pu, and `replay` makes them `checked` with 0.0003. So the live estimator widened them for a reason that `replay` doesn't reproduce. The likeliest is `BusStates::widen_doubtful_sigmas`, which widens a bus near accused stations only if it is `unchecked`. That status depends on which paths delivered, and `replay` doesn't know those. This was read from the code, and wasn't tested.
+The first guess was a mixture of steady and unsteady signed currents, which `replay` doesn't try. That was wrong. Nine of the 13 were solved again with the buses printed. None of those buses has a bound, and their voltages agree to within rounding. They were published as `unchecked` with sigmas of 0.0007 to 0.0027 pu, and `replay` makes them `checked` with 0.0003. So the live estimator widened them for a reason that `replay` doesn't reproduce. The likeliest is `BusStates::widen_doubtful_sigmas`, which widens a bus near accused stations only if it is `unchecked`. That status depends on which paths delivered, and `replay` doesn't know those. That was right, and it was worse than the run showed: on a site with one path, `replay` said `differs` for all 30 estimates of an attack.
+
+`replay` now takes the lone paths from the estimate's own record. It then confirmed all 34,943 estimates that the kept site had, those 13 among them. This is the only change of behaviour in the product since the check, which wasn't repeated.
 
 ### What the trials found
 

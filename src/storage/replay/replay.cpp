@@ -69,6 +69,15 @@ struct Job {
   std::vector<std::pair<StationId, std::size_t>> other_picks;
 };
 
+// A bus that one concentrator could move isn't `checked`, and near liars that widens its sigma. The archive
+// knows only a frame's first path, so it is the estimate that says where there was no second. 0 if there was.
+NodeId lone_path_of(const Job& job, grid::StationIndex index, const archive::Item& item) {
+  const grid::Station& station = job.model->stations[index];
+  if (station.paths == 1 && !job.had.empty()) return item.via;
+  const auto found = job.lone_paths.find(station.id);
+  return found == job.lone_paths.end() ? NodeId{0} : found->second;
+}
+
 void add_station(Job& job, grid::StationIndex station, const Block& block, archive::FrameChecker& checker,
                  estimator::SlotReadings& readings) {
   std::size_t index = block.lower_bound(job.slot);
@@ -104,9 +113,8 @@ void add_station(Job& job, grid::StationIndex station, const Block& block, archi
   }
   for (const CheckedFrame* frame : copies) {
     const archive::Item& item = frame->item;
-    // The archive knows only a frame's first path, so paths count only where frames conflict.
     readings.add(station, *frame->decoder, {id, item.slot, item.tag, item.delay_ms, item.body, item.proof},
-                 frame->copy, copies.size() > 1 ? item.via : 0);
+                 frame->copy, copies.size() > 1 ? item.via : lone_path_of(job, station, item));
   }
 }
 
