@@ -61,3 +61,8 @@ A model that hadn't written the code read it and struck it. The first two faults
 The demo then showed over 30 false trips as an island rejoined. In that one tick it still had its own frequency, but no open border. A held trip now stays held until the island ends.
 
 A new fuzzer found at once that an unknown severity threw in whoever listed the event.
+
+## Handing over
+
+A roster change waited for three copies of the frames and summaries, and not of the logbook. The logbook is small and usually comes first, but nothing held it to that. A store now vouches for three copies only once it has synced the events and SCADA's reports that it caught up on.
+Its `caught_up` is unchanged, since a restart takes no copy away.

@@ -59,3 +59,8 @@ Trusting the other stores' memory of its fingerprints would have needed no compa
 | Now, 11,000 buses, idle machine | 29, 109 | 4.0, 7.0 |
 
 So the 77 s were not reproduced, and the gain shows only in the test that counts the bytes copied.
+
+## One seed is no proof
+
+Two of the open loops stopped showing on the one seed that their tests ran, after an unrelated change of timing. Both still showed on each of five other seeds. A third, in which estimators send more to stores that lack bandwidth, showed on two of six.
+The tests of open loops now run five seeds, and one failure counts.

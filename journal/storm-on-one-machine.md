@@ -72,3 +72,5 @@ The two ran alternately on one 32-core EPYC without IFMA, for 60 s with each of 
 | Of the estimators | 8.5, 8.6, 8.1 | 9.6, 10.6, 10.0 |
 | Wrong `unchecked` values | 2, 0, 0 | 3, 2,080, 834 |
 | Wrong `contested` values | 0, 0, 533 | 0, 0, 58 |
+
+The same pairs in calm say nothing of speed, as the host kept the processors waiting for 440 to 550 s in each run. Release 0.3 never became ready. The new code did twice, and then skipped 94% and 80% of the timestamps. So a slow machine is still not survived.
