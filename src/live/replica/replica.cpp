@@ -50,6 +50,11 @@ std::uint8_t format_for(const site::Site& site) {
   return site.allows(site::Release::v0_2) ? wire::compact_format : wire::plain_format;
 }
 
+estimation::Revision revision_for(const site::Site& site) {
+  if (site.allows(site::Release::v0_5)) return estimation::Revision::v0_5;
+  return site.allows(site::Release::v0_4) ? estimation::Revision::v0_4 : estimation::Revision::v0_3;
+}
+
 class Estimator final : public node::Node {
  public:
   Estimator(node::Host& host, site::SitePtr site)
@@ -74,17 +79,17 @@ class Estimator final : public node::Node {
         peer_solvers_(host, member_),
         steps_(host),
         // The solver's threads start on this one, and take its priority.
-        setup_{
-            host.make_worker("models", 1, node::Priority::live),
-            host.make_worker("splits", 1, node::Priority::normal),
-            site_->find_node(host.self())->name,
-            settings_.model_error,
-            recollection_,
-            steps_,
-            format_for(*site_),
-            [this](Slot slot, const switching::Setting& setting) { return is_confirmed(slot, setting); },
-            host.metric(node::MetricType::counter, "meridian_estimator_solves_total",
-                        "Versions that this replica solved and checked, whether or not they were decided")},
+        setup_{host.make_worker("models", 1, node::Priority::live),
+               host.make_worker("splits", 1, node::Priority::normal),
+               site_->find_node(host.self())->name,
+               settings_.model_error,
+               recollection_,
+               steps_,
+               format_for(*site_),
+               [this](Slot slot, const switching::Setting& setting) { return is_confirmed(slot, setting); },
+               host.metric(node::MetricType::counter, "meridian_estimator_solves_total",
+                           "Versions that this replica solved and checked, whether or not they were decided"),
+               revision_for(*site_)},
         bases_(host, member_, slots_),
         first_versions_(host, settings_, member_, feeds_, intake_, slots_, bases_, setup_,
                         solver_threads(*site_)),
@@ -152,6 +157,7 @@ class Estimator final : public node::Node {
     member_.advance(now);
     site_ = site;
     setup_.format = format_for(*site);
+    setup_.revision = revision_for(*site);
     member_.on_site(*site);
     feeds_.on_site(site);
     intake_.on_site(site);

@@ -8,13 +8,13 @@ namespace meridian::node {
 
 constexpr std::uint8_t link_kind_max = 0x0F;
 
-// The first message, each way, on a link between two nodes. Release 0.3 hangs up on any protocol but the
-// first, which is therefore spoken until the site's upgrade is finished. After that a node answers the first
-// with the current one, and waits to hear it back: a node that merely missed the news then repeats it.
+// The first message, each way, on a link between two nodes. A release hangs up on any protocol later than its
+// own, so the site's release is spoken until its upgrade is finished. A node answers an earlier protocol with
+// its site's, and waits to hear it back: a node that merely missed the news then repeats it.
 struct Join {
   static constexpr std::uint8_t kind = 0x01;
   static constexpr std::uint32_t first_protocol = 3;
-  static constexpr std::uint32_t current_protocol = 4;
+  static constexpr std::uint32_t current_protocol = 5;
   std::uint32_t protocol = current_protocol;
   MERIDIAN_FIELDS(protocol)
 };

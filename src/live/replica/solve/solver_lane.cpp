@@ -79,9 +79,7 @@ SolverLane::SolverLane(node::Worker& worker, const Setup& setup, int threads, On
       on_solved_(std::move(on_solved)) {}
 
 estimation::EstimatorOptions SolverLane::options() const {
-  return {
-      setup_.model_error, threads_,
-      setup_.format == wire::extended_format ? estimation::Revision::current : estimation::Revision::v0_3};
+  return {setup_.model_error, threads_, setup_.revision};
 }
 
 bool SolverLane::is_outdated(const EngineKey& key) const {

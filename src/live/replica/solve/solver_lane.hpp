@@ -29,6 +29,7 @@ class SolverLane {
     std::atomic<std::uint8_t> format;  // Of its records. It changes when the site's upgrade is finished.
     std::function<bool(Slot, const switching::Setting&)> is_confirmed;  // As the site's for that slot.
     node::Metric& checks;
+    std::atomic<estimation::Revision> revision = estimation::Revision::current;  // Changes as `format` does.
   };
 
   // `setup` must outlive it.

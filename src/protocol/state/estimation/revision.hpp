@@ -10,7 +10,8 @@ enum class Revision : std::uint8_t {
   v0_2 = 2,  // Its bounds don't hold through every trip or short circuit.
   v0_3 = 3,  // It takes taps and shunts to stand as the model has them.
   v0_4 = 4,
-  current = v0_4,
+  v0_5 = 5,
+  current = v0_5,
 };
 
 }  // namespace meridian::estimation
