@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <system_error>
+#include <utility>
 
 namespace meridian {
 namespace {
@@ -21,6 +22,7 @@ namespace fs = std::filesystem;
   const std::string text =
       fmt::format("{}: can't {}: {}", path.string(), action, std::generic_category().message(cause));
   if (cause == ENOSPC || cause == EDQUOT) throw DiskFull("{}", text);
+  if (cause == EACCES) throw NoPermission("{}", text);
   constexpr std::array of_the_file{EIO, EUCLEAN, EBADMSG, ESTALE, ELOOP, EISDIR, ENXIO};
   if (std::ranges::count(of_the_file, cause) > 0) throw FileUnusable("{}", text);
   throw DiskError("{}", text);
@@ -34,7 +36,14 @@ class PosixFile final : public File {
   }
   PosixFile(const PosixFile&) = delete;
   PosixFile& operator=(const PosixFile&) = delete;
-  ~PosixFile() override { ::close(descriptor_); }
+  ~PosixFile() override {
+    if (descriptor_ >= 0) ::close(descriptor_);
+  }
+
+  // A network's file system may tell of a failed write only now.
+  void close() {
+    if (::close(std::exchange(descriptor_, -1)) != 0) fail(path_, "write");
+  }
 
   std::size_t read_at(std::uint64_t offset, std::span<std::uint8_t> into) override {
     std::size_t filled = 0;
@@ -73,6 +82,11 @@ class PosixFile final : public File {
     if (::ftruncate(descriptor_, size) != 0) fail(path_, "truncate");
   }
 
+  void allocate(std::uint64_t size) override {
+    errno = ::posix_fallocate(descriptor_, 0, size);
+    if (errno != 0) fail(path_, "enlarge");
+  }
+
   std::uint64_t size() override { return status().st_size; }
 
   // Inodes are used again, so the time of birth goes with the number.
@@ -109,7 +123,10 @@ class PosixFile final : public File {
 class PosixDisk final : public Disk {
  public:
   explicit PosixDisk(const fs::path& folder) : folder_(fs::absolute(folder)) {
-    if (!fs::create_directories(folder_)) return;
+    std::error_code error;
+    const bool is_new = fs::create_directories(folder_, error);
+    if (error) throw DiskError("{}: can't create: {}", folder_.string(), error.message());
+    if (!is_new) return;
     // A new folder's own name must outlast a power cut too, or its synced files go with it.
     for (fs::path child = folder_; child.has_relative_path(); child = child.parent_path()) {
       if (::access(child.parent_path().c_str(), W_OK) == 0) sync_folder(child.parent_path());
@@ -125,8 +142,6 @@ class PosixDisk final : public Disk {
     try {
       return std::make_shared<PosixFile>(folder_ / name, O_RDWR);
     } catch (const DiskError&) {
-      if (::faccessat(AT_FDCWD, (folder_ / name).c_str(), R_OK, AT_EACCESS) != 0 && errno == EACCES)
-        throw FileUnusable("{}: can't open: no permission to read it", (folder_ / name).string());
       // A file system turns read-only after an error, and its files can still be read.
       return std::make_shared<PosixFile>(folder_ / name, O_RDONLY);
     }
@@ -135,8 +150,8 @@ class PosixDisk final : public Disk {
   std::vector<std::string> list(const std::string& folder) override {
     std::vector<std::string> names;
     std::error_code error;
-    for (const auto& entry : fs::directory_iterator(folder_ / folder, error))
-      names.push_back(entry.path().filename());
+    for (fs::directory_iterator entry(folder_ / folder, error), end; entry != end; entry.increment(error))
+      names.push_back(entry->path().filename());
     if (error) throw DiskError("{}: can't list: {}", (folder_ / folder).string(), error.message());
     std::sort(names.begin(), names.end());
     return names;
@@ -201,7 +216,9 @@ std::unique_ptr<Disk> open_disk(const fs::path& folder) { return std::make_uniqu
 std::string read_file(const fs::path& path) { return PosixFile(path, O_RDONLY).read_to_end(); }
 
 void write_file(const fs::path& path, std::string_view content, bool secret) {
-  PosixFile(path, O_WRONLY | O_CREAT | O_TRUNC, secret ? 0600 : 0644).write_at(0, as_bytes(content));
+  PosixFile file(path, O_WRONLY | O_CREAT | O_TRUNC, secret ? 0600 : 0644);
+  file.write_at(0, as_bytes(content));
+  file.close();
 }
 
 }  // namespace meridian

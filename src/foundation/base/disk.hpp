@@ -28,6 +28,12 @@ class FileUnusable : public DiskError {
   using DiskError::DiskError;
 };
 
+// The file's bytes may well be sound, and can be read once somebody mends its owner or mode.
+class NoPermission : public DiskError {
+ public:
+  using DiskError::DiskError;
+};
+
 // Every call blocks and may throw DiskError, so a node makes them on a worker. Safe to share between threads.
 class File {
  public:
@@ -38,6 +44,7 @@ class File {
   // After a failed sync, what was written since the last good one is unknown, even if a later sync succeeds.
   virtual void sync() = 0;
   virtual void truncate(std::uint64_t size) = 0;
+  virtual void allocate(std::uint64_t size) = 0;  // Takes that much room on the disk, without writing.
   virtual std::uint64_t size() = 0;
   // It outlasts renames and reboots. A copy of the file has another; a snapshot of its disk has the same.
   virtual std::uint64_t identity() = 0;

@@ -14,10 +14,10 @@ Bytes record_file_of(std::uint8_t format, ByteView record) {
   return file;
 }
 
-Stored<Bytes> read_record(Disk& disk, const std::string& name, std::uint8_t format) {
+Stored<Bytes> read_record_or_throw(Disk& disk, const std::string& name, std::uint8_t format) {
+  const std::optional<Bytes> file = disk.read_whole(name);
+  if (!file) return {};
   try {
-    const std::optional<Bytes> file = disk.read_whole(name);
-    if (!file) return {};
     Reader reader(*file);
     const auto expected = reader.read<std::uint64_t>();
     if (XXH3_64bits(reader.rest().data(), reader.rest().size()) != expected)
@@ -27,12 +27,19 @@ Stored<Bytes> read_record(Disk& disk, const std::string& name, std::uint8_t form
       throw NewerFormat("its file {} is in format {}, which only a later release can read", name, found);
     if (found < format) return {};
     return {Bytes(reader.rest().begin(), reader.rest().end())};
-  } catch (const FileUnusable& error) {
-    log::warn("{}", error.what());
   } catch (const Malformed& error) {
     log::warn("the file {} is damaged: {}", name, error.what());
   }
   return {.is_damaged = true};
+}
+
+Stored<Bytes> read_record(Disk& disk, const std::string& name, std::uint8_t format) {
+  try {
+    return read_record_or_throw(disk, name, format);
+  } catch (const FileUnusable& error) {
+    log::warn("{}", error.what());
+    return {.is_damaged = true};
+  }
 }
 
 }  // namespace meridian::archive

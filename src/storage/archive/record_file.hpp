@@ -21,8 +21,10 @@ struct Stored {
 };
 
 Bytes record_file_of(std::uint8_t format, ByteView record);
-// Logs any damage. Throws NewerFormat, or a DiskError that isn't the file's own fault.
+// Logs any damage. Throws NewerFormat, or a DiskError that isn't the file's own fault, as NoPermission.
 Stored<Bytes> read_record(Disk& disk, const std::string& name, std::uint8_t format);
+// For what can't be made again. It throws FileUnusable too, so only bytes that were read count as damaged.
+Stored<Bytes> read_record_or_throw(Disk& disk, const std::string& name, std::uint8_t format);
 
 template <class Content>
 void write_record_file(Disk& disk, const std::string& name, std::uint8_t format, const Content& content) {

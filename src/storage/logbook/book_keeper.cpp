@@ -60,6 +60,7 @@ void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
 void BookKeeper::on_page(NodeId from, const Page& page) {
   for (const Entry& entry : page.entries) book_.merge(entry);
   Followed& peer = followed_[from];
+  if (is_life_without_file(peer.cursor.life) && page.end.life != peer.cursor.life) peer.is_read = false;
   peer = {page.end, false, peer.is_read || page.is_last,
           peer.was_caught_up || (page.is_last && page.is_caught_up)};
 }
@@ -79,7 +80,8 @@ void BookKeeper::on_tick() {
     told_caught_up_.clear();
     return followed_.clear();
   }
-  if (life_ == 0) return load();
+  if (awaits_file()) load();
+  if (life_ == 0 || (awaits_file() && is_busy_)) return;
   follow();
   has_saved_catch_up_ |= is_caught_up_ && saved_place_ >= place_when_read_;
   answer();
@@ -95,15 +97,17 @@ void BookKeeper::on_loss(Span span) {
 }
 
 bool BookKeeper::has_read(const site::Shard& shard) {
-  std::size_t read = 0, caught_up = 0;
+  std::size_t read = 0, caught_up = 0, without_file = awaits_file() ? 1 : 0;
   for (const NodeId keeper : shard.stores) {
     if (keeper == host_.self()) continue;
     Followed& peer = followed_[keeper];
     if (!peer.is_asked) peer.is_asked = host_.send({Role::store, keeper}, Ask{{}, peer.cursor, volume_});
     read += peer.is_read ? 1 : 0;
     caught_up += peer.was_caught_up ? 1 : 0;
+    without_file += is_life_without_file(peer.cursor.life) && !peer.was_caught_up ? 1 : 0;
   }
-  return caught_up >= copies || read + 1 == shard.stores.size();
+  // Three files that can't be read may hold every copy of an entry.
+  return caught_up >= copies || (read + 1 == shard.stores.size() && without_file < copies);
 }
 
 void BookKeeper::follow() {
@@ -144,40 +148,43 @@ void BookKeeper::load() {
   if (host_.steady_time() < retry_at_ || std::exchange(is_busy_, true)) return;
   if (worker_ == nullptr) worker_ = &host_.make_worker("logbook", 1, node::Priority::normal);
   const auto file = std::make_shared<std::optional<BookFile>>();
+  const auto is_unusable = std::make_shared<bool>();
   worker_->submit(
-      [file, volume = volume_, &disk = host_.disk()] {
+      [file, is_unusable, volume = volume_, &disk = host_.disk()] {
         try {
           *file = read_book(disk, volume);
         } catch (const FileUnusable& error) {
-          log::warn("its logbook is lost, and will be copied from the others: {}", error.what());
-          file->emplace();
+          log::warn("can't read the logbook, and will copy it if the others have theirs: {}", error.what());
+          *is_unusable = true;
         } catch (const Error& error) {
           log::warn("can't read the logbook: {}", error.what());
         }
       },
-      [this, file](Instant) {
+      [this, file, is_unusable](Instant) {
         is_busy_ = false;
-        if (!*file) {
-          retry_at_ = host_.steady_time() + disk_retry_interval;
-          return;
-        }
-        const Book early = std::exchange(book_, Book());
-        std::size_t bytes = 0;
-        for (const Entry& entry : (*file)->entries) {
-          book_.merge(entry);
-          bytes += entry.bytes();
-        }
-        if ((*file)->is_sound) file_bytes_ = bytes;
-        saved_place_ = book_.last_place();
-        if (shows_only_synced()) synced_ = book_;
-        for (const auto& [place, entry] : early.by_place()) book_.merge(entry);
-        life_ = host_.random() | 1;
-        on_tick();
+        if (*file) return take_file(**file);
+        retry_at_ = host_.steady_time() + disk_retry_interval;
+        if (*is_unusable && life_ == 0) life_ = (host_.random() | 1) << 1;
       });
 }
 
+void BookKeeper::take_file(const BookFile& file) {
+  const Book early = std::exchange(book_, Book());
+  std::size_t bytes = 0;
+  for (const Entry& entry : file.entries) {
+    book_.merge(entry);
+    bytes += entry.bytes();
+  }
+  if (file.is_sound) file_bytes_ = bytes;
+  saved_place_ = book_.last_place();
+  if (shows_only_synced()) synced_ = book_;
+  for (const auto& [place, entry] : early.by_place()) book_.merge(entry);
+  life_ = host_.random() | 1;
+  on_tick();
+}
+
 void BookKeeper::save() {
-  if (is_busy_ || host_.steady_time() < retry_at_ ||
+  if (is_busy_ || awaits_file() || host_.steady_time() < retry_at_ ||
       (saved_place_ == book_.last_place() && unsaved_puts_.empty()))
     return;
   is_busy_ = true;

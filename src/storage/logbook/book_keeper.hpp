@@ -3,6 +3,7 @@
 #include <set>
 
 #include "logbook/book.hpp"
+#include "logbook/book_file.hpp"
 #include "node/node.hpp"
 
 namespace meridian::logbook {
@@ -47,7 +48,11 @@ class BookKeeper {
   // Estimators count the stores that show them a report, so none is shown before it is synced.
   [[nodiscard]] bool shows_only_synced() const { return volume_ == Volume::switching; }
   [[nodiscard]] bool has_read(const site::Shard& shard);
+  // Its file is there, and may hold entries that it has got from nobody else.
+  [[nodiscard]] bool awaits_file() const { return is_life_without_file(life_) && !place_when_read_; }
+  static bool is_life_without_file(std::uint64_t life) { return life % 2 == 0; }
   void load();
+  void take_file(const BookFile& file);
   void on_put(Instant now, node::Peer from, Put put);
   void on_page(NodeId from, const Page& page);
   void follow();
@@ -60,7 +65,8 @@ class BookKeeper {
   node::Worker* worker_ = nullptr;
   Book book_, synced_;
   std::optional<std::uint64_t> place_when_read_;  // When it had read all that the others have.
-  std::uint64_t life_ = 0;                        // Until the file is loaded.
+  // 0 until the file has been tried. Then odd if it was read, and even if it is unusable.
+  std::uint64_t life_ = 0;
   bool is_busy_ = false, is_caught_up_ = false, has_saved_catch_up_ = false, knows_losses_ = false;
   Duration retry_at_{};
 

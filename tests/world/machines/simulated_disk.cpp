@@ -22,6 +22,9 @@ class SimulatedDisk::Inode final : public File {
   }
 
   void truncate(std::uint64_t size) override { change({Change::truncate, disk_.call_time(), size, {}}); }
+  void allocate(std::uint64_t /*size*/) override {
+    if (disk_.full) throw DiskFull("the simulated disk is full");
+  }
   std::uint64_t size() override { return cached_.size(); }
   std::uint64_t identity() override { return identity_; }
   void set_identity(std::uint64_t identity) { identity_ = identity; }
@@ -111,6 +114,8 @@ void SimulatedDisk::require_usable(const std::string& name) const {
 
 std::shared_ptr<File> SimulatedDisk::open(const std::string& name) {
   require_usable(name);
+  if (unreadable.contains(name)) throw FileUnusable("{}: a simulated read failed", name);
+  if (forbidden.contains(name)) throw NoPermission("{}: a simulated owner is wrong", name);
   const auto found = names_.find(name);
   return found == names_.end() ? nullptr : found->second;
 }
@@ -127,6 +132,11 @@ std::vector<std::string> SimulatedDisk::list(const std::string& folder) {
 
 void SimulatedDisk::rename(const std::string& from, const std::string& to) {
   for (const std::string& name : {from, to}) require_usable(name);
+  if (!has_room_for_names && !names_.contains(to)) throw DiskFull("the simulated folder is full");
+  for (std::set<std::string>* faulty : {&unreadable, &forbidden}) {
+    faulty->erase(to);
+    if (faulty->erase(from) > 0) faulty->insert(to);
+  }
   auto entry = names_.extract(from);
   if (!entry) throw DiskError("{}: no such file", from);
   names_[to] = std::move(entry.mapped());
@@ -136,6 +146,7 @@ void SimulatedDisk::rename(const std::string& from, const std::string& to) {
 
 void SimulatedDisk::remove(const std::string& name) {
   require_usable(name);
+  for (std::set<std::string>* faulty : {&unreadable, &forbidden}) faulty->erase(name);
   if (names_.erase(name) > 0) note_names(false);
 }
 

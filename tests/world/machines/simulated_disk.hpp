@@ -32,7 +32,10 @@ class SimulatedDisk final : public Disk {
 
   Duration sync_time = 2ms;  // Each takes between half of this and all of it.
   bool full = false;
-  std::set<std::string> unusable;  // Files that can't be opened, removed or replaced.
+  std::set<std::string> unusable;    // Files that can't be opened, removed or replaced.
+  std::set<std::string> unreadable;  // Files that can only be renamed, removed or replaced.
+  std::set<std::string> forbidden;   // Likewise, for want of permission.
+  bool has_room_for_names = true;
   double sync_failure_chance = 0;  // A failed sync loses what it should have made durable.
 
   // Unsynced writes are kept, torn or dropped, each on its own. Unsynced names survive up to some point.

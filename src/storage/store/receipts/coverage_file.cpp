@@ -30,8 +30,10 @@ CoverageFile load_coverage(Disk& disk, const site::Site& site) {
   auto [file, is_damaged] = archive::read_record_file<CoverageFile>(disk, coverage_file, coverage_format);
   if (!file || file->statement.shards.size() != shards) {
     // A restored site whose stores are started without their data mustn't pass for a new one.
+    std::error_code error;
     const bool has_a_past =
-        !site.folder.empty() && std::filesystem::exists(site.folder / site::restored_name);
+        !site.folder.empty() && std::filesystem::exists(site.folder / site::restored_name, error);
+    if (error) throw DiskError("{}: can't list: {}", site.folder.string(), error.message());
     return {{.is_intact = !is_damaged && !has_a_past, .shards = std::vector<ShardStatement>(shards)}};
   }
   const bool is_a_copy = disk.open(coverage_file)->identity() != file->identity;

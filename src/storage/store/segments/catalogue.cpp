@@ -94,7 +94,12 @@ Shelved& Catalogue::find_or_add(Window window) {
 }
 
 std::shared_ptr<File> Catalogue::open_segment(SegmentId id) {
-  return unless_unusable([&] { return disk_.open(folders_.path_of(id)); });
+  try {
+    return unless_unusable([&] { return disk_.open(folders_.path_of(id)); });
+  } catch (const NoPermission& error) {
+    log::warn("{}", error.what());  // As damage it is tried again, and kept until it has been made good.
+    return nullptr;
+  }
 }
 
 void Catalogue::add_segment(SegmentId id, std::uint64_t bytes) {

@@ -82,7 +82,11 @@ void SegmentFolders::discard(const std::string& path) {
 }
 
 void SegmentFolders::move(const std::string& from, const std::string& to) {
-  if (unless_unusable([&] { return disk_.open(from); })) disk_.rename(from, to);
+  try {
+    if (!unless_unusable([&] { return disk_.open(from); })) return;
+  } catch (const NoPermission&) {  // NOLINT(bugprone-empty-catch): a rename needs none.
+  }
+  disk_.rename(from, to);
 }
 
 void SegmentFolders::remove(SegmentId id) {

@@ -144,7 +144,12 @@ std::vector<archive::PageState> Holdings::states(const SummarySite& site, Family
     states[at].outdated = states[at].made;
     if (reads_left <= 0) continue;
     reads_left -= reads_like_a_comparison;
-    const auto index = files_.index(key);
+    std::shared_ptr<const PageIndex> index;
+    try {
+      index = files_.index(key);
+    } catch (const DiskError&) {
+      continue;  // It vouches for none of that page, and can still answer for the others.
+    }
     const std::optional<WindowSet> outdated = outdated_in(site, family, *index, expired, reads_left);
     if (!outdated) continue;
     PageHead head = index->head;

@@ -4,6 +4,7 @@
 
 #include "archive/gaps.hpp"
 #include "store/summaries/fetch.hpp"
+#include "store/summaries/peer_messages.hpp"
 
 namespace meridian::store {
 namespace {
@@ -72,10 +73,40 @@ void SummaryRound::run() {
 void SummaryRound::drop_expired() {
   for (const WindowSpan span : unkept_.spans()) {
     for (const PageHead& head : files_.heads(family_, span)) {
-      if (WindowSet(head.state.made).overlaps(span) && host_.steady_time() < setting_.retention.leave_until)
-        files_.remove({family_, head.state.page}, unkept_);
+      const FamilyPage key{family_, head.state.page};
+      const WindowSet made(head.state.made);
+      if (!made.overlaps(span)) continue;
+      const bool is_unreadable = files_.stays_unreadable(key);
+      if (host_.steady_time() >= setting_.retention.leave_until) return;
+      if (!is_unreadable) files_.remove(key, unkept_);
+      if (is_unreadable && made.without(unkept_).empty()) files_.give_up_unreadable(key);
     }
   }
+}
+
+// Whether the others have just read every summary that this store is known to have. That they list one is no
+// proof, as the same fault may have struck them all.
+bool SummaryRound::can_replace(FamilyPage key) {
+  WindowSet needed(files_.head(key).value_or(PageHead{}).state.made);
+  for (const auto& [store, states] : currency_.states) {
+    if (const archive::PageState* state = archive::find_page(states, key.page))
+      needed.add(WindowSet(state->made));
+  }
+  if (needed.empty()) needed = WindowSet(key.span());  // Nobody knows what it holds.
+  FetchSummaries request{0, family_, progress_.is_keeper};
+  for (const auto [from, until] : needed.without(unkept_).spans()) {
+    for (Window window = from; window < until; ++window) request.windows.push_back(window);
+  }
+  for (const auto& [store, states] : currency_.states) {
+    std::size_t left = 0;
+    while (store != setting_.self && std::exchange(left, request.windows.size()) != request.windows.size()) {
+      for (const auto& [from, reply] : reader_.ask({{store, encode(request)}}, ample)) {
+        for (const LabelledTable& summary : decode<FetchedSummaries>(reply).summaries)
+          std::erase(request.windows, summary.label.window);
+      }
+    }
+  }
+  return request.windows.empty();
 }
 
 std::uint64_t SummaryRound::print_at(NodeId store, Window page) const {
@@ -88,6 +119,11 @@ bool SummaryRound::tend(Window page) {
   const auto has_the_same = [&](NodeId store) {
     return currency_.states.contains(store) && print_at(store, page) == print_at(setting_.self, page);
   };
+  if (files_.stays_unreadable(key)) {
+    if (!can_replace(key)) return false;
+    files_.give_up_unreadable(key);
+    return has_more = true;
+  }
   // A store that has become a keeper has only labels.
   if (const auto heads = files_.heads(family_, key.span());
       progress_.is_keeper && !heads.empty() && !heads.front().has_all_tables) {

@@ -52,6 +52,7 @@ class SummaryRound {
  private:
   void drop_expired();
   [[nodiscard]] std::uint64_t print_at(NodeId store, Window page) const;
+  bool can_replace(FamilyPage key);
   bool fetch(Window page);  // False if no store has anything later.
   [[nodiscard]] WindowSet wanted_in(Window page) const;
   [[nodiscard]] WindowSet settled() const;

@@ -64,10 +64,26 @@ StoredIndex without_blanks(PageIndex index) {
   return {std::move(index), blank.spans()};
 }
 
-// Nothing if it is damaged.
+void remove_files_but(Disk& disk, FamilyPage key, const std::set<std::string>& in_use) {
+  const std::vector<std::string> names = disk.list(folder_of(key));
+  std::size_t left = names.size();
+  for (const std::string& name : names) {
+    const std::string path = folder_of(key) + "/" + name;
+    if (!path.starts_with(file_of(key, "")) || in_use.contains(path)) continue;
+    unless_unusable([&] {
+      disk.remove(path);
+      --left;
+    });
+  }
+  if (left == 0) disk.remove(folder_of(key));
+}
+
+// Nothing if it is damaged. A failure to read it shows no such thing, and is thrown.
 std::optional<Bytes> sound_table(File* file, const TablePlace& place) {
   try {
     return file == nullptr ? std::nullopt : std::optional(read_table(*file, place));
+  } catch (const DiskError&) {
+    throw;
   } catch (const Error& error) {
     log::warn("a summary is damaged, and will be copied from the others: {}", error.what());
     return std::nullopt;
@@ -196,8 +212,9 @@ void SummaryFiles::use_tables(FamilyPage key, std::uint32_t generation,
 }
 
 PageIndex SummaryFiles::load_index(FamilyPage key) {
-  auto [index, blank] = archive::read_record_file<StoredIndex>(disk_, file_of(key, "index"), summaries_format)
-                            .content.value_or(StoredIndex{});
+  const auto record = archive::read_record_or_throw(disk_, file_of(key, "index"), summaries_format).content;
+  if (!record) return {};
+  auto [index, blank] = Reader(*record).read<StoredIndex>();
   for (const auto [from, until] : blank) {
     for (Window window = from; window < until; ++window) index.labels.push_back(SummaryLabel::blank(window));
   }
@@ -213,7 +230,13 @@ std::shared_ptr<const PageIndex> SummaryFiles::index(FamilyPage key) {
     if (cached == key && index->head.serial == serial) return index;
   }
   lock.unlock();
-  auto index = std::make_shared<const PageIndex>(load_index(key));
+  std::shared_ptr<const PageIndex> index;
+  try {
+    index = std::make_shared<const PageIndex>(load_index(key));
+  } catch (const DiskError&) {
+    note_unreadable(key);
+    throw;
+  }
   if (index->head.serial != serial) suspect(key);
   lock.lock();
   if (indexes_.size() == summary_indexes_kept) indexes_.pop_front();
@@ -288,9 +311,15 @@ void SummaryFiles::open() {
     for (const std::string& name : disk_.list(folder_of(key))) {
       key.family = {leading_number<std::uint32_t>(name)};
       if (!file_of(key, "index").ends_with("/" + name)) continue;
-      auto head = archive::read_record_file<PageHead>(disk_, file_of(key, "head"), summaries_format).content;
-      if (!head) head = load_index(key).head;
-      if (head->serial == 0) continue;
+      std::optional<PageHead> head;
+      try {
+        head = archive::read_record_file<PageHead>(disk_, file_of(key, "head"), summaries_format).content;
+        if (!head) head = load_index(key).head;
+      } catch (const DiskError& error) {
+        log::warn("{}", error.what());
+        note_unreadable(key);
+      }
+      if (!head || head->serial == 0) continue;
       bytes += head->table_bytes + head->index_bytes;
       heads[key] = *std::move(head);
     }
@@ -319,15 +348,30 @@ void SummaryFiles::publish(FamilyPage key, PageIndex index) {
   indexes_.emplace_back(key, std::make_shared<const PageIndex>(std::move(index)));
 }
 
-void SummaryFiles::change(FamilyPage key, const std::function<void(PageIndex&, File&)>& edit) {
-  PageIndex next = *index(key);
+void SummaryFiles::change(FamilyPage key, const Edit& edit) {
+  if (is_unreadable(key)) check_whole(key, Unreadable::throws);
+  try {
+    write_page(key, *index(key), edit);
+  } catch (const DiskFull&) {
+    throw;
+  } catch (const DiskError&) {
+    suspect(key);
+    throw;
+  }
+}
+
+void SummaryFiles::write_page(FamilyPage key, PageIndex next, const Edit& edit) {
   if (next.labels.empty()) {
     for (const std::string& folder : {std::string(summaries_folder), folder_of(key)})
       disk_.make_folder(folder);
     disk_.sync_names(summaries_folder);
   }
-  std::shared_ptr<File> file =
-      unless_unusable([&] { return disk_.open(tables_of(key, next.head.generation)); });
+  std::shared_ptr<File> file;
+  try {
+    file = disk_.open(tables_of(key, next.head.generation));
+  } catch (const DiskError&) {
+    if (!next.tables().empty()) throw;
+  }
   if (!file) file = disk_.create(tables_of(key, ++next.head.generation));
   edit(next, *file);
   file->sync();
@@ -348,15 +392,7 @@ void SummaryFiles::change(FamilyPage key, const std::function<void(PageIndex&, F
   std::set<std::string> in_use;
   if (!next.labels.empty()) in_use = {file_of(key, "index"), tables_of(key, next.head.generation)};
   publish(key, std::move(next));
-  const std::vector<std::string> names = disk_.list(folder_of(key));
-  std::size_t left = names.size();
-  for (const std::string& name : names) {
-    const std::string path = folder_of(key) + "/" + name;
-    if (!path.starts_with(file_of(key, "")) || in_use.contains(path)) continue;
-    unless_unusable([&] { disk_.remove(path); });
-    --left;
-  }
-  if (left == 0) disk_.remove(folder_of(key));
+  remove_files_but(disk_, key, in_use);
 }
 
 // Once a third of the file is out of use. A damaged table is left for the scrubber to find.
@@ -441,8 +477,40 @@ void SummaryFiles::save_head(FamilyPage key) {
 }
 
 void SummaryFiles::drop_damage(FamilyPage key) {
-  suspect(key);
-  if (head(key)) scrub(0);
+  if (head(key) || is_unreadable(key)) check_whole(key, Unreadable::throws);
+}
+
+bool SummaryFiles::stays_unreadable(FamilyPage key) {
+  try {
+    if (is_unreadable(key)) check_whole(key, Unreadable::throws);
+    return false;
+  } catch (const DiskError&) {
+    return true;
+  }
+}
+
+void SummaryFiles::give_up_unreadable(FamilyPage key) { check_whole(key, Unreadable::is_damaged); }
+
+void SummaryFiles::check_whole(FamilyPage key, Unreadable unreadable) {
+  std::size_t next_table = 0;
+  check(key, next_table, UINT64_MAX, unreadable);
+  const std::scoped_lock lock(mutex_);
+  unreadable_.erase(key);
+}
+
+void SummaryFiles::note_unreadable(FamilyPage key) {
+  const std::scoped_lock lock(mutex_);
+  if (unreadable_.insert(key).second) changed_pages_.insert(key.page);  // So that a round comes to it.
+}
+
+bool SummaryFiles::has_unreadable(Family family) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::count(unreadable_, family, &FamilyPage::family) > 0;
+}
+
+bool SummaryFiles::is_unreadable(FamilyPage key) const {
+  const std::scoped_lock lock(mutex_);
+  return unreadable_.contains(key);
 }
 
 std::uint64_t SummaryFiles::scrub(std::uint64_t random) {
@@ -461,31 +529,50 @@ std::uint64_t SummaryFiles::scrub(std::uint64_t random) {
   const FamilyPage key = *scrubbing_;
   lock.unlock();
 
-  PageIndex stored = load_index(key);
+  return check(key, tables_scrubbed_, is_suspect ? UINT64_MAX : summary_bytes_scrubbed_at_once,
+               Unreadable::throws);
+}
+
+std::uint64_t SummaryFiles::check(FamilyPage key, std::size_t& next_table, std::uint64_t cost_max,
+                                  Unreadable unreadable) {
+  const auto attempt = [&](const auto& read) -> decltype(read()) {
+    try {
+      return read();
+    } catch (const DiskError&) {
+      if (unreadable == Unreadable::is_damaged) return {};
+      note_unreadable(key);
+      next_table = 0;
+      throw;
+    }
+  };
+  PageIndex stored = attempt([&] { return load_index(key); });
   if (stored.head.serial != head(key).value_or(PageHead{}).serial) {
     unless_unusable([&] { disk_.remove(file_of(key, "head")); });
     publish(key, stored);
   }
-  const auto file = unless_unusable([&] { return disk_.open(tables_of(key, stored.head.generation)); });
+  if (stored.labels.empty()) {
+    if (unreadable == Unreadable::is_damaged) remove_files_but(disk_, key, {});
+    next_table = 0;
+    return 0;
+  }
+  const auto file = attempt([&] { return disk_.open(tables_of(key, stored.head.generation)); });
   const std::vector<TablePlace*> places = stored.tables();
   std::set<std::uint64_t> damaged;
   std::uint64_t cost = 0;
-  for (; tables_scrubbed_ < places.size() && (is_suspect || cost < summary_bytes_scrubbed_at_once);
-       ++tables_scrubbed_) {
-    const TablePlace& place = *places[tables_scrubbed_];
-    if (!sound_table(file.get(), place)) damaged.insert(place.offset);
+  for (; next_table < places.size() && cost < cost_max; ++next_table) {
+    const TablePlace& place = *places[next_table];
+    if (!attempt([&] { return sound_table(file.get(), place); })) damaged.insert(place.offset);
     cost += std::max<std::uint64_t>(place.size, table_cost_bytes);
   }
-  if (tables_scrubbed_ >= places.size()) tables_scrubbed_ = 0;
+  if (next_table >= places.size()) next_table = 0;
   if (damaged.empty()) return cost;
-  change(key, [&](PageIndex& index, File& /*file*/) {
-    std::erase_if(index.labels, [&](const SummaryLabel& label) {
-      return label.table.size > 0 && damaged.contains(label.table.offset);
-    });
-    for (TablePlace* place : index.tables()) {
-      if (damaged.contains(place->offset)) *place = {};
-    }
+  std::erase_if(stored.labels, [&](const SummaryLabel& label) {
+    return label.table.size > 0 && damaged.contains(label.table.offset);
   });
+  for (TablePlace* place : stored.tables()) {
+    if (damaged.contains(place->offset)) *place = {};
+  }
+  write_page(key, std::move(stored), [](PageIndex&, File&) {});
   return cost;
 }
 

@@ -84,6 +84,7 @@ class SummaryFiles {
   [[nodiscard]] std::optional<PageHead> head(FamilyPage key) const;
   [[nodiscard]] std::vector<FamilyPage> pages() const;
   [[nodiscard]] std::array<std::string, 2> names_of(FamilyPage key) const;  // Its index, and its tables.
+  [[nodiscard]] bool has_unreadable(Family family) const;
   std::set<Window> take_changed_pages();
   // Three machines have the page's editions with that print.
   void note_on_three(FamilyPage key, std::uint64_t print);
@@ -109,14 +110,25 @@ class SummaryFiles {
   // Checks some tables, each call the next, and drops the damaged. Returns the cost in bytes.
   std::uint64_t scrub(std::uint64_t random);
   void drop_damage(FamilyPage key);
+  // Tries the whole page again, if it couldn't be read. Nothing of such a page is dropped or overwritten.
+  bool stays_unreadable(FamilyPage key);
+  void give_up_unreadable(FamilyPage key);  // Once it is known that others can replace it.
 
  private:
   class PageReader;
+  enum class Unreadable : std::uint8_t { throws, is_damaged };
+  using Edit = std::function<void(PageIndex&, File&)>;
 
   // A page that fails is the next to be scrubbed.
   void use_tables(FamilyPage key, std::uint32_t generation, const std::function<void(File&)>& use);
   PageIndex load_index(FamilyPage key);
-  void change(FamilyPage key, const std::function<void(PageIndex&, File&)>& edit);
+  void change(FamilyPage key, const Edit& edit);
+  void write_page(FamilyPage key, PageIndex next, const Edit& edit);
+  // Goes on from `next_table`, which is 0 again after the last. Returns the cost.
+  std::uint64_t check(FamilyPage key, std::size_t& next_table, std::uint64_t cost_max, Unreadable unreadable);
+  void check_whole(FamilyPage key, Unreadable unreadable);
+  void note_unreadable(FamilyPage key);
+  [[nodiscard]] bool is_unreadable(FamilyPage key) const;
   void compact(FamilyPage key, PageIndex& index, File& tables);
   void publish(FamilyPage key, PageIndex index);
   void suspect(FamilyPage key);
@@ -133,7 +145,7 @@ class SummaryFiles {
   std::deque<std::pair<FamilyPage, std::shared_ptr<const PageIndex>>> indexes_;  // The last used.
   std::set<Window> changed_pages_;
   std::map<Family, WindowSet> on_three_;
-  std::set<FamilyPage> unsaved_heads_, suspects_;
+  std::set<FamilyPage> unsaved_heads_, suspects_, unreadable_;
 };
 
 }  // namespace meridian::store
