@@ -6,7 +6,7 @@ from harness import ROOT
 
 
 def test_each_known_issue_has_its_test_and_each_test_its_line():
-    page = (ROOT / "docs" / "known-issues.md").read_text()
+    page = (ROOT / "README.md").read_text()
     written = [name for file in (ROOT / "tests" / "known").glob("test_known_*.py")
                for name in re.findall(r"(?m)^def (test_\w+)", file.read_text())]
     assert len(written) == len(set(written))

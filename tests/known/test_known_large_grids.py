@@ -26,3 +26,10 @@ def test_estimates_stay_usable_under_attack(lab, attack):
 def test_a_cells_sigmas_are_near_the_global_estimates(lab):
     row = benchmark("cells_bench --buses 3000 --cells 6 --seed 1 --seconds 0.1 smooth-bend")[-1]
     promise((growth := float(row.split()[3])) < 3, f"a cell's sigma is {growth} times the global one")
+
+
+def test_a_storm_leaves_no_trusted_bus_wrong(lab):
+    totals = benchmark(
+        "checks_bench storm --from 2.9 --seconds 2.4 --seed 501 --seeds 3 --single-bus --buses 2000")
+    wrong = sum(map(float, totals[-1].split()[10:13]))
+    promise(not wrong, f"{wrong} trusted buses a timestamp are wrong")

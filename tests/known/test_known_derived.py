@@ -1,0 +1,96 @@
+"""Open bugs that give a flow, an angle or a frequency a status that it hasn't earned."""
+
+from dataclasses import replace
+from itertools import combinations
+
+import pytest
+from asking import flow_of, frequency_of, promise_estimates_lack, report, running, scada_api
+from circuit import LINE, TRUSTED, Circuit, edit_branches, polar, tripped
+from lab import edit_rows, following
+from substations import Substations
+
+SURE = "anchored", "checked"
+
+
+def promise_frequency(site, bus, hz, area=1, statuses=TRUSTED):
+    def fault(record):
+        given = frequency_of(record, bus, area)
+        return given.get("status") in statuses and abs(given["hz"] - hz) > 0.05 and f"{given} at {hz} Hz"
+
+    promise_estimates_lack(site, fault)
+
+
+def test_one_unsigned_station_moves_no_anchored_flow(lab):
+    grid = Circuit({(1, 2): 0.0005 + 0.015j, (2, 3): LINE / 3}, {2: 300 + 30j, 3: 300 + 30j}, {1: 1.03},
+                   {1: [2], 2: [], 3: [2]}, signed=(1, 2))
+    site = lab.wired(grid)
+    edit_branches(site.folder / "grid.m", lambda rows: [[*rows[0][:8], "1", *rows[0][9:]], rows[1]])
+    truth = 100 * grid.voltage[1] * grid.current(1, 2).conjugate()
+    # The unsigned station reads the transformer's other end.
+    edit_rows(site.folder / "channels.csv",
+              lambda row: {"bus": 2, "to_bus": 1} if (row["station"], row["kind"]) == ("3", "I") else {})
+    site.meters[3].forge = lambda station, read: read | {
+        "I2": grid.current(2, 1) * read["V"] / grid.voltage[3] * (1 + 0.2j)}
+    for meter in site.meters.values():
+        meter.hz = 60.01
+
+    def fault(record):
+        flow = flow_of(record, 1, 2)
+        is_wrong = flow["status"] in SURE and abs(complex(flow["mw"], flow["mvar"]) / truth - 1) > 0.08
+        return is_wrong and f"{flow} for {truth:.0f}"
+
+    promise_estimates_lack(site.begin(), fault)
+
+
+def test_an_unsigned_bit_gives_no_anchored_opening(lab):
+    grid = Circuit(dict.fromkeys([(1, 2), (1, 3), (2, 3)], LINE), {2: 60 + 10j, 3: 60 + 10j}, {1: 1.03},
+                   signed=(1, 2), breakers=((2, 3), (3, 2)))
+    site = running(lab, grid)
+    site.meters[3].forge_bits = lambda bits: dict.fromkeys(bits, False)
+    promise_estimates_lack(
+        site, lambda one: (flow := flow_of(one, 2, 3)).get("open") and flow["status"] in SURE and flow)
+
+
+def test_one_concentrator_sets_no_checked_frequency(lab):
+    grid = Circuit({ends: LINE * (1 + sum(ends) / 15) for ends in combinations(range(1, 6), 2)},
+                   dict.fromkeys(range(2, 6), 40 + 10j), {1: 1.03})
+    site = lab.wired(grid, apart=[4, 5], paths=1)
+    edit_rows(site.folder / "stations.csv",
+              lambda row: {"concentrators": f"concentrator-{max(1, int(row['station']) - 2)}"})
+    site.begin().meters[1].claimed_hz = dict.fromkeys([1, 2, 3], 57.2)
+    promise_frequency(site, 5, 60, statuses=SURE)
+
+
+def test_dead_buses_set_no_frequency(lab):
+    grid = Circuit(dict.fromkeys([(1, 2), (1, 3), (2, 3), (3, 4), (4, 5)], LINE),
+                   dict.fromkeys(range(2, 6), 50 + 10j), {1: 1.03, 5: polar(1.01, -4)},
+                   signed=(3, 4, 5), breakers=((3, 4), (4, 3)), areas={3: 2, 4: 2, 5: 2})
+    site = running(lab, grid, hz=59.4)
+    site.become(tripped(grid, (3, 4), plants={1: 1.03}))
+    for station in 4, 5:
+        site.meters[station].claimed_hz[station] = 60
+    promise_frequency(site, 3, 59.4, area=2)
+
+
+@pytest.mark.parametrize("trip", ["reported", "unseen"])
+def test_an_island_with_one_station_does_not_get_the_grids_frequency(lab, trip):
+    grid = Circuit(dict.fromkeys([(1, 2), (1, 3), (2, 3), (3, 4), (4, 5)], LINE),
+                   dict.fromkeys(range(2, 6), 40 + 10j), {1: 1.03, 5: 1.02})
+    grid, hz = {"reported": (replace(grid, signed=(4, 5), breakers=((4, 5), (5, 4))), 67),
+                "unseen": (replace(grid, meters={1: [2, 3], 2: [1, 3], 3: [1, 2], 5: []}), 61.5)}[trip]
+    site = running(lab, grid, apart=[5])
+    site.become(tripped(grid, (4, 5)))
+    site.meters[5].hz = hz
+    following(site.feed, 1)
+    promise_frequency(site, 5, hz)
+
+
+def test_no_angle_is_given_between_islands_that_a_coupler_parted(lab):
+    lines = dict.fromkeys([(1, 2), (2, 3), (1, 3), (103, 4), (4, 5)], LINE)
+    grid = Substations(lines | {(3, 103): 1e-6j}, dict.fromkeys([2, 3, 103, 4], 60 + 10j), {1: 1.02, 5: 1.02})
+    site = running(lab, grid)
+    site.become(tripped(grid, (3, 103)))
+    report(scada_api(site), {"id": "C3", "closed": False})
+    promise_estimates_lack(
+        site, lambda one: "sections" in one and one["angles"][0]["status"] in TRUSTED and one["angles"],
+        angles="1,5")

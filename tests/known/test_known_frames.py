@@ -1,0 +1,106 @@
+"""Open bugs that lose a device's frames, or give them the wrong remark."""
+
+import time
+
+from asking import running
+from circuit import chain, iso
+from devices.test_readers import edit_station, remarks
+from harness import wait_for
+from http_client import Api
+from lab import let_pass, next_second, promise, rows_of, soon
+
+
+def test_a_false_acknowledgement_loses_no_frame_of_a_station_with_one_path(lab):
+    site, owned = lab.simulated("--paths", 1, "--concentrators", 3), "concentrator-1"
+    (lab.folder / "attack.toml").write_text(
+        f'[[event]]\nwhat = "own-concentrator"\nregion = "{owned}"\ndoes = "acknowledge-unsaved"\n')
+    attack = "--scenario", lab.folder / "attack.toml", "--start", iso(int(time.time()))
+    attacker = site.spawn("simulate", "--as-concentrator", owned, *attack)
+    site.start(*site.nodes.keys() - {owned})
+    site.simulate(*attack)
+    site.watch().next(lambda one: not one["counts"]["unobservable"])
+    span = let_pass(2)
+    time.sleep(2)
+    attacker.kill()
+
+    def lacking():
+        rows = rows_of(site.query("completeness", *span))
+        return sum(int(row["due"]) - int(row["present"]) for row in rows)
+
+    wait_for(lambda: rows_of(site.query("completeness", *span)), "the stores")
+    promise(soon(lambda: not lacking(), 6), f"{lacking()} frames are neither saved nor sent again")
+
+
+def test_frames_that_fit_no_configuration_are_archived(lab):
+    site = running(lab, apart=[1])
+    meter, usual = site.meters[1], site.meters[1].measure
+    meter.measure = lambda number: meter._frame(usual(number)[1], number, usual(number)[14:-2] + bytes(2))
+    span = let_pass(1)
+    meter.measure = usual
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "later frames")
+    promise(soon(lambda: rows_of(site.query("export", *span, "--stations", 1, "--format", "frames")), 4),
+            "their bytes are dropped")
+
+
+class SharedAgent:
+    """One agent reads stations 1 and 2 from one stream."""
+
+    def __init__(self, lab):
+        self.site, self.spools = lab.wired(addresses={1: "", 2: ""}), lab.folder / "spools"
+        self.start()
+        self.site.begin()
+
+    def start(self):
+        self.process = self.site.spawn("agent", "1,2", self.site.meters[1].address, "--spool", self.spools)
+
+    def stop(self):
+        self.process.terminate()
+        self.process.wait()
+
+    def serves(self, station):
+        return not self.site.lacking(station, *let_pass(1))
+
+
+def test_a_damaged_spool_label_stops_no_other_station_of_the_agent(lab):
+    agent = SharedAgent(lab)
+    agent.stop()
+    label = agent.spools / "station-2/spool"
+    label.write_bytes(bytes(byte ^ (place == 3) for place, byte in enumerate(label.read_bytes())))
+    agent.start()
+    wait_for(lambda: agent.process.poll() or agent.serves(1), "the agent")
+    promise(not agent.process.poll(), "the agent has exited")
+
+
+def test_an_agent_serves_a_station_that_returns_after_its_restart(lab):
+    agent = SharedAgent(lab)
+    agent.site.change_model("station remove", 2)
+    agent.stop()
+    agent.start()
+    wait_for(lambda: agent.serves(1), "the other station")
+    agent.site.change_model("model rollback")
+    promise(soon(lambda: agent.serves(2), 8), "its frames aren't archived")
+
+
+def test_a_move_to_another_device_marks_no_good_frames(lab):
+    site = running(lab)  # The first device is still read, for its other stations.
+    other = lab.meter(chain(3), [1], site.rate)
+    other.analogs = [(1, 1)]
+    site.stage("moved", edit_station(1, lambda row: {"address": other.address}))
+    start = next_second()
+    site.change_model("model activate", "moved")
+
+    def marked_s():
+        found = remarks(site, 1, (start, int(time.time())))
+        return sum("unknown configuration" in one for one in found) / len(chain(3).readings(1)) / site.rate
+
+    promise(not soon(lambda: marked_s() > 6, 35), "over 6 s of good frames are unusable")
+
+
+def test_http_tells_that_frames_are_provisional(lab):
+    site = running(lab, apart=[1])
+    api = Api(site)
+    site.meters[1].describes = lambda streaming: False
+    start, end = let_pass(1)
+    wait_for(lambda: "provisional" in site.query("export", start, end, "--stations", 1).stderr, "the warning")
+    answer = api.open("readings", stations=1, **{"from": iso(start), "to": iso(end)})
+    promise("provisional" in (str(answer.headers) + answer.read().decode()).lower(), "only `export` says so")

@@ -1,0 +1,153 @@
+"""Open bugs that lose, move or overrule a saved order, report or edit."""
+
+import json
+import socket
+import time
+
+from asking import await_estimate, flow_of, line, live, open_points, report, running, scada_api, topology
+from circuit import chain, edit_branches
+from harness import read_rows, wait_for, write_rows
+from http_client import Api
+from lab import edit_rows, promise, soon
+from substations import Substations, mesh
+from test_scada import Server
+
+
+def is_taken(site, edit):
+    """Stages and activates an edited model. To refuse one that would spoil an order is right."""
+    site.run("model export", site.logs / "next")
+    edit(site.logs / "next")
+    before = site.feed.next()["model"]
+    for words in ("model stage", site.logs / "next", "next"), ("model activate", "next"):
+        if (done := site.run(*words, check=False)).returncode:
+            assert any(word in done.stderr for word in (" switch", " order", " report")), done.stderr
+            return False
+    return site.feed.next(lambda one: one["model"] != before and not one.get("correction"))
+
+
+def test_an_order_by_name_outlasts_a_model_that_reverses_its_line(lab):
+    def reverse(folder):
+        (folder / "grid.m").unlink()
+        (folder / "grid.raw").write_text(mesh(Substations).raw().replace("\n4,5,'1',", "\n5,4,'1',"))
+
+    site = running(lab, mesh(Substations))
+    site.change_model("switch", "L4-5", "open")
+    if record := is_taken(site, reverse):
+        promise("switching" in record, "the order is gone, and no command said so")
+
+
+def test_an_order_stays_with_its_line_when_two_buses_exchange_numbers(lab):
+    def named(text, names):
+        return text + "mpc.bus_name = {\n" + "".join(f"'{name}';\n" for name in names) + "};\n"
+
+    def exchange(folder):
+        (folder / "grid.m").write_text(named(mesh().case(), "ABCDGFE"))
+        edit_branches(folder / "grid.m",
+                      lambda rows: [[*(other.get(end, end) for end in row[:2]), *row[2:]] for row in rows])
+        edit_rows(folder / "channels.csv", lambda row: {"to_bus": other.get(row["to_bus"], row["to_bus"])})
+
+    other = {"5": "7", "7": "5"}
+    site = running(lab, mesh(), case=named(mesh().case(), "ABCDEFG"))
+    site.change_model("switch", 4, 5, "open")
+    if is_taken(site, exchange):
+        flow = flow_of(next(live(site, 30)), 4, 5)
+        promise(not flow.get("open"), f"the order for D-E has opened D-G: {flow}")
+
+
+def test_a_report_does_not_pass_to_the_circuit_that_a_model_leaves(lab):
+    site = lab.wired(mesh())
+    edit_branches(site.folder / "grid.m",
+                  lambda rows: [*rows[:-1], ["4", "5", "0.01", "0.1", *rows[-1][4:]], rows[-1]])
+    api = scada_api(site.begin())
+    report(api, line(4, 5, False), line(4, 5, True, "2"))
+    wait_for(lambda: open_points(api), "the report to take effect")
+    if is_taken(site, lambda folder: (folder / "grid.m").write_text(mesh().case())):
+        time.sleep(2)
+        promise(not soon(lambda: open_points(api), 10), "the dropped circuit's report has opened the other")
+
+
+def test_the_operators_order_for_a_line_overrules_scadas_breaker(lab):
+    site = running(lab, mesh(Substations))
+    report(scada_api(site), {"id": "CB4-5", "closed": False})
+    await_estimate(site, lambda one: flow_of(one, 4, 5).get("open"))
+    site.run("switch", 4, 5, "closed")
+    promise(any("mw" in flow_of(one, 4, 5) for one in live(site, 8)), "the line stays open")
+
+
+def test_the_model_over_http_has_an_order_by_name(lab):
+    site = running(lab, mesh(Substations))
+    site.change_model("switch", "L4-5", "open")
+    promise(soon(lambda: not all(Api(site).get("model")["branches"]["in_service"]), 3), "it is in service")
+
+
+def test_a_lost_cells_open_lines_are_not_called_closed(lab):
+    site = running(lab, chain(40), "--cells", 2)
+    api = scada_api(site)
+    report(api, line(2, 3, False), line(38, 39, False))
+    wait_for(lambda: len(open_points(api)) == 2, "the reports to take effect")
+    site.kill(*site.role("estimator", cell=2))
+
+    def called_closed():
+        return [one for one in json.load(api.open("topology", all="true")).get("points", [])
+                if one["name"] in ("2-3/1", "38-39/1") and one.get("closed") and one["quality"] == "good"]
+
+    promise(not (wrong := soon(called_closed, 20)), wrong)
+
+
+def test_two_points_for_one_line_are_combined_or_refused(lab):
+    site = running(lab, mesh())
+    write_rows(lab.folder / "points.csv",
+               [{"ioa": 1, "bus": 4, "to_bus": 5}, {"ioa": 2, "bus": 5, "to_bus": 4}])
+    server, api = Server({1: True, 2: True}), Api(site)
+    scada = site.spawn("scada", server.address, "--points", lab.folder / "points.csv")
+    wait_for(lambda: scada.poll() or any(one["source"] == "scada"
+                                         for one in topology(api, all="true")["points"]), "the first scan")
+    if scada.poll() is None:
+        server.report(1, False)
+        wait_for(lambda: open_points(api), "the trip")
+        server.link.shutdown(socket.SHUT_RDWR)  # The next link begins with a scan.
+        promise(not soon(lambda: not open_points(api), 20), "a scan of the other end has closed the line")
+
+
+def test_scada_leaves_a_server_that_refuses_interrogations(lab):
+    class Standby(Server):
+        def _send(self, kind, cause, address, value):
+            super()._send(kind, 0x47, address, value)  # A negative confirmation.
+
+    site = running(lab, mesh())
+    write_rows(lab.folder / "points.csv", [{"ioa": 1, "bus": 4, "to_bus": 5}])
+    site.spawn("scada", Standby({}).address, Server({1: False}).address,
+               "--points", lab.folder / "points.csv")
+    api = Api(site)
+    promise(soon(lambda: open_points(api), 15), "the second server is never asked")
+
+
+def add_station(site, *channels):
+    write_rows(site.logs / "stations.csv", [{"station": 9}])
+    write_rows(site.logs / "channels.csv", [{"station": 9} | row for row in channels])
+    return site.run("station add", "--stations", site.logs / "stations.csv",
+                    "--channels", site.logs / "channels.csv", check=False)
+
+
+def test_a_rollback_leaves_a_later_stations_sensor_at_its_node(lab):
+    def meter_a_load(folder):  # Its feeder is one more node.
+        rows = read_rows(folder / "channels.csv")
+        new = {"station": 1, "channel": "LOAD", "kind": "I", "equipment": "load-2-1"}
+        write_rows(folder / "channels.csv", [*rows, dict.fromkeys(rows[0], "") | new])
+
+    def places():
+        site.run("model export", folder := site.logs / str(time.monotonic_ns()))
+        return {row["channel"]: row["equipment"] for row in read_rows(folder / "channels.csv")}
+
+    site = running(lab, mesh(Substations))
+    assert is_taken(site, meter_a_load)
+    assert add_station(site, {"channel": "VT", "kind": "V", "equipment": "node-4-2"}).returncode == 0
+    wait_for(lambda: "VT" in places(), "the station")
+    wait_for(lambda: site.run("model rollback", "next", check=False).returncode == 0, "the rollback")
+    wait_for(lambda: "LOAD" not in places(), "its effect")
+    promise(places()["VT"] == "node-4-2", f"it has moved to {places()['VT']}")
+
+
+def test_a_station_with_a_new_feeder_can_be_added(lab):
+    done = add_station(running(lab, mesh()), {"channel": "I", "kind": "I", "bus": 4, "equipment": "load"})
+    promise(done.returncode == 0, done.stderr)

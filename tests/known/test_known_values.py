@@ -1,0 +1,152 @@
+"""Open bugs that give a bus or a branch a wrong value or state."""
+
+import time
+from dataclasses import replace
+
+from asking import flow_of, promise_estimates_lack, report, running, scada_api
+from circuit import (LINE, TRUSTED, Circuit, edit_branches, error_of, estimate, is_misleading, polar,
+                     tripped)
+from harness import wait_for, write_rows
+from lab import bus_of, edit_rows, following, let_pass, promise, time_of
+from substations import Substations
+
+
+def last_estimate(lab, tables, before, after):
+    """Of two seconds of one set of readings, and two of another."""
+    return estimate(lab.folder, tables, [before] * 120 + [after] * 120)[-1]
+
+
+def promise_right(state, truth):
+    promise(not is_misleading(state, truth), f"it is {error_of(state, truth):.3f} pu off: {state}")
+
+
+def as_two_circuits(branches):
+    return [branches[0], *[["2", "3", "0.012", "0.12", *branches[1][4:]]] * 2]
+
+
+def test_taps_that_follow_a_sag_together_move_no_trusted_bus(lab):
+    fed, ratio = range(3, 11), 0.9125
+    grid = Circuit({(1, 2): LINE} | {(2, bus): 0.002 + 0.1j for bus in fed},
+                   dict.fromkeys([2, *fed], 25 + 6j), {1: 1.05}, {1: []} | dict.fromkeys(fed, [2]))
+    tables = grid.write(lab.folder)
+    edit_branches(lab.folder / "grid.m",
+                  lambda rows: [rows[0], *([*row[:8], "1", *row[9:]] for row in rows[1:])])
+    write_rows(lab.folder / "ranges.csv",
+               [{"bus": 2, "to_bus": bus, "tap_min": 0.9, "tap_max": 1.1} for bus in fed])
+    edit_rows(lab.folder / "channels.csv", lambda row: {"sigma": "", "sigma_rel": ""})
+    # The taps hold all that the loads' stations read.
+    sagged = grid.snapshot() | {(1, "V"): ratio * grid.voltage[1]}
+    states, _ = last_estimate(lab, [*tables, "--ranges", lab.folder / "ranges.csv"], sagged, sagged)
+    error = error_of(states[2], ratio * grid.voltage[2])
+    promise(states[2]["status"] not in TRUSTED or error < 4 * float(states[2]["sigma"]),
+            f"it is {error:.3f} pu off: {states[2]}")
+
+
+def test_two_forged_neighbours_among_missing_stations_move_no_checked_bus(lab):
+    ring = range(1, 21)
+    grid = Circuit({(bus, bus % 20 + 1): LINE * (5 if bus in (8, 12) else 1) for bus in ring},
+                   dict.fromkeys(ring, 30 + 5j), dict.fromkeys([1, 4, 7, 11, 14, 18], 1.03), signed=(1,))
+    honest = grid.snapshot(absent=[8, 9, 12, 13])
+    forged = {key: value * polar(1, 1.7 * (key[0] in (10, 11))) for key, value in honest.items()}
+    state = last_estimate(lab, grid.write(lab.folder), honest, forged)[0][10]
+    promise(state["status"] != "checked" or error_of(state, grid.voltage[10]) < 0.02, f"0.03 pu off: {state}")
+
+
+def test_the_trip_of_one_of_two_unmetered_circuits_leaves_no_trusted_bus_wrong(lab):
+    grid = Circuit({(1, 2): LINE, (2, 3): 2 * LINE}, {3: 100 + 10j}, {1: 1.04}, {1: [2]}, signed=(1,))
+    tables, after = grid.write(lab.folder), replace(grid, lines=grid.lines | {(2, 3): 4 * LINE})
+    edit_branches(lab.folder / "grid.m", as_two_circuits)
+    promise_right(last_estimate(lab, tables, grid.snapshot(), after.snapshot())[0][3], after.voltage[3])
+
+
+def test_a_short_circuit_leaves_no_unchecked_bus_wrong(lab):
+    grid = Circuit({(1, 2): 0.01 + 0.1j}, {1: 150 + 20j}, {1: 1.03, 2: polar(1.03, 11)},
+                   {1: [2]}, signed=(1,))
+    # The fault is at 3, on the line, and 4 is behind the plant's own reactance.
+    struck = Circuit({(1, 3): 0.009 + 0.09j, (3, 2): 0.001 + 0.01j, (2, 4): 0.05j}, {3: 250 + 0j},
+                     {1: 1.03, 4: grid.voltage[2] + 0.05j * grid.current(2, 1)})
+    after = {(1, "V"): struck.voltage[1], (1, "I2"): struck.current(1, 3)}
+    promise_right(last_estimate(lab, grid.write(lab.folder), grid.snapshot(), after)[0][2], struck.voltage[2])
+
+
+def test_a_contested_buses_sigma_covers_its_error(lab):
+    grid = Circuit({(bus, bus + 1): LINE for bus in range(1, 5)}, dict.fromkeys(range(2, 6), 20 + 5j),
+                   {1: 1.04}, {1: [2], 4: [5], 5: []}, signed=(1,))
+    site = running(lab, grid, hz=60.1)
+    following(site.feed, 2)
+    site.meters[4].forge = lambda station, read: grid.readings(4) if station == 4 else {"V": 9 + 0j}
+
+    def fault(record):
+        bus, truth = bus_of(record, 5), grid.voltage[5] * site.meters[4].turn(time_of(record))
+        return bus["status"] == "contested" and error_of(bus, truth) > 6 * bus["sigma"] and bus
+
+    promise_estimates_lack(site, fault)
+
+
+def test_the_end_of_an_excluded_false_flow_is_no_trip(lab):
+    grid = Circuit(dict.fromkeys([(1, 2), (2, 3), (1, 3), (3, 4), (1, 4), (2, 5)], 2 * LINE),
+                   {2: 60 + 20j, 3: 80 + 20j, 4: 50 + 10j, 5: 0.2 + 0j}, {1: 1.02},
+                   {1: [2, 3, 4], 2: [1, 3, 5], 3: [1, 2, 4], 4: [1, 3]}, signed=(1, 3))
+    honest = grid.snapshot()
+    false = {key: (value + 0.5 * (key == (2, "I5"))) * polar(1, 12 * (key[0] == 2))
+             for key, value in honest.items()}
+    states, findings = estimate(lab.folder, grid.write(lab.folder),
+                                [honest] * 180 + [false] * 180 + [honest] * 420)[-1]
+    promise(states[5]["vm"] and not findings, f"7 s later, the live bus is {states[5]}, with {findings}")
+
+
+def test_a_breaker_that_opens_while_timestamps_are_skipped_is_remembered(lab):
+    grid = Circuit({(1, 2): LINE, (2, 3): 2 * LINE}, {3: 150 + 10j}, {1: 1.04}, {1: [2], 2: []},
+                   breakers=((2, 3),))
+    site, after = lab.wired(grid, apart=[2]), replace(grid, lines=grid.lines | {(2, 3): 4 * LINE})
+    edit_branches(site.folder / "grid.m", as_two_circuits)
+    edit_rows(site.folder / "breakers.csv", lambda row: {"circuit": 1})
+    following(site.begin().feed, 3)
+    for estimator in site.role("estimator"):
+        site.pause(estimator)
+    time.sleep(1)
+    site.become(after)
+    site.meters[2].forge_bits = lambda bits: dict.fromkeys(bits, False)
+    wait_for(lambda: not site.lacking(2, *let_pass(1)), "the open bit to be archived")
+    site.meters[2].silent = True
+    time.sleep(2)
+    for estimator in site.role("estimator"):
+        site.resume(estimator)
+    promise_estimates_lack(
+        site, lambda one: is_misleading(bus := bus_of(one, 3), after.voltage[3]) and bus)
+
+
+def test_a_bus_with_a_battery_is_not_called_dead(lab):
+    grid = Circuit({(1, 2): LINE, (1, 3): LINE}, {2: 60 + 10j, 3: 10 + 2j}, {1: 1.03}, {1: [2, 3]},
+                   signed=(1,), breakers=((1, 3),))
+    charged = replace(grid, plants={1: 1.03, 3: polar(1.03, 0.8)})
+    write_rows(lab.folder / "limits.csv",
+               [{"bus": 3, "p_min": -120, "p_max": 100, "q_min": -60, "q_max": 60}])
+    site = running(lab, charged, "--limits", lab.folder / "limits.csv", case=grid.case())
+    following(site.feed, 2)
+    site.become(tripped(charged, (1, 3)))
+    promise_estimates_lack(site, lambda one: bus_of(one, 3).get("dead") and bus_of(one, 3))
+
+
+def test_a_load_that_scada_reports_off_leaves_its_bus_alive(lab):
+    grid = Substations(dict.fromkeys([(1, 2), (2, 3), (1, 3), (3, 4)], LINE),
+                       {2: 80 + 9j, 3: 60 + 9j, 4: 70 + 9j}, {1: 1.02},
+                       {1: [2, 3], 2: [1, 3], 3: [1, 2, 4]}, signed=(3,))
+    site = running(lab, grid)
+    following(site.feed, 4)
+    report(scada_api(site), {"id": "CB3-4", "closed": True}, {"id": "CB4-3", "closed": True})
+    api = scada_api(site)
+    site.become(replace(grid, loads=grid.loads | {4: 0j}))
+    report(api, {"id": "LOAD4", "closed": False})
+    promise_estimates_lack(site, lambda one: bus_of(one, 4).get("dead") and bus_of(one, 4))
+
+
+def test_a_line_whose_current_is_signed_is_not_called_open(lab):
+    lines = dict.fromkeys([(1, 2), (1, 3), (2, 103), (3, 4), (4, 6), (5, 6), (103, 5)], 0.005 + 0.05j)
+    grid = Substations(lines | {(3, 103): 1e-6j}, {2: 120 + 24j, 4: 30 + 6j, 5: 200 + 40j, 6: 50 + 10j},
+                       {1: 1.02}, signed=(1, 103, 5))
+    site = running(lab, grid)
+    report(scada_api(site), {"id": "CB5-103", "closed": False})
+    following(site.feed, 3)
+    site.become(tripped(grid, (3, 103)))
+    promise_estimates_lack(site, lambda one: flow_of(one, 3, 5).get("open") and flow_of(one, 3, 5))
