@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
-from harness import end, wait_for
+from harness import end, meridian, wait_for
 
 FIXTURES = sorted((Path(__file__).parent / "released").glob("*.tar.xz"))
 PASSING_DOUBT = re.compile("too few|yet to save")
@@ -75,6 +75,31 @@ def expect_the_old_reads(cluster, old):
     assert deleted.returncode == 3 and "retention" in deleted.stderr
 
 
+def take_place_of(cluster, folder):
+    """A new site lends its free ports."""
+    ports = iter(match[0] for match in PORT.finditer((cluster.folder / "meridian.toml").read_text()))
+    cluster.folder.rename(folder.with_name("unused"))
+    folder.rename(cluster.folder)
+    config = cluster.folder / "meridian.toml"
+    config.write_text(PORT.sub(lambda _: next(ports), config.read_text()))
+    extend_certificates(cluster.folder / "credentials")
+
+
+def test_a_released_backup_verifies_and_restores(make_cluster, tmp_path):
+    old = tmp_path / "old"
+    with tarfile.open(FIXTURES[0].with_name("87462669.tar.xz")) as archive:
+        archive.extractall(old)
+    assert "All of it is sound" in meridian("backup", "verify", old / "backup").stdout
+    meridian("restore", old / "backup", old / "restored")
+    cluster = make_cluster("--grid", old / "ring.m")
+    take_place_of(cluster, old / "restored")
+    cluster.up()
+    span = json.loads((old / "reads.json").read_text())["backed_up"]
+    wait_for(lambda: cluster.run("export", *span, check=False).returncode == 0, "a whole read")
+    expected = (old / "backed-up.csv").read_text()
+    assert expected.count("\n") > 100 and cluster.run("export", *span).stdout == expected
+
+
 @pytest.mark.parametrize("fixture", FIXTURES, ids=lambda path: path.name.split(".")[0])
 def test_a_released_site_opens_and_reads_as_it_did(make_cluster, tmp_path, fixture):
     old = tmp_path / "old"
@@ -83,14 +108,8 @@ def test_a_released_site_opens_and_reads_as_it_did(make_cluster, tmp_path, fixtu
     for kind in "*.segment", "*.log", "expired", "ledger", "change-*":
         assert list((old / "site" / "data").glob(f"*/{kind}")), kind
 
-    # A new site lends its free ports.
     cluster = make_cluster("--grid", old / "ring.m")
-    ports = iter(match[0] for match in PORT.finditer((cluster.folder / "meridian.toml").read_text()))
-    cluster.folder.rename(tmp_path / "unused")
-    (old / "site").rename(cluster.folder)
-    config = cluster.folder / "meridian.toml"
-    config.write_text(PORT.sub(lambda _: next(ports), config.read_text()))
-    extend_certificates(cluster.folder / "credentials")
+    take_place_of(cluster, old / "site")
 
     up = cluster.up()
     expect_the_old_reads(cluster, old)

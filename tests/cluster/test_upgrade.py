@@ -125,8 +125,8 @@ def test_running_estimators_take_up_the_new_method_when_the_upgrade_is_finished(
     wait_for(lambda: outcomes() == {("older", "confirmed"), ("this", "confirmed")}, "both to be confirmed")
 
 
-def test_a_released_site_is_upgraded_under_load(make_cluster, tmp_path, monkeypatch):
-    release = "0.3.0"
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+def test_a_released_site_is_upgraded_under_load(make_cluster, tmp_path, monkeypatch, release):
     released = Path(BINARY).parent / "released" / release / "build" / "meridian"
     if not released.exists():
         pytest.skip(f"release {release} isn't built: run `make released`")

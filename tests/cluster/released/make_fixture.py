@@ -1,6 +1,6 @@
 """make_fixture.py OUT.tar.xz: makes a fixture for test_stored_data.py, with the release at $MERIDIAN_BINARY.
 
-It holds a stopped site of six buses, `reads.json` with a span, and what that release printed for the span.
+It holds a stopped site of six buses, its backup, `reads.json` with spans, and what that release printed.
 The site's keys were made for it, and protect nothing.
 """
 
@@ -61,11 +61,18 @@ def fill(cluster: Cluster, out: Path) -> None:
     simulate(cluster, 0.5)
     time.sleep(1)
     span = ["--from", start, "--to", now()]
+    time.sleep(45)  # A backup leaves out what may still change.
+    simulate(cluster, 0.5)
     time.sleep(1)
+    backed_up, span = span, ["--from", start, "--to", now()]
+    time.sleep(1)
+    (out / "backed-up.csv").write_text(cluster.run("export", *backed_up).stdout)
     for name, (command, *options) in READS.items():
         (out / name).write_text(cluster.run(command, *span, *options).stdout)
     deleted = ["--from", deleted_from, "--to", start]
-    (out / "reads.json").write_text(json.dumps({"span": span, "deleted": deleted, "reads": READS}))
+    plan = {"span": span, "deleted": deleted, "backed_up": backed_up, "reads": READS}
+    (out / "reads.json").write_text(json.dumps(plan))
+    cluster.run("backup", out / "backup")
     # The last frames are only in the logs.
     cluster.kill(*(node["name"] for node in cluster.status()["nodes"]))
 
