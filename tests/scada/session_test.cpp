@@ -55,6 +55,22 @@ class ScadaSession : public ::testing::Test {
   std::string time;
 };
 
+TEST_F(ScadaSession, RowsThatFailAgainAndAgainKeepNoOtherWaiting) {
+  hear(1, 2, 20, {1, 0, 0, 1, 2, 0, 0, 1});
+  const auto offer_in_vain = [&] {
+    const PointStates::Batch batch = states.take_unsent(1);
+    states.put_back(batch);
+    return batch.at(0);
+  };
+  EXPECT_EQ(offer_in_vain(), 0U);
+  EXPECT_EQ(offer_in_vain(), 1U);
+  hear(1, 1, 3, {2, 0, 0, 0});
+  EXPECT_EQ(offer_in_vain(), 1U);
+  hear(1, 1, 3, {1, 0, 0, 0});
+  EXPECT_EQ(offer_in_vain(), 1U);
+  EXPECT_EQ(offer_in_vain(), 0U);
+}
+
 TEST_F(ScadaSession, ReadsEveryFormAndQuality) {
   hear(1, 0x82, 20, {1, 0, 0, 0x01, 0x41});
   EXPECT_EQ(reports(), "a=true b=falsedoubtful ");

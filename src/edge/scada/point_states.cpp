@@ -52,7 +52,7 @@ void PointStates::take(Instant now, const iec104::Asdu& asdu) {
     // The site keeps the report with the latest time, but on a link it is the last to come that holds. So a
     // slow clock in a substation must not date a trip before the scan that it follows.
     point.time = std::max(point.time + 1us, reading.time ? std::min(*reading.time - utc_offset_, now) : now);
-    (has_changed && !before.first.is_null() ? changed_ : repeated_).insert(found->second);
+    enqueue(found->second, has_changed && !before.first.is_null() ? News::change : News::repeat);
   }
 }
 
@@ -69,22 +69,28 @@ PointStates::Batch PointStates::end_scan(Instant now, iec104::CommonAddress stat
     if (point.field == nullptr || point.quality != grid::Quality::good) continue;
     point.quality = grid::Quality::doubtful;
     point.time = std::max(point.time + 1us, now);
-    repeated_.insert(index);
+    enqueue(index, News::repeat);
   }
   return absent;
 }
 
+void PointStates::enqueue(std::size_t index, News news) {
+  Turn& turn = points_[index].turn;
+  if (unsent_.contains(turn) && turn.first <= news) return;
+  unsent_.erase(turn);
+  turn = {news, ++last_turn_};
+  unsent_[turn] = index;
+}
+
 PointStates::Batch PointStates::take_unsent(std::size_t most) {
   Batch batch;
-  while (has_unsent() && batch.size() < most) {
-    const std::size_t index = batch.emplace_back(*(changed_.empty() ? repeated_ : changed_).begin());
-    changed_.erase(index);
-    repeated_.erase(index);
-  }
+  while (has_unsent() && batch.size() < most) batch.push_back(unsent_.extract(unsent_.begin()).mapped());
   return batch;
 }
 
-void PointStates::put_back(const Batch& batch) { changed_.insert(batch.begin(), batch.end()); }
+void PointStates::put_back(const Batch& batch) {
+  for (const std::size_t index : batch) enqueue(index, points_[index].turn.first);
+}
 
 nlohmann::json PointStates::reports_of(const Batch& batch) const {
   nlohmann::json reports = nlohmann::json::array();

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <ranges>
-#include <set>
 
 #include "grid/switching.hpp"
 #include "scada/point_table.hpp"
@@ -26,12 +25,14 @@ class PointStates {
   // The points that haven't come since it began are returned, and their last values become doubtful.
   Batch end_scan(Instant now, iec104::CommonAddress station);
 
-  [[nodiscard]] bool has_unsent() const { return !changed_.empty() || !repeated_.empty(); }
-  Batch take_unsent(std::size_t most);  // Changes go before what a scan only repeats.
-  void put_back(const Batch& batch);
+  [[nodiscard]] bool has_unsent() const { return !unsent_.empty(); }
+  Batch take_unsent(std::size_t most);  // Changes go before what a scan only repeats, and the oldest first.
+  void put_back(const Batch& batch);    // Behind the others of their kind, so that every row has its turn.
   [[nodiscard]] nlohmann::json reports_of(const Batch& batch) const;
 
  private:
+  enum class News : std::uint8_t { change, repeat };
+  using Turn = std::pair<News, std::uint64_t>;
   struct Point {
     PointRow row;
     Instant time;
@@ -39,6 +40,7 @@ class PointStates {
     nlohmann::json value;
     grid::Quality quality{};
     bool is_scanned = false;
+    Turn turn{};  // Its last in `unsent_`.
   };
   using Key = std::pair<iec104::CommonAddress, iec104::ObjectAddress>;
 
@@ -47,10 +49,12 @@ class PointStates {
                                  by_address_.upper_bound({station, iec104::object_address_max}));
   }
   static void interpret(Point& point, const iec104::Reading& reading);
+  void enqueue(std::size_t index, News news);
 
   std::vector<Point> points_;
   std::map<Key, std::size_t> by_address_;
-  std::set<std::size_t> changed_, repeated_;
+  std::map<Turn, std::size_t> unsent_;
+  std::uint64_t last_turn_ = 0;
   Duration utc_offset_;
 };
 

@@ -19,6 +19,7 @@ Poster::Poster(net::Loop& loop, const site::Site& site, PosterOptions options, P
     : loop_(loop),
       options_(std::move(options)),
       states_(states),
+      may_withhold_heartbeat_(site.allows(site::Release::v0_5)),
       deadline_(loop, [this] { try_another("it didn't answer in time"); }),
       pause_(loop, [this] {
         is_busy_ = false;
@@ -41,15 +42,16 @@ void Poster::post() {
   is_busy_ = true;
   batch_ = states_.take_unsent(batch_points_max);
   answer_.clear();
-  const auto on_open = [this] {
+  // While rows are left waiting, the site's positions may be out of date, however many requests reach it.
+  const Duration stale_after = states_.has_unsent() && may_withhold_heartbeat_ ? 0s : options_.stale_after;
+  const auto on_open = [this, stale_after] {
     // Any node's certificate would pass the handshake, and a concentrator must not get the token.
     if (options_.tls &&
         (stream_->peer().role != Role::gateway || stream_->peer().name != gateways_.front().name))
       return try_another("another node answers at its address");
-    const std::string body = nlohmann::json{
-        {"stale_after_s", to_seconds(options_.stale_after)},
-        {"points", states_.reports_of(
-                       batch_)}}.dump();
+    const std::string body =
+        nlohmann::json{{"stale_after_s", to_seconds(stale_after)}, {"points", states_.reports_of(batch_)}}
+            .dump();
     stream_->write(
         as_bytes(fmt::format("POST /api/v1/topology HTTP/1.0\r\nHost: {}\r\n{}Content-Type: "
                              "application/json\r\nContent-Length: {}\r\n\r\n{}",

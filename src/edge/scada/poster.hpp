@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "net/stream.hpp"
 #include "scada/point_states.hpp"
 #include "site/site.hpp"
@@ -32,6 +34,7 @@ class Poster {
   net::Loop& loop_;
   PosterOptions options_;
   PointStates& states_;
+  bool may_withhold_heartbeat_;           // Gateways before release 0.5 refuse such a request.
   std::vector<site::NodeSpec> gateways_;  // The one in use comes first.
 
   std::unique_ptr<net::Stream> stream_;

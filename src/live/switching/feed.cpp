@@ -38,18 +38,19 @@ bool Feed::wait_for(Duration patience, const std::function<bool()>& condition) {
 bool Feed::save(std::vector<Report> reports, Duration patience) {
   const std::vector<logbook::Entry> entries = logbook::entries_of(std::move(reports));
   std::map<const logbook::Mirror*, std::uint64_t> last_puts;
-  // A shard that is lost must not keep reports from the others.
   net::run_on(thread_.loop(), [&] {
     for (logbook::Mirror& shard : shards_) {
-      if (!shard.has_room_for(entries.size())) continue;
       for (const logbook::Entry& entry : entries) shard.put(entry, &entry != &entries.back());
       last_puts[&shard] = shard.last_put();
     }
   }).get();
-  if (last_puts.empty()) throw Error("the stores have yet to save too many earlier reports");
-  const auto is_saved = [](const auto& put) { return put.first->has_saved_through(put.second); };
-  return wait_for(patience, [&] { return std::ranges::all_of(last_puts, is_saved); }) &&
-         last_puts.size() == shards_.size();
+  // The caller's next reports wait for this answer, so a lost shard must not keep them from the others.
+  wait_for(patience, [&] {
+    std::erase_if(last_puts, [](const auto& put) { return put.first->has_saved_through(put.second); });
+    return last_puts.size() < shards_.size() &&
+           std::ranges::all_of(last_puts, [](const auto& put) { return put.first->is_cut_off(); });
+  });
+  return last_puts.empty();
 }
 
 std::vector<Report> Feed::read(Duration patience) {

@@ -18,7 +18,7 @@ class Feed {
   void set_site(site::SitePtr site);
 
   // False if some shard has not synced them on three machines in time. They are still offered, and take
-  // effect if that happens. Throws Error, and takes none, while too many earlier ones wait.
+  // effect if that happens. Only each point's newest report waits, so no outage makes that grow.
   bool save(std::vector<Report> reports, Duration patience);
 
   std::vector<Report> read(Duration patience);  // By point: all that the stores have told by then.

@@ -19,6 +19,10 @@ bool Book::merge(const Entry& entry) {
   return true;
 }
 
+void Book::forget_through(std::uint64_t place) {
+  while (!entries_.empty() && entries_.begin()->first <= place) erase(entries_.begin()->first);
+}
+
 const Entry* Book::find(const Entry::Key& key) const {
   const auto found = places_.find(key);
   return found != places_.end() ? &entries_.at(found->second) : nullptr;

@@ -13,6 +13,7 @@ class Book {
 
   // False if it is no news. A book that is full drops its oldest finished entries, and notes that.
   bool merge(const Entry& entry);
+  void forget_through(std::uint64_t place);
 
   [[nodiscard]] const Entry* find(const Entry::Key& key) const;
   [[nodiscard]] const std::map<std::uint64_t, Entry>& by_place() const { return entries_; }

@@ -7,7 +7,9 @@ namespace meridian::logbook {
 namespace {
 
 constexpr Duration redial_interval = 1s, keeper_silence_max = 4 * Ask::heartbeat;
-constexpr std::size_t outbox_max = 20'000;
+// Unsynced on one link, as Entry::bytes counts. That is under 660 entries. A store closes a link on which
+// more requests wait than node::UserTurns allows, and the same burst would follow every new dial.
+constexpr std::size_t window_bytes = 128 << 10;
 
 }  // namespace
 
@@ -40,34 +42,58 @@ void Mirror::dial(const site::NodeSpec& store, Link& link) {
     if (!site::identifies(link.stream->peer(), Role::store, name, site_->revoked_serials)) return drop(id);
     link.is_ready = true;
     link.stream->send(encode(Ask{span_, link.cursor, volume_}));
-    for (const auto& [number, unsaved] : outbox_)
-      link.stream->send(encode(Put{number, unsaved.entry, volume_}));
+    offer(link);
   };
   link.next_dial = net::steady_clock() + keeper_silence_max;
   link.stream = std::make_unique<net::Stream>(
       loop_, net::Address{store.host, store.link_port}, tls_,
-      net::Stream::Handlers{
-          .on_open = on_open,
-          .on_message = [this, &link, id = store.id](ByteView message) { on_message(id, link, message); },
-          .on_close = [this, id = store.id](const std::string&) { drop(id); }},
+      net::Stream::Handlers{.on_open = on_open,
+                            .on_message = [this, &link](ByteView message) { on_message(link, message); },
+                            .on_close = [this, id = store.id](const std::string&) { drop(id); }},
       net::Stream::Limits{});
 }
 
+// What it has synced is forgotten too, as it may come back with another disk.
 void Mirror::drop(NodeId store) {
-  for (auto& [number, unsaved] : outbox_)
-    unsaved.synced_at.erase(store);  // It may come back with another disk.
   Link& link = links_.at(store);
   link = {.cursor = link.cursor, .has_failed = true};
 }
 
-void Mirror::on_message(NodeId store, Link& link, ByteView message) {
-  if (kind_of(message) == Synced::kind) {
-    for (auto next = outbox_.begin(), end = outbox_.upper_bound(decode<Synced>(message).number);
-         next != end;) {
-      next->second.synced_at.insert(store);
-      next = next->second.synced_at.size() >= copies ? outbox_.erase(next) : std::next(next);
-    }
+void Mirror::offer(Link& link) {
+  auto next = outbox_.by_place().upper_bound(link.sent);
+  const auto can_send = [&] {
+    return next != outbox_.by_place().end() && link.unsynced_bytes < window_bytes;
+  };
+  while (link.is_ready && can_send()) {
+    const auto& [place, entry] = *next++;
+    link.sent = place;
+    link.unsynced.push_back({place, entry.bytes(), place == outbox_.last_place()});
+    link.unsynced_bytes += entry.bytes();
+    link.stream->send(encode(Put{place, entry, volume_, can_send()}));
   }
+}
+
+void Mirror::on_synced(Link& link, std::uint64_t place) {
+  for (; !link.unsynced.empty() && link.unsynced.front().place <= place; link.unsynced.pop_front()) {
+    const Sent& sent = link.unsynced.front();
+    link.unsynced_bytes -= sent.bytes;
+    link.synced = sent.place;
+    if (sent.was_last) link.complete = sent.place;
+  }
+  outbox_.forget_through(reached_by_three(&Link::synced));
+  saved_through_ = std::max(saved_through_, reached_by_three(&Link::complete));
+  offer(link);
+}
+
+std::uint64_t Mirror::reached_by_three(std::uint64_t Link::* place) const {
+  std::vector<std::uint64_t> places(copies);
+  for (const auto& [store, link] : links_) places.push_back(link.*place);
+  std::ranges::sort(places, std::greater());
+  return places[copies - 1];
+}
+
+void Mirror::on_message(Link& link, ByteView message) {
+  if (kind_of(message) == Synced::kind) return on_synced(link, decode<Synced>(message).number);
   if (kind_of(message) != Page::kind) return;
   const auto page = decode<Page>(message);
   link.cursor = page.end;
@@ -82,30 +108,25 @@ void Mirror::on_message(NodeId store, Link& link, ByteView message) {
 
 std::vector<Entry> Mirror::unsaved_entries() const {
   std::vector<Entry> entries;
-  entries.reserve(outbox_.size());
-  for (const auto& [number, unsaved] : outbox_) entries.push_back(unsaved.entry);
+  entries.reserve(unsaved());
+  for (const auto& [place, entry] : outbox_.by_place()) entries.push_back(entry);
   return entries;
 }
 
-bool Mirror::has_room_for(std::size_t entries) const { return outbox_.size() + entries <= outbox_max; }
-
 void Mirror::put(const Entry& entry, bool has_more) {
-  if (entry.bytes() > Entry::bytes_max) return log::warn("'{}' is too large for the logbook", entry.name);
-  if (volume_ == Volume::events) {
-    if (!book_.merge(entry)) return;
-    std::erase_if(outbox_, [&](const auto& old) {
-      return old.second.entry.topic == entry.topic && old.second.entry.name == entry.name;
-    });
+  if (entry.bytes() > Entry::bytes_max) {
+    log::warn("'{}' is too large for the logbook", entry.name);
+  } else if (volume_ != Volume::events || book_.merge(entry)) {
+    outbox_.merge(entry);
   }
-  if (outbox_.size() == outbox_max) {
-    log::warn("the stores haven't saved '{}' in the logbook, and it is given up",
-              outbox_.begin()->second.entry.name);
-    outbox_.erase(outbox_.begin());
-  }
-  outbox_[++last_number_] = {entry};
-  for (auto& [store, link] : links_) {
-    if (link.is_ready) link.stream->send(encode(Put{last_number_, entry, volume_, has_more}));
-  }
+  if (has_more) return;
+  for (auto& [store, link] : links_) offer(link);
+}
+
+bool Mirror::is_cut_off() const {
+  return std::ranges::count_if(links_, [](const auto& entry) {
+           return entry.second.is_ready || !entry.second.has_failed;
+         }) < copies;
 }
 
 bool Mirror::has_heard() const {

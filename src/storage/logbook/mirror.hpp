@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <deque>
 
 #include "logbook/book.hpp"
 #include "net/stream.hpp"
@@ -17,16 +17,14 @@ class Mirror {
   void set_site(site::SitePtr site) { site_ = std::move(site); }
   [[nodiscard]] const Book& book() const { return book_; }
 
-  // It is offered until three keepers have synced it.
+  // It is offered until three keepers have synced it, merged with whatever else waits under its key. With
+  // `has_more`, nothing is sent until the last of its batch is put.
   void put(const Entry& entry, bool has_more = false);
-  [[nodiscard]] std::size_t unsaved() const { return outbox_.size(); }
+  [[nodiscard]] std::size_t unsaved() const { return outbox_.by_place().size(); }
   [[nodiscard]] std::vector<Entry> unsaved_entries() const;
-  [[nodiscard]] bool has_room_for(std::size_t entries) const;  // Otherwise the oldest are given up.
-  [[nodiscard]] std::uint64_t last_put() const { return last_number_; }
-  // Only for SCADA's reports, of which none takes another's place.
-  [[nodiscard]] bool has_saved_through(std::uint64_t put) const {
-    return outbox_.empty() || outbox_.begin()->first > put;
-  }
+  [[nodiscard]] std::uint64_t last_put() const { return outbox_.last_place(); }
+  [[nodiscard]] bool has_saved_through(std::uint64_t put) const { return put <= saved_through_; }
+  [[nodiscard]] bool is_cut_off() const;  // So many keepers have failed that three aren't left.
 
   [[nodiscard]] bool has_heard() const;   // All that some keeper has.
   [[nodiscard]] bool is_whole() const;    // It has every entry that is saved.
@@ -36,21 +34,30 @@ class Mirror {
   bool run_until(Duration patience, const std::function<bool()>& condition);
 
  private:
+  struct Sent {
+    std::uint64_t place = 0;
+    std::size_t bytes = 0;
+    bool was_last = false;  // Of the outbox.
+  };
   struct Link {
     std::unique_ptr<net::Stream> stream;
     Cursor cursor;
     Duration next_dial{};
     bool is_ready = false, is_read = false, is_caught_up = false, has_failed = false;
-  };
-  struct Unsaved {
-    Entry entry;
-    std::set<NodeId> synced_at;
+    // Places in the outbox. The keeper has the entries up to `synced`. A put may have been merged into a
+    // later entry than those, so it is known to have all puts only up to `complete`.
+    std::uint64_t sent = 0, synced = 0, complete = 0;
+    std::deque<Sent> unsynced;
+    std::size_t unsynced_bytes = 0;
   };
 
   void tend();
   void dial(const site::NodeSpec& store, Link& link);
-  void on_message(NodeId store, Link& link, ByteView message);
+  void on_message(Link& link, ByteView message);
   void drop(NodeId store);
+  void offer(Link& link);
+  void on_synced(Link& link, std::uint64_t place);
+  [[nodiscard]] std::uint64_t reached_by_three(std::uint64_t Link::* place) const;
 
   net::Loop& loop_;
   site::SitePtr site_;
@@ -60,8 +67,9 @@ class Mirror {
   Volume volume_;
   std::size_t shard_;
   Book book_;
-  std::map<std::uint64_t, Unsaved> outbox_;  // By the number of its Put.
-  std::uint64_t last_number_ = 0;
+  // A place is the number of its Put. If it overflows, its note of what was dropped is saved with the rest.
+  Book outbox_;
+  std::uint64_t saved_through_ = 0;
   std::map<NodeId, Link> links_;
   net::Timer timer_{loop_, [this] { tend(); }};
 };

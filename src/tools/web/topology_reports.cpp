@@ -125,8 +125,8 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
   if (!body.contains("points") || !body["points"].is_array())
     throw Error("points takes a list, which may be empty");
   const Json stale_after_s = body.value("stale_after_s", Json(to_seconds(switching::usual_stale_after)));
-  if (!stale_after_s.is_number() || stale_after_s < 1 || stale_after_s > 86'400)
-    throw Error("stale_after_s is from 1 to 86400");
+  if (!stale_after_s.is_number() || (stale_after_s < 1 && stale_after_s != 0) || stale_after_s > 86'400)
+    throw Error("stale_after_s is from 1 to 86400, or 0");
   const Instant usual_time = source_time(body, now);
 
   const auto points = points_of(request.site->ready_model_at(now));
@@ -168,14 +168,9 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
                      {"ahead_of_clock", date_no_later_than(now, reports, held)},
                      {"unknown_count", number - reports.size()},
                      {"unknown", std::move(unknown)}};
-  reports.push_back(switching::heartbeat(now, from_seconds(stale_after_s.get<double>())));
-  bool is_saved = false;
-  try {
-    is_saved = stores.save(std::move(reports), saving_patience);
-  } catch (const Error& error) {
-    throw HttpError(503, error.what());
-  }
-  if (!is_saved)
+  if (stale_after_s != 0)
+    reports.push_back(switching::heartbeat(now, from_seconds(stale_after_s.get<double>())));
+  if (!stores.save(std::move(reports), saving_patience))
     throw HttpError(504,
                     "three stores have not saved these reports yet. They may still take effect, and it is "
                     "safe to send them again");
