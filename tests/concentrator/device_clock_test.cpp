@@ -320,6 +320,26 @@ TEST(DeviceClock, NoFrameIsLostOrBlamedWhileTheClustersClockIsWrong) {
   }
 }
 
+TEST(DeviceClock, NoFrameGetsARemarkWhileTheClustersClockIsSlightlyOff) {
+  for (const Duration error : {-30ms, -45ms, -60ms, -200ms, 300ms}) {
+    for (const int steps : {1, 100}) {
+      SCOPED_TRACE(fmt::format("{} s in {} steps", to_seconds(error), steps));
+      Trial trial(true, 3);
+      trial.world.run_for(4s);
+      for (int step = 0; step < steps; ++step) {
+        trial.step_clusters_clocks(error / steps);
+        trial.world.run_for(20ms);
+      }
+      trial.world.run_for(6s);
+      trial.run_with_clock(1s, 1s);
+      trial.run_with_clock(0s, 2s);
+      trial.step_clusters_clocks(-error);
+      trial.world.run_for(5s);
+      trial.expect_true_verdicts();
+    }
+  }
+}
+
 TEST(DeviceClock, NoFrameIsBlamedWhileTheClustersClockIsAheadForLong) {
   Trial trial(true, 3);
   trial.step_clusters_clocks(5min);

@@ -67,7 +67,8 @@ void Intake::note_sockets_read(Instant now) {
 }
 
 void Intake::review_clock(Instant now, std::span<const std::unique_ptr<Station>> stations) {
-  clock_.review(now, host_.steady_time(), feed_.reaches_a_cell(now), host_.time_is_proven(), stations);
+  clock_.review(now, host_.steady_time(), host_.unslewed_time(), feed_.reaches_a_cell(now),
+                host_.time_is_proven(), stations);
   const Duration steady = host_.steady_time();
   while (auto kept = suspects_.take_due(steady)) {
     if (!take_suspect(now, steady, *kept)) suspects_.add(*std::move(kept), steady + suspect_retry_interval);

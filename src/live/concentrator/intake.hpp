@@ -94,7 +94,7 @@ class Intake {
   Instant sockets_read_at_;
   // Of this process, and of all that it hears, as when its machine is cut off.
   devices::PauseWatch pauses_, silences_;
-  ClockTrust clock_;
+  ClockTrust clock_{settings_.wait};
   SuspectFrames suspects_;
   int late_balance_ = 0;
   std::array<std::uint64_t, 2> fingerprint_key_;

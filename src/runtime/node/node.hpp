@@ -110,6 +110,8 @@ class Host {
   [[nodiscard]] virtual bool time_has_witness() const { return true; }
   // Whether most stations have borne the cluster's time out. Only then can it prove a stamp wrong.
   [[nodiscard]] virtual bool time_is_proven() const { return false; }
+  // A steady time that a slew of the machine's clock doesn't carry along.
+  [[nodiscard]] virtual Duration unslewed_time() const { return steady_time(); }
 
   // For sockets of a Node's own, such as those to plain devices. Null in the seeded simulation.
   virtual net::Loop* loop() { return nullptr; }

@@ -87,6 +87,7 @@ class ProcessHost final : public Host {
   void note_stations_time(StationsTime time) override { mesh_.note_stations_time(time); }
   [[nodiscard]] bool time_has_witness() const override { return mesh_.time_has_witness(); }
   [[nodiscard]] bool time_is_proven() const override { return mesh_.time_is_proven(); }
+  [[nodiscard]] Duration unslewed_time() const override { return mesh_.unslewed_time(); }
   [[nodiscard]] bool time_is_in_doubt() const override { return mesh_.time_is_in_doubt(); }
   [[nodiscard]] const Identity* identity_of(Peer peer) const override { return mesh_.identity_of(peer); }
   void disconnect(Peer peer) override { mesh_.disconnect(peer); }

@@ -16,15 +16,17 @@ bool ClockTrust::has_stepped(Instant now, Duration steady) const {
   return std::chrono::abs(now - steady - zero_) > wire::feed_early_max;
 }
 
-void ClockTrust::review(Instant now, Duration steady, bool in_touch, bool is_proven,
+void ClockTrust::review(Instant now, Duration steady, Duration unslewed, bool in_touch, bool is_proven,
                         std::span<const std::unique_ptr<Station>> stations) {
   const bool stepped = has_stepped(now, steady);
   zero_ = now - steady;
   int near = 0, ahead = 0, behind = 0, slightly_ahead = 0, near_confirmed = 0;
   const Duration lead = zero_ - confirmed_zero_.value_or(zero_);
+  std::vector<Duration> usual_delays;
   for (const auto& station : stations) {
     const std::optional<StationClock>& clock = station->clock;
     if (!clock || steady - clock->read_at() > witness_span) continue;
+    usual_delays.push_back(clock->usual_lateness(zero_));
     const Duration delay = clock->last_lateness(zero_);
     ++(delay < -wire::feed_early_max ? ahead : delay > wire::feed_late_max ? behind : near);
     near_confirmed += delay - lead >= -wire::feed_early_max && delay - lead <= wire::feed_late_max ? 1 : 0;
@@ -51,6 +53,12 @@ void ClockTrust::review(Instant now, Duration steady, bool in_touch, bool is_pro
   const bool keeps_confirmed_time =
       confirmed_zero_ && std::chrono::abs(zero_ - *confirmed_zero_) <= wire::feed_early_max;
   clock_.is_proven = is_proven || (keeps_confirmed_time && !most_are_ahead);
+  std::ranges::sort(usual_delays);
+  const int heard = static_cast<int>(usual_delays.size());
+  slew_ = steady - unslewed;
+  const Instant zero = now - unslewed;
+  kept_time_.review(zero, unslewed, compared && clock_.is_proven,
+                    {heard, heard > 0 ? zero - usual_delays[heard / 2] : zero});
 }
 
 }  // namespace meridian::concentrator

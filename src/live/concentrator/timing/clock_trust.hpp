@@ -10,13 +10,18 @@ namespace meridian::concentrator {
 // witness.
 class ClockTrust {
  public:
+  explicit ClockTrust(Duration wait) : kept_time_(wait) {}  // The site's.
+
   // Every 50 ms or so. `in_touch` is with a majority of some cell's estimators, and `is_proven` as in Host.
-  void review(Instant now, Duration steady, bool in_touch, bool is_proven,
+  void review(Instant now, Duration steady, Duration unslewed, bool in_touch, bool is_proven,
               std::span<const std::unique_ptr<Station>> stations);
 
   // Nothing speaks for a clock that has stepped since the last review.
   [[nodiscard]] OwnClock at(Instant now, Duration steady) const {
-    return has_stepped(now, steady) ? OwnClock{} : clock_;
+    if (has_stepped(now, steady)) return {};
+    OwnClock clock = clock_;
+    clock.error = kept_time_.error_of(now - steady + slew_);
+    return clock;
   }
   [[nodiscard]] bool has_been_sure() const { return has_been_sure_; }
 
@@ -26,6 +31,8 @@ class ClockTrust {
   Instant zero_;  // The time at which the steady clock read zero, as of the last review.
   std::optional<Instant> confirmed_zero_;  // The same by the last time that the stations bore out.
   OwnClock clock_;
+  KeptTime kept_time_;
+  Duration slew_{};  // The steady clock less the unslewed one.
   Duration compared_since_{}, outvoted_since_{}, seemed_slow_at_{};
   bool has_been_sure_ = false;
 };

@@ -48,20 +48,31 @@ TimeVerdict judge_time(const TimeEvidence& frame, const OwnClock& clock, Duratio
     delay -= clock.lead;
     lateness -= clock.lead;
   }
+  const auto is_late = [&](Duration by) { return by > wait + wire::late_past_wait; };
+  // The kept time only ever clears a frame, since it may be the one that errs.
+  if (const Duration error = clock.error.shown; error != 0us && (is_off(lateness) || is_late(lateness))) {
+    const Duration kept = lateness_of(frame.delay - error, age, frame.usual_lateness - error);
+    if (!is_off(kept) && !is_late(kept)) {
+      if (is_early) return {.route = Route::wait};
+      delay = frame.delay - error;
+      lateness = kept;
+    }
+  }
   if (!verdict.seems_far && clock.is_slow) lateness = std::max(lateness, 0us);
   verdict.seems_ahead = lateness < -stamp_lead_max;
   // The estimators keep our clock's time, so they have no use for a frame that is far from it.
   verdict.route = verdict.seems_far ? Route::archive : Route::estimates;
 
   if (!is_off(lateness)) {
-    const bool is_late = lateness > wait + wire::late_past_wait;
-    verdict.timing = {is_late ? TimeQuality::late : TimeQuality::good,
-                      in_milliseconds(is_late ? lateness : delay)};
+    verdict.timing = {is_late(lateness) ? TimeQuality::late : TimeQuality::good,
+                      in_milliseconds(is_late(lateness) ? lateness : delay)};
     return verdict;
   }
 
-  verdict.timing.quality =
-      age.by_proven_time.value_or(clock.is_proven) ? TimeQuality::wrong : TimeQuality::unconfirmed;
+  const bool may_be_our_error = verdict.seems_ahead && lateness + clock.error.lag_max >= -stamp_lead_max;
+  verdict.timing.quality = age.by_proven_time.value_or(clock.is_proven) && !may_be_our_error
+                               ? TimeQuality::wrong
+                               : TimeQuality::unconfirmed;
   verdict.timing.is_early = verdict.seems_ahead;
   verdict.lead = age.most ? age.least + age.in_link - delay : -lateness;
   const bool is_out_of_reach = delay < -early_resent_max || delay > stamp_age_max;

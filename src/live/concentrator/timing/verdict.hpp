@@ -5,6 +5,7 @@
 // still.
 
 #include "concentrator/timing/frame_age.hpp"
+#include "concentrator/timing/kept_time.hpp"
 
 namespace meridian::concentrator {
 
@@ -15,8 +16,9 @@ struct OwnClock {
   bool is_proven = false;  // Stations have borne this very time out, here or at the estimators.
   // For a while it has been compared with the estimators', or few stations have been ahead of it.
   bool is_exact = false;
-  bool is_slow = false;  // It hasn't been compared, and most stations are slightly ahead of it.
-  Duration lead{};       // By how much it has stepped ahead of a time that its stations still keep.
+  bool is_slow = false;   // It hasn't been compared, and most stations are slightly ahead of it.
+  Duration lead{};        // By how much it has stepped ahead of a time that its stations still keep.
+  KeptTime::Error error;  // For frames that aren't far from it.
 };
 
 struct TimeEvidence {
