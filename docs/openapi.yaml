@@ -105,6 +105,7 @@ paths:
                     description: Spans in which no gateway watched the whole grid.
                     items: {type: object, required: [from, to]}
                   watching: {type: boolean, description: "With no parameter: whether one does now."}
+                  watched_until: {type: string, description: "With no parameter: the last timestamp that one is known to have watched."}
                   more: {type: integer, description: "With no parameter: how many are left out."}
         default: {$ref: "#/components/responses/error"}
   /incidents:
@@ -318,7 +319,7 @@ paths:
               required: [points]
               properties:
                 time: {type: string, description: For the points that have none. The default is now.}
-                stale_after_s: {type: number, minimum: 1, maximum: 86400, default: 60}
+                stale_after_s: {type: number, minimum: 0, maximum: 86400, default: 60, description: "At least 1, or 0 if this request doesn't vouch for the feed."}
                 points:
                   type: array
                   items:

@@ -133,6 +133,7 @@ export interface EventBoard {
   events: GridEvent[];
   more: number;
   watching: boolean;
+  watched_until?: string;
   complete: boolean;
   doubts: string[];
 }

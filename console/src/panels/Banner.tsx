@@ -2,7 +2,8 @@ import { Status } from "../data/feed";
 import { gateways } from "../data/gateways";
 import type { LiveState } from "../data/live";
 import { amount, clockTime, whole } from "../data/words";
-import { type Asked, GridCondition } from "./Events";
+import type { Asked } from "./Events";
+import { GridCondition } from "./GridCondition";
 
 const usableShareGood = 0.9;
 
@@ -28,7 +29,7 @@ export function Banner(props: { live: LiveState; events: Asked; archive: boolean
   const skipping = timeliness !== undefined && timeliness.skips > 0;
   return (
     <div className="banner">
-      <GridCondition {...events} />
+      <GridCondition board={events.answer} gridIsSeen={condition(live)[0] === "good"} nowMs={nowMs} />
       <div id="freshness" role="status" className={look}>
         {words}
       </div>

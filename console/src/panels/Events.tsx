@@ -1,5 +1,4 @@
 import { useContext, useState } from "react";
-import { goTo } from "../data/address";
 import type { EventBoard, GridEvent } from "../data/answers";
 import { gateways, messageOf } from "../data/gateways";
 import type { Grid, Picture, Subject } from "../data/grid";
@@ -23,27 +22,6 @@ const evidence = {
   unconfirmed: "Signed data can't tell whether it is real.",
   contradicted: "Signed data contradicts readings there, so it may be forged.",
 };
-
-/** A quiet grid is good news only while somebody watches it. */
-function condition({ answer }: Asked): [look: string, words: string] {
-  const open = answer?.events.filter(({ ended }) => !ended) ?? [];
-  const alarms = open.filter(({ severity }) => severity === "alarm");
-  const warnings = open.filter(({ severity }) => severity === "warning");
-  if (alarms.some(({ kind }) => kind === "island")) return ["alarm", "island"];
-  if (alarms.length > 0)
-    return ["alarm", alarms.length === 1 ? alarms[0].kind : counted(alarms.length, "alarm")];
-  if (warnings.length > 0) return ["caution", counted(warnings.length, "warning")];
-  return answer?.watching ? ["good", "no alarms"] : ["caution", "alarms unknown"];
-}
-
-export function GridCondition(asked: Asked) {
-  const [look, words] = condition(asked);
-  return (
-    <div id="condition" role="status" className={look} onClick={() => goTo("live")}>
-      {words}
-    </div>
-  );
-}
 
 const busesOf = (numbers: number[]) => numbers.map((key): Subject => ({ kind: "bus", key }));
 

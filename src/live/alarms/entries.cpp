@@ -132,10 +132,16 @@ Found read_events(const site::SitePtr& site, const Credential& credential, const
   return find_events(mirror, search, now);
 }
 
+std::optional<Instant> watched_until(const logbook::Mirror& mirror) {
+  std::optional<Instant> last;
+  for (const auto& [place, entry] : mirror.book().by_place()) {
+    if (entry.topic == Topic::watch && entry.until > last) last = entry.until;
+  }
+  return last;
+}
+
 bool is_being_watched(const logbook::Mirror& mirror, Instant now) {
-  return std::ranges::any_of(std::views::reverse(mirror.book().by_place()), [&](const auto& placed) {
-    return placed.second.topic == Topic::watch && now - placed.second.until <= watch_noted_within;
-  });
+  return watched_until(mirror) >= now - watch_noted_within;
 }
 
 void require_logbook(const site::Site& site) {

@@ -43,6 +43,7 @@ Found find_events(const logbook::Mirror& mirror, const Search& search, Instant n
 // The same from the stores. It blocks for up to a few seconds.
 Found read_events(const site::SitePtr& site, const Credential& credential, const Search& search, Instant now);
 
+std::optional<Instant> watched_until(const logbook::Mirror& mirror);
 bool is_being_watched(const logbook::Mirror& mirror, Instant now);
 
 // Throws Error unless the site's upgrade is finished.

@@ -41,6 +41,7 @@ void EventBoard::answer_all() {
     Json answer = alarms::describe(found, *site_);
     answer["more"] = count - found.events.size();
     answer["watching"] = alarms::is_being_watched(mirror_, now_);
+    if (const auto watched = alarms::watched_until(mirror_)) answer["watched_until"] = format_time(*watched);
     text_ = net::share(to_text(answer) + "\n");
     described_at_ = steady;
   }

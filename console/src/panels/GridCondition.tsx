@@ -1,0 +1,42 @@
+import { goTo } from "../data/address";
+import type { EventBoard } from "../data/answers";
+import { counted } from "../data/words";
+
+/** A watching gateway notes its progress every 2 s, and an estimate may take a second. */
+const watchedWithinMs = 3500;
+
+type Condition = [look: string, words: string];
+
+interface Evidence {
+  board?: EventBoard;
+  /** The live estimates are fresh, and show nearly all of the grid. */
+  gridIsSeen: boolean;
+  nowMs: number;
+}
+
+function gravestOpen(board?: EventBoard): Condition | undefined {
+  const open = board?.events.filter(({ ended }) => !ended) ?? [];
+  const alarms = open.filter(({ severity }) => severity === "alarm");
+  const warnings = open.filter(({ severity }) => severity === "warning");
+  if (alarms.some(({ kind }) => kind === "island")) return ["alarm", "island"];
+  if (alarms.length > 0)
+    return ["alarm", alarms.length === 1 ? alarms[0].kind : counted(alarms.length, "alarm")];
+  return warnings.length > 0 ? ["caution", counted(warnings.length, "warning")] : undefined;
+}
+
+/** That nothing more is open takes a complete answer, of a moment ago, about a grid that can be seen. */
+function condition({ board, gridIsSeen, nowMs }: Evidence): Condition {
+  const isFresh = board?.watched_until && nowMs - Date.parse(board.watched_until) <= watchedWithinMs;
+  const open = gravestOpen(board);
+  if (gridIsSeen && isFresh && board.complete) return open ?? ["good", "no alarms"];
+  return open ? [open[0], `${open[1]}, other alarms unknown`] : ["caution", "alarms unknown"];
+}
+
+export function GridCondition(evidence: Evidence) {
+  const [look, words] = condition(evidence);
+  return (
+    <div id="condition" role="status" className={look} onClick={() => goTo("live")}>
+      {words}
+    </div>
+  );
+}
