@@ -125,7 +125,8 @@ std::optional<CertificateFacts> facts_of(const X509* certificate) {
   BN_bn2bin(serial.get(), serial_bytes.data());
   std::string hex = to_hex(serial_bytes);
   for (char& digit : hex) digit = static_cast<char>(std::toupper(digit));
-  return CertificateFacts{{*role, subject_entry(certificate, NID_commonName), hex}, expiry_of(certificate)};
+  return CertificateFacts{Identity{*role, subject_entry(certificate, NID_commonName), hex},
+                          expiry_of(certificate)};
 }
 
 }  // namespace

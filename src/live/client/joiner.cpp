@@ -95,11 +95,9 @@ Estimate Joiner::join(std::vector<Estimate> parts, std::vector<CellOutcome> skip
   if (parts.size() == 1 && skipped.empty()) return std::move(parts.front());
   order_rows(parts);
   const Estimate& first = parts.front();
-  Estimate joined{{{first.mark, first.slot, first.version, {}, first.estimator, first.model}},
-                  first.time,
-                  numbers_,
-                  positions_,
-                  std::move(skipped)};
+  Estimate joined{
+      wire::Delivery{wire::Summary{first.mark, first.slot, first.version, {}, first.estimator, first.model}},
+      first.time, numbers_, positions_, std::move(skipped)};
   joined.buses.resize(numbers_->size());
   Bytes digests;
   for (std::size_t index = 0; index < parts.size(); ++index) {

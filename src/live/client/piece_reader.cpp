@@ -116,10 +116,11 @@ Estimate PieceReader::read(wire::Piece piece) {
     return body;
   };
 
-  Estimate estimate{{{piece.mark, head.slot, head.version, piece.digest, std::move(head.estimator),
-                      head.model, head.counts, std::move(head.frequencies)},
-                     {},
-                     std::move(piece.plain)},
+  Estimate estimate{wire::Delivery{wire::Summary{piece.mark, head.slot, head.version, piece.digest,
+                                                 std::move(head.estimator), head.model, head.counts,
+                                                 std::move(head.frequencies)},
+                                   {},
+                                   std::move(piece.plain)},
                     {},
                     cell.numbers};
   estimate.planned_model = record.planned_model;

@@ -128,8 +128,8 @@ SharedBytes Publication::delivery_for(const FeedPlanPtr& plan) const {
 
 client::Estimate Publication::estimate_for(const FeedPlan& plan) const {
   const FeedPlan::Cell& own = plan.cells.at(cell());
-  return {{summary(), plan.findings ? named_findings() : std::vector<wire::NamedFinding>{},
-           take(own, own.numbers->size())},
+  return {wire::Delivery{summary(), plan.findings ? named_findings() : std::vector<wire::NamedFinding>{},
+                         take(own, own.numbers->size())},
           {},
           own.numbers,
           own.positions};

@@ -43,9 +43,8 @@ output::SttpStream::Contents chosen_contents(const site::Site& site, const Forwa
     }
   }
   return {ids,
-          {filter.buses, options.flows, output::status_named(options.status)},
-          options.frames_per_second(site.settings.rate.per_second),
-          options.wait_ms * 1ms};
+          output::EstimatedSignals::Choice{filter.buses, options.flows, output::status_named(options.status)},
+          options.frames_per_second(site.settings.rate.per_second), options.wait_ms * 1ms};
 }
 
 class C37118Forwarder {

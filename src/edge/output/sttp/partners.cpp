@@ -76,10 +76,12 @@ std::vector<Partner> read_partners(const site::Site& site) {
                    taken);
     }
     SttpStream::Contents& contents = partner.contents;
-    contents = {numbers_in<StationId>(table, stations),
-                {numbers_in<std::int32_t>(table, buses), table.has(flows) && table.yes_no(flows)},
-                table.has(rate) ? static_cast<int>(table.integer(rate, 1, site_rate)) : site_rate,
-                table.has(wait) ? table.integer(wait, 1, 10'000) * 1ms : 0ms};
+    contents.stations = numbers_in<StationId>(table, stations);
+    contents.estimated.buses = numbers_in<std::int32_t>(table, buses);
+    contents.estimated.flows = table.has(flows) && table.yes_no(flows);
+    contents.frames_per_second =
+        table.has(rate) ? static_cast<int>(table.integer(rate, 1, site_rate)) : site_rate;
+    contents.wait = table.has(wait) ? table.integer(wait, 1, 10'000) * 1ms : 0ms;
     if (contents.stations.empty() && contents.estimated.buses.empty())
       table.fail("a partner needs stations, buses or both");
     if (site_rate % contents.frames_per_second != 0)

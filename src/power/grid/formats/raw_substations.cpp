@@ -139,14 +139,12 @@ void RawSubstations::read_substation(const RawRecord& heading, RawLines& lines) 
     const Placed& from = node_at(*record, 1);
     const Placed& to = node_at(*record, 2);
     const auto [low, high] = std::minmax({node_in(*record, 1), node_in(*record, 2)});
-    found_.switches.push_back({{{fmt::format("switch-{}-{}-{}-{}", substation, low, high,
-                                             builder_.clean_name(record->text(3, "1"))),
-                                 builder_.clean_name(record->text(4))},
-                                from.node,
-                                to.node,
-                                kinds.at(record->code(5, "the type", 0, 3, 1)),
-                                record->code(6, "the status", 0, 2, 1) != 0 && from.record.in_service(4) &&
-                                    to.record.in_service(4)}});
+    found_.switches.push_back({Switch{Label{fmt::format("switch-{}-{}-{}-{}", substation, low, high,
+                                                        builder_.clean_name(record->text(3, "1"))),
+                                            builder_.clean_name(record->text(4))},
+                                      from.node, to.node, kinds.at(record->code(5, "the type", 0, 3, 1)),
+                                      record->code(6, "the status", 0, 2, 1) != 0 &&
+                                          from.record.in_service(4) && to.record.in_service(4)}});
   }
   while (const auto record = lines.next_in("substation terminal"))
     terminals_.emplace(terminal_in(*record), Placed{node_at(*record, 2).node, *record});

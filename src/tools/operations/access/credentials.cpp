@@ -62,7 +62,8 @@ std::vector<trust::CertificateFacts> read_first_certificates(const site::Site& s
   while (table.next()) {
     const auto role = parse_role(text("role"));
     if (!role) table.fail("'{}' is not a role", text("role"));
-    certificates.push_back({{*role, text("name"), text("serial")}, table.time(table.column("expires"))});
+    certificates.push_back(
+        {Identity{*role, text("name"), text("serial")}, table.time(table.column("expires"))});
   }
   return certificates;
 }

@@ -172,7 +172,7 @@ class ModelReader {
     const bool closed = !device.flag("Switch.open", device.flag("Switch.normalOpen", false)) &&
                         is_in_service(device) && is_connected(*terminals[0]) && is_connected(*terminals[1]);
     found_.switches.push_back(
-        {{device.label(), nodes_.node_at(*terminals[0]), nodes_.node_at(*terminals[1]), kind, closed},
+        {Switch{device.label(), nodes_.node_at(*terminals[0]), nodes_.node_at(*terminals[1]), kind, closed},
          device.flag("Switch.retained", false)});
   }
 
