@@ -59,6 +59,11 @@ class PlannedSite {
   void remove(StationId id) {
     edit([&](grid::Model& model) { drop_stations(model, {id}); });
   }
+  void edit_as(const std::string& purpose, const std::function<void(grid::Station&)>& apply) {
+    const std::string usual = std::exchange(staged_name, purpose + "-7");
+    edit([&](grid::Model& model) { apply(model.stations.back()); });
+    staged_name = usual;
+  }
   void add_concentrator(const std::string& name) {
     edit([&](grid::Model& model) { model.stations.front().concentrators.push_back(name); },
          {site::SetDraining{name}});
@@ -77,10 +82,11 @@ class PlannedSite {
   }
 
   site::SitePtr site;
+  std::string staged_name = "model";
 
  private:
   site::StageModel staging_of(const grid::Model& model) {
-    return {"model", model.hash, packed_.emplace_back(site::pack_model(model))};
+    return {staged_name, model.hash, packed_.emplace_back(site::pack_model(model))};
   }
 
   Instant now_ = test_time;
@@ -118,6 +124,36 @@ TEST(ModelPlans, AModelThatWasStagedBeforeARollbackDoesNotUndoIt) {
     ModelPlan(*planned.site).require_no_edit_undone(*model, planned.soon(), planned.soon());
   };
   EXPECT_NE(error_of(activate).find("station 2 was added"), std::string::npos);
+}
+
+TEST(ModelPlans, NoRollbackOrActivationUndoesTheSystemsEdits) {
+  const std::map<std::string, std::function<void(grid::Station&)>> edits{
+      {"name-pmus", [](grid::Station& station) { station.address = "tcp://127.0.0.1:4712?pmu=9"; }},
+      {"paths-by-cell", [](grid::Station& station) { std::ranges::reverse(station.concentrators); }},
+      {"without-old-paths", [](grid::Station& station) { std::ranges::rotate(station.concentrators, station.concentrators.begin() + 1); }}};
+  for (const auto& [purpose, apply] : edits) {
+    for (const bool by_name : {false, true}) {
+      SCOPED_TRACE(purpose);
+      PlannedSite planned;
+      planned.activate("good");
+      const Digest bad = planned.activate("bad");
+      const grid::ModelPtr staged = planned.stage("early");
+      const Slot before = planned.soon() - 1;
+      planned.edit_as(purpose, apply);
+      const grid::Station edited = planned.at(planned.soon())->stations.back();
+      const auto activate = [&](const grid::ModelPtr& model) {
+        ModelPlan(*planned.site).require_no_edit_undone(*model, planned.soon(), planned.soon());
+      };
+      EXPECT_THROW(activate(staged), Error);
+      EXPECT_THROW(activate(planned.stage("old export", before)), Error);
+      EXPECT_NO_THROW(activate(planned.stage("fresh export")));
+
+      planned.roll_back({}, by_name ? std::optional(bad) : std::nullopt);
+      EXPECT_EQ(planned.name_at(planned.soon()), "good");
+      EXPECT_EQ(planned.at(planned.soon())->stations.back().address, edited.address);
+      EXPECT_EQ(planned.at(planned.soon())->stations.back().concentrators, edited.concentrators);
+    }
+  }
 }
 
 TEST(ModelPlans, ARollbackOfARecutAlsoTakesItFromModelsThatWait) {

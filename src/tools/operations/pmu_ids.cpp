@@ -5,6 +5,7 @@
 #include "devices/address.hpp"
 #include "node/status_links.hpp"
 #include "operations/models/model_changes.hpp"
+#include "operations/models/system_edits.hpp"
 
 namespace meridian::operations {
 
@@ -31,7 +32,7 @@ void name_lone_pmus(changes::ChangeClient& change_client, const std::string& not
         station.address = found->second;
     }
   };
-  const ModelEdit edit{"name-pmus", apply};
+  const ModelEdit edit{naming_pmus, apply};
   edit_models(change_client, edit, {{}, note});
   for (const auto& [old, address] : addresses)
     progress(fmt::format("station {} is read from a PMU with another id, so its address is now {}", old.first,

@@ -135,21 +135,26 @@ ModelHistory::Steps ModelHistory::steps_and_orders(Slot slot) const {
   return steps;
 }
 
+std::map<std::string_view, const OrderDevice*> ModelHistory::named_orders_at(Slot slot) const {
+  std::map<std::string_view, const OrderDevice*> by_id;
+  for (const Step& order : orders_until(slot)) {
+    if (const auto* device = std::get_if<OrderDevice>(order.action); device != nullptr && order.in_force)
+      by_id[device->id] = device;
+  }
+  return by_id;
+}
+
 std::vector<grid::Position> ModelHistory::orders_at(Slot slot, const grid::Model& model) const {
   if (orders_until(slot).empty()) return {};
   grid::Network network{.branches = model.network.branches};
   std::vector<grid::Position> positions =
       edit(network, model.network, steps_and_orders(slot), false).positions();
-  std::map<std::string_view, std::optional<bool>> by_id;
-  for (const Step& order : orders_until(slot)) {
-    if (const auto* device = std::get_if<OrderDevice>(order.action); device != nullptr && order.in_force)
-      by_id[device->id] = device->closed;
-  }
+  const auto by_id = named_orders_at(slot);
   if (by_id.empty() || !model.network.equipment) return positions;
   const auto add = [&](grid::Device device, const auto& rows) {
     for (std::int32_t index = 0; index < std::ssize(rows); ++index) {
-      if (const auto found = by_id.find(rows[index].label.id); found != by_id.end() && found->second)
-        positions.push_back({device, index, *found->second ? 1.0 : 0.0, grid::Quality::good, true});
+      if (const auto found = by_id.find(rows[index].label.id); found != by_id.end() && found->second->closed)
+        positions.push_back({device, index, *found->second->closed ? 1.0 : 0.0, grid::Quality::good, true});
     }
   };
   // An import makes a branch of some switches, by where they stand in that export.

@@ -62,6 +62,8 @@ class ModelHistory {
 
   // Orders are no steps of any model: see orders.hpp. `model` must be the whole one of `slot`.
   [[nodiscard]] std::vector<grid::Position> orders_at(Slot slot, const grid::Model& model) const;
+  // By mRID: the last by then, which may be a release.
+  [[nodiscard]] std::map<std::string_view, const OrderDevice*> named_orders_at(Slot slot) const;
   [[nodiscard]] Digest lineage_of_orders(Slot slot) const;  // It stands for all that have begun by then.
   [[nodiscard]] std::vector<Slot> order_slots(Slot after, Slot last) const;  // At which some begin.
   [[nodiscard]] grid::ModelPtr as_ordered(Slot slot) const;

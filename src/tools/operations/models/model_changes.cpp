@@ -18,6 +18,7 @@
 #include "operations/roster/cluster_watch.hpp"
 #include "operations/setup/machines.hpp"
 #include "site/folder.hpp"
+#include "site/history/orders.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -191,6 +192,7 @@ void commit_steps(changes::ChangeClient& change_client, changes::Draft draft,
         *models.emplace_back(std::holds_alternative<Digest>(source)
                                  ? history.staged_model(std::get<Digest>(source))
                                  : fit_to_roster(*site, std::get<grid::Model>(std::move(source))));
+    site::require_no_order_dropped(*site, model, from_slot);
     if (std::ranges::count(history.staged(), model.hash, &site::StageModel::hash) == 0 &&
         !packed.contains(model.hash)) {
       if (!is_administrator) {

@@ -146,8 +146,9 @@ void repeat_edit(grid::Model& model, const grid::Model& before, const grid::Mode
   copy_stations(model, after, stations_only_in(after, before));
   for (grid::Station& station : model.stations) {
     const grid::StationIndex was = before.find_station(station.id), is = after.find_station(station.id);
-    if (was >= 0 && is >= 0)
-      repeat_on_list(station.concentrators, before.stations[was].concentrators,
+    if (was < 0 || is < 0) continue;
+    if (station.address == before.stations[was].address) station.address = after.stations[is].address;
+    repeat_on_list(station.concentrators, before.stations[was].concentrators,
                      after.stations[is].concentrators);
   }
   if (!std::ranges::equal(before.network.buses, after.network.buses, {}, &grid::Bus::cell, &grid::Bus::cell))

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "operations/models/model_edits.hpp"
+#include "operations/models/system_edits.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -24,11 +25,11 @@ std::vector<std::size_t> edits_only_in(const std::vector<std::size_t>& edits,
   return only;
 }
 
-[[noreturn]] void refuse_for_undoing(const std::string& what) {
+[[noreturn]] void refuse_for_undoing(const std::string& what, std::string_view since = "staged") {
   throw Error(
-      "nothing was changed: {} since that model was staged, and it would undo that. Export the active model, "
+      "nothing was changed: {} since that model was {}, and it would undo that. Export the active model, "
       "make the edits there, and stage that",
-      what);
+      what, since);
 }
 
 // Such a device may have been pointed at them, and can neither be told nor resend. Others are dialled, or
@@ -74,7 +75,7 @@ void ModelPlan::read(const site::Change& change, bool may_hide_a_rollback) {
       if (deed != deeds_.end()) end(deed - deeds_.begin(), ending.from_slot);
     }
   } else if (is_an_edit(change)) {
-    const Kind kind = change.has_any<site::PutNode, site::SetDraining>() ? Kind::roster_edit : Kind::edit;
+    const Kind kind = change.has_any<site::PutNode, site::SetDraining>() ? Kind::roster_edit : is_system_edit(change.all<site::StageModel>().front().name) ? Kind::system_edit : Kind::edit;
     Deed edit{kind, change.id, first.hash, first.from_slot, false, order_};
     std::map<Slot, Digest> results;  // A model that was due within the edit's notice overrules today's.
     for (const auto& [slot, hash] : steps) results[slot] = hash;
@@ -142,7 +143,7 @@ std::optional<std::size_t> ModelPlan::latest(Slot slot,
 
 std::optional<std::size_t> ModelPlan::latest_to_undo(Slot slot) const {
   return latest(slot, [&](const Deed& deed) {
-    return deed.kind != Kind::roster_edit && (deed.from_slot <= slot || !deed.is_scheduled);
+    return deed.can_be_undone() && (deed.from_slot <= slot || !deed.is_scheduled);
   });
 }
 
@@ -174,7 +175,7 @@ ModelPlan::Undoing ModelPlan::undo(const Digest& model, Slot slot) {
     }
   }
   const auto is_meant = [&](const Deed& deed) {
-    return deed.kind != Kind::roster_edit && originals.contains(deed.model);
+    return deed.can_be_undone() && originals.contains(deed.model);
   };
   if (const auto begun =
           latest(slot, [&](const Deed& deed) { return is_meant(deed) && deed.from_slot <= slot; }))
@@ -265,6 +266,15 @@ void ModelPlan::require_no_edit_undone(const grid::Model& model, Slot slot, Slot
       since = order;
     ++order;
   }
+  // A whole model may have overruled an edit since.
+  const grid::ModelPtr now = models_.staged_model(told_for(slot));
+  for (const Deed& deed : deeds_) {
+    if (deed.kind != Kind::system_edit || slot >= deed.until_slot) continue;
+    for (const Effect& effect : deed.effects) {
+      if (const auto undone = system_edit_undone_by(model, deed.order > since, *now, *models_.staged_model(effect.before), *models_.staged_model(effect.after)))
+        refuse_for_undoing(*undone, "exported");
+    }
+  }
   std::vector<Effect> effects;
   for (const Deed& deed : deeds_ | std::views::reverse) {
     if (deed.order > since || deed.end_order <= since || slot < deed.until_slot) continue;
@@ -286,8 +296,6 @@ void ModelPlan::require_no_edit_undone(const grid::Model& model, Slot slot, Slot
     }
     added.merge(stations_only_in(*after, *before));
   }
-  // A whole model may have overruled the edit since.
-  const grid::ModelPtr now = models_.staged_model(told_for(slot));
   for (const StationId id : added) {
     if (now->find_station(id) >= 0 && (model.find_station(id) < 0 || removed.contains(id)))
       refuse_for_undoing(fmt::format("station {} was added", id));

@@ -21,7 +21,7 @@ class ModelPlan {
     Digest model{};  // That the undone change put in force.
   };
   // Undoes from `slot` the latest activation or edit that has begun by `begun_by`, and goes on if that leaves
-  // the model as it was. It passes over a change of the concentrators, as the roster stays. Throws Error if
+  // the model as it was. It passes over the roster's and the system's edits, as what they fit stays. Throws Error if
   // there is none.
   std::vector<Undoing> undo_latest(Slot slot, Slot begun_by);
   // The same for the one that brought that model. If it still waits then, it is called off.
@@ -41,11 +41,11 @@ class ModelPlan {
 
   // Throws Error if this staged model, used from `slot`, would undo a `station add` or `remove`, the rollback
   // of one, or a change of the concentrators, that came since it was staged or last in force before
-  // `present`.
+  // `present`. The same goes for the system's edits: see system_edits.hpp.
   void require_no_edit_undone(const grid::Model& model, Slot slot, Slot present) const;
 
  private:
-  enum class Kind : std::uint8_t { activation, edit, roster_edit };
+  enum class Kind : std::uint8_t { activation, edit, roster_edit, system_edit };
   struct Effect {
     std::size_t activation = 0;  // Whose model was edited.
     Digest before{}, after{};
@@ -60,6 +60,8 @@ class ModelPlan {
     Slot until_slot = std::numeric_limits<Slot>::max();
     std::size_t end_order = 0;
     std::vector<Effect> effects{};  // An edit's, on the model of its own time first.
+
+    [[nodiscard]] bool can_be_undone() const { return kind == Kind::activation || kind == Kind::edit; }
   };
   // An activation and the edits that stand, as positions in deeds_.
   using Version = std::pair<std::size_t, std::vector<std::size_t>>;

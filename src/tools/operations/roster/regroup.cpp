@@ -9,6 +9,7 @@
 #include "node/status_links.hpp"
 #include "operations/access/bundles.hpp"
 #include "operations/models/model_changes.hpp"
+#include "operations/models/system_edits.hpp"
 #include "operations/roster/handover.hpp"
 #include "operations/setup/cell_layout.hpp"
 #include "operations/setup/machines.hpp"
@@ -170,7 +171,7 @@ void regroup(changes::ChangeClient& change_client, std::optional<int> groups, co
   grid::Model model = *active_model(*site);
   if (put_own_concentrators_first(model, *site)) {
     const auto apply = [&](grid::Model& each) { put_own_concentrators_first(each, *site); };
-    const Slot from_slot = edit_models(change_client, {"paths-by-cell", apply}, {.note = note});
+    const Slot from_slot = edit_models(change_client, {moving_paths, apply}, {.note = note});
     progress(fmt::format("Stations move to their own cells' concentrators from {}.",
                          format_time(site->settings.rate.time_of(from_slot))));
   } else if (concentrators_by_cell(model, *site).empty()) {
@@ -222,7 +223,7 @@ void drop_old_paths(changes::ChangeClient& change_client, const std::string& not
                       [&](const std::string& name) { return cells[name] != found->second; });
     }
   };
-  if (!moved.empty()) edit_models(change_client, {"without-old-paths", apply}, {.note = note});
+  if (!moved.empty()) edit_models(change_client, {dropping_old_paths, apply}, {.note = note});
   progress(fmt::format("Dropped the old paths of {} stations.", moved.size()));
   if (!lagging.empty()) {
     progress(fmt::format("{} keep theirs, as they are silent or still use one. The first are {}.",

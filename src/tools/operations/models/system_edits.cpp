@@ -1,0 +1,33 @@
+#include "operations/models/system_edits.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace meridian::operations {
+
+bool is_system_edit(std::string_view staged_name) {
+  return std::ranges::any_of(std::array{naming_pmus, moving_paths, dropping_old_paths},
+                             [&](const char* purpose) { return staged_name.starts_with(purpose); });
+}
+
+std::optional<std::string> system_edit_undone_by(const grid::Model& model, bool was_staged_before, const grid::Model& now,
+                                                 const grid::Model& before, const grid::Model& after) {
+  for (const grid::Station& station : model.stations) {
+    const auto row_in = [&](const grid::Model& one) {
+      const grid::StationIndex index = one.find_station(station.id);
+      return index >= 0 ? &one.stations[index] : nullptr;
+    };
+    const grid::Station *was = row_in(before), *became = row_in(after), *is = row_in(now);
+    if (was == nullptr || became == nullptr || is == nullptr) continue;
+    if (station.address == was->address && is->address == became->address && was->address != is->address)
+      return fmt::format("`upgrade` gave station {} the address {}", station.id, is->address);
+    if (was->concentrators != became->concentrators && station.concentrators != is->concentrators &&
+        station.concentrators != became->concentrators &&
+        (was_staged_before || station.concentrators == was->concentrators))
+      return fmt::format("`roster regroup` gave station {} other concentrators", station.id);
+  }
+  return std::nullopt;
+}
+
+}  // namespace meridian::operations
