@@ -85,19 +85,20 @@ def take_place_of(cluster, folder):
     extend_certificates(cluster.folder / "credentials")
 
 
-def test_a_released_backup_verifies_and_restores(make_cluster, tmp_path):
+@pytest.mark.parametrize("folder", ["site", "restored"])
+def test_a_released_site_and_its_backup_have_the_last_frames(make_cluster, tmp_path, folder):
     old = tmp_path / "old"
     with tarfile.open(FIXTURES[0].with_name("87462669.tar.xz")) as archive:
         archive.extractall(old)
     assert "All of it is sound" in meridian("backup", "verify", old / "backup").stdout
     meridian("restore", old / "backup", old / "restored")
     cluster = make_cluster("--grid", old / "ring.m")
-    take_place_of(cluster, old / "restored")
+    take_place_of(cluster, old / folder)
     cluster.up()
-    span = json.loads((old / "reads.json").read_text())["backed_up"]
-    wait_for(lambda: cluster.run("export", *span, check=False).returncode == 0, "a whole read")
-    expected = (old / "backed-up.csv").read_text()
-    assert expected.count("\n") > 100 and cluster.run("export", *span).stdout == expected
+    span = json.loads((old / "reads.json").read_text())["with_logs"]
+    wait_for(lambda: all(cluster.report(name)["caught_up"] for name in cluster.names("store")), "catch-up")
+    expected = (old / "with-logs.csv").read_text()
+    assert expected.count("\n") > 100 and cluster.run("export", *span, check=False).stdout == expected
 
 
 @pytest.mark.parametrize("fixture", FIXTURES, ids=lambda path: path.name.split(".")[0])

@@ -61,16 +61,16 @@ def fill(cluster: Cluster, out: Path) -> None:
     simulate(cluster, 0.5)
     time.sleep(1)
     span = ["--from", start, "--to", now()]
-    time.sleep(45)  # A backup leaves out what may still change.
+    time.sleep(45)  # Until it has receipts. Stores that come back much later can vouch for nothing else.
     simulate(cluster, 0.5)
     time.sleep(1)
-    backed_up, span = span, ["--from", start, "--to", now()]
+    with_logs = ["--from", start, "--to", now()]
     time.sleep(1)
-    (out / "backed-up.csv").write_text(cluster.run("export", *backed_up).stdout)
+    (out / "with-logs.csv").write_text(cluster.run("export", *with_logs).stdout)
     for name, (command, *options) in READS.items():
         (out / name).write_text(cluster.run(command, *span, *options).stdout)
     deleted = ["--from", deleted_from, "--to", start]
-    plan = {"span": span, "deleted": deleted, "backed_up": backed_up, "reads": READS}
+    plan = {"span": span, "deleted": deleted, "with_logs": with_logs, "reads": READS}
     (out / "reads.json").write_text(json.dumps(plan))
     cluster.run("backup", out / "backup")
     # The last frames are only in the logs.
