@@ -130,7 +130,9 @@ TEST(ModelPlans, NoRollbackOrActivationUndoesTheSystemsEdits) {
   const std::map<std::string, std::function<void(grid::Station&)>> edits{
       {"name-pmus", [](grid::Station& station) { station.address = "tcp://127.0.0.1:4712?pmu=9"; }},
       {"paths-by-cell", [](grid::Station& station) { std::ranges::reverse(station.concentrators); }},
-      {"without-old-paths", [](grid::Station& station) { std::ranges::rotate(station.concentrators, station.concentrators.begin() + 1); }}};
+      {"without-old-paths", [](grid::Station& station) {
+         std::ranges::rotate(station.concentrators, station.concentrators.begin() + 1);
+       }}};
   for (const auto& [purpose, apply] : edits) {
     for (const bool by_name : {false, true}) {
       SCOPED_TRACE(purpose);

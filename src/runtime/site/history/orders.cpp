@@ -28,7 +28,8 @@ bool is_within_ranges(const SetTap& setting, const grid::Model& model) {
 bool has_device(const grid::Model& model, std::string_view id) {
   const auto is_it = [&](const auto& row) { return row.label.id == id; };
   const auto& equipment = model.network.equipment;
-  return equipment && (std::ranges::any_of(equipment->switches, is_it) || std::ranges::any_of(equipment->branches, is_it));
+  return equipment &&
+         (std::ranges::any_of(equipment->switches, is_it) || std::ranges::any_of(equipment->branches, is_it));
 }
 
 void require_device_in_waiting_models(const Site& site, const OrderDevice& order) {
@@ -38,8 +39,10 @@ void require_device_in_waiting_models(const Site& site, const OrderDevice& order
     const auto others = models.named_orders_at(slot);
     if (others.contains(order.id) && others.at(order.id)->from_slot > order.from_slot) return;
     if (!has_device(*models.staged_model(hash), order.id)) {
-      throw Error("nothing was changed: the model that waits for {} lacks {}, and would drop this order. First release the switch with an --at just before that time",
-                  format_time(site.settings.rate.time_of(slot)), order.id);
+      throw Error(
+          "nothing was changed: the model that waits for {} lacks {}, and would drop this order. First "
+          "release the switch with an --at just before that time",
+          format_time(site.settings.rate.time_of(slot)), order.id);
     }
   }
 }
@@ -78,7 +81,8 @@ OrderDevice order_for(const Site& site, Slot from_slot, const std::string& name,
 void require_no_order_dropped(const Site& site, const grid::Model& model, Slot from_slot) {
   const ModelHistory& models = *site.history->models;
   const std::vector<ActivateModel> planned = models.activations_from(from_slot);
-  std::vector<Slot> slots = models.order_slots(from_slot, planned.size() > 1 ? planned[1].from_slot - 1 : std::numeric_limits<Slot>::max());
+  std::vector<Slot> slots = models.order_slots(
+      from_slot, planned.size() > 1 ? planned[1].from_slot - 1 : std::numeric_limits<Slot>::max());
   slots.push_back(from_slot);
   std::set<std::string_view> lacked;
   for (const Slot slot : slots) {
@@ -91,8 +95,10 @@ void require_no_order_dropped(const Site& site, const grid::Model& model, Slot f
   const grid::ModelPtr replaced = models.staged_model(planned.front().hash);
   std::erase_if(lacked, [&](std::string_view id) { return !has_device(*replaced, id); });
   if (lacked.empty()) return;
-  throw Error("nothing was changed: the model for {} lacks {}, and would drop an operator's order. Release each such switch with an --at just before that time, and set it again afterwards if you need to",
-              format_time(site.settings.rate.time_of(from_slot)), fmt::join(lacked, ", "));
+  throw Error(
+      "nothing was changed: the model for {} lacks {}, and would drop an operator's order. Release each such "
+      "switch with an --at just before that time, and set it again afterwards if you need to",
+      format_time(site.settings.rate.time_of(from_slot)), fmt::join(lacked, ", "));
 }
 
 Digest lineage_of_orders(const Site& site, Slot slot) {

@@ -11,11 +11,13 @@ namespace meridian::site {
 // where it ends or replaces such a change, and for a tap that the model doesn't let move so far.
 Action as_order(const Site& site, const Action& setting);
 
-// For a switch or branch, by its mRID or name. Throws Error if there is no one such, or if a model that waits lacks it.
+// For a switch or branch, by its mRID or name. Throws Error if there is no one such, or if a model that waits
+// lacks it.
 OrderDevice order_for(const Site& site, Slot from_slot, const std::string& name, std::optional<bool> closed);
 
 // An order by name holds only in models that have its mRID, and nothing shows whether equipment that has lost
-// its mRID is gone. So this throws Error if an order would cease to hold, were that model to come at that slot.
+// its mRID is gone. So this throws Error if an order would cease to hold, were that model to come at that
+// slot.
 void require_no_order_dropped(const Site& site, const grid::Model& model, Slot from_slot);
 
 // It stands for all the orders that have begun by then. Zeros if there are none.

@@ -149,7 +149,7 @@ void repeat_edit(grid::Model& model, const grid::Model& before, const grid::Mode
     if (was < 0 || is < 0) continue;
     if (station.address == before.stations[was].address) station.address = after.stations[is].address;
     repeat_on_list(station.concentrators, before.stations[was].concentrators,
-                     after.stations[is].concentrators);
+                   after.stations[is].concentrators);
   }
   if (!std::ranges::equal(before.network.buses, after.network.buses, {}, &grid::Bus::cell, &grid::Bus::cell))
     grid::inherit_cells(model.network, after.network);

@@ -21,7 +21,8 @@ void copy_stations(grid::Model& model, const grid::Model& source, const std::set
 // things.
 void require_same_stations(const grid::Model& model, const grid::Model& added);
 
-// Does to `model` what made `after` of `before`: to its stations, their addresses and concentrators, and its cut.
+// Does to `model` what made `after` of `before`: to its stations, their addresses and concentrators, and its
+// cut.
 void repeat_edit(grid::Model& model, const grid::Model& before, const grid::Model& after);
 
 }  // namespace meridian::operations

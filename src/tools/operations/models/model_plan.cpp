@@ -75,7 +75,9 @@ void ModelPlan::read(const site::Change& change, bool may_hide_a_rollback) {
       if (deed != deeds_.end()) end(deed - deeds_.begin(), ending.from_slot);
     }
   } else if (is_an_edit(change)) {
-    const Kind kind = change.has_any<site::PutNode, site::SetDraining>() ? Kind::roster_edit : is_system_edit(change.all<site::StageModel>().front().name) ? Kind::system_edit : Kind::edit;
+    const Kind kind = change.has_any<site::PutNode, site::SetDraining>()            ? Kind::roster_edit
+                      : is_system_edit(change.all<site::StageModel>().front().name) ? Kind::system_edit
+                                                                                    : Kind::edit;
     Deed edit{kind, change.id, first.hash, first.from_slot, false, order_};
     std::map<Slot, Digest> results;  // A model that was due within the edit's notice overrules today's.
     for (const auto& [slot, hash] : steps) results[slot] = hash;
@@ -271,7 +273,9 @@ void ModelPlan::require_no_edit_undone(const grid::Model& model, Slot slot, Slot
   for (const Deed& deed : deeds_) {
     if (deed.kind != Kind::system_edit || slot >= deed.until_slot) continue;
     for (const Effect& effect : deed.effects) {
-      if (const auto undone = system_edit_undone_by(model, deed.order > since, *now, *models_.staged_model(effect.before), *models_.staged_model(effect.after)))
+      if (const auto undone =
+              system_edit_undone_by(model, deed.order > since, *now, *models_.staged_model(effect.before),
+                                    *models_.staged_model(effect.after)))
         refuse_for_undoing(*undone, "exported");
     }
   }

@@ -21,8 +21,8 @@ class ModelPlan {
     Digest model{};  // That the undone change put in force.
   };
   // Undoes from `slot` the latest activation or edit that has begun by `begun_by`, and goes on if that leaves
-  // the model as it was. It passes over the roster's and the system's edits, as what they fit stays. Throws Error if
-  // there is none.
+  // the model as it was. It passes over the roster's and the system's edits, as what they fit stays. Throws
+  // Error if there is none.
   std::vector<Undoing> undo_latest(Slot slot, Slot begun_by);
   // The same for the one that brought that model. If it still waits then, it is called off.
   Undoing undo(const Digest& model, Slot slot);

@@ -11,8 +11,9 @@ bool is_system_edit(std::string_view staged_name) {
                              [&](const char* purpose) { return staged_name.starts_with(purpose); });
 }
 
-std::optional<std::string> system_edit_undone_by(const grid::Model& model, bool was_staged_before, const grid::Model& now,
-                                                 const grid::Model& before, const grid::Model& after) {
+std::optional<std::string> system_edit_undone_by(const grid::Model& model, bool was_staged_before,
+                                                 const grid::Model& now, const grid::Model& before,
+                                                 const grid::Model& after) {
   for (const grid::Station& station : model.stations) {
     const auto row_in = [&](const grid::Model& one) {
       const grid::StationIndex index = one.find_station(station.id);

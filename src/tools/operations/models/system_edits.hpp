@@ -16,7 +16,8 @@ bool is_system_edit(std::string_view staged_name);
 
 // What such an edit did in making `after` of `before`, and `model` would undo in place of `now`. If it wasn't
 // staged before the edit, only a return to the very same row counts, as from an old export.
-std::optional<std::string> system_edit_undone_by(const grid::Model& model, bool was_staged_before, const grid::Model& now,
-                                                 const grid::Model& before, const grid::Model& after);
+std::optional<std::string> system_edit_undone_by(const grid::Model& model, bool was_staged_before,
+                                                 const grid::Model& now, const grid::Model& before,
+                                                 const grid::Model& after);
 
 }  // namespace meridian::operations
