@@ -15,7 +15,7 @@ constexpr Slot first = rate.nearest(noon);
 
 // Station 1 is signed, and station 2 is not.
 struct Forwarding : ::testing::Test {
-  Forwarding() { aligner.take(noon); }
+  explicit Forwarding(Duration wait = 90ms) : aligner(site, ids, 1, wait) { aligner.take(noon); }
 
   void offer(StationId id, Slot slot, NodeId via, double twist = 0, std::uint8_t time_quality = 0) {
     const c37118::Configuration& stream = streams.at(id - 1);
@@ -45,7 +45,7 @@ struct Forwarding : ::testing::Test {
   std::vector<StationId> ids{1, 2};
   std::array<c37118::Configuration, 2> streams{sample_stream(1),
                                                sample_stream(2, {true, false, false, false})};
-  Aligner aligner{site, ids, 1, 90ms};
+  Aligner aligner;
   JoinedStream joined{*site, ids, 9, rate, 60};
   c37118::Configuration known = joined.configuration();
 };
@@ -81,6 +81,18 @@ TEST_F(Forwarding, SignalsThatWereLearntBeforeItListenedAreNotAnnounced) {
     EXPECT_EQ((sent_at(slot, 100ms).at(0).status & status::configuration_changing) != 0, slot == first);
     joined.end_announcements();
   }
+}
+
+struct PatientForwarding : Forwarding {
+  PatientForwarding() : Forwarding(6s) {}
+};
+
+TEST_F(PatientForwarding, ALongWaitOutlastsAStationsStall) {
+  offer(1, first, 1);
+  offer(2, first, 1);
+  EXPECT_TRUE(sent_at(first, 3s).empty());
+  offer(2, first, 2);
+  EXPECT_EQ(sent_at(first, 3s).at(1).status & status::invalid, 0);
 }
 
 TEST_F(Forwarding, ASlotGoesOnceBothPathsAreInOrItsWaitIsOver) {

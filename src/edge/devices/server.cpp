@@ -81,9 +81,17 @@ void DeviceServer::accept_client() {
       net::Stream::Limits{.queued_bytes = 1 << 20});
 }
 
+void DeviceServer::announce(c37118::Configuration configuration) {
+  set_configuration(std::move(configuration));
+  for (Client& client : clients_) client.is_owed_the_configuration = true;
+}
+
 void DeviceServer::send(ByteView frame) {
   for (Client& client : clients_) {
-    if (client.streaming) client.stream->write(frame);
+    if (!client.streaming) continue;
+    if (std::exchange(client.is_owed_the_configuration, false))
+      client.stream->write(c37118::encode_configuration(configuration_));
+    client.stream->write(frame);
   }
 }
 

@@ -20,6 +20,8 @@ class DeviceServer {
   [[nodiscard]] std::uint16_t port() const { return socket_.local_port(); }
   [[nodiscard]] const c37118::Configuration& configuration() const { return configuration_; }
   void set_configuration(c37118::Configuration configuration) { configuration_ = std::move(configuration); }
+  // The same, and each present client is sent it before its next frame, however long its data stays off.
+  void announce(c37118::Configuration configuration);
 
   void allow_only(net::AllowedPeers peers) { allowed_ = std::move(peers); }
 
@@ -30,6 +32,7 @@ class DeviceServer {
     std::optional<net::Stream> stream;
     c37118::Splitter splitter;
     bool streaming = false;
+    bool is_owed_the_configuration = false;
   };
 
   void accept_client();

@@ -8,7 +8,8 @@
 namespace meridian::output {
 namespace {
 
-constexpr Duration heard_span = 2s;  // A station that is silent for longer isn't waited for.
+// A station that is silent for longer than both this and the wait isn't waited for.
+constexpr Duration heard_span = 2s;
 constexpr Duration ahead_max = 1s;
 constexpr Duration behind_max = 10s;  // Past its wait. Beyond either, it is the clock that has jumped.
 constexpr std::size_t keyless_max = 4096;
@@ -173,7 +174,7 @@ bool Aligner::is_complete(Instant now, const std::vector<Copies>& row) {
        ++count, awaited_ = awaited_ + 1 < row.size() ? awaited_ + 1 : 0) {
     const Station& station = stations_[awaited_];
     if (!row[awaited_].settled && !row[awaited_].awaits_its_check && station.configuration &&
-        now - station.last_heard <= heard_span && is_due(*station.configuration, next_, rate_))
+        now - station.last_heard <= std::max(heard_span, wait_) && is_due(*station.configuration, next_, rate_))
       return false;
   }
   return true;

@@ -92,6 +92,12 @@ void PointStates::put_back(const Batch& batch) {
   for (const std::size_t index : batch) enqueue(index, points_[index].turn.first);
 }
 
+void PointStates::repeat_all() {
+  for (std::size_t index = 0; index < points_.size(); ++index) {
+    if (points_[index].field != nullptr) enqueue(index, News::repeat);
+  }
+}
+
 nlohmann::json PointStates::reports_of(const Batch& batch) const {
   nlohmann::json reports = nlohmann::json::array();
   for (const std::size_t index : batch) {

@@ -28,6 +28,7 @@ class PointStates {
   [[nodiscard]] bool has_unsent() const { return !unsent_.empty(); }
   Batch take_unsent(std::size_t most);  // Changes go before what a scan only repeats, and the oldest first.
   void put_back(const Batch& batch);    // Behind the others of their kind, so that every row has its turn.
+  void repeat_all();
   [[nodiscard]] nlohmann::json reports_of(const Batch& batch) const;
 
  private:

@@ -11,6 +11,7 @@ constexpr std::size_t answer_bytes_max = 1 << 20;
 constexpr Duration pause_between_posts = 20ms;  // So a chattering point costs a gateway little.
 // A frozen gateway then leaves time for the next to make a change take effect within a second.
 constexpr Duration first_patience = 500ms;
+constexpr Duration model_poll_interval = 1s;
 constexpr std::size_t patience_doublings_max = 4;
 
 }  // namespace
@@ -32,8 +33,9 @@ Poster::Poster(net::Loop& loop, const site::Site& site, PosterOptions options, P
 }
 
 void Poster::offer(bool is_current) {
-  const bool is_heartbeat_due =
-      is_current && saved_at_ && net::steady_clock() - *saved_at_ >= options_.stale_after / 6;
+  // Its answer also tells of a new model, which may have the points that this one lacks.
+  const Duration interval = std::min(options_.stale_after / 6, unknown_rows_.empty() ? Duration::max() : model_poll_interval);
+  const bool is_heartbeat_due = is_current && model_ && (!saved_at_ || net::steady_clock() - *saved_at_ >= interval);
   if (!is_busy_ && (states_.has_unsent() || is_heartbeat_due)) post();
 }
 
@@ -88,8 +90,12 @@ void Poster::take_answer(const std::string& cause_of_end) {
         error);
   if (status == "400" && error.find("none of the points") != std::string::npos) {
     if (unknown_rows_.insert(batch_.at(0)).second) log::warn("{}: {}", states_.row(batch_[0]).where, error);
+    model_ = model_.value_or("");
   } else if (status == "200" && answer.contains("saved")) {
     note_unknown(answer);
+    // A report is saved only for the equipment that its row names in the model of the moment.
+    const std::string model = answer.value("model", "");
+    if (std::exchange(model_, model).value_or(model) != model) states_.repeat_all();
     if (!saved_at_ || failures_ > 0) log::info("reports are being saved through {}", gateways_.front().name);
     saved_at_ = net::steady_clock();
   } else {

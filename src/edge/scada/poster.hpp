@@ -47,6 +47,7 @@ class Poster {
   std::size_t failures_ = 0;  // In a row.
   std::set<std::string> failures_told_;
   std::set<std::size_t> unknown_rows_;
+  std::optional<std::string> model_;  // The last that an answer named. Empty if answers have named none.
 };
 
 }  // namespace meridian::scada

@@ -82,10 +82,7 @@ class C37118Forwarder {
       if (stream_.has_heard_all() || !rows_.is_learning()) listen();
       return;
     }
-    if (changed) {
-      server_->set_configuration(stream_.configuration());
-      server_->send(c37118::encode_configuration(stream_.configuration()));
-    }
+    if (changed) server_->announce(stream_.configuration());
     server_->send(stream_.frame_for(row));
     if (row.slot % rows_.site()->settings.rate.slots_in(reminder_interval) != 0) return;
     if (const std::vector<StationId> ids = stream_.left_out(); !ids.empty())

@@ -166,7 +166,8 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
   const auto held = [&] { return stores.read(reading_patience); };
   const Json outcome{{"saved", reports.size()},
                      {"ahead_of_clock", date_no_later_than(now, reports, held)},
-                     {"unknown_count", number - reports.size()},
+                     {"model", to_hex(points->model().hash)},
+{"unknown_count", number - reports.size()},
                      {"unknown", std::move(unknown)}};
   if (stale_after_s != 0)
     reports.push_back(switching::heartbeat(now, from_seconds(stale_after_s.get<double>())));

@@ -3,8 +3,10 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import wait_for
-from http_client import operator_api
+from circuit import edit_branches
+from harness import wait_for, write_rows
+from http_client import Api, operator_api
+from test_scada import Server, wait_until_open
 
 AS_JSON = {"Content-Type": "application/json"}
 
@@ -30,3 +32,14 @@ def test_scans_that_waited_out_an_outage_are_saved_and_jam_nothing(lab):
     wait_for(lambda: post([]), "a heartbeat to be saved")
     site.feed.next(lambda record: "switching" in record, "the opening to take effect")
     assert not any("too many of its requests" in log.read_text() for log in site.logs.glob("store-*.log"))
+
+
+def test_a_line_that_a_new_model_adds_gets_the_position_that_scada_gave_before(lab):
+    site = lab.wired().begin()
+    write_rows(site.logs / "points.csv", [{"ioa": bus, "bus": 1, "to_bus": bus} for bus in (2, 3)])
+    site.spawn("scada", Server({2: True, 3: False}).address, "--points", site.logs / "points.csv")
+    wait_for(lambda: "reports are being saved" in site.log_tails(), "the first scan")
+    site.stage("ring", lambda model: edit_branches(
+        model / "grid.m", lambda rows: [*rows, ["1", "3", *rows[0][2:]]]))
+    site.change_model("model activate", "ring")
+    wait_until_open(Api(site), "1-3/1")
