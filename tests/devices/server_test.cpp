@@ -19,7 +19,9 @@ TEST(DeviceServer, AClientWhoseDataWasOffGetsTheNewConfigurationBeforeAnyFrame) 
     splitter.feed(bytes, [&](const c37118::Header& header, ByteView) { heard.push_back(header.type); });
   };
   net::Stream client(loop, net::Address{"127.0.0.1", server.port()}, nullptr,
-                     {.on_open = [&] { is_open = true; }, .on_bytes = on_bytes, .on_close = [](const std::string& cause) { throw Error("{}", cause); }},
+                     {.on_open = [&] { is_open = true; },
+                      .on_bytes = on_bytes,
+                      .on_close = [](const std::string& cause) { throw Error("{}", cause); }},
                      net::Stream::Limits{});
   const auto command = [&](c37118::Command what) { client.write(c37118::encode_command(7, what, {})); };
   while (!is_open) loop.run_turn();

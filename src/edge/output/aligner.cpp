@@ -174,7 +174,8 @@ bool Aligner::is_complete(Instant now, const std::vector<Copies>& row) {
        ++count, awaited_ = awaited_ + 1 < row.size() ? awaited_ + 1 : 0) {
     const Station& station = stations_[awaited_];
     if (!row[awaited_].settled && !row[awaited_].awaits_its_check && station.configuration &&
-        now - station.last_heard <= std::max(heard_span, wait_) && is_due(*station.configuration, next_, rate_))
+        now - station.last_heard <= std::max(heard_span, wait_) &&
+        is_due(*station.configuration, next_, rate_))
       return false;
   }
   return true;

@@ -34,8 +34,10 @@ Poster::Poster(net::Loop& loop, const site::Site& site, PosterOptions options, P
 
 void Poster::offer(bool is_current) {
   // Its answer also tells of a new model, which may have the points that this one lacks.
-  const Duration interval = std::min(options_.stale_after / 6, unknown_rows_.empty() ? Duration::max() : model_poll_interval);
-  const bool is_heartbeat_due = is_current && model_ && (!saved_at_ || net::steady_clock() - *saved_at_ >= interval);
+  const Duration interval =
+      std::min(options_.stale_after / 6, unknown_rows_.empty() ? Duration::max() : model_poll_interval);
+  const bool is_heartbeat_due =
+      is_current && model_ && (!saved_at_ || net::steady_clock() - *saved_at_ >= interval);
   if (!is_busy_ && (states_.has_unsent() || is_heartbeat_due)) post();
 }
 

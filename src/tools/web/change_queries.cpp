@@ -32,15 +32,15 @@ void allow_only(const Json& body, std::initializer_list<std::string_view> names)
   }
 }
 
-site::Action action_of(const Json& body, const site::Site& site) {
+site::Action action_of(const Json& body, const site::Site& site, Instant now) {
   const auto branch = [&] {
     return site::BranchName{bus_number(body, "bus"), bus_number(body, "to_bus"), body.value("circuit", "")};
   };
   const auto from_slot = [&] {
-    if (!body.contains("time")) return site::default_effective_slot(site, wall_clock());
+    if (!body.contains("time")) return site::default_effective_slot(site, now);
     const auto time = parse_time(body.at("time").get<std::string>());
     if (!time) throw Error("time takes a time like 2027-01-05T12:00:00Z");
-    return site::slot_with_notice(site, *time, wall_clock());
+    return site::slot_with_notice(site, *time, now);
   };
   const std::string action = body.at("action");
   if (action == "acknowledge") {
@@ -95,10 +95,10 @@ void post_change(const Request& request, Answer& answer) {
   if (request.user.role == Role::viewer) throw HttpError(403, "a viewer can't change anything");
   request.allow_only({});
   const Json body = parse_flat(request.body);
-  action_of(body, *request.site);  // A wrong request is told so even if no node answers.
+  action_of(body, *request.site, request.now());  // A wrong request is told so even if no node answers.
   changes::ChangeClient& change_client = answer.change_client();
-  const changes::Outcome outcome =
-      change_client.submit({{action_of(body, *change_client.site())}, body.value("note", ""), request.user});
+  const changes::Outcome outcome = change_client.submit(
+      {{action_of(body, *change_client.site(), request.now())}, body.value("note", ""), request.user});
   if (outcome.result == changes::Result::refused || outcome.result == changes::Result::overtaken)
     throw HttpError(409, outcome.reason);
   if (outcome.result == changes::Result::unavailable) throw HttpError(503, outcome.reason);

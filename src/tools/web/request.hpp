@@ -25,7 +25,9 @@ struct Request {
   std::string body;
   // By the gateways' clocks, as this machine's may be wrong. A relay may not have asked them.
   std::optional<Instant> asked_at;
+  Duration machine_lead{};  // Of this machine's clock over theirs.
 
+  [[nodiscard]] Instant now() const { return wall_clock() - machine_lead; }
   void allow_only(std::initializer_list<std::string_view> names) const;
   [[nodiscard]] bool has(const std::string& name) const { return query.contains(name); }
   [[nodiscard]] std::string text(const std::string& name, const std::string& otherwise = "") const;

@@ -116,7 +116,7 @@ bool may_search_for_model(const Request& request) {
 void get_model(const Request& request, Answer& answer) {
   request.allow_only({"time", "hash", "orders"});
   const Slot slot =
-      request.site->settings.rate.nearest(request.has("time") ? request.time("time") : wall_clock());
+      request.site->settings.rate.nearest(request.has("time") ? request.time("time") : request.now());
   grid::ModelPtr model = request.site->model_at(slot);
   if (request.has("hash") && request.text("hash") != to_hex(model->hash) &&
       request.text("hash") != to_hex(model->older_hash)) {

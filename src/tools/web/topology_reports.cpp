@@ -167,7 +167,7 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
   const Json outcome{{"saved", reports.size()},
                      {"ahead_of_clock", date_no_later_than(now, reports, held)},
                      {"model", to_hex(points->model().hash)},
-{"unknown_count", number - reports.size()},
+                     {"unknown_count", number - reports.size()},
                      {"unknown", std::move(unknown)}};
   if (stale_after_s != 0)
     reports.push_back(switching::heartbeat(now, from_seconds(stale_after_s.get<double>())));

@@ -1,9 +1,9 @@
-"""No model silently drops an order that was given by name."""
+"""An operator's order takes effect when it should, and no model silently drops it."""
 
 import time
 
 from circuit import iso
-from http_client import Api
+from http_client import Api, operator_api
 
 
 def test_a_model_that_lacks_an_ordered_switch_is_refused(lab):
@@ -28,3 +28,13 @@ def test_a_model_that_lacks_an_ordered_switch_is_refused(lab):
     site.run("model activate", "renamed", "--at", iso(due))
     site.run("switch", name, "closed")
     assert is_refused("switch", name, "open", "--at", iso(due - 30))
+
+
+def test_an_order_over_http_is_not_put_off_by_its_gateways_clock(lab):
+    site = lab.wired()
+    set_ahead = site.give_clocks("gateway-1")
+    api = operator_api(site.begin())
+    set_ahead(120)
+    time.sleep(2)
+    assert api.change(action="switch", bus=1, to_bus=2, closed=False).status == 200
+    site.feed.next(lambda record: "switching" in record, "the order to take effect")

@@ -37,7 +37,8 @@ def test_scans_that_waited_out_an_outage_are_saved_and_jam_nothing(lab):
 def test_a_line_that_a_new_model_adds_gets_the_position_that_scada_gave_before(lab):
     site = lab.wired().begin()
     write_rows(site.logs / "points.csv", [{"ioa": bus, "bus": 1, "to_bus": bus} for bus in (2, 3)])
-    site.spawn("scada", Server({2: True, 3: False}).address, "--points", site.logs / "points.csv")
+    server = Server({2: True, 3: False})  # It answers no test frame, and a new link would bring a new scan.
+    site.spawn("scada", server.address, "--points", site.logs / "points.csv", "--t3", 1000)
     wait_for(lambda: "reports are being saved" in site.log_tails(), "the first scan")
     site.stage("ring", lambda model: edit_branches(
         model / "grid.m", lambda rows: [*rows, ["1", "3", *rows[0][2:]]]))
