@@ -29,7 +29,9 @@ constexpr std::size_t versions_max = 2;  // Of each frame, from each concentrato
 
 // For each concentrator in one block. Five stores' worth of it still fits in one message.
 constexpr std::size_t block_bytes_max = archive::window_slots * route_bytes_per_slot;
-constexpr std::size_t block_configurations_max = 8;
+// Configurations count only beyond this, so that a few never take the room of the largest frames. Their
+// number is free: a PDC's every edit gives all its stations a new one.
+constexpr std::size_t block_configuration_bytes_free = 8 * frames::configuration_bytes_max;
 
 constexpr int signature_checks_per_second = 1000;  // For each concentrator: 5% of a core.
 constexpr std::size_t bytes_a_spot_check = 8 << 10;
@@ -47,10 +49,17 @@ std::size_t versions_from(const archive::Block& block, NodeId concentrator, Slot
   return count;
 }
 
-bool has_filled(const archive::Block& block, NodeId concentrator, bool new_configuration) {
-  const bool many_configurations =
-      new_configuration && block.configurations().size() >= block_configurations_max;
-  if (block.content_bytes() < block_bytes_max && !many_configurations) return false;
+template <class Counts>
+std::size_t configuration_bytes_charged(const archive::Block& block, const Counts& counts) {
+  std::size_t bytes = 0;
+  for (const archive::Configuration& configuration : block.configurations())
+    bytes += counts(configuration.tag) ? configuration.bytes->size() : 0;
+  return bytes - std::min(bytes, block_configuration_bytes_free);
+}
+
+bool has_filled(const archive::Block& block, NodeId concentrator) {
+  const auto any = [](wire::ConfigTag) { return true; };
+  if (block.content_bytes() + configuration_bytes_charged(block, any) < block_bytes_max) return false;
   std::size_t bytes = 0;
   std::set<wire::ConfigTag> tags;
   for (std::size_t index = 0; index < block.size(); ++index) {
@@ -59,7 +68,8 @@ bool has_filled(const archive::Block& block, NodeId concentrator, bool new_confi
     bytes += item.body.size() + item.proof.size();
     tags.insert(item.tag);
   }
-  return bytes >= block_bytes_max || (new_configuration && tags.size() >= block_configurations_max);
+  const auto is_its_own = [&](wire::ConfigTag tag) { return tags.contains(tag); };
+  return bytes + configuration_bytes_charged(block, is_its_own) >= block_bytes_max;
 }
 
 }  // namespace
@@ -72,29 +82,44 @@ void Admission::on_site(site::SitePtr site) {
   site_ = std::move(site);
   upgraded_from_ = site::first_slot_under(*site_, site::Release::v0_4);
   verifier_ = {site_, site::mac_secrets(*site_, Role::store), Role::store};
+  lay_routes();
+}
+
+void Admission::set_former_routes(FormerRoutes routes) {
+  former_routes_ = std::move(routes);
+  lay_routes();
+}
+
+void Admission::lay_routes() {
   for (const auto& [key, route] : routes_) route->allowed = false;
   std::unordered_map<std::string_view, NodeId> concentrators;
   for (const site::NodeSpec& node : site_->nodes) {
     if (node.role == Role::concentrator && !node.banned) concentrators[node.name] = node.id;
   }
+  const auto allow = [&](const std::string& name, const grid::Station& station, Slot until) {
+    const auto concentrator = concentrators.find(name);
+    if (concentrator == concentrators.end()) return;
+    std::unique_ptr<Route>& known = routes_[route_key(concentrator->second, station.id)];
+    if (!known) known = std::make_unique<Route>();
+    Route& route = *known;
+    if (route.allowed && until < route.until) return;
+    route.allowed = true;
+    route.until = until;
+    route.concentrator = concentrator->second;
+    route.is_signed |= station.is_signed();
+    route.free_frames = frames::frames_a_slot(station.rate, site_->settings.rate);
+    route.frame_allowance_bytes = allowance_base_bytes + allowance_per_channel_bytes * station.channel_count;
+  };
   // Every recent model counts: frames on their way during a change must still be saved.
   for (const site::ModelVersion& version : site_->models) {
     for (const grid::Station& station : version.model->stations) {
-      for (const std::string& name : station.concentrators) {
-        const auto concentrator = concentrators.find(name);
-        if (concentrator == concentrators.end()) continue;
-        std::unique_ptr<Route>& known = routes_[route_key(concentrator->second, station.id)];
-        if (!known) known = std::make_unique<Route>();
-        Route& route = *known;
-        route.allowed = true;
-        route.concentrator = concentrator->second;
-        route.is_signed |= station.is_signed();
-        route.free_frames = frames::frames_a_slot(station.rate, site_->settings.rate);
-        route.frame_allowance_bytes =
-            allowance_base_bytes + allowance_per_channel_bytes * station.channel_count;
-      }
+      for (const std::string& name : station.concentrators)
+        allow(name, station, std::numeric_limits<Slot>::max());
     }
   }
+  // A store that was away takes all that it would have taken at the time.
+  const Slot grace = site_->settings.rate.slots_in(site::models_kept_for);
+  for (const auto& [key, former] : former_routes_) allow(key.first, former.station, former.until + grace);
   // Configurations that come for these meanwhile are dropped, so the last one kept would go stale.
   for (const auto& [key, route] : routes_) {
     if (!route->allowed) route->configuration = {};
@@ -161,6 +186,7 @@ Outcome Admission::check_new_frame(Instant now, Route& route, const wire::FrameR
                                    const archive::Configuration& configuration, const archive::Block* block,
                                    bool live) {
   if (record.frame.size() > frames::data_frame_bytes_max) return Outcome::over_cap;
+  if (record.slot >= route.until) return Outcome::try_later;  // This store may lack a newer model.
   // Stores of earlier releases couldn't copy its stream.
   if (frames::is_sighting(record.frame) && !site_->allows(site::Release::v0_4)) return Outcome::try_later;
   const std::size_t versions = block != nullptr ? versions_from(*block, route.concentrator, record.slot) : 0;
@@ -169,8 +195,7 @@ Outcome Admission::check_new_frame(Instant now, Route& route, const wire::FrameR
   const bool slot_is_full =
       versions >= versions_max &&
       versions >= versions_max * frames::frames_a_slot(*configuration.bytes, site_->settings.rate);
-  const bool capped =
-      slot_is_full || (block != nullptr && has_filled(*block, route.concentrator, new_configuration));
+  const bool capped = slot_is_full || (block != nullptr && has_filled(*block, route.concentrator));
   if (!capped) {
     const std::size_t bytes = record.frame.size() + record.proof.size();
     // A live block's first configuration is free as well: there is only one such block in a window.

@@ -9,6 +9,7 @@
 #include "archive/deadline.hpp"
 #include "archive/writer/replicator.hpp"
 #include "frames/proof.hpp"
+#include "store/write/former_routes.hpp"
 
 namespace meridian::store {
 
@@ -33,6 +34,7 @@ class Admission {
   // No concentrator may know the `seed`, by which frames are picked to be checked.
   explicit Admission(site::SitePtr site, std::uint64_t seed = 0);
   void on_site(site::SitePtr site);
+  void set_former_routes(FormerRoutes routes);
   [[nodiscard]] Slot upgraded_from() const { return upgraded_from_; }  // To release 0.4.
 
   // The rules for one station's frames from one concentrator.
@@ -42,6 +44,7 @@ class Admission {
     bool is_signed = false;
     std::uint8_t free_frames = 1;  // In a slot, by the rate that the operator stated.
     std::uint32_t frame_allowance_bytes = 0;
+    Slot until = 0;  // It serves for earlier slots only.
     Credit credit;
     Credit unproved;                           // For a signed station's frames that fail their check.
     archive::Configuration configuration;      // The last one sent; null bytes if none.
@@ -49,7 +52,7 @@ class Admission {
 
     void configure(ByteView sent);  // As in a StationConfiguration.
   };
-  // Null unless the station may use this concentrator. It lasts until the site changes.
+  // Null unless the station may use this concentrator, or once could. It lasts until the site changes.
   Route* find_route(NodeId concentrator, StationId station);
 
   // Each of these returns `saved` if it has no objection.
@@ -69,6 +72,7 @@ class Admission {
     archive::Deadline warned;
   };
 
+  void lay_routes();
   bool charge(Instant now, Route& route, std::size_t bytes);
   bool passes_spot_check(Instant now, Route& route, const wire::FrameRecord& record,
                          const archive::Configuration& configuration, std::size_t cost);
@@ -78,6 +82,7 @@ class Admission {
 
   site::SitePtr site_;
   Slot upgraded_from_ = 0;
+  FormerRoutes former_routes_;
   frames::Verifier verifier_;
   // Pointers keep the table small enough for the cache.
   tsl::robin_map<std::uint32_t, std::unique_ptr<Route>, archive::IdHash> routes_;

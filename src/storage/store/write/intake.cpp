@@ -58,6 +58,7 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, SegmentStore& segmen
       keeper_(keeper),
       loader_(host.make_worker("backfill", 1, node::Priority::normal)),
       admission_(site, host.random()),
+      former_routes_(host, std::bind_front(&Admission::set_former_routes, &admission_)),
       frames_new_(frame_counter(host, "new")),
       frames_duplicate_(frame_counter(host, "duplicate")),
       frames_refused_(frame_counter(host, "refused")),
@@ -71,6 +72,18 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, SegmentStore& segmen
                         gather_for);
     };
   }
+  read_former_routes();
+}
+
+void Intake::on_site() {
+  admission_.on_site(site_);
+  read_former_routes();
+}
+
+// Counted back from a model that is at hand, so that no step of a clock drops one.
+void Intake::read_former_routes() {
+  former_routes_.read(
+      site_, site_->models.front().from_slot - site_->settings.rate.slots_in(Admission::backfill_max));
 }
 
 void Intake::on_write(Instant now, node::Peer from, const archive::Write& write) {

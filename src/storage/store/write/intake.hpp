@@ -17,7 +17,7 @@ class Intake {
   void on_write(Instant now, node::Peer from, const archive::Write& write);
   void on_link_down(node::Peer peer);
   void on_wake(Instant now);
-  void on_site() { admission_.on_site(site_); }
+  void on_site();
 
  private:
   struct Frame {
@@ -48,6 +48,7 @@ class Intake {
   void take_query(Instant now, node::Peer from, const archive::Parcel& parcel, bool accepting);
   void answer_queries(Instant now);
   bool answer_if_ready(Instant now, const Query& query);
+  void read_former_routes();
   void take_estimate(Instant now, node::Peer from, const archive::Parcel& parcel);
   void parse_frames(Instant now, NodeId concentrator, const archive::Parcel& parcel, ByteView items,
                     std::vector<Frame>& frames);
@@ -74,6 +75,7 @@ class Intake {
   Keeper& keeper_;
   node::Worker& loader_;
   Admission admission_;
+  FormerRouteReader former_routes_;
 
   std::vector<Frame> frames_;  // Reused for each parcel.
   Bytes unpacked_, identities_;
