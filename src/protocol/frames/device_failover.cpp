@@ -11,7 +11,8 @@ void DeviceFailover::set_site(const site::Site& site, Slot present) {
     Device& device = devices_.emplace_back(Device{station.id, station.paths});
     for (const std::string& name : station.concentrators) {
       const site::NodeSpec* node = site.find_node(name);
-      if (node != nullptr && !node->banned && !node->draining) device.concentrators.push_back(node->id);
+      if (node == nullptr || node->banned) continue;
+      (node->draining ? device.draining : device.concentrators).push_back(node->id);
     }
   }
   changed_ = true;
@@ -39,6 +40,10 @@ std::vector<std::pair<NodeId, wire::FeedStandIn>> DeviceFailover::take_changes()
       return found != delivered_.end() && std::ranges::binary_search(found->second, device.station);
     };
     const auto paths = std::ranges::count_if(device.concentrators, delivers);
+    const auto is_heard = [&](NodeId concentrator) { return delivered_.contains(concentrator); };
+    if (paths == 0 && std::ranges::any_of(device.concentrators, is_heard)) {
+      for (const NodeId concentrator : device.draining) wanted[concentrator].push_back(device.station);
+    }
     int better = 0;
     for (const NodeId concentrator : device.concentrators) {
       if (better >= device.paths) break;

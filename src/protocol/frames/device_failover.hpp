@@ -24,6 +24,7 @@ class DeviceFailover {
     StationId station = 0;
     int paths = 0;
     std::vector<NodeId> concentrators;
+    std::vector<NodeId> draining;  // The others on its list, but for banned ones.
   };
 
   std::vector<Device> devices_;

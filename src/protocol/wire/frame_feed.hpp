@@ -142,7 +142,8 @@ struct FeedLead {
 
 // Estimator to concentrator, after changes: the plain devices that it should read in place of others, as too
 // few of the concentrators before it on their lists deliver them. See frames::DeviceFailover. A device that
-// it should read even if that takes only one client is listed twice.
+// it should read even if that takes only one client is listed twice. A draining concentrator is told
+// the devices that have a successor, but none that delivers them yet.
 struct FeedStandIn {
   static constexpr std::uint8_t kind = 0x34;
   std::vector<StationId> stations;  // In increasing order.

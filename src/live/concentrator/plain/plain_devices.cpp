@@ -11,6 +11,8 @@ namespace {
 constexpr Duration stand_in_stagger = 400ms;
 // Long enough for the concentrator that takes over to connect.
 constexpr Duration hand_over_time = 2s;
+// A successor that has had no frame by then may be waiting for this very connection.
+constexpr Duration successor_wait_max = 45s;
 constexpr Duration last_answer_patience = 1s;
 // Stores take a removed station's frames for a little longer than this.
 constexpr Duration sighted_after_removal = 20s;
@@ -167,6 +169,17 @@ bool PlainDevices::is_asked_for(const Stream& stream) const {
   return !known && stream.reader != nullptr;
 }
 
+// A publisher may take long over a new subscription. But a device that serves one reader gives the successor
+// nothing until this one has let go.
+bool PlainDevices::awaits_successor(const Stream& stream) const {
+  if (!stream.hands_over || stream.may_shut_others_out || stream.tenure.gives_way() ||
+      !stream.reader->is_connected())
+    return false;
+  return std::ranges::any_of(stream.stations, [&](const devices::WantedStation& wanted) {
+    return votes_.asks_for(wanted.station, cells_.at(wanted.station), false).value_or(false);
+  });
+}
+
 void PlainDevices::release() {
   for (released_in_turn_ = 0; !released_.empty() && may_release(); released_.pop_front()) {
     const auto& [split, header, frame, arrival] = released_.front();
@@ -210,7 +223,7 @@ void PlainDevices::tick(Instant now, bool reaches_estimators, bool cut_off, bool
       continue;
     }
     stream.wish_changed_at = std::min(stream.wish_changed_at.value_or(now), now);
-    const Duration patience = !wanted      ? hand_over_time
+    const Duration patience = !wanted      ? (awaits_successor(stream) ? successor_wait_max : hand_over_time)
                               : place == 0 ? 0ms
                                            : (2 * place - 1) * stand_in_stagger / 2;
     if (now - *stream.wish_changed_at < patience) continue;

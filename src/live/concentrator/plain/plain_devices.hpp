@@ -117,6 +117,7 @@ class PlainDevices {
   [[nodiscard]] static bool may_owe_frames(const Stream& stream);
   void arm_watchdog();
   void confirm_all();
+  [[nodiscard]] bool awaits_successor(const Stream& stream) const;
   [[nodiscard]] bool is_asked_for(const Stream& stream) const;
 
   net::Loop& loop_;
