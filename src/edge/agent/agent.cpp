@@ -7,6 +7,7 @@
 #include "base/log.hpp"
 #include "devices/station_split.hpp"
 #include "net/run_on.hpp"
+#include "site/folder.hpp"
 #include "site/history/history.hpp"
 
 namespace meridian::agent {
@@ -25,6 +26,11 @@ site::SitePtr load_site_in_doubt(const std::filesystem::path& folder) {
   const auto wider = std::make_shared<site::Site>(*site);
   wider->models = site::Timetable(site->history->models->versions_from(first, first));
   return wider;
+}
+
+site::Release release_of(const site::Site& site) {
+  const std::string told = site::read_marker(site.folder / site::release_name);
+  return told.empty() ? site.release : site::release_of(told);
 }
 
 devices::DeviceAddress address_in(const AgentOptions& options) {
@@ -100,7 +106,7 @@ class Agent {
                             [this] { hand_over(net::steady_clock() + hand_over_patience); }),
         writing_("spool"),
         chores_("chores") {
-    if (site_->allows(site::Release::v0_4) || options.stations.size() > 1) reader_.require_pmu_ids();
+    if (began_upgraded_ || options.stations.size() > 1) reader_.require_pmu_ids();
     session_file_.restore(reader_, reader_.has_inherited_a_port());
     timer_.start_in(sync_interval);
     asked_to_hand_over_.start();
@@ -113,7 +119,7 @@ class Agent {
     if (running_sync_) running_sync_();
     net::run_on(writing_.loop(), [] {}).wait();
     for (auto& [id, station] : stations_) station.take_sync()();
-    session_file_.take_save(reader_, true)();
+    take_session_save(true)();
     report();
     return stops ? std::nullopt : std::move(handed_over_);
   }
@@ -148,6 +154,11 @@ class Agent {
     return began_upgraded_ || std::ranges::any_of(stations_, [](const auto& entry) {
              return entry.second.has_saved_a_sighting();
            });
+  }
+
+  std::function<void()> take_session_save(bool is_last) {
+    reader_.set_sightings_saved(relies_on_sightings());
+    return session_file_.take_save(reader_, is_last);
   }
 
   void on_data(const c37118::Header& header, ByteView stream_frame, const devices::Arrival& arrival) {
@@ -205,7 +216,7 @@ class Agent {
     }
     // Held frames are nowhere else. The spools come first, as they have those that have just been released.
     if (const bool holds = reader_.frames_held() > 0; std::exchange(session_changed_, holds) || holds)
-      syncs.push_back(session_file_.take_save(reader_, false));
+      syncs.push_back(take_session_save(false));
     running_sync_ = [syncs = std::move(syncs)] {
       for (const auto& sync : syncs) sync();
     };
@@ -258,7 +269,8 @@ class Agent {
 
   net::Loop& loop_;
   site::SitePtr site_;
-  const bool began_upgraded_ = site_->allows(site::Release::v0_4);
+  // Not by a bundle that comes later: the sightings that were sent until then may have been refused.
+  const bool began_upgraded_ = release_of(*site_) >= site::Release::v0_4;
   std::vector<devices::WantedStation> wanted_;
   station::Hub hub_;
   std::map<StationId, ServedStation> stations_;

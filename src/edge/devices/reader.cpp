@@ -121,6 +121,9 @@ bool DeviceReader::is_at_rest() const {
 
 DeviceSockets DeviceReader::hand_over() {
   DeviceSockets sockets = std::move(inherited_);
+  const Duration now = net::steady_clock();
+  pauses_.note_running(now);
+  sockets.unread_since = now - pauses_.wait_at(now);
   if (stream_ && stream_->stream().is_open()) sockets.stream = stream_->stream().socket().duplicate();
   if (datagrams_) sockets.datagrams = datagrams_->socket().duplicate();
   hang_up();

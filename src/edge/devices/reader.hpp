@@ -14,6 +14,7 @@ namespace meridian::devices {
 // keeps what it sends meanwhile. Either may be no socket.
 struct DeviceSockets {
   net::Socket stream, datagrams;
+  std::optional<Duration> unread_since;  // On the steady clock.
 };
 
 // Reads one plain C37.118 device, over any transport.
@@ -112,7 +113,7 @@ class DeviceReader final : public Source {
   bool stops_any_stream_ = false;
   c37118::Splitter stream_splitter_, datagram_splitter_;
   Duration attempt_began_{}, eager_until_{};
-  PauseWatch pauses_{net::steady_clock()};
+  PauseWatch pauses_{inherited_.unread_since.value_or(net::steady_clock())};
   int failures_ = 0;  // In a row.
   int evictions_ = 0;
   int slow_hang_ups_ = 0;

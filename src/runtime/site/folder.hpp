@@ -28,7 +28,9 @@ constexpr const char* former_authorities_name = "credentials/former_authorities.
 constexpr const char* authority_key_name = "credentials/authority.key";
 constexpr const char* default_user_name = "credentials/default_user";
 constexpr const char* restored_name = "restored";  // The time of the backup that the site was made from.
-constexpr const char* machine_name = "machine";    // In a machine's bundle: which machine it is for.
+// In an agents' bundle: its site's release, which older agents would refuse in meridian.toml.
+constexpr const char* release_name = "release";
+constexpr const char* machine_name = "machine";  // In a machine's bundle: which machine it is for.
 
 // Names the folder that holds each node's data folder, in place of the configuration's.
 constexpr const char* data_folder_variable = "MERIDIAN_DATA_FOLDER";

@@ -35,12 +35,20 @@ int run(const agent::AgentOptions& options) {
   std::signal(SIGUSR2,
               SIG_IGN);  // While an agent starts or ends, it is about to run the newest program anyway.
   std::array descriptors{-1, -1};
-  if (const char* inherited = std::getenv(sockets_variable))
-    std::istringstream(inherited) >> descriptors[0] >> descriptors[1];
-  const auto left = agent::run_agent(options, {net::Socket(descriptors[0]), net::Socket(descriptors[1])});
+  std::optional<Duration> unread_since;
+  if (const char* inherited = std::getenv(sockets_variable)) {
+    std::istringstream words(inherited);
+    // Releases before 0.5 give no time.
+    if (Duration::rep count = 0; words >> descriptors[0] >> descriptors[1] >> count)
+      unread_since = Duration{count};
+  }
+  const auto left =
+      agent::run_agent(options, {net::Socket(descriptors[0]), net::Socket(descriptors[1]), unread_since});
   if (!left) return 0;
   descriptors = {left->stream.descriptor(), left->datagrams.descriptor()};
-  setenv(sockets_variable, fmt::format("{} {}", descriptors[0], descriptors[1]).c_str(), 1);
+  setenv(sockets_variable,
+         fmt::format("{} {} {}", descriptors[0], descriptors[1], left->unread_since.value().count()).c_str(),
+         1);
   changes::run_afresh(program, descriptors);
   return 1;
 }

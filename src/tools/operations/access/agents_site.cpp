@@ -74,6 +74,7 @@ void write_agents_site(const site::Site& site, const std::vector<StationId>& sta
       [&](const site::StationKey& key) { return std::ranges::count(stations, key.station) > 0; });
   std::filesystem::create_directories(folder);
   site::write_site(part);
+  write_file(folder / site::release_name, fmt::format("0.{}.0\n", static_cast<int>(site.release)));
   site::write_change(*open_disk(folder / site::changes_name), *agents_change(site, stations, today));
 }
 

@@ -1,0 +1,50 @@
+"""Devices that pass from one reader to the next, and agents that start from a bundle."""
+
+import signal
+import subprocess
+
+from harness import BINARY, wait_for
+from lab import let_pass, next_second
+from devices.test_devices import promise_archived
+from devices.test_readers import remarks
+
+
+def test_the_last_drained_reader_keeps_a_device_until_its_successor_has_a_frame(lab):
+    site = lab.wired().begin()
+    meter = site.meters[1]
+    usual, meter.clients_max = meter.clients_max, 0
+    start = next_second()
+    for name in "concentrator-1", "concentrator-2":
+        site.run("drain", name)
+    end = let_pass(4)[1]
+    meter.clients_max = usual
+    wait_for(lambda: not any(site.says("stations", f"concentrator-{n}") for n in (1, 2)), "the hand-over")
+    promise_archived(site, 1, start, end, patience_s=20)
+
+
+def test_a_new_agent_with_a_bundle_takes_no_pmu_that_its_address_does_not_name(lab):
+    site = lab.wired(by_agent=[1])
+    site.agents[1].kill()
+    meter, log = site.meters[1], lab.folder / "bundled-agent.log"
+    meter.pmu_ids[1] = 5
+    site.run("bundle", "--stations", 1)
+    with log.open("w") as output:
+        bundle = site.folder / "bundles/agents/station-1"
+        agent = subprocess.Popen([BINARY, "agent", bundle, "1", meter.address],
+                                 stdout=output, stderr=output)
+    lab.callback(agent.wait)
+    lab.callback(agent.kill)
+    wait_for(lambda: "put pmu=5" in log.read_text(), "the agent to read the device")
+    assert "its stream has 0 PMUs with the id 1" in log.read_text()
+
+
+def test_an_agents_slow_reload_is_not_held_against_its_devices_clock(lab):
+    site = lab.wired(by_agent=[1]).begin()
+    agent = site.agents[1]
+    lab.delay_calls("execve,execveat", 3, [agent], "-o/dev/null")
+    start = next_second()
+    agent.send_signal(signal.SIGUSR2)
+    let_pass(3)
+    promise_archived(site, 1, start + 1, start + 2, patience_s=20)
+    late = site.meters[1].sent_late & {*range((start + 1) * site.rate, (start + 2) * site.rate)}
+    assert late or "late" not in remarks(site, 1, (start + 1, start + 2))
