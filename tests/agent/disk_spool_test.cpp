@@ -87,6 +87,13 @@ TEST_F(DiskSpoolTest, DamageCostsOnlyTheDamagedFrames) {
   EXPECT_EQ(unreadable().size(), 1U);
 }
 
+TEST_F(DiskSpoolTest, DamageToAConfigurationCostsOneFrame) {
+  append(500, 1);
+  segment(0)->write_at(20, Bytes{0x5A, 0xA5});
+  reopen();
+  EXPECT_EQ(unreadable().size(), 1U);
+}
+
 TEST_F(DiskSpoolTest, ASegmentThatAPowerCutLeftEmptyIsReused) {
   append(1030, 1);
   segment(1)->truncate(3);

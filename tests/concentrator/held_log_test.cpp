@@ -49,6 +49,12 @@ TEST_F(HeldLogTest, ATrickleThatIsHeldForLongDoesntKeepAnotherStreamsOldFrames) 
   EXPECT_EQ(numbers_after_a_restart().size(), 101);
 }
 
+TEST_F(HeldLogTest, ADamagedLengthLosesOnlyItsOwnSave) {
+  for (std::uint64_t number = 0; number < 3; ++number) held.append({chunk("a", number, 100)}, {{"a", 0}});
+  disk->open(disk->list().at(0))->write_at(11, Bytes{1});
+  EXPECT_EQ(numbers_after_a_restart(), (std::vector<std::uint64_t>{1, 2}));
+}
+
 TEST_F(HeldLogTest, ATornSaveLosesOnlyItselfAndTheNextProcessGoesOn) {
   held.append({chunk("a", 0, 100)}, {{"a", 0}});
   held.append({chunk("a", 1, 100)}, {{"a", 0}});

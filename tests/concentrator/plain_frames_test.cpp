@@ -200,6 +200,22 @@ TEST(PlainFrames, ADamagedFileCostsOnlyItsDamagedFrames) {
   EXPECT_EQ(site.count("saved"), slots.size() - 2);
 }
 
+TEST(PlainFrames, DamageToALengthOrAConfigurationCostsOneFrame) {
+  for (const std::size_t offset : {8, 11, 40}) {
+    PlainSite site(1);
+    site.stop_stores();
+    site.region.world.run_for(100ms);
+    const std::vector<Slot> slots = site.stream(0s, 2s);
+    site.host().shut_down();
+    Disk& disk = site.host().disk();
+    disk.open(disk.list().at(0))->write_at(offset, Bytes{0xA5});
+    site.host().start();
+    site.start_stores();
+    EXPECT_TRUE(site.drain());
+    EXPECT_EQ(site.count("saved"), slots.size() - 1) << offset;
+  }
+}
+
 TEST(PlainFrames, ThoseThatRelease03LeftWaitingAreSaved) {
   PlainSite site(1);
   const frames::StationConfiguration& configuration = *site.configurations[0];

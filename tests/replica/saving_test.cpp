@@ -172,6 +172,23 @@ TEST_F(History, OutlivesARollingRestartWhileTheStoresAreDown) {
   EXPECT_LE(unsaved_files(), 2 * 5U);
 }
 
+TEST_F(History, LosesAtMostOneEstimateToEachDamagedLengthInItsFiles) {
+  start();
+  all(Role::store, &SimulatedHost::kill);
+  run_for(3s);
+  const Slot until = cluster_->present();
+  run_for(1s);
+  all(Role::estimator, &SimulatedHost::kill);
+  const std::size_t files = unsaved_files();
+  for (SimulatedHost* host : cluster_->with(Role::estimator)) {
+    for (const std::string& name : host->disk().list()) {
+      if (name.ends_with(".unsaved")) host->disk().open(name)->write_at(3, Bytes{1});
+    }
+  }
+  recover(12s);
+  EXPECT_LE(read(from_, until).lacking.size(), files);
+}
+
 TEST_F(History, OutlivesAKillOfEveryEstimatorAtTheMomentOfRelease) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     start(seed);

@@ -1,10 +1,9 @@
 #include "agent/disk_spool.hpp"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <charconv>
 
+#include "agent/hashed_records.hpp"
 #include "base/log.hpp"
 
 namespace meridian::agent {
@@ -17,17 +16,16 @@ constexpr std::string_view label_file = "spool";
 constexpr std::string_view segment_prefix = "frames-";
 constexpr std::size_t loaded_segments_max = 4;  // Each path resends from a place of its own.
 constexpr Duration retry_interval = 1s;
-constexpr std::size_t record_bytes_max = 64 << 10;
 // Each frame takes memory, even one that a failing disk didn't take. So their number is limited too: to
 // several times as many as fit.
 constexpr std::uint64_t bytes_per_sequence = 32;
 constexpr Sequence sequences_max = 200'000'000;
 
-// A segment is records end to end, each after its checksum (8 bytes) and its size (4).
+// A segment is a file of hashed records.
 struct SpoolRecord {
   Sequence sequence = 0;
   SpooledFrame frame;
-  ByteView configuration;  // With a segment's first frame that needs it, so each segment stands alone.
+  ByteView configuration;  // With a segment's first two frames that need it, as one may be damaged.
   MERIDIAN_FIELDS(sequence, frame, configuration)
 };
 
@@ -41,28 +39,6 @@ struct BirthRecord {
 constexpr std::size_t birth_bytes_max = 34;
 
 std::string segment_name(Sequence first) { return fmt::format("{}{:020}", segment_prefix, first); }
-
-void append_record(Bytes& out, const Bytes& body) {
-  Writer{out}(std::uint64_t{XXH3_64bits(body.data(), body.size())}, ByteView(body));
-}
-
-// Moves past the record and returns its body, or if there is none, moves past one byte.
-std::optional<ByteView> take_record(ByteView& bytes) {
-  constexpr std::size_t head_bytes = 12;
-  if (bytes.size() >= head_bytes) {
-    Reader reader(bytes);
-    const auto checksum = reader.read<std::uint64_t>();
-    const std::size_t size = reader.read<std::uint32_t>();
-    if (size <= std::min(record_bytes_max, reader.rest().size()) &&
-        XXH3_64bits(reader.rest().data(), size) == checksum) {
-      const ByteView body = reader.raw(size);
-      bytes = reader.rest();
-      return body;
-    }
-  }
-  bytes = bytes.subspan(1);
-  return std::nullopt;
-}
 
 template <class Record>
 std::optional<Record> decode_if_sound(ByteView body) {
@@ -119,14 +95,12 @@ std::optional<DiskSpool::Frames> DiskSpool::load_segment(Sequence first) {
   try {
     const Bytes content = disk_.read_whole(segment_name(first)).value_or(Bytes{});
     std::optional<BirthRecord> born;
-    for (ByteView rest = content; !rest.empty();) {
-      const std::optional<ByteView> body = take_record(rest);
-      if (!body) continue;
-      if (body->size() <= birth_bytes_max) {
-        born = decode_if_sound<BirthRecord>(*body);
+    for (const ByteView body : read_hashed_records(content).bodies) {
+      if (body.size() <= birth_bytes_max) {
+        born = decode_if_sound<BirthRecord>(body);
         continue;
       }
-      auto record = decode_if_sound<SpoolRecord>(*body);
+      auto record = decode_if_sound<SpoolRecord>(body);
       if (!record || record->sequence - first >= segment_frames) continue;
       if (born && born->sequence == record->sequence) record->frame.birth = born->birth;
       if (!record->configuration.empty()) {
@@ -164,10 +138,11 @@ void DiskSpool::append(Slot slot, wire::ConfigTag config, ByteView bytes, ByteVi
 
 void DiskSpool::write(const SpooledFrame& frame) {
   auto& [first, segment] = *segments_.rbegin();
-  const bool is_new = std::ranges::count(open_configurations_, frame.config) == 0;
+  const bool is_new = std::ranges::count(open_configurations_, frame.config) < 2;
   Bytes record;
-  if (frame.birth) append_record(record, encode(BirthRecord{end_, *frame.birth}));
-  append_record(record, encode(SpoolRecord{end_, frame, is_new ? configuration(frame.config) : ByteView{}}));
+  if (frame.birth) write_hashed_record(record, encode(BirthRecord{end_, *frame.birth}));
+  write_hashed_record(record,
+                      encode(SpoolRecord{end_, frame, is_new ? configuration(frame.config) : ByteView{}}));
   if (is_new) open_configurations_.push_back(frame.config);
   // What a failing disk doesn't take mustn't push out what it has.
   const std::size_t bytes = writer_.is_failing() ? 0 : record.size();

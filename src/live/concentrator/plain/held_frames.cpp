@@ -3,7 +3,7 @@
 #include "agent/boot_clock.hpp"
 #include "agent/session_file.hpp"
 #include "base/log.hpp"
-#include "concentrator/save/hashed_records.hpp"
+#include "concentrator/save/try_on_disk.hpp"
 
 namespace meridian::concentrator {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <charconv>
 
+#include "agent/hashed_records.hpp"
 #include "base/log.hpp"
-#include "concentrator/save/hashed_records.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -27,14 +27,11 @@ bool is_needed(const auto& chunk, const std::vector<HeldNeed>& needs) {
 // Adds the file's chunks to `all`, and gives it the file's last needs.
 void read_held_file(Disk& disk, const std::string& name, HeldBatch& all) {
   const Bytes content = disk.read_whole(name).value_or(Bytes{});
-  Reader reader(content);
-  for (std::size_t left = count_hashed_records(content); left > 0; --left) {
-    const std::optional<ByteView> record = read_hashed_record(reader);
-    if (!record) {
-      log::warn("the file '{}' is damaged, and some held frames are lost", name);
-      continue;
-    }
-    auto batch = decode<HeldBatch>(*record);
+  const SoundRecords records = agent::read_hashed_records(content);
+  if (records.bytes_passed_over > 0)
+    log::warn("the file '{}' is damaged or cut short, and some held frames are lost", name);
+  for (const ByteView record : records.bodies) {
+    auto batch = decode<HeldBatch>(record);
     all.needs = std::move(batch.needs);
     std::ranges::move(batch.chunks, std::back_inserter(all.chunks));
   }
@@ -112,7 +109,7 @@ void HeldLog::append(std::vector<HeldChunk> chunks, const std::vector<HeldNeed>&
 void HeldLog::write(std::vector<HeldChunk> chunks, const std::vector<HeldNeed>& needs) {
   const HeldBatch batch{needs, std::move(chunks)};
   Bytes record;
-  write_hashed_record(record, encode(batch));
+  agent::write_hashed_record(record, encode(batch));
   // After a failure the file's end is unknown, so it stays closed.
   std::shared_ptr<File> file = std::exchange(open_, nullptr);
   if (!file) {

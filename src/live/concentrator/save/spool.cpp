@@ -3,7 +3,7 @@
 #include <future>
 
 #include "base/log.hpp"
-#include "concentrator/save/hashed_records.hpp"
+#include "concentrator/save/try_on_disk.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -154,14 +154,12 @@ void Spool::spare_memory(Page& page) {
 void Spool::offer(const Taker& taker) {
   for (int count = 0; count < records_an_offer_max && (pass_ || begin_pass(taker)); ++count) {
     Page& page = *pass_->page;
-    Reader reader(ByteView(*page.content).subspan(pass_->offset));
-    const std::optional<SpoolRecord> record =
-        pass_->index < page.readable ? read_spool_record(reader, page.format, page.configurations)
-                                     : std::nullopt;
+    ByteView rest = ByteView(*page.content).subspan(pass_->offset);
+    const SpoolRecord record = take_spool_record(rest, page.format, page.configurations);
     if (page.waits[pass_->index]) {
       const Place place{&page, pass_->index};
       ++page.taken;
-      const Answer answer = record ? taker.take(*record, place) : Answer::taken;
+      const Answer answer = taker.take(record, place);
       if (answer == Answer::taken) {
         page.waits[place.index] = false;
         --page.waiting;
@@ -169,12 +167,8 @@ void Spool::offer(const Taker& taker) {
         --page.taken;
       }
       if (answer == Answer::no_room) return;
-      if (!record) {
-        settle(place);
-        ++pass_->damaged;
-      }
     }
-    pass_->offset = page.content->size() - reader.rest().size();
+    pass_->offset = page.content->size() - rest.size();
     if (++pass_->index == page.waits.size()) end_pass();
   }
 }
@@ -202,8 +196,6 @@ bool Spool::begin_pass(const Taker& taker) {
 void Spool::end_pass() {
   const Pass pass = *std::exchange(pass_, std::nullopt);
   Page& page = *pass.page;
-  if (pass.damaged > 0)
-    log::warn("the file '{}' is damaged, and {} frames are lost", page.name, pass.damaged);
   page.changed_at = host_.steady_time();
   page.due = page.changed_at + pass_interval;
   ++page.passes;
@@ -213,28 +205,43 @@ void Spool::end_pass() {
 }
 
 void Spool::load(Page& page) {
-  const auto read = std::make_shared<std::pair<Bytes, std::string>>();
+  const auto read = std::make_shared<std::pair<SpoolFile, std::string>>();
   is_loading_ = true;
   reading_.submit(
-      [&disk = host_.disk(), name = page.name, read] {
-        read->second = try_on_disk([&] { read->first = disk.read_whole(name).value_or(Bytes{}); });
+      [&disk = host_.disk(), name = page.name, format = page.format, read] {
+        read->second = try_on_disk(
+            [&] { read->first = read_spool_file(disk.read_whole(name).value_or(Bytes{}), format); });
       },
       [this, &page, read](Instant) {
-        auto& [content, failure] = *read;
+        auto& [file, failure] = *read;
         is_loading_ = false;
         if (!failure.empty()) {
           page.due = host_.steady_time() + read_retry_interval;
           return log::warn("the file '{}' can't be read: {}", page.name, failure);
         }
-        const std::size_t records = count_hashed_records(content);
-        if (!std::exchange(page.is_counted, true)) {
-          page.waits.assign(page.waiting = records, true);
-          disk_bytes_ += page.written_bytes = content.size();
-        }
-        page.readable = records;
-        memory_bytes_ += content.size();
-        page.content = std::move(content);
+        adopt(page, std::move(file));
       });
+}
+
+// Records are known by their places, which damage shifts. So all of a damaged page are offered again, once
+// none is out under its old place.
+void Spool::adopt(Page& page, SpoolFile file) {
+  if (!page.is_counted || file.records != page.waits.size()) {
+    if (page.taken > 0) return void(page.due = host_.steady_time() + pass_interval);
+    if (!std::exchange(page.is_counted, true)) {
+      disk_bytes_ += page.written_bytes = file.content.size() + file.bytes_lost;
+      if (file.bytes_lost > 0)
+        log::warn("the file '{}' is damaged or cut short, and {} bytes of frames are lost", page.name,
+                  file.bytes_lost);
+    } else if (file.records < page.waits.size()) {
+      log::warn("the file '{}' is damaged, and {} frames are lost", page.name,
+                page.waits.size() - file.records);
+    }
+    page.waits.assign(page.waiting = file.records, true);
+  }
+  memory_bytes_ += file.content.size();
+  page.content = std::move(file.content);
+  page.configurations = std::move(file.configurations);
 }
 
 void Spool::tick() {

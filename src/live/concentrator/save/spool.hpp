@@ -63,9 +63,8 @@ class Spool {
     bool is_counted = true;              // Not if an earlier process left it, and it hasn't been read.
     std::vector<bool> waits;             // By record: neither taken nor settled.
     std::size_t waiting = 0, taken = 0;
-    std::size_t readable = SIZE_MAX;  // Records, as its file was last read. It may have been cut short.
-    Duration due{};                   // For its next pass.
-    Duration changed_at{};            // When it began, and then when its last frame was settled.
+    Duration due{};         // For its next pass.
+    Duration changed_at{};  // When it began, and then when its last frame was settled.
     // Since one of its frames was last settled.
     std::optional<Duration> refused_since;
     int passes = 0;
@@ -79,13 +78,14 @@ class Spool {
   struct Chunk;
   struct Pass {
     Pages::iterator page;
-    std::size_t index = 0, offset = 0, damaged = 0;
+    std::size_t index = 0, offset = 0;
   };
 
   void close_page();
   bool begin_pass(const Taker& taker);
   void end_pass();
   void load(Page& page);
+  void adopt(Page& page, SpoolFile file);
   void forget_content(Page& page);
   void spare_memory(Page& page);
   std::vector<Chunk> unwritten_chunks(std::size_t bytes_max);

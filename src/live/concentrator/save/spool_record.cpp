@@ -1,42 +1,73 @@
 #include "concentrator/save/spool_record.hpp"
 
-#include "concentrator/save/hashed_records.hpp"
+#include "agent/hashed_records.hpp"
 
 namespace meridian::concentrator {
+namespace {
+
+// The last copy is some sectors away from the others.
+bool carries_configuration(std::size_t frames_before) { return frames_before < 2 || frames_before == 100; }
+
+struct Body {
+  SpoolConfigurations::key_type key;
+  ByteView configuration;
+  SpoolRecord record;  // Without its configuration.
+};
+
+Body decode_body(ByteView bytes, int format) {
+  Reader reader(bytes);
+  Body body;
+  SpoolRecord& record = body.record;
+  reader(body.key.first, body.key.second, body.configuration, record.frame);
+  if (format > 1) reader(record.filing);
+  if (!record.filing) reader(record.reading);
+  if (!record.filing && format > 1) reader(record.time_was_proven);
+  return body;
+}
+
+}  // namespace
 
 void write_spool_record(Bytes& out, const SpoolRecord& record, SpoolConfigurations& configurations) {
   const frames::StationConfiguration& configuration = *record.configuration;
-  const bool is_first =
-      configurations.try_emplace({configuration.station, configuration.tag}, record.configuration).second;
+  SpoolConfiguration& known = configurations[{configuration.station, configuration.tag}];
+  known.parsed = record.configuration;
+  const bool carries = carries_configuration(known.frames_written++);
   Bytes body;
   body.reserve(record.frame.size() + 64);
   Writer writer(body);
-  writer(configuration.station, configuration.tag, is_first ? ByteView(configuration.frame) : ByteView{},
+  writer(configuration.station, configuration.tag, carries ? ByteView(configuration.frame) : ByteView{},
          record.frame, record.filing);
   if (!record.filing) writer(record.reading, record.time_was_proven);
-  write_hashed_record(out, body);
+  agent::write_hashed_record(out, body);
 }
 
-std::optional<SpoolRecord> read_spool_record(Reader& reader, int format,
-                                             SpoolConfigurations& configurations) {
-  const std::optional<ByteView> bytes = read_hashed_record(reader);
-  if (!bytes) return std::nullopt;
-  try {
-    Reader body(*bytes);
-    SpoolRecord record;
-    SpoolConfigurations::key_type key;
-    ByteView configuration;
-    body(key.first, key.second, configuration, record.frame);
-    if (format > 1) body(record.filing);
-    if (!record.filing) body(record.reading);
-    if (!record.filing && format > 1) body(record.time_was_proven);
-    frames::ConfigurationPtr& known = configurations[key];
-    if (!known) known = frames::parse_configuration(key.first, configuration);
-    record.configuration = known;
-    return record;
-  } catch (const Malformed&) {  // The record with its configuration was damaged.
-    return std::nullopt;
+SpoolFile read_spool_file(ByteView bytes, int format) {
+  SpoolFile file;
+  std::vector<std::pair<SpoolConfigurations::key_type, ByteView>> sound;
+  for (const ByteView record : agent::read_hashed_records(bytes).bodies) {
+    try {
+      const Body body = decode_body(record, format);
+      if (!body.configuration.empty() && !file.configurations.contains(body.key))
+        file.configurations.emplace(
+            body.key, SpoolConfiguration{frames::parse_configuration(body.key.first, body.configuration)});
+      sound.emplace_back(body.key, record);
+    } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): it counts among the bytes lost.
+    }
   }
+  file.content.reserve(bytes.size());
+  for (const auto& [key, record] : sound) {
+    if (!file.configurations.contains(key)) continue;
+    agent::write_hashed_record(file.content, record);
+    ++file.records;
+  }
+  file.bytes_lost = bytes.size() - file.content.size();
+  return file;
+}
+
+SpoolRecord take_spool_record(ByteView& content, int format, const SpoolConfigurations& configurations) {
+  Body body = decode_body(agent::take_hashed_record(content).value(), format);
+  body.record.configuration = configurations.at(body.key).parsed;
+  return body.record;
 }
 
 }  // namespace meridian::concentrator

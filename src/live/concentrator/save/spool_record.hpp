@@ -36,13 +36,26 @@ struct SpoolRecord {
   bool time_was_proven = false;  // That of the reading.
 };
 
-// Those of one file. Each is written with its first frame there.
-using SpoolConfigurations = std::map<std::pair<StationId, wire::ConfigTag>, frames::ConfigurationPtr>;
+// Those of one file. Each is written with its first frame there, and with two more in case of damage.
+struct SpoolConfiguration {
+  frames::ConfigurationPtr parsed;
+  std::size_t frames_written = 0;
+};
+using SpoolConfigurations = std::map<std::pair<StationId, wire::ConfigTag>, SpoolConfiguration>;
+
+// What can be read of a file.
+struct SpoolFile {
+  Bytes content;  // Without what is damaged.
+  std::size_t records = 0;
+  std::size_t bytes_lost = 0;
+  SpoolConfigurations configurations;
+};
 
 constexpr int spool_format = 2;
 
 void write_spool_record(Bytes& out, const SpoolRecord& record, SpoolConfigurations& configurations);
-// Nothing if it is damaged. The reader must be at one of those that `count_hashed_records` counts.
-std::optional<SpoolRecord> read_spool_record(Reader& reader, int format, SpoolConfigurations& configurations);
+SpoolFile read_spool_file(ByteView bytes, int format);
+// Moves past the first record of `content`, which one of those two has made.
+SpoolRecord take_spool_record(ByteView& content, int format, const SpoolConfigurations& configurations);
 
 }  // namespace meridian::concentrator

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/log.hpp"
+#include "base/sound_records.hpp"
 
 namespace meridian::estimator {
 namespace {
@@ -35,17 +36,30 @@ Bytes seal(const Fields&... fields) {
   return encode(Sealed{content, sha256(content)});
 }
 
-// Passes over what is damaged, and stops at what is torn.
+// Returns the fields. The format is tested first, which spares most hashes in a search through damage.
+std::optional<ByteView> take_sealed(ByteView& bytes) {
+  constexpr std::size_t size_bytes = sizeof(std::uint32_t), wrapping_bytes = size_bytes + sizeof(Digest);
+  if (bytes.size() <= wrapping_bytes || bytes[size_bytes] != current_format) return std::nullopt;
+  const std::size_t size = Reader(bytes).read<std::uint32_t>();
+  if (size == 0 || size > bytes.size() - wrapping_bytes) return std::nullopt;
+  Reader reader(bytes);
+  const auto [content, checksum] = reader.read<Sealed>();
+  if (sha256(content) != checksum) return std::nullopt;
+  bytes = reader.rest();
+  return content.subspan(1);
+}
+
 void for_each_sealed(Disk& disk, const std::string& name, const std::function<void(Reader&)>& visit) {
   const Bytes file = disk.read_whole(name).value_or(Bytes{});
-  try {
-    for (Reader reader(file); !reader.done();) {
-      const auto [content, checksum] = reader.read<Sealed>();
-      Reader fields(content);
-      if (sha256(content) == checksum && fields.read<std::uint8_t>() == current_format) visit(fields);
+  const SoundRecords records = find_sound_records(file, take_sealed);
+  if (records.bytes_passed_over > 0) log::warn("{} is damaged or cut short", name);
+  for (const ByteView body : records.bodies) {
+    try {
+      Reader fields(body);
+      visit(fields);
+    } catch (const Malformed&) {
+      log::warn("a record of {} is cut short", name);
     }
-  } catch (const Malformed&) {
-    log::warn("{} is cut short", name);
   }
 }
 
