@@ -77,8 +77,8 @@ bool Block::insert(const Item& item) {
   const std::size_t at = data_.size();
   entries_.insert(entries_.begin() + static_cast<std::ptrdiff_t>(index),
                   {item.tag, static_cast<std::uint32_t>(at), static_cast<std::uint32_t>(item.body.size()),
-                   static_cast<std::uint16_t>(item.slot % window_slots), false, item.via, item.delay_ms,
-                   static_cast<std::uint8_t>(item.proof.size()), item.standing});
+                   static_cast<std::uint16_t>(item.slot % window_slots), false, false, item.via,
+                   item.delay_ms, static_cast<std::uint8_t>(item.proof.size()), item.standing});
   data_.resize(at + item.body.size() + item.proof.size());
   auto* body = reinterpret_cast<std::uint8_t*>(data_.data()) + at;
   std::copy(item.proof.begin(), item.proof.end(), std::copy(item.body.begin(), item.body.end(), body));

@@ -149,9 +149,11 @@ class Block {
   [[nodiscard]] const Configuration* find_configuration(wire::ConfigTag tag) const;
   void add_configuration(const Configuration& configuration);
 
-  // A reader's note that it has found an item's proof good. It is never stored or sent.
+  // A reader's note that it has found an item's proof good, or bad. It is never stored or sent.
   void mark_proved(std::size_t index) { entries_[index].proved = true; }
   [[nodiscard]] bool is_proved(std::size_t index) const { return entries_[index].proved; }
+  void mark_refuted(std::size_t index) { entries_[index].refuted = true; }
+  [[nodiscard]] bool is_refuted(std::size_t index) const { return entries_[index].refuted; }
 
   [[nodiscard]] bool is_on_heap() const { return data_.get_allocator() == decltype(data_)::allocator_type(); }
   [[nodiscard]] std::size_t content_bytes() const { return data_.size(); }
@@ -163,8 +165,9 @@ class Block {
     std::uint64_t tag;
     std::uint32_t at;  // In data_: the body, then the proof.
     std::uint32_t body_size;
-    std::uint16_t place : 15;  // In the window.
+    std::uint16_t place : 14;  // In the window.
     bool proved : 1;
+    bool refuted : 1;
     NodeId via;
     std::uint16_t delay_ms;
     std::uint8_t proof_size;

@@ -119,6 +119,10 @@ void Keeper::recover(Instant now) {
           clock_.start_from(
               std::min(when, site_->settings.rate.time_of(archive::first_slot_of(newest_at_start_))));
         }
+        for (const Kind kind : kinds) {  // The last run may have stopped between the record and the deletion.
+          for (const archive::WindowSpan span : segment_store_.thinned(kind).windows().spans())
+            retention_.on_blocks_added(span.until - 1);
+        }
         next_catalogue_saving_ = {when, between_catalogue_savings};
         opened_ = true;
         retry_ = {};
@@ -333,7 +337,7 @@ void Keeper::clean(Instant now) {
   if (clock_.take_fall() || is_due(next_clock_saving_, between_clock_savings(site_->settings.retention)))
     clock = clock_.state();
   const bool files = summarized_until_ == archive::window_end;
-  const Retention::Awaited awaited{open_.unsealed(), owed_receipts(), summary_test()};
+  const Retention::Awaited awaited{open_.unsealed(), owed_receipts(), summary_test(), unsummarized()};
   lanes_.run_expiry(
       std::max(retention_.horizons().frames, retention_.horizons().estimates),
       [this, site = site_, clock, files, awaited,
@@ -344,6 +348,8 @@ void Keeper::clean(Instant now) {
        logs = log_.release(now, open_.oldest_log_needed(), room_bytes() > log_.bytes())](Window until) {
         Disk& disk = host_.disk();
         for (const std::string& name : logs) unless_unusable([&] { disk.remove(name); });
+        reserve_.adjust(disk, segment_store_.typical_window_bytes(),
+                        [this] { return retention_.has_overdue(segment_store_); });
         retention_.expire(segment_store_, until, awaited);
         try {
           segment_store_.save_damage();
@@ -399,7 +405,7 @@ void Keeper::scrub_next(Instant now) {
 
 // What is in memory needs room for its segment before its log can go.
 std::uint64_t Keeper::room_bytes_past_cap(std::uint64_t excess_bytes) const {
-  const std::uint64_t on_disk = less(free_bytes_, open_.bytes() + spare_bytes);
+  const std::uint64_t on_disk = less(free_bytes_, open_.bytes() + spare_bytes + reserve_.lent_bytes());
   const std::uint64_t cap = site_->settings.disk_cap_bytes;
   return cap == 0 ? on_disk : std::min(on_disk, less(cap + excess_bytes, used_bytes() + open_.bytes()));
 }

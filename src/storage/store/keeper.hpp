@@ -2,6 +2,7 @@
 
 #include "store/coverage/accounts.hpp"
 #include "store/repair/comparisons.hpp"
+#include "store/retention/reserve.hpp"
 #include "store/retention/retention.hpp"
 #include "store/retention/retention_clock.hpp"
 #include "store/segments/segment_lanes.hpp"
@@ -23,6 +24,7 @@ class Keeper {
   // The store sets these before the first tick.
   std::function<std::uint64_t()> summary_bytes;
   std::function<Retention::SummaryTest()> summary_test;
+  std::function<ByKind<WindowSet>()> unsummarized;
   std::function<WindowSet()> owed_receipts;
 
   // Before the first tick: the receipts allow for all that was logged before the file with this salt.
@@ -110,6 +112,7 @@ class Keeper {
 
   RetentionClock clock_;
   Retention retention_;
+  Reserve reserve_;
   Comparisons comparisons_;
   Accounts accounts_;
 

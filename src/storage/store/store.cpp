@@ -5,6 +5,7 @@
 #include "agreement/spare_ledgers.hpp"
 #include "archive/bus_picker.hpp"
 #include "archive/last_estimates.hpp"
+#include "archive/mac_verdicts.hpp"
 #include "logbook/book_keeper.hpp"
 #include "site/retention.hpp"
 #include "store/coverage/loss_teller.hpp"
@@ -138,6 +139,7 @@ class Store final : public node::Node {
         break;
       case archive::AskSummaryStates::kind:
       case archive::AskEditions::kind:
+      case archive::AskMacVerdicts::kind:
       case archive::ReadSummaries::kind:
       case archive::ListBlocks::kind:
       case archive::FetchBlocks::kind:

@@ -186,6 +186,8 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
       frame.judgement = Judgement::unsigned_station;
     } else if (block.is_proved(first + at)) {
       frame.judgement = Judgement::verified;
+    } else if (block.is_refuted(first + at)) {
+      frame.judgement = Judgement::bad_signature;
     } else if (verifier_.lacks_key_for(record) ||
                (!record.proof.empty() && proofs_ == Proofs::in_conflicts && count == 1)) {
       frame.judgement = Judgement::unverified;

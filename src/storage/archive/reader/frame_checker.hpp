@@ -70,6 +70,8 @@ class FrameChecker {
   // Proves the chained frames of the range for about one signature check, which spares `check_slot` one each.
   void follow_chain(Block& block, SlotRange range) const;
 
+  [[nodiscard]] const frames::Verifier& verifier() const { return verifier_; }
+
   // Of the slot that starts at `index` in the block, the frames whose time is `past_slot` after the slot's:
   // perhaps none. Moves `index` past the slot. `model` is the model of that slot. The result lasts until the
   // next call.

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "archive/block_codec.hpp"
@@ -156,6 +157,7 @@ class ArchiveReader::State {
 
   std::function<void()> checkpoint = [] {};
   std::optional<NodeId> preferred;
+  std::mutex turn;  // For one that threads share.
 
  private:
   using Listings = std::map<NodeId, Listing>;
@@ -462,12 +464,19 @@ class ArchiveReader::State {
 
 ArchiveReader::ArchiveReader(site::SitePtr site, Dial dial, int threads)
     : state_(std::make_unique<State>(site, dial, threads)),
-      for_sightings_(std::make_unique<State>(std::move(site), std::move(dial), 1)) {}
+      for_sightings_(std::make_unique<State>(site, dial, 1)),
+      aside_(std::make_unique<State>(std::move(site), std::move(dial), 1)) {}
 
 ArchiveReader::~ArchiveReader() = default;
 
 std::map<NodeId, Bytes> ArchiveReader::ask(const std::map<NodeId, Bytes>& requests, Patience patience) {
   return state_->ask(requests, patience == Patience::brief ? short_patience : long_patience);
+}
+
+std::optional<Bytes> ArchiveReader::ask_aside(NodeId store, Bytes request) {
+  const std::scoped_lock lock(aside_->turn);
+  auto replies = aside_->ask({{store, std::move(request)}}, long_patience);
+  return replies.empty() ? std::nullopt : std::optional(std::move(replies.at(store)));
 }
 
 void ArchiveReader::prefer(NodeId store) { state_->preferred = for_sightings_->preferred = store; }

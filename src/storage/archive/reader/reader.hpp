@@ -23,6 +23,8 @@ struct Completeness {
       "saved data of this span may be lost for good, to damage or to lost disks";
   static constexpr const char* unjudged =
       "too few stores and estimators are up to show that the stores' disks are neither new nor old";
+  static constexpr const char* unchecked =
+      "the MACs of some frames couldn't be checked, so these figures may be wrong";
   // Particulars follow these.
   static constexpr const char* missing = "saved data is missing from the stores";
   static constexpr const char* unknown_frames =
@@ -105,6 +107,9 @@ class ArchiveReader {
     return replies;
   }
 
+  // It has connections of its own, so any thread may call it during a read. Nothing if the store fails.
+  std::optional<Bytes> ask_aside(NodeId store, Bytes request);
+
   // Blocks are fetched from this store if it has them.
   void prefer(NodeId store);
 
@@ -118,7 +123,7 @@ class ArchiveReader {
   [[nodiscard]] OnFetched decoding_for(OnBlocks visit) const;
 
   class State;
-  std::unique_ptr<State> state_, for_sightings_;
+  std::unique_ptr<State> state_, for_sightings_, aside_;
 };
 
 }  // namespace meridian::archive

@@ -2,7 +2,10 @@
 
 #include <strings.h>
 
+#include "archive/mac_verdicts.hpp"
+#include "archive/quorum.hpp"
 #include "archive/reader/pipeline.hpp"
+#include "archive/shards.hpp"
 
 namespace meridian::archive {
 namespace {
@@ -68,7 +71,8 @@ void run(Slice& slice, const Query& query, FrameChecker& checker) {
 class Scanner {
  public:
   Scanner(ArchiveReader& reader, const Query& query, const MakePart& make_part)
-      : site_(reader.site()),
+      : reader_(reader),
+        site_(reader.site()),
         query_(query),
         make_part_(make_part),
         checkers_(reader.threads(),
@@ -137,7 +141,18 @@ class Scanner {
   Block decode(const FetchedBlock& fetched, int thread) {
     Block block = fetched.decode();
     checkers_[thread].follow_chain(block, query_.range);
+    if (query_.asks_for_verdicts && site_->allows(site::Release::v0_5))
+      ask_for_verdicts(block, checkers_[thread].verifier());
     return block;
+  }
+
+  // The block may be a union, so it can take any store that has some of it.
+  void ask_for_verdicts(Block& block, const frames::Verifier& verifier) {
+    for (const NodeId store : possible_holders(site_->shards[shard_of(block.key(), *site_)])) {
+      if (!lacks_verdicts(block, query_.range, verifier)) return;
+      if (const auto reply = reader_.ask_aside(store, encode(AskMacVerdicts{0, block.key()})))
+        mark_with(meridian::decode<MacVerdicts>(*reply), block);
+    }
   }
 
   void finish(Slice& slice) {
@@ -150,6 +165,7 @@ class Scanner {
     tally_.provisional_from = std::min(tally_.provisional_from, slice.tally.provisional_from);
   }
 
+  ArchiveReader& reader_;
   site::SitePtr site_;
   const Query& query_;
   const MakePart& make_part_;

@@ -61,7 +61,7 @@ class BlockSummaries final : public Part {
     count_arrival(slot);
     for (const CheckedFrame& frame : slot.frames) {
       if (frame.copy != 1) continue;
-      if (frame.copies > 1 || frame.objection()) {
+      if (frame.copies > 1 || frame.objection() || frame.judgement == Judgement::unverified) {
         for (SignalSums& signal : parts_.back().values.signals) ++signal.sums.left_out;
         continue;
       }
@@ -180,8 +180,11 @@ class BlockSummaries final : public Part {
 QueryResult summarize_frames(ArchiveReader& reader, const Query& query, Detail detail, Intervals intervals,
                              const OnSummary& visit) {
   // The span may be only a part of what the caller has validated, and lack some of its names.
-  const Query whole_frames{
-      .range = query.range, .stations = query.stations, .proofs = query.proofs, .checks_as = query.checks_as};
+  const Query whole_frames{.range = query.range,
+                           .stations = query.stations,
+                           .proofs = query.proofs,
+                           .checks_as = query.checks_as,
+                           .asks_for_verdicts = true};
   const FrameSummarizing task{
       query, detail, intervals, visit, reader.site()->settings.rate, models_of(*reader.site())};
   return scan_validated(reader, whole_frames, ScanOrder::by_block,

@@ -172,6 +172,7 @@ QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Deta
                                    tally_and_visit, summarize)
                             .run(query.range, result.completeness));
   }
+  if (result.tally.unverified > 0) result.completeness.doubts.insert(Completeness::unchecked);
   return result;
 }
 

@@ -127,6 +127,22 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
       auto asked = decode<archive::FetchPicks>(request);
       return fetch(asked.blocks, std::move(asked.picks), asker, std::move(reply));
     }
+    case archive::AskMacVerdicts::kind: {
+      const auto asked = decode<archive::AskMacVerdicts>(request);
+      if (asked.key.window < 0 || asked.key.window >= archive::window_end ||
+          archive::holds_estimates(asked.key.stream))
+        throw Malformed("a verdict is asked for on what can't be frames");
+      return run_on(
+          worker_, asked.id,
+          [this, asked, open = open_.share(asked.key), site = site_] {
+            archive::Block block = segment_store_.load(asked.key);
+            if (open) block.merge(*open);
+            archive::MacVerdicts verdicts = mac_judge_.judge(site, block);
+            verdicts.id = asked.id;
+            return encode(verdicts);
+          },
+          std::move(reply));
+    }
     case archive::AskReceipts::kind: {
       auto asked = decode<archive::AskReceipts>(request);
       require_sense(asked);

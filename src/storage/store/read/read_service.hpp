@@ -4,6 +4,7 @@
 #include "store/coverage/origins.hpp"
 #include "store/keeper.hpp"
 #include "store/read/estimate_gaps.hpp"
+#include "store/read/mac_judge.hpp"
 #include "store/receipts/receipt_service.hpp"
 
 namespace meridian::store {
@@ -59,6 +60,7 @@ class ReadService {
   Coverage& coverage_;
   const Standing& standing_;
   ReceiptService receipts_;
+  MacJudge mac_judge_;
   node::Worker& worker_;
   node::Worker& counter_;
   node::Worker& copier_;

@@ -24,17 +24,24 @@ archive::WindowSet protected_by_events(const logbook::Book& book, SlotRate rate)
     return archive::window_of(rate.at_or_before(std::max(time, Instant{})));
   };
   archive::WindowSet kept;
-  std::map<std::pair<std::chrono::sys_days, bool>, Slot> spent;
+  struct Budget {
+    Slot spent = 0, paid_until = 0;
+  };
+  std::map<std::pair<std::chrono::sys_days, bool>, Budget> budgets;
   for (const logbook::Entry* event : events) {
     const archive::WindowSpan span{window_at(event->from - kept_before_event),
                                    window_at(event->from + kept_after_event) + 1};
     Slot cost = 0;
     for (archive::Window window = span.from; window < span.until; ++window)
       cost += kept.contains(window) ? 0 : archive::window_slots;
-    Slot& of_its_day = spent[{std::chrono::floor<std::chrono::days>(event->from), event->is_precious}];
-    if (of_its_day + cost > rate.slots_in(event->is_precious ? confirmed_kept_a_day : others_kept_a_day))
+    if (cost == 0) continue;
+    Budget& budget = budgets[{std::chrono::floor<std::chrono::days>(event->from), event->is_precious}];
+    // It pays for no more than its own time. At a low rate, one window is longer than a day's budget.
+    const Slot until = rate.at_or_before(event->from + kept_after_event);
+    cost = std::min({cost, rate.slots_in(kept_before_event + kept_after_event), until - budget.paid_until});
+    if (budget.spent + cost > rate.slots_in(event->is_precious ? confirmed_kept_a_day : others_kept_a_day))
       continue;
-    of_its_day += cost;
+    budget = {budget.spent + cost, until};
     kept.add(span);
   }
   return kept;

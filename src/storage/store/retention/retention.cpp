@@ -110,6 +110,12 @@ std::optional<Window> Retention::first_waiting() const {
   return frames && estimates ? std::min(frames, estimates) : std::max(frames, estimates);
 }
 
+bool Retention::has_overdue(SegmentStore& segment_store) const {
+  return std::ranges::any_of(kinds, [&](Kind kind) {
+    return first_stored(segment_store, past_time(kind).without(thinned(segment_store, kind))).has_value();
+  });
+}
+
 void Retention::on_blocks_added(Window window) {
   const std::scoped_lock lock(mutex_);
   regrown_.add({window, window + 1});
@@ -136,8 +142,15 @@ void Retention::release(SegmentStore& segment_store, Kind kind, const Awaited& a
     untested.remove({0, rest_of_page.until});
   }
   const std::optional<Window> first_waiting = first_stored(segment_store, waiting);
+  const WindowSet passed = past.without(waiting).without(untested);
+  // That this store has nothing of a window says nothing of the others, whose copies it must still repair.
+  WindowSet elsewhere = passed.shared_with(awaited.unsummarized[kind]).without(thinned(segment_store, kind));
+  for (const auto [from, until] : elsewhere.spans()) {
+    for (const Window window : segment_store.windows(from, until, SIZE_MAX))
+      elsewhere.remove({window, window + 1});
+  }
   const std::scoped_lock lock(mutex_);
-  released_[kind] = past.without(waiting).without(untested);
+  released_[kind] = passed.without(elsewhere);
   first_waiting_[kind] = first_waiting;
 }
 
@@ -151,10 +164,11 @@ void Retention::thin(SegmentStore& segment_store, Kind kind, Window until) {
   for (const auto [from, end] : doomed.spans()) {
     for (const Window window : segment_store.windows(from, end, left)) {
       if (!has_leave() || bytes >= thinned_bytes_at_once_max) return;
+      on_blocks_added(window);  // It is recorded as thinned first, and the rest may throw.
       const auto kept =
           segment_store.thin(window, kind, from, [&] { return has_leave() && !is_kept(window, kind); });
       const std::scoped_lock lock(mutex_);
-      kept ? regrown_.remove({window, window + 1}) : regrown_.add({window, window + 1});
+      if (kept) regrown_.remove({window, window + 1});
       bytes += kept.value_or(0);
       --left;
     }

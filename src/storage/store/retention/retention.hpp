@@ -45,6 +45,9 @@ class Retention {
   // The first window that is past its time and waits for its summaries or its receipt.
   [[nodiscard]] std::optional<Window> first_waiting() const;
 
+  // Whether it holds anything that is past its time. It blocks.
+  [[nodiscard]] bool has_overdue(SegmentStore& segment_store) const;
+
   // What other stores can't vouch for.
   void on_expired_elsewhere(WindowSet windows);
   void on_blocks_added(Window window);
@@ -53,6 +56,7 @@ class Retention {
   struct Awaited {
     WindowSet unsealed, owed_receipts;
     SummaryTest summaries;
+    ByKind<WindowSet> unsummarized{};  // Another store may hold blocks of these that no saved summary has.
   };
   // Deletes from a few windows before `until`. It blocks, and may throw Error.
   void expire(SegmentStore& segment_store, Window until, const Awaited& awaited);

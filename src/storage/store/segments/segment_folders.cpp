@@ -81,12 +81,15 @@ void SegmentFolders::discard(const std::string& path) {
   if (vacated_.erase(path) == 0) unless_unusable([&] { disk_.remove(path); });
 }
 
-void SegmentFolders::move(const std::string& from, const std::string& to) {
+bool SegmentFolders::move(const std::string& from, const std::string& to) {
   try {
-    if (!unless_unusable([&] { return disk_.open(from); })) return;
-  } catch (const NoPermission&) {  // NOLINT(bugprone-empty-catch): a rename needs none.
+    if (!disk_.open(from)) return false;
+  } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): a rename needn't read it.
   }
-  disk_.rename(from, to);
+  return unless_unusable([&] {
+    disk_.rename(from, to);
+    return true;
+  });
 }
 
 void SegmentFolders::remove(SegmentId id) {
@@ -105,25 +108,27 @@ bool SegmentFolders::put_back(const std::string& aside, const std::string& path)
   }
 }
 
-// A full disk may have no room even for a name, and must still be able to delete.
+// A removal can't be taken back, and may stand still for any time. So no segment is removed under its own
+// name.
 std::optional<std::vector<std::string>> SegmentFolders::set_aside_if(
     std::span<const SegmentId> ids, const std::function<bool()>& is_allowed) {
   if (!is_allowed()) return std::nullopt;
   std::vector<std::string> asides, paths;
-  for (const SegmentId id : ids) {
-    const std::string aside = id.name().append(aside_suffix);
-    try {
-      disk_.rename(path_of(id), aside);
-    } catch (const DiskError& error) {
-      log::warn("{}", error.what());
-      continue;
+  try {
+    for (const SegmentId id : ids) {
+      // One with a bad inode is left behind, and the next start finds it again.
+      const std::string aside = id.name().append(aside_suffix);
+      if (!move(path_of(id), aside)) continue;
+      asides.push_back(aside);
+      paths.push_back(path_of(id));
     }
-    asides.push_back(aside);
-    paths.push_back(path_of(id));
-  }
-  if (is_allowed()) {
-    vacated_ = {paths.begin(), paths.end()};
-    return asides;
+    if (is_allowed()) {
+      vacated_.clear();
+      for (const SegmentId id : ids) vacated_.insert(path_of(id));
+      return asides;
+    }
+  } catch (const DiskError& error) {
+    log::warn("{}", error.what());
   }
   for (std::size_t at = 0; at < asides.size(); ++at) put_back(asides[at], paths[at]);
   return std::nullopt;

@@ -38,7 +38,7 @@ class SegmentFolders {
  private:
   void discard(const std::string& path);
   bool put_back(const std::string& aside, const std::string& path);
-  void move(const std::string& from, const std::string& to);  // If it is there.
+  bool move(const std::string& from, const std::string& to);  // False if it is missing, or its inode is bad.
   [[nodiscard]] std::vector<SegmentId> loose_in(Window page) const;
 
   Disk& disk_;

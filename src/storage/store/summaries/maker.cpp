@@ -174,6 +174,7 @@ SummaryMaker::Read SummaryMaker::read(WindowSpan span, const std::map<Window, He
   read.completeness = result.completeness;
   if (result.tally.provisional_from != Instant::max())
     read.completeness.doubts.insert("frames are provisional");
+  if (result.tally.unverified > 0) read.completeness.doubts.insert(Completeness::unchecked);
   return read;
 }
 

@@ -138,7 +138,7 @@ bool SummaryRound::tend(Window page) {
   for (const NodeId keeper : home_.keepers) {
     if (has_the_same(keeper)) machines.add(keeper);
   }
-  if (machines.enough()) files_.note_on_three(key, print_at(setting_.self, page));
+  note_summarized(key, machines.enough());
   const WindowSet wanted = wanted_in(page);
   progress_.wanting_pages.erase(page);
   if (wanted.overlaps({0, sealed_until_ - setting_.site->sightings_after - 2}))
@@ -160,6 +160,17 @@ bool SummaryRound::tend(Window page) {
   const bool was_work = Holdings::unlimited - reads_left > archive::page_windows / 2;
   has_advanced_ |= was_work;
   return was_work;
+}
+
+void SummaryRound::note_summarized(FamilyPage key, bool is_on_three) {
+  if (is_on_three) files_.note_on_three(key, print_at(setting_.self, key.page));
+  progress_.summarized.remove(key.span());
+  progress_.summarized.add(WindowSet(key.span()).shared_with(files_.on_three(family_)));
+  for (const auto& [store, states] : currency_.states) {
+    const archive::PageState* state = archive::find_page(states, key.page);
+    if (state == nullptr || std::ranges::count(states.vouches, 1) == 0) continue;
+    for (const WindowSpan span : state->outdated) progress_.summarized.remove(span);
+  }
 }
 
 bool SummaryRound::fetch(Window page) {

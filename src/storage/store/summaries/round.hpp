@@ -18,6 +18,7 @@ struct FamilyProgress {
   std::set<Window> unfetched_pages;  // Those of them in which another store may have later editions.
   std::set<Window> wanting_pages;    // And those in which some summary may be overdue.
   std::size_t pages_waiting = 0;     // Their number after the last round.
+  WindowSet summarized;              // On three machines, and no store that has caught up holds more.
   Window next_page = 0;
   Window sealed_until = 0;  // At the last round.
   bool is_maker = false;    // Likewise.
@@ -52,6 +53,7 @@ class SummaryRound {
  private:
   void drop_expired();
   [[nodiscard]] std::uint64_t print_at(NodeId store, Window page) const;
+  void note_summarized(FamilyPage key, bool is_on_three);
   bool can_replace(FamilyPage key);
   bool fetch(Window page);  // False if no store has anything later.
   [[nodiscard]] WindowSet wanted_in(Window page) const;

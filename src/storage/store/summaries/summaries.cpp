@@ -28,6 +28,7 @@ Summaries::Summaries(node::Host& host, const site::SitePtr& site, SegmentStore& 
       worker_(host.make_worker("summaries", 1, node::Priority::background)),
       errands_(host, worker_, std::move(send)) {
   keeper.summary_bytes = [this] { return files_.bytes(); };
+  keeper.unsummarized = [this] { return unsummarized(); };
   keeper.summary_test = [this] {
     return [this, site = summary_site()](Kind kind, const WindowSet& windows) {
       return saved_among(*site, kind, windows);
@@ -65,6 +66,22 @@ WindowSet Summaries::saved_among(const SummarySite& site, Kind kind, WindowSet w
     // Last, so that it isn't of an earlier edition than the one that was compared.
     saved = saved.shared_with(files_.on_three(family));
     windows = windows.without(its_own.without(saved));
+  }
+  return windows;
+}
+
+ByKind<WindowSet> Summaries::unsummarized() {
+  ByKind<WindowSet> windows;
+  if (!site::RetentionTimes(site_->settings).summaries_outlast_any()) return windows;
+  // Only once it has heard enough stores does it know in which pages none has anything.
+  WindowSet named(WindowSpan{0, has_all() ? 0 : archive::window_end});
+  for (const auto* pages : {&pages_ever_named_, &changed_pages_}) {
+    for (const Window page : *pages) named.add({page, page + archive::page_windows});
+  }
+  for (const auto& [family, home] : summary_site()->homes) {
+    const WindowSet own = named.shared_with(WindowSet(home.windows));
+    const auto done = summarized_.find(family);
+    windows[kind_of_family(family)].add(done == summarized_.end() ? own : own.without(done->second));
   }
   return windows;
 }
@@ -238,6 +255,7 @@ void Summaries::run_round(Instant now, bool is_overloaded) {
         unfit_.clear();
         for (const auto& [family, progress] : progress_) {
           if (ended < progress.unfit_until || files_.has_unreadable(family)) unfit_.insert(family);
+          summarized_[family] = progress.summarized;
           pages_waiting_ = std::max(pages_waiting_, progress.pages_waiting);
           if (progress.has_all && duties_.contains(family) && duties_[family] == progress.is_keeper)
             whole_families_.insert(family);

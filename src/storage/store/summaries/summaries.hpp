@@ -38,6 +38,7 @@ class Summaries {
   };
 
   [[nodiscard]] WindowSet saved_among(const SummarySite& site, Kind kind, WindowSet windows);
+  [[nodiscard]] ByKind<WindowSet> unsummarized();
   Changes find_changes(bool with_all_pages, std::uint64_t random);
   void tell(const Changes& changes, const std::set<NodeId>& newcomers);
   void widen_changes(bool with_empty_pages);
@@ -52,7 +53,8 @@ class Summaries {
   node::Worker& worker_;
 
   SummarySitePtr summary_site_;
-  std::map<Family, bool> duties_;  // Whether it keeps the tables too.
+  std::map<Family, bool> duties_;           // Whether it keeps the tables too.
+  std::map<Family, WindowSet> summarized_;  // As of the last round.
   std::set<NodeId> untold_, told_, heard_;
   std::set<Window> changed_pages_, pages_ever_named_;
   std::uint64_t basis_of_rounds_ = 0;

@@ -1,0 +1,49 @@
+#include "store/summarized_past.hpp"
+
+namespace meridian::testing {
+namespace {
+
+site::SitePtr without_secrets(const site::Site& site) {
+  auto bare = std::make_shared<site::Site>(site);
+  bare->secrets = {};
+  return bare;
+}
+
+void give_stores(Rig& rig, const site::SitePtr& site) {
+  for (SimulatedHost* store : rig.stores)
+    store->post([store, site](Instant now) { store->node().on_site(now, site); });
+  rig.world.run_for(10ms);
+}
+
+// How many values a viewer's trend of the MAC station uses, and its doubts.
+std::pair<int, std::set<std::string>> viewed(Rig& rig, archive::SlotRange range, std::size_t points) {
+  const site::SitePtr whole = std::exchange(rig.site, without_secrets(*rig.site));
+  archive::ArchiveReader reader = rig.reader();
+  rig.site = whole;
+  const archive::Trend trend = archive::read_trend(reader, {{range, {mac_station}, {"V2"}}}, points);
+  int used = 0;
+  for (const archive::TrendPoint& point : trend.series.at(0).points) used += static_cast<int>(point.count);
+  return {used, trend.completeness.doubts};
+}
+
+TEST_F(Summaries, AViewersFineTrendUsesEveryGenuineFrameAndNoForgery) {
+  EXPECT_EQ(viewed(rig, past, 1000), std::pair(count, std::set<std::string>{})) << "unsealed";
+  await_summaries();
+  for (const int store : {0, 1}) rig.stores[store]->kill();
+  EXPECT_EQ(viewed(rig, past, 1000), std::pair(count, std::set<std::string>{}));
+}
+
+TEST_F(Summaries, AreNotMadeOfFramesThatNoStoreCanCheck) {
+  give_stores(rig, without_secrets(*rig.site));
+  rig.world.run_for(30s);
+  for (const std::size_t points : {2, 1000}) {
+    EXPECT_EQ(viewed(rig, past, points),
+              std::pair(0, std::set<std::string>{archive::Completeness::unchecked}));
+  }
+  give_stores(rig, rig.site);
+  await_summaries();
+  EXPECT_EQ(viewed(rig, past, 2), std::pair(count, std::set<std::string>{}));
+}
+
+}  // namespace
+}  // namespace meridian::testing
