@@ -3,6 +3,7 @@
 import json
 import os
 import socket
+import struct
 import subprocess
 import sys
 import time
@@ -14,9 +15,11 @@ from circuit import LINE, Circuit, chain, estimate, iso, polar, tripped
 from harness import ROOT, meridian, read_rows, wait_for
 from http_client import Api
 from lab import bus_of, edit_rows, following, promise, soon
+from link import Link, counted
 from meridian import Events, Site
 from substations import Substations
 
+ENTRY = 0xB2  # The message that writes to a logbook.
 LOW = {"name": "Low", "kind": "voltage", "low": 0.96}
 
 
@@ -191,3 +194,26 @@ def test_the_webhook_logs_no_secret(lab):
     site.become(sagged(chain(3)))
     soon(webhook.poll, 40)
     promise("sesame" not in log.read_text(), log.read_text())
+
+
+def test_a_model_with_the_wrong_nominal_frequency_raises_no_false_alarm(lab):
+    site = lab.wired()
+    meridian("import", lab.folder / "model/grid.m", "--hz", 50, "--out", site.folder / "grid.m")
+    site.meters[1].hz = 59.7
+    await_watching(site.begin())
+    set_limits(site, {"name": "Slow", "kind": "frequency", "low": 59, "delay_s": 0})
+    false = soon(lambda: events(site, limit="Slow", severity="alarm"), 20)
+    promise(not false, f"at 59.7 Hz: {[one['text'] for one in false]}")
+
+
+def test_nobody_can_fix_the_limits_for_good(lab):
+    site = running(lab)
+    site.run("user add", "ana", "--role", "operator")
+    set_limits(site, LOW)
+    table = counted(b"ana") + counted(b"name,kind,low\nLax,voltage,0.1\n")
+    final = b"\2" + counted(b"") + struct.pack("<qq?q?", 0, 2**63 - 1, True, time.time_ns() // 1000, False)
+    with Link(site, "store-1", site.folder / "bundles/users/ana/credentials/ana.pem") as link:
+        link.send(ENTRY, struct.pack("<BQ", 0, 1) + final + counted(table) + b"\0")
+        soon(lambda: "Lax" in site.run("alarms", check=False).stdout, 20)
+    set_limits(site, LOW)
+    promise(not soon(lambda: "Lax" in site.run("alarms", check=False).stdout, 10), "Saved changes nothing")

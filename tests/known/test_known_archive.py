@@ -82,3 +82,15 @@ def test_a_trend_within_the_limits_takes_bounded_memory(lab):
     status = Path(f"/proc/{site.running['gateway-1'].pid}/status").read_text()
     peak_mb = int(re.search(r"VmHWM:\s*(\d+)", status)[1]) // 1000
     promise(peak_mb < 300, f"the gateway took {peak_mb} MB")
+
+
+def test_history_takes_a_buses_old_and_new_numbers_together(lab):
+    def grid(last):
+        return Circuit({(1, 2): LINE, (2, last): LINE}, {2: 50 + 9j, last: 50 + 9j}, {1: 1.03}, {1: [2]})
+
+    site = running(lab, grid(3))
+    start = saved_span(site)[0]
+    site.stage("next", lambda folder: (folder / "grid.m").write_text(grid(30).case()))
+    site.change_model("model activate", "next")
+    done = site.query("history", start, saved_span(site)[1], "--buses", "3,30")
+    promise("has no bus" not in done.stderr, done.stderr)

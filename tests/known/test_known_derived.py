@@ -5,7 +5,7 @@ from itertools import combinations
 
 import pytest
 from asking import flow_of, frequency_of, promise_estimates_lack, report, running, scada_api
-from circuit import LINE, TRUSTED, Circuit, edit_branches, polar, tripped
+from circuit import LINE, TRUSTED, Circuit, chain, edit_branches, polar, tripped
 from lab import edit_rows, following
 from substations import Substations
 
@@ -94,3 +94,12 @@ def test_no_angle_is_given_between_islands_that_a_coupler_parted(lab):
     promise_estimates_lack(
         site, lambda one: "sections" in one and one["angles"][0]["status"] in TRUSTED and one["angles"],
         angles="1,5")
+
+
+def test_a_cells_correction_does_not_call_other_cells_flows_unobservable(lab):
+    site = running(lab, chain(40), "--cells", 2, apart=[1])
+    meter, prompt = site.meters[1], site.meters[1].measure
+    meter.measure = lambda number: prompt(number - 4)
+    promise_estimates_lack(site, lambda one: one.get("correction") and [
+        flow for flow in one["flows"] if flow["bus"] == 38 and flow["status"] == "unobservable"],
+        corrections="true")

@@ -33,3 +33,11 @@ def test_a_storm_leaves_no_trusted_bus_wrong(lab):
         "checks_bench storm --from 2.9 --seconds 2.4 --seed 501 --seeds 3 --single-bus --buses 2000")
     wrong = sum(map(float, totals[-1].split()[10:13]))
     promise(not wrong, f"{wrong} trusted buses a timestamp are wrong")
+
+
+def test_no_moved_tap_goes_unnamed(lab):
+    [row] = [
+        line for line in benchmark("fault_sweep --buses 300 --seed 11 --only 1.25") if line.startswith("tap")
+    ]
+    missed = int(row.split("|")[1].split()[-1])
+    promise(not missed, f"{missed} moves of 1.25% leave a trace, and are not named")

@@ -1,11 +1,17 @@
-"""Open bugs in reading an STTP publisher."""
+"""Open bugs of STTP."""
 
+import shutil
 import time
+from contextlib import suppress
+from dataclasses import replace
 
+from asking import running
 from circuit import chain
-from harness import wait_for
+from harness import wait_for, write_rows
 from lab import let_pass, next_second, promise, rows_of, soon
+from sttp_client import Subscriber
 from sttp_source import Source, element, guid
+from test_sttp import free_port, make_certificate, tls_as
 
 
 def publisher(lab, **options):
@@ -79,3 +85,38 @@ def test_a_calculated_value_stops_no_device(lab):
     source = publisher(lab)
     source.signals[1, "FQMEAN"] = "CALC", 60
     promise_read(reading(lab, source), witness=2)
+
+
+def test_a_partner_whose_certificate_was_deleted_is_refused(lab):
+    site, port = running(lab), free_port()
+    ours, theirs = make_certificate(site.folder), make_certificate(lab.folder)
+    shutil.copy(theirs / "own.crt", ours / "north.crt")
+    write_rows(site.folder / "partners.csv",
+               [{"partner": "north", "host": "127.0.0.1", "port": port, "stations": 1}])
+    site.spawn("forward", "--partner", "north")
+
+    def is_let_in():
+        with suppress(OSError):
+            return bool(Subscriber(port, tls_as(theirs)))
+
+    wait_for(is_let_in, "the partner to be served")
+    (ours / "north.crt").unlink()
+    time.sleep(6)
+    promise(not soon(is_let_in, 15), "it still gets in")
+
+
+def test_an_announced_edit_of_an_sttp_device_is_not_misread_without_a_remark(lab):
+    source = publisher(lab)
+    site = reading(lab, source)
+    archived_second(site, 2)
+    source.metadata_s = 8
+    source.become(replace(chain(3), meters={1: [2], 2: [3, 1], 3: [2]}, plants={1: 1.03}))
+    start, true = next_second(), source.signals[2, "PM3"][1]
+
+    def misread():
+        rows = rows_of(site.query("export", start, start + 5, "--stations", 2, "--format", "signals"))
+        return sum(row["signal"] == "I1" and not row["quality"] and abs(float(row["value"]) / true - 1) > 0.1
+                   for row in rows)
+
+    time.sleep(11)
+    promise(not (count := soon(misread, 10)), f"{count} frames give the other line's current")

@@ -3,6 +3,7 @@
 import json
 import socket
 import time
+from http.client import HTTPConnection
 
 from asking import await_estimate, flow_of, line, live, open_points, report, running, scada_api, topology
 from circuit import chain, edit_branches
@@ -25,15 +26,16 @@ def is_taken(site, edit):
     return site.feed.next(lambda one: one["model"] != before and not one.get("correction"))
 
 
-def test_an_order_by_name_outlasts_a_model_that_reverses_its_line(lab):
+def test_a_report_by_name_outlasts_a_model_that_reverses_its_line(lab):
     def reverse(folder):
         (folder / "grid.m").unlink()
         (folder / "grid.raw").write_text(mesh(Substations).raw().replace("\n4,5,'1',", "\n5,4,'1',"))
 
     site = running(lab, mesh(Substations))
-    site.change_model("switch", "L4-5", "open")
+    report(scada_api(site), {"id": "L4-5", "closed": False})
+    site.feed.next(lambda one: "switching" in one)
     if record := is_taken(site, reverse):
-        promise("switching" in record, "the order is gone, and no command said so")
+        promise("switching" in record, "the report is gone, and no command said so")
 
 
 def test_an_order_stays_with_its_line_when_two_buses_exchange_numbers(lab):
@@ -151,3 +153,17 @@ def test_a_rollback_leaves_a_later_stations_sensor_at_its_node(lab):
 def test_a_station_with_a_new_feeder_can_be_added(lab):
     done = add_station(running(lab, mesh()), {"channel": "I", "kind": "I", "bus": 4, "equipment": "load"})
     promise(done.returncode == 0, done.stderr)
+
+
+def test_a_gateway_that_wakes_does_not_date_an_old_report_by_the_present(lab):
+    site = running(lab, mesh())
+    other, token = scada_api(site, "gateway-2"), site.run("user add", "ems", "--role", "scada").stdout.split()
+    link = HTTPConnection("127.0.0.1", site.nodes["gateway-1"]["http_port"])
+    lab.callback(link.close)
+    site.pause("gateway-1")
+    link.request("POST", "/api/v1/topology", json.dumps({"points": [line(4, 5, False)]}),
+                 {"Content-Type": "application/json", "Authorization": f"Bearer {token[-1]}"})
+    time.sleep(1)
+    report(other, line(4, 5, True))
+    site.resume("gateway-1")
+    promise(not soon(lambda: open_points(other), 25), "the earlier report has undone the later one")

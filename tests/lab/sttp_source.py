@@ -14,7 +14,7 @@ from meter import AMPS_A_UNIT
 from plain_device import VOLTS_A_UNIT
 from sttp_client import DATA, INDEX, METADATA, MODES, SUBSCRIBE, SUCCEEDED, UNIX_EPOCH_TICKS
 
-CONFIRM_INDEX = 0x0A
+CONFIRM_INDEX, CHANGED = 0x0A, 0x8A
 COMPACT, SECOND_INDEX = 0x02, 0x10
 
 
@@ -30,18 +30,27 @@ class Source:
     """`signals` has each one's kind and value by (station, suffix). `lags` are counted in frames."""
 
     def __init__(self, circuit, rate=10):
-        self.circuit, self.rate, self.stated_rate = circuit, rate, rate
+        self.rate = self.stated_rate = rate
         self.signals, self.lags = {}, {}
         self.more_metadata, self.metadata_s = "", 0
         self.greets, self.awaits_confirmation = True, True
+        self._senders = []
+        self.become(circuit)
+        self.listener = socket.create_server(("127.0.0.1", 0))
+        self._aside(self._accept)
+
+    def become(self, circuit):
+        """Announces a change of the metadata, before the first new value."""
+        self.circuit = circuit
+        for send in self._senders:
+            with suppress(OSError):
+                send(CHANGED, SUBSCRIBE)
         for station in circuit.meters:
             self.signals |= {(station, "SF"): ("FLAG", 0), (station, "FQ"): ("FREQ", 60)}
             for place, (label, value) in enumerate(circuit.readings(station).items(), 1):
                 size, angle = cmath.polar(value * (VOLTS_A_UNIT if label == "V" else AMPS_A_UNIT))
                 self.signals[station, f"PM{place}"] = f"{label[0]}PHM", size
                 self.signals[station, f"PA{place}"] = f"{label[0]}PHA", math.degrees(angle)
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self._aside(self._accept)
 
     def address(self, station):
         return f"sttp://127.0.0.1:{self.listener.getsockname()[1]}?device=S{station}"
@@ -107,6 +116,7 @@ class Source:
             for number, (key, (_, value)) in enumerate(self.signals.items()))
 
     def _publish(self, send):
+        self._senders.append(send)
         frame = int(time.time() * self.rate)
         while frame := frame + 1:
             time.sleep(max(0, frame / self.rate - time.time()))
