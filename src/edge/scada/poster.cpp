@@ -24,7 +24,7 @@ Poster::Poster(net::Loop& loop, const site::Site& site, PosterOptions options, P
       deadline_(loop, [this] { try_another("it didn't answer in time"); }),
       pause_(loop, [this] {
         is_busy_ = false;
-        offer(false);
+        offer(is_current_);
       }) {
   std::ranges::copy_if(site.nodes, std::back_inserter(gateways_),
                        [](const site::NodeSpec& node) { return node.role == Role::gateway; });
@@ -33,6 +33,7 @@ Poster::Poster(net::Loop& loop, const site::Site& site, PosterOptions options, P
 }
 
 void Poster::offer(bool is_current) {
+  is_current_ = is_current;
   // Its answer also tells of a new model, which may have the points that this one lacks.
   const Duration interval =
       std::min(options_.stale_after / 6, unknown_rows_.empty() ? Duration::max() : model_poll_interval);
@@ -46,8 +47,10 @@ void Poster::post() {
   is_busy_ = true;
   batch_ = states_.take_unsent(batch_points_max);
   answer_.clear();
-  // While rows are left waiting, the site's positions may be out of date, however many requests reach it.
-  const Duration stale_after = states_.has_unsent() && may_withhold_heartbeat_ ? 0s : options_.stale_after;
+  // While rows are left waiting or the server is silent, the site's positions may be out of date, however
+  // many requests reach it.
+  const Duration stale_after =
+      (states_.has_unsent() || !is_current_) && may_withhold_heartbeat_ ? 0s : options_.stale_after;
   const auto on_open = [this, stale_after] {
     // Any node's certificate would pass the handshake, and a concentrator must not get the token.
     if (options_.tls &&

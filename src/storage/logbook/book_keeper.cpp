@@ -41,9 +41,9 @@ void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
   const Topic topic = put.entry.topic;
   const bool may = volume_ == Volume::switching
                        ? topic == Topic::reports && (role == Role::gateway || role >= Role::operator_)
-                   : role == Role::gateway
-                       ? topic == Topic::event || topic == Topic::watch || topic == Topic::duty
-                       : topic == Topic::limits && is_user(role) && role != Role::viewer;
+                   : role == Role::gateway ? topic == Topic::event || topic == Topic::watch ||
+                                                 topic == Topic::duty || topic == Topic::dropped
+                                           : topic == Topic::limits && is_user(role) && role != Role::viewer;
   if (!may || put.entry.bytes() > Entry::bytes_max)
     throw Malformed("a {} may not write that in the logbook", to_string(role));
   if (topic == Topic::reports) {
