@@ -40,6 +40,12 @@ inline constexpr std::array unchanging_names{case_name,         stations_name,  
                                              cells_name,        station_cells_name, station_shards_name,
                                              station_keys_name, certificates_name};
 
+// These stay as they were first written, and changes come on top of them.
+inline constexpr std::array unchanging_names{case_name,         stations_name,      channels_name,
+                                             breakers_name,     limits_name,        exact_phasors_name,
+                                             cells_name,        station_cells_name, station_shards_name,
+                                             station_keys_name, certificates_name};
+
 // Names the folder that holds each node's data folder, in place of the configuration's.
 constexpr const char* data_folder_variable = "MERIDIAN_DATA_FOLDER";
 
