@@ -46,12 +46,7 @@ struct StateEstimator::Parts {
   }
 
   Remembered recall(const Remembered* shared, const Readings& readings) {
-    if (shared != nullptr) {
-      Remembered all = *shared;
-      if (options.revision < Revision::v0_5) all.unmoved.clear();
-      add_frozen_among(all.unmoved, all.frozen);
-      return all;
-    }
+    if (shared != nullptr) return *shared;
     const std::scoped_lock lock(memory_mutex);
     Remembered own = own_memory.recall(*analysis->model, readings);
     if (options.is_steady) own.nearby.clear();
