@@ -8,7 +8,7 @@
 
 **Fix.** A missing permission is an error of its own, at which a start waits and tries again. Segments still count as damaged, as that keeps their bytes. A keeper with an unusable logbook tries it again, saves nothing, and tells its peers by an even number for its life. Nobody catches up while three are in that state. Summaries are dropped only for bytes that were read and fail their checksum, or after other stores have just served every one of them.
 
-**What was rejected.** Excepting only permissions leaves a passing I/O error just as fatal. A keeper that stays silent until it can read its file would keep the other four from catching up after a restart of all. Setting files aside needs a second name for every format, and readers would take the empty book for whole meanwhile.
+**What was rejected.** Excepting only permissions leaves a passing I/O error just as fatal. A keeper that stays silent until it can read its file would keep the other four from catching up after a restart of all. Setting files aside needs a second name for every format, and readers would take the empty book for whole meanwhile. The first version also waited for a forbidden log, which broke the promise that one such file stops no store.
 
 **Tests.** `tests/store/unreadable_test.cpp` tries both kinds of fault, on all stores and on two.
 

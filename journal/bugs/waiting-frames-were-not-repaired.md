@@ -10,6 +10,6 @@
 
 **What was rejected.** Making every deletion wait for the other stores' word could stall a closed page for good, so a store's own windows go by its own test, as before. Demanding a summary of all time would never release the time before the archive began.
 
-**Tests.** `WaitingFrames.AreCopiedToEveryNewDisk`.
+**Tests.** `WaitingFrames.AreCopiedToEveryNewDisk`. Its first version only slowed the new disk, and passed without the fix.
 
 **Cost.** A new disk copies frames that may be deleted a moment later.

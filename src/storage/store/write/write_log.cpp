@@ -66,6 +66,15 @@ void replay(ByteView entries, LogNumber log, RecoveredLog& recovered) {
   }
 }
 
+std::optional<Bytes> read_log(Disk& disk, const std::string& name) {
+  try {
+    return unless_unusable([&] { return disk.read_whole(name); });
+  } catch (const NoPermission& error) {
+    log::warn("{}", error.what());
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 std::string LogFile::name() const { return fmt::format("{:012}-{:016x}.log", number, salt); }
@@ -75,8 +84,7 @@ RecoveredLog recover_log(Disk& disk) {
   for (const std::string& name : disk.list()) {
     auto file = parse_name(name);
     if (!file) continue;
-    const std::optional<Bytes> found =
-        file->number == spare_number ? Bytes{} : unless_unusable([&] { return disk.read_whole(name); });
+    const std::optional<Bytes> found = file->number == spare_number ? Bytes{} : read_log(disk, name);
     if (!found) continue;  // It is left where it is, for a later start to try.
     const Bytes& content = *found;
     file->bytes = content.size();
