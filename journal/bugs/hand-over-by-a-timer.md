@@ -4,7 +4,7 @@
 
 **Cause.** A drained concentrator hung up after 2 s, whether or not anyone else had a frame.
 
-**Fix.** Estimators tell a draining concentrator, in the message that they already send, which devices no successor delivers. It keeps those for up to 45 s. Waiting for all paths was rejected, as a device that takes two clients would never admit the successor. A device that may take one client keeps the timer. A new model still gives its readers a fixed lead of 5 s.
+**Fix.** Estimators tell a draining concentrator, in the message that they already send, which devices no successor delivers. It keeps those for up to 45 s. That alone mended only `drain`: `restart` went on after its own pause, and now waits for the hand-over too. Waiting for all paths was rejected, as a device that takes two clients would never admit the successor. A device that may take one client keeps the timer. A new model still gives its readers a fixed lead of 5 s.
 
 **Test.** tests/lab/devices/test_hand_overs.py.
 

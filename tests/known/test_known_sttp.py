@@ -7,28 +7,12 @@ from dataclasses import replace
 
 from asking import running
 from circuit import chain
+from devices.test_publishers import archived_second, publisher, reading
 from harness import wait_for, write_rows
 from lab import let_pass, next_second, promise, rows_of, soon
 from sttp_client import Subscriber
-from sttp_source import Source, element, guid
+from sttp_source import element, guid
 from test_sttp import free_port, make_certificate, tls_as
-
-
-def publisher(lab, **options):
-    source = Source(chain(3), **options)
-    lab.enter_context(source.listener)
-    return source
-
-
-def reading(lab, source, **more):
-    site = lab.wired(addresses={station: source.address(station) for station in (1, 2)}, **more)
-    site.start(*site.nodes)
-    site.wait_ready()
-    return site
-
-
-def archived_second(site, station):
-    return wait_for(lambda: not site.lacking(station, *(span := let_pass(1))) > 0 and span, "its frames")
 
 
 def promise_no_conflicts(site):
@@ -53,18 +37,6 @@ def test_an_outdated_rate_in_the_metadata_makes_no_conflicts(lab):
     source = publisher(lab, rate=20)
     source.stated_rate = 10
     promise_no_conflicts(reading(lab, source, rates={1: 20}))
-
-
-def test_a_drain_waits_for_the_successors_first_frame(lab):
-    source = publisher(lab)
-    site = reading(lab, source, paths=1)
-    archived_second(site, 1)
-    source.metadata_s, start = 4, next_second()
-    for reader in [one for one in site.role("concentrator") if site.report(one)["stations"]][:2]:
-        site.run("drain", reader)
-    time.sleep(6)
-    lost = site.lacking(1, start, archived_second(site, 1)[1])
-    promise(lost <= 2, f"{lost} frames are lost")
 
 
 def test_a_publisher_whose_first_answer_is_large_metadata_is_read(lab):

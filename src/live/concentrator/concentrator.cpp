@@ -175,7 +175,8 @@ class Concentrator final : public node::Node {
             {"troubled_devices", devices_ ? devices_->troubles() : nlohmann::json::array()},
             {"unnamed_pmus", devices_ ? devices_->unnamed_pmus() : nlohmann::json::array()},
             {"estimators", feed_.replicas_reached(now)},
-            {"releasing", intake_.saver().is_spool_behind() || (devices_ && devices_->frames_released() > 0)},
+            {"releasing", (devices_ && devices_->awaits_a_successor()) || intake_.saver().is_spool_behind() ||
+                              (devices_ && devices_->frames_released() > 0)},
             {"spooling", intake_.saver().has_spooled_frames()},
             {"spool_bytes", intake_.saver().spool_bytes()},
             {"backlog_bytes", intake_.saver().backlog_bytes()}};

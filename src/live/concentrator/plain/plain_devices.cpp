@@ -180,6 +180,11 @@ bool PlainDevices::awaits_successor(const Stream& stream) const {
   });
 }
 
+bool PlainDevices::awaits_a_successor() const {
+  return std::ranges::any_of(
+      streams_, [&](const auto& entry) { return entry.second.reader && awaits_successor(entry.second); });
+}
+
 void PlainDevices::release() {
   for (released_in_turn_ = 0; !released_.empty() && may_release(); released_.pop_front()) {
     const auto& [split, header, frame, arrival] = released_.front();

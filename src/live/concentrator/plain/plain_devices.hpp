@@ -42,6 +42,8 @@ class PlainDevices {
   void finish() { memories_.finish(); }  // After that, when the spool has been written. It blocks.
 
   [[nodiscard]] std::size_t frames_released() const { return released_.size(); }  // And waiting for room.
+  // Whether it is drained, but is still some device's only reader. A restart waits for that to end.
+  [[nodiscard]] bool awaits_a_successor() const;
   // The streams that it should read and can't, as a JSON array.
   [[nodiscard]] nlohmann::json troubles() const;
   // As {station, pmu}, those that are read from a lone PMU with another id, which their address doesn't name.
