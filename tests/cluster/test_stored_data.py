@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
-from harness import basis_of, end, meridian, wait_for
+from harness import end, meridian, wait_for
 
 FIXTURES = sorted((Path(__file__).parent / "released").glob("*.tar.xz"))
 PASSING_DOUBT = re.compile("too few|yet to save")
@@ -62,7 +62,8 @@ def expect_the_old_reads(cluster, old):
     assert printed["readings.csv"] == (old / "readings.csv").read_text().splitlines()
     assert frames_in(printed["frames.csv"]) == frames_in((old / "frames.csv").read_text().splitlines())
     records = list(map(json.loads, (old / "history.jsonl").read_text().splitlines()))
-    assert len(set(map(basis_of, records))) > 1  # Since 0.4, switching makes no new model.
+    # The fixture's switch made a second model, or since 0.4 a switching state.
+    assert len({record["model"] for record in records}) > 1 or any("switching" in one for one in records)
     assert len(printed["history.jsonl"]) == len(records)
     for line, record in zip(printed["history.jsonl"], records):
         assert includes(json.loads(line), record), (line, record)
