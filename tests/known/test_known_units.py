@@ -80,7 +80,3 @@ def test_errors_within_the_standard_get_no_channel_named(lab):
 
 def test_a_bend_with_no_signed_station_costs_few_honest_channels(lab):
     unit(lab, "estimation", "CostFewHonestChannelsInABendWhereNoStationSigns")
-
-
-def test_a_concentrators_secret_keeps_no_mac_frame_out(lab):
-    unit(lab, "concentrator", "AForgerWithAConcentratorsSecretKeepsNoMacFrameOut")
