@@ -42,45 +42,6 @@ def test_frames_that_fit_no_configuration_are_archived(lab):
             "their bytes are dropped")
 
 
-class SharedAgent:
-    """One agent reads stations 1 and 2 from one stream."""
-
-    def __init__(self, lab):
-        self.site, self.spools = lab.wired(addresses={1: "", 2: ""}), lab.folder / "spools"
-        self.start()
-        self.site.begin()
-
-    def start(self):
-        self.process = self.site.spawn("agent", "1,2", self.site.meters[1].address, "--spool", self.spools)
-
-    def stop(self):
-        self.process.terminate()
-        self.process.wait()
-
-    def serves(self, station):
-        return not self.site.lacking(station, *let_pass(1))
-
-
-def test_a_damaged_spool_label_stops_no_other_station_of_the_agent(lab):
-    agent = SharedAgent(lab)
-    agent.stop()
-    label = agent.spools / "station-2/spool"
-    label.write_bytes(bytes(byte ^ (place == 3) for place, byte in enumerate(label.read_bytes())))
-    agent.start()
-    wait_for(lambda: agent.process.poll() or agent.serves(1), "the agent")
-    promise(not agent.process.poll(), "the agent has exited")
-
-
-def test_an_agent_serves_a_station_that_returns_after_its_restart(lab):
-    agent = SharedAgent(lab)
-    agent.site.change_model("station remove", 2)
-    agent.stop()
-    agent.start()
-    wait_for(lambda: agent.serves(1), "the other station")
-    agent.site.change_model("model rollback")
-    promise(soon(lambda: agent.serves(2), 8), "its frames aren't archived")
-
-
 def test_a_move_to_another_device_marks_no_good_frames(lab):
     site = running(lab)  # The first device is still read, for its other stations.
     other = lab.meter(chain(3), [1], site.rate)

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "agent/boot_clock.hpp"
 #include "agent/served_station.hpp"
 #include "agent/session_file.hpp"
 #include "base/log.hpp"
@@ -76,13 +77,13 @@ std::filesystem::path spool_of(const AgentOptions& options, const site::Site& si
 
 class Agent {
  public:
-  Agent(net::Loop& loop, const AgentOptions& options, site::SitePtr site, devices::DeviceSockets inherited)
+  Agent(net::Loop& loop, const AgentOptions& options, site::SitePtr site, const station::ToldTime& start_time,
+        devices::DeviceSockets inherited)
       : loop_(loop),
+        options_(options),
         site_(std::move(site)),
         wanted_(wanted_in(options)),
         hub_(loop, site_, wanted_.size() > 1),
-        stations_(open_stations(options)),
-        session_file_(stations_.begin()->second.disk(), devices::name_of_stream(address_in(options))),
         ports_(loop),
         reader_(loop, ports_, address_in(options),
                 {.on_configuration =
@@ -107,7 +108,8 @@ class Agent {
         writing_("spool"),
         chores_("chores") {
     if (began_upgraded_ || options.stations.size() > 1) reader_.require_pmu_ids();
-    session_file_.restore(reader_, reader_.has_inherited_a_port());
+    open_stations(start_time);
+    session_file_->restore(reader_, reader_.has_inherited_a_port());
     timer_.start_in(sync_interval);
     asked_to_hand_over_.start();
   }
@@ -127,27 +129,27 @@ class Agent {
  private:
   static void complain(const std::string& cause) { log::warn("the device: {}", cause); }
 
-  // One station that the site has dropped is no reason to lose the others' frames.
-  std::map<StationId, ServedStation> open_stations(const AgentOptions& options) {
-    std::map<StationId, ServedStation> stations;
-    for (const devices::WantedStation& one : std::vector(wanted_)) {
-      std::optional<ServedStation::Warrant> warrant;
+  // Opens those that aren't served yet. One station's trouble is no reason to lose the others' frames.
+  void open_stations(const station::ToldTime& time) {
+    for (const devices::WantedStation& one : wanted_) {
+      const StationId id = one.station;
+      if (stations_.contains(id)) continue;
       try {
-        warrant.emplace(site_, one.station);
-      } catch (const Error& error) {
-        if (wanted_.size() == 1) throw;
-        log::warn("going on without station {}: {}", one.station, error.what());
-        std::erase(wanted_, one);
+        stations_.try_emplace(
+            id, hub_, site_, ServedStation::Warrant(*site_, id, time),
+            ServedStation::Options{spool_of(options_, *site_, id), options_.spool_bytes_max,
+                                   options_.datagrams,
+                                   wanted_.size() > 1 ? fmt::format("station {}: ", id) : ""},
+            [this](std::function<void()> job) { writing_.loop().post(std::move(job)); });
+      } catch (const std::runtime_error& error) {
+        if (stations_.empty() && one == wanted_.back()) throw;
+        if (std::exchange(troubles_[id], error.what()) != error.what())
+          log::warn("going on without station {}: {}", id, error.what());
         continue;
       }
-      stations.try_emplace(
-          one.station, hub_, site_, *warrant,
-          ServedStation::Options{spool_of(options, *site_, one.station), options.spool_bytes_max,
-                                 options.datagrams,
-                                 options.stations.size() > 1 ? fmt::format("station {}: ", one.station) : ""},
-          [this](std::function<void()> job) { writing_.loop().post(std::move(job)); });
+      session_file_.emplace(stations_.begin()->second.disk(), devices::name_of_stream(address_in(options_)));
+      session_changed_ = stream_.has_value();
     }
-    return stations;
   }
 
   [[nodiscard]] bool relies_on_sightings() const {
@@ -158,14 +160,15 @@ class Agent {
 
   std::function<void()> take_session_save(bool is_last) {
     reader_.set_sightings_saved(relies_on_sightings());
-    return session_file_.take_save(reader_, is_last);
+    return session_file_->take_save(reader_, is_last);
   }
 
   void on_data(const c37118::Header& header, ByteView stream_frame, const devices::Arrival& arrival) {
     if (relies_on_sightings() && reader_.is_sighted()) split_->rely_on_sightings();
     split_->split(header, stream_frame, arrival,
                   [&](const frames::ConfigurationPtr& configuration, ByteView frame) {
-                    stations_.at(configuration->station).submit_data(*configuration, frame, arrival);
+                    if (const auto served = stations_.find(configuration->station); served != stations_.end())
+                      served->second.submit_data(*configuration, frame, arrival);
                   });
     hub_.socket().flush();
   }
@@ -174,8 +177,8 @@ class Agent {
   // sent all the same, as the bundle may be older than the upgrade: the first that is saved tells.
   void on_sighting(const devices::StreamSighting& sighting, const devices::Arrival& arrival) {
     split_->split(sighting, [&](const frames::ConfigurationPtr& configuration, ByteView frame) {
-      stations_.at(configuration->station)
-          .submit_sighting(*configuration, frame, arrival, relies_on_sightings());
+      if (const auto served = stations_.find(configuration->station); served != stations_.end())
+        served->second.submit_sighting(*configuration, frame, arrival, relies_on_sightings());
     });
   }
 
@@ -224,7 +227,10 @@ class Agent {
                          refresh = ticks_ % syncs_a_refresh == 0] {
       sync();
       if (refresh) reread(folder, times);
-      loop_.post([this] { running_sync_ = nullptr; });
+      loop_.post([this, refresh] {
+        running_sync_ = nullptr;
+        if (refresh) open_stations({stations_.begin()->second.present(), read_boot_clock()});
+      });
     });
   }
 
@@ -245,7 +251,7 @@ class Agent {
         try {
           provers[id] = prover_for(*site, id, now);
         } catch (const Error& error) {
-          if (++failures == times.size()) throw;
+          if (++failures == wanted_.size()) throw;
           log::warn("station {} keeps the key that it had: {}", id, error.what());
         }
       }
@@ -268,14 +274,16 @@ class Agent {
   }
 
   net::Loop& loop_;
+  const AgentOptions& options_;
   site::SitePtr site_;
   // Not by a bundle that comes later: the sightings that were sent until then may have been refused.
   const bool began_upgraded_ = release_of(*site_) >= site::Release::v0_4;
-  std::vector<devices::WantedStation> wanted_;
+  const std::vector<devices::WantedStation> wanted_;
   station::Hub hub_;
   std::map<StationId, ServedStation> stations_;
-  SessionFile session_file_;      // In the spool of the station with the lowest id.
-  bool session_changed_ = false;  // Since it was saved.
+  std::map<StationId, std::string> troubles_;  // The last that kept each from being opened.
+  std::optional<SessionFile> session_file_;    // In the spool of the station with the lowest id.
+  bool session_changed_ = false;               // Since it was saved.
   devices::DataPorts ports_;
   devices::DeviceReader reader_;
   std::optional<c37118::Configuration> stream_;
@@ -297,7 +305,8 @@ std::optional<devices::DeviceSockets> run_agent(const AgentOptions& options,
                                                 devices::DeviceSockets inherited) {
   log::configure(fmt::format("station-{}", options.stations.front().station));
   net::Loop loop;
-  Agent agent(loop, options, load_site_in_doubt(options.site), std::move(inherited));
+  const site::SitePtr site = load_site_in_doubt(options.site);
+  Agent agent(loop, options, site, time_to_start_by(site, options.stations), std::move(inherited));
   loop.stop_on_signals();
   set_precedence(Precedence::forwarding);
   loop.run();

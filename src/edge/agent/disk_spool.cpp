@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <regex>
 
 #include "agent/hashed_records.hpp"
 #include "base/log.hpp"
@@ -54,11 +55,14 @@ std::optional<Record> decode_if_sound(ByteView body) {
 DiskSpool::DiskSpool(Disk& disk, StationId station, std::uint64_t bytes_max, SpoolWriter::Run run)
     : disk_(disk), bytes_max_(bytes_max), writer_(disk, std::move(run)) {
   const std::string label = fmt::format("Meridian spool, format 1, station {}\n", station);
-  const auto found = disk_.read_whole(std::string(label_file));
-  if (!found) {
+  const std::string found(as_text(disk_.read_whole(std::string(label_file)).value_or(Bytes{})));
+  if (found != label) {
+    if (std::regex_match(found, std::regex(R"(Meridian spool, format \d{1,5}, station \d{1,5}\n)")))
+      throw Error("the spool folder is another station's, or of another format: see its file '{}'",
+                  label_file);
+    if (!found.empty())
+      log::warn("the file '{}' of station {} was damaged, and is written again", label_file, station);
     disk_.replace_whole(std::string(label_file), as_bytes(label));
-  } else if (as_text(*found) != label) {
-    throw Error("the spool folder is another station's, or of another format: see its file '{}'", label_file);
   }
   for (const std::string& name : disk_.list()) {
     Sequence first = 0;

@@ -34,32 +34,25 @@ std::shared_ptr<net::Tls> tls_of(const site::Site& site, StationId id) {
   return std::make_shared<net::Tls>(site.credential_of(fmt::format("station-{}", id)));
 }
 
-// Nothing unless this machine's clock alone says that the agent's time is over. A concentrator is then asked,
-// before the device is touched, which may by now be another's to read. With no answer the agent runs, as one
-// would that had never stopped.
-std::optional<station::ToldTime> time_to_start_by(const site::SitePtr& site, StationId id) {
-  const Slot reached = surely_reached(*site);
-  if (needs_an_agent(*site, id, site->slot_at(wall_clock())) || !needs_an_agent(*site, id, reached))
-    return std::nullopt;
-  const Instant earliest = site->settings.rate.time_of(reached);
-  net::Loop loop;
-  station::Hub hub(loop, site);
-  station::NetLinks links(hub, tls_of(*site, id));
-  station::MemorySpool spool(1);
-  station::Sender sender(station::route_of(*site, id, earliest), links, spool, {},
-                         {.datagrams = false, .seed = id, .clock = read_boot_clock});
-  links.drive(sender);
-  net::Timer pause(loop, [&loop] { loop.stop(); });
-  const Duration limit = net::steady_clock() + time_patience;
-  while (sender.told_times().empty() && net::steady_clock() < limit) {
-    pause.start_in(10ms);
-    loop.run();
-  }
-  if (!sender.told_times().empty()) return sender.told_times().back();
-  log::warn(
-      "by this machine's clock the station needs no agent any more, but no concentrator confirms the time");
-  return station::ToldTime{earliest, read_boot_clock()};
+// Whether this machine's clock alone says that the station's time with an agent is over.
+bool is_over_by_own_clock(const site::Site& site, StationId id) {
+  return !needs_an_agent(site, id, site.slot_at(wall_clock())) &&
+         needs_an_agent(site, id, surely_reached(site));
 }
+
+// Dials a station's concentrators only to be told the time.
+struct TimeQuery {
+  TimeQuery(station::Hub& hub, const site::Site& site, StationId id, Instant earliest)
+      : links(hub, tls_of(site, id)),
+        sender(station::route_of(site, id, earliest), links, spool, {},
+               {.datagrams = false, .seed = id, .clock = read_boot_clock}) {
+    links.drive(sender);
+  }
+
+  station::NetLinks links;
+  station::MemorySpool spool{1};
+  station::Sender sender;
+};
 
 // Two agents on one folder would overwrite each other's frames. The lock ends with the process.
 net::Socket lock_folder(const std::filesystem::path& folder) {
@@ -128,8 +121,42 @@ frames::Prover prover_for(const site::Site& site, StationId id, Instant now) {
   return frames::Prover(signs ? site::station_secret(site, id) : site::StationSecret{});
 }
 
-ServedStation::Warrant::Warrant(const site::SitePtr& site, StationId station)
-    : id(station), start_time(time_to_start_by(site, id)), prover(prover_for(*site, id, own_time())) {}
+station::ToldTime time_to_start_by(const site::SitePtr& site,
+                                   std::span<const devices::WantedStation> stations) {
+  const Instant earliest = site->settings.rate.time_of(surely_reached(*site));
+  if (std::ranges::any_of(stations, [&](const devices::WantedStation& one) {
+        return needs_an_agent(*site, one.station, site->slot_at(wall_clock()));
+      }))
+    return {earliest, read_boot_clock()};
+  net::Loop loop;
+  station::Hub hub(loop, site);
+  std::deque<TimeQuery> queries;
+  for (const devices::WantedStation& one : stations) {
+    try {
+      if (is_over_by_own_clock(*site, one.station)) queries.emplace_back(hub, *site, one.station, earliest);
+    } catch (const Error& error) {
+      log::warn("station {} can't ask for the time: {}", one.station, error.what());
+    }
+  }
+  net::Timer pause(loop, [&loop] { loop.stop(); });
+  for (const Duration limit = net::steady_clock() + time_patience;
+       !queries.empty() && net::steady_clock() < limit;) {
+    pause.start_in(10ms);
+    loop.run();
+    for (const TimeQuery& query : queries) {
+      if (!query.sender.told_times().empty()) return query.sender.told_times().back();
+    }
+  }
+  if (!queries.empty())
+    log::warn(
+        "by this machine's clock the station needs no agent any more, but no concentrator confirms the time");
+  return {earliest, read_boot_clock()};
+}
+
+ServedStation::Warrant::Warrant(const site::Site& site, StationId station, const station::ToldTime& time)
+    : id(station),
+      start_time(is_over_by_own_clock(site, id) ? std::optional(time) : std::nullopt),
+      prover(prover_for(site, id, own_time())) {}
 
 Instant ServedStation::Warrant::own_time() const {
   return start_time ? start_time->time_at(read_boot_clock().time) : wall_clock();

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "agent/disk_spool.hpp"
-#include "devices/arrival.hpp"
+#include "devices/source.hpp"
 #include "frames/proof.hpp"
 #include "station/net_links.hpp"
 
@@ -16,12 +16,18 @@ Slot surely_reached(const site::Site& site);
 // Throws Error if the station is none for an agent.
 frames::Prover prover_for(const site::Site& site, StationId id, Instant now);
 
+// For the stations whose time with an agent is over by this machine's clock alone. If it has no others, their
+// concentrators are asked before the device is touched, which may by now be another's to read. That blocks.
+// Unless one answers, those stations are served, as by an agent that had never stopped.
+station::ToldTime time_to_start_by(const site::SitePtr& site,
+                                   std::span<const devices::WantedStation> stations);
+
 // What an agent keeps for one station: its key, its spool and its links.
 class ServedStation {
  public:
   // What shows that the site wants an agent for it. Throws Error if it doesn't.
   struct Warrant {
-    Warrant(const site::SitePtr& site, StationId station);
+    Warrant(const site::Site& site, StationId station, const station::ToldTime& time);
     [[nodiscard]] Instant own_time() const;
 
     StationId id;
