@@ -175,7 +175,10 @@ ServedStation::ServedStation(station::Hub& hub, site::SitePtr site, const Warran
       sender_(route_, links_, spool_,
               {.on_outcome = [this](Instant, const station::SpooledFrame& spooled,
                                     station::Outcome outcome) { on_outcome(spooled, outcome); }},
-              {.datagrams = options_.datagrams, .seed = id(), .clock = read_boot_clock}) {
+              {.datagrams = options_.datagrams,
+               .seed = id(),
+               .clock = read_boot_clock,
+               .prove_anew = [this](const station::SpooledFrame& spooled) { return prove_anew(spooled); }}) {
   links_.drive(sender_);
   links_.on_failure = [this](NodeId concentrator, const std::string& cause) {
     const site::NodeSpec* node = site_->find_node(concentrator);
@@ -225,6 +228,12 @@ void ServedStation::on_outcome(const station::SpooledFrame& spooled, station::Ou
   } else {
     ++outcomes_.at(static_cast<std::size_t>(outcome));
   }
+}
+
+std::optional<Bytes> ServedStation::prove_anew(const station::SpooledFrame& spooled) const {
+  if (!warrant_.prover.replaces_lost_key(*site_, id(), spooled.proof)) return std::nullopt;
+  return warrant_.prover.prove(*frames::parse_configuration(id(), spool_.configuration(spooled.config)),
+                               spooled.frame);
 }
 
 void ServedStation::set_site(site::SitePtr site, const std::optional<frames::Prover>& prover) {

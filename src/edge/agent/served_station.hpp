@@ -68,6 +68,7 @@ class ServedStation {
  private:
   void submit(const frames::StationConfiguration& configuration, Slot slot, ByteView frame, ByteView proof,
               const devices::Arrival& arrival, bool may_be_live);
+  [[nodiscard]] std::optional<Bytes> prove_anew(const station::SpooledFrame& spooled) const;
   void on_outcome(const station::SpooledFrame& spooled, station::Outcome outcome);
 
   site::SitePtr site_;

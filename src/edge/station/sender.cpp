@@ -72,6 +72,7 @@ class Sender::State final : Paths::Owner {
         observer_(std::move(observer)),
         datagrams_(options.datagrams),
         clock_(options.clock),
+        prove_anew_(options.prove_anew),
         paths_(links, *this, options),
         first_(spool.first()) {
     for (Sequence sequence = spool.next_kept(first_); sequence < spool.end();
@@ -399,7 +400,9 @@ class Sender::State final : Paths::Owner {
   bool resend_one(Instant now, Path& path, Sequence sequence) {
     progress_of(sequence)->repeat = false;
     if (const SpooledFrame* frame = spool_.read(sequence)) {
-      transmit(now, path, {sequence, wire::FrameWay::resent, frame->config, frame->frame, frame->proof},
+      const std::optional<Bytes> proof = prove_anew_ ? prove_anew_(*frame) : std::nullopt;
+      transmit(now, path,
+               {sequence, wire::FrameWay::resent, frame->config, frame->frame, proof ? *proof : frame->proof},
                frame->birth);
     } else if (spool_.is_out_of_reach(sequence)) {
       return false;
@@ -458,6 +461,7 @@ class Sender::State final : Paths::Owner {
   Observer observer_;
   bool datagrams_;
   std::function<ClockReading()> clock_;
+  decltype(SenderOptions::prove_anew) prove_anew_;
   std::optional<std::pair<wire::ConfigTag, std::uint32_t>> time_base_;  // The last that was looked up.
   std::vector<ToldTime> told_;                                          // There once any path takes timing.
   Paths paths_;

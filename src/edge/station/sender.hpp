@@ -68,6 +68,8 @@ struct SenderOptions {
   bool datagrams = true;                // For live frames and receipts, for as long as they get through.
   std::uint64_t seed = 0;               // Spreads the redials of many stations.
   std::function<ClockReading()> clock;  // That of the frames' births. Without it none is told.
+  // A proof to resend the frame with, if its own can no longer be checked.
+  std::function<std::optional<Bytes>(const SpooledFrame& frame)> prove_anew;
 };
 
 class Sender {

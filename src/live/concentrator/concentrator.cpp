@@ -10,6 +10,7 @@
 #include "concentrator/intake.hpp"
 #include "concentrator/plain/plain_devices.hpp"
 #include "concentrator/save/resend_budget.hpp"
+#include "site/folder.hpp"
 #include "site/history/history.hpp"
 
 namespace meridian::concentrator {
@@ -308,6 +309,16 @@ class Concentrator final : public node::Node {
       station.note_trouble(estimation::Reason::unknown_configuration, rate().at_or_before(now));
       return;
     }
+    // Saved, it would count as forged for ever. Unanswered, it stays with its station.
+    if (is_restored_ && station.signing != grid::Signing::none &&
+        frames::names_unknown_key(*site_, station.id, frame.proof)) {
+      if (with_lost_keys_.insert(station.id).second)
+        log::warn(
+            "station {} signs with a key that the backup lacked, so its frames wait for `meridian key "
+            "rotate`",
+            station.id);
+      return;
+    }
     intake_.take(now, station, *configuration, frame.frame, frame.proof, frame.way != wire::FrameWay::resent,
                  age, {station.id, station.link->number(), frame.sequence});
     wake_if_complete(now);
@@ -408,6 +419,8 @@ class Concentrator final : public node::Node {
 
   node::Host& host_;
   site::SitePtr site_;
+  bool is_restored_ = site::restored_at(*site_).has_value();
+  std::set<StationId> with_lost_keys_;                   // It has warned of these.
   std::unordered_map<StationId, grid::Signing> listed_;  // The stations that list this concentrator,
   Stations stations_;                                    // and those of them that have been heard from.
   std::vector<Station*> by_id_;

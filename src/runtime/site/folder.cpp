@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/disk.hpp"
 #include "base/log.hpp"
@@ -150,9 +151,18 @@ std::string read_marker(const fs::path& file) {
   return text.substr(0, text.find_first_of("\r\n"));
 }
 
+std::optional<Instant> restored_at(const Site& site) {
+  std::ifstream marker(site.folder / restored_name);
+  if (site.folder.empty() || !marker) return std::nullopt;
+  std::string backed_up, restored;
+  marker >> backed_up >> restored;
+  return parse_time(restored).value_or(Instant{});
+}
+
 void replace_file(const fs::path& file, std::string_view content) {
   const fs::path draft = fmt::format("{}.{}.draft", file.string(), gettid());
   write_file(draft, content);
+  open_disk(fs::absolute(draft).parent_path())->open(draft.filename())->sync();
   fs::rename(draft, file);
 }
 

@@ -2,6 +2,8 @@
 
 // Where things are in a site's folder.
 
+#include <array>
+
 #include "site/site.hpp"
 
 namespace meridian::site {
@@ -32,13 +34,22 @@ constexpr const char* restored_name = "restored";  // The time of the backup tha
 constexpr const char* release_name = "release";
 constexpr const char* machine_name = "machine";  // In a machine's bundle: which machine it is for.
 
+// These stay as they were first written, and changes come on top of them.
+inline constexpr std::array unchanging_names{case_name,         stations_name,      channels_name,
+                                             breakers_name,     limits_name,        exact_phasors_name,
+                                             cells_name,        station_cells_name, station_shards_name,
+                                             station_keys_name, certificates_name};
+
 // Names the folder that holds each node's data folder, in place of the configuration's.
 constexpr const char* data_folder_variable = "MERIDIAN_DATA_FOLDER";
 
 // The first line of a small file, or nothing if there is no such file.
 std::string read_marker(const std::filesystem::path& file);
 
-// A reader sees the old content or the new, never a part, even if several processes write.
+// When the site was last restored from a backup, if it ever was. It blocks.
+std::optional<Instant> restored_at(const Site& site);
+
+// A reader sees the old content or the new, never a part, even if several processes write or the power fails.
 void replace_file(const std::filesystem::path& file, std::string_view content);
 
 // The case and tables of a folder. The model is not yet sealed. Buses keep the numbers of `earlier`.

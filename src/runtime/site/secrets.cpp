@@ -1,12 +1,9 @@
 #include "site/secrets.hpp"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <sstream>
 
-#include "base/disk.hpp"
+#include "base/file_system_sync.hpp"
 #include "trust/hex.hpp"
 
 namespace meridian::site {
@@ -17,7 +14,6 @@ namespace fs = std::filesystem;
 // A key file is one line: this tag, the key's kind, its id, and secrets in hexadecimal. An Ed25519 key has
 // one, a MAC key one for each role in mac_roles, and a role's file, whose id is 0, one for each generation.
 constexpr std::string_view key_file_tag = "meridian-key-2";
-constexpr std::array mac_roles{Role::estimator, Role::store, Role::concentrator};
 
 struct KeyFile {
   std::string kind;
@@ -35,8 +31,8 @@ std::string format_key_file(const KeyFile& key) {
   throw Error("{}:1: not a Meridian key file of the right kind", file.string());
 }
 
-KeyFile read_key_file(const fs::path& file) {
-  std::istringstream line(read_file(file));
+KeyFile parse_key_file(const std::string& text, const fs::path& file) {
+  std::istringstream line(text);
   std::string tag;
   KeyFile key;
   line >> tag >> key.kind >> key.key_id;
@@ -49,23 +45,27 @@ KeyFile read_key_file(const fs::path& file) {
   return key;
 }
 
-StationSecret read_station_secret(const fs::path& file) {
-  const auto [kind, key_id, secrets] = read_key_file(file);
+std::optional<MacSecrets> own_mac_secrets(const Site& site, Role role) {
+  if (site.secrets) return role == Role::estimator ? std::optional{site.secrets->estimators} : std::nullopt;
+  const fs::path file = mac_secrets_file(site.folder, role);
+  if (!fs::exists(file)) return std::nullopt;
+  return parse_mac_secrets(read_file(file), role, file);
+}
+
+}  // namespace
+
+StationSecret parse_station_secret(const std::string& text, const fs::path& file) {
+  const auto [kind, key_id, secrets] = parse_key_file(text, file);
   if (kind == "ed25519" && secrets.size() == 1) return {grid::Signing::ed25519, key_id, secrets[0]};
   if (kind != "mac" || secrets.size() != mac_roles.size()) refuse(file);
   return {grid::Signing::mac, key_id, secrets[0], secrets[1], secrets[2]};
 }
 
-std::optional<MacSecrets> own_mac_secrets(const Site& site, Role role) {
-  if (site.secrets) return role == Role::estimator ? std::optional{site.secrets->estimators} : std::nullopt;
-  const fs::path file = mac_secrets_file(site.folder, role);
-  if (!fs::exists(file)) return std::nullopt;
-  KeyFile key = read_key_file(file);
+MacSecrets parse_mac_secrets(const std::string& text, Role role, const fs::path& file) {
+  KeyFile key = parse_key_file(text, file);
   if (key.kind != to_string(role)) refuse(file);
   return MacSecrets{std::move(key.secrets)};
 }
-
-}  // namespace
 
 void write_secret(const fs::path& file, std::string_view content) {
   const fs::path draft = file.string() + ".draft";
@@ -82,18 +82,11 @@ void write_secrets(const SecretFiles& files) {
     for (const auto& [file, content] : files) write_secret(file, content);
     return;
   }
-  const fs::path folder = fs::absolute(files.begin()->first).parent_path();
+  const FileSystemSync file_system(fs::absolute(files.begin()->first).parent_path());
   for (const auto& [file, content] : files) write_file(file.string() + ".draft", content, true);
-  sync_file_system(folder);
+  file_system.sync();
   for (const auto& [file, content] : files) fs::rename(file.string() + ".draft", file);
-  sync_file_system(folder);
-}
-
-void sync_file_system(const fs::path& folder) {
-  const int handle = open(folder.c_str(), O_RDONLY | O_CLOEXEC);
-  const bool synced = syncfs(handle) == 0;
-  close(handle);
-  if (!synced) throw Error("{}: could not sync it to disk", folder.string());
+  file_system.sync();
 }
 
 fs::path station_secret_file(const fs::path& folder, StationId station) {
@@ -106,7 +99,8 @@ fs::path mac_secrets_file(const fs::path& folder, Role role) {
 }
 
 StationSecret station_secret(const Site& site, StationId station) {
-  if (!site.secrets) return read_station_secret(station_secret_file(site.folder, station));
+  const fs::path file = station_secret_file(site.folder, station);
+  if (!site.secrets) return parse_station_secret(read_file(file), file);
   const auto found = site.secrets->stations.find(station);
   if (found == site.secrets->stations.end()) throw Error("station {} has no key", station);
   return found->second;

@@ -8,6 +8,9 @@
 
 namespace meridian::site {
 
+inline constexpr std::array mac_roles{Role::estimator, Role::store,
+                                      Role::concentrator};  // As their secrets derive.
+
 // What a signed station proves its frames with.
 struct StationSecret {
   grid::Signing signing = grid::Signing::none;
@@ -54,7 +57,10 @@ void write_secret(const std::filesystem::path& file, std::string_view content);
 // The same for any number in one file system, at the cost of two syncs.
 using SecretFiles = std::map<std::filesystem::path, std::string>;
 void write_secrets(const SecretFiles& files);
-void sync_file_system(const std::filesystem::path& folder);
+
+// Both throw Error, which names the `file`.
+StationSecret parse_station_secret(const std::string& text, const std::filesystem::path& file);
+MacSecrets parse_mac_secrets(const std::string& text, Role role, const std::filesystem::path& file);
 
 std::string format_station_secret(const StationSecret& secret);
 SecretFiles format_mac_secrets(const std::filesystem::path& folder,

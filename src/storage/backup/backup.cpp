@@ -131,16 +131,25 @@ StoreCopy copy_side_files(Sources& sources, const site::NodeSpec& store, BackupF
   return sources.includes(store.id) ? after : before;
 }
 
-// It keeps what it had, whatever has become of the stores' own.
-FileCopy merge_logbooks(std::span<const StoreCopy> stores, BackupFolder& folder, const OnDamage& on_damage) {
+// It keeps what it had, whatever has become of the stores' own. An earlier merger that can't be read whole
+// stays beside the stores' files, and every run tries it again, until one both mends and prunes.
+FileCopy merge_logbooks(std::vector<StoreCopy>& stores, BackupFolder& folder, const BackupOptions& options) {
   const std::string name = logbook::file_name_of(logbook::Volume::events);
   logbook::Book book;
   const auto merge = [&](const FileCopy& file, Copies copies, const std::string& owner) {
     Bytes content;
-    folder.read_file(file, copies, owner, on_damage, [&](ByteView piece) { Writer(content).raw(piece); });
+    const bool is_whole = folder.read_file(file, copies, owner, options.on_damage,
+                                           [&](ByteView piece) { Writer(content).raw(piece); });
     for (const logbook::Entry& entry : logbook::decode_book(content).entries) book.merge(entry);
+    return is_whole;
   };
-  merge(folder.manifest().logbook, Copies::two, "the site");
+  StoreCopy unread{StoreCopy::earlier_runs};
+  for (const StoreCopy& store : folder.manifest().stores) {
+    if (store.name == unread.name) unread = store;
+  }
+  unread.side_files.push_back(folder.manifest().logbook);
+  std::erase_if(unread.side_files,
+                [&](const FileCopy& file) { return merge(file, Copies::two, "the site"); });
   for (const StoreCopy& store : stores) {
     for (const FileCopy& file : store.side_files) {
       if (file.source.name == name) merge(file, Copies::one, store.name);
@@ -149,47 +158,10 @@ FileCopy merge_logbooks(std::span<const StoreCopy> stores, BackupFolder& folder,
   Bytes content;
   for (const auto& [place, entry] : book.by_place())
     Writer(content).raw(logbook::encode_entries({&entry, 1}));
-  return folder.put_file(name, content);
-}
-
-// Bundles are made again, but only their credentials show which users and agents have one.
-bool belongs_in_backup(const fs::path& name) {
-  const std::vector<std::string> parts(name.begin(), name.end());
-  if (parts[0] == "bundles") {
-    return (parts.size() < 2 || parts[1] == "users" || parts[1] == "agents") &&
-           (parts.size() < 4 || parts[3] == site::credentials_name);
-  }
-  return parts[0] != "data" && parts[0] != "logs" && name.extension() != ".draft";
-}
-
-std::vector<FileCopy> copy_site_files(const site::Site& site, BackupFolder& folder) {
-  std::set<fs::path> left_out{fs::canonical(folder.path())};
-  for (const site::NodeSpec& node : site.nodes) left_out.insert(fs::weakly_canonical(site.data_folder(node)));
-  std::vector<FileCopy> files;
-  for (fs::recursive_directory_iterator entry(site.folder, fs::directory_options::follow_directory_symlink);
-       entry != fs::end(entry); ++entry) {
-    const fs::path name = entry->path().lexically_relative(site.folder);
-    if (!belongs_in_backup(name) || left_out.contains(fs::weakly_canonical(entry->path()))) {
-      entry.disable_recursion_pending();
-    } else if (entry->is_regular_file()) {
-      files.push_back(folder.put_file(name, as_bytes(read_file(entry->path()))));
-    }
-  }
-  return files;
-}
-
-struct Deleted {
-  store::ByKind<WindowSet> blocks;
-  WindowSet summaries;
-};
-
-Deleted find_deleted(Sources& sources, const WindowSet& expired) {
-  Deleted deleted{{expired, expired}};
-  for (const auto& [store, reply] : sources.ask_all<store::SideFiles>(store::ListSideFiles{})) {
-    for (const store::Kind kind : store::kinds) deleted.blocks[kind].add(WindowSet(reply.thinned[kind]));
-    deleted.summaries.add(WindowSet(reply.without_summaries));
-  }
-  return deleted;
+  FileCopy merged = folder.put_file(name, content);
+  std::erase_if(unread.side_files, [&](const FileCopy& file) { return file.pieces == merged.pieces; });
+  if (!unread.side_files.empty() && !(options.prunes && options.mends)) stores.push_back(std::move(unread));
+  return merged;
 }
 
 // Two copies of a site can have published different estimates for one timestamp, and no backup may have both.
@@ -209,24 +181,17 @@ std::string require_same_copy(const site::Site& site, const BackupFolder& folder
   return restored;
 }
 
-struct Outlines {
+std::map<Window, Prints> ask_for_pages(Sources& sources) {
   std::map<Window, Prints> pages;
-  WindowSet expired;
-};
-
-Outlines ask_for_outlines(Sources& sources) {
-  Outlines all;
-  for (const auto& [store, outline] : sources.ask_all<archive::Outline>(archive::AskOutline{})) {
-    add_prints(outline.pages, all.pages);
-    all.expired.add(WindowSet(outline.expired));
-  }
-  return all;
+  for (const auto& [store, outline] : sources.ask_all<archive::Outline>(archive::AskOutline{}))
+    add_prints(outline.pages, pages);
+  return pages;
 }
 
 }  // namespace
 
 BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
-                     const std::function<Instant()>& cluster_time, const std::function<void()>& update_folder,
+                     const std::function<Instant()>& cluster_time, const CopySiteFiles& copy_site_files,
                      BackupFolder& folder, const BackupOptions& options) {
   const Digest site_id = sha256(as_bytes(read_file(site->folder / site::certificates_name)));
   if (folder.manifest().site == Digest{}) folder.commit({site_id});
@@ -248,46 +213,56 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   }
   for (const NodeId store : site->nodes_with(Role::store))
     after.stores.push_back(copy_side_files(sources, *site->find_node(store), folder, options));
-  after.logbook = merge_logbooks(after.stores, folder, options.on_damage);
+  after.logbook = merge_logbooks(after.stores, folder, options);
 
-  Outlines outlines = ask_for_outlines(sources);
-  const WindowSet pruned = options.prunes ? outlines.expired : WindowSet{};
+  std::map<Window, Prints> pages = ask_for_pages(sources);
+  const Deleted deleted = sources.ask_what_is_deleted();
+  const Deleted pruned = options.prunes ? deleted : Deleted{};
   const WindowSet with_new_receipts =
       find_receipts(sources, options.mends ? settled : settled.without(WindowSet(before.settled)));
   std::map<Window, std::uint64_t> runs;
   for (const PageEntry page : before.pages) runs[page.page] = page.run;
-  for (const auto& [page, prints] : outlines.pages) runs.try_emplace(page);
+  for (const auto& [page, prints] : pages) runs.try_emplace(page);
   for (const WindowSpan span : with_new_receipts.spans()) {
     for (Window page = archive::page_start(span.from); page < span.until; page += archive::page_windows)
       runs.try_emplace(page);
   }
-  const Deleted deleted = options.prunes ? find_deleted(sources, pruned) : Deleted{};
-  PageCopier copier(folder, sources, *site, options, with_new_receipts, deleted.blocks);
-  for (const auto& [page, run] : runs) after.pages.push_back(copier.copy({page, run}, outlines.pages[page]));
+  WindowSet doubted;
+  for (const std::vector<WindowSpan>& of_shard : after.doubted) doubted.add(WindowSet(of_shard));
+  PageCopier copier(folder, sources, *site, options, with_new_receipts, doubted, deleted);
+  for (const auto& [page, run] : runs) after.pages.push_back(copier.copy({page, run}, pages[page]));
 
   // Retention may have got to a window before this run did. Of those, what the last run said stands.
-  const WindowSet expired = ask_for_outlines(sources).expired;
+  const WindowSet expired = sources.ask_what_is_deleted().expired;
   settled = settled.without(expired);
-  settled.add(WindowSet(before.settled).shared_with(expired).without(pruned));
-  after.settled = settled.without(copier.unsettled()).spans();
+  settled.add(WindowSet(before.settled).shared_with(expired).without(pruned.expired));
+  after.settled = settled.without(copier.unsettled()).without(copier.unfinished().without(expired)).spans();
   WindowSet open_to_backfill = WindowSet(before.open_to_backfill).shared_with(expired);
   open_to_backfill.add({archive::window_of(site->slot_at(now - store::Admission::backfill_max)), present});
   after.open_to_backfill = open_to_backfill.spans();
 
   // After the blocks, so that it has the last summary of all that has been deleted.
   SummaryCopy summaries(folder, site->settings.rate);
-  summaries.update(sources, *site, options);
-  after.summaries = summaries.pages_outside(deleted.summaries);
+  WindowSet unmended = summaries.update(sources, *site, options, deleted);
+  unmended.add(copier.unmended());
+  after.summaries = summaries.pages_outside(pruned.summaries);
 
   // Last, so that they have the model of every estimate and the key of every frame.
-  update_folder();
+  BackupResult result{sources.bytes_received()};
   after.estimates_before = std::max(before.estimates_before, site->slot_at(cluster_time()) + 1);
-  after.site_files = copy_site_files(*site, folder);
+  after.site_files = copy_site_files(result.completeness);
   folder.commit(after);
   folder.remove_unnamed_files();
-  summaries.prune(deleted.summaries);
+  summaries.prune(pruned.summaries);
 
-  BackupResult result{sources.bytes_received()};
+  for (const WindowSpan span : unmended.spans()) {
+    result.completeness.doubts.insert(fmt::format(
+        "the backup keeps its damaged files {}, as the site may no longer have all that they hold",
+        after.times_of(span)));
+  }
+  if (after.stores.back().name == StoreCopy::earlier_runs)
+    result.completeness.doubts.insert(
+        "the backup keeps a damaged logbook, which may have events that the site no longer has");
   for (const WindowSpan span : copier.unfinished().spans())
     result.completeness.doubts.insert("the stores couldn't give all that was saved " + after.times_of(span));
   return result;
@@ -303,7 +278,7 @@ Contents verify(const BackupFolder& folder, const OnDamage& on_damage) {
   contents.bytes += SummaryCopy(folder, SlotRate{manifest.rate}).verify(on_damage);
   for (const StoreCopy& store : manifest.stores) {
     for (const FileCopy& file : store.side_files)
-      folder.read_file(file, Copies::one, store.name, on_damage, count);
+      folder.read_file(file, store.copies(), store.name, on_damage, count);
   }
   for (const PageEntry page : manifest.pages) {
     std::optional<PageIndex> index = folder.read_index(page, on_damage);

@@ -20,10 +20,12 @@ struct BackupResult {
   archive::Completeness completeness;
 };
 
-// Adds all that was saved so far. `update_folder` files the cluster's latest changes in
-// the site's folder. If this throws Error, the folder still holds the backup that it held.
+// Puts the site's own files into the backup, with the cluster's latest changes, and notes what is amiss.
+using CopySiteFiles = std::function<std::vector<FileCopy>(archive::Completeness&)>;
+
+// Adds all that was saved so far. If this throws Error, the folder still holds the backup that it held.
 BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
-                     const std::function<Instant()>& cluster_time, const std::function<void()>& update_folder,
+                     const std::function<Instant()>& cluster_time, const CopySiteFiles& copy_site_files,
                      BackupFolder& folder, const BackupOptions& options);
 
 struct Contents {

@@ -15,6 +15,7 @@ constexpr std::uint8_t backup_format = 1;
 constexpr std::array manifest_names{"manifest", "manifest-spare"};
 constexpr std::array piece_folders{"pieces", "pieces-spare"};
 constexpr const char* pages_folder = "archive";
+constexpr const char* lock_name = "lock";
 
 std::vector<std::string> paths_of_piece(const Digest& digest, Copies copies) {
   const std::string name = to_hex(digest);
@@ -22,6 +23,20 @@ std::vector<std::string> paths_of_piece(const Digest& digest, Copies copies) {
   for (const char* folder : std::span(piece_folders).first(static_cast<std::size_t>(copies)))
     paths.push_back(fmt::format("{}/{}/{}", folder, name.substr(0, 2), name));
   return paths;
+}
+
+std::set<std::string> pieces_named_in(const Manifest& manifest) {
+  std::set<std::string> pieces;
+  const auto name_pieces = [&](const std::vector<FileCopy>& files, Copies copies) {
+    for (const FileCopy& file : files) {
+      for (const Digest& piece : file.pieces)
+        std::ranges::move(paths_of_piece(piece, copies), std::inserter(pieces, pieces.end()));
+    }
+  };
+  name_pieces(manifest.site_files, Copies::two);
+  name_pieces({manifest.logbook}, Copies::two);
+  for (const StoreCopy& store : manifest.stores) name_pieces(store.side_files, store.copies());
+  return pieces;
 }
 
 std::string path_of_index(PageEntry page) {
@@ -46,10 +61,11 @@ BackupFolder::BackupFolder(const fs::path& path, Use use, const OnDamage& on_dam
   if (!fs::is_directory(path) && (use == Use::reading || fs::exists(path)))
     throw Error("{} is not a folder", path.string());
   disk_ = open_disk(path);
-  lock_.reset(std::fopen(path.c_str(), "re"));
-  if (!lock_) throw Error("{}: {}", path.string(), std::generic_category().message(errno));
-  if (flock(fileno(lock_.get()), LOCK_NB | (use == Use::writing ? LOCK_EX : LOCK_SH)) != 0)
-    throw Error("another command is using {}", path.string());
+  file_system_.emplace(path);
+  // NFS shows other machines only the lock of a file. A backup has that once a run has taken it for its own.
+  lock(path, "re", use);
+  const bool has_lock_file = fs::exists(path / lock_name);
+  if (has_lock_file) lock(path / lock_name, use == Use::writing ? "ae" : "re", use);
 
   std::vector<Manifest> sound;
   std::vector<std::string> unsound;
@@ -63,21 +79,31 @@ BackupFolder::BackupFolder(const fs::path& path, Use use, const OnDamage& on_dam
       throw Error("the first backup into {} never finished: run it again", path.string());
     for (const std::string& name : unsound)
       on_damage(name + " is damaged or missing. Its other copy is sound.");
+    kept_pieces_ = pieces_named_in(manifest_);
+    if (use == Use::writing && !has_lock_file) lock(path / lock_name, "ae", use);
     return;
   }
   // Unnamed files are removed, so the folder must have none of anybody else's.
   const auto is_harmless = [](const std::string& name) {
-    return name == "lost+found" || name == "manifest.draft";
+    return name == "lost+found" || name == "manifest.draft" || name == lock_name;
   };
   if (use == Use::reading || !std::ranges::all_of(disk_->list(), is_harmless)) {
     throw Error("{} is not a backup, or else both {} and {} are damaged or missing", path.string(),
                 manifest_names[0], manifest_names[1]);
   }
   fs::permissions(path, fs::perms::owner_all);
+  if (!has_lock_file) lock(path / lock_name, "ae", use);
+}
+
+void BackupFolder::lock(const fs::path& path, const char* mode, Use use) {
+  const auto& file = locks_.emplace_back(std::fopen(path.c_str(), mode), std::fclose);
+  if (!file) throw Error("{}: {}", path.string(), std::generic_category().message(errno));
+  if (flock(fileno(file.get()), LOCK_NB | (use == Use::writing ? LOCK_EX : LOCK_SH)) != 0)
+    throw Error("another command is using {}", path_.string());
 }
 
 void BackupFolder::commit(Manifest manifest) {
-  disk_->sync_all();
+  file_system_->sync();
   for (const char* name : manifest_names) archive::write_record_file(*disk_, name, backup_format, manifest);
   manifest_ = std::move(manifest);
 }
@@ -93,17 +119,8 @@ void BackupFolder::remove_unnamed_files() {
     for (const fs::path& file : unnamed) fs::remove(file);
   };
 
-  std::set<std::string> pieces;
-  const auto name_pieces = [&](const std::vector<FileCopy>& files, Copies copies) {
-    for (const FileCopy& file : files) {
-      for (const Digest& piece : file.pieces)
-        std::ranges::move(paths_of_piece(piece, copies), std::inserter(pieces, pieces.end()));
-    }
-  };
-  name_pieces(manifest_.site_files, Copies::two);
-  name_pieces({manifest_.logbook}, Copies::two);
-  for (const StoreCopy& store : manifest_.stores) name_pieces(store.side_files, Copies::one);
-  for (const char* folder : piece_folders) keep_only(folder, pieces);
+  kept_pieces_ = pieces_named_in(manifest_);
+  for (const char* folder : piece_folders) keep_only(folder, kept_pieces_);
 
   for (const PageEntry page : manifest_.pages) {
     const std::optional<PageIndex> index = page.run == manifest_.run ? read_index(page) : std::nullopt;
@@ -118,11 +135,11 @@ void BackupFolder::remove_unnamed_files() {
   }
 }
 
-// It isn't synced until the commit. One that a power cut has spoilt fails its digest, and is written again.
+// It isn't synced until the commit. One that a failed run has left may be sound only in the system's cache.
 Digest BackupFolder::put_piece(ByteView bytes, Copies copies) {
   const Digest digest = sha256(bytes);
   for (const std::string& path : paths_of_piece(digest, copies)) {
-    if (read_piece(*disk_, path, digest)) continue;
+    if (!kept_pieces_.insert(path).second && read_piece(*disk_, path, digest)) continue;
     fs::create_directories((path_ / path).parent_path());
     write_file(path_ / path, as_text(bytes), true);
   }

@@ -8,8 +8,10 @@
 // such a run may have added to them.
 
 #include <map>
+#include <set>
 
 #include "archive/window_set.hpp"
+#include "base/file_system_sync.hpp"
 #include "store/read/side_files.hpp"
 #include "store/summaries/summary_files.hpp"
 
@@ -25,10 +27,18 @@ struct FileCopy {
   MERIDIAN_FIELDS(source, pieces)
 };
 
+// A site can't be restored without its own files, so their pieces are kept twice. So are the logbook's.
+enum class Copies : std::uint8_t { one = 1, two = 2 };
+
 struct StoreCopy {
+  // No store can have this name. Its files are merged logbooks that couldn't be read.
+  static constexpr const char* earlier_runs = "an earlier run";
+
   std::string name;
   std::vector<FileCopy> side_files;
   MERIDIAN_FIELDS(name, side_files)
+
+  [[nodiscard]] Copies copies() const { return name == earlier_runs ? Copies::two : Copies::one; }
 };
 
 // The stores' fingerprints of a window or a page, sorted. The backup has all that they stand for.
@@ -77,9 +87,6 @@ struct Manifest {
   [[nodiscard]] std::string times_of(WindowSpan span) const;  // "from TIME to TIME"
 };
 
-// A site can't be restored without its own files, so their pieces are kept twice. So are the logbook's.
-enum class Copies : std::uint8_t { one = 1, two = 2 };
-
 // It is told of each damaged file, in a sentence that begins with its path in the backup.
 using OnDamage = std::function<void(const std::string& what)>;
 
@@ -108,9 +115,13 @@ class BackupFolder {
   void write_index(PageEntry page, const PageIndex& index);
 
  private:
+  void lock(const std::filesystem::path& path, const char* mode, Use use);
+
   std::filesystem::path path_;
-  std::unique_ptr<std::FILE, int (*)(std::FILE*)> lock_{nullptr, std::fclose};
+  std::vector<std::unique_ptr<std::FILE, int (*)(std::FILE*)>> locks_;
   std::unique_ptr<Disk> disk_;
+  std::optional<FileSystemSync> file_system_;
+  std::set<std::string> kept_pieces_;  // The manifest's, and those that have been written since.
   Manifest manifest_;
 };
 

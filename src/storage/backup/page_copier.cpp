@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "archive/block_codec.hpp"
 #include "archive/quorum.hpp"
 #include "archive/receipts/messages.hpp"
 
@@ -48,6 +49,18 @@ bool fetch_into(WindowCopy& copy, Window window, Sources& sources,
   return has_all;
 }
 
+// It takes only what that run added. What it removed, perhaps as it was pruning, was never committed.
+void take_up(const PageIndex& cut_short, PageIndex& index) {
+  for (const WindowEntry& later : cut_short.windows) {
+    const auto entry = std::ranges::lower_bound(index.windows, later.window, {}, &WindowEntry::window);
+    if (entry == index.windows.end() || entry->window != later.window) {
+      index.windows.insert(entry, later);
+    } else if (std::ranges::includes(later.generations, entry->generations)) {
+      *entry = later;
+    }
+  }
+}
+
 }  // namespace
 
 void add_prints(std::span<const archive::WindowSummary> summaries, std::map<Window, Prints>& prints) {
@@ -70,35 +83,35 @@ PageEntry PageCopier::copy(PageEntry page, const Prints& prints) {
       !with_new_receipts_.overlaps(span) && (!prunes(span) || committed->windows.empty()))
     return page;
 
-  std::optional<PageIndex> index = folder_.read_index(next);  // From a run that was cut short.
-  if (!index) index = committed ? *committed : index_by_segments(folder_, page.page);
+  PageIndex index = committed ? *committed : index_by_segments(folder_, page.page);
+  if (const std::optional<PageIndex> cut_short = folder_.read_index(next)) take_up(*cut_short, index);
   std::map<Window, Prints> windows;
   for (const auto& [store, reply] :
        sources_.ask_all<archive::SurveyReply>(archive::Survey{.from = span.from, .until = span.until}))
     add_prints(reply.windows, windows);
-  for (const WindowEntry& entry : index->windows) windows.try_emplace(entry.window);
+  for (const WindowEntry& entry : index.windows) windows.try_emplace(entry.window);
   for (WindowSet left = WindowSet(span).shared_with(with_new_receipts_); !left.empty();)
     windows.try_emplace(left.take_first());
 
   auto checkpoint = std::chrono::steady_clock::now() + between_checkpoints;
   for (const auto& [window, at_stores] : windows) {
-    auto entry = std::ranges::lower_bound(index->windows, window, {}, &WindowEntry::window);
-    if (entry == index->windows.end() || entry->window != window)
-      entry = index->windows.insert(entry, {window});
+    auto entry = std::ranges::lower_bound(index.windows, window, {}, &WindowEntry::window);
+    if (entry == index.windows.end() || entry->window != window)
+      entry = index.windows.insert(entry, {window});
     if (std::ranges::includes(entry->prints, at_stores) && !options_.mends &&
         !with_new_receipts_.contains(window) &&
         (!prunes({window, window + 1}) || (entry->is_pruned && entry->prints == at_stores)))
       continue;
     *entry = copy_window(*entry, at_stores);
-    if (entry->generations.empty() && !entry->lacks_receipt) index->windows.erase(entry);
+    if (entry->generations.empty() && !entry->lacks_receipt) index.windows.erase(entry);
     if (std::chrono::steady_clock::now() < checkpoint) continue;
-    folder_.write_index(next, *index);
+    folder_.write_index(next, index);
     checkpoint = std::chrono::steady_clock::now() + between_checkpoints;
     options_.on_progress(site_.settings.rate.time_of(archive::first_slot_of(window)),
                          sources_.bytes_received());
   }
-  index->prints = unfinished_.overlaps(span) ? Prints{} : prints;
-  folder_.write_index(next, *index);
+  index.prints = unfinished_.overlaps(span) ? Prints{} : prints;
+  folder_.write_index(next, index);
   return next;
 }
 
@@ -110,15 +123,46 @@ WindowEntry PageCopier::copy_window(const WindowEntry& before, const Prints& pri
   const bool has_receipt = copy_receipt(window, copy);
   std::optional<bool> has_all;
   for (int listing = 0; listing < listings_max && !has_all; ++listing) has_all = copy_blocks(window, copy);
+  if (has_all == true) has_all = meets_receipt(window, copy);
+  if (copy.is_damaged() && (copy.has_damaged_blocks_again() || (has_all == true && is_all_at_stores(window))))
+    copy.forget_damage();
 
   WindowEntry after = copy.save();
+  if (copy.is_damaged()) unmended_.add({window, window + 1});
   after.lacks_receipt &= !has_receipt;
-  after.is_pruned = prunes({window, window + 1});
+  after.is_pruned = prunes({window, window + 1}) && !copy.is_damaged();
   after.prints = has_all.value_or(false) ? prints : Prints{};
   if (!has_receipt && (!prints.empty() || with_new_receipts_.contains(window)))
     unsettled_.add({window, window + 1});
   if (!has_all.value_or(false)) unfinished_.add({window, window + 1});
   return after;
+}
+
+// The stores' listings don't show what all of them have lost.
+bool PageCopier::meets_receipt(Window window, WindowCopy& copy) {
+  for (const archive::CountedBlock& listed : copy.read_receipt()) {
+    const store::Kind kind = store::kind_of_stream(listed.stream);
+    const std::optional<archive::Fingerprint> print = copy.fingerprint_of(listed.stream);
+    if (deleted_[kind].contains(window) || (print && archive::CountedBlock::print_of(*print) == listed.print))
+      continue;
+    const std::optional<archive::EncodedBlock> block = copy.read(listed.stream);
+    const auto held = block ? archive::counts_of(archive::decode_block(block->bytes)) : archive::SlotCounts{};
+    if (archive::includes(held, listed.counts())) continue;
+    deleted_ = sources_.ask_what_is_deleted().blocks;  // Retention goes on during a run.
+    if (!deleted_[kind].contains(window)) return false;
+  }
+  return true;
+}
+
+// Whether the stores, which have just given all that they have of the window, have all that the backup is to
+// keep.
+bool PageCopier::is_all_at_stores(Window window) {
+  const auto has = [&](store::Kind kind) {
+    return pruned_[kind].contains(window) || (!deleted_[kind].contains(window) && !doubted_.contains(window));
+  };
+  if (!std::ranges::all_of(store::kinds, has)) return false;
+  deleted_ = sources_.ask_what_is_deleted().blocks;
+  return std::ranges::all_of(store::kinds, has);
 }
 
 // True if some store of every shard vouched for it.

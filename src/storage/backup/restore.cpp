@@ -135,21 +135,29 @@ void fence_off_the_past(const Manifest& manifest, const fs::path& folder) {
     throw Error("can't write a ledger in {}", folder.string());
 }
 
+bool defines_site(const std::string& name) {
+  constexpr std::array others{site::config_name, site::authority_name, site::former_authorities_name,
+                              "ranges.csv"};
+  return std::filesystem::path(name).parent_path() == site::changes_name ||
+         std::ranges::count(site::unchanging_names, name) + std::ranges::count(others, name) > 0;
+}
+
 }  // namespace
 
-void restore_site_files(const BackupFolder& backup, const fs::path& folder, Secrets secrets,
-                        const OnDamage& on_damage) {
-  for (const FileCopy& file : backup.manifest().site_files) {
+void restore_site_files(const BackupFolder& backup, std::span<const FileCopy> files, const fs::path& folder,
+                        Secrets secrets, const OnDamage& on_damage) {
+  for (const FileCopy& file : files) {
+    if (secrets == Secrets::left_out && !defines_site(file.source.name)) continue;
     const fs::path path = place_for(file, folder);
     const bool is_credential = path.parent_path().filename() == site::credentials_name;
-    const bool is_secret = is_credential && path.extension() != ".crt";
     if (is_credential) fs::permissions(path.parent_path(), fs::perms::owner_all);
-    if (is_secret && secrets == Secrets::left_out) continue;
     std::string content;
-    if (!backup.read_file(file, Copies::two, "the site", on_damage,
-                          [&](ByteView bytes) { content += as_text(bytes); }))
+    if (backup.read_file(file, Copies::two, "the site", on_damage,
+                         [&](ByteView bytes) { content += as_text(bytes); })) {
+      write_file(path, content, is_credential && path.extension() != ".crt");
+    } else if (defines_site(file.source.name)) {
       throw Error("the backup has no sound copy of the site's {}", file.source.name);
-    write_file(path, content, is_secret);
+    }
   }
   // The second line tells two restores of one backup apart.
   write_file(folder / site::restored_name,

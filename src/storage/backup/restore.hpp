@@ -7,9 +7,10 @@ namespace meridian::backup {
 
 enum class Secrets : std::uint8_t { left_out, included };
 
-// Writes the site's own folder, marked as restored. Throws Error if some file of it has no sound copy.
-void restore_site_files(const BackupFolder& backup, const std::filesystem::path& folder, Secrets secrets,
-                        const OnDamage& on_damage);
+// Writes the site's own folder, marked as restored. Without its secrets, it gets only the settings, models
+// and changes. Throws Error if one of those has no sound copy, and leaves out any other such file.
+void restore_site_files(const BackupFolder& backup, std::span<const FileCopy> files,
+                        const std::filesystem::path& folder, Secrets secrets, const OnDamage& on_damage);
 
 // Fills empty data folders of stores and estimators, with the archive from the window `from` on.
 //

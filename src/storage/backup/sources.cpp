@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "archive/quorum.hpp"
+#include "archive/upkeep_messages.hpp"
 
 namespace meridian::backup {
 
@@ -43,6 +44,19 @@ std::map<NodeId, Bytes> Sources::exchange(const std::map<NodeId, Bytes>& request
   bytes_received_ += bytes;
   std::this_thread::sleep_until(began + from_seconds(static_cast<double>(bytes) / bytes_per_second_max_));
   return replies;
+}
+
+Deleted Sources::ask_what_is_deleted() {
+  Deleted deleted;
+  for (const auto& [store, outline] : ask_all<archive::Outline>(archive::AskOutline{}))
+    deleted.expired.add(archive::WindowSet(outline.expired));
+  deleted.blocks = {deleted.expired, deleted.expired};
+  for (const auto& [store, reply] : ask_all<store::SideFiles>(store::ListSideFiles{})) {
+    for (const store::Kind kind : store::kinds)
+      deleted.blocks[kind].add(archive::WindowSet(reply.thinned[kind]));
+    deleted.summaries.add(archive::WindowSet(reply.without_summaries));
+  }
+  return deleted;
 }
 
 bool Sources::have_all_despite(const std::set<NodeId>& damaged) const {

@@ -4,8 +4,17 @@
 
 #include "archive/messages.hpp"
 #include "archive/reader/reader.hpp"
+#include "archive/window_set.hpp"
+#include "store/read/side_files.hpp"
 
 namespace meridian::backup {
+
+// What retention has taken from the stores.
+struct Deleted {
+  archive::WindowSet expired;  // Every kind of block.
+  store::ByKind<archive::WindowSet> blocks;
+  archive::WindowSet summaries;
+};
 
 // The stores that one run copies from. Each has sealed all that it held at the start, and has run since. One
 // that fails is left out from then on. Calls block, and throw Error once the rest may lack something saved.
@@ -28,6 +37,8 @@ class Sources {
     for (const auto& [store, link] : links_) requests[store] = encode(request);
     return ask<Reply>(requests);
   }
+
+  Deleted ask_what_is_deleted();
 
   // Whether they have every saved item of a window between them, in which these have damage.
   [[nodiscard]] bool have_all_despite(const std::set<NodeId>& damaged) const;

@@ -3,6 +3,7 @@
 #include "archive/summaries/currency.hpp"
 #include "site/retention.hpp"
 #include "store/summaries/fetch.hpp"
+#include "store/unusable_files.hpp"
 
 namespace meridian::backup {
 
@@ -14,43 +15,80 @@ SummaryCopy::SummaryCopy(const BackupFolder& folder, SlotRate rate)
   files_.open();
 }
 
-void SummaryCopy::update(Sources& sources, const site::Site& site, const BackupOptions& options) {
-  for (const FamilyPage key : folder_.manifest().summaries) {
-    if ((options.mends || !files_.head(key)) && !is_sound(key, options.on_damage)) files_.drop_damage(key);
+WindowSet SummaryCopy::update(Sources& sources, const site::Site& site, const BackupOptions& options,
+                              const Deleted& deleted) {
+  std::map<FamilyPage, Offer> offers = ask_for_offers(sources, site);
+  const std::set<FamilyPage> had(folder_.manifest().summaries.begin(), folder_.manifest().summaries.end());
+  for (const FamilyPage key : had) offers.try_emplace(key);
+  WindowSet unmended;
+  for (const auto& [key, offer] : offers) {
+    const std::optional<PageHead> head = files_.head(key);
+    bool differs = offer.prints.size() > offer.prints.count(head.value_or(PageHead{}).state.print);
+    if (had.contains(key) && (options.mends || differs || !head) && !is_sound(key, options.on_damage)) {
+      if (!replaces(offer, key, deleted.summaries, options.prunes ? deleted.summaries : WindowSet{})) {
+        unmended_.insert(key);
+        unmended.add(key.span());
+        continue;
+      }
+      files_.give_up_unreadable(key);
+      differs = true;
+    }
+    if (differs) fetch(sources, key, offer, options.on_damage);
   }
-  for (const archive::Family family : archive::Family::all_of(site))
-    update(sources, site, family, options.on_damage);
+  return unmended;
 }
 
-void SummaryCopy::update(Sources& sources, const site::Site& site, archive::Family family,
-                         const OnDamage& on_damage) {
-  const archive::FamilyHome home(family, site);
-  std::map<NodeId, Bytes> requests;
-  for (const NodeId keeper : archive::possible_holders(site.shards[home.own_shard]))
-    requests[keeper] = encode(archive::AskSummaryStates{0, family, {home.windows}});
-  const auto replies = sources.ask<archive::SummaryStates>(requests);
-  if (site::RetentionTimes(site.settings).summaries_outlast_any() &&
-      !archive::include_all_saved_summaries(replies, site.shards[home.own_shard]))
-    throw Error("fewer than three stores that have all the summaries answer, so the backup stays as it was");
+std::map<FamilyPage, SummaryCopy::Offer> SummaryCopy::ask_for_offers(Sources& sources,
+                                                                     const site::Site& site) {
+  std::map<FamilyPage, Offer> offers;
+  for (const archive::Family family : archive::Family::all_of(site)) {
+    const archive::FamilyHome home(family, site);
+    std::map<NodeId, Bytes> requests;
+    for (const NodeId keeper : archive::possible_holders(site.shards[home.own_shard]))
+      requests[keeper] = encode(archive::AskSummaryStates{0, family, {home.windows}});
+    const auto replies = sources.ask<archive::SummaryStates>(requests);
+    if (site::RetentionTimes(site.settings).summaries_outlast_any() &&
+        !archive::include_all_saved_summaries(replies, site.shards[home.own_shard]))
+      throw Error(
+          "fewer than three stores that have all the summaries answer, so the backup stays as it was");
+    for (const auto& [keeper, states] : replies) {
+      for (const archive::PageState& state : states.pages) {
+        Offer& offer = offers[{family, state.page}];
+        offer.keepers.insert(keeper);
+        offer.prints.insert(state.print);
+        offer.made.add(WindowSet(state.made));
+        offer.undoubted.add(WindowSet(state.made).without(WindowSet(state.doubted)));
+      }
+    }
+  }
+  return offers;
+}
 
-  std::map<FamilyPage, std::set<NodeId>> differing;
-  for (const auto& [keeper, states] : replies) {
-    for (const archive::PageState& state : states.pages) {
-      const FamilyPage key{family, state.page};
-      if (state.print != files_.head(key).value_or(PageHead{}).state.print) differing[key].insert(keeper);
-    }
+bool SummaryCopy::replaces(const Offer& offer, FamilyPage key, const WindowSet& deleted,
+                           const WindowSet& pruned) const {
+  // Without its head, the page may have had any summary that the stores ever made.
+  WindowSet made = deleted.shared_with(WindowSet(key.span())), doubted;
+  made.add(offer.made);
+  if (const std::optional<PageHead> head = files_.head(key)) {
+    made = WindowSet(head->state.made);
+    doubted = WindowSet(head->state.doubted);
+  } else if (made.empty()) {
+    return false;
   }
-  for (const auto& [key, keepers] : differing) {
-    store::fetch_later_editions(std::bind_front(&Sources::exchange, &sources), keepers, key, true, {},
-                                files_);
-    try {
-      files_.add_up(key, {});  // Or five restored stores would have to, before they had caught up.
-    } catch (const Malformed&) {
-      is_sound(key, on_damage);
-    }
-    if (const std::optional<PageHead> head = files_.head(key)) files_.note_comparison(family, *head);
-    files_.save_head(key);
+  made = made.without(pruned);
+  return made.without(offer.made).empty() && made.without(doubted).without(offer.undoubted).empty();
+}
+
+void SummaryCopy::fetch(Sources& sources, FamilyPage key, const Offer& offer, const OnDamage& on_damage) {
+  store::fetch_later_editions(std::bind_front(&Sources::exchange, &sources), offer.keepers, key, true, {},
+                              files_);
+  try {
+    files_.add_up(key, {});  // Or five restored stores would have to, before they had caught up.
+  } catch (const Malformed&) {
+    is_sound(key, on_damage);
   }
+  if (const std::optional<PageHead> head = files_.head(key)) files_.note_comparison(key.family, *head);
+  files_.save_head(key);
 }
 
 std::vector<FamilyPage> SummaryCopy::pages_outside(const WindowSet& unkept) const {
@@ -58,18 +96,23 @@ std::vector<FamilyPage> SummaryCopy::pages_outside(const WindowSet& unkept) cons
   std::erase_if(pages, [&](FamilyPage key) {
     return WindowSet(files_.head(key).value_or(PageHead{}).state.made).without(unkept).empty();
   });
+  for (const FamilyPage key : unmended_) {
+    if (!files_.head(key)) pages.push_back(key);
+  }
   return pages;
 }
 
 void SummaryCopy::prune(const WindowSet& unkept) {
   for (const FamilyPage key : files_.pages()) {
+    if (unmended_.contains(key)) continue;
     if (!WindowSet(files_.head(key).value_or(PageHead{}).state.made).shared_with(unkept).empty())
       files_.remove(key, unkept);
   }
 }
 
 bool SummaryCopy::is_sound(FamilyPage key, const OnDamage& on_damage) {
-  const std::optional<std::string> file = files_.damaged_file(key);
+  std::optional<std::string> file = files_.names_of(key).front();
+  store::unless_unusable([&] { file = files_.damaged_file(key); });
   if (file) {
     on_damage(fmt::format("{} is damaged or missing. It holds summaries {}.", *file,
                           folder_.manifest().times_of(key.span())));

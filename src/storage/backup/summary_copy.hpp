@@ -11,7 +11,9 @@ class SummaryCopy {
  public:
   SummaryCopy(const BackupFolder& folder, SlotRate rate);
 
-  void update(Sources& sources, const site::Site& site, const BackupOptions& options);
+  // It leaves a damaged page alone unless the stores can replace all of it, and returns those pages' windows.
+  WindowSet update(Sources& sources, const site::Site& site, const BackupOptions& options,
+                   const Deleted& deleted);
   [[nodiscard]] std::vector<store::FamilyPage> pages_outside(const WindowSet& unkept) const;
   void prune(const WindowSet& unkept);
 
@@ -20,11 +22,21 @@ class SummaryCopy {
   void restore(const site::Site& site, NodeId store, const std::filesystem::path& folder);
 
  private:
-  void update(Sources& sources, const site::Site& site, archive::Family family, const OnDamage& on_damage);
+  struct Offer {
+    std::set<NodeId> keepers;
+    std::set<std::uint64_t> prints;
+    WindowSet made, undoubted;
+  };
+
+  static std::map<store::FamilyPage, Offer> ask_for_offers(Sources& sources, const site::Site& site);
+  [[nodiscard]] bool replaces(const Offer& offer, store::FamilyPage key, const WindowSet& deleted,
+                              const WindowSet& pruned) const;
+  void fetch(Sources& sources, store::FamilyPage key, const Offer& offer, const OnDamage& on_damage);
   bool is_sound(store::FamilyPage key, const OnDamage& on_damage);
 
   const BackupFolder& folder_;
   store::SummaryFiles files_;
+  std::set<store::FamilyPage> unmended_;
 };
 
 }  // namespace meridian::backup

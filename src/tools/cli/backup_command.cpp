@@ -4,7 +4,9 @@
 #include "cli/archive_options.hpp"
 #include "operations/restoration.hpp"
 #include "operations/roster/cluster_watch.hpp"
+#include "operations/site_files.hpp"
 #include "site/folder.hpp"
+#include "site/secrets.hpp"
 
 namespace meridian::cli::backup_command {
 namespace {
@@ -31,8 +33,10 @@ int take(Options& options) {
   if (options.backup.empty())
     throw Error("give the site's folder and the backup's, or `verify` and a backup's");
   changes::ChangeClient change_client = changes::open_change_client(options.site);
-  if (!std::filesystem::exists(options.site / site::authority_key_name) ||
-      change_client.identity().role != Role::administrator)
+  // A bundle has neither key, and the loss of one must not stop the archive's copy.
+  const bool has_keys = std::filesystem::exists(options.site / site::authority_key_name) ||
+                        std::filesystem::exists(site::mac_secrets_file(options.site, Role::estimator));
+  if (!has_keys || change_client.identity().role != Role::administrator)
     throw Error(
         "a backup has the site's keys, so an administrator takes it from the folder that `init` made");
   if (!change_client.site()->allows(site::Release::v0_4))
@@ -46,15 +50,16 @@ int take(Options& options) {
   };
   BackupFolder folder(options.backup, BackupFolder::Use::writing, options.copying.on_damage);
   const site::SitePtr site = change_client.site();
-  const auto update_folder = [&] {
+  const auto copy_site_files = [&](archive::Completeness& completeness) {
     change_client.refresh();
     if (site::read_changes(site->folder / site::changes_name).size() <
         change_client.site()->history->changes.size())
       throw Error("can't write the site's latest changes into {}", site->folder.string());
+    return operations::copy_site_files(*site, folder, completeness);
   };
   const backup::BackupResult result = backup::back_up(
       site, archive::dial_with(site, site::user_credential(*site)),
-      [&] { return operations::cluster_time(change_client); }, update_folder, folder, options.copying);
+      [&] { return operations::cluster_time(change_client); }, copy_site_files, folder, options.copying);
   fmt::print("Backed up what was saved by {}. This run fetched {:.1f} MB.\n",
              format_time(folder.manifest().taken), megabytes(result.bytes_fetched));
   return report(result.completeness);
@@ -71,6 +76,11 @@ int verify(const Options& options) {
   if (damaged > 0)
     throw Error(
         "it is damaged, as listed above. `meridian backup --mend` fetches again what the site still has");
+  const operations::FileFaults faults = operations::faults_in_site_files(folder);
+  for (const auto& [name, fault] : faults) fmt::print(stderr, "In the backup, {}.\n", fault);
+  if (!faults.empty())
+    throw Error(
+        "it was taken from a damaged folder, as listed above: mend the site's folder, and back it up again");
   fmt::print("All of it is sound.\n");
   return 0;
 }
@@ -105,11 +115,12 @@ int restore(const Options& options) {
   }
   const BackupFolder folder(options.backup, BackupFolder::Use::reading, restoring.on_damage);
   const std::string taken = format_time(folder.manifest().taken);
+  operations::RestoredSite restored;
   if (!options.machine.empty()) {
     const auto nodes = operations::restore_machine(folder, options.machine, options.site, restoring);
     nodes.empty() ? fmt::print("The nodes of {} need no data.\n", options.machine)
                   : fmt::print("Restored {} as of {}.\n", fmt::join(nodes, " and "), taken);
-  } else if (operations::restore_site(folder, options.site, restoring)->trial) {
+  } else if (restored = operations::restore_site(folder, options.site, restoring); restored.is_trial) {
     fmt::print("Restored the site as of {}. Start it with `meridian up {}`.\n", taken, options.site.string());
   } else {
     fmt::print(
@@ -117,6 +128,7 @@ int restore(const Options& options) {
         "  meridian restore {} /var/lib/meridian --machine NAME{}\n",
         taken, options.backup.string(), options.from.empty() ? "" : " --from " + format_time(restoring.from));
   }
+  for (const std::string& note : restored.notes) fmt::print("{}\n", note);
   if (damaged == 0) return 0;
   return report(archive::Completeness{{"the backup is damaged, and all that is sound was restored"}});
 }

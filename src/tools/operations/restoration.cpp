@@ -5,10 +5,15 @@
 #include "backup/restore.hpp"
 #include "node/status_links.hpp"
 #include "operations/access/access.hpp"
+#include "operations/access/authority.hpp"
 #include "operations/access/bundles.hpp"
+#include "operations/access/lost_secrets.hpp"
+#include "operations/access/station_keys.hpp"
+#include "operations/site_files.hpp"
 #include "site/folder.hpp"
 #include "site/gateway_list.hpp"
 #include "site/history/history.hpp"
+#include "site/retention.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -25,6 +30,7 @@ class StagedFolder {
       throw Error("{} is not empty, and a restore replaces nothing: move it away first", place_.string());
     fs::remove_all(path_);
     fs::create_directories(path_);
+    file_system_.emplace(path_);
   }
   StagedFolder(const StagedFolder&) = delete;
   StagedFolder& operator=(const StagedFolder&) = delete;
@@ -36,7 +42,7 @@ class StagedFolder {
   [[nodiscard]] const fs::path& path() const { return path_; }
 
   void put_in_place() const {
-    open_disk(path_)->sync_all();
+    file_system_->sync();
     fs::rename(path_, place_);
     open_disk(place_.parent_path())->sync_names();
   }
@@ -44,6 +50,7 @@ class StagedFolder {
  private:
   fs::path place_;
   fs::path path_;
+  std::optional<FileSystemSync> file_system_;
 };
 
 // Of every machine, if none is named.
@@ -82,9 +89,20 @@ void require_stopped(const site::Site& site) {
         fmt::join(running, ", "));
 }
 
+// The backup may have been taken under another credential, as the folder's own user was removed or has none.
+trust::Holder signer_of_restore(const site::Site& site) {
+  try {
+    trust::Holder own = load_holder(site::user_credential(site).holder_file);
+    const Identity user = own.facts().identity;
+    if (user.role == Role::administrator && !site.revoked_serials.contains(user.serial)) return own;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the authority's key serves as well.
+  }
+  return {issue_credentials(site, {{Role::administrator, "restore", ""}}).front().pem, ""};
+}
+
 // No cluster runs that could take this change, so it goes to the nodes in their bundles.
 site::SitePtr record_change(const site::SitePtr& site, const changes::Draft& draft) {
-  const trust::Holder holder = load_holder(site::user_credential(*site).holder_file);
+  const trust::Holder holder = signer_of_restore(*site);
   const Identity user = holder.facts().identity;
   const site::ChangePtr change = site::make_change(
       {site->history->next_sequence(), wall_clock(), user, user.name, user.role, "restored from a backup"},
@@ -118,26 +136,109 @@ void move_machines(const site::SitePtr& site, const std::map<std::string, std::s
   record_change(without_them, draft);
 }
 
+// The backup may have outlived the retention time, which may also be the very mistake that is being undone.
+void hold_the_archive(const site::SitePtr& site, const backup::Manifest& manifest, RestoredSite& restored) {
+  if (!site::RetentionTimes(site->settings).deletes_any()) return;
+  const Slot until = std::max(manifest.estimates_before, site->slot_at(wall_clock()));
+  record_change(site, {.actions = {site::SetHold{site::Hold{"restored", 0, until}}}});
+  restored.notes.emplace_back(
+      "The site has a retention time, so a hold keeps all that was restored. Once that time is right, end "
+      "the hold "
+      "with `meridian hold SITE restored --release --all`.");
+}
+
+// Takes out of `faults` those that it mends.
+void remake_mac_secrets(const site::Site& site, FileFaults& faults) {
+  site::MacSecrets secrets;
+  if (!faults.contains(site::mac_secrets_file("", Role::estimator))) {
+    secrets = site::estimators_secret(site).value();
+  } else if (std::ranges::none_of(site.station_keys, &Bytes::empty, &site::StationKey::public_key)) {
+    // No frame was ever proved by the lost one.
+    std::generate_n(std::back_inserter(secrets.generations), mac_generations_in_use(site),
+                    trust::random_secret);
+  } else {
+    return;
+  }
+  site::write_mac_secrets(site.folder, secrets);
+  for (const Role role : site::mac_roles) faults.erase(site::mac_secrets_file("", role));
+}
+
+// A holder that still has what it was given goes on using that.
+void reissue_lost_secrets(const site::SitePtr& site, FileFaults faults, RestoredSite& restored) {
+  remake_mac_secrets(*site, faults);
+  const LostSecrets ended = find_lost_secrets(*site);
+  changes::Draft draft;
+  if (!faults.contains(site::authority_key_name)) {
+    std::map<std::string, Applicant> applicants;
+    for (const trust::CertificateFacts& facts : live_certificates(*site)) {
+      const std::string holder = holder_name(facts.identity);
+      const fs::path file = site->credential_of(holder).holder_file;
+      const site::NodeSpec* node = site->find_node(holder);
+      if (faults.contains(file.lexically_relative(site->folder)) ||
+          std::ranges::count(ended.holders, holder) > 0)
+        applicants[holder] = {facts.identity.role, facts.identity.name, node != nullptr ? node->host : ""};
+    }
+    const auto each = applicants | std::views::values;
+    issue_into(draft, *site, {each.begin(), each.end()});
+  }
+  if (!faults.contains(site::mac_secrets_file("", Role::estimator))) {
+    std::set<StationId> stations(ended.stations.begin(), ended.stations.end());
+    for (const site::StationKey& key : site->station_keys) {
+      if (faults.contains(site::station_secret_file("", key.station))) stations.insert(key.station);
+    }
+    for (const StationId station : stations) replace_key_into(draft, *site, station);
+  }
+  if (!draft.actions.empty()) {
+    record_change(site, draft);
+    restored.notes.push_back(
+        fmt::format("The backup lacked a usable copy of {} of the site's certificates and keys, such as {}, "
+                    "so they were issued anew.",
+                    draft.secrets.size(), draft.secrets.begin()->first.filename().string()));
+  }
+}
+
+// A bundle can be made later, so none is worth the rest of the restore.
+void make_restored_bundles(const site::Site& site, const backup::OnDamage& on_damage) {
+  try {
+    if (!fs::exists(site.folder / site::authority_key_name))
+      throw Error("{} is missing", site::authority_key_name);
+    if (fault_in_authorities(site)) site::write_secrets(trusting_only_the_newest(site.folder));
+    if (const site::Fault fault = fault_in_secrets(site)) throw Error("{}", *fault);
+    refresh_bundles(site);
+  } catch (const std::runtime_error& error) {
+    on_damage(fmt::format("Not every bundle could be made: {}. Mend that, and run `meridian bundle`.",
+                          error.what()));
+  }
+}
+
 }  // namespace
 
-site::SitePtr restore_site(const backup::BackupFolder& backup, const fs::path& folder,
-                           const RestoreOptions& options) {
+RestoredSite restore_site(const backup::BackupFolder& backup, const fs::path& folder,
+                          const RestoreOptions& options) {
   const StagedFolder staged(folder);
-  backup::restore_site_files(backup, staged.path(), backup::Secrets::included, options.on_damage);
+  backup::restore_site_files(backup, backup.manifest().site_files, staged.path(), backup::Secrets::included,
+                             options.on_damage);
+  const FileFaults faults = faults_in_site_files(backup);
+  for (const auto& [name, fault] : faults) options.on_damage(fmt::format("In the backup, {}.", fault));
+  RestoredSite restored;
+  reissue_lost_secrets(site::load_site(staged.path()), faults, restored);
   if (!options.hosts.empty()) move_machines(site::load_site(staged.path()), options.hosts);
+  hold_the_archive(site::load_site(staged.path()), backup.manifest(), restored);
   const site::SitePtr site = site::load_site(staged.path());
   if (!options.hosts.empty())
     write_file(site->folder / site::gateways_name, site::format_gateway_list(*site));
-  refresh_bundles(*site);
+  make_restored_bundles(*site, options.on_damage);
+  restored.is_trial = site->trial;
   if (site->trial) restore_nodes(backup, *site, "", options);
   staged.put_in_place();
-  return site;
+  return restored;
 }
 
 std::vector<std::string> restore_machine(const backup::BackupFolder& backup, const std::string& machine,
                                          const fs::path& data_root, const RestoreOptions& options) {
   const StagedFolder scratch(data_root / "roster");
-  backup::restore_site_files(backup, scratch.path(), backup::Secrets::left_out, options.on_damage);
+  backup::restore_site_files(backup, backup.manifest().site_files, scratch.path(), backup::Secrets::left_out,
+                             options.on_damage);
   site::Site site = *site::load_site(scratch.path());
   site.data_root = fs::absolute(data_root);
   if (std::ranges::count(site.nodes, machine, &site::NodeSpec::machine) == 0)

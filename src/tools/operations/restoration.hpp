@@ -15,9 +15,15 @@ struct RestoreOptions {
   backup::OnDamage on_damage;
 };
 
+struct RestoredSite {
+  bool is_trial = false;
+  std::vector<std::string>
+      notes;  // Sentences on what it changed, and what the administrator is to do about that.
+};
+
 // The site's own folder and its bundles. A trial site gets its nodes' data too.
-site::SitePtr restore_site(const backup::BackupFolder& backup, const std::filesystem::path& folder,
-                           const RestoreOptions& options);
+RestoredSite restore_site(const backup::BackupFolder& backup, const std::filesystem::path& folder,
+                          const RestoreOptions& options);
 
 // The data of one machine's nodes. Returns the names of those that have any.
 std::vector<std::string> restore_machine(const backup::BackupFolder& backup, const std::string& machine,

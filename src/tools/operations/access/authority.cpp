@@ -16,14 +16,14 @@ std::string newest_certificate(const fs::path& folder) {
   throw Error("{} is missing: this runs in the folder that `meridian init` made", key_file.string());
 }
 
+}  // namespace
+
 site::SecretFiles trusting_only_the_newest(const fs::path& folder) {
   const fs::path former = folder / site::former_authorities_name;
   const fs::path trusted = folder / site::authority_name;
   return {{former, (fs::exists(former) ? read_file(former) : "") + read_file(trusted)},
           {trusted, newest_certificate(folder)}};
 }
-
-}  // namespace
 
 site::Fault fault_in_authorities(const site::Site& site, const std::filesystem::path& users_file) {
   const auto is_of_authority = [](const site::ChangePtr& change) {

@@ -18,4 +18,7 @@ site::Fault fault_in_authorities(const site::Site& site, const std::filesystem::
 // Refuses while a certificate in force is an older authority's.
 void retire_authorities(changes::ChangeClient& change_client, const std::string& note);
 
+// The files by which a folder trusts no authority but the one whose key it has.
+site::SecretFiles trusting_only_the_newest(const std::filesystem::path& folder);
+
 }  // namespace meridian::operations

@@ -49,6 +49,13 @@ bool is_revoked_newcomer(const site::Site& site, const fs::path& secret) {
          revocations_for(site, secret.stem()).empty();
 }
 
+// People leave other things beside the bundles, such as a copy of one, or the archive that they sent it in.
+bool is_users_bundle(const site::Site& site, const fs::path& entry) {
+  const fs::path secret = site.credential_of(entry.filename()).holder_file;
+  return fs::is_directory(entry) && (fs::exists(secret) || is_revoked_newcomer(site, secret) ||
+                                     !revocations_for(site, entry.filename()).empty());
+}
+
 // A bundle that exists is updated in place, since a node may be running from it.
 fs::path bundle_credentials(const site::Site& site, const fs::path& name, std::set<fs::path> secrets) {
   std::erase_if(secrets, [&](const fs::path& secret) {
@@ -89,10 +96,7 @@ fs::path make_bundle(const site::Site& site, const fs::path& name, const std::se
     if (fs::exists(site.folder / file)) update_file(site.folder / file, bundle / file);
   }
   // These never change, and as links a thousand bundles take the room of one.
-  for (const char* file :
-       {site::case_name, site::stations_name, site::channels_name, site::breakers_name, site::limits_name,
-        site::exact_phasors_name, site::cells_name, site::station_cells_name, site::station_shards_name,
-        site::station_keys_name, site::certificates_name}) {
+  for (const char* file : site::unchanging_names) {
     if (fs::exists(site.folder / file) && !fs::exists(bundle / file))
       fs::create_hard_link(site.folder / file, bundle / file);
   }
@@ -100,7 +104,8 @@ fs::path make_bundle(const site::Site& site, const fs::path& name, const std::se
   for (const fs::path& change : entries_of(site.folder / site::changes_name)) {
     const fs::path copy = bundle / site::changes_name / change.filename();
     std::error_code missing;
-    if (change.has_extension() || fs::file_size(copy, missing) == fs::file_size(change)) continue;
+    if (change.has_extension() || !fs::is_regular_file(change)) continue;
+    if (fs::file_size(copy, missing) == fs::file_size(change)) continue;
     fs::create_directories(copy.parent_path());
     fs::copy_file(change, copy, fs::copy_options::overwrite_existing);
   }
@@ -231,8 +236,9 @@ void refresh_bundles(const site::Site& site) {
     for (const std::string& machine : machines) bundle_machine(site, machine);
     bundle_stations(site, {});
   }
-  for (const fs::path& bundle : entries_of(site.folder / "bundles" / "users"))
-    bundle_user(site, bundle.filename());
+  for (const fs::path& bundle : entries_of(site.folder / "bundles" / "users")) {
+    if (is_users_bundle(site, bundle)) bundle_user(site, bundle.filename());
+  }
   refresh_agents(site);
 }
 

@@ -34,17 +34,32 @@ bool is_void_key(const site::Site& site, StationId station) {
 
 }  // namespace
 
-LostSecrets find_lost_secrets(const site::Site& site) {
-  LostSecrets lost;
-  std::set<std::string> needed;
-  for (const site::NodeSpec& node : site.nodes) needed.insert(node.name);
-  std::set<StationId> signers;
+NeededSecrets find_needed_secrets(const site::Site& site) {
+  NeededSecrets needed;
+  for (const site::NodeSpec& node : site.nodes) needed.holders.insert(node.name);
   for (const site::ModelVersion& version : site.models.from(site::slot_for_commands(site, wall_clock()))) {
     for (const grid::Station& station : version.model->stations) {
-      needed.insert(fmt::format("station-{}", station.id));
-      if (station.is_signed()) signers.insert(station.id);
+      needed.holders.insert(fmt::format("station-{}", station.id));
+      if (station.is_signed()) needed.signers.insert(station.id);
     }
   }
+  return needed;
+}
+
+std::size_t mac_generations_in_use(const site::Site& site) {
+  std::size_t count = 1;
+  for (const site::ChangePtr& change : site.history->changes) {
+    for (const site::Action& action : change->actions) {
+      if (const auto* renewal = std::get_if<site::NoteMacSecret>(&action))
+        count = std::max<std::size_t>(count, renewal->generation + 1);
+    }
+  }
+  return count;
+}
+
+LostSecrets find_lost_secrets(const site::Site& site) {
+  LostSecrets lost;
+  const auto [needed, signers] = find_needed_secrets(site);
   // Only what was issued after the site was made can be missing from a backup.
   std::set<std::string> renewed;
   for (const site::NoteCertificate& noted : site.history->certificates) {
@@ -78,14 +93,7 @@ LostSecrets find_lost_secrets(const site::Site& site) {
 
 site::Fault fault_in_mac_secret(const site::Site& site) {
   const std::optional<site::MacSecrets> held = site::estimators_secret(site);
-  const auto is_newer = [&](const site::Action& action) {
-    const auto* renewal = std::get_if<site::NoteMacSecret>(&action);
-    return renewal != nullptr && renewal->generation >= held->generations.size();
-  };
-  const auto renews = [&](const site::ChangePtr& change) {
-    return std::ranges::any_of(change->actions, is_newer);
-  };
-  if (!held || std::ranges::none_of(site.history->changes, renews)) return {};
+  if (!held || held->generations.size() >= mac_generations_in_use(site)) return {};
   return fmt::format("{} is older than the keys in use: copy it back from an estimator's machine",
                      site::mac_secrets_file(site.folder, Role::estimator).string());
 }

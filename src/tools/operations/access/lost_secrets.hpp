@@ -7,6 +7,15 @@
 
 namespace meridian::operations {
 
+// Of the nodes, and of the stations of today's model and those to come.
+struct NeededSecrets {
+  std::set<std::string> holders;
+  std::set<StationId> signers;
+};
+
+NeededSecrets find_needed_secrets(const site::Site& site);
+std::size_t mac_generations_in_use(const site::Site& site);
+
 struct LostSecrets {
   std::vector<std::string> holders;  // Its certificate is revoked, and they have a newer one.
   std::vector<StationId> stations;   // Its key has been ended, and they have a newer one.

@@ -109,6 +109,24 @@ void require_newest_key_kept(const site::Site& site, StationId station) {
       site::station_secret_file(site.folder, station).string());
 }
 
+// The lost site may have used the next numbers after its backup, and so may an earlier restore of that
+// backup. A frame under such a key must not pass for a forgery under a new one. The gap is small, as the high
+// byte of a MAC key's number is taken.
+int key_ids_to_skip(const site::Site& site, StationId station) {
+  constexpr int skipped_least = 16;
+  constexpr int skipped_spread = 32;
+  const std::optional<Instant> restored = site::restored_at(site);
+  const auto is_its_key = [&](const site::Action& action) {
+    const auto* addition = std::get_if<site::AddStationKey>(&action);
+    return addition != nullptr && addition->key.station == station;
+  };
+  const auto has_skipped = [&](const site::ChangePtr& change) {
+    return change->by.issued >= restored && std::ranges::any_of(change->actions, is_its_key);
+  };
+  if (!restored || std::ranges::any_of(site.history->changes, has_skipped)) return 0;
+  return skipped_least + trust::random_secret().front() % skipped_spread;
+}
+
 site::MacSecrets issuers_secrets(const site::Site& site) {
   if (auto secrets = site::estimators_secret(site)) return std::move(*secrets);
   throw Error("{} is missing: keys are made in the folder that `meridian init` made",
@@ -132,6 +150,7 @@ void next_key_into(changes::Draft& draft, const site::Site& site, const grid::St
   int key_id = keys.empty() ? 1 : keys.back().key_id + 1;
   const grid::Signing kind = kind_of_key(site, station);
   if (kind == grid::Signing::mac) key_id = std::max(key_id, estimators.first_key_id_of_newest());
+  key_id += key_ids_to_skip(site, station.id);
   if (key_id > 0xFFFF) throw Error("station {} has used all its key ids", station.id);
   const auto secret = site::make_station_secret(station.id, kind, static_cast<std::uint16_t>(key_id),
                                                 estimators, trust::random_secret());
@@ -139,8 +158,12 @@ void next_key_into(changes::Draft& draft, const site::Site& site, const grid::St
   draft.secrets[site::station_secret_file(site.folder, station.id)] = site::format_station_secret(secret);
 }
 
+void replace_key_into(changes::Draft& draft, const site::Site& site, StationId station) {
+  next_key_into(draft, site, signer_of(site, station));
+}
+
 void replace_lost_keys_into(changes::Draft& draft, const site::Site& site) {
-  for (const StationId id : find_lost_secrets(site).stations) next_key_into(draft, site, signer_of(site, id));
+  for (const StationId id : find_lost_secrets(site).stations) replace_key_into(draft, site, id);
 }
 
 void require_newest_secret_at_nodes(const changes::ChangeClient& change_client, const changes::Draft& draft) {

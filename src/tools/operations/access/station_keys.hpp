@@ -34,4 +34,7 @@ std::size_t rotate_keys(changes::ChangeClient& change_client, const std::vector<
 std::size_t retire_keys(changes::ChangeClient& change_client, const std::vector<StationId>& stations,
                         std::optional<Instant> from, Duration patience, const std::string& note);
 
+// For a station that has had a key.
+void replace_key_into(changes::Draft& draft, const site::Site& site, StationId station);
+
 }  // namespace meridian::operations

@@ -9,6 +9,7 @@
 #include "operations/access/access.hpp"
 #include "operations/local/local_nodes.hpp"
 #include "operations/status.hpp"
+#include "operations/temporary_folder.hpp"
 #include "site/config_file.hpp"
 #include "site/folder.hpp"
 
@@ -92,23 +93,6 @@ site::SitePtr prepare_site(DemoOptions& options) {
   return site;
 }
 
-class TemporaryFolder {
- public:
-  TemporaryFolder() {
-    std::string pattern = fs::temp_directory_path() / "meridian-demo-XXXXXX";
-    if (mkdtemp(pattern.data()) == nullptr) throw Error("could not make {}", pattern);
-    path = pattern;
-  }
-  TemporaryFolder(const TemporaryFolder&) = delete;
-  TemporaryFolder& operator=(const TemporaryFolder&) = delete;
-  ~TemporaryFolder() {
-    std::error_code ignored;
-    fs::remove_all(path, ignored);
-  }
-
-  fs::path path;
-};
-
 // A browser sends no fragment to the server, so the token stays out of logs.
 std::string address_for_operator(const site::SitePtr& site, const nlohmann::json& status) {
   std::string address = status.value("console", "");
@@ -152,7 +136,7 @@ int run_demo(DemoOptions options) {
   setvbuf(stdout, nullptr, _IOLBF, 0);
   std::optional<TemporaryFolder> temporary;
   Children children;
-  if (options.site.folder.empty()) options.site.folder = temporary.emplace().path;
+  if (options.site.folder.empty()) options.site.folder = temporary.emplace("meridian-demo").path;
   const site::SitePtr site = prepare_site(options);
   LocalNodes nodes(site, {.log_to_files = true}, children);
   std::vector<std::string> simulate{"simulate", site->folder};

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/disk.hpp"
+#include "base/file_system_sync.hpp"
 #include "cells/cut.hpp"
 #include "grid/case_report.hpp"
 #include "grid/generator.hpp"
@@ -158,7 +158,6 @@ void write_credentials(site::Site& site) {
 void write_bundles(const site::Site& site) {
   refresh_bundles(site);
   for (const Applicant& user : first_users) bundle_user(site, user.name);
-  site::sync_file_system(site.folder);  // The authority's key can't be made again.
 }
 
 }  // namespace
@@ -186,11 +185,15 @@ NewSite init_site(const InitOptions& options) {
   fs::create_directories(options.folder);
   site.folder = fs::canonical(options.folder);
   try {
+    const FileSystemSync file_system(site.folder);
     write_credentials(site);
     site::write_site(site);
     made.site = site::load_site(site.folder);
     site::record_exact_phasors(*made.site);
-    if (!site.trial) write_bundles(*made.site);
+    if (!site.trial) {
+      write_bundles(*made.site);
+      file_system.sync();  // The authority's key can't be made again.
+    }
   } catch (const std::exception&) {
     for (const char* entry : site_entries) fs::remove_all(site.folder / entry);
     throw;

@@ -1,0 +1,187 @@
+"""No run makes a backup worse, a sound one restores, and the restored site keeps what it was given."""
+
+import fcntl
+import random
+import shutil
+import time
+from datetime import datetime, timezone
+
+import pytest
+from harness import ROOT, meridian, read_rows, wait_for
+from test_backup import flip, span, wait_caught_up, without_paths
+from test_devices import expect_archived, make_device, make_site  # noqa: F401
+
+RATE = 120
+
+
+def verify(backup):
+    return meridian("backup", "verify", backup, check=False)
+
+
+def restore(cluster, backup):
+    cluster.close()
+    shutil.rmtree(cluster.folder)
+    done = meridian("restore", backup, cluster.folder)
+    cluster.up()
+    wait_caught_up(cluster)
+    return done
+
+
+def frames(cluster, window):
+    times = (datetime.fromtimestamp(one * 512 / RATE - 0.001, timezone.utc) for one in (window, window + 1))
+    return without_paths(cluster.run("export", *span(*times), "--format", "frames", check=False).stdout)[1:]
+
+
+@pytest.fixture
+def with_a_window(make_cluster):
+    """A running site, and a full window that has its receipt."""
+    cluster = make_cluster("--grid", ROOT / "examples/five-buses/grid.raw", "--rate", RATE)
+    cluster.up()
+    cluster.simulate()
+    cluster.wait_ready()
+    wait_caught_up(cluster)
+    window = int(time.time() * RATE) // 512 + 1
+    wait_for(lambda: len(list(cluster.folder.glob(f"data/*/receipts/*/{window + 1:012}"))) == 5, "receipts")
+    wait_for(lambda: time.time() > (window + 1) * 512 / RATE + 23, "the last version of an estimate")
+    return cluster, window
+
+
+def test_a_backup_keeps_its_good_keys_and_restores_beside_stray_files(idle_cluster, tmp_path):
+    cluster, backup = idle_cluster, tmp_path / "backup"
+    wait_caught_up(cluster)
+    cluster.run("user add", "ana", "--role", "operator")
+
+    def serials():
+        return {row.split()[2] for row in cluster.run("user list").stdout.splitlines() if row[:4] == "ana "}
+
+    first = serials()
+    cluster.run("credential renew", "ana")
+    cluster.run("credential revoke", *(serials() - first))
+    users = cluster.folder / "bundles/users"
+    (users / "ana.zip").write_text("sent by mail")
+    shutil.copytree(users / "ana", users / "ana (copy)")
+    cluster.run("backup", backup)
+    with (backup / "lock").open() as lock:  # As another machine's reader shows over NFS.
+        fcntl.flock(lock, fcntl.LOCK_SH)
+        assert "another command is using" in cluster.run("backup", backup, check=False).stderr
+
+    def change_a_digit(file):
+        text = file.read_text()
+        file.write_text(text[:-2] + ("1" if text[-2] == "0" else "0") + "\n")
+
+    signer = read_rows(cluster.folder / "station_keys.csv")[0]["station"]
+    spoilers = {
+        "credentials/estimators.key": change_a_digit,
+        f"credentials/station-{signer}.key": change_a_digit,
+        "credentials/authority.key": lambda file: file.unlink(),
+        "credentials/stores.key": lambda file: file.write_text(""),
+        "credentials/store-1.pem": lambda file: shutil.copy(file.with_name("store-2.pem"), file),
+        f"credentials/station-{signer}.pem": lambda file: file.write_bytes(file.read_bytes()[::-1]),
+        "channels.csv": lambda file: file.write_text("".join(file.read_text().splitlines(True)[:-1])),
+    }
+    good = {name: (cluster.folder / name).read_bytes() for name in spoilers}
+    for name, spoil in spoilers.items():
+        spoil(cluster.folder / name)
+        done = cluster.run("backup", backup, check=False)
+        assert done.returncode == 3 and f"the site's {name} is" in done.stderr
+    assert verify(backup).returncode == 0
+    restore(cluster, backup)
+    assert {name: (cluster.folder / name).read_bytes() for name in spoilers} == good
+    meridian("audit", users / "ana")
+
+
+def test_a_backup_says_so_when_the_stores_have_lost_saved_frames(with_a_window, tmp_path):
+    cluster, window = with_a_window
+    holders = {file.relative_to(cluster.folder).parts[1]
+               for file in cluster.folder.glob(f"data/**/{window:012}-*.segment")}
+    cluster.kill(*holders)
+    for file in cluster.folder.glob(f"data/**/{window:012}-*.segment"):
+        file.unlink()
+    for name in sorted(holders)[:3]:
+        shutil.rmtree(cluster.data_folder(name))
+    cluster.start(*holders)
+    wait_caught_up(cluster)
+    for _ in range(2):
+        done = cluster.run("backup", tmp_path / "backup", check=False)
+        assert done.returncode == 3 and "couldn't give all that was saved" in done.stderr
+
+
+def test_the_only_copy_outlasts_stopped_prunes_mending_and_the_restored_retention(with_a_window, tmp_path):
+    cluster, window = with_a_window
+    backup, chance = tmp_path / "backup", random.Random(52)
+    saved = frames(cluster, window)
+    assert len(saved) >= 512
+    cluster.run("backup", backup)
+
+    def restored_segments():
+        shutil.rmtree(tmp_path / "trial", ignore_errors=True)
+        meridian("restore", backup, tmp_path / "trial")
+        return [file.read_bytes() for file in sorted(tmp_path.glob(f"trial/data/**/{window:012}-*.segment"))]
+
+    def stop_a_prune():
+        indexes = set(backup.glob("archive/*/index-*[0-9]"))
+        wait_for(lambda: time.time() > (backup / "manifest").stat().st_mtime + 5, "a new window")
+        run = cluster.spawn("backup", backup, "--prune", "--mb-per-s", 0.03)
+        wait_for(lambda: set(backup.glob("archive/*/index-*[0-9]")) - indexes, "its first checkpoint")
+        run.kill()
+        assert run.wait() == -9
+
+    def mend_while_spoilt(pattern, place):
+        """The fault passes, as a bad cable's does."""
+        file = max(backup.glob(pattern), key=lambda one: one.stat().st_size)
+        flip(file, place)
+        done = cluster.run("backup", backup, "--mend", check=False)
+        assert done.returncode == 3 and "keeps its damaged files" in done.stderr
+        assert verify(backup).returncode == 1
+        flip(file, place)
+
+    at_first = restored_segments()
+    assert len(at_first) == 3
+    cluster.run("retention", 10)
+    wait_for(lambda: not list(cluster.folder.glob(f"data/**/{window:012}-*.segment")), "the window to go")
+    segment, page = f"archive/*/{window:012}-*.segment", next(backup.glob(f"archive/*/{window:012}-*")).parent
+    steps = [lambda: mend_while_spoilt(segment, chance.randrange(1000)),
+             lambda: mend_while_spoilt(segment, -1 - chance.randrange(40)),
+             lambda: mend_while_spoilt(f"summaries/{page.name}/*.index", 20),
+             lambda: cluster.run("key renew-secret")]
+    chance.shuffle(steps)
+    for step in [stop_a_prune, *steps]:
+        step()
+        cluster.run("backup", backup)
+        assert verify(backup).returncode == 0
+        assert restored_segments() == at_first
+
+    assert "--release" in restore(cluster, backup).stdout
+    cluster.simulate()
+    later = wait_for(lambda: [file for file in cluster.folder.glob("data/**/*.segment")
+                              if int(file.name[:12]) * 512 / RATE > (cluster.folder / "restored").stat().st_mtime + 1],
+                     "a new window")
+    wait_for(lambda: not list(cluster.folder.glob(f"data/**/{later[0].name[:12]}-*.segment")), "retention")
+    assert frames(cluster, window) == saved
+    cluster.run("hold", "restored", "--release", "--all")
+    wait_for(lambda: not frames(cluster, window), "the hold to end")
+
+
+def test_frames_under_keys_from_after_the_backup_wait_for_new_keys(make_site, make_device, tmp_path):  # noqa: F811
+    device = make_device(60, [1, 2])
+    cluster = make_site({1: {"signed": "yes"}, 2: {"signed": "mac"}})
+    cluster.up()
+    wait_caught_up(cluster)
+    bundle, field = cluster.run("bundle", "--stations", "1,2").stdout.strip(), tmp_path / "field"
+    cluster.run("backup", tmp_path / "backup")
+
+    def rotate():
+        cluster.run("key renew-secret")
+        cluster.run("key rotate")
+        shutil.copytree(bundle, field, dirs_exist_ok=True, copy_function=shutil.copy)
+
+    rotate()
+    restore(cluster, tmp_path / "backup")
+    own, cluster.folder = cluster.folder, field
+    cluster.spawn("agent", "1,2", device.address, "--spool", tmp_path / "spools")
+    cluster.folder = own
+    wait_for(lambda: len(device.delivered) > 240, "frames under the lost keys")
+    under_lost_keys = device.delivered[:]
+    rotate()
+    for station in 1, 2:
+        expect_archived(cluster, station, device.rate, under_lost_keys)
