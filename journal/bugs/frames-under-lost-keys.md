@@ -8,6 +8,6 @@
 
 **Fix.** A restored site's concentrators don't answer a signed station's frame that names an unknown key. A station's first key after a restore skips 16 to 47 numbers. An agent whose bundle has its present key, and lacks a waiting frame's earlier one, signs that frame again. The first idea was to skip hundreds of numbers, but the high byte of a MAC key's number names its secret.
 
-**Tests.** `test_frames_under_keys_from_after_the_backup_wait_for_new_keys`.
+**Tests.** `test_frames_under_keys_from_after_the_backup_wait`.
 
 **Cost.** Until they get new keys, those stations count as missing, and their spools grow. Two restores of one backup choose the same number for a station once in 32 times.

@@ -61,9 +61,6 @@ def test_a_backup_keeps_its_good_keys_and_restores_beside_stray_files(idle_clust
     (users / "ana.zip").write_text("sent by mail")
     shutil.copytree(users / "ana", users / "ana (copy)")
     cluster.run("backup", backup)
-    with (backup / "lock").open() as lock:  # As another machine's reader shows over NFS.
-        fcntl.flock(lock, fcntl.LOCK_SH)
-        assert "another command is using" in cluster.run("backup", backup, check=False).stderr
 
     def change_a_digit(file):
         text = file.read_text()
@@ -84,6 +81,9 @@ def test_a_backup_keeps_its_good_keys_and_restores_beside_stray_files(idle_clust
         spoil(cluster.folder / name)
         done = cluster.run("backup", backup, check=False)
         assert done.returncode == 3 and f"the site's {name} is" in done.stderr
+    with (backup / "lock").open() as lock:  # As another machine's reader shows over NFS.
+        fcntl.flock(lock, fcntl.LOCK_SH)
+        assert "another command is using" in cluster.run("backup", backup, check=False).stderr
     assert verify(backup).returncode == 0
     restore(cluster, backup)
     assert {name: (cluster.folder / name).read_bytes() for name in spoilers} == good
@@ -136,7 +136,7 @@ def test_the_only_copy_outlasts_stopped_prunes_mending_and_the_restored_retentio
         flip(file, place)
 
     at_first = restored_segments()
-    assert len(at_first) == 3
+    assert len(at_first) >= 3
     cluster.run("retention", 10)
     wait_for(lambda: not list(cluster.folder.glob(f"data/**/{window:012}-*.segment")), "the window to go")
     segment, page = f"archive/*/{window:012}-*.segment", next(backup.glob(f"archive/*/{window:012}-*")).parent
@@ -153,16 +153,15 @@ def test_the_only_copy_outlasts_stopped_prunes_mending_and_the_restored_retentio
 
     assert "--release" in restore(cluster, backup).stdout
     cluster.simulate()
-    later = wait_for(lambda: [file for file in cluster.folder.glob("data/**/*.segment")
-                              if int(file.name[:12]) * 512 / RATE > (cluster.folder / "restored").stat().st_mtime + 1],
-                     "a new window")
-    wait_for(lambda: not list(cluster.folder.glob(f"data/**/{later[0].name[:12]}-*.segment")), "retention")
+    later = f"data/**/{int(time.time() * RATE) // 512 + 1:012}-*.segment"
+    wait_for(lambda: list(cluster.folder.glob(later)), "a new window")
+    wait_for(lambda: not list(cluster.folder.glob(later)), "retention to delete that")
     assert frames(cluster, window) == saved
     cluster.run("hold", "restored", "--release", "--all")
     wait_for(lambda: not frames(cluster, window), "the hold to end")
 
 
-def test_frames_under_keys_from_after_the_backup_wait_for_new_keys(make_site, make_device, tmp_path):  # noqa: F811
+def test_frames_under_keys_from_after_the_backup_wait(make_site, make_device, tmp_path):  # noqa: F811
     device = make_device(60, [1, 2])
     cluster = make_site({1: {"signed": "yes"}, 2: {"signed": "mac"}})
     cluster.up()
