@@ -251,6 +251,7 @@ def test_a_backup_has_summaries_and_keeps_expired_frames_until_it_is_pruned(make
     unpruned = summary_bytes()
     cluster.simulate()
     cluster.run("retention", 5, "--estimates", 5, "--summaries", 5)
+    cluster.run("hold", "restored", "--release", "--all")
     wait_for(lambda: summary_bytes() < unpruned, "summaries to be pruned")
 
 
