@@ -476,10 +476,6 @@ void SummaryFiles::save_head(FamilyPage key) {
   unless_unusable([&] { disk_.create(file_of(key, "head"))->write_at(0, content); });
 }
 
-void SummaryFiles::drop_damage(FamilyPage key) {
-  if (head(key) || is_unreadable(key)) check_whole(key, Unreadable::throws);
-}
-
 bool SummaryFiles::stays_unreadable(FamilyPage key) {
   try {
     if (is_unreadable(key)) check_whole(key, Unreadable::throws);

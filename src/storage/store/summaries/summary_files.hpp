@@ -109,7 +109,6 @@ class SummaryFiles {
   void save_head(FamilyPage key);  // It spares the next start the index, and the comparison.
   // Checks some tables, each call the next, and drops the damaged. Returns the cost in bytes.
   std::uint64_t scrub(std::uint64_t random);
-  void drop_damage(FamilyPage key);
   // Tries the whole page again, if it couldn't be read. Nothing of such a page is dropped or overwritten.
   bool stays_unreadable(FamilyPage key);
   void give_up_unreadable(FamilyPage key);  // Once it is known that others can replace it.
