@@ -150,6 +150,7 @@ def test_the_only_copy_outlasts_stopped_prunes_mending_and_the_restored_retentio
         cluster.run("backup", backup)
         assert verify(backup).returncode == 0
         assert restored_segments() == at_first
+        assert not list(tmp_path.glob("trial/data/*/reserve"))
 
     assert "--release" in restore(cluster, backup).stdout
     cluster.simulate()

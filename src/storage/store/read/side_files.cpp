@@ -18,8 +18,8 @@ void add_side_files(Disk& disk, const std::string& folder, std::vector<SideFile>
 }  // namespace
 
 bool is_side_file(std::string_view name) {
-  constexpr std::array of_this_disk{"",      "receipts", "coverage", "origin",    "damage",
-                                    "probe", "compared", "intents",  "lost+found"};
+  constexpr std::array of_this_disk{"",      "receipts", "coverage", "origin",  "damage",
+                                    "probe", "compared", "intents",  "reserve", "lost+found"};
   constexpr std::array prefixes{".", "change-", "changes-", "ledger-"};
   constexpr std::array of_blocks{".segment", ".page", ".catalogue", ".log"};
   constexpr std::array unfinished{".draft", ".unfinished", ".aside"};
