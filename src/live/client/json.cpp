@@ -45,8 +45,9 @@ Json describe(const CellOutcome& cell) {
 }
 
 Json describe(const wire::AreaFrequency& area) {
-  return {
-      {"area", area.area}, {"status", to_string(area.status)}, {"hz", area.hz}, {"hz_per_s", area.hz_per_s}};
+  Json entry{{"area", area.area}, {"status", to_string(area.status)}};
+  if (!std::isnan(area.hz)) entry.update({{"hz", area.hz}, {"hz_per_s", area.hz_per_s}});
+  return entry;
 }
 
 Json describe(std::span<const wire::BusSection> sections) {

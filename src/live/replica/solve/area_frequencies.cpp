@@ -9,6 +9,7 @@ namespace meridian::estimator {
 namespace {
 
 using estimation::BusStatus;
+using Voice = AreaFrequencies::Voice;
 
 // Protection has taken every generator off well before these. The lowest suits 50 Hz whatever the model says,
 // as a MATPOWER case that states no frequency is taken to be of 60.
@@ -36,13 +37,40 @@ struct Claims {
 
   void add(const StationFrequency& frequency) {
     hz.push_back(frequency.hz);
-    if (std::abs(frequency.hz_per_s) <= rocof_max_hz_s) hz_per_s.push_back(frequency.hz_per_s);
+    if (!std::isnan(frequency.hz_per_s)) hz_per_s.push_back(frequency.hz_per_s);
   }
 };
 
-// `status` is the worst of their buses'. The tests of a station's phasors say nothing of its frequency, so
-// that status is earned only as far as the stations' number and signatures go.
-wire::AreaFrequency conclude(std::int32_t area, BusStatus status, Claims& all, Claims& signed_only) {
+// What unsigned stations earn for a median of theirs. It takes two speakers to check it, however many
+// stations one of them speaks for. `quantity` picks the one that is compared.
+BusStatus backing_of(const wire::AreaFrequency& median, std::span<const Voice> voices, const auto& quantity) {
+  const auto agrees = [&](const Voice& voice) { return !wire::disagree(quantity(voice.says), median); };
+  const auto first = std::ranges::find_if(voices, agrees);
+  if (first == voices.end()) return BusStatus::contested;
+  BusStatus status = BusStatus::unchecked;
+  for (const Voice& voice : voices) {
+    if (voice.speaker == first->speaker) continue;
+    if (agrees(voice)) return BusStatus::checked;
+    status = BusStatus::contested;
+  }
+  return status;
+}
+
+wire::AreaFrequency only_hz(StationFrequency own) { return {.hz = own.hz, .hz_per_s = no_value}; }
+wire::AreaFrequency only_rate(StationFrequency own) { return {.hz = no_value, .hz_per_s = own.hz_per_s}; }
+
+// Doubtful stations are heard only where there are no others. The tests of a station's phasors say nothing of
+// its frequency, so its bus's status is earned only as far as the stations' number and signatures go.
+wire::AreaFrequency measure(std::int32_t area, std::vector<Voice> voices) {
+  const auto in_doubt = [](const Voice& voice) { return voice.status >= BusStatus::contested; };
+  if (!std::ranges::all_of(voices, in_doubt)) std::erase_if(voices, in_doubt);
+  const BusStatus status = std::ranges::max(voices, {}, &Voice::status).status;
+  Claims all;
+  Claims signed_only;
+  for (const Voice& voice : voices) {
+    all.add(voice.says);
+    if (voice.is_signed) signed_only.add(voice.says);
+  }
   const Middle hz = middle_of(all.hz);
   const Middle hz_per_s = middle_of(all.hz_per_s);
   wire::AreaFrequency frequency{area, status, hz.median(), hz_per_s.median()};
@@ -50,7 +78,7 @@ wire::AreaFrequency conclude(std::int32_t area, BusStatus status, Claims& all, C
   bool is_split =
       wire::disagree({area, status, hz.low, hz_per_s.low}, {area, status, hz.high, hz_per_s.high});
   if (signed_only.hz.empty()) {
-    frequency.status = std::max(status, all.hz.size() == 1 ? BusStatus::unchecked : BusStatus::checked);
+    frequency.status = std::max({status, backing_of(frequency, voices, only_hz), backing_of(frequency, voices, only_rate)});
   } else {
     const wire::AreaFrequency as_signed{area, status, middle_of(signed_only.hz).median(),
                                         middle_of(signed_only.hz_per_s).median()};
@@ -61,23 +89,9 @@ wire::AreaFrequency conclude(std::int32_t area, BusStatus status, Claims& all, C
   return frequency;
 }
 
-// Stations at doubtful buses are heard only where there are no others.
-wire::AreaFrequency measure(std::int32_t area, std::span<const AreaFrequencies::Member> heard,
-                            const SlotInput& input, const estimation::State& state) {
-  const auto in_doubt = [&](const AreaFrequencies::Member& member) {
-    return state.buses[member.bus].status >= BusStatus::contested;
-  };
-  const bool has_sound = !std::ranges::all_of(heard, in_doubt);
-  BusStatus worst = BusStatus::anchored;
-  Claims all;
-  Claims signed_only;
-  for (const AreaFrequencies::Member& member : heard) {
-    if (has_sound && in_doubt(member)) continue;
-    worst = std::max(worst, state.buses[member.bus].status);
-    all.add(input.frequencies[member.station]);
-    if (member.is_signed) signed_only.add(input.frequencies[member.station]);
-  }
-  return conclude(area, worst, all, signed_only);
+bool is_live(Complex voltage_pu) { return !(std::norm(voltage_pu) < live_pu * live_pu); }
+bool is_live(const estimation::BusState& bus) {
+  return bus.status != BusStatus::unobservable && is_live(bus.voltage_pu);
 }
 
 std::vector<bool> used_channels(const grid::Model& model, const estimation::State& state) {
@@ -92,104 +106,150 @@ std::vector<bool> used_channels(const grid::Model& model, const estimation::Stat
   return used;
 }
 
+std::vector<bool> frozen_stations(const grid::Model& model, const estimation::State& state) {
+  std::vector<bool> frozen(model.stations.size());
+  for (const estimation::Finding& finding : state.findings) {
+    if (finding.reason != estimation::Reason::frozen_value) continue;
+    if (finding.subject == estimation::Subject::station) frozen[finding.index] = true;
+    if (finding.subject == estimation::Subject::channel) frozen[model.channels[finding.index].station] = true;
+  }
+  return frozen;
+}
+
 }  // namespace
 
-AreaFrequencies::AreaFrequencies(const grid::Model& model) : model_(model), islands_(model) {
-  for (grid::StationIndex station = 0; station < std::ssize(model.stations); ++station) {
-    const grid::Station& spec = model.stations[station];
-    channel_counts_.push_back(spec.channel_count);
-    if (spec.channel_count == 0) continue;
-    const grid::BusIndex bus = model.channels[spec.first_channel].bus;
-    areas_[model.network.buses[bus].area].members.push_back({station, bus, spec.is_signed()});
-  }
+AreaFrequencies::AreaFrequencies(const grid::Model& model, const grid::Structure& structure)
+    : model_(model), voltages_(model.stations.size()), islands_(model, structure) {
+  const std::vector<grid::Bus>& buses = model.network.buses;
   const auto is_own = [&](grid::BusIndex bus) {
     return !model.part || model.part->whole->cells.cell_of_bus(model.part->buses[bus]) == model.part->cell;
   };
-  for (grid::BusIndex bus = 0; bus < std::ssize(model.network.buses); ++bus) {
-    if (is_own(bus)) areas_[model.network.buses[bus].area].buses.push_back(bus);
+  std::map<grid::ChannelIndex, grid::BusIndex> moved;
+  for (const grid::Structure::Move& move : structure.moves) {
+    if (move.item == grid::Structure::Item::voltage_channel) moved[move.index] = move.to;
   }
-  // The few stations that a halo has of another cell's area must not speak for it.
-  std::erase_if(areas_, [&](const auto& area) {
-    return std::ranges::none_of(area.second.members, is_own, &Member::bus);
-  });
+  for (grid::ChannelIndex index = 0; index < std::ssize(model.channels); ++index) {
+    const grid::Channel& channel = model.channels[index];
+    if (channel.kind != grid::ChannelKind::voltage) continue;
+    voltages_[channel.station].push_back({index, moved.contains(index) ? moved[index] : channel.bus});
+    // The few stations that a halo has of another cell's area must not speak for it.
+    if (is_own(channel.bus)) areas_.try_emplace(buses[channel.bus].area);
+  }
+  const auto add_bus = [&](std::int32_t number, grid::BusIndex in_model) {
+    const auto area = areas_.find(buses[in_model].area);
+    if (area != areas_.end() && is_own(in_model))
+      area->second.buses.push_back(static_cast<grid::BusIndex>(numbers_.size()));
+    numbers_.push_back(number);
+    bus_areas_.push_back(buses[in_model].area);
+  };
+  for (grid::BusIndex bus = 0; bus < std::ssize(buses); ++bus) add_bus(buses[bus].number, bus);
+  for (const grid::Structure::Section& section : structure.sections) add_bus(section.number, section.bus);
+}
+
+// A device with no voltage goes on reporting some frequency. Nothing tells which of its voltages that comes
+// from, so it is in doubt unless all are live, and on one island.
+std::vector<Voice> AreaFrequencies::hear(const SlotInput& input, const estimation::State& state,
+                                         const std::vector<bool>& used,
+                                         const std::vector<std::int32_t>& labels) const {
+  const auto is_sound = [&](const Sensor& sensor) {
+    return used[sensor.channel] && is_live(input.readings.values_pu[sensor.channel]) &&
+           is_live(state_at(state, sensor.bus));
+  };
+  const std::vector<bool> frozen = frozen_stations(model_, state);
+  std::vector<Voice> voices;
+  voices.reserve(voltages_.size());
+  for (grid::StationIndex station = 0; station < std::ssize(voltages_); ++station) {
+    StationFrequency says = input.frequencies[station];
+    const bool is_possible = says.hz >= lowest_hz && says.hz <= highest_of_nominal * model_.network.nominal_hz;
+    const auto first = std::ranges::find_if(voltages_[station], is_sound);
+    if (!is_possible || first == voltages_[station].end()) continue;
+    if (std::abs(says.hz_per_s) > rocof_max_hz_s) says.hz_per_s = no_value;
+    const bool is_clear = !frozen[station] && std::ranges::all_of(voltages_[station], [&](const Sensor& one) {
+      return is_sound(one) && labels[one.bus] == labels[first->bus];
+    });
+    const std::int32_t via = state.sole_paths.empty() ? 0 : state.sole_paths[station];
+    voices.push_back({first->bus, is_clear ? state_at(state, first->bus).status : BusStatus::contested,
+                      says, model_.stations[station].is_signed(), via != 0 ? -via : station});
+  }
+  return voices;
 }
 
 wire::Frequencies AreaFrequencies::of(const SlotInput& input, const estimation::State& state) {
-  std::vector<std::int32_t> channels_used = channel_counts_;
-  for (const estimation::Finding& finding : state.findings) {
-    if (finding.verdict == estimation::Verdict::flagged) continue;
-    if (finding.subject == estimation::Subject::station) channels_used[finding.index] = 0;
-    if (finding.subject == estimation::Subject::channel)
-      --channels_used[model_.channels[finding.index].station];
+  const std::vector<bool> used = used_channels(model_, state);
+  const SynchronousIslands::Partition& switched = islands_.by_switching(state);
+  const std::vector<Voice> voices = hear(input, state, used, switched.labels);
+  for (auto& [number, area] : areas_) area.heard.clear();
+  for (const Voice& voice : voices) {
+    if (const auto area = areas_.find(bus_areas_[voice.bus]); area != areas_.end())
+      area->second.heard.push_back(voice);
   }
-  const auto counts = [&](const Member& member) {
-    const double own_hz = input.frequencies[member.station].hz;
-    return channels_used[member.station] > 0 && own_hz >= lowest_hz &&
-           own_hz <= highest_of_nominal * model_.network.nominal_hz;
-  };
 
   wire::Frequencies frequencies;
   bool has_dissent = false;
-  for (auto& [number, area] : areas_) {
-    area.heard.clear();
-    std::ranges::copy_if(area.members, std::back_inserter(area.heard), counts);
+  for (const auto& [number, area] : areas_) {
     if (area.heard.empty()) continue;
-    const float hz = frequencies.areas.emplace_back(measure(number, area.heard, input, state)).hz;
-    has_dissent = has_dissent || std::ranges::any_of(area.heard, [&](const Member& member) {
-                    return wire::disagree({.hz = hz}, {.hz = input.frequencies[member.station].hz});
+    const wire::AreaFrequency& whole = frequencies.areas.emplace_back(measure(number, area.heard));
+    has_dissent = has_dissent || std::ranges::any_of(area.heard, [&](const Voice& voice) {
+                    return wire::disagree(whole, only_hz(voice.says));
                   });
   }
   if (!has_dissent) {
-    split(islands_.by_switching(state), input, state, frequencies);
+    split(switched, voices, state, frequencies);
     return frequencies;
   }
   std::vector<SynchronousIslands::Measured> measured;
-  for (const auto& [number, area] : areas_) {
-    for (const Member& member : area.heard)
-      measured.push_back({member.bus, input.frequencies[member.station].hz});
-  }
-  split(islands_.by_frequency(state, used_channels(model_, state), measured), input, state, frequencies);
+  measured.reserve(voices.size());
+  for (const Voice& voice : voices) measured.push_back({voice.bus, voice.says.hz});
+  split(islands_.by_frequency(state, used, measured), voices, state, frequencies);
   return frequencies;
 }
 
-// The rest of a split area is the part that has most of its stations.
-void AreaFrequencies::split(const SynchronousIslands::Labels& labels, const SlotInput& input,
+// The rest of a split area is the part that has most of its stations. Readers give an unlisted bus that part's
+// frequency, so the live buses whose frequency is unknown are listed too, as a part with no value.
+void AreaFrequencies::split(const SynchronousIslands::Partition& partition, std::span<const Voice> voices,
                             const estimation::State& state, wire::Frequencies& frequencies) const {
-  // A device at a dead bus goes on reporting some frequency.
-  const auto is_live = [&](grid::BusIndex bus) {
-    return state.buses[bus].status != BusStatus::unobservable &&
-           !(std::norm(state.buses[bus].voltage_pu) < live_pu * live_pu);
+  const std::vector<std::int32_t>& labels = partition.labels;
+  if (labels.empty() || (std::ranges::max(labels) == 0 && partition.lone_hz.empty())) return;
+  const auto by_island = [&](std::span<const Voice> some) {
+    std::map<std::int32_t, std::vector<Voice>> sorted;
+    for (const Voice& voice : some) sorted[labels[voice.bus]].push_back(voice);
+    return sorted;
   };
-  if (labels.empty() || std::ranges::max(labels) == 0) return;
-  std::map<std::int32_t, std::vector<Member>> by_island;
-  for (const auto& [number, area] : areas_) {
-    for (const Member& member : area.heard) {
-      if (is_live(member.bus)) by_island[labels[member.bus]].push_back(member);
-    }
-  }
-  if (by_island.size() < 2) return;
+  const auto heard = by_island(voices);
 
   for (wire::AreaFrequency& whole : frequencies.areas) {
     const Area& area = areas_.at(whole.area);
-    std::map<std::int32_t, std::vector<Member>> own;
-    for (const Member& member : area.heard) {
-      if (is_live(member.bus)) own[labels[member.bus]].push_back(member);
-    }
-    if (own.empty()) continue;
+    const auto own = by_island(area.heard);
     const auto rest =
         std::ranges::max_element(own, {}, [](const auto& entry) { return entry.second.size(); });
-    std::map<std::int32_t, std::vector<std::int32_t>> apart;
+    if (own.size() > 1) whole = measure(whole.area, rest->second);
+    std::map<std::int32_t, wire::IslandFrequency> apart;
+    wire::IslandFrequency unknown{{whole.area, BusStatus::unobservable, no_value, no_value}};
+    bool has_unheard_island = false;
     for (const grid::BusIndex bus : area.buses) {
-      if (labels[bus] != rest->first && by_island.contains(labels[bus]))
-        apart[labels[bus]].push_back(model_.network.buses[bus].number);
+      const auto island = heard.find(labels[bus]);
+      if (island == heard.end()) {
+        if (!is_live(state_at(state, bus))) continue;
+        has_unheard_island = true;
+        unknown.buses.push_back(numbers_[bus]);
+        continue;
+      }
+      const bool is_apart = island->first != rest->first;
+      if (is_apart && !apart.contains(island->first)) apart[island->first] = {measure(whole.area, island->second)};
+      const wire::AreaFrequency& given = is_apart ? apart[island->first] : whole;
+      if (!partition.lone_hz.empty() && given.status < BusStatus::contested &&
+          wire::disagree(given, only_hz({partition.lone_hz[bus]}))) {
+        unknown.buses.push_back(numbers_[bus]);
+      } else if (is_apart) {
+        apart[island->first].buses.push_back(numbers_[bus]);
+      }
     }
-    if (apart.empty()) continue;
-    whole = measure(whole.area, rest->second, input, state);
+    std::erase_if(apart, [](const auto& part) { return part.second.buses.empty(); });
+    if (apart.empty() && unknown.buses.empty()) continue;
     frequencies.islands.push_back({whole});
-    for (auto& [island, buses] : apart) {
-      frequencies.islands.push_back({measure(whole.area, by_island[island], input, state), std::move(buses)});
-      whole.hold_against(frequencies.islands.back());
-    }
+    for (auto& [island, part] : apart) whole.hold_against(frequencies.islands.emplace_back(std::move(part)));
+    if (!unknown.buses.empty()) frequencies.islands.push_back(std::move(unknown));
+    if (has_unheard_island) whole.status = std::max(whole.status, BusStatus::contested);
   }
 }
 

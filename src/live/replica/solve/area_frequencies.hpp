@@ -8,34 +8,45 @@
 
 namespace meridian::estimator {
 
-// By increasing area. A station counts in the area of its first channel's bus, if any of its channels was
-// used and its frequency is one that a grid can have. An area with no such station is left out, and so is one
-// that a cell has only in its halo.
+// By increasing area. A station counts where the estimate used a live voltage of its own, if its frequency is
+// one that a grid can have. An area with no such station is left out, and so is one that a cell has only in
+// its halo.
 class AreaFrequencies {
  public:
-  struct Member {
-    grid::StationIndex station;
+  // A station that counts at one timestamp.
+  struct Voice {
     grid::BusIndex bus;
+    estimation::BusStatus status;  // The best that its word can earn.
+    StationFrequency says;
     bool is_signed;
+    std::int32_t speaker;  // The same for stations that one concentrator could have forged together.
   };
 
-  explicit AreaFrequencies(const grid::Model& model);  // The model must outlive it.
+  // The model must outlive it. Its states must have been solved with this structure.
+  explicit AreaFrequencies(const grid::Model& model, const grid::Structure& structure = {});
 
   [[nodiscard]] wire::Frequencies of(const SlotInput& input, const estimation::State& state);
 
  private:
+  struct Sensor {
+    grid::ChannelIndex channel;
+    grid::BusIndex bus;
+  };
   struct Area {
-    std::vector<Member> members;
-    std::vector<Member> heard;          // Those that count at this timestamp.
+    std::vector<Voice> heard;
     std::vector<grid::BusIndex> buses;  // The cell's own.
   };
 
-  void split(const SynchronousIslands::Labels& labels, const SlotInput& input, const estimation::State& state,
-             wire::Frequencies& frequencies) const;
+  [[nodiscard]] std::vector<Voice> hear(const SlotInput& input, const estimation::State& state,
+                                        const std::vector<bool>& used,
+                                        const std::vector<std::int32_t>& labels) const;
+  void split(const SynchronousIslands::Partition& partition, std::span<const Voice> voices,
+             const estimation::State& state, wire::Frequencies& frequencies) const;
 
   const grid::Model& model_;
+  std::vector<std::vector<Sensor>> voltages_;      // By station.
+  std::vector<std::int32_t> numbers_, bus_areas_;  // By bus, and then by section.
   std::map<std::int32_t, Area> areas_;
-  std::vector<std::int32_t> channel_counts_;  // By station.
   SynchronousIslands islands_;
 };
 

@@ -26,7 +26,7 @@ struct SolverLane::Engine {
   Engine(const switching::Setting& setting, estimation::EstimatorOptions options)
       : revision(options.revision),
         estimator(setting.model, options, setting.arrangement),
-        frequencies(*setting.model),
+        frequencies(*setting.model, setting.arrangement ? setting.arrangement->structure : grid::Structure{}),
         encoder(setting.model) {}
 
   // The value of `state`. One that was made ahead serves again, if nothing in it has changed.

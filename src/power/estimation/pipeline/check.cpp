@@ -199,6 +199,7 @@ void Check::list_findings() {
   hidden_splits_.append_findings(state_.findings);
   branches_.append_findings(intake_.bits(), remembered_, selection_, state_.findings);
   state_.lone_copies = intake_.lone_copies();
+  state_.sole_paths = intake_.sole_paths();
 }
 
 void Check::grade_selection() {
