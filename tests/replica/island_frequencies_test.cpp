@@ -74,7 +74,11 @@ TEST_F(IslandFrequencies, AreNotMadeByOneStationOrAgainstACurrentThatIsRead) {
   EXPECT_TRUE(measure(6, 61).islands.empty());
   leave_unread(size - 1);
   leave_unread(0);
-  EXPECT_EQ(at(measure(1, 61), 1), checked(60));
+  const wire::Summary estimate = measure(1, 61);
+  EXPECT_EQ(at(estimate, 1).second, "unobservable");
+  EXPECT_EQ(estimate.islands.at(1).buses, std::vector{1});
+  EXPECT_EQ(at(estimate, 2), checked(60));
+  EXPECT_EQ(estimate.frequencies.at(0).status, estimation::BusStatus::checked);
 }
 
 TEST_F(IslandFrequencies, AreNotMadeByACellWhosePiecesMeetOnlyOutsideIt) {

@@ -144,6 +144,46 @@ TEST_F(Flows, AreNoBetterThanTheCurrentsThatShowTheirBranchClosed) {
   EXPECT_EQ(status_with({grid::Signing::mac}), anchored);
 }
 
+TEST_F(Flows, AreNotCheckedByTwoStationsThatCameThroughOneConcentrator) {
+  state.buses[branch.to].status = BusStatus::anchored;
+  model->channels.clear();
+  for (const grid::StationIndex index : {0, 1}) {
+    model->channels.push_back({index, "I", grid::ChannelKind::current, branch.from, 0});
+    model->stations[index] = {.id = model->stations[index].id, .concentrators = {"a", "b"}};
+  }
+  const auto status_with = [&](std::vector<wire::LoneCopiesRecord> lone_copies) {
+    estimate.lone_copies = std::move(lone_copies);
+    calculator.emplace(model);
+    return BusStatus{flows().status[0]};
+  };
+  const StationId first = model->stations[0].id, second = model->stations[1].id;
+  EXPECT_EQ(status_with({{{7, {first, second}}}}), BusStatus::unchecked);
+  EXPECT_EQ(status_with({{{7, {first}}}, {{8, {second}}}}), BusStatus::checked);
+  model->stations[0].paths = 1;
+  EXPECT_EQ(status_with({}), BusStatus::checked);
+  EXPECT_EQ(status_with({{{7, {second}}}}), BusStatus::unchecked);
+  model->stations[1].paths = 1;
+  EXPECT_EQ(status_with({}), BusStatus::unchecked);
+  model->stations[1].concentrators = {"c"};
+  EXPECT_EQ(status_with({}), BusStatus::checked);
+}
+
+TEST_F(Flows, ASignedCurrentAnchorsAnOpeningOnlyIfTheBranchCannotBeIdle) {
+  model->stations[0].signing = grid::Signing::ed25519;
+  model->channels[0] = {0, "I", grid::ChannelKind::current, branch.from, 0};
+  calculator.emplace(model);
+  flows(estimation::Reason::branch_open);
+  estimate.findings.push_back({estimation::Subject::channel, estimation::Verdict::flagged,
+                               estimation::Reason::branch_open, model->stations[0].id, "I"});
+  const auto status_at = [&](double apart_pu) {
+    state.buses[branch.from] = {BusStatus::anchored, false, 1, 0.001, 0.01};
+    state.buses[branch.to] = {BusStatus::anchored, false, 1 - apart_pu, 0.001, 0.01};
+    return static_cast<BusStatus>(flows().status[0] & ~FlowColumns::open_bit);
+  };
+  EXPECT_EQ(status_at(0.015), BusStatus::unchecked);
+  EXPECT_EQ(status_at(0.025), BusStatus::anchored);
+}
+
 TEST_F(Flows, NoAngleIsGivenAcrossACellWithNoEstimate) {
   const auto tie_with = [&](const CellOutcome& cell) {
     return calculator->islands(flows(), {}, {&cell, 1}).tie(branch.from, branch.to);

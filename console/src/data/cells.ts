@@ -57,6 +57,10 @@ export function withCorrection({ grid, estimate: before }: Picture, correction: 
   const islandsElsewhere = before.islands.filter(
     ({ buses: [key] }) => key !== undefined && !inCell(grid.rowOf({ kind: "bus", key })!),
   );
+  // Each record counts its sections afresh.
+  const lastEnd = Math.max(0, ...[...before.movedEnds.values()].flat());
+  const busCount = grid.buses.number.length;
+  const renumbered = (end: number) => (end < busCount ? end : end + Math.max(0, lastEnd + 1 - busCount));
   const isIn = (area: number) => (part: Frequency) => part.area === area;
   const cells = before.cells.map((one) => (one.cell === corrected.cell ? corrected : one));
   const estimated = new Set(cells.flatMap(({ cell, version }) => (version > 0 ? cell : [])));
@@ -69,6 +73,10 @@ export function withCorrection({ grid, estimate: before }: Picture, correction: 
       ...{ buses, flows, cells, busNumbers: before.busNumbers, counts: statuses.map(count) },
       findings: [...correction.findings, ...elsewhere],
       taps: new Map([...before.taps, ...correction.taps]),
+      movedEnds: new Map([
+        ...[...before.movedEnds].filter(([branch]) => !inCell(grid.branches.from[branch])),
+        ...[...correction.movedEnds].map(([branch, ends]) => [branch, ends.map(renumbered)] as const),
+      ]),
       islands: [
         ...islandsElsewhere,
         ...before.islands.filter(

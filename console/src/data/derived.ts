@@ -16,6 +16,22 @@ export function loadingOf({ grid, estimate }: Picture, branch: number) {
 
 const islandsByPicture = new WeakMap<Picture, Record<"byClosed" | "byShown" | "byVouched", Int32Array>>();
 
+/** For each bus, the first one that the branches which `joins` picks lead to, by their present ends. */
+function islandsBy({ grid, estimate }: Picture, joins: (branch: number) => boolean) {
+  const parents = grid.buses.number.map((_, row) => row);
+  const find = (bus: number) => {
+    while ((parents[bus] ??= bus) !== bus) bus = parents[bus] = parents[parents[bus]];
+    return bus;
+  };
+  grid.branches.from.forEach((from, branch) => {
+    const ends = estimate.movedEnds.get(branch) ?? [from, grid.branches.to[branch]];
+    if (!joins(branch) || Math.min(...ends) < 0) return;
+    const roots = ends.map(find);
+    parents[Math.max(...roots)] = Math.min(...roots);
+  });
+  return Int32Array.from(grid.buses.number, (_, row) => find(row));
+}
+
 /** As the estimate has the branches, which the model may not know yet. */
 function islandsOf(picture: Picture) {
   const { grid, estimate } = picture;
@@ -26,9 +42,10 @@ function islandsOf(picture: Picture) {
       statusOf(estimate.flows.status[branch]) < Status.contested &&
       !lostCellAt(picture, grid.branches.from[branch]);
     islandsByPicture.set(picture, {
-      byClosed: grid.islands(closed),
-      byShown: grid.islands(shown),
-      byVouched: grid.islands(
+      byClosed: islandsBy(picture, closed),
+      byShown: islandsBy(picture, shown),
+      byVouched: islandsBy(
+        picture,
         (branch) =>
           shown(branch) &&
           (grid.branches.in_service[branch] || estimate.flows.status[branch] === Status.anchored),

@@ -48,6 +48,8 @@ export interface Estimate {
   islands: (Frequency & { buses: Int32Array })[];
   /** By branch. */
   taps: Map<number, { ratio: number; shiftDeg: number }>;
+  /** By branch: the rows of its ends, if switches have moved one. Sections count on from the buses. */
+  movedEnds: Map<number, number[]>;
   findings: Finding[];
   /** Only on a site of several cells. A correction is then of one cell, and has only that one's rows. */
   cells: CellOutcome[];
@@ -78,6 +80,7 @@ const kinds = {
   looseBounds: 0x96,
   islands: 0x9c,
   taps: 0x9d,
+  movedEnds: 0xbe,
 };
 const utf8 = new TextDecoder();
 
@@ -174,6 +177,9 @@ export class FeedDecoder {
     } else if (kind === kinds.delivery) {
       this.awaitingFlows = this.delivery(read);
       [this.cells, this.looseBound, this.islands, this.taps] = [[], new Uint16Array(), [], new Map()];
+    } else if (kind === kinds.movedEnds) {
+      const [branches, from, to] = [read.i32s(), read.i32s(), read.i32s()];
+      branches.forEach((branch, row) => this.awaitingFlows?.movedEnds.set(branch, [from[row], to[row]]));
     } else if (kind === kinds.flows && this.awaitingFlows) {
       estimates.push({
         ...this.awaitingFlows,
@@ -200,6 +206,7 @@ export class FeedDecoder {
       frequencies: read.list(read.frequency),
       islands: this.islands,
       taps: this.taps,
+      movedEnds: new Map(),
       findings: this.distinct(
         read.list(() => ({
           subject: subjects[read.u8()],

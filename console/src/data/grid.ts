@@ -87,22 +87,6 @@ export class Grid {
     if (bus) return { kind: "bus", key: Number(bus[1]) };
     return this.rows.line.has(name) ? { kind: "line", key: name } : undefined;
   }
-
-  /** For each bus, the first one that branches which `join` lead to. */
-  islands(joins: (branch: number) => boolean) {
-    const islands = new Int32Array(this.buses.number.length).fill(-1);
-    for (let first = 0; first < islands.length; first++) {
-      const reached = [first];
-      for (const bus of reached) {
-        if (islands[bus] >= 0) continue;
-        islands[bus] = first;
-        for (const branch of this.branchesAtBus[bus]) {
-          if (joins(branch)) reached.push(this.farEnd(branch, bus));
-        }
-      }
-    }
-    return islands;
-  }
 }
 
 const gridsKept = 3;

@@ -17,7 +17,7 @@ export function Frequencies({ picture: { grid, estimate } }: { picture: Picture 
     .sort((one, other) => one - other)
     .map((area) => ({ area, hz: NaN, hzPerS: NaN, status: Status.unobservable }));
   // Rounded, so that noise doesn't shuffle the rows.
-  const deviation = ({ hz }: { hz: number }) => Math.round(20 * Math.abs(hz - middleHz));
+  const deviation = ({ hz }: { hz: number }) => Math.round(20 * Math.abs(hz - middleHz)) || 0;
   const doubt = ({ status }: { status: Status }) => Number(status >= Status.contested);
   const middleHz = estimate.frequencies.map(({ hz }) => hz).sort((one, other) => one - other)[
     estimate.frequencies.length >> 1
@@ -53,7 +53,12 @@ export function Frequencies({ picture: { grid, estimate } }: { picture: Picture 
                     className="link"
                     title={counted(buses.length, "bus", "buses")}
                     onClick={() =>
-                      attend({ subjects: Array.from(buses, (key) => ({ kind: "bus", key })), closeUp: true })
+                      attend({
+                        subjects: Array.from(buses, (key) => ({ kind: "bus", key }) as const).filter(
+                          (bus) => grid.rowOf(bus) !== undefined,
+                        ),
+                        closeUp: true,
+                      })
                     }
                   >
                     Area {area} island

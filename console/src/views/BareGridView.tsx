@@ -16,7 +16,8 @@ function withoutValues(grid: Grid): Picture {
     grid,
     estimate: {
       ...{ timeMs: 0, version: 0, digest: "", estimator: "", model: "" },
-      ...{ counts: [], frequencies: [], islands: [], taps: new Map(), findings: [], cells: [] },
+      ...{ counts: [], frequencies: [], islands: [], findings: [], cells: [] },
+      ...{ taps: new Map(), movedEnds: new Map() },
       busNumbers: Int32Array.from(grid.buses.number),
       buses: {
         ...{ status: unobservable(buses), vm: none(buses), va: none(buses) },

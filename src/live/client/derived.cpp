@@ -12,10 +12,32 @@ using estimation::BusStatus;
 
 namespace {
 
+// Tells whether one concentrator could have forged the frames of two unsigned stations.
+class Paths {
+ public:
+  explicit Paths(std::span<const wire::LoneCopiesRecord> lone_copies) {
+    for (const wire::LoneCopiesRecord& copies : lone_copies) {
+      for (const StationId station : copies.stations) vias_[{copies.cell, station}] = copies.via;
+    }
+  }
+
+  // A record doesn't say which of its concentrators a station with one path came through.
+  [[nodiscard]] bool may_share(CellId cell, const grid::Station& one, const grid::Station& other) const {
+    const auto first = vias_.find({cell, one.id}), second = vias_.find({cell, other.id});
+    if (first != vias_.end() && second != vias_.end()) return first->second == second->second;
+    return (first != vias_.end() || one.paths == 1) && (second != vias_.end() || other.paths == 1) &&
+           std::ranges::find_first_of(one.concentrators, other.concentrators) != one.concentrators.end();
+  }
+
+ private:
+  std::map<std::pair<CellId, StationId>, NodeId> vias_;
+};
+
 // By branch: how well the currents that no finding names show that it is as the model has it. Two voltages
 // give a flow whether or not the branch between them has tripped.
 std::vector<BusStatus> shown_by_currents(const grid::Model& model,
-                                         const std::vector<wire::NamedFinding>& findings) {
+                                         const std::vector<wire::NamedFinding>& findings,
+                                         const Paths& paths) {
   std::vector<bool> named(model.channels.size());
   for (const wire::NamedFinding& finding : findings) {
     const grid::StationIndex index = model.find_station(finding.station);
@@ -36,11 +58,23 @@ std::vector<BusStatus> shown_by_currents(const grid::Model& model,
     if (channel.branch < 0 || named[index]) continue;
     const grid::StationIndex other = std::exchange(readers[channel.branch], channel.station);
     if (model.stations[channel.station].is_signed()) shown[channel.branch] = BusStatus::anchored;
-    const bool is_second = other >= 0 && other != channel.station;
+    const bool is_second = other >= 0 && other != channel.station &&
+                           !paths.may_share(model.cells.cell_of_branch(channel.branch), model.stations[other],
+                                            model.stations[channel.station]);
     shown[channel.branch] =
         std::min(shown[channel.branch], is_second ? BusStatus::checked : BusStatus::unchecked);
   }
   return shown;
+}
+
+// Closed, the branch would carry a current wherever its ends are within their bounds.
+bool cannot_be_idle(const grid::BranchAdmittance& y, const estimation::BusState& from,
+                    const estimation::BusState& to) {
+  const auto must_flow = [&](Complex per_from, Complex per_to) {
+    return std::abs(per_from * from.voltage_pu + per_to * to.voltage_pu) >
+           std::abs(per_from) * from.bound_pu + std::abs(per_to) * to.bound_pu;
+  };
+  return must_flow(y.ff, y.ft) && must_flow(y.tf, y.tt);
 }
 
 }  // namespace
@@ -149,8 +183,8 @@ std::map<grid::BranchIndex, FlowCalculator::MovedEnds> FlowCalculator::moved_end
 }
 
 FlowCalculator::BranchStates FlowCalculator::branch_states(
-    const std::vector<wire::NamedFinding>& findings,
-    const std::map<grid::BranchIndex, MovedEnds>& moved) const {
+    const std::vector<wire::NamedFinding>& findings, const std::map<grid::BranchIndex, MovedEnds>& moved,
+    std::span<const wire::LoneCopiesRecord> lone_copies) const {
   const grid::Network& network = model_->network;
   const grid::CellMap& cells = model_->cells;
   const std::size_t count = network.branches.size();
@@ -168,7 +202,8 @@ FlowCalculator::BranchStates FlowCalculator::branch_states(
       switched ? closed[entry->second] = says_closed : doubted[entry->second] = true;
     }
   }
-  std::vector<BusStatus> shown = shown_by_currents(*model_, findings);
+  std::vector<BusStatus> shown = shown_by_currents(*model_, findings, Paths(lone_copies));
+  std::vector<bool> is_signed_idle(count);
   for (std::size_t branch = 0; branch < count; ++branch) {
     if (closed[branch] != network.branches[branch].in_service) shown[branch] = BusStatus::unchecked;
     if (!closed[branch]) shown[branch] = std::min(shown[branch], BusStatus::unchecked);
@@ -177,10 +212,14 @@ FlowCalculator::BranchStates FlowCalculator::branch_states(
     const bool says_closed = finding.reason == estimation::Reason::branch_closed;
     if (!says_closed && finding.reason != estimation::Reason::branch_open) continue;
     const auto witness = signed_witnesses_.find({finding.subject, finding.station, finding.name});
-    if (witness != signed_witnesses_.end() && closed[witness->second] == says_closed)
+    if (witness == signed_witnesses_.end() || closed[witness->second] != says_closed) continue;
+    if (says_closed || finding.subject == estimation::Subject::breaker) {
       shown[witness->second] = BusStatus::anchored;
+    } else {
+      is_signed_idle[witness->second] = true;
+    }
   }
-  return {std::move(closed), std::move(doubted), std::move(shown)};
+  return {std::move(closed), std::move(doubted), std::move(shown), std::move(is_signed_idle)};
 }
 
 Islands FlowCalculator::islands(const FlowColumns& flows, const std::vector<wire::NamedFinding>& findings,
@@ -192,9 +231,10 @@ Islands FlowCalculator::islands(const FlowColumns& flows, const std::vector<wire
     if (cell == cells.end() || cell->version == 0) states.closed[branch] = false;
   }
   const auto label = [&](const auto& joins) {
-    grid::DisjointSets sets(network.buses.size());
-    for (std::size_t index = 0; index < network.branches.size(); ++index) {
-      if (joins(index)) sets.join(network.branches[index].from, network.branches[index].to);
+    grid::DisjointSets sets(network.buses.size() + flows.section_count);
+    for (std::size_t index = 0; index < flows.ends.size(); ++index) {
+      const auto [from, to] = flows.ends[index];
+      if (from >= 0 && to >= 0 && joins(index)) sets.join(from, to);
     }
     return sets.labels();
   };
@@ -223,7 +263,7 @@ FlowColumns FlowCalculator::derive(
   MERIDIAN_CHECK(buses.size() == network.buses.size());
   const std::size_t count = network.branches.size();
   const std::map<grid::BranchIndex, MovedEnds> moved = moved_ends(estimate.switched, buses);
-  const BranchStates states = branch_states(estimate.findings, moved);
+  const BranchStates states = branch_states(estimate.findings, moved, estimate.lone_copies);
   const std::vector<const wire::TapSetting*> taps = estimate.taps.by_branch(count);
   std::vector<estimation::BusState> ends(network.buses.size());
   for (std::size_t bus = 0; bus < ends.size(); ++bus) ends[bus] = buses.at(bus);
@@ -235,6 +275,17 @@ FlowColumns FlowCalculator::derive(
     const MovedEnds now = moved.contains(index) ? moved.at(index) : MovedEnds{};
     add_flow(index, states, now[0].value_or(ends[branch.from]),
              now[1].value_or(is_tie_line ? far_end(index) : ends[branch.to]), taps[index], flows);
+    flows.ends.push_back({branch.from, branch.to});
+  }
+  const std::vector<wire::BusSection>& sections = estimate.switched.sections;
+  flows.section_count = sections.size();
+  for (const auto& [index, end, number] : estimate.switched.moved_ends) {
+    if (!moved.contains(index)) continue;
+    const auto section = std::ranges::find(sections, number, &wire::BusSection::number);
+    flows.ends[index][end == grid::End::from ? 0 : 1] =
+        section != sections.end()
+            ? static_cast<grid::BusIndex>(std::ssize(ends) + (section - sections.begin()))
+            : topology_.find_bus(number);
   }
   return flows;
 }
@@ -245,9 +296,11 @@ void FlowCalculator::add_flow(grid::BranchIndex index, const BranchStates& state
   const grid::Network& network = model_->network;
   const bool closed = states.closed[index];
   const bool tap_unknown = closed && tap != nullptr && std::isnan(tap->ratio);
-  const BusStatus status =
-      std::max({from.status, tap_unknown ? BusStatus::unobservable : to.status,
-                states.doubted[index] ? BusStatus::contested : BusStatus::anchored, states.shown[index]});
+  const bool is_proven_open =
+      states.is_signed_idle[index] && tap == nullptr && cannot_be_idle(admittances_[index], from, to);
+  const BusStatus status = std::max({from.status, tap_unknown ? BusStatus::unobservable : to.status,
+                                     states.doubted[index] ? BusStatus::contested : BusStatus::anchored,
+                                     is_proven_open ? BusStatus::anchored : states.shown[index]});
   Complex power_mva{no_value, no_value};
   if (closed && status != BusStatus::unobservable) {
     const grid::BranchAdmittance y =

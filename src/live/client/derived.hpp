@@ -19,6 +19,10 @@ struct FlowColumns {
   std::vector<float> mw;
   std::vector<float> mvar;
   MERIDIAN_FIELDS(status, mw, mvar)
+  // Where the estimate has the from and to ends. Its sections count on from the model's buses, and -1 is a
+  // section of a cell that it lacks.
+  std::vector<std::array<grid::BusIndex, 2>> ends;
+  std::size_t section_count = 0;
 
   // The model or the estimate has the branch open. It then has no values: one end may still be charging it.
   static constexpr std::uint8_t open_bit = 0x80;
@@ -28,7 +32,7 @@ struct FlowColumns {
 // cells have no value.
 wire::BusColumns in_model_order(const Estimate& estimate, const grid::Model& model);
 
-// Each bus's island, as an estimate has the branches.
+// Each bus's island, as an estimate has the branches and their ends.
 struct Islands {
   std::vector<std::int32_t> by_closed;
   std::vector<std::int32_t> by_shown;  // By those whose flow is trusted, which takes a current in use.
@@ -52,9 +56,9 @@ class FlowCalculator {
   explicit FlowCalculator(grid::ModelPtr model);
 
   // The estimate must be unfiltered, and of this model. A branch that it doubts is at best contested. One
-  // that it has switched against the model is at best unchecked, unless a signed channel or bit is named with
-  // it. Any other is anchored only if a signed station reads its current, and checked if two stations do.
-  // With no current in use it is contested, as it may have tripped.
+  // that it has switched against the model is at best unchecked, unless signed data shows that state.
+  // Any other is anchored only if a signed station reads its current, and checked if two stations do that no
+  // one concentrator speaks for. With no current in use it is contested, as it may have tripped.
   [[nodiscard]] FlowColumns flows(const wire::Delivery& estimate) const;
   // The same, of any of the model's cells. A tie line's flow is from one cell's voltages at both its ends:
   // two cells' voltages differ by little, but the flow between them could be off by hundreds of MVA.
@@ -71,10 +75,12 @@ class FlowCalculator {
   struct BranchStates {
     std::vector<bool> closed, doubted;
     std::vector<estimation::BusStatus> shown;  // How well the readings show that it is open or closed.
+    std::vector<bool> is_signed_idle;  // It is open, and a signed current shows that it is open or idle.
   };
 
   [[nodiscard]] BranchStates branch_states(const std::vector<wire::NamedFinding>& findings,
-                                           const std::map<grid::BranchIndex, MovedEnds>& moved = {}) const;
+                                           const std::map<grid::BranchIndex, MovedEnds>& moved = {},
+                                           std::span<const wire::LoneCopiesRecord> lone_copies = {}) const;
   // Appends a row. `tap` is null unless the estimate has a setting for the branch.
   void add_flow(grid::BranchIndex index, const BranchStates& states, const estimation::BusState& from,
                 const estimation::BusState& to, const wire::TapSetting* tap, FlowColumns& flows) const;

@@ -115,7 +115,16 @@ PickedEstimate PickPlan::pick(ByteView estimate) const {
   }
 
   take_findings(wire::decode_findings(sections.front()));
-  if (record.is_extended()) picked.switched = moved_ends_in(estimate, sections[record.island_section()]);
+  if (record.is_extended()) {
+    wire::IslandSection section = wire::decode_island_section(sections[record.island_section()], cell);
+    picked.switched = moved_ends_in(estimate, section.switched);
+    for (wire::LoneCopiesRecord& copies : section.lone_copies) {
+      std::erase_if(copies.stations, [&](StationId id) {
+        return !subjects_.contains({estimation::Subject::station, model->find_station(id)});
+      });
+      if (!copies.stations.empty()) picked.lone_copies.push_back(std::move(copies));
+    }
+  }
   if (!record.has_taps()) return picked;
   std::vector<wire::TapSetting> settings(branches.size());
   for (std::size_t number = 0; number < taps_.sections.size(); ++number) {
@@ -130,8 +139,7 @@ PickedEstimate PickPlan::pick(ByteView estimate) const {
   return picked;
 }
 
-wire::Switched PickPlan::moved_ends_in(ByteView estimate, ByteView island_section) const {
-  const wire::Switched all = wire::decode_island_section(island_section, cell).switched;
+wire::Switched PickPlan::moved_ends_in(ByteView estimate, const wire::Switched& all) const {
   wire::Switched picked;
   std::optional<wire::BusColumns> whole;
   for (const wire::MovedEnd& end : all.moved_ends) {
@@ -161,7 +169,7 @@ Bytes BusPicker::pick_block(const site::Site& site, ByteView encoded) {
     Item item = whole[index];
     const auto [picked, plan] = read(site, cell_of(whole.key().stream), item, site::Search::quick);
     const Bytes body = encode(picked);
-    if (plan) item.body = body;
+    if (plan && picked.lone_copies.empty()) item.body = body;
     block.insert(item);
   }
   return encode_block(block);

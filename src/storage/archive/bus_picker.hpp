@@ -47,6 +47,8 @@ struct PickedEstimate {
   wire::Switched switched;                    // Their moved ends, and as a section whatever each is now at.
   MERIDIAN_FIELDS(model, lineage, buses, buses.loose_bound_pu, buses.magnitude_rest_pu, buses.angle_rest_deg,
                   has_tap, ratios, shifts_rad, findings, switched)
+  // Of the stations that measure those branches. A store sends an estimate that has any whole.
+  std::vector<wire::LoneCopiesRecord> lone_copies;
 };
 
 // What some picks come to in one cell of one model. Store and reader each work it out.
@@ -66,7 +68,7 @@ class PickPlan {
 
  private:
   void plan_flows();
-  [[nodiscard]] wire::Switched moved_ends_in(ByteView estimate, ByteView island_section) const;
+  [[nodiscard]] wire::Switched moved_ends_in(ByteView estimate, const wire::Switched& all) const;
 
   bool with_flows_, with_claims_;
   std::vector<std::int32_t> record_rows_;  // Of `buses`.

@@ -22,6 +22,18 @@ TapColumns columns_of(const wire::Taps& taps) {
   return columns;
 }
 
+MovedBranches moved_branches(const client::FlowColumns& flows, const grid::Network& network) {
+  MovedBranches moved;
+  for (grid::BranchIndex index = 0; index < std::ssize(network.branches); ++index) {
+    const auto [from, to] = flows.ends[index];
+    if (from == network.branches[index].from && to == network.branches[index].to) continue;
+    moved.branches.push_back(index);
+    moved.from.push_back(from);
+    moved.to.push_back(to);
+  }
+  return moved;
+}
+
 }  // namespace
 
 Rendering::Rendering(const Request& request)
@@ -117,7 +129,11 @@ std::string Rendering::render_binary(const client::Estimate& whole, client::Esti
   if (!part.islands.empty()) bytes += framed(SplitAreas{part.islands});
   if (!part.taps.settings.empty()) bytes += framed(columns_of(part.taps));
   bytes += framed<wire::Delivery>(part);
-  if (with_flows_) bytes += framed(Flows{calculator_->flows(whole)});
+  if (with_flows_) {
+    client::FlowColumns flows = calculator_->flows(whole);
+    if (!whole.switched.moved_ends.empty()) bytes += framed(moved_branches(flows, model_->network));
+    bytes += framed(Flows{std::move(flows)});
+  }
   return relisted ? bytes + framed(wire::BusList{selection_.numbers}) : bytes;
 }
 
@@ -145,6 +161,10 @@ Json Rendering::describe_flows(const client::Estimate& whole) const {
   for (std::size_t index = 0; index < network.branches.size(); ++index) {
     const grid::Branch& branch = network.branches[index];
     if (!selected[branch.from] && !selected[branch.to]) continue;
+    // A correction is of one cell, and says nothing of the others' flows.
+    if (whole.mark != wire::Mark::first && whole.cells.size() == 1 &&
+        model_->cells.cell_of_branch(static_cast<grid::BranchIndex>(index)) != whole.first_cell())
+      continue;
     const auto status =
         static_cast<estimation::BusStatus>(flows.status[index] & ~client::FlowColumns::open_bit);
     Json& entry = list.emplace_back(Json{{"bus", network.buses[branch.from].number},

@@ -28,6 +28,14 @@ struct SplitAreas {
   MERIDIAN_FIELDS(islands)
 };
 
+// In a binary answer, precedes flows of which some have an end elsewhere than in the model.
+struct MovedBranches {
+  static constexpr std::uint8_t kind = 0xBE;
+  std::vector<grid::BranchIndex> branches;
+  std::vector<grid::BusIndex> from, to;  // As in FlowColumns::ends.
+  MERIDIAN_FIELDS(branches, from, to)
+};
+
 // In a binary answer, precedes a delivery that has tap settings.
 struct TapColumns {
   static constexpr std::uint8_t kind = 0x9D;

@@ -96,14 +96,16 @@ class CellRows {
     if (!calculator_) return flows;
     const auto moved = calculator_->moved_ends(estimate.switched, {});
     // This takes as long as the model is large, and most timestamps have the findings of the one before.
-    if (!states_ || findings_ != estimate.findings || !std::ranges::equal(moved_, std::views::keys(moved))) {
+    if (!states_ || findings_ != estimate.findings || lone_copies_ != estimate.lone_copies ||
+        !std::ranges::equal(moved_, std::views::keys(moved))) {
       moved_.assign(std::views::keys(moved).begin(), std::views::keys(moved).end());
       findings_ = estimate.findings;
+      lone_copies_ = estimate.lone_copies;
       std::vector<wire::NamedFinding> named;
       named.reserve(findings_.size());
       for (const estimation::Finding& finding : findings_)
         named.push_back(gateway::name_finding(finding, *plan_->model, site_));
-      states_ = calculator_->branch_states(named, moved);
+      states_ = calculator_->branch_states(named, moved, lone_copies_);
     }
     std::vector<estimation::BusState> buses;
     buses.reserve(estimate.buses.size());
@@ -127,6 +129,7 @@ class CellRows {
   archive::Table table_;
   std::optional<client::FlowCalculator> calculator_;
   std::vector<wire::FindingRecord> findings_;
+  std::vector<wire::LoneCopiesRecord> lone_copies_;
   std::vector<grid::BranchIndex> moved_;
   std::optional<client::FlowCalculator::BranchStates> states_;
 };

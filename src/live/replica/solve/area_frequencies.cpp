@@ -78,7 +78,8 @@ wire::AreaFrequency measure(std::int32_t area, std::vector<Voice> voices) {
   bool is_split =
       wire::disagree({area, status, hz.low, hz_per_s.low}, {area, status, hz.high, hz_per_s.high});
   if (signed_only.hz.empty()) {
-    frequency.status = std::max({status, backing_of(frequency, voices, only_hz), backing_of(frequency, voices, only_rate)});
+    frequency.status =
+        std::max({status, backing_of(frequency, voices, only_hz), backing_of(frequency, voices, only_rate)});
   } else {
     const wire::AreaFrequency as_signed{area, status, middle_of(signed_only.hz).median(),
                                         middle_of(signed_only.hz_per_s).median()};
@@ -160,7 +161,8 @@ std::vector<Voice> AreaFrequencies::hear(const SlotInput& input, const estimatio
   voices.reserve(voltages_.size());
   for (grid::StationIndex station = 0; station < std::ssize(voltages_); ++station) {
     StationFrequency says = input.frequencies[station];
-    const bool is_possible = says.hz >= lowest_hz && says.hz <= highest_of_nominal * model_.network.nominal_hz;
+    const bool is_possible =
+        says.hz >= lowest_hz && says.hz <= highest_of_nominal * model_.network.nominal_hz;
     const auto first = std::ranges::find_if(voltages_[station], is_sound);
     if (!is_possible || first == voltages_[station].end()) continue;
     if (std::abs(says.hz_per_s) > rocof_max_hz_s) says.hz_per_s = no_value;
@@ -168,8 +170,8 @@ std::vector<Voice> AreaFrequencies::hear(const SlotInput& input, const estimatio
       return is_sound(one) && labels[one.bus] == labels[first->bus];
     });
     const std::int32_t via = state.sole_paths.empty() ? 0 : state.sole_paths[station];
-    voices.push_back({first->bus, is_clear ? state_at(state, first->bus).status : BusStatus::contested,
-                      says, model_.stations[station].is_signed(), via != 0 ? -via : station});
+    voices.push_back({first->bus, is_clear ? state_at(state, first->bus).status : BusStatus::contested, says,
+                      model_.stations[station].is_signed(), via != 0 ? -via : station});
   }
   return voices;
 }
@@ -204,8 +206,8 @@ wire::Frequencies AreaFrequencies::of(const SlotInput& input, const estimation::
   return frequencies;
 }
 
-// The rest of a split area is the part that has most of its stations. Readers give an unlisted bus that part's
-// frequency, so the live buses whose frequency is unknown are listed too, as a part with no value.
+// The rest of a split area is the part that has most of its stations. Readers give an unlisted bus that
+// part's frequency, so the live buses whose frequency is unknown are listed too, as a part with no value.
 void AreaFrequencies::split(const SynchronousIslands::Partition& partition, std::span<const Voice> voices,
                             const estimation::State& state, wire::Frequencies& frequencies) const {
   const std::vector<std::int32_t>& labels = partition.labels;
@@ -235,7 +237,8 @@ void AreaFrequencies::split(const SynchronousIslands::Partition& partition, std:
         continue;
       }
       const bool is_apart = island->first != rest->first;
-      if (is_apart && !apart.contains(island->first)) apart[island->first] = {measure(whole.area, island->second)};
+      if (is_apart && !apart.contains(island->first))
+        apart[island->first] = {measure(whole.area, island->second)};
       const wire::AreaFrequency& given = is_apart ? apart[island->first] : whole;
       if (!partition.lone_hz.empty() && given.status < BusStatus::contested &&
           wire::disagree(given, only_hz({partition.lone_hz[bus]}))) {

@@ -22,8 +22,8 @@ struct Pace {
 };
 
 // By set. One station's frequency may be a fault or a lie, so it counts only beside a branch that is named.
-std::vector<Pace> paces_of(grid::DisjointSets& sets, std::size_t bus_count, std::span<const grid::DisjointSets::Pair> ends,
-                           const std::vector<bool>& named,
+std::vector<Pace> paces_of(grid::DisjointSets& sets, std::size_t bus_count,
+                           std::span<const grid::DisjointSets::Pair> ends, const std::vector<bool>& named,
                            std::span<const SynchronousIslands::Measured> measured) {
   std::vector<bool> beside_named(bus_count);
   for (std::size_t index = 0; index < named.size(); ++index) {
@@ -95,12 +95,14 @@ const SynchronousIslands::Partition& SynchronousIslands::by_switching(const esti
 }
 
 SynchronousIslands::Partition SynchronousIslands::by_frequency(const estimation::State& state,
-                                                            const std::vector<bool>& used,
-                                                            std::span<const Measured> measured) const {
+                                                               const std::vector<bool>& used,
+                                                               std::span<const Measured> measured) const {
   const std::vector<bool> closed = closed_branches(state);
   std::vector<bool> named(ends_.size());
   for (const estimation::Finding& finding : state.findings) {
-    if (finding.subject == estimation::Subject::branch && (switches_a_branch(finding) || !restates_switching(finding))) named[finding.index] = true;
+    if (finding.subject == estimation::Subject::branch &&
+        (switches_a_branch(finding) || !restates_switching(finding)))
+      named[finding.index] = true;
   }
   std::vector<bool> read(ends_.size());
   for (std::size_t index = 0; index < used.size(); ++index) {
@@ -115,8 +117,8 @@ SynchronousIslands::Partition SynchronousIslands::by_frequency(const estimation:
   for (std::size_t index = 0; index < ends_.size(); ++index) {
     if (!closed[index]) continue;
     const auto [from, to] = ends_[index];
-    if (named[index] ||
-        std::max(state_at(state, from).status, state_at(state, to).status) == estimation::BusStatus::unobservable) {
+    if (named[index] || std::max(state_at(state, from).status, state_at(state, to).status) ==
+                            estimation::BusStatus::unobservable) {
       doubtful.emplace_back(from, to);
     } else {
       read[index] ? void(sets.join(from, to)) : void(unread.emplace_back(from, to));

@@ -24,7 +24,8 @@ class SynchronousIslands {
     std::vector<float> lone_hz;
   };
 
-  SynchronousIslands(const grid::Model& model, const grid::Structure& structure);  // The model must outlive it.
+  SynchronousIslands(const grid::Model& model,
+                     const grid::Structure& structure);  // The model must outlive it.
 
   // By the branches that an estimate takes to be closed. That costs nothing while none is switched.
   const Partition& by_switching(const estimation::State& state);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "estimation/full/error_sizes.hpp"
+#include "estimation/status/stray_flows.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -15,15 +16,22 @@ std::optional<Complex> metered_inner_current(const Layout& layout, const Solved&
   const EndModel& from = layout.end_model(branch, grid::End::from);
   const EndModel& to = layout.end_model(branch, grid::End::to);
   const Complex to_pu = solved.solution.voltages_pu[to.node];
+  // The tap takes up what a false current would otherwise miss by, so the solve doesn't test these. A signed
+  // reading alone gives the flow that it anchors, and two that contradict each other give none.
+  const bool is_wary = layout.revision >= Revision::v0_5;
+  const auto is_used = [&](ChannelIndex channel) { return solved.solution.used[channel] != 0; };
+  const auto is_signed = [&](ChannelIndex one) { return is_used(one) && layout.meters[one].is_signed; };
+  const bool has_signed = is_wary && std::ranges::any_of(layout.currents_on[branch], is_signed);
   Complex sum;
   double weight = 0;
   for (const ChannelIndex channel : layout.currents_on[branch]) {
-    if (solved.solution.used[channel] == 0) continue;
+    if (has_signed ? !is_signed(channel) : !is_used(channel)) continue;
     const Complex read = solved.problem.values_pu[channel];
     const Complex current =
         layout.meters[channel].end == grid::End::from
             ? read * std::conj(gain) / std::norm(gain)
             : from.own * (to.per_current * read + to.per_voltage * to_pu) + from.mutual * to_pu;
+    if (is_wary && weight > 0 && flow_misses(sum / weight, current)) return Complex{no_value, no_value};
     sum += current / solved.problem.variances[channel];
     weight += 1 / solved.problem.variances[channel];
   }

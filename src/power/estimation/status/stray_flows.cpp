@@ -4,11 +4,15 @@
 
 namespace meridian::estimation {
 
+bool flow_misses(Complex flow_pu, Complex read_pu) {
+  constexpr double miss_min_pu = 0.05;
+  constexpr double miss_share_min = 0.1;  // Five sigmas of the default model error.
+  return size_of(flow_pu - read_pu) > miss_min_pu + miss_share_min * size_of(read_pu);
+}
+
 std::vector<BranchIndex> stray_flows(const Layout& layout, const Selection& selection,
                                      std::span<const Complex> values_pu, const solver::Solution& full,
                                      const State& state) {
-  constexpr double miss_min_pu = 0.05;
-  constexpr double miss_share_min = 0.1;  // Five sigmas of the default model error.
   const auto voltage_at = [&](NodeIndex node) {
     return node < layout.bus_count ? state.buses[node].voltage_pu
                                    : state.inner_voltages_pu[node - layout.bus_count];
@@ -19,8 +23,7 @@ std::vector<BranchIndex> stray_flows(const Layout& layout, const Selection& sele
     const Complex flow_pu = end.own * voltage_at(end.node) + end.mutual * voltage_at(end.far_node);
     const bool counts = layout.meters[current].is_signed ? selection.was_delivered(current)
                                                          : selection.standing(current) == Standing::used;
-    return counts &&
-           size_of(flow_pu - values_pu[current]) > miss_min_pu + miss_share_min * size_of(values_pu[current]);
+    return counts && flow_misses(flow_pu, values_pu[current]);
   };
   std::set<BranchIndex> stray;
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {

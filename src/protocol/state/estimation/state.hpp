@@ -125,8 +125,8 @@ struct State {
   std::vector<Complex> inner_voltages_pu;
   std::vector<LoneCopies> lone_copies;
   std::vector<SectionState> sections;  // As grid::Structure has them.
-  // By station: the one concentrator that delivered its unsigned frame, or 0. It isn't published, and is empty
-  // where paths are left out of account.
+  // By station: the one concentrator that delivered its unsigned frame, or 0. It isn't published, and is
+  // empty where paths are left out of account.
   std::vector<std::uint16_t> sole_paths;
 };
 

@@ -1,4 +1,4 @@
-"""Open bugs that give a flow, an angle or a frequency a status that it hasn't earned."""
+"""A flow, an angle or a frequency has only the status that it has earned."""
 
 from dataclasses import replace
 from itertools import combinations
@@ -72,6 +72,17 @@ def test_dead_buses_set_no_frequency(lab):
     promise_frequency(site, 3, 59.4, area=2)
 
 
+def test_a_frozen_station_sets_no_frequency_by_an_open_lines_current(lab):
+    grid = Circuit(dict.fromkeys([(1, 2), (1, 3), (2, 3)], LINE), {2: 20 + 5j, 3: 150 + 20j}, {1: 1.03},
+                   signed=(1, 2, 3), areas={3: 2}, opened=frozenset([(1, 3)]))
+    site = running(lab, grid)
+    site.meters[3].turn = lambda seconds: 1
+    for station in 1, 2:
+        site.meters[station].hz = 59.5
+    site.feed.next(lambda one: any(named["reason"] == "frozen value" for named in one["measurements"]))
+    promise_frequency(site, 3, 59.5, area=2)
+
+
 @pytest.mark.parametrize("trip", ["reported", "unseen"])
 def test_an_island_with_one_station_does_not_get_the_grids_frequency(lab, trip):
     grid = Circuit(dict.fromkeys([(1, 2), (1, 3), (2, 3), (3, 4), (4, 5)], LINE),
@@ -85,12 +96,26 @@ def test_an_island_with_one_station_does_not_get_the_grids_frequency(lab, trip):
     promise_frequency(site, 5, hz)
 
 
-def test_no_angle_is_given_between_islands_that_a_coupler_parted(lab):
+def parted_by_a_coupler(lab, **options):
     lines = dict.fromkeys([(1, 2), (2, 3), (1, 3), (103, 4), (4, 5)], LINE)
     grid = Substations(lines | {(3, 103): 1e-6j}, dict.fromkeys([2, 3, 103, 4], 60 + 10j), {1: 1.02, 5: 1.02})
-    site = running(lab, grid)
+    site = running(lab, grid, **options)
     site.become(tripped(grid, (3, 103)))
     report(scada_api(site), {"id": "C3", "closed": False})
+    return site
+
+
+def test_an_island_that_a_coupler_parted_has_its_own_frequency(lab):
+    site = parted_by_a_coupler(lab, apart=[103, 4, 5])
+    for station in 103, 4, 5:
+        site.meters[station].hz = 60.09
+    site.feed.next(lambda one: "sections" in one)
+    promise_frequency(site, 5, 60.09)
+    assert frequency_of(site.feed.next(), 5)["status"] in TRUSTED
+
+
+def test_no_angle_is_given_between_islands_that_a_coupler_parted(lab):
+    site = parted_by_a_coupler(lab)
     promise_estimates_lack(
         site, lambda one: "sections" in one and one["angles"][0]["status"] in TRUSTED and one["angles"],
         angles="1,5")
