@@ -63,7 +63,10 @@ def expect_the_old_reads(cluster, old):
     assert frames_in(printed["frames.csv"]) == frames_in((old / "frames.csv").read_text().splitlines())
     records = list(map(json.loads, (old / "history.jsonl").read_text().splitlines()))
     # The fixture's switch made a second model, or since 0.4 a switching state.
-    assert len({record["model"] for record in records}) > 1 or any("switching" in one for one in records)
+    if "with_logs" in plan:
+        assert records and all("switching" in record for record in records)
+    else:
+        assert len({record["model"] for record in records}) > 1
     assert len(printed["history.jsonl"]) == len(records)
     for line, record in zip(printed["history.jsonl"], records):
         assert includes(json.loads(line), record), (line, record)
@@ -99,7 +102,11 @@ def test_a_released_site_and_its_backup_have_the_last_frames(make_cluster, tmp_p
     span = json.loads((old / "reads.json").read_text())["with_logs"]
     wait_for(lambda: all(cluster.report(name)["caught_up"] for name in cluster.names("store")), "catch-up")
     expected = (old / "with-logs.csv").read_text()
-    assert expected.count("\n") > 100 and cluster.run("export", *span, check=False).stdout == expected
+    exported = cluster.run("export", *span, check=False)
+    assert expected.count("\n") > 100 and exported.stdout == expected
+    # The stores were killed together, before the last frames had receipts.
+    [doubt] = exported.stderr.partition("may be incomplete:")[2].strip().splitlines()
+    assert exported.returncode == 3 and "unknown whether more frames were saved" in doubt
 
 
 @pytest.mark.parametrize("fixture", FIXTURES, ids=lambda path: path.name.split(".")[0])

@@ -15,7 +15,7 @@ SURE = "anchored", "checked"
 def promise_frequency(site, bus, hz, area=1, statuses=TRUSTED):
     def fault(record):
         given = frequency_of(record, bus, area)
-        return given.get("status") in statuses and abs(given["hz"] - hz) > 0.05 and f"{given} at {hz} Hz"
+        return given.get("status") in statuses and abs(given["hz"] - hz) > 0.02 and f"{given} at {hz} Hz"
 
     promise_estimates_lack(site, fault)
 
