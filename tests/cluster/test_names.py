@@ -5,6 +5,7 @@ import os
 import socket
 import subprocess
 import sys
+import threading
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -21,7 +22,7 @@ inside = pytest.mark.skipif(INSIDE not in os.environ, reason="another test runs 
 
 
 @pytest.mark.skipif(INSIDE in os.environ, reason="it starts the others")
-@pytest.mark.parametrize("case", ["concentrator", "agent", "watch", "python", "archive", "outage"])
+@pytest.mark.parametrize("case", ["concentrator", "agent", "watch", "python", "archive", "outage", "deleted"])
 def test_a_silent_name_server(case, tmp_path):
     unshare = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
     if subprocess.run([*unshare, "ip", "link", "set", "lo", "up"], capture_output=True).returncode != 0:
@@ -109,6 +110,29 @@ def test_inside_outage(hosts, make_site, make_device):  # noqa: F811
     assert Lookup("listed.test").wait(PATIENCE_S) == "127.0.0.1"
     hosts.write_text("127.0.0.1 localhost\n127.0.0.2 listed.test\n")
     wait_for(lambda: Lookup("listed.test").wait(PATIENCE_S) == "127.0.0.2", "the name to move")
+
+
+@inside
+def test_inside_deleted(hosts, make_site, make_device):  # noqa: F811
+    server = socket.socket(type=socket.SOCK_DGRAM)
+    server.bind(("127.0.0.2", 53))
+
+    def deny_all():
+        while True:
+            query, asker = server.recvfrom(512)
+            server.sendto(query[:2] + b"\x81\x83" + query[4:], asker)
+
+    threading.Thread(target=deny_all, daemon=True).start()
+    hosts.with_name("resolv.conf").write_text("nameserver 127.0.0.2\n")
+    hosts.write_text("127.0.0.1 localhost listed.test\n")
+    device = make_device(1, [1], clients_max=2)
+    cluster = make_site({1: {"address": device.address.replace("127.0.0.1", "listed.test")}})
+    cluster.up()
+    wait_for(lambda: cluster.report("concentrator-1")["stations"] == 1, "the device to be read")
+
+    hosts.write_text("127.0.0.1 localhost\n")
+    wait_for(lambda: "can't look up" in str(cluster.report("concentrator-1")) or device.hang_up(),
+             "the address to be forgotten")
 
 
 @inside

@@ -1,18 +1,12 @@
 """Open bugs of STTP."""
 
-import shutil
 import time
-from contextlib import suppress
 from dataclasses import replace
 
-from asking import running
 from circuit import chain
 from devices.test_publishers import archived_second, publisher, reading
-from harness import wait_for, write_rows
 from lab import let_pass, next_second, promise, rows_of, soon
-from sttp_client import Subscriber
 from sttp_source import element, guid
-from test_sttp import free_port, make_certificate, tls_as
 
 
 def promise_no_conflicts(site):
@@ -57,24 +51,6 @@ def test_a_calculated_value_stops_no_device(lab):
     source = publisher(lab)
     source.signals[1, "FQMEAN"] = "CALC", 60
     promise_read(reading(lab, source), witness=2)
-
-
-def test_a_partner_whose_certificate_was_deleted_is_refused(lab):
-    site, port = running(lab), free_port()
-    ours, theirs = make_certificate(site.folder), make_certificate(lab.folder)
-    shutil.copy(theirs / "own.crt", ours / "north.crt")
-    write_rows(site.folder / "partners.csv",
-               [{"partner": "north", "host": "127.0.0.1", "port": port, "stations": 1}])
-    site.spawn("forward", "--partner", "north")
-
-    def is_let_in():
-        with suppress(OSError):
-            return bool(Subscriber(port, tls_as(theirs)))
-
-    wait_for(is_let_in, "the partner to be served")
-    (ours / "north.crt").unlink()
-    time.sleep(6)
-    promise(not soon(is_let_in, 15), "it still gets in")
 
 
 def test_an_announced_edit_of_an_sttp_device_is_not_misread_without_a_remark(lab):

@@ -34,6 +34,7 @@ class Source:
         self.signals, self.lags = {}, {}
         self.more_metadata, self.metadata_s = "", 0
         self.greets, self.awaits_confirmation = True, True
+        self.tls = None
         self._senders = []
         self.become(circuit)
         self.listener = socket.create_server(("127.0.0.1", 0))
@@ -93,6 +94,8 @@ class Source:
             link.sendall(struct.pack(">IBBI", len(payload) + 6, response, command, len(payload)) + payload)
 
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if self.tls:
+            link = self.tls.wrap_socket(link, server_side=True)
         with link, link.makefile("rb") as stream:
             while size := stream.read(4):
                 command = stream.read(int.from_bytes(size, "big"))[0]

@@ -2,6 +2,7 @@
 #include <netinet/tcp.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <random>
 
 #include "net/credentials.hpp"
@@ -63,6 +64,41 @@ TEST_F(Streams, KeysAreRenewedAndNothingIsLost) {
   for (std::size_t i = 0; i < count; ++i) EXPECT_EQ(received[i], Bytes{static_cast<std::uint8_t>(i)});
   // A record adds 22 bytes to its content: 5 for each message here, and 5 for a KeyUpdate.
   EXPECT_EQ(traffic_out.bytes() - before, (count + count / 3) * 27);
+}
+
+TEST_F(Streams, ACredentialThatCouldNotBeLoadedIsTriedAgain) {
+  const TlsPtr tls = credentials.tls(Role::viewer, "ada");
+  const std::filesystem::path file = credentials.issue(Role::viewer, "ada").holder_file;
+  const auto time = std::filesystem::last_write_time(file) + 1s;
+  write_file(file, std::string("half"));
+  std::filesystem::last_write_time(file, time);
+  tls->refresh();
+  std::filesystem::last_write_time(credentials.issue(Role::store, "ada").holder_file, time);
+  listen(credentials.tls(Role::store, "store-1"));
+  dial(tls);
+  run_until([&] { return server.has_value(); });
+  EXPECT_EQ(server->peer().role, Role::store);
+}
+
+TEST_F(Streams, APinnedCertificateIsNotKeptInTrustByItsIssuer) {
+  const testing::ScratchFolder folder;
+  const std::filesystem::path pinned = folder.path() / "north.crt";
+  const auto pin = [&](const std::string& name) {
+    const Credential partner = credentials.issue(Role::viewer, name);
+    std::ofstream(pinned) << std::ifstream(partner.holder_file).rdbuf()
+                          << std::ifstream(partner.authority_file).rdbuf();
+    return std::make_shared<Tls>(partner);
+  };
+  const TlsPtr theirs = pin("stolen");
+  const auto ours = std::make_shared<Tls>(Credential{pinned, credentials.issue(Role::store, "store-1").holder_file},
+                                          Tls::Peers::pinned);
+  listen(ours);
+  dial(theirs);
+  run_until([&] { return server.has_value(); });
+  pin("renewed");
+  std::filesystem::last_write_time(pinned, std::filesystem::last_write_time(pinned) + 1s);
+  ours->refresh();
+  EXPECT_FALSE(ours->still_trusts(server->session()));
 }
 
 TEST_F(Streams, NeitherEndPacesItsBursts) {

@@ -130,6 +130,17 @@ TEST_F(Forwarding, NeitherAForgeryNorADisputedFrameIsPassedOn) {
   EXPECT_EQ(std::pair(dropped.forged, dropped.disputed), std::pair(1UL, 1UL));
 }
 
+TEST_F(Forwarding, ALoneCopyWhoseMacCannotBeCheckedIsNotGood) {
+  site = std::make_shared<site::Site>(site::make_in_memory(sample_model({Signing::mac, Signing::none})));
+  const auto viewers = std::make_shared<site::Site>(*site);
+  viewers->secrets = {};
+  aligner.set_site(viewers);
+  offer(1, first, 1, 5000);
+  EXPECT_NE(sent_at(first, 90ms).at(0).status & status::invalid, 0);
+  for (const NodeId via : {1, 2}) offer(1, first + 1, via);
+  EXPECT_EQ(sent_at(first + 1, 90ms).at(0).status & status::invalid, 0);
+}
+
 TEST_F(Forwarding, AForgeryDoesNotEndTheWaitForTheGenuineFrame) {
   offer(1, first, 1, 5000);
   EXPECT_TRUE(sent_at(first, 10ms).empty());

@@ -49,7 +49,7 @@ bool read_alike(const frames::StationConfiguration& one, const frames::StationCo
 
 std::uint16_t Aligner::Frame::status() const {
   constexpr std::size_t time_quality_at = 10;
-  const auto word = c37118::load<std::uint16_t>(&bytes[c37118::header_bytes]);
+  const std::uint16_t word = c37118::load<std::uint16_t>(&bytes[c37118::header_bytes]) | (is_unvouched ? c37118::status::invalid : 0);
   const std::uint16_t of_clock = word & ~(c37118::status::invalid | c37118::status::device_error);
   const bool header_objects =
       frames::objection_to(of_clock, bytes[time_quality_at]) != frames::objection_to(of_clock, 0);
@@ -124,15 +124,17 @@ void Aligner::add(Instant now, NodeId via, const frames::ConfigurationPtr& confi
                           record);
     return begin_check(open, place, configuration, record);
   }
-  const Frame& frame = open.row.frames[place];
+  Frame& frame = open.row.frames[place];
   if (!frame.configuration) {
     open.keep(place, frame_of(configuration, record));
+    frame.is_unvouched = station.is_signed;
     copies.first_via = via;
   } else if (!read_alike(*frame.configuration, *configuration) ||
              !std::ranges::equal(frame.bytes, record.frame)) {
     copies.disputed = true;
   }
   copies.settled |= station.paths == 1 || via != copies.first_via;
+  frame.is_unvouched &= via == copies.first_via;
 }
 
 void Aligner::begin_check(OpenRow& open, std::size_t place, const frames::ConfigurationPtr& configuration,

@@ -16,9 +16,10 @@ class Aligner {
     frames::ConfigurationPtr configuration;  // Null if the station has no frame that can be passed on.
     ByteView bytes;
     bool wrong_clock = false;
+    bool is_unvouched = false;  // Its MAC can't be checked here, and only one concentrator has given it.
 
     // Its status word. No stream has room for its header, so what that or its concentrator says against its
-    // clock is added.
+    // clock is added. One that is unvouched is marked invalid.
     [[nodiscard]] std::uint16_t status() const;
   };
   struct Row {

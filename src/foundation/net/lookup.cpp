@@ -1,6 +1,8 @@
 #include "net/lookup.hpp"
 
 #include <arpa/inet.h>
+#include <netdb.h>
+#include <resolv.h>
 
 #include <map>
 #include <system_error>
@@ -9,6 +11,13 @@ namespace meridian::net {
 namespace {
 
 constexpr Duration fresh_answer_patience = 200ms;
+
+// The resolver reports only the last of its sources, so its "no such name" may be a name server's outage.
+bool is_denied_by_a_name_server(const std::string& host) {
+  std::array<unsigned char, NS_PACKETSZ> answer{};
+  return res_search(host.c_str(), ns_c_in, ns_t_a, answer.data(), answer.size()) < 0 &&
+         (h_errno == HOST_NOT_FOUND || h_errno == NO_DATA);
+}
 
 }  // namespace
 
@@ -51,6 +60,11 @@ class Lookup::Names {
     std::map<Lookup*, std::weak_ptr<Lookup*>> waiting;
   };
 
+  bool is_known(const std::string& host) {
+    const std::scoped_lock lock(mutex_);
+    return names_[host].known.has_value();
+  }
+
   void ask(const std::string& host) {
     name_thread("lookup");
     set_precedence(Precedence::connecting);
@@ -61,10 +75,10 @@ class Lookup::Names {
     } catch (const Error& error) {
       failure = error.what();
     }
+    const bool is_deleted = !found && is_known(host) && is_denied_by_a_name_server(host);
     const std::scoped_lock lock(mutex_);
     Name& name = names_[host];
-    // The resolver reports only the last of its sources, so "no such name" may be a name server's outage.
-    if (found) name.known = found;
+    if (found || is_deleted) name.known = found;
     answer(name, failure);
   }
 

@@ -27,7 +27,7 @@ int verify_pinned(X509_STORE_CTX* check, void* /*unused*/) {
   return 0;
 }
 
-std::shared_ptr<SSL_CTX> load_context(const Credential& credential, Tls::Peers peers) {
+std::shared_ptr<SSL_CTX> empty_context(Tls::Peers peers) {
   std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
@@ -36,6 +36,8 @@ std::shared_ptr<SSL_CTX> load_context(const Credential& credential, Tls::Peers p
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  // Or an encrypted key would be asked for on the terminal.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   if (peers == Tls::Peers::pinned) {
     SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
@@ -45,15 +47,39 @@ std::shared_ptr<SSL_CTX> load_context(const Credential& credential, Tls::Peers p
     X509_STORE_set_flags(SSL_CTX_get_cert_store(context), X509_V_FLAG_PARTIAL_CHAIN);
     SSL_CTX_set_cert_verify_callback(context, verify_pinned, nullptr);
   }
+  return owner;
+}
+
+void load_authority(SSL_CTX* context, const Credential& credential, Tls::Peers peers) {
   if (SSL_CTX_load_verify_file(context, credential.authority_file.c_str()) != 1) {
     throw Error("{}: can't load the {}'s certificate: {}", credential.authority_file,
                 peers == Tls::Peers::pinned ? "partner" : "authority", take_tls_error());
   }
+}
+
+void load_holder(SSL_CTX* context, const Credential& credential) {
   if (SSL_CTX_use_certificate_file(context, credential.holder_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_use_PrivateKey_file(context, credential.holder_file.c_str(), SSL_FILETYPE_PEM) != 1) {
     throw Error("{}: can't load the credential: {}", credential.holder_file, take_tls_error());
   }
-  return owner;
+}
+
+std::shared_ptr<SSL_CTX> load_context(const Credential& credential, Tls::Peers peers) {
+  std::shared_ptr<SSL_CTX> context = empty_context(peers);
+  load_authority(context.get(), credential, peers);
+  load_holder(context.get(), credential);
+  return context;
+}
+
+// When one of the two files can't be loaded. Our own credential stays, but a partner is trusted only for what
+// its file holds now.
+std::shared_ptr<SSL_CTX> with_present_partner(SSL_CTX* before, const Credential& credential) {
+  std::shared_ptr<SSL_CTX> context = empty_context(Tls::Peers::pinned);
+  SSL_CTX_use_certificate(context.get(), SSL_CTX_get0_certificate(before));
+  SSL_CTX_use_PrivateKey(context.get(), SSL_CTX_get0_privatekey(before));
+  SSL_CTX_load_verify_file(context.get(), credential.authority_file.c_str());
+  ERR_clear_error();
+  return context;
 }
 
 Tls::Version version_of(const Credential& credential) {
@@ -91,15 +117,19 @@ std::shared_ptr<SSL_CTX> Tls::context() const {
 void Tls::refresh() const {
   const std::scoped_lock loading(loading_);
   const Version on_disk = version();
-  if (on_disk == loaded_version()) return;
+  // Mending a file's owner or mode doesn't change its time.
+  if (on_disk == loaded_version() && failure_.empty()) return;
   std::shared_ptr<SSL_CTX> next = context();
   try {
     next = load_context(credential_, peers_);
+    failure_.clear();
   } catch (const Error& error) {
-    log::warn("{}; going on with the credential loaded before", error.what());
+    if (std::exchange(failure_, error.what()) != error.what())
+      log::warn("{}{}", failure_, peers_ == Peers::pinned ? "" : "; going on with the credential loaded before");
+    if (peers_ == Peers::pinned) next = with_present_partner(next.get(), credential_);
   }
   const std::scoped_lock lock(mutex_);
-  loaded_version_ = on_disk;
+  if (failure_.empty()) loaded_version_ = on_disk;
   context_.swap(next);
 }
 
@@ -114,7 +144,13 @@ bool Tls::still_trusts(const SSL* session) const {
   if (SSL_get_SSL_CTX(session) == loaded.get() || SSL_get0_peer_certificate(session) == nullptr) return true;
   const STACK_OF(X509)* chain = SSL_get0_verified_chain(session);
   if (sk_X509_num(chain) < 1) return false;
-  return holds(SSL_CTX_get_cert_store(loaded.get()), sk_X509_value(chain, sk_X509_num(chain) - 1));
+  return holds(SSL_CTX_get_cert_store(loaded.get()), sk_X509_value(chain, peers_ == Peers::pinned ? 0 : sk_X509_num(chain) - 1));
+}
+
+bool has_expired(const SSL* session, Instant now) {
+  const X509* certificate = SSL_get0_peer_certificate(session);
+  return certificate != nullptr &&
+         ASN1_TIME_cmp_time_t(X509_get0_notAfter(certificate), now.time_since_epoch() / 1s) < 0;
 }
 
 std::optional<Identity> peer_identity(const SSL* session) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/identity.hpp"
+#include "base/time.hpp"
 
 struct ssl_st;
 struct ssl_ctx_st;
@@ -38,7 +39,7 @@ class Tls {
   void refresh() const;
   // These two touch no file.
   [[nodiscard]] Version loaded_version() const;
-  // Whether the authority that let this session's peer in is among those that are loaded. True of a peer that
+  // Whether the certificate that let this session's peer in is among those that are loaded. True of a peer that
   // showed no certificate.
   [[nodiscard]] bool still_trusts(const ssl_st* session) const;
 
@@ -47,7 +48,8 @@ class Tls {
 
   Credential credential_;
   Peers peers_;
-  mutable std::mutex loading_;
+  mutable std::mutex loading_;   // Guards the next.
+  mutable std::string failure_;  // Of the last load.
   mutable std::mutex mutex_;  // Guards the next two, and is never held while a file is read.
   mutable Version loaded_version_;
   mutable std::shared_ptr<ssl_ctx_st> context_;
@@ -57,6 +59,9 @@ using TlsPtr = std::shared_ptr<const Tls>;
 
 // Nothing unless the other end showed a valid certificate with a known role.
 std::optional<Identity> peer_identity(const ssl_st* session);
+
+// Whether the other end showed a certificate whose time is over.
+bool has_expired(const ssl_st* session, Instant now);
 
 // Takes this thread's latest OpenSSL error, in words.
 std::string take_tls_error();

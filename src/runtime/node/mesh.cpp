@@ -503,7 +503,13 @@ void Mesh::tick() {
   if (const auto loaded = tls_->loaded_version(); std::exchange(judged_by_, loaded) != loaded)
     close_links_no_longer_admitted();
   for (auto& [id, link] : links_) {
-    if (!link.stream->is_open() || is_user(link.peer.role)) continue;
+    if (!link.stream->is_open()) continue;
+    if (is_user(link.peer.role)) {
+      // By both clocks, so that neither alone can cut a user off.
+      if (net::has_expired(link.stream->session(), std::min(now(), wall_clock())))
+        link.close("its certificate has expired");
+      continue;
+    }
     if (paused) link.last_heard = steady;
     const bool to_node = is_node(link.peer.role);
     if (!to_node && steady - link.last_heard > station_silence_max) link.close("silent for too long");

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/error.hpp"
 #include "net/tls.hpp"
 
 namespace meridian::devices {
@@ -17,5 +18,23 @@ inline net::TlsPtr partner_tls(const std::filesystem::path& site_folder, const s
   return std::make_shared<net::Tls>(Credential{folder / (partner + ".crt"), folder / "own.pem"},
                                     net::Tls::Peers::pinned);
 }
+
+// Ends a partner's connection with the trust in it.
+class PartnerWatch {
+ public:
+  // Call it at least once a second, with the steady clock. It reads files, and throws Error.
+  void review(Duration now, const net::Tls& tls, const ssl_st* session) {
+    if (net::has_expired(session, wall_clock())) throw Error("its certificate has expired");
+    tls.refresh();
+    if (tls.still_trusts(session)) return doubted_since_.reset();
+    if (!doubted_since_) doubted_since_ = now;
+    if (now - *doubted_since_ >= copying_time) throw Error("its certificate is no longer the partner's");
+  }
+
+ private:
+  static constexpr Duration copying_time = 500ms;  // A file that is being copied over is empty for a moment.
+
+  std::optional<Duration> doubted_since_;
+};
 
 }  // namespace meridian::devices

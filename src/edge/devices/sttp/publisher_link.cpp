@@ -1,7 +1,5 @@
 #include "devices/sttp/publisher_link.hpp"
 
-#include "devices/sttp/partner_tls.hpp"
-
 namespace meridian::devices {
 namespace {
 
@@ -44,6 +42,12 @@ void PublisherLink::tick() {
   } else if (attempt_ && !pauses_.has_just_ended(now) &&
              (now - heard_at_ > bytes_patience || now - values_at_ > values_patience)) {
     disconnect(metadata_ ? "it sends no data" : "it doesn't answer as an STTP publisher does");
+  } else if (tls_ && session_ && stream_->is_open()) {
+    try {
+      partner_.review(now, *tls_, stream_->session());
+    } catch (const Error& error) {
+      disconnect(error.what());
+    }
   }
   tell_state();
 }
@@ -111,6 +115,7 @@ void PublisherLink::disconnect(const std::string& cause) {
   frames_.bind({}, {});
   metadata_.reset();
   session_.reset();
+  partner_ = {};
   stream_.reset();
   attempt_.reset();
   pauses_.on_hang_up();

@@ -2,6 +2,7 @@
 
 #include "devices/address.hpp"
 #include "devices/pause_watch.hpp"
+#include "devices/sttp/partner_tls.hpp"
 #include "devices/sttp/station_frames.hpp"
 #include "net/lookup.hpp"
 #include "net/stream.hpp"
@@ -49,6 +50,7 @@ class PublisherLink {
   // These last for one connection.
   std::optional<net::Lookup> attempt_;
   std::optional<net::Stream> stream_;
+  PartnerWatch partner_;
   std::optional<sttp::SubscriberSession> session_;
   std::optional<sttp::Metadata> metadata_;
   StationFrames frames_{settings_.nominal_hz,

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.hpp"
+#include "devices/sttp/partner_tls.hpp"
 #include "net/stream.hpp"
 #include "sttp/publisher_session.hpp"
 
@@ -96,9 +97,7 @@ class Publisher::Subscriber {
     if (!session_.is_greeted() && now - abreast_at_ > greeting_patience) throw Error("it says nothing");
     if (now - abreast_at_ > reading_patience || stream_->socket().is_unanswered_for(reading_patience))
       throw Error("it reads too slowly");
-    if (tls_) tls_->refresh();
-    if (tls_ && !tls_->still_trusts(stream_->session()))
-      throw Error("its certificate is no longer the partner's");
+    if (tls_) partner_.review(now, *tls_, stream_->session());
     session_.keep_alive();
   }
 
@@ -116,6 +115,7 @@ class Publisher::Subscriber {
   std::string end_cause_;  // Written once, before that is set.
 
   net::TlsPtr tls_;
+  devices::PartnerWatch partner_;
   sttp::MetadataPtr metadata_;
   sttp::PublisherSession session_;
   std::optional<net::Stream> stream_;

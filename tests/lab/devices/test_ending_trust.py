@@ -1,0 +1,93 @@
+"""Trust ends when it is withdrawn or expires, on open connections too."""
+
+import os
+import shutil
+import socket
+import ssl
+import time
+from contextlib import suppress
+
+from asking import running
+from devices.test_publishers import archived_second, publisher
+from harness import wait_for, write_rows
+from lab import fake_time, let_pass, promise, shell, soon
+from sttp_client import Subscriber
+from test_sttp import free_port, make_certificate, tls_as
+
+YEAR_S = 365 * 86400
+
+
+def test_a_partner_whose_certificate_was_deleted_is_refused(lab):
+    site, port = running(lab), free_port()
+    ours, theirs = make_certificate(site.folder), make_certificate(lab.folder)
+    shutil.copy(theirs / "own.crt", ours / "north.crt")
+    write_rows(site.folder / "partners.csv",
+               [{"partner": "north", "host": "127.0.0.1", "port": port, "stations": 1}])
+    site.spawn("forward", "--partner", "north")
+
+    def is_let_in():
+        with suppress(OSError):
+            return bool(Subscriber(port, tls_as(theirs)))
+
+    wait_for(is_let_in, "the partner to be served")
+    (ours / "north.crt").unlink()
+    time.sleep(6)
+    promise(not soon(is_let_in, 15), "it still gets in")
+
+
+def reading_a_partner(lab):
+    """Returns the site, the folder of its certificates, and what sets its concentrators' clocks ahead."""
+    source, theirs = publisher(lab), make_certificate(lab.folder)
+    source.tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    source.tls.load_cert_chain(theirs / "own.pem")
+    site = lab.wired(addresses={1: source.address(1) + "&partner=north"})
+    ours = make_certificate(site.folder)
+    shutil.copy(theirs / "own.crt", ours / "north.crt")
+    set_ahead = site.give_clocks(*site.role("concentrator"))
+    site.start(*site.nodes)
+    archived_second(site, 1)
+    return site, ours, set_ahead
+
+
+def promise_unread(site):
+    promise(soon(lambda: site.lacking(1, *let_pass(1)) == site.rate, 10), "it is still read")
+
+
+def test_a_partner_whose_certificate_was_replaced_is_read_no_more(lab):
+    site, ours, _ = reading_a_partner(lab)
+    (ours / "own.pem").write_text("half copied")
+    shutil.copy(ours / "own.crt", ours / "north.crt")
+    promise_unread(site)
+    shutil.copy(lab.folder / "partners/own.crt", ours / "north.crt")
+    archived_second(site, 1)
+
+
+def test_a_partner_whose_certificate_expires_is_read_no_more(lab):
+    site, _, set_ahead = reading_a_partner(lab)
+    set_ahead(YEAR_S)
+    promise_unread(site)
+    promise("expired" in (site.logs / "concentrator-1.log").read_text(), "the log doesn't say why")
+
+
+def test_a_users_link_ends_when_its_certificate_expires(lab):
+    site = lab.wired()
+    site.start(*site.nodes)
+    viewer, authority = (site.folder / "credentials" / name for name in ("viewer.pem", "authority.crt"))
+    key = next(site.folder.rglob("authority.key"))
+    shell(f"openssl x509 -in {viewer} -CA {authority} -CAkey {key} -days 1 -out brief.crt", cwd=lab.folder,
+          env=os.environ | fake_time() | {"FAKETIME": str(10 - 86400)})
+    tls = ssl.create_default_context(cafile=authority)
+    tls.check_hostname = False
+    tls.load_cert_chain(lab.folder / "brief.crt", viewer)
+    store = site.nodes["store-1"]
+
+    def ends_within(seconds):
+        link.settimeout(seconds)
+        with suppress(TimeoutError):
+            while link.recv(4096):
+                pass
+            return True
+
+    with tls.wrap_socket(socket.create_connection((store["host"], store["link_port"]))) as link:
+        assert not ends_within(2)
+        promise(ends_within(15), "it stays open")
