@@ -39,6 +39,13 @@ struct TapsTest : ::testing::Test, node::Host {
   Taps taps{*this};
 };
 
+TEST_F(TapsTest, AUserMayAskForAWholeFleet) {
+  wire::TapRequest request;
+  for (StationId station = 1; station <= 3200; ++station) request.stations.push_back(station);
+  taps.on_request({Role::viewer, 1}, request);
+  EXPECT_TRUE(taps.wants(3200));
+}
+
 TEST_F(TapsTest, OnlyARenewedCertificateGetsASparePlace) {
   for (std::size_t i = 0; i < Taps::users_max; ++i) ASSERT_TRUE(is_served("ann", "old"));
   EXPECT_FALSE(is_served("ann", "old"));

@@ -37,10 +37,12 @@ struct SttpFrames : ::testing::Test {
   StationFrames frames{
       60, [this](const StationFrames::Frame& frame) {
         configuration = frame.configuration;
+        arrival = frame.arrival;
         EXPECT_TRUE(made.emplace(SlotRate().nearest(frame.stamp) - first_sttp_slot, frame.bytes).second);
       }};
   sttp::SignalIndexPtr index;
   frames::ConfigurationPtr configuration;
+  Arrival arrival;
   std::map<Slot, Bytes> made;
 };
 
@@ -96,6 +98,30 @@ TEST_F(SttpFrames, ASignalThatStopsHoldsFramesUpOnlyOnce) {
   EXPECT_EQ(block(69).status, 0);
   give(values_at(70));
   EXPECT_EQ(block(70).frequency_hz, 59.5);
+}
+
+TEST_F(SttpFrames, ASlowSignalIsAwaitedOnlyWhereItIsDue) {
+  for (int frame = 0; frame < 200; ++frame) {
+    const Values values = values_at(frame);
+    give(std::span(values).first(3));
+    if (frame % 30 == 0) give(std::span(values).last(1));
+    ASSERT_TRUE(frame < 30 || made.contains(frame)) << frame;
+  }
+  EXPECT_EQ(block(180).frequency_hz, 59.5);
+}
+
+TEST_F(SttpFrames, TimesThatWereCutToMillisecondsSplitNoFrame) {
+  Values values = values_at(1);
+  values[3].ticks -= values[3].ticks % 10'000;
+  give(values);
+  EXPECT_EQ(block(1).frequency_hz, 59.5);
+}
+
+TEST_F(SttpFrames, AFrameIsDatedByItsFirstValue) {
+  const Values values = values_at(0);
+  give(std::span(values).first(3), 10ms);
+  give(std::span(values).last(1), 900ms);
+  EXPECT_EQ(arrival.at, 10ms);
 }
 
 TEST_F(SttpFrames, ASilentDevicesLastValuesGoOnInTheEnd) {

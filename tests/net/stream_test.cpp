@@ -90,8 +90,8 @@ TEST_F(Streams, APinnedCertificateIsNotKeptInTrustByItsIssuer) {
     return std::make_shared<Tls>(partner);
   };
   const TlsPtr theirs = pin("stolen");
-  const auto ours = std::make_shared<Tls>(Credential{pinned, credentials.issue(Role::store, "store-1").holder_file},
-                                          Tls::Peers::pinned);
+  const auto ours = std::make_shared<Tls>(
+      Credential{pinned, credentials.issue(Role::store, "store-1").holder_file}, Tls::Peers::pinned);
   listen(ours);
   dial(theirs);
   run_until([&] { return server.has_value(); });

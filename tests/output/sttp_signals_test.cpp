@@ -49,6 +49,18 @@ TEST(MeasuredSignals, CarryTheFramesDoubtsAndKeepTheirIdsWhenTheFrameChanges) {
   EXPECT_EQ(sent().quality, quality::bad_data);
 }
 
+TEST(MeasuredSignals, ADigitalWordKeepsItsNumberWhenAnotherIsAbsent) {
+  const site::Site site = site::make_in_memory(testing::sample_model({grid::Signing::none}));
+  SignalList list("site");
+  MeasuredSignals signals(site, std::vector<StationId>{1}, 60, list);
+  c37118::Configuration stream = testing::sample_stream(1);
+  stream.pmus[0].digitals.at(0).names[0] = "DV2.0";
+  const Bytes bytes = testing::sample_frame(stream, c37118::Stamp{}, testing::sample_data());
+  const auto sent = by_tag(list, signals.values_of({0, {{testing::configuration_of(stream), bytes}}}));
+  EXPECT_FALSE(sent.contains("STATION_1-1:DIGI"));
+  EXPECT_TRUE(sent.contains("STATION_1-2:DIGI"));
+}
+
 TEST(QuickAngle, HasTenDigitsAllRoundTheCircle) {
   std::vector<Complex> phasors{{0, 0}, {-1, 0}, {-1, -0.0}, {0, 1}, {1, 1}, {1e30, 1e-30}};
   for (int step = -3200; step <= 3200; ++step) phasors.push_back(std::polar(1e5, step * 1e-3));

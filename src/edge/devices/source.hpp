@@ -9,6 +9,7 @@ struct WantedStation {
   StationId station = 0;
   std::optional<std::uint16_t> pmu_id;  // Its id in the stream, if not the same.
   std::string acronym;                  // Or, in lower case, that of its device at an STTP publisher.
+  int rate = 0;                         // There, its frames a second, if the model states them.
 
   auto operator<=>(const WantedStation&) const = default;
 };

@@ -49,7 +49,8 @@ bool read_alike(const frames::StationConfiguration& one, const frames::StationCo
 
 std::uint16_t Aligner::Frame::status() const {
   constexpr std::size_t time_quality_at = 10;
-  const std::uint16_t word = c37118::load<std::uint16_t>(&bytes[c37118::header_bytes]) | (is_unvouched ? c37118::status::invalid : 0);
+  const std::uint16_t word = c37118::load<std::uint16_t>(&bytes[c37118::header_bytes]) |
+                             (is_unvouched ? c37118::status::invalid : 0);
   const std::uint16_t of_clock = word & ~(c37118::status::invalid | c37118::status::device_error);
   const bool header_objects =
       frames::objection_to(of_clock, bytes[time_quality_at]) != frames::objection_to(of_clock, 0);

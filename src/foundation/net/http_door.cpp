@@ -126,8 +126,8 @@ void HttpDoor::next_round() {
   strangers_.remove_if(has_left);
   admitted_.remove_if([&](const Guest& guest) {
     if (!tls_) return false;
- const ssl_st* session = bufferevent_openssl_get_ssl(guest.socket.get());
- const bool is_trusted = tls_->still_trusts(session) && !has_expired(session, wall_clock());
+    const ssl_st* session = bufferevent_openssl_get_ssl(guest.socket.get());
+    const bool is_trusted = tls_->still_trusts(session) && !has_expired(session, wall_clock());
     if (!is_trusted) turn_away(guest.socket.get());
     return !is_trusted;
   });

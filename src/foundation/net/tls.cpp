@@ -125,7 +125,8 @@ void Tls::refresh() const {
     failure_.clear();
   } catch (const Error& error) {
     if (std::exchange(failure_, error.what()) != error.what())
-      log::warn("{}{}", failure_, peers_ == Peers::pinned ? "" : "; going on with the credential loaded before");
+      log::warn("{}{}", failure_,
+                peers_ == Peers::pinned ? "" : "; going on with the credential loaded before");
     if (peers_ == Peers::pinned) next = with_present_partner(next.get(), credential_);
   }
   const std::scoped_lock lock(mutex_);
@@ -144,7 +145,8 @@ bool Tls::still_trusts(const SSL* session) const {
   if (SSL_get_SSL_CTX(session) == loaded.get() || SSL_get0_peer_certificate(session) == nullptr) return true;
   const STACK_OF(X509)* chain = SSL_get0_verified_chain(session);
   if (sk_X509_num(chain) < 1) return false;
-  return holds(SSL_CTX_get_cert_store(loaded.get()), sk_X509_value(chain, peers_ == Peers::pinned ? 0 : sk_X509_num(chain) - 1));
+  return holds(SSL_CTX_get_cert_store(loaded.get()),
+               sk_X509_value(chain, peers_ == Peers::pinned ? 0 : sk_X509_num(chain) - 1));
 }
 
 bool has_expired(const SSL* session, Instant now) {

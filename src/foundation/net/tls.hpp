@@ -39,8 +39,8 @@ class Tls {
   void refresh() const;
   // These two touch no file.
   [[nodiscard]] Version loaded_version() const;
-  // Whether the certificate that let this session's peer in is among those that are loaded. True of a peer that
-  // showed no certificate.
+  // Whether the certificate that let this session's peer in is among those that are loaded. True of a peer
+  // that showed no certificate.
   [[nodiscard]] bool still_trusts(const ssl_st* session) const;
 
  private:
@@ -50,7 +50,7 @@ class Tls {
   Peers peers_;
   mutable std::mutex loading_;   // Guards the next.
   mutable std::string failure_;  // Of the last load.
-  mutable std::mutex mutex_;  // Guards the next two, and is never held while a file is read.
+  mutable std::mutex mutex_;     // Guards the next two, and is never held while a file is read.
   mutable Version loaded_version_;
   mutable std::shared_ptr<ssl_ctx_st> context_;
 };

@@ -38,7 +38,9 @@ void Splitter::feed(ByteView bytes, const std::function<void(Reader)>& on_messag
   while (rest.size() >= sizeof(std::uint32_t)) {
     Reader reader(rest);
     const std::size_t size = take<std::uint32_t>(reader);
-    if (is_first_ && size > greeting_bytes_max)
+    // A publisher that doesn't answer the modes begins with all its metadata.
+    if (is_first_ && reader.done()) break;
+    if (is_first_ && size > greeting_bytes_max && Response{reader.rest()[0]} != Response::succeeded)
       throw Malformed("what it sends isn't STTP, or only one end uses TLS");
     if (size > bytes_max_)
       throw Malformed("it sent a message of {} bytes, and the limit is {}", size, bytes_max_);

@@ -31,6 +31,10 @@ std::optional<Signal> read_signal(pugi::xml_node row) {
                 .tag = text_in(row, "PointTag"),
                 .description = text_in(row, "Description"),
                 .id = *id};
+  // References are typed by hand, so "FQAVG" may well be no frequency.
+  const std::string type = tables::lower_case(text_in(row, "SignalAcronym"));
+  if (type == "stat" || type == "alrm") return std::nullopt;
+  if (type == "calc" || (type == "alog" && signal.kind < Kind::analog)) signal.kind = Kind::calculated;
   std::from_chars(suffix.data() + 2, suffix.data() + suffix.size(), signal.position);
   if (signal.kind == Kind::magnitude || signal.kind == Kind::angle)
     signal.position = row.child("PhasorSourceIndex").text().as_int(signal.position);

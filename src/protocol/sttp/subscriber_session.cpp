@@ -88,7 +88,8 @@ void SubscriberSession::on_response(Response response, Command answered, Reader 
 
 void SubscriberSession::on_data(ByteView packet) {
   Channel& channel = channels_[PacketReader::index_place_of(packet)];
-  if (!channel.index) throw Malformed("it sent values before it said which signals they are of");
+  // Until openPDC has had our confirmation of the first index, it marks its packets with the other.
+  if (!channel.index) return;
   channel.reader.read(packet, base_times_, values_);
   if (std::ranges::any_of(values_, [&](const Value& value) { return value.signal >= channel.index->size(); }))
     throw Malformed("it sent a signal that isn't in its index");

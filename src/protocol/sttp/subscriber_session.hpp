@@ -25,6 +25,7 @@ class SubscriberSession {
   void receive(ByteView bytes);
   // Replaces the subscription, unless it is to these already.
   void subscribe(std::vector<Guid> ids);
+  [[nodiscard]] bool awaits_metadata() const { return awaits_metadata_; }
 
  private:
   struct Channel {

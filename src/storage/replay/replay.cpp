@@ -87,6 +87,7 @@ void add_station(Job& job, grid::StationIndex station, const Block& block, archi
   if (had == Had::nothing) return;
   const auto id = static_cast<StationId>(block.key().stream);
   std::vector<const CheckedFrame*> copies;
+  checker.keep_parts(!job.had.empty());
   for (const CheckedFrame& frame : checker.check_slot(block, index, job.model)) {
     // A MAC that can't be checked here is no proof. An estimate that took the frame has checked it.
     const bool proved = frame.judgement != archive::Judgement::unverified || !job.had.empty();

@@ -73,8 +73,8 @@ def test_a_users_link_ends_when_its_certificate_expires(lab):
     site = lab.wired()
     site.start(*site.nodes)
     viewer, authority = (site.folder / "credentials" / name for name in ("viewer.pem", "authority.crt"))
-    key = next(site.folder.rglob("authority.key"))
-    shell(f"openssl x509 -in {viewer} -CA {authority} -CAkey {key} -days 1 -out brief.crt", cwd=lab.folder,
+    shell(f"openssl req -new -key {viewer} -subj /OU=viewer/CN=viewer -days 1 -out brief.crt "
+          f"-CA {authority} -CAkey {authority.with_suffix('.key')}", cwd=lab.folder,
           env=os.environ | fake_time() | {"FAKETIME": str(10 - 86400)})
     tls = ssl.create_default_context(cafile=authority)
     tls.check_hostname = False

@@ -1,11 +1,12 @@
 """Stations that are read from an STTP publisher."""
 
 import time
+from dataclasses import replace
 
 from circuit import chain
 from harness import wait_for
-from lab import let_pass, next_second, promise
-from sttp_source import Source
+from lab import let_pass, next_second, promise, rows_of, soon
+from sttp_source import Source, element, guid
 
 
 def publisher(lab, **options):
@@ -35,3 +36,92 @@ def test_a_drain_waits_for_the_successors_first_frame(lab):
     time.sleep(6)
     lost = site.lacking(1, start, archived_second(site, 1)[1])
     promise(lost <= 2, f"{lost} frames are lost")
+
+
+def promise_no_conflicts(site):
+    archived_second(site, 1)
+    time.sleep(2)
+    rows = rows_of(site.query("export", *archived_second(site, 1), "--stations", 1, "--format", "signals"))
+    promise(not any("conflict" in row["quality"] for row in rows), {row["quality"] for row in rows})
+
+
+def promise_read(site, witness=3):
+    archived_second(site, witness)
+    promise(soon(lambda: not site.lacking(1, *let_pass(1)), 4), "station 1 isn't read")
+
+
+def test_a_signal_that_lags_splits_no_frame(lab):
+    source = publisher(lab)
+    source.signals[1, "AV1"], source.lags[1, "AV1"] = ("ALOG", 5), 2
+    promise_no_conflicts(reading(lab, source))
+
+
+def test_an_outdated_rate_in_the_metadata_makes_no_conflicts(lab):
+    source = publisher(lab, rate=20)
+    source.stated_rate = 10
+    promise_no_conflicts(reading(lab, source, rates={1: 20}))
+
+
+def test_a_publisher_whose_first_answer_is_large_metadata_is_read(lab):
+    source = publisher(lab)
+    source.greets = False
+    source.more_metadata = "".join(element("DeviceDetail", UniqueID=guid(other), Acronym=f"S{other}")
+                                   for other in range(10, 1500))
+    promise_read(reading(lab, source))
+
+
+def test_a_publisher_that_sends_before_its_index_is_confirmed_is_read(lab):
+    source = publisher(lab)
+    source.awaits_confirmation = False
+    promise_read(reading(lab, source))
+
+
+def test_a_calculated_value_stops_no_device(lab):
+    source = publisher(lab)
+    source.signals[1, "FQMEAN"] = "CALC", 60
+    promise_read(reading(lab, source), witness=2)
+
+
+def test_an_announced_edit_of_an_sttp_device_is_not_misread_without_a_remark(lab):
+    source = publisher(lab)
+    site = reading(lab, source)
+    archived_second(site, 2)
+    source.metadata_s = 8
+    source.become(replace(chain(3), meters={1: [2], 2: [3, 1], 3: [2]}, plants={1: 1.03}))
+    start, true = next_second(), source.signals[2, "PM3"][1]
+
+    def misread():
+        rows = rows_of(site.query("export", start, start + 5, "--stations", 2, "--format", "signals"))
+        return sum(row["signal"] == "I1" and not row["quality"] and abs(float(row["value"]) / true - 1) > 0.1
+                   for row in rows)
+
+    time.sleep(11)
+    promise(not (count := soon(misread, 10)), f"{count} frames give the other line's current")
+
+
+def signals_of(site, span):
+    return rows_of(site.query("export", *span, "--stations", 1, "--format", "signals"))
+
+
+def test_a_signal_that_is_seconds_late_joins_its_frame_in_the_archive(lab):
+    source = publisher(lab)
+    source.signals[1, "AV1"], source.lags[1, "AV1"] = ("ALOG", 5), 25
+    site = reading(lab, source, paths=1)
+    archived_second(site, 1)
+    time.sleep(4)
+    span = archived_second(site, 1)
+
+    def are_whole():
+        rows = signals_of(site, span)
+        analogs = sum(row["kind"] == "analog" and float(row["value"] or 0) == 5 for row in rows)
+        return analogs == site.rate and not any("conflict" in row["quality"] for row in rows)
+
+    promise(soon(are_whole, 15), {row["quality"] for row in signals_of(site, span)})
+
+
+def test_a_frame_without_its_status_word_is_not_good(lab):
+    source = publisher(lab)
+    source.signals[1, "SF"] = "FLAG", float("nan")
+    site = reading(lab, source)
+    rows = signals_of(site, archived_second(site, 1))
+    promise(all("device error" in row["quality"] for row in rows), {row["quality"] for row in rows})

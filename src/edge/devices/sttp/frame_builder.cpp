@@ -1,8 +1,9 @@
 #include "devices/sttp/frame_builder.hpp"
 
-#include <map>
+#include <ranges>
 
 #include "c37118/data.hpp"
+#include "frames/partial.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::devices {
@@ -10,6 +11,8 @@ namespace {
 
 constexpr std::size_t drafts_max = 256;
 constexpr Duration draft_patience = 5s;  // For the last frame of a device that has fallen silent.
+constexpr Duration stragglers_patience = 10s;
+constexpr std::size_t parts_max = stragglers_patience / 1s * grid::station_rate_max;
 constexpr std::size_t cfg3_name_bytes = 255;
 constexpr std::size_t device_signals_max = frames::data_frame_bytes_max / sizeof(float);
 
@@ -23,16 +26,22 @@ std::uint16_t status_for_quality(std::uint32_t flags) {
 }
 
 // openPDC keeps flags of its own above the 16 bits of a status word.
-std::optional<std::uint16_t> word_of(std::optional<float> number) {
-  if (number && *number >= 0 && *number < 0x1p32F) return static_cast<std::uint32_t>(*number);
+std::optional<std::uint16_t> word_of(const std::optional<sttp::Value>& value) {
+  if (value && value->number >= 0 && value->number < 0x1p32F)
+    return static_cast<std::uint32_t>(value->number);
   return std::nullopt;
 }
 
 }  // namespace
 
-FrameBuilder::FrameBuilder(const sttp::Device& device, StationId station, int nominal_hz) {
+FrameBuilder::FrameBuilder(const sttp::Device& device, const WantedStation& wanted, int nominal_hz) {
   using enum sttp::Kind;
-  if (device.frames_per_second < 1 || device.frames_per_second > grid::station_rate_max)
+  const StationId station = wanted.station;
+  // The metadata's rate is only a description. It stands if it has a place for each frame at the model's.
+  const int described = device.frames_per_second <= grid::station_rate_max ? device.frames_per_second : 0;
+  const int rate =
+      wanted.rate == 0 || (described > 0 && described % wanted.rate == 0) ? described : wanted.rate;
+  if (rate < 1)
     throw Error("its FramesPerSecond is {}, and should be from 1 to {}", device.frames_per_second,
                 grid::station_rate_max);
   if (std::max(device.signals.size(), device.phasors.size()) > device_signals_max)
@@ -46,9 +55,12 @@ FrameBuilder::FrameBuilder(const sttp::Device& device, StationId station, int no
       throw Error("its signal {} has the SignalReference of another", tables::excerpt(signal.tag));
     if (const sttp::Phasor* phasor = device.phasor_of(signal)) phasors[phasor->position] = phasor;
   }
-  const auto add_place = [&](sttp::Kind kind, int position = 0) {
+  Meanings meanings;
+  const auto add_place = [&](sttp::Kind kind, int position = 0, const std::string& name = "") {
     const auto found = offered.find({kind, position});
     signals_.push_back(found == offered.end() ? sttp::Guid{} : found->second->id);
+    if (found != offered.end())
+      meanings[signals_.back()] = fmt::format("{} {}", static_cast<int>(kind), name);
   };
 
   c37118::Pmu pmu{.name = device.acronym.substr(0, cfg3_name_bytes),
@@ -62,14 +74,16 @@ FrameBuilder::FrameBuilder(const sttp::Device& device, StationId station, int no
         {.name = phasor->label.substr(0, cfg3_name_bytes), .is_current = phasor->is_current});
     if (phase != sttp::phase_names.end())
       pmu.phasors.back().component = static_cast<c37118::Component>(phase - sttp::phase_names.begin());
-    add_place(magnitude, position);
-    add_place(angle, position);
+    const std::string name = fmt::format("{} {} {}", phasor->label, phasor->is_current, phasor->phase);
+    add_place(magnitude, position, name);
+    add_place(angle, position, name);
   }
   add_place(frequency);
   add_place(rocof);
   for (const auto& [key, signal] : offered) {
     if (signal->kind != analog && signal->kind != digital) continue;
-    add_place(signal->kind, signal->position);
+    add_place(signal->kind, signal->position,
+              signal->kind == analog ? signal->tag : std::to_string(signal->position));
     if (signal->kind == analog) {
       pmu.analogs.push_back({signal->tag.substr(0, cfg3_name_bytes)});
     } else {
@@ -80,11 +94,11 @@ FrameBuilder::FrameBuilder(const sttp::Device& device, StationId station, int no
   if (std::ranges::count(signals_, sttp::Guid{}) == std::ssize(signals_))
     throw Error("it has no measured signals");
   configuration_ = frames::parse_configuration(
-      station,
-      c37118::encode_configuration({.type = c37118::FrameType::cfg3,
-                                    .stream_id = station,
-                                    .pmus = {pmu},
-                                    .data_rate = static_cast<std::int16_t>(device.frames_per_second)}));
+      station, c37118::encode_configuration({.type = c37118::FrameType::cfg3,
+                                             .stream_id = station,
+                                             .pmus = {pmu},
+                                             .data_rate = static_cast<std::int16_t>(rate)}));
+  meanings_ = std::make_shared<const Meanings>(std::move(meanings));
   progress_.resize(signals_.size());
   expected_.resize(signals_.size());
 }
@@ -95,56 +109,102 @@ void FrameBuilder::expect(std::vector<bool> places) {
 }
 
 void FrameBuilder::succeed(FrameBuilder& former, const OnFrame& on_frame) {
-  for (const Draft& draft : std::exchange(former.drafts_, {})) former.finish(draft, on_frame);
+  while (!former.drafts_.empty()) former.close(former.drafts_.begin(), on_frame);
+  former.finish_all_but_the_newest(on_frame);
   has_a_predecessor_ = true;
 }
 
 void FrameBuilder::finish_all_but_the_newest(const OnFrame& on_frame) {
-  for (; drafts_.size() > 1; drafts_.pop_front()) finish(drafts_.front(), on_frame);
+  drafts_.erase(newest_);
+  while (!drafts_.empty()) close(drafts_.begin(), on_frame);
+  while (!parts_.empty()) forget(parts_.begin(), on_frame);
+}
+
+// Some of a publisher's adapters cut times to whole milliseconds.
+FrameBuilder::Draft& FrameBuilder::draft_for(Duration now, std::size_t place, sttp::Ticks ticks,
+                                             const OnFrame& on_frame) {
+  constexpr sttp::Ticks slack = frames::off_grid_max / 1us * sttp::ticks_a_microsecond;
+  for (Drafts* drafts : {&drafts_, &parts_}) {
+    for (auto near = drafts->lower_bound(ticks - std::min(ticks, slack));
+         near != drafts->end() && std::max(near->first, ticks) - ticks <= slack; ++near) {
+      const std::optional<sttp::Value>& taken = near->second.values[place];
+      if (!taken || taken->ticks == ticks || near->first == ticks) return near->second;
+    }
+  }
+  if (drafts_.size() == drafts_max) close(drafts_.begin(), on_frame);
+  const bool is_behind = ticks < std::exchange(newest_, ticks);
+  return drafts_[ticks] = {++serial_, now, is_behind, Values(signals_.size())};
+}
+
+std::int64_t FrameBuilder::frames_between(sttp::Ticks from, sttp::Ticks until) const {
+  return std::llround(to_seconds(sttp::time_of(until) - sttp::time_of(from)) *
+                      configuration_->shape.data_rate);
 }
 
 void FrameBuilder::add(Duration now, std::size_t place, const sttp::Value& value, const OnFrame& on_frame) {
-  auto draft = std::ranges::find(drafts_, value.ticks, &Draft::ticks);
-  if (draft == drafts_.end()) {
-    if (drafts_.size() == drafts_max) {
-      finish(drafts_.front(), on_frame);
-      drafts_.pop_front();
-    }
-    draft = drafts_.insert(drafts_.end(),
-                           {value.ticks, ++serial_, now, std::vector<std::optional<float>>(signals_.size())});
-  }
+  Draft& draft = draft_for(now, place, value.ticks, on_frame);
   Progress& signal = progress_[place];
-  signal = {signal.first > 0 ? signal.first : draft->serial, draft->serial, serial_};
-  if (!std::exchange(draft->numbers[place], value.number)) ++draft->count;
-  // A frame has one status for all its values, and one that is absent says nothing against the others.
-  if (!std::isnan(value.number)) draft->status |= status_for_quality(value.quality);
-  if (draft->count < expected_count_) return;
-  finish(*draft, on_frame);
-  drafts_.erase(draft);
+  if (signal.first == 0) {
+    signal.first = draft.serial;
+  } else if (const std::int64_t gap = frames_between(signal.ticks, value.ticks); gap > 0) {
+    signal.stride = signal.gap > 0 ? std::min(signal.gap, gap) : gap;
+    signal.gap = gap;
+  }
+  signal.filled = draft.serial;
+  signal.heard = serial_;
+  signal.ticks = value.ticks;
+  if (!std::exchange(draft.values[place], value)) ++draft.count;
+  if (draft.count == expected_count_ && draft.count > draft.count_sent)
+    send(draft, draft.count_sent > 0, on_frame);
+}
+
+bool FrameBuilder::awaits(const Drafts::value_type& draft, const Progress& signal) const {
+  const auto a_second = static_cast<std::uint64_t>(configuration_->shape.data_rate);
+  const std::int64_t ahead = frames_between(signal.ticks, draft.first);
+  const bool has_gone_on = ahead < 0 && signal.filled > draft.second.serial;
+  const bool lags_too_far = signal.heard - signal.filled > a_second;
+  const bool has_stopped = serial_ - signal.heard > (signal.stride > 1 ? signal.stride + 1 : a_second);
+  return !has_gone_on && !lags_too_far && !has_stopped && ahead % signal.stride == 0;
 }
 
 void FrameBuilder::finish_overdue(Duration now, const OnFrame& on_frame) {
-  const auto frames_a_second = static_cast<std::uint64_t>(configuration_->shape.data_rate);
-  for (; !drafts_.empty(); drafts_.pop_front()) {
-    const Draft& draft = drafts_.front();
-    bool precedes_a_signal = false;
-    for (std::size_t place = 0; place < signals_.size(); ++place) {
-      if (draft.numbers[place] || !expected_[place]) continue;
-      const Progress& signal = progress_[place];
-      precedes_a_signal |= signal.first > draft.serial;
-      if (signal.filled <= draft.serial && serial_ - signal.heard <= frames_a_second &&
-          now - draft.begun < draft_patience)
-        return;
-    }
-    // A subscription may come into force one signal at a time, and another reader has those first frames
-    // whole.
-    const bool is_of_the_start = precedes_a_signal && !has_a_predecessor_ && serial_ <= frames_a_second;
-    if (!is_of_the_start) finish(draft, on_frame);
+  for (auto next = drafts_.begin(); next != drafts_.end();) {
+    const auto draft = next++;
+    const auto is_awaited = [&](std::size_t place) {
+      return expected_[place] && !draft->second.values[place] && awaits(*draft, progress_[place]);
+    };
+    if (draft->second.count_sent > 0 || now - draft->second.begun >= draft_patience ||
+        std::ranges::none_of(std::views::iota(std::size_t{0}, signals_.size()), is_awaited))
+      close(draft, on_frame);
   }
+  while (!parts_.empty() && now - parts_.begin()->second.begun >= stragglers_patience)
+    forget(parts_.begin(), on_frame);
+}
+
+void FrameBuilder::close(Drafts::iterator draft, const OnFrame& on_frame) {
+  auto closed = drafts_.extract(draft);
+  Draft& part = closed.mapped();
+  if (part.count_sent > 0) return;
+  // A subscription may come into force one signal at a time, and another reader has those first frames whole.
+  std::size_t unbegun =
+      has_a_predecessor_ || std::cmp_greater(serial_, configuration_->shape.data_rate) ? signals_.size() : 0;
+  while (unbegun < signals_.size() && (part.values[unbegun] || progress_[unbegun].first == 0 ||
+                                       (progress_[unbegun].first <= part.serial && !part.is_behind)))
+    ++unbegun;
+  if (unbegun <= 2 * configuration_->pmu().phasors.size()) return;  // Its status, or a phasor.
+  send(part, part.is_behind || unbegun < signals_.size(), on_frame);
+  parts_.insert(std::move(closed));
+  if (parts_.size() > parts_max) forget(parts_.begin(), on_frame);
+}
+
+// Stores take two versions of a frame, so one that stays incomplete is enlarged only now.
+void FrameBuilder::forget(Drafts::iterator part, const OnFrame& on_frame) {
+  if (part->second.count > part->second.count_sent) send(part->second, true, on_frame);
+  parts_.erase(part);
 }
 
 const frames::ConfigurationPtr& FrameBuilder::configuration_with(
-    std::span<const std::optional<float>> words) {
+    std::span<const std::optional<sttp::Value>> words) {
   std::vector<std::size_t> missing;
   for (std::size_t index = words.size(); index-- > 0;) {
     if (!word_of(words[index])) missing.push_back(index);
@@ -161,22 +221,30 @@ const frames::ConfigurationPtr& FrameBuilder::configuration_with(
   return reduced_;
 }
 
-void FrameBuilder::finish(const Draft& draft, const OnFrame& on_frame) {
+void FrameBuilder::send(Draft& draft, bool archive_only, const OnFrame& on_frame) {
+  draft.count_sent = draft.count;
+  const sttp::Ticks ticks =
+      std::ranges::find_if(draft.values, [](const auto& value) { return value.has_value(); })->value().ticks;
   using c37118::put;
   const c37118::Pmu& pmu = configuration_->pmu();
   // A stamp that C37.118 can't hold must not wrap round to a likely one.
-  const Instant time = std::clamp(sttp::time_of(draft.ticks), Instant{}, Instant(UINT32_MAX * 1s));
+  const Instant time = std::clamp(sttp::time_of(ticks), Instant{}, Instant(UINT32_MAX * 1s));
   c37118::Stamp stamp = c37118::stamp_of(time, configuration_->shape.time_base);
   // An added leap second has the stamps of the second before it.
-  if ((draft.ticks & (sttp::leap_second_bit | sttp::leap_deleted_bit)) == sttp::leap_second_bit)
+  if ((ticks & (sttp::leap_second_bit | sttp::leap_deleted_bit)) == sttp::leap_second_bit)
     stamp.quality = c37118::leap_occurred;
-  const auto words = std::span(draft.numbers).last(pmu.digitals.size());
+  const auto words = std::span(draft.values).last(pmu.digitals.size());
 
   c37118::begin_frame(frame_, {c37118::FrameType::data, configuration_->station, stamp});
-  auto number = draft.numbers.begin();
-  put<std::uint16_t>(frame_, word_of(*number++).value_or(0) | draft.status);
+  auto next = draft.values.begin();
+  std::uint16_t status = word_of(*next++).value_or(expected_[0] ? frames::status_of_absent_word : 0);
+  for (const std::optional<sttp::Value>& value : draft.values) {
+    // A frame has one status for all its values, and one that is absent says nothing against the others.
+    if (value && !std::isnan(value->number)) status |= status_for_quality(value->quality);
+  }
+  put(frame_, status);
   const auto put_next = [&](double factor) {
-    const float sent = (number++)->value_or(NAN);
+    const float sent = (next++)->value_or(sttp::Value{.number = NAN}).number;
     put(frame_, std::isnan(sent) ? NAN : static_cast<float>(sent * factor));
   };
   for (std::size_t i = 0; i < pmu.phasors.size(); ++i) {
@@ -184,11 +252,12 @@ void FrameBuilder::finish(const Draft& draft, const OnFrame& on_frame) {
     put_next(to_radians(1));
   }
   for (std::size_t i = 0; i < 2 + pmu.analogs.size(); ++i) put_next(1);
-  for (const std::optional<float> word : words) {
+  for (const std::optional<sttp::Value>& word : words) {
     if (const auto bits = word_of(word)) put(frame_, *bits);
   }
   c37118::finish_frame(frame_);
-  on_frame(configuration_with(words), time, frame_);
+  on_frame(configuration_with(words), time, frame_,
+           {.live = !archive_only, .at = draft.begun, .may_be_misread = archive_only});
 }
 
 }  // namespace meridian::devices

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "devices/source.hpp"
 #include "sttp/metadata.hpp"
@@ -8,18 +8,22 @@
 namespace meridian::devices {
 
 // Gathers the values of one STTP device into a station's frames. A frame's bytes depend only on the values,
-// and not on their order, their packets or the time, so two concentrators make the same frame.
+// and not on their order, their packets or the time. So two concentrators make the same frame, or one makes a
+// part of the other's (frames/partial.hpp).
 //
-// A frame is finished once it has all its values, or each missing signal has gone on to a frame that was
-// begun later, or has been absent for a second's frames. A missing value is NaN. A digital word can't be,
-// and zeros could pass for open breakers, so such a frame goes under a configuration without that word.
+// A frame goes on once it has all its values, or none that it lacks is awaited. If more come after all, it
+// goes on once more, for the archive. A missing value is NaN. A digital word can't be, and zeros could pass
+// for open breakers, so such a frame goes under a configuration without that word.
 class FrameBuilder {
  public:
-  using OnFrame = std::function<void(const frames::ConfigurationPtr&, Instant stamp, ByteView frame)>;
+  using OnFrame =
+      std::function<void(const frames::ConfigurationPtr&, Instant stamp, ByteView frame, const Arrival&)>;
+  using Meanings = std::map<sttp::Guid, std::string>;  // What each signal is read as.
 
   // Throws Error if the device can't be a station.
-  FrameBuilder(const sttp::Device& device, StationId station, int nominal_hz);
+  FrameBuilder(const sttp::Device& device, const WantedStation& wanted, int nominal_hz);
 
+  [[nodiscard]] const std::shared_ptr<const Meanings>& meanings() const { return meanings_; }
   [[nodiscard]] const frames::ConfigurationPtr& configuration() const { return configuration_; }
   // For each place in the frame, its signal, or zeros if the device has none.
   [[nodiscard]] const std::vector<sttp::Guid>& signals() const { return signals_; }
@@ -37,33 +41,45 @@ class FrameBuilder {
   void finish_all_but_the_newest(const OnFrame& on_frame);
 
  private:
+  using Values = std::vector<std::optional<sttp::Value>>;  // By place.
   struct Draft {
-    sttp::Ticks ticks = 0;
     std::uint64_t serial = 0;  // From 1, in the order in which they were begun.
     Duration begun{};
-    std::vector<std::optional<float>> numbers;
+    bool is_behind = false;  // The one that was begun before it has a later stamp.
+    Values values;
     std::size_t count = 0;
-    std::uint16_t status = 0;  // What its values' flags add to the status word.
+    std::size_t count_sent = 0;
   };
-  // Of one signal, as serials.
-  struct Progress {
-    std::uint64_t first = 0;   // The frame of its first value,
-    std::uint64_t filled = 0;  // that of its last,
-    std::uint64_t heard = 0;   // and the newest frame at that time.
+  using Drafts = std::map<sttp::Ticks, Draft>;  // By their first value's time.
+  struct Progress {                             // Of one signal.
+    std::uint64_t first = 0;                    // The serial of the frame of its first value,
+    std::uint64_t filled = 0;                   // that of its last,
+    std::uint64_t heard = 0;                    // and the newest at that time.
+    sttp::Ticks ticks = 0;                      // Of its last value.
+    std::int64_t gap = 0;                       // In frames, between its last two values.
+    std::int64_t stride = 1;                    // The lesser of the last two gaps.
   };
 
-  void finish(const Draft& draft, const OnFrame& on_frame);
-  const frames::ConfigurationPtr& configuration_with(std::span<const std::optional<float>> words);
+  Draft& draft_for(Duration now, std::size_t place, sttp::Ticks ticks, const OnFrame& on_frame);
+  [[nodiscard]] std::int64_t frames_between(sttp::Ticks from, sttp::Ticks until) const;
+  [[nodiscard]] bool awaits(const Drafts::value_type& draft, const Progress& signal) const;
+  void close(Drafts::iterator draft, const OnFrame& on_frame);
+  void forget(Drafts::iterator part, const OnFrame& on_frame);
+  void send(Draft& draft, bool archive_only, const OnFrame& on_frame);
+  const frames::ConfigurationPtr& configuration_with(std::span<const std::optional<sttp::Value>> words);
 
   frames::ConfigurationPtr configuration_;
   frames::ConfigurationPtr reduced_;   // The last that was made without some digital words,
   std::vector<std::size_t> left_out_;  // and which those are, descending.
   std::vector<sttp::Guid> signals_;
+  std::shared_ptr<const Meanings> meanings_;
   std::vector<bool> expected_;
   std::size_t expected_count_ = 0;
   bool has_a_predecessor_ = false;
   std::vector<Progress> progress_;
-  std::deque<Draft> drafts_;
+  Drafts drafts_;
+  Drafts parts_;            // They have gone on without some values.
+  sttp::Ticks newest_ = 0;  // Of the one that was begun last.
   std::uint64_t serial_ = 0;
   Bytes frame_;
 };

@@ -78,6 +78,7 @@ void PublisherLink::start_session() {
       .on_values =
           [this](const sttp::SignalIndexPtr& index, std::span<const sttp::Value> values) {
             values_at_ = heard_at_;
+            frames_.note_metadata(session_->awaits_metadata());
             // A bit of a packet can be a value, and a value can finish a large frame.
             for (std::size_t start = 0; start < values.size(); start += values_at_once_max) {
               if (!handlers_.has_room()) throw Error("it sends frames faster than they can be taken in");

@@ -5,6 +5,11 @@
 #include "tables/text.hpp"
 
 namespace meridian::devices {
+namespace {
+
+constexpr std::size_t unsure_bytes_max = 128 << 20;
+
+}  // namespace
 
 const sttp::Device& device_of(const sttp::Metadata& metadata, const WantedStation& wanted) {
   const int id = wanted.pmu_id.value_or(wanted.station);
@@ -27,29 +32,64 @@ std::vector<sttp::Guid> StationFrames::bind(const sttp::Metadata& metadata,
   std::vector<sttp::Guid> ids;
   for (const WantedStation& wanted : stations) {
     try {
-      FrameBuilder builder(device_of(metadata, wanted), wanted.station, nominal_hz_);
+      FrameBuilder builder(device_of(metadata, wanted), wanted, nominal_hz_);
       std::ranges::remove_copy(builder.signals(), std::back_inserter(ids), sttp::Guid{});
-      if (auto old = before.extract(wanted)) {
-        FrameBuilder& former = old.mapped();
+      if (const auto old = before.find(wanted); old != before.end()) {
+        FrameBuilder& former = old->second;
         if (former.signals() == builder.signals() &&
             former.configuration()->hash == builder.configuration()->hash) {
           builder = std::move(former);
         } else {
-          builder.succeed(former, passing_on(wanted));
+          builder.succeed(former, passing_on(*old));
         }
+        before.erase(old);
       }
       builders_.emplace(wanted, std::move(builder));
     } catch (const Error& error) {
       trouble_ = fmt::format("station {}: {}", wanted.station, error.what());
     }
   }
-  for (auto& [wanted, builder] : before) builder.finish_all_but_the_newest(passing_on(wanted));
+  for (auto& old : before) old.second.finish_all_but_the_newest(passing_on(old));
+  retract_misread_frames();
   return ids;
 }
 
-FrameBuilder::OnFrame StationFrames::passing_on(const WantedStation& wanted) const {
-  return [this, &wanted](const frames::ConfigurationPtr& configuration, Instant stamp, ByteView frame) {
-    on_frame_({wanted, configuration, stamp, {frame.begin(), frame.end()}, {true, heard_at_}});
+void StationFrames::note_metadata(bool is_outdated) {
+  is_metadata_outdated_ = is_outdated;
+  if (is_outdated) return;
+  unsure_.clear();
+  unsure_bytes_ = 0;
+}
+
+// A signal that has only come or gone gets no other misread.
+void StationFrames::retract_misread_frames() {
+  for (auto& [meanings, kept] : unsure_) {
+    const auto builder = kept.empty() ? builders_.end() : builders_.find(kept.front().wanted);
+    if (builder == builders_.end()) continue;
+    const auto has_changed = [&before = *meanings](const auto& signal) {
+      const auto found = before.find(signal.first);
+      return found != before.end() && found->second != signal.second;
+    };
+    if (std::ranges::none_of(*builder->second.meanings(), has_changed)) continue;
+    for (Frame& frame : std::exchange(kept, {})) {
+      frame.configuration = frames::with_doubt(*frame.configuration, frames::Doubt::retraction);
+      frame.arrival.live = false;
+      on_frame_(std::move(frame));
+    }
+  }
+}
+
+FrameBuilder::OnFrame StationFrames::passing_on(const Builders::value_type& station) {
+  return [this, &station](const frames::ConfigurationPtr& configuration, Instant stamp, ByteView bytes,
+                          const Arrival& arrival) {
+    Frame frame{station.first, configuration, stamp, {bytes.begin(), bytes.end()}, arrival};
+    if (is_metadata_outdated_ && unsure_bytes_ < unsure_bytes_max) {
+      unsure_bytes_ += sizeof frame + bytes.size();
+      unsure_[station.second.meanings()].push_back(frame);
+    } else if (is_metadata_outdated_) {
+      frame.configuration = frames::with_doubt(*configuration, frames::Doubt::guess);
+    }
+    on_frame_(std::move(frame));
   };
 }
 
@@ -73,12 +113,11 @@ void StationFrames::route(const sttp::SignalIndexPtr& index) {
 void StationFrames::add_packet(Duration now, const sttp::SignalIndexPtr& index,
                                std::span<const sttp::Value> values) {
   if (index != routed_index_) route(index);
-  heard_at_ = now;
   std::vector<Builders::value_type*> touched;
   for (const sttp::Value& value : values) {
     for (const auto& [station, place] : routes_[value.signal]) {
       if (touched.empty() || touched.back() != station) touched.push_back(station);
-      station->second.add(now, place, value, passing_on(station->first));
+      station->second.add(now, place, value, passing_on(*station));
     }
   }
   // Silent devices are looked at only while others send: on a link that has stalled, the rest may yet come.
@@ -86,8 +125,7 @@ void StationFrames::add_packet(Duration now, const sttp::SignalIndexPtr& index,
     swept_at_ = now;
     for (auto& any : builders_) touched.push_back(&any);
   }
-  for (Builders::value_type* station : touched)
-    station->second.finish_overdue(now, passing_on(station->first));
+  for (Builders::value_type* station : touched) station->second.finish_overdue(now, passing_on(*station));
 }
 
 }  // namespace meridian::devices

@@ -5,8 +5,8 @@
 
 namespace meridian::devices {
 
-// Finds wanted stations among a publisher's devices, and sorts its values into their frames. It serves one
-// connection, and has no clock or socket of its own.
+// Finds wanted stations among a publisher's devices, and sorts its values into their frames. It has no clock
+// or socket of its own.
 class StationFrames {
  public:
   struct Frame {
@@ -25,6 +25,9 @@ class StationFrames {
   // Why some station was left out, if one was.
   [[nodiscard]] const std::string& trouble() const { return trouble_; }
 
+  // While the publisher's metadata is known to be outdated, frames are kept after they have gone on. `bind`
+  // retracts those that the new metadata shows to have been misread, even on a later connection.
+  void note_metadata(bool is_outdated);
   void add_packet(Duration now, const sttp::SignalIndexPtr& index, std::span<const sttp::Value> values);
 
  private:
@@ -34,7 +37,8 @@ class StationFrames {
     std::size_t place = 0;
   };
 
-  [[nodiscard]] FrameBuilder::OnFrame passing_on(const WantedStation& wanted) const;
+  [[nodiscard]] FrameBuilder::OnFrame passing_on(const Builders::value_type& station);
+  void retract_misread_frames();
   void route(const sttp::SignalIndexPtr& index);
 
   int nominal_hz_;
@@ -43,7 +47,10 @@ class StationFrames {
   std::string trouble_;
   sttp::SignalIndexPtr routed_index_;
   std::vector<std::vector<Route>> routes_;  // By a signal's number. Two stations may read one device.
-  Duration heard_at_{}, swept_at_{};
+  Duration swept_at_{};
+  bool is_metadata_outdated_ = false;
+  std::map<std::shared_ptr<const FrameBuilder::Meanings>, std::vector<Frame>> unsure_;
+  std::size_t unsure_bytes_ = 0;
 };
 
 // The only device that has the station's acronym or id. Throws Error.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "devices/sttp/publisher_link.hpp"
 #include "net/mailbox.hpp"
 

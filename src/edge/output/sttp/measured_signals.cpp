@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <numeric>
 
 #include "frames/decoder.hpp"
@@ -19,6 +20,17 @@ std::uint32_t quality_of_frame(std::uint16_t word) {
   if ((word & (bits::invalid | bits::device_error)) != 0) quality |= sttp::quality::bad_data;
   if ((word & bits::placed_by_arrival) != 0) quality |= sttp::quality::suspect_time;
   return quality;
+}
+
+// A frame that was read over STTP leaves out the words that have no value, so a word's place may not be its
+// number. Its bits' names have that.
+int number_of(const c37118::DigitalWord& word, int number_before) {
+  const std::string& name = word.names[0];
+  int number = 0;
+  std::from_chars(name.data() + std::min<std::size_t>(name.size(), 2), name.data() + name.size(), number);
+  return number > number_before && number <= UINT16_MAX && name == fmt::format("DV{}.0", number)
+             ? number
+             : number_before + 1;
 }
 
 // In the order of a data frame.
@@ -41,10 +53,10 @@ void add_signals(const c37118::Pmu& pmu, sttp::Device& device) {
   const auto analogs = frames::SignalNames::of_analogs(pmu);
   for (int i = 0; i < std::ssize(pmu.analogs); ++i)
     signals.push_back({analog, i + 1, fmt::format("-{}:ALOG", analogs[i]), analogs[i]});
-  for (int i = 0; i < std::ssize(pmu.digitals); ++i) {
-    signals.push_back(
-        {digital, i + 1, fmt::format("-{}:DIGI", i + 1),
-         tables::printable(fmt::format("From bit 0: {}", fmt::join(pmu.digitals[i].names, ", ")))});
+  for (int number = 0; const c37118::DigitalWord& word : pmu.digitals) {
+    number = number_of(word, number);
+    signals.push_back({digital, number, fmt::format("-{}:DIGI", number),
+                       tables::printable(fmt::format("From bit 0: {}", fmt::join(word.names, ", ")))});
   }
 }
 

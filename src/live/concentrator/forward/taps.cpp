@@ -5,8 +5,8 @@
 namespace meridian::concentrator {
 namespace {
 
-constexpr std::size_t stations_max = 2048;  // About what a C37.118 stream can describe, if they were empty.
 constexpr std::size_t queued_bytes_max = 1 << 20;
+constexpr std::size_t queued_bytes_a_station = 4 << 10;  // Besides: all their configurations go out at once.
 
 }  // namespace
 
@@ -25,8 +25,7 @@ bool Taps::has_place_for(node::Peer user) const {
 }
 
 void Taps::on_request(node::Peer user, const wire::TapRequest& request) {
-  if (request.stations.size() > stations_max || users_.contains(user))
-    throw Malformed("a link may ask once, for up to {} stations", stations_max);
+  if (users_.contains(user)) throw Malformed("a link may ask only once");
   if (!has_place_for(user)) return void(host_.send(user, wire::TapAlive{false}));
   auto& stations = users_[user];
   for (const StationId station : request.stations) stations.try_emplace(station);
@@ -50,7 +49,11 @@ void Taps::add(const frames::StationConfiguration& configuration, const wire::Fr
 void Taps::tick() {
   for (const auto& [user, stations] : users_) {
     host_.send(user, wire::TapAlive{});
-    if (host_.queued_bytes(user) > queued_bytes_max) host_.disconnect(user);
+    if (host_.queued_bytes(user) <= queued_bytes_max) continue;
+    const std::size_t sending =
+        std::ranges::count_if(stations, [](const auto& entry) { return entry.second.has_value(); });
+    if (host_.queued_bytes(user) > queued_bytes_max + sending * queued_bytes_a_station)
+      host_.disconnect(user);
   }
 }
 

@@ -90,7 +90,9 @@ void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& se
       const auto address = index < 0 ? std::nullopt : address_of(version.model->stations[index], self, false);
       const auto found = address ? bindings.find(devices::name_of_stream(*address)) : bindings.end();
       if (found != bindings.end())
-        found->second.back().stations.push_back({id, address->pmu_id, address->acronym});
+        found->second.back().stations.push_back(
+            {id, address->pmu_id, address->acronym,
+             address->transport == devices::Transport::sttp ? version.model->stations[index].rate : 0});
     }
   }
   for (auto& [name, stream] : streams_) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "frames/partial.hpp"
 #include "site/history/history.hpp"
 
 namespace meridian::archive {
@@ -23,6 +24,20 @@ bool says_the_same(const CheckedFrame& left, const CheckedFrame& right) {
 // One reader's knowledge outweighs another's guess, unless it has been retracted.
 frames::Doubt doubt_of_both(frames::Doubt one, frames::Doubt other) {
   return std::max(one, other) == frames::Doubt::retraction ? frames::Doubt::retraction : std::min(one, other);
+}
+
+// Never for a signed station, which makes its own frames.
+void dismiss_parts(std::span<CheckedFrame> checked) {
+  for (CheckedFrame& part : checked) {
+    for (CheckedFrame& whole : checked) {
+      if (part.judgement != Judgement::unsigned_station || whole.judgement != part.judgement ||
+          !frames::is_part_of(part.decoder->configuration(), part.item.body, whole.decoder->configuration(),
+                              whole.item.body))
+        continue;
+      part.judgement = Judgement::repeat;
+      whole.doubt = std::max(whole.doubt, part.doubt);
+    }
+  }
 }
 
 // A reader that missed an edit also hands frames on under its outdated configuration. Such a copy is no rival
@@ -213,6 +228,7 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
       frame.copy = ++copies;
     }
   }
+  if (copies > 1 && !keeps_parts_) dismiss_parts(frames_);
   if (copies > 1) copies = dismiss_misread_copies(frames_);
   for (CheckedFrame& frame : frames_) frame.copies = copies;
   return frames_;

@@ -18,7 +18,7 @@ enum class Judgement : std::uint8_t {
   bad_signature,
   // Or of a station that the model of its time doesn't have, or moved to a time that has a frame of its own.
   undecodable,
-  repeat,  // It says the same as an earlier frame of its time, and differs only in proof or configuration.
+  repeat,  // Another frame of its time says all that it does.
 };
 std::string_view to_string(Judgement judgement);
 
@@ -70,6 +70,9 @@ class FrameChecker {
   // Proves the chained frames of the range for about one signature check, which spares `check_slot` one each.
   void follow_chain(Block& block, SlotRange range) const;
 
+  // A frame that is part of another is otherwise a repeat. An estimate may have had only the part.
+  void keep_parts(bool keeps) { keeps_parts_ = keeps; }
+
   [[nodiscard]] const frames::Verifier& verifier() const { return verifier_; }
 
   // Of the slot that starts at `index` in the block, the frames whose time is `past_slot` after the slot's:
@@ -103,6 +106,7 @@ class FrameChecker {
   StoredTiming timing_;
   Slot first_release_until_;
   Proofs proofs_;
+  bool keeps_parts_ = false;
   frames::Units units_;
   frames::Verifier verifier_;
   std::shared_ptr<Confirmations> confirmations_;

@@ -1,0 +1,44 @@
+#include "frames/partial.hpp"
+
+namespace meridian::frames {
+namespace {
+
+bool may_be_gathered(const StationConfiguration& configuration) {
+  return !configuration.sighted_stream && configuration.pmu().is_from_cfg3 &&
+         configuration.pmu().format == c37118::Format{.polar = true};
+}
+
+template <class Channel, class Value>
+bool are_among(const std::vector<Channel>& channels, const std::vector<Value>& values,
+               const std::vector<Channel>& all_channels, const std::vector<Value>& all_values) {
+  for (std::size_t index = 0; index < channels.size(); ++index) {
+    if (std::isnan(std::real(values[index]))) continue;
+    const auto same = std::ranges::find(all_channels, channels[index]);
+    if (same == all_channels.end() || all_values[same - all_channels.begin()] != values[index]) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+bool is_part_of(const StationConfiguration& of_part, ByteView part, const StationConfiguration& of_whole,
+                ByteView whole) {
+  if (!may_be_gathered(of_part) || !may_be_gathered(of_whole) || std::ranges::equal(part, whole))
+    return false;
+  const c37118::DataFrame lesser = decode_data(of_part.parsed, part),
+                          greater = decode_data(of_whole.parsed, whole);
+  const c37118::PmuData &some = lesser.pmus.front(), &all = greater.pmus.front();
+  const std::uint16_t said = (some.status & status_of_absent_word) == status_of_absent_word
+                                 ? some.status & ~status_of_absent_word
+                                 : some.status;
+  const auto agree = [](double value, double other) { return std::isnan(value) || value == other; };
+  const bool loses_status =
+      said == some.status && (all.status & status_of_absent_word) == status_of_absent_word;
+  return lesser.stamp.quality == greater.stamp.quality && (said & ~all.status) == 0 && !loses_status &&
+         agree(some.frequency_hz, all.frequency_hz) && agree(some.rocof_hz_s, all.rocof_hz_s) &&
+         are_among(of_part.pmu().phasors, some.phasors, of_whole.pmu().phasors, all.phasors) &&
+         are_among(of_part.pmu().analogs, some.analogs, of_whole.pmu().analogs, all.analogs) &&
+         are_among(of_part.pmu().digitals, some.digitals, of_whole.pmu().digitals, all.digitals);
+}
+
+}  // namespace meridian::frames

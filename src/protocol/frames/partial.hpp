@@ -1,0 +1,18 @@
+#pragma once
+
+// A reader that gathers a frame from single values may lack some that another reader has, or that come later.
+
+#include "c37118/data.hpp"
+#include "frames/station_configuration.hpp"
+
+namespace meridian::frames {
+
+// Without the device's status word, nothing vouches for the other values.
+constexpr std::uint16_t status_of_absent_word =
+    c37118::status::invalid | c37118::status::device_error | c37118::status::modified;
+
+// Whether `whole` says all that `part` does, in other bytes. They are sound data frames of one time.
+bool is_part_of(const StationConfiguration& of_part, ByteView part, const StationConfiguration& of_whole,
+                ByteView whole);
+
+}  // namespace meridian::frames
