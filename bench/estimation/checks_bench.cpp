@@ -13,6 +13,7 @@
 
 #include "base/precedence.hpp"
 #include "cli/grid_options.hpp"
+#include "estimation/memory/memory.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/trial.hpp"
 #include "grid/case_file.hpp"
@@ -49,6 +50,8 @@ struct Options {
   double late_concentrators = 0;
   int every = 0;
   int recompute_every = 12;
+  estimation::Revision revision = estimation::Revision::current;
+  bool cold = false;
   bool weather = false;
   bool baseline = false;
   bool reasons = false;
@@ -130,8 +133,9 @@ void count_reasons(const estimation::State& state, Result& result) {
 
 // What a replica does between a slot's close and its proposal.
 estimation::StatePtr conclude(estimation::StateEstimator& estimator, const wire::EstimateEncoder& encoder,
-                              const estimation::Readings& readings, Digest& digest) {
-  estimation::StatePtr state = estimator.conclude(readings);
+                              const estimation::Readings& readings, const estimation::Remembered* shared,
+                              Digest& digest) {
+  estimation::StatePtr state = estimator.conclude(readings, shared);
   const Digest own = sha256(encoder.encode({.format = wire::compact_format}, *state, estimator.team(),
                                            [] { return wire::Frequencies{}; }));
   std::ranges::transform(digest, own, digest.begin(), std::bit_xor<>());
@@ -139,7 +143,7 @@ estimation::StatePtr conclude(estimation::StateEstimator& estimator, const wire:
 }
 
 estimation::StatePtr conclude(LargestResidual& estimator, const wire::EstimateEncoder&,
-                              const estimation::Readings& readings, Digest&) {
+                              const estimation::Readings& readings, const estimation::Remembered*, Digest&) {
   return std::make_shared<estimation::State>(estimator.estimate(readings));
 }
 
@@ -152,6 +156,7 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, Estimato
   const Recomputer recomputer(*model);
   const wire::EstimateEncoder encoder(model);
   std::mt19937_64 random(options.seed);
+  estimation::Memory memory(15s);
   Result result;
   for (Slot slot = scored_from + first; slot < scored_from + last; ++slot) {
     if (options.every > 0 ? slot % options.every != 0 : slot % 5 >= 2) continue;
@@ -178,7 +183,12 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, Estimato
     if (slot >= scored_from) name_thread("check");  // So that a profile can leave the rest out.
     const std::clock_t cpu_before = std::clock();
     const auto before = std::chrono::steady_clock::now();
-    const estimation::StatePtr concluded = conclude(estimator, encoder, snapshot.readings, result.digest);
+    estimation::Remembered shared;
+    if (options.cold) shared = memory.recall_live(*model, snapshot.readings, SlotRate{60});
+    const estimation::StatePtr concluded =
+        conclude(estimator, encoder, snapshot.readings, options.cold ? &shared : nullptr, result.digest);
+    if (options.cold)
+      memory.learn(*model, snapshot.readings.time, concluded->findings, snapshot.readings.switched());
     const std::chrono::duration<double, std::milli> took = std::chrono::steady_clock::now() - before;
     if constexpr (requires { estimator.remember(); }) estimator.remember();
     name_thread("bench");
@@ -232,9 +242,11 @@ void run_all(const Options& options) {
     for (const std::string& scenario : options.scenarios) {
       const simulation::World world(model, scenario_for(options, scenario),
                                     {.seed = seed, .start = testing::trial_start, .grid = truth});
-      estimation::StateEstimator estimator(model, {.threads = options.threads, .is_steady = true});
-      Result result = run(model, world, estimator, options, -std::max(20, 4 * options.every),
-                          std::max<long>({5, options.every, std::lround(options.seconds * 60)}));
+      estimation::StateEstimator estimator(
+          model, {.threads = options.threads, .revision = options.revision, .is_steady = !options.cold});
+      Result result =
+          run(model, world, estimator, options, options.cold ? 0 : -std::max(20, 4 * options.every),
+              std::max<long>({5, options.every, std::lround(options.seconds * 60)}));
       const std::string name = std::filesystem::path(scenario).stem();
       print_row(fmt::format("{} {}", seed, name), result);
       if (options.digest) fmt::print("    digest {:02x}\n", fmt::join(std::span(result.digest).first(8), ""));
@@ -285,6 +297,9 @@ int main(int argc, char** argv) {
   app.add_option("--recompute-every", options.recompute_every,
                  "One estimate in so many is worked out again (12), or none")
       ->check(CLI::NonNegativeNumber);
+  app.add_option("--revision", options.revision, "The method of an earlier release, such as 4 for 0.4");
+  app.add_flag("--cold", options.cold,
+               "As a replica that has just started: no warm-up, and nothing declared steady");
   app.add_flag("--weather", options.weather, "Add a swing, and 14% of the stations silent or late");
   app.add_flag("--baseline", options.baseline, "Also run largest-residual removal on the first timestamp");
   app.add_flag("--reasons", options.reasons, "Count the findings by reason");

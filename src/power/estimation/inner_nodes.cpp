@@ -25,15 +25,18 @@ double reach_of(const grid::TapChanger& changer, const grid::Branch& branch) {
   return std::abs(std::polar(ratio, turn_rad) - 1.0);
 }
 
-std::vector<solver::InnerNode> inner_nodes_of(const grid::Model& model) {
+double sigma_for_reach(double reach) {
   constexpr double high_voltage_pu = 1.1;
+  return high_voltage_pu * reach / alarm_sigmas;
+}
+
+std::vector<solver::InnerNode> inner_nodes_of(const grid::Model& model) {
   // Units in parallel move together, so their weak rows must together say no more than one would.
   std::map<std::pair<std::int32_t, std::int32_t>, int> units;
   for (const grid::TapChanger& changer : model.tap_changers) ++units[bank_of(model.network, changer)];
   std::vector<solver::InnerNode> nodes;
   for (const grid::TapChanger& changer : model.tap_changers) {
-    const double sigma_pu =
-        high_voltage_pu * reach_of(changer, model.network.branches[changer.branch]) / alarm_sigmas;
+    const double sigma_pu = sigma_for_reach(reach_of(changer, model.network.branches[changer.branch]));
     nodes.push_back({changer.branch, units[bank_of(model.network, changer)] * square(sigma_pu)});
   }
   return nodes;

@@ -52,8 +52,28 @@ struct Nearby {
 struct FrozenChannel {
   grid::ChannelIndex channel = 0;
   bool is_excluded = false;  // It is signed, and signed data alone showed it frozen.
+  bool is_settled = false;   // It is known to be frozen at this very timestamp, so a new value is no thaw.
 
   auto operator<=>(const FrozenChannel&) const = default;
+};
+
+// A signed channel with a phasor that isn't known to have changed just before this timestamp.
+struct UnmovedChannel {
+  enum class Stillness : std::uint8_t {
+    undecided,  // There is no recent reading to compare with, or rounding may explain the repeat.
+    lasting,    // It has stood still for too long, or ever since it was first read.
+    stopped     // It repeats, after a long run of changes.
+  };
+  grid::ChannelIndex channel = 0;
+  Stillness stillness = Stillness::undecided;
+
+  bool operator==(const UnmovedChannel&) const = default;
+};
+
+// One of the phasors that a channel is the sum of: a CT's, or a phase's.
+struct Addend {
+  grid::ChannelIndex channel = 0;
+  Complex value_pu;
 };
 
 // What earlier estimates took otherwise than the model has it, and nothing has put right since.
@@ -67,6 +87,7 @@ struct Remembered {
   std::vector<FrozenChannel> frozen;
   // For each signed channel, in order. Empty if the grid is declared steady.
   std::vector<Nearby> nearby;
+  std::vector<UnmovedChannel> unmoved;
 
   bool operator==(const Remembered&) const = default;
 };
@@ -76,6 +97,7 @@ struct Readings {
   Instant time;
   std::vector<StationReading> stations;
   std::vector<Complex> values_pu;  // By channel. NaN where a frame has no value.
+  std::vector<Addend> addends;     // Of signed channels that have several. Each channel's are together.
   std::vector<BreakerReading> breakers;
   std::vector<RivalCopy> rivals;
   std::vector<Finding> remarks;      // Flags raised on the way in, to be passed on with the state.

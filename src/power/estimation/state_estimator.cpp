@@ -46,7 +46,12 @@ struct StateEstimator::Parts {
   }
 
   Remembered recall(const Remembered* shared, const Readings& readings) {
-    if (shared != nullptr) return *shared;
+    if (shared != nullptr) {
+      Remembered all = *shared;
+      if (options.revision < Revision::v0_5) all.unmoved.clear();
+      add_frozen_among(all.unmoved, all.frozen);
+      return all;
+    }
     const std::scoped_lock lock(memory_mutex);
     Remembered own = own_memory.recall(*analysis->model, readings);
     if (options.is_steady) own.nearby.clear();

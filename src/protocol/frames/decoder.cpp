@@ -1,6 +1,7 @@
 #include "frames/decoder.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "c37118/data.hpp"
 #include "frames/signal_names.hpp"
@@ -157,6 +158,19 @@ Decoded Decoder::decode(const wire::FrameRecord& record, std::span<Complex> valu
     breakers[source.breaker] = set == source.closed_when ? BreakerReading::closed : BreakerReading::open;
   }
   return decoded;
+}
+
+void Decoder::append_addends(const wire::FrameRecord& record, grid::ChannelIndex first,
+                             std::vector<estimation::Addend>& addends) const {
+  const c37118::RawBlock block(layout_, c37118::body_of(record.frame));
+  const auto append = [&](std::int32_t place, const Source& source) {
+    addends.push_back({first + place, block.unscaled_phasor(source.index) * source.to_per_unit});
+  };
+  std::int32_t last = -1;
+  for (const auto& [place, source] : later_parts_) {
+    if (std::exchange(last, place) != place) append(place, sources_[place]);
+    append(place, source);
+  }
 }
 
 }  // namespace meridian::frames

@@ -73,6 +73,7 @@ std::optional<Incidents::Kind> Incidents::kind_of(const wire::NamedFinding& find
   switch (finding.reason) {
     case Reason::not_due:
     case Reason::disconnected:
+    case Reason::not_seen_to_move:
       return std::nullopt;
     case Reason::no_frame:
       return Kind::link;

@@ -154,6 +154,7 @@ void SlotReadings::decode_as_main(grid::StationIndex station, const frames::Deco
       input.readings.breakers);
   input.readings.stations[station] = {decoded.unusable, via, 0, decoder.sends_integers()};
   if (decoded.unusable) return;
+  if (spec.is_signed) decoder.append_addends(record, spec.first_channel, input.readings.addends);
   input.frequencies[station] = {static_cast<float>(decoded.frequency_hz),
                                 static_cast<float>(decoded.rocof_hz_s)};
   for (const grid::ChannelIndex channel : decoder.absent_channels()) {

@@ -162,7 +162,29 @@ Culprits FullSolve::convictions(std::span<const Complex> values_pu, const Select
       if (selection.reason(channel) == quarantined) list.push_back(channel);
     }
   });
+  if (layout_.revision >= Revision::v0_5) spare_opponents(selection, found);
   return found;
+}
+
+// Where a signed channel is in dispute and the rest can't give its bus a value, the rows that went out with
+// it were all that spoke against it. In quarantine they would fail no test, and it would be trusted again.
+void FullSolve::spare_opponents(const Selection& selection, Culprits& convicted) const {
+  constexpr int opponent_hops = 4;
+  std::vector<BusIndex> disputed;
+  for (const ChannelIndex channel : layout_.signed_channels) {
+    const BusIndex bus = layout_.meters[channel].seen_bus;
+    if (selection.standing(channel) == Standing::disputed &&
+        solution_->variances[bus] > square(anchored_sigma_max_pu))
+      disputed.push_back(bus);
+  }
+  if (disputed.empty()) return;
+  Flags near;
+  mark_around(layout_, disputed, opponent_hops, near);
+  std::erase_if(convicted.rows, [&](RowIndex row) {
+    return near[layout_.rows->bus_of(row)] != 0 && !selection.is_accused(row);
+  });
+  std::erase_if(convicted.doubtful_branches,
+                [&](BranchIndex branch) { return near[layout_.branches[branch].from] != 0; });
 }
 
 void FullSolve::convict_branches(const Selection& before, const Selection& after) {

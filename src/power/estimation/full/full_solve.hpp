@@ -72,6 +72,7 @@ class FullSolve {
   void pull_back(BusIndex bus, const Selection& before, Selection& selection) const;
   enum class Retrial : std::uint8_t { passed, failed, untold };
   [[nodiscard]] Retrial retry(ChannelIndex channel, Complex value_pu) const;
+  void spare_opponents(const Selection& selection, Culprits& convicted) const;
   void convict_branches(const Selection& before, const Selection& after);
 
   const Layout& layout_;

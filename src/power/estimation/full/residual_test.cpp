@@ -1,6 +1,7 @@
 #include "estimation/full/residual_test.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "estimation/full/error_sizes.hpp"
 #include "estimation/full/shared_errors.hpp"
@@ -112,6 +113,53 @@ void ResidualTest::score_tap_changer(BranchIndex branch, const solver::Problem& 
   if (used != rows.end()) candidates_.push_back({*used, score, false, branch});
 }
 
+// Weak rows are assumptions, and no number of them may outvote a reading. This clears a voltage whose
+// residual is what the tap changers near it would leave by moving together within their ranges.
+bool ResidualTest::is_explained_by_taps(const Suspect& suspect, const solver::Problem& problem,
+                                        const solver::Solution& solution,
+                                        const solver::Solver& solver) const {
+  constexpr std::size_t buses_max = 48;
+  constexpr double well_checked_redundancy = 0.8;  // Weak rows alone don't give so much.
+  const RowIndex row = suspect.row;
+  if (!layout_.is_channel(row) || layout_.meters[row].is_current() || suspect.whole_station ||
+      solution.redundancies[row] > well_checked_redundancy)
+    return false;
+  const BusIndex bus = layout_.meters[row].bus;
+  const double noise_squared = candidate_score * solution.redundancies[row] * problem.variances[row];
+  const Complex miss_pu =
+      solution.residuals_pu[row] * std::conj(solution.voltages_pu[bus]) / size_of(solution.voltages_pu[bus]);
+  if (!(square(miss_pu.imag()) < noise_squared)) return false;
+
+  std::vector<BusIndex> near{bus};
+  std::set<BranchIndex> changers;
+  for (std::size_t next = 0; next < near.size(); ++next) {
+    for (const grid::BranchEnd& end : layout_.topology.ends_at(near[next])) {
+      const RowIndex weak_row = layout_.rows->weak_row(end.branch);
+      if (weak_row >= 0 && solution.redundancies[weak_row] >= solver::redundancy_min)
+        changers.insert(end.branch);
+      if (weak_row < 0 && near.size() < buses_max && std::ranges::count(near, end.far_bus) == 0)
+        near.push_back(end.far_bus);
+    }
+  }
+  // The test already covers the range of one.
+  if (changers.size() < 2) return false;
+  double reach_pu = 0;
+  double counted_variance = 0;  // What the weak rows gave the residual's variance.
+  for (const BranchIndex branch : changers) {
+    const BranchModel& model = layout_.branches[branch];
+    const double variance = problem.variances[layout_.rows->weak_row(branch)];
+    if (variance < square(model.tap_sigma) / 2) continue;  // It is held where the readings have it.
+    const double gain = size_of(solver.covariance(bus, layout_.rows->from_node(branch)) -
+                                solver.covariance(bus, model.from)) /
+                        variance;
+    reach_pu += gain * model.tap_reach * size_of(solution.voltages_pu[model.from]);
+    counted_variance += square(gain) * variance;
+  }
+  const Complex rest_pu{std::max(0.0, std::abs(miss_pu.real()) - reach_pu), miss_pu.imag()};
+  return std::norm(rest_pu) < noise_squared &&
+         square(rest_pu.real()) <= std::max(0.0, noise_squared - candidate_score * counted_variance);
+}
+
 // The solve averages a station's channels, though they may share one error. This works out what that adds to
 // a residual's variance. It takes a pass over the whole grid, and so is only for a few rows that only just
 // fail.
@@ -170,6 +218,9 @@ const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Probl
     if (score > candidate_score) candidates_.push_back({row, score});
   }
   allow_for_shared_errors(problem, solution, solver);
+  if (layout_.revision >= Revision::v0_5)
+    std::erase_if(candidates_,
+                  [&](const Suspect& one) { return is_explained_by_taps(one, problem, solution, solver); });
   for (const solver::InnerNode& inner : layout_.rows->inner_nodes())
     score_tap_changer(inner.branch, problem, solution);
   if (!candidates_.empty()) {

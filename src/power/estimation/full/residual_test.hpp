@@ -44,6 +44,9 @@ class ResidualTest {
                          std::vector<Suspect>& found) const;
   void score_tap_changer(BranchIndex branch, const solver::Problem& problem,
                          const solver::Solution& solution);
+  [[nodiscard]] bool is_explained_by_taps(const Suspect& suspect, const solver::Problem& problem,
+                                          const solver::Solution& solution,
+                                          const solver::Solver& solver) const;
   void allow_for_shared_errors(const solver::Problem& problem, const solver::Solution& solution,
                                const solver::Solver& solver);
   void cast_shadow(RowIndex row, double level, int full_hops, int hops_max);

@@ -51,7 +51,7 @@ std::vector<FrozenChannel> FrozenMemory::recall(const grid::Model& model, Instan
   for (const auto& [name, entry] : entries_) {
     if (time < entry.since || time >= entry.until) continue;
     if (const grid::ChannelIndex channel = find(model, name); channel >= 0)
-      channels.push_back({channel, entry.is_excluded});
+      channels.push_back({channel, entry.is_excluded, time <= entry.last_seen});
   }
   std::ranges::sort(channels);
   return channels;

@@ -1,14 +1,11 @@
 #include "estimation/memory/frozen_readings.hpp"
 
+#include "estimation/memory/named_channels.hpp"
+#include "estimation/memory/repeats.hpp"
 #include "estimation/signed/signed_state.hpp"
 
 namespace meridian::estimation {
 namespace {
-
-constexpr Duration rounded_repeat_max = 500ms;
-// Changes in a row. A computed event takes fewer than the first, or than the second if a filter spreads it.
-constexpr int moving_run = 3;
-constexpr int lively_run = 20;
 
 // Counts of channels.
 struct Motion {
@@ -38,7 +35,6 @@ bool FrozenReadings::has_thawed(ChannelIndex channel, Instant time, Complex valu
 std::vector<FrozenChannel> FrozenReadings::find(const Readings& readings, std::span<const Complex> values_pu,
                                                 const Selection& delivered,
                                                 std::span<const FrozenChannel> recalled) const {
-  constexpr double noise_floor_pu = 0.01;  // A dead circuit may rightly read the same for ever.
   const auto has_lasted = [&](ChannelIndex channel) {
     return readings.time - watches_[channel].changed >= rounded_repeat_max;
   };
@@ -57,7 +53,7 @@ std::vector<FrozenChannel> FrozenReadings::find(const Readings& readings, std::s
         continue;
       }
       const bool is_rounded = watch.is_coarse || readings.stations[station].sends_integers;
-      if ((is_rounded && !has_lasted(channel)) || std::norm(watch.value_pu) <= square(noise_floor_pu))
+      if ((is_rounded && !has_lasted(channel)) || std::norm(watch.value_pu) <= square(still_reading_max_pu))
         continue;
       still.push_back(channel);
       ++own.still;
@@ -78,7 +74,8 @@ std::vector<FrozenChannel> FrozenReadings::find(const Readings& readings, std::s
       found.push_back({channel, is_excluded});
   }
   for (const FrozenChannel& one : recalled) {
-    if (delivered.in_use(one.channel) && !has_thawed(one.channel, readings.time, values_pu[one.channel]))
+    if (delivered.in_use(one.channel) &&
+        (one.is_settled || !has_thawed(one.channel, readings.time, values_pu[one.channel])))
       found.push_back(one);
   }
   return found;
@@ -110,9 +107,47 @@ void FrozenReadings::remember(Instant time, std::span<const Complex> values_pu, 
   for (const FrozenChannel& one : found) named_[one.channel] = time;
 }
 
+void add_frozen_among(std::span<const UnmovedChannel> unmoved, std::vector<FrozenChannel>& frozen) {
+  using enum UnmovedChannel::Stillness;
+  for (const auto& [channel, stillness] : unmoved) {
+    if (stillness != undecided) frozen.push_back({channel, stillness == stopped, true});
+  }
+}
+
+Selection without_unmoved(std::span<const UnmovedChannel> unmoved, Selection delivered) {
+  for (const UnmovedChannel& one : unmoved)
+    delivered.demote(one.channel, Standing::missing, Reason::not_seen_to_move);
+  return delivered;
+}
+
+void name_unmoved(const Layout& layout, std::span<const UnmovedChannel> unmoved,
+                  std::vector<Finding>& findings) {
+  while (!unmoved.empty()) {
+    const ChannelIndex channel = unmoved.front().channel;
+    const auto [first, last] = layout.channels_of(layout.owners[channel]);
+    const bool is_whole = channel == first && std::ssize(unmoved) >= last - first &&
+                          unmoved[last - first - 1].channel == last - 1;
+    findings.push_back({is_whole ? Subject::station : Subject::channel,
+                        is_whole ? layout.owners[channel] : channel, Verdict::flagged,
+                        Reason::not_seen_to_move});
+    unmoved = unmoved.subspan(is_whole ? last - first : 1);
+  }
+}
+
+std::vector<UnmovedChannel> unmoved_in(const Layout& layout, std::span<const Finding> findings) {
+  std::vector<UnmovedChannel> unmoved;
+  for (const Finding& finding : findings) {
+    if (finding.reason != Reason::not_seen_to_move) continue;
+    for (auto [channel, last] = channels_of(*layout.model, finding); channel < last; ++channel)
+      unmoved.push_back({channel});
+  }
+  std::ranges::sort(unmoved, {}, &UnmovedChannel::channel);
+  return unmoved;
+}
+
 void exclude_frozen(std::span<const FrozenChannel> frozen, Selection& delivered) {
-  for (const auto& [channel, is_excluded] : frozen) {
-    if (is_excluded) delivered.demote(channel, Standing::excluded, Reason::frozen_value);
+  for (const FrozenChannel& one : frozen) {
+    if (one.is_excluded) delivered.demote(one.channel, Standing::excluded, Reason::frozen_value);
   }
 }
 
@@ -121,11 +156,13 @@ void flag_frozen(std::span<const FrozenChannel> frozen, Selection& selection) {
     selection.demote(one.channel, Standing::flagged, Reason::frozen_value);
 }
 
-void widen_bounds_on_frozen(const Layout& layout, const Selection& selection, std::span<BusState> states) {
+void widen_bounds_on_frozen(const Layout& layout, const Selection& selection,
+                            std::span<const UnmovedChannel> unmoved, std::span<BusState> states) {
   bool is_any = false;
   selection.for_each_demoted([&](RowIndex row) {
     is_any = is_any || (selection.reason(row) == Reason::frozen_value && selection.in_use(row) &&
-                        layout.is_channel(row) && layout.meters[row].is_signed);
+                        layout.is_channel(row) && layout.meters[row].is_signed &&
+                        !std::ranges::binary_search(unmoved, row, {}, &UnmovedChannel::channel));
   });
   if (!is_any) return;
   for (BusState& state : states) {

@@ -43,6 +43,14 @@ class FrozenReadings {
   std::unordered_map<ChannelIndex, Instant> named_;  // When this solver last named each.
 };
 
+// A signed reading gives a bound only if it is known to be new. The signed solve goes without the others, and
+// the findings say which those were. The full solve keeps them, unless they are frozen.
+void add_frozen_among(std::span<const UnmovedChannel> unmoved, std::vector<FrozenChannel>& frozen);
+Selection without_unmoved(std::span<const UnmovedChannel> unmoved, Selection delivered);
+void name_unmoved(const Layout& layout, std::span<const UnmovedChannel> unmoved,
+                  std::vector<Finding>& findings);
+std::vector<UnmovedChannel> unmoved_in(const Layout& layout, std::span<const Finding> findings);
+
 // Before the signed solve.
 void exclude_frozen(std::span<const FrozenChannel> frozen, Selection& delivered);
 // For the full solve alone.
@@ -50,6 +58,7 @@ void flag_frozen(std::span<const FrozenChannel> frozen, Selection& selection);
 
 // A signed channel that only unsigned data shows frozen is still in the signed solve. So this widens every
 // bound and loose bound that may rest on it, to reach any voltage.
-void widen_bounds_on_frozen(const Layout& layout, const Selection& selection, std::span<BusState> states);
+void widen_bounds_on_frozen(const Layout& layout, const Selection& selection,
+                            std::span<const UnmovedChannel> unmoved, std::span<BusState> states);
 
 }  // namespace meridian::estimation

@@ -15,4 +15,11 @@ Remembered Memory::recall(const grid::Model& model, const Readings& readings) {
   return remembered;
 }
 
+Remembered Memory::recall_live(const grid::Model& model, const Readings& readings, SlotRate rate) {
+  learn(model, readings);
+  Remembered remembered = recall(model, readings);
+  remembered.unmoved = frames_.find_unmoved(model, readings, rate);
+  return remembered;
+}
+
 }  // namespace meridian::estimation

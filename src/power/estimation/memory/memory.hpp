@@ -20,6 +20,9 @@ class Memory {
   // Keeps the signed readings, for the timestamps beside this one.
   void learn(const grid::Model& model, const Readings& readings) { frames_.learn(model, readings); }
   [[nodiscard]] Remembered recall(const grid::Model& model, const Readings& readings);
+  // For devices' readings, which it also keeps. Unlike a file's, which may be computed or of a single
+  // timestamp, they must be seen to move.
+  [[nodiscard]] Remembered recall_live(const grid::Model& model, const Readings& readings, SlotRate rate);
 
   // Only this part is stored, as a second of readings shows the rest again.
   [[nodiscard]] BranchMemory& branches() { return branches_; }

@@ -68,8 +68,9 @@ void Check::read_channels(const Readings& readings, Remembered remembered, Posit
 }
 
 SignedSolve::Inputs Check::signed_inputs() const {
-  return signed_solve_.pick(intake_.values_pu(), intake_.bits(), silent_breakers_, delivered_,
-                            remembered_.nearby, *positions_);
+  return signed_solve_.pick(intake_.values_pu(), intake_.bits(), silent_breakers_,
+                            without_unmoved(remembered_.unmoved, delivered_), remembered_.nearby,
+                            *positions_);
 }
 
 const SignedSolve::Verdicts& Check::anchor(const SignedSolve::Inputs& inputs) {
@@ -194,6 +195,7 @@ BusStates::Evidence Check::examine_buses() {
 
 void Check::list_findings() {
   state_.findings = intake_.notes();
+  name_unmoved(layout_, remembered_.unmoved, state_.findings);
   selection_.append_findings([&](RowIndex row) { return signed_solve_.uses(row); }, state_.findings);
   injection_test_.append_findings(state_.findings);
   hidden_splits_.append_findings(state_.findings);
@@ -227,7 +229,8 @@ void Check::complete(State& state) {
   widen_beside(quarrels_, state.buses);
   if (layout_.revision >= Revision::v0_3)
     bus_states_.widen_untied(full_solve_.problem(), full_solve_.solution(), selection_, state.buses, team_);
-  if (layout_.revision >= Revision::v0_4) widen_bounds_on_frozen(layout_, selection_, state.buses);
+  if (layout_.revision >= Revision::v0_4)
+    widen_bounds_on_frozen(layout_, selection_, remembered_.unmoved, state.buses);
   hidden_splits_.claim_less(state.buses);
   bus_states_.widen_doubtful_sigmas(state.buses);
   // These go by the final sigmas.
@@ -313,6 +316,7 @@ State Check::recompute(const Readings& readings, PositionsPtr positions, const s
       selection_.apply(finding);
   }
 
+  remembered_ = {.unmoved = unmoved_in(layout_, findings)};
   std::vector<Nearby> nearby(layout_.signed_channels.size());
   for (std::size_t at = 0; at < nearby.size() && all_steady; ++at) {
     const ChannelIndex channel = layout_.signed_channels[at];
@@ -321,8 +325,9 @@ State Check::recompute(const Readings& readings, PositionsPtr positions, const s
 
   // The findings don't say which solve gave up a branch or a zero injection, and the signed solve may only go
   // by its own verdicts. It reaches them again, as they follow from the signed readings alone.
-  const SignedSolve::Verdicts& verdicts = signed_solve_.run(signed_solve_.pick(
-      intake_.values_pu(), intake_.bits(), silent_breakers, selection_, std::move(nearby), *positions_));
+  const SignedSolve::Verdicts& verdicts = signed_solve_.run(
+      signed_solve_.pick(intake_.values_pu(), intake_.bits(), silent_breakers,
+                         without_unmoved(remembered_.unmoved, selection_), std::move(nearby), *positions_));
   // The full solve goes by the findings alone: later evidence may have settled a doubt of the signed solve's.
   if (layout_.revision < Revision::v0_4) verdicts.apply_to(selection_);
   // The currents of a branch that is not closed are named with it, though no test has demoted them.

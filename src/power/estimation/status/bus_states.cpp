@@ -45,6 +45,18 @@ double bound_from(const SignedState& signed_solution, BusIndex bus, Complex valu
   return std::max(bound_pu, std::sqrt(std::norm(value_pu - circle.centre_pu)) + circle.radius_pu);
 }
 
+// Its signed reading is in dispute, and no other station sees it. The opponents then spoke through zero
+// injections, and no view tells how far off they would have it.
+bool is_disputed_from_afar(const Layout& layout, const Selection& selection, BusIndex bus) {
+  const auto viewers = layout.viewers_of[bus];
+  const auto disputed = std::ranges::find_if(
+      viewers, [&](ChannelIndex viewer) { return selection.standing(viewer) == Standing::disputed; });
+  return disputed != viewers.end() && std::ranges::none_of(viewers, [&](ChannelIndex viewer) {
+           return layout.owners[viewer] != layout.owners[*disputed] && selection.was_delivered(viewer) &&
+                  selection.was_delivered(layout.meters[viewer].voltage);
+         });
+}
+
 }  // namespace
 
 BusStates::BusStates(const Analysis& analysis, const ShownTies& ties, double model_error, bool asks_for_ties)
@@ -59,6 +71,7 @@ BusStates::BusStates(const Analysis& analysis, const ShownTies& ties, double mod
       stray_max_pu_(model_error > 0 ? anchored_sigma_max_pu / 2 : solver::absent),
       contests_untied_(model_error > 0 && layout_.revision >= Revision::v0_4),
       crowds_(layout_, contests_untied_),
+      tap_floors_(layout_),
       empty_stubs_(empty_stubs(layout_)),
       wanted_(layout_.bus_count) {
   const Layout& layout = layout_;
@@ -85,20 +98,30 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
   mark_around(layout_, unfinished, withheld_hops, withheld_);
 
   rests_on_flagged_.assign(layout_.bus_count, 0);
-  if (!any_flagged) return;
+  const bool has_taps = !layout_.rows->inner_nodes().empty();
+  const bool has_floors = has_taps && layout_.revision >= Revision::v0_5;
+  if (!any_flagged && !has_floors) return;
   Flags present(layout_.rows->size());
   std::ranges::transform(std::span(evidence.problem.variances).first(present.size()), present.begin(),
                          [](double variance) { return variance != solver::absent; });
+  const Flags& open = evidence.problem.branch_open;
+  const auto find_sharp = [&] {
+    const solver::FlagsView is_sharp = sharp_.analyse(present, open);
+    if (has_floors) tap_floors_.find(evidence.problem, evidence.full, is_sharp);
+    return is_sharp;
+  };
+  if (!any_flagged) {
+    find_sharp();
+    return;
+  }
   Flags unflagged = present;
   selection.for_each_demoted([&](RowIndex row) { unflagged[row] = 0; });
-  const Flags& open = evidence.problem.branch_open;
   // So does a bus of which, without them, only a tap changer's range would be known.
-  const bool has_taps = !layout_.rows->inner_nodes().empty();
   std::array<solver::FlagsView, 3> known;
   team.run(has_taps ? 3 : 1, [&](int task) {
     known.at(task) = task == 0   ? observability_.analyse(unflagged, open)
                      : task == 1 ? sharp_unflagged_.analyse(unflagged, open)
-                                 : sharp_.analyse(present, open);
+                                 : find_sharp();
   });
   const auto [observable, sharp_unflagged, sharp] = known;
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
@@ -176,6 +199,9 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
     const auto is_switched = [&](const grid::BranchEnd& end) { return !selection.as_modelled(end.branch); };
     if (!determines(evidence.full, bus) && std::ranges::any_of(layout_.topology.ends_at(bus), is_switched))
       quarrel = std::max(quarrel, 2 * std::abs(states[bus].voltage_pu));
+    if (layout_.revision >= Revision::v0_5 && !determines(evidence.full, bus) &&
+        is_disputed_from_afar(layout_, selection, bus))
+      quarrel = std::max(quarrel, size_of(states[bus].voltage_pu) + voltage_max_pu);
     for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
       const Meter& meter = layout_.meters[viewer];
       if (!selection.was_delivered(viewer) || !selection.was_delivered(meter.voltage)) continue;
@@ -280,10 +306,12 @@ BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) const {
   if (is_absurd && std::ranges::none_of(layout_.viewers_of[bus], measures_it)) return {};
 
   const bool checked = witnesses_.checked(bus) && !crowds_.is_adrift(bus) && !crowds_.is_beside_liars(bus) &&
-                       empty_stubs_[bus] == 0 && unsteady_[bus] == 0;
+                       empty_stubs_[bus] == 0 && unsteady_[bus] == 0 &&
+                       tap_floors_.sigma_pu(bus) <= checked_shift_max_pu / alarm_sigmas;
   BusState state{.status = checked ? BusStatus::checked : BusStatus::unchecked,
                  .voltage_pu = evidence.full.voltages_pu[bus],
-                 .sigma_pu = taps_.sigma_with_taps(bus, evidence.full.variances[bus])};
+                 .sigma_pu = std::max(taps_.sigma_with_taps(bus, evidence.full.variances[bus]),
+                                      tap_floors_.sigma_pu(bus))};
   if (state.sigma_pu > observable_sigma_max_pu) return {};
   // Signed readings that show the same bear that sensor out, as in an island that has lost its load.
   const bool is_borne_out = anchors(evidence.undisputed, bus) &&

@@ -4,6 +4,7 @@
 #include "estimation/full/full_solve.hpp"
 #include "estimation/signed/signed_state.hpp"
 #include "estimation/status/crowds.hpp"
+#include "estimation/status/tap_floors.hpp"
 #include "estimation/status/witnesses.hpp"
 #include "solver/observability.hpp"
 
@@ -62,6 +63,7 @@ class BusStates {
   double stray_max_pu_;
   bool contests_untied_;  // Not in a network that is declared exact.
   Crowds crowds_;
+  TapFloors tap_floors_;
   bool has_dead_buses_as_modelled_ = true;
 
   // By bus.

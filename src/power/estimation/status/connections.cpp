@@ -59,6 +59,22 @@ class KnownCurrents {
     return end.far_bus == far_bus && problem_.branch_open[end.branch] == 0 && meter_on(end.branch) < 0;
   }
 
+  // The rows have a current pass a tap changer as at the model's setting. This is the most by which the real
+  // setting changes it, for all that the voltages on both sides show of that.
+  [[nodiscard]] double scaled_by_tap_pu(const grid::BranchEnd& end) const {
+    const BranchModel& branch = layout_.branches[end.branch];
+    if (layout_.revision < Revision::v0_5 || !branch.is_tap_changer() ||
+        problem_.branch_open[end.branch] != 0)
+      return 0;
+    const NodeIndex inner = layout_.rows->from_node(end.branch);
+    const Complex from_pu = solution_.voltages_pu[branch.from];
+    const double move_pu =
+        size_of(solution_.voltages_pu[inner] - from_pu) +
+        alarm_sigmas * std::sqrt(solution_.variances[inner] + solution_.variances[branch.from]);
+    return std::fmin(move_pu / size_of(from_pu), branch.tap_reach) *
+           size_of(layout_.end_model(end.branch, end.end).current_at(solution_.voltages_pu));
+  }
+
   // Of the current that the zero injection at `bus` leaves for the way to `to`, if all its others are known.
   [[nodiscard]] std::optional<Leeway> left_over(BusIndex bus, BusIndex to, int balances) const {
     const RowIndex row = layout_.rows->zero_injection_row(bus);
@@ -68,7 +84,9 @@ class KnownCurrents {
     for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {
       if (is_on_way(end, to)) continue;
       sum.variance += square(charging_error) * layout_.branches[end.branch].charging_squared;
-      if (const ChannelIndex meter = meter_on(end.branch); meter >= 0) {
+      const ChannelIndex meter = meter_on(end.branch);
+      if (meter < 0 || layout_.meters[meter].end != end.end) sum.slack_pu += scaled_by_tap_pu(end);
+      if (meter >= 0) {
         sum.add({layout_.meters[meter].variance_of(problem_.values_pu[meter]),
                  size_of(solution_.residuals_pu[meter])});
       } else if (begins_a_way(bus, end)) {

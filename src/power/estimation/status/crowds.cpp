@@ -44,6 +44,14 @@ bool is_too_thin_to_accuse(const Layout& layout, const Selection& selection) {
   return 3 * absent > layout.channel_count;
 }
 
+// Whatever is missing, left out or in doubt may be just what would have given liars away.
+bool has_set_aside(const Selection& selection) {
+  bool is_any = false;
+  selection.for_each_demoted([&](RowIndex) { is_any = true; });
+  selection.for_each_switched([&](BranchIndex) { is_any = true; });
+  return is_any;
+}
+
 }  // namespace
 
 Crowds::Crowds(const Layout& layout, bool widens_sigmas)
@@ -177,7 +185,9 @@ void Crowds::find(const Evidence& evidence, const Selection& selection, Team& te
   near_crowds_.assign(layout_.bus_count, 0);
   has_pockets_ = false;
   if (selection.accused_stations() < 2) {
-    has_pockets_ = layout_.revision >= Revision::v0_4 && is_too_thin_to_accuse(layout_, selection);
+    has_pockets_ = layout_.revision >= Revision::v0_5
+                       ? !evidence.absurd.empty() || has_set_aside(selection)
+                       : layout_.revision == Revision::v0_4 && is_too_thin_to_accuse(layout_, selection);
     return mark_adrift(evidence, selection);
   }
   accused_.clear();

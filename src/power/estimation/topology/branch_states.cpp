@@ -54,11 +54,34 @@ bool has_another_opened_near(const Layout& layout, const Selection& selection, B
 bool lacks_charging(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
                     BranchIndex branch) {
   return std::ranges::any_of(layout.currents_on[branch], [&](ChannelIndex channel) {
-    const Meter& meter = layout.meters[channel];
-    return meter.voltage >= 0 && selection.in_use(channel) && selection.in_use(meter.voltage) &&
-           layout.idle_models[channel].score_from_charging(values_pu[channel], values_pu[meter.voltage]) >
-               alarm_score;
+    return selection.in_use(channel) && flow_by_angle(layout, selection, values_pu, channel) == Flow::flowing;
   });
+}
+
+// A station may read several voltages at a bus, on bars and lines, and switches decide which of them the
+// current's branch is joined to. So it flows only if it is charging by none of them. A dead one drives no
+// current, and so can't be the right one.
+Flow flow_by_angle(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
+                   ChannelIndex channel) {
+  const IdleModel& idle = layout.idle_models[channel];
+  if (idle.voltage < 0) return Flow::unclear;
+  const auto is_charging_by = [&](ChannelIndex voltage) {
+    return idle.score_from_charging(values_pu[channel], values_pu[voltage]) <= alarm_score;
+  };
+  if (layout.revision < Revision::v0_5) {
+    if (!selection.in_use(idle.voltage)) return Flow::unclear;
+    return is_charging_by(idle.voltage) ? Flow::like_open : Flow::flowing;
+  }
+  Flow flow = Flow::unclear;
+  for (const ChannelIndex voltage : layout.viewers_of[layout.meters[channel].bus]) {
+    if (layout.meters[voltage].is_current()) break;
+    const bool is_believed = selection.in_use(voltage) || selection.reason(voltage) == Reason::disconnected;
+    if (layout.owners[voltage] != layout.owners[channel] || !is_believed) continue;
+    if (is_charging_by(voltage)) return Flow::like_open;
+    if (selection.in_use(voltage) && std::norm(values_pu[voltage]) > square(live_voltage_min_pu))
+      flow = Flow::flowing;
+  }
+  return flow;
 }
 
 Flow flow_on(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,

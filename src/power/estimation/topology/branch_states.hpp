@@ -24,16 +24,18 @@ enum class Flow : std::uint8_t {
 Flow flow_on(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
              BranchIndex branch);
 
-// The same question of one current, which is in use.
+// Compares a current only with its branch's charging, by its station's voltages.
+Flow flow_by_angle(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
+                   ChannelIndex channel);
+
+// What one current says, which is in use.
 inline Flow flow_at(const Layout& layout, const Selection& selection, std::span<const Complex> values_pu,
                     ChannelIndex channel) {
   const Complex current = values_pu[channel];
   if (std::norm(current) > layout.idle_limits[channel]) return Flow::flowing;
   const IdleModel& idle = layout.idle_models[channel];
   if (idle.score_from_nothing(current) <= alarm_score) return Flow::like_open;
-  if (idle.voltage < 0 || !selection.in_use(idle.voltage)) return Flow::unclear;
-  return idle.score_from_charging(current, values_pu[idle.voltage]) <= alarm_score ? Flow::like_open
-                                                                                   : Flow::flowing;
+  return flow_by_angle(layout, selection, values_pu, channel);
 }
 
 // A current on the branch that no test has named reads this way.

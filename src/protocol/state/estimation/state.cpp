@@ -60,6 +60,7 @@ constexpr auto reason_names = std::to_array<std::string_view>({
     "one phase",
     "switches disagree",
     "disconnected",
+    "not seen to move",
 });
 
 }  // namespace

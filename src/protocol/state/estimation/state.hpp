@@ -70,6 +70,7 @@ enum class Reason : std::uint8_t {
   one_phase,             // Its row names no positive sequence, so any unbalance is an error in it.
   switches_disagree,     // On a bus: the readings don't fit its switches as the switching state has them.
   disconnected,          // On a voltage channel: open switches leave its node in no bus.
+  not_seen_to_move,  // A signed reading may be an old one. No bound rests on it, but nothing is against it.
 };
 
 struct Finding {

@@ -1,0 +1,93 @@
+// A live signed reading gives a bound only if it is known to be new.
+
+#include "estimation/fixtures.hpp"
+#include "estimation/memory/memory.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+// One signed station reads one voltage, which turns at 0.3 Hz.
+class Unmoved : public ::testing::Test {
+ protected:
+  static constexpr SlotRate rate{60};
+
+  Unmoved() {
+    sketch_.line(0, 1);
+    sketch_.station(grid::Signing::ed25519);
+    sketch_.voltage(0);
+    solver_.emplace(model_ = grid::seal(sketch_.draft), EstimatorOptions{});
+  }
+
+  static Complex truth_at(int frame) { return std::polar(1.0, 0.03 * frame); }
+  [[nodiscard]] Readings read(int frame, Complex value_pu) const {
+    Readings readings = sketch_.read(*model_, (frame + 1) * 16'667us);
+    readings.values_pu[0] = value_pu;
+    return readings;
+  }
+  BusState solve(StateEstimator& solver, int frame, const Readings& readings) {
+    const Remembered remembered = memory_.recall_live(*model_, readings, rate);
+    const State state = *solver.conclude(readings, &remembered);
+    memory_.learn(*model_, readings.time, state.findings);
+    const BusState& bus = state.buses[0];
+    EXPECT_FALSE(std::abs(bus.voltage_pu - truth_at(frame)) > std::fmin(bus.bound_pu, bus.loose_bound_pu))
+        << frame;
+    testing::expect_same_buses(state, StateEstimator(model_, {}).recompute(readings, state.findings));
+    return bus;
+  }
+  BusStatus status_at(int frame, int read_at) {
+    return solve(*solver_, frame, read(frame, truth_at(read_at))).status;
+  }
+
+  testing::Sketch sketch_{std::vector<Complex>(2, 1)};
+  grid::ModelPtr model_;
+  std::optional<StateEstimator> solver_;
+  Memory memory_{15s};
+};
+
+TEST_F(Unmoved, AStationThatFrozeBeforeTheStartAnchorsOnlyOnceItThaws) {
+  EXPECT_EQ(status_at(0, -50), BusStatus::unchecked);
+  for (int frame = 1; frame < 60; ++frame) EXPECT_GE(status_at(frame, -50), BusStatus::contested);
+  EXPECT_EQ(status_at(60, 60), BusStatus::anchored);
+}
+
+TEST_F(Unmoved, ASoundStationAnchorsFromItsSecondReading) {
+  EXPECT_EQ(status_at(0, 0), BusStatus::unchecked);
+  for (int frame = 5; frame < 60; frame += 5) EXPECT_EQ(status_at(frame, frame), BusStatus::anchored);
+}
+
+TEST_F(Unmoved, AChangeAcrossAGapShowsNothing) {
+  for (int frame = 0; frame < 30; ++frame) status_at(frame, frame);
+  for (int frame = 200; frame < 205; ++frame) EXPECT_NE(status_at(frame, 100), BusStatus::anchored);
+}
+
+TEST_F(Unmoved, AnIntegerGivesNoBoundFromItsFirstRepeat) {
+  for (int frame = 0; frame < 70; ++frame) {
+    Readings readings = read(frame, truth_at(std::min(frame, 30)));
+    readings.stations[0].sends_integers = true;
+    EXPECT_EQ(solve(*solver_, frame, readings).status == BusStatus::anchored, frame > 0 && frame <= 30);
+  }
+}
+
+TEST_F(Unmoved, OneFrozenAddendTakesItsChannelOut) {
+  for (int frame = 0; frame < 90; ++frame) {
+    const bool is_frozen = frame > 30 && frame < 80;
+    const Complex sound_pu = truth_at(frame) / 2.0, stuck_pu = truth_at(is_frozen ? 30 : frame) / 2.0;
+    Readings readings = read(frame, sound_pu + stuck_pu);
+    readings.addends = {{0, sound_pu}, {0, stuck_pu}};
+    const BusStatus status = solve(*solver_, frame, readings).status;
+    EXPECT_TRUE(frame == 0 || status == (is_frozen ? BusStatus::unobservable : BusStatus::anchored)) << frame;
+  }
+}
+
+TEST_F(Unmoved, ACorrectionTakesNoSecondFreezeForAThaw) {
+  StateEstimator corrections(model_, {});
+  for (int frame = 0; frame < 200; ++frame) {
+    const int read_at = std::min(frame, frame / 100 * 100 + 50);
+    status_at(frame, read_at);
+    if (frame % 100 != 80) continue;
+    EXPECT_EQ(solve(corrections, frame, read(frame, truth_at(read_at))).status, BusStatus::unobservable);
+  }
+}
+
+}  // namespace
+}  // namespace meridian::estimation
