@@ -186,9 +186,9 @@ testing::Score score_of_isolated_pairs(int liars, double absent_share) {
 }
 
 // Two that no reading ties to the rest read just as they would if their buses had really turned.
-TEST(CheckedStatus, BehindGapsItTakesTwoLiars) {
+TEST(CheckedStatus, BehindGapsItTakesATieToASignedStation) {
   EXPECT_EQ(score_of_isolated_pairs(1, 0).far_checked, 0);
-  EXPECT_GT(score_of_isolated_pairs(2, 0).far_checked, 0);
+  EXPECT_EQ(score_of_isolated_pairs(2, 0).far_checked, 0);
 }
 
 TEST(CheckedStatus, OnAThinTimestampItTakesATieToASignedStation) {

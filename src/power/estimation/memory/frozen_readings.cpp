@@ -110,7 +110,11 @@ void FrozenReadings::remember(Instant time, std::span<const Complex> values_pu, 
 void add_frozen_among(std::span<const UnmovedChannel> unmoved, std::vector<FrozenChannel>& frozen) {
   using enum UnmovedChannel::Stillness;
   for (const auto& [channel, stillness] : unmoved) {
-    if (stillness != undecided) frozen.push_back({channel, stillness == stopped, true});
+    if (stillness == undecided) continue;
+    auto known = std::ranges::lower_bound(frozen, channel, {}, &FrozenChannel::channel);
+    if (known == frozen.end() || known->channel != channel) known = frozen.insert(known, {channel});
+    known->is_excluded |= stillness == stopped;
+    known->is_settled = true;
   }
 }
 

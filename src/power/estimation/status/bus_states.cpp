@@ -48,6 +48,12 @@ double bound_from(const SignedState& signed_solution, BusIndex bus, Complex valu
 // Its signed reading is in dispute, and no other station sees it. The opponents then spoke through zero
 // injections, and no view tells how far off they would have it.
 bool is_disputed_from_afar(const Layout& layout, const Selection& selection, BusIndex bus) {
+  const auto has_lost_balance = [&](BusIndex at) {
+    const RowIndex row = layout.rows->zero_injection_row(at);
+    return row >= 0 && !selection.in_use(row) && selection.reason(row) == Reason::model_mismatch;
+  };
+  if (!has_lost_balance(bus) && std::ranges::none_of(layout.neighbours_of[bus], has_lost_balance))
+    return false;
   const auto viewers = layout.viewers_of[bus];
   const auto disputed = std::ranges::find_if(
       viewers, [&](ChannelIndex viewer) { return selection.standing(viewer) == Standing::disputed; });

@@ -1,0 +1,17 @@
+# Setting readings aside made buses more trusted
+
+**Found by** models testing the estimate.
+
+**How it showed.** A signed voltage that read 10% low was `anchored` again once its opponents were in quarantine. Taps that moved together outvoted a true voltage. Two replayed stations among gaps stayed `checked`, up to 0.32 pu off.
+
+**Cause.** Quarantine removed the failing test. Weak rows counted as independent evidence. Only accused stations, or the loss of a third of the channels, made `checked` need a tie to an anchor.
+
+**Fix.** A disputed signed reading's only opponents stay out of quarantine, and if they spoke through a zero injection its bound covers any voltage. A bus that only weak rows determine has one tap's sigma, and a voltage that taps in step explain is not excluded. `checked` needs the tie whenever anything is missing or named.
+
+**Test.** The last three of `PartialEvidence`, and `CheckedStatus.BehindGapsItTakesATieToASignedStation`.
+
+**Cost.** Of 11,000 generated buses, `checked` ones fell from 5,836 to 5,803 in calm, and from 4,756 to 4,472 in the storm's third second, before its attacks begin. That is one seed.
+
+**What failed.** Widening the bound of every disputed bus that no other station sees also hit small unreported splits.
+
+**Still open.** Weak rows still pull a bus that has its own sensor. With four taps in step it is 0.014 pu off and `contested`, and honest stations are flagged.

@@ -1,0 +1,145 @@
+// No claim rests on evidence that is about something else, or that is counted twice, or that was set aside.
+
+#include "estimation/fixtures.hpp"
+#include "estimation/topology/branch_states.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+// Release 0.4's method makes each mistake, and must go on making it so that its estimates can be replayed.
+class PartialEvidence : public ::testing::TestWithParam<Revision> {
+ protected:
+  static constexpr Complex impedance_pu{0.005, 0.05};  // Of Sketch's lines.
+
+  static bool is_mended() { return GetParam() >= Revision::v0_5; }
+  static EstimatorOptions options() { return {.revision = GetParam(), .is_steady = true}; }
+  static grid::BranchIndex tap_changer(testing::Sketch& sketch, grid::BusIndex from, grid::BusIndex to) {
+    const grid::BranchIndex branch = sketch.line(from, to);
+    sketch.draft.network.branches[branch].transformer = true;
+    sketch.draft.network.branches[branch].tap_range = {0.9, 1.1};
+    return branch;
+  }
+  static void make_empty(testing::Sketch& sketch, grid::BusIndex bus) {
+    sketch.draft.network.buses[bus].load_pu = 0;
+    sketch.draft.network.buses[bus].zero_injection = true;
+    std::erase_if(sketch.draft.network.generators,
+                  [&](const grid::Generator& one) { return one.bus == bus; });
+  }
+  static Readings read_with_taps_at(const testing::Sketch& sketch, grid::Model real, double tap) {
+    for (grid::Branch& branch : real.network.branches) branch.tap = branch.transformer ? tap : 1;
+    return sketch.read(real);
+  }
+  // Buses 0 to 7 are in a row, and each feeds a load's bus through a tap changer. All taps have followed a
+  // sag.
+  static std::pair<State, Complex> after_a_sag(bool is_read, bool share_a_bus) {
+    constexpr int loads = 8;
+    constexpr double tap = 0.9125;
+    testing::Sketch sketch{std::vector<Complex>(2 * loads)};
+    for (grid::BusIndex bus = 0; bus < loads; ++bus) {
+      const grid::BusIndex feeder = share_a_bus ? 0 : bus;
+      sketch.voltages_pu[bus] = std::polar(0.93, -0.01 * bus);
+      sketch.voltages_pu[loads + bus] = sketch.voltages_pu[feeder] / tap - 0.1 * impedance_pu;
+      sketch.station();
+      sketch.voltage(loads + bus);
+      sketch.current(loads + bus, tap_changer(sketch, feeder, loads + bus));
+      if (bus > 0) sketch.current(bus, sketch.line(bus - 1, bus));
+    }
+    if (is_read) {
+      sketch.station();
+      sketch.voltage(0);
+    }
+    const grid::ModelPtr model = grid::seal(sketch.draft);
+    return {StateEstimator(model, options()).estimate(read_with_taps_at(sketch, *model, tap)),
+            sketch.voltages_pu[0]};
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, PartialEvidence, ::testing::Values(Revision::v0_4, Revision::current),
+                         [](const auto& one) {
+                           return one.param == Revision::v0_4 ? "Released" : "Current";
+                         });
+
+TEST_P(PartialEvidence, ChargingIsNoFlowBesideADeadOrDetachedVoltage) {
+  testing::Sketch sketch({1, 1});
+  sketch.draft.network.branches[sketch.line(0, 1)].charging_pu = 0.1;
+  sketch.station();
+  sketch.voltage(0);
+  sketch.voltage(0);
+  sketch.current(0, 0);
+  const Layout layout(grid::seal(sketch.draft), GetParam());
+  for (const Complex first_pu : {Complex{}, std::polar(1.0, 0.6)}) {
+    const auto flow_of = [&](Complex current_pu) {
+      return flow_at(layout, Selection(layout), std::vector<Complex>{first_pu, 1, current_pu}, 2);
+    };
+    EXPECT_EQ(flow_of({0, 0.1}) == Flow::like_open, is_mended());
+    EXPECT_EQ(flow_of(0.1), Flow::flowing);
+  }
+}
+
+TEST_P(PartialEvidence, AMovedTapFeedsNoDeadBus) {
+  constexpr double tap = 0.95;
+  constexpr double current_pu = 2.5;
+  const Complex middle_pu = 1.04 - current_pu * impedance_pu;
+  testing::Sketch sketch({1.04, middle_pu, middle_pu / tap - tap * current_pu * impedance_pu, 0});
+  make_empty(sketch, 1);
+  sketch.draft.network.buses[2].load_pu = current_pu;
+  sketch.line(1, 3);
+  sketch.station(grid::Signing::ed25519);
+  sketch.voltage(0);
+  sketch.current(0, sketch.line(0, 1));
+  sketch.station(grid::Signing::ed25519);
+  sketch.voltage(2);
+  sketch.current(2, tap_changer(sketch, 1, 2));
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  const State state = StateEstimator(model, options()).estimate(read_with_taps_at(sketch, *model, tap));
+  EXPECT_EQ(state.buses[3].status == BusStatus::contested, is_mended());
+  EXPECT_EQ(state.buses[2].status, BusStatus::anchored);
+}
+
+TEST_P(PartialEvidence, QuarantineClearsNoSignedStation) {
+  testing::Sketch sketch({1.04, 0, 0, 0, 0});
+  for (grid::BusIndex bus = 0; const double current_pu : {0.4, 0.3, 0.3, 0.2}) {
+    sketch.line(bus, bus + 1);
+    sketch.voltages_pu[bus + 1] = sketch.voltages_pu[bus] - current_pu * impedance_pu;
+    ++bus;
+  }
+  make_empty(sketch, 2);
+  for (const grid::BusIndex bus : {0, 1, 4}) {
+    sketch.station(bus == 4 ? grid::Signing::ed25519 : grid::Signing::none);
+    if (bus > 0) sketch.current(bus, bus - 1);
+    if (bus < 4) sketch.current(bus, bus);
+    sketch.voltage(bus);
+  }
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  StateEstimator estimator(model, options());
+  int outside = 0;
+  for (int frame = 1; frame <= 20; ++frame) {
+    Readings readings = sketch.read(*model, frame * 50ms);
+    readings.values_pu.back() *= 0.9;
+    const BusState bus = estimator.estimate(readings).buses[4];
+    outside +=
+        bus.status != BusStatus::contested || std::abs(bus.voltage_pu - sketch.voltages_pu[4]) > bus.bound_pu
+            ? 1
+            : 0;
+  }
+  EXPECT_EQ(outside == 0, is_mended());
+}
+
+TEST_P(PartialEvidence, TapsThatMoveTogetherNarrowNoSigma) {
+  for (const bool share_a_bus : {true, false}) {
+    const auto [state, truth_pu] = after_a_sag(false, share_a_bus);
+    EXPECT_EQ(std::abs(state.buses[0].voltage_pu - truth_pu) < 5 * state.buses[0].sigma_pu, is_mended())
+        << share_a_bus;
+  }
+}
+
+TEST_P(PartialEvidence, TapsThatMoveTogetherOutvoteNoReading) {
+  for (const bool share_a_bus : {true, false}) {
+    const auto [state, truth_pu] = after_a_sag(true, share_a_bus);
+    EXPECT_EQ(std::ranges::count(state.findings, Verdict::excluded, &Finding::verdict) == 0, is_mended());
+    EXPECT_EQ(std::abs(state.buses[0].voltage_pu - truth_pu) < 0.01, is_mended()) << share_a_bus;
+  }
+}
+
+}  // namespace
+}  // namespace meridian::estimation
