@@ -14,4 +14,4 @@
 
 **What failed.** Widening the bound of every disputed bus that no other station sees also hit small unreported splits.
 
-**Still open.** Weak rows still pull a bus that has its own sensor. With four taps in step it is 0.014 pu off and `contested`, and honest stations are flagged.
+Clearing the true voltage was not enough either: four weak rows still pulled its bus 0.014 pu off, and got honest stations flagged. So tap changers at one bus, with sensors behind them, now weigh as one.

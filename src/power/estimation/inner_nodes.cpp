@@ -30,14 +30,29 @@ double sigma_for_reach(double reach) {
   return high_voltage_pu * reach / alarm_sigmas;
 }
 
-std::vector<solver::InnerNode> inner_nodes_of(const grid::Model& model) {
+std::vector<solver::InnerNode> inner_nodes_of(const grid::Model& model, Revision revision) {
   // Units in parallel move together, so their weak rows must together say no more than one would.
   std::map<std::pair<std::int32_t, std::int32_t>, int> units;
   for (const grid::TapChanger& changer : model.tap_changers) ++units[bank_of(model.network, changer)];
+  // So do all those that hang on one bus, as they answer to its voltage. The ones with a sensor behind them
+  // speak of that bus. The others only give their own far bus a value.
+  std::vector<bool> is_read(model.network.buses.size());
+  for (const grid::Channel& channel : model.channels) {
+    if (channel.kind == grid::ChannelKind::voltage && revision >= Revision::v0_5) is_read[channel.bus] = true;
+  }
+  std::vector<int> speakers(is_read.size());
+  for (const grid::TapChanger& changer : model.tap_changers) {
+    const grid::Branch& branch = model.network.branches[changer.branch];
+    speakers[branch.from] += is_read[branch.to] ? 1 : 0;
+    speakers[branch.to] += is_read[branch.from] ? 1 : 0;
+  }
   std::vector<solver::InnerNode> nodes;
   for (const grid::TapChanger& changer : model.tap_changers) {
-    const double sigma_pu = sigma_for_reach(reach_of(changer, model.network.branches[changer.branch]));
-    nodes.push_back({changer.branch, units[bank_of(model.network, changer)] * square(sigma_pu)});
+    const grid::Branch& branch = model.network.branches[changer.branch];
+    const int in_step =
+        std::max({units[bank_of(model.network, changer)], is_read[branch.to] ? speakers[branch.from] : 1,
+                  is_read[branch.from] ? speakers[branch.to] : 1});
+    nodes.push_back({changer.branch, in_step * square(sigma_for_reach(reach_of(changer, branch)))});
   }
   return nodes;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "estimation/revision.hpp"
 #include "solver/rows.hpp"
 
 namespace meridian::estimation {
@@ -10,6 +11,7 @@ double reach_of(const grid::TapChanger& changer, const grid::Branch& branch);
 double sigma_for_reach(double reach);
 
 // One for each of the model's tap changers, with the whole of its range within five sigmas.
-std::vector<solver::InnerNode> inner_nodes_of(const grid::Model& model);
+std::vector<solver::InnerNode> inner_nodes_of(const grid::Model& model,
+                                              Revision revision = Revision::current);
 
 }  // namespace meridian::estimation

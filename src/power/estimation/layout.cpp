@@ -75,9 +75,9 @@ void describe_branches(Layout& layout) {
   layout.neighbours_of = Lists(neighbours);
 }
 
-solver::RowsPtr rows_of(const grid::Model& model, bool controls_move) {
+solver::RowsPtr rows_of(const grid::Model& model, Revision revision, bool controls_move) {
   return std::make_shared<solver::Rows>(
-      model, controls_move ? inner_nodes_of(model) : std::vector<solver::InnerNode>{});
+      model, controls_move ? inner_nodes_of(model, revision) : std::vector<solver::InnerNode>{});
 }
 
 void describe_controls(Layout& layout) {
@@ -231,7 +231,7 @@ Layout::Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, Revisio
     : model(std::move(part)),
       revision(method),
       controls_move(method >= Revision::v0_4 && !is_exact),
-      rows(rows_of(*model, controls_move)),
+      rows(rows_of(*model, revision, controls_move)),
       topology(model->network),
       bus_count(rows->bus_count()),
       channel_count(rows->channel_count()),
