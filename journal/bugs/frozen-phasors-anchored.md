@@ -10,8 +10,12 @@
 
 **Test.** `tests/estimation/unmoved_test.cpp`.
 
-**Cost.** An estimator's first estimate after a start, or after a gap of over ten frames, anchors nothing. Nor does an integer while it repeats.
+**Cost.** An estimator's first estimate after a start anchors nothing. Nor does the first after a gap of over 11 frames that no other estimator covered.
 
 **What failed.** At first a frozen addend went from excluded back to flagged after half a second, because the changing sum passed for a thaw.
 
-**Still open.** Estimators take turns, so a frozen value is new once to each. At 60.3 Hz, two estimates just after a freeze were outside their bound, 0.03 and 0.06 pu off.
+The first version took the anchor from every repeat, and was reverted: test sets and integers on a quiet grid never anchored, and six tests failed. A station's own frequency now says whether a repeat can be right. Three of those tests had a device that reported 59.98 Hz with a phasor that never changed, which is just what a frozen one sends. It got noise.
+
+Estimators take turns, so a frozen value is new once to each. At 60.3 Hz, that left two estimates 0.03 and 0.06 pu off. So a voltage must also have turned as far as its frequency says.
+
+**Still open.** A value that froze within the last four frames is believed if it lags by under three sigmas, even if the grid stepped just then. So is one current that froze alone within those frames. If all signed stations freeze at exactly the nominal frequency and all estimators then restart, they are taken for test sets.

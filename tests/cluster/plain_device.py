@@ -75,7 +75,8 @@ class PlainDevice:
             self._scale, self._change_at = 2 * self._scale, None
         volts, angle = cmath.polar(cmath.rect(1.02 * VOLTS_A_UNIT, math.radians(10)))
         status = self.status | (CONFIGURATION_CHANGING if self._change_at else 0)
-        block = struct.pack(">HHhhh", status, round(volts / self._scale * 1e5), round(angle * 1e4), -20, 0)
+        noise = number % 7 - 3  # Off the nominal frequency, a phasor that never changes is frozen.
+        block = struct.pack(">HHhhh", status, round(volts / self._scale * 1e5) + noise, round(angle * 1e4), -20, 0)
         return self._frame(DATA, number, block * len(self.stations))
 
     def _drop(self, client: socket.socket) -> None:

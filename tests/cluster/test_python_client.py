@@ -296,7 +296,7 @@ def test_the_example_trips_on_a_running_cluster(make_cluster):
     cluster.up()
     cluster.simulate()
     with Subscription(Site.load(cluster.folder)) as feed:
-        estimate = until(feed, is_whole)
+        estimate = until(feed, lambda one: is_whole(one) and 2 * one.counts[Status.ANCHORED] > len(one.bus))
     anchored = estimate.status == Status.ANCHORED
     angles = (estimate.va[anchored] - estimate.va[0] + 180) % 360
     ends = estimate.bus[anchored][[angles.argmin(), angles.argmax()]]

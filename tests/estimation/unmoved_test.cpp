@@ -18,7 +18,7 @@ class Unmoved : public ::testing::Test {
     solver_.emplace(model_ = grid::seal(sketch_.draft), EstimatorOptions{});
   }
 
-  static Complex truth_at(int frame) { return std::polar(1.0, 0.03 * frame); }
+  [[nodiscard]] Complex truth_at(int frame) const { return std::polar(1.0, rad_per_frame_ * frame); }
   [[nodiscard]] Readings read(int frame, Complex value_pu) const {
     Readings readings = sketch_.read(*model_, (frame + 1) * 16'667us);
     readings.values_pu[0] = value_pu;
@@ -38,6 +38,7 @@ class Unmoved : public ::testing::Test {
     return solve(*solver_, frame, read(frame, truth_at(read_at))).status;
   }
 
+  double rad_per_frame_ = 0.03;
   testing::Sketch sketch_{std::vector<Complex>(2, 1)};
   grid::ModelPtr model_;
   std::optional<StateEstimator> solver_;
@@ -65,6 +66,39 @@ TEST_F(Unmoved, AnIntegerGivesNoBoundFromItsFirstRepeat) {
     Readings readings = read(frame, truth_at(std::min(frame, 30)));
     readings.stations[0].sends_integers = true;
     EXPECT_EQ(solve(*solver_, frame, readings).status == BusStatus::anchored, frame > 0 && frame <= 30);
+  }
+}
+
+TEST_F(Unmoved, AValueThatFrozeBetweenTwoTurnsIsNotNew) {
+  for (int frame = 0; frame <= 50; frame += 5) {
+    Readings readings = read(frame, truth_at(std::min(frame, 47)));
+    readings.stations[0].offset_hz = 0.286F;
+    EXPECT_EQ(solve(*solver_, frame, readings).status == BusStatus::anchored, frame > 0 && frame < 50);
+  }
+}
+
+TEST_F(Unmoved, AnotherReplicasEstimateBridgesAGap) {
+  for (int frame = 0; frame < 30; ++frame) status_at(frame, frame);
+  memory_.learn(*model_, read(196, 1).time, {});
+  EXPECT_EQ(status_at(200, 200), BusStatus::anchored);
+}
+
+TEST_F(Unmoved, ATestSetAtTheNominalFrequencyAnchors) {
+  rad_per_frame_ = 0;
+  for (int frame = 0; frame < 90; ++frame) {
+    Readings readings = read(frame, 1);
+    readings.stations[0].offset_hz = 0;
+    EXPECT_EQ(solve(*solver_, frame, readings).status == BusStatus::anchored, frame > 0);
+  }
+}
+
+TEST_F(Unmoved, IntegersThatRepeatOnAQuietGridAnchor) {
+  rad_per_frame_ = 2e-5;
+  for (int frame = 0; frame < 90; ++frame) {
+    Readings readings = read(frame, truth_at(frame / 5 * 5));
+    readings.stations[0].sends_integers = true;
+    readings.stations[0].offset_hz = 2e-4F;
+    EXPECT_EQ(solve(*solver_, frame, readings).status == BusStatus::anchored, frame >= 5) << frame;
   }
 }
 

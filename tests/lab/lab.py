@@ -90,6 +90,10 @@ def lacks_a_station(record):
     return any(entry["verdict"] == "missing" and "breaker" not in entry for entry in record["measurements"])
 
 
+def is_warming_up(record):
+    return any(entry["reason"] == "not seen to move" for entry in record["measurements"])
+
+
 def rows_of(done):
     return list(csv.DictReader(done.stdout.splitlines()))
 
@@ -156,7 +160,7 @@ class Site(Cluster):
             self.simulate(*simulation)
         self.wait_ready()
         self.feed = self.watch("--corrections")
-        self.feed.next(lambda one: is_whole(one) and not lacks_a_station(one))
+        self.feed.next(lambda one: is_whole(one) and not lacks_a_station(one) and not is_warming_up(one))
         return self
 
     def says(self, claim, *names):

@@ -55,6 +55,7 @@ class Decoder {
   // The model's channels that name no positive sequence, and whose sigmas leave no room for unbalance.
   [[nodiscard]] const std::vector<grid::ChannelIndex>& lone_phases() const { return lone_phases_; }
   [[nodiscard]] bool sends_integers() const { return !layout_.format.float_phasors; }
+  [[nodiscard]] double nominal_hz() const { return layout_.nominal_hz; }
 
  private:
   // Where one channel or breaker is in the frame.

@@ -60,7 +60,7 @@ Recollection::Recollection(node::Host& host, SlotRate rate)
 }
 
 void Recollection::on_closed(const grid::Model& model, const estimation::Readings& readings) {
-  memory_.learn(model, readings);
+  memory_.learn_live(model, readings);
   const Slot slot = rate_.nearest(readings.time);
   absences_.resize(std::max(absences_.size(), model.by_id.size()));
   for (std::size_t station = 0; station < model.stations.size(); ++station) {

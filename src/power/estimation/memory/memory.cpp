@@ -6,6 +6,7 @@ void Memory::learn(const grid::Model& model, Instant time, std::span<const Findi
                    BranchMemory::Switched switched) {
   branches_.learn(model, time, findings, switched);
   frozen_.learn(model, time, findings);
+  motion_.learn(model, time, findings);
 }
 
 Remembered Memory::recall(const grid::Model& model, const Readings& readings) {
@@ -17,8 +18,9 @@ Remembered Memory::recall(const grid::Model& model, const Readings& readings) {
 
 Remembered Memory::recall_live(const grid::Model& model, const Readings& readings, SlotRate rate) {
   learn(model, readings);
+  learn_live(model, readings);
   Remembered remembered = recall(model, readings);
-  remembered.unmoved = frames_.find_unmoved(model, readings, rate);
+  remembered.unmoved = motion_.recall(model, readings, rate);
   return remembered;
 }
 

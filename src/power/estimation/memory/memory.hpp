@@ -2,6 +2,7 @@
 
 #include "estimation/memory/frozen_memory.hpp"
 #include "estimation/memory/nearby_frames.hpp"
+#include "estimation/memory/signed_motion.hpp"
 #include "estimation/topology/branch_memory.hpp"
 
 namespace meridian::estimation {
@@ -11,7 +12,7 @@ namespace meridian::estimation {
 class Memory {
  public:
   // No timestamp further off than `reach` shows a signed current steady. It must be over a second.
-  explicit Memory(Duration reach) : frames_(reach) {}
+  explicit Memory(Duration reach) : frames_(reach), motion_(reach) {}
 
   // The estimates may be anyone's, of any version and model, and in any order.
   // `switched` is of the estimate's arrangement.
@@ -20,8 +21,9 @@ class Memory {
   // Keeps the signed readings, for the timestamps beside this one.
   void learn(const grid::Model& model, const Readings& readings) { frames_.learn(model, readings); }
   [[nodiscard]] Remembered recall(const grid::Model& model, const Readings& readings);
-  // For devices' readings, which it also keeps. Unlike a file's, which may be computed or of a single
-  // timestamp, they must be seen to move.
+  // The same for devices' readings, which recall_live() also keeps. Unlike a file's, which may be computed or
+  // of a single timestamp, they must be seen to move.
+  void learn_live(const grid::Model& model, const Readings& readings) { motion_.learn(model, readings); }
   [[nodiscard]] Remembered recall_live(const grid::Model& model, const Readings& readings, SlotRate rate);
 
   // Only this part is stored, as a second of readings shows the rest again.
@@ -31,6 +33,7 @@ class Memory {
   BranchMemory branches_;
   FrozenMemory frozen_;
   NearbyFrames frames_;
+  SignedMotion motion_;
 };
 
 }  // namespace meridian::estimation
