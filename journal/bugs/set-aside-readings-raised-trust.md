@@ -14,4 +14,4 @@
 
 **What failed.** Widening the bound of every disputed bus that no other station sees also hit small unreported splits.
 
-Clearing the true voltage was not enough either: four weak rows still pulled its bus 0.014 pu off, and got honest stations flagged. So tap changers at one bus, with sensors behind them, now weigh as one.
+Clearing the true voltage was not enough either: four weak rows still pulled its bus 0.014 pu off, and got honest stations flagged. So tap changers at one bus, with sensors behind them, now weigh as one. That takes three banks. With two, a pair of swapped signed currents got seven other stations named in place of one, in an existing test.

@@ -25,7 +25,8 @@ class PlainDevice:
     """
 
     def __init__(self, stream: int, stations: list[int], rate: int = 60, clients_max: int = 4,
-                 push: bool = False) -> None:
+                 push: bool = False, noisy: bool = False) -> None:
+        self.noisy = noisy  # Otherwise it looks frozen, as it is off the nominal frequency and never changes.
         self.stream, self.stations, self.rate, self.clients_max = stream, stations, rate, clients_max
         self.status = 0
         self.clock_error_s = 0
@@ -75,8 +76,8 @@ class PlainDevice:
             self._scale, self._change_at = 2 * self._scale, None
         volts, angle = cmath.polar(cmath.rect(1.02 * VOLTS_A_UNIT, math.radians(10)))
         status = self.status | (CONFIGURATION_CHANGING if self._change_at else 0)
-        noise = number % 7 - 3  # Off the nominal frequency, a phasor that never changes is frozen.
-        block = struct.pack(">HHhhh", status, round(volts / self._scale * 1e5) + noise, round(angle * 1e4), -20, 0)
+        magnitude = round(volts / self._scale * 1e5) + (number % 7 - 3 if self.noisy else 0)
+        block = struct.pack(">HHhhh", status, magnitude, round(angle * 1e4), -20, 0)
         return self._frame(DATA, number, block * len(self.stations))
 
     def _drop(self, client: socket.socket) -> None:

@@ -258,7 +258,7 @@ def test_a_new_stations_first_frames_are_not_taken_for_forged(make_site: MakeSit
 
 def test_the_agent_signs_and_outlasts_an_outage_and_its_own_death(make_site: MakeSite,
                                                                   make_device: MakeDevice) -> None:
-    device = make_device(60, [1, 7], rate=120)
+    device = make_device(60, [1, 7], rate=120, noisy=True)
     cluster = make_site({1: {"signed": "yes"}})
     agent = cluster.spawn("agent", 1, device.address)
     wait_for(lambda: len(device.delivered) > 60, "the agent to read the device")
@@ -335,7 +335,7 @@ def test_frames_that_were_ahead_stay_marked_through_an_agents_restart(make_site:
 
 def test_an_agents_bundle_tells_nothing_of_the_grid_or_other_devices(make_site: MakeSite,
                                                                      make_device: MakeDevice) -> None:
-    device, other = make_device(60, [1]), make_device(2, [2])
+    device, other = make_device(60, [1], noisy=True), make_device(2, [2])
     cluster = make_site({1: {"signed": "yes"}, 2: {"address": other.address}})
     cluster.up()
     bundle = Path(cluster.run("bundle", "--stations", 1).stdout.strip())

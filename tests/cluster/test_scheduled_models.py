@@ -81,7 +81,7 @@ def test_queries_see_a_station_that_came_and_went(make_site, make_device, tmp_pa
 def test_an_agent_signs_and_is_forwarded_until_the_model_that_ends_that(
     make_site, make_device, tmp_path  # noqa: F811
 ):
-    device, other = make_device(1, [1]), make_device(2, [2])
+    device, other = make_device(1, [1], noisy=True), make_device(2, [2])
     lists = "concentrator-1 concentrator-2", "concentrator-3"
     cluster = make_site({1: {"signed": "yes", "concentrators": lists[0]}, 2: {"address": other.address}})
     cluster.up()

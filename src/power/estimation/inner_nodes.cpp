@@ -1,6 +1,7 @@
 #include "estimation/inner_nodes.hpp"
 
 #include <map>
+#include <set>
 
 #include "estimation/limits.hpp"
 
@@ -40,18 +41,22 @@ std::vector<solver::InnerNode> inner_nodes_of(const grid::Model& model, Revision
   for (const grid::Channel& channel : model.channels) {
     if (channel.kind == grid::ChannelKind::voltage && revision >= Revision::v0_5) is_read[channel.bus] = true;
   }
-  std::vector<int> speakers(is_read.size());
+  std::vector<std::multiset<grid::BusIndex>> speakers(is_read.size());
   for (const grid::TapChanger& changer : model.tap_changers) {
     const grid::Branch& branch = model.network.branches[changer.branch];
-    speakers[branch.from] += is_read[branch.to] ? 1 : 0;
-    speakers[branch.to] += is_read[branch.from] ? 1 : 0;
+    if (is_read[branch.to]) speakers[branch.from].insert(branch.to);
+    if (is_read[branch.from]) speakers[branch.to].insert(branch.from);
   }
+  const auto count_at = [&](grid::BusIndex bus, grid::BusIndex behind) {
+    constexpr std::size_t banks_min = 3;  // Fewer can't pull a bus off its reading by a sigma or two.
+    const std::set banks(speakers[bus].begin(), speakers[bus].end());
+    return is_read[behind] && banks.size() >= banks_min ? static_cast<int>(speakers[bus].size()) : 1;
+  };
   std::vector<solver::InnerNode> nodes;
   for (const grid::TapChanger& changer : model.tap_changers) {
     const grid::Branch& branch = model.network.branches[changer.branch];
-    const int in_step =
-        std::max({units[bank_of(model.network, changer)], is_read[branch.to] ? speakers[branch.from] : 1,
-                  is_read[branch.from] ? speakers[branch.to] : 1});
+    const int in_step = std::max({units[bank_of(model.network, changer)], count_at(branch.from, branch.to),
+                                  count_at(branch.to, branch.from)});
     nodes.push_back({changer.branch, in_step * square(sigma_for_reach(reach_of(changer, branch)))});
   }
   return nodes;

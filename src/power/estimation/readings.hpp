@@ -28,7 +28,7 @@ struct StationReading {
   NodeId via = 0;
   NodeId also_via = 0;
   bool sends_integers = false;  // Then a phasor may well stay the same for a few frames.
-  float offset_hz = NAN;  // Of its frequency from the nominal one.
+  float offset_hz = NAN;        // Of its frequency from the nominal one.
 };
 
 // An unsigned station's frame that differs from the one in Readings.

@@ -152,7 +152,8 @@ void SlotReadings::decode_as_main(grid::StationIndex station, const frames::Deco
   const frames::Decoded decoded = decoder.decode(
       record, std::span(input.readings.values_pu).subspan(spec.first_channel, spec.channel_count),
       input.readings.breakers);
-  input.readings.stations[station] = {decoded.unusable, via, 0, decoder.sends_integers(), static_cast<float>(decoded.frequency_hz - decoder.nominal_hz())};
+  input.readings.stations[station] = {decoded.unusable, via, 0, decoder.sends_integers(),
+                                      static_cast<float>(decoded.frequency_hz - decoder.nominal_hz())};
   if (decoded.unusable) return;
   if (spec.is_signed) decoder.append_addends(record, spec.first_channel, input.readings.addends);
   input.frequencies[station] = {static_cast<float>(decoded.frequency_hz),

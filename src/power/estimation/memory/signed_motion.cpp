@@ -56,8 +56,9 @@ class Trail {
       const double earlier_rad = std::arg(value(last, at) * std::conj(value(std::next(last), at)));
       if (std::isnan(earlier_rad)) continue;
       const double sign = std::copysign(1.0, earlier_rad);
-      const double least_hz = std::min({sign * now_->second.offset_hz, sign * last->second.offset_hz,
-                                        sign * earlier_rad / turn_rad / seconds_between(last, std::next(last))});
+      const double least_hz =
+          std::min({sign * now_->second.offset_hz, sign * last->second.offset_hz,
+                    sign * earlier_rad / turn_rad / seconds_between(last, std::next(last))});
       const double due_rad = turn_rad * least_hz * seconds_between(now_, last);
       const double noise_rad = lag_sigmas * sigma_pu(at) / size_of(value(now_, at));
       if (!(due_rad > noise_rad && due_rad < turn_rad / 2)) continue;
@@ -68,8 +69,8 @@ class Trail {
   }
 
   // For a phasor that repeats, which is of this channel. Nothing if it is shown to be right to.
-  [[nodiscard]] std::optional<Stillness> judge_repeat(std::size_t phasor, std::size_t channel, bool is_integer,
-                                                      bool is_grid_still) const {
+  [[nodiscard]] std::optional<Stillness> judge_repeat(std::size_t phasor, std::size_t channel,
+                                                      bool is_integer, bool is_grid_still) const {
     // Noise makes an integer repeat by chance. If that is rarer than this, it costs few anchors.
     constexpr int integer_run = 100;
     Entry first = now_;
@@ -129,9 +130,9 @@ void SignedMotion::learn(const grid::Model& model, const Readings& readings) {
     Frames& frames = stations_[station.id].frames;
     frames.erase(frames.begin(), frames.lower_bound(readings.time - reach_));
     frames.erase(frames.upper_bound(readings.time + reach_), frames.end());
-    const auto values_pu = std::span(readings.values_pu).subspan(station.first_channel, station.channel_count);
-    frames[readings.time] = {
-        readings.stations[index].offset_hz, {values_pu.begin(), values_pu.end()}};
+    const auto values_pu =
+        std::span(readings.values_pu).subspan(station.first_channel, station.channel_count);
+    frames[readings.time] = {readings.stations[index].offset_hz, {values_pu.begin(), values_pu.end()}};
   }
   for (const Addend& addend : readings.addends) {
     const grid::StationIndex index = model.channels[addend.channel].station;
@@ -173,19 +174,21 @@ std::vector<UnmovedChannel> SignedMotion::recall(const grid::Model& model, const
   for (const grid::StationIndex index : heard) {
     const grid::Station& station = model.stations[index];
     const Trail trail = trail_of(index);
-    const Instant lately =
-        readings.time - gap_frames_max * Duration(1s) / (station.rate > 0 ? station.rate : site_rate.per_second);
+    const Instant lately = readings.time - gap_frames_max * Duration(1s) /
+                                               (station.rate > 0 ? station.rate : site_rate.per_second);
     const Instant vouched_at = stations_.at(station.id).vouched_at;
     const bool is_change_recent =
         (trail.was_read_since(lately) || (vouched_at >= lately && vouched_at <= readings.time)) &&
         !trail.has_stalled();
     for (int at = 0; at < std::ssize(trail); ++at) {
       if (!trail.is_live(at) || (is_change_recent && trail.has_changed(at))) continue;
-      const int place =
-          at < station.channel_count ? at : summed.at(index).at(at - station.channel_count) - station.first_channel;
+      const int place = at < station.channel_count
+                            ? at
+                            : summed.at(index).at(at - station.channel_count) - station.first_channel;
       const std::optional<Stillness> stillness =
-          trail.repeats(at) ? trail.judge_repeat(at, place, readings.stations[index].sends_integers, is_grid_still)
-                            : Stillness::undecided;
+          trail.repeats(at)
+              ? trail.judge_repeat(at, place, readings.stations[index].sends_integers, is_grid_still)
+              : Stillness::undecided;
       if (!stillness) continue;
       Stillness& worst = found[station.first_channel + place];
       worst = std::max(worst, *stillness);

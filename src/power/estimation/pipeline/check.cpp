@@ -55,7 +55,9 @@ void Check::read_channels(const Readings& readings, Remembered remembered, Posit
   delivered_ = untouched_;
   intake_.take(readings, delivered_);
   // These give no bound anyway.
-  std::erase_if(remembered_.unmoved, [&](const UnmovedChannel& one) { return delivered_.reason(one.channel) == Reason::one_phase; });
+  std::erase_if(remembered_.unmoved, [&](const UnmovedChannel& one) {
+    return delivered_.reason(one.channel) == Reason::one_phase;
+  });
   exclude_mute_stations(layout_, intake_.values_pu(), intake_.small_currents(), delivered_);
   const auto find_lost_flows = [&] { lost_flows_.find(time_, intake_, delivered_, remembered_.opened); };
   team_.run(2, [&](int task) {
