@@ -74,11 +74,16 @@ class Api:
         return self.open("changes", json.dumps(fields).encode(), {"Content-Type": "application/json"})
 
     def whole_estimate(self, **query: Any) -> Any:
-        """The next one in which every bus has a value."""
+        """The next one in which every bus has a value, and signed readings have begun to anchor."""
+
+        def is_whole(record: Any) -> bool:
+            reasons = [one["reason"] for one in record.get("measurements", [])]
+            return record.get("counts", {}).get("unobservable") == 0 and "not seen to move" not in reasons
+
         with self.open("live", **query) as stream:
 
             def read() -> Any:
                 records = [json.loads(stream.readline()) for _ in range(10)]
-                return next((r for r in records if r.get("counts", {}).get("unobservable") == 0), None)
+                return next(filter(is_whole, records), None)
 
             return wait_for(read, "an estimate of the whole grid")
