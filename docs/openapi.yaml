@@ -304,6 +304,7 @@ paths:
                 required: [time, model, switching, feed, points, substations, sections, disagreements]
                 properties:
                   feed: {type: object, nullable: true, required: [heard, stale]}
+                  missing_cells: {type: array, items: {type: integer}}
                   points: {type: array, items: {type: object, required: [kind, name, from, to, source, quality, time]}}
                   nodes: {type: array, items: {type: object, required: [number, name, kv, bus_bar, bus]}}
                   disagreements: {type: array, items: {type: object, required: [kind, name, reported, readings]}}
@@ -340,7 +341,7 @@ paths:
           description: Three stores of every shard have synced the reports.
           content:
             application/json:
-              schema: {type: object, required: [saved, ahead_of_clock, unknown_count, unknown]}
+              schema: {type: object, required: [saved, ahead_of_clock, unknown_count, unknown, overruled]}
         default: {$ref: "#/components/responses/error"}
   /changes:
     get:

@@ -158,6 +158,30 @@ TEST(ModelPlans, NoRollbackOrActivationUndoesTheSystemsEdits) {
   }
 }
 
+TEST(ModelPlans, AnotherAddressDoesNotDropTheNameOfAPmu) {
+  PlannedSite planned;
+  planned.edit_as("first", [](grid::Station& station) { station.address = "tcp://127.0.0.1:4712"; });
+  const grid::ModelPtr staged = planned.stage("early");
+  planned.edit_as("second", [](grid::Station& station) { station.address = "tcp://localhost:4712"; });
+  const grid::ModelPtr before = planned.at(planned.soon());
+  planned.edit_as("name-pmus", [](grid::Station& station) { station.address += "?pmu=9"; });
+  EXPECT_THROW(ModelPlan(*planned.site).require_no_edit_undone(*staged, planned.soon(), planned.soon()), Error);
+  grid::Model model = *staged;
+  EXPECT_THROW(repeat_edit(model, *before, *planned.at(planned.soon())), Error);
+}
+
+TEST(ModelPlans, AListInAnotherOrderLosesThePathsThatAnEditDrops) {
+  const PlannedSite planned;
+  const auto with = [&](std::vector<std::string> list) {
+    grid::Model model = *planned.at(planned.soon());
+    model.stations.back().concentrators = std::move(list);
+    return model;
+  };
+  grid::Model model = with({"c", "b", "a"});
+  repeat_edit(model, with({"a", "b", "c"}), with({"a", "b"}));
+  EXPECT_EQ(model.stations.back().concentrators, (std::vector<std::string>{"b", "a"}));
+}
+
 TEST(ModelPlans, ARollbackOfARecutAlsoTakesItFromModelsThatWait) {
   PlannedSite planned;
   planned.activate("before", planned.hour(1));

@@ -4,6 +4,7 @@
 
 #include "grid/generator.hpp"
 #include "switching/feed.hpp"
+#include "switching/precedence.hpp"
 #include "switching/saved_reports.hpp"
 
 namespace meridian::switching {
@@ -17,7 +18,7 @@ class ScadaReports : public ::testing::Test {
   bool tell(NodeId store, const Report& held) {
     return saved.add(store, logbook::entries_of({held}).front());
   }
-  [[nodiscard]] bool is_open() const { return !saved.departures(points).empty(); }
+  [[nodiscard]] bool is_open() const { return !positions_from({}, {}, points, saved.all(), true).empty(); }
 
   const grid::Network network = grid::generate_network(100, 1);
   const std::vector<Point> points = points_of(network);

@@ -165,6 +165,7 @@ export interface SubstationNode {
 
 export interface Topology {
   feed: { heard: string; stale: boolean } | null;
+  missing_cells?: number[];
   points: TopologyPoint[];
   nodes?: SubstationNode[];
   substations: string[];

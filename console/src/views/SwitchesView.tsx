@@ -55,6 +55,11 @@ export const SwitchesView = memo(function SwitchesView(props: {
               : "No SCADA feed has reported to this site."}
           </span>
         </div>
+        {!!whole.missing_cells?.length && (
+          <p className="warning">
+            Nothing is known of the points of cell {whole.missing_cells.join(", ")}, which has no estimates.
+          </p>
+        )}
         {substation ? (
           <Substation name={substation} />
         ) : (

@@ -1,1 +1,1 @@
-meridian_library(scada meridian_iec104 meridian_net meridian_site)
+meridian_library(scada meridian_iec104 meridian_net meridian_switching)

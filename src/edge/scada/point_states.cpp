@@ -6,6 +6,7 @@ PointStates::PointStates(std::vector<PointRow> rows, Duration utc_offset, Instan
     : utc_offset_(utc_offset) {
   for (PointRow& one : rows) {
     by_address_[{one.station, one.address}] = points_.size();
+    by_subject_[one.subject].push_back(points_.size());
     points_.push_back({std::move(one), now});
   }
 }
@@ -39,6 +40,15 @@ void PointStates::interpret(Point& point, const iec104::Reading& reading) {
                                                      : grid::Quality::good;
 }
 
+// The site keeps the report with the latest time, but on a link it is the last to come that holds. So a slow
+// clock in a substation must not date a trip before the scan that it follows.
+void PointStates::date(Point& point, Instant tag, Instant now) {
+  for (const std::size_t index : by_subject_.at(point.row.subject))
+    tag = std::max(tag, points_[index].time + 1us);
+  point.time = tag;
+  point.arrived = now;
+}
+
 void PointStates::take(Instant now, const iec104::Asdu& asdu) {
   if (asdu.is_test) return;
   for (const iec104::Reading& reading : asdu.readings) {
@@ -49,9 +59,7 @@ void PointStates::take(Instant now, const iec104::Asdu& asdu) {
     interpret(point, reading);
     const bool has_changed = before != std::pair(point.value, point.quality);
     if (std::exchange(point.is_scanned, true) && !has_changed) continue;
-    // The site keeps the report with the latest time, but on a link it is the last to come that holds. So a
-    // slow clock in a substation must not date a trip before the scan that it follows.
-    point.time = std::max(point.time + 1us, reading.time ? std::min(*reading.time - utc_offset_, now) : now);
+    date(point, reading.time ? std::min(*reading.time - utc_offset_, now) : now, now);
     enqueue(found->second, has_changed && !before.first.is_null() ? News::change : News::repeat);
   }
 }
@@ -66,9 +74,9 @@ PointStates::Batch PointStates::end_scan(Instant now, iec104::CommonAddress stat
     Point& point = points_[index];
     if (point.is_scanned) continue;
     absent.push_back(index);
-    if (point.field == nullptr || point.quality != grid::Quality::good) continue;
+    if (point.field.empty() || point.quality != grid::Quality::good) continue;
     point.quality = grid::Quality::doubtful;
-    point.time = std::max(point.time + 1us, now);
+    date(point, now, now);
     enqueue(index, News::repeat);
   }
   return absent;
@@ -92,22 +100,45 @@ void PointStates::put_back(const Batch& batch) {
   for (const std::size_t index : batch) enqueue(index, points_[index].turn.first);
 }
 
-void PointStates::repeat_all() {
+void PointStates::repeat_all(std::optional<Instant> still_true_at) {
   for (std::size_t index = 0; index < points_.size(); ++index) {
-    if (points_[index].field != nullptr) enqueue(index, News::repeat);
+    if (points_[index].field.empty()) continue;
+    if (still_true_at) date(points_[index], *still_true_at, *still_true_at);
+    enqueue(index, News::repeat);
   }
+}
+
+void PointStates::note_overruled(std::size_t index) {
+  Point& point = points_[index];
+  if (point.time >= point.arrived) return;
+  point.time = point.arrived;
+  enqueue(index, News::change);
+}
+
+// Several points of one thing, such as a line's breakers, make one report. Nothing shows whether breakers are
+// in series or side by side, so where they differ the position is unknown.
+nlohmann::json PointStates::report_of(const Point& point) const {
+  nlohmann::json report = point.row.equipment;
+  nlohmann::json value = point.value;
+  grid::Quality quality = point.quality;
+  Instant time = point.time;
+  for (const std::size_t index : by_subject_.at(point.row.subject)) {
+    const Point& other = points_[index];
+    if (other.field != point.field) continue;
+    quality = std::max(quality, other.value == point.value ? other.quality : grid::Quality::invalid);
+    value = std::min(value, other.value);
+    time = std::max(time, other.time);
+  }
+  report[point.field] = value;
+  report["time"] = format_time(time);
+  if (quality != grid::Quality::good)
+    report["quality"] = quality == grid::Quality::invalid ? "invalid" : "doubtful";
+  return report;
 }
 
 nlohmann::json PointStates::reports_of(const Batch& batch) const {
   nlohmann::json reports = nlohmann::json::array();
-  for (const std::size_t index : batch) {
-    const Point& point = points_[index];
-    nlohmann::json& report = reports.emplace_back(point.row.equipment);
-    report[point.field] = point.value;
-    report["time"] = format_time(point.time);
-    if (point.quality != grid::Quality::good)
-      report["quality"] = point.quality == grid::Quality::invalid ? "invalid" : "doubtful";
-  }
+  for (const std::size_t index : batch) reports.push_back(report_of(points_[index]));
   return reports;
 }
 

@@ -28,7 +28,10 @@ class PointStates {
   [[nodiscard]] bool has_unsent() const { return !unsent_.empty(); }
   Batch take_unsent(std::size_t most);  // Changes go before what a scan only repeats, and the oldest first.
   void put_back(const Batch& batch);    // Behind the others of their kind, so that every row has its turn.
-  void repeat_all();
+  void repeat_all(std::optional<Instant> still_true_at);
+  // The site holds another position for this row, with a later time. If that is earlier than this one's
+  // arrival, it is the server's time tag that is wrong. So the report is dated by its arrival, and sent again.
+  void note_overruled(std::size_t index);
   [[nodiscard]] nlohmann::json reports_of(const Batch& batch) const;
 
  private:
@@ -37,11 +40,12 @@ class PointStates {
   struct Point {
     PointRow row;
     Instant time;
-    const char* field = nullptr;  // "closed", "position" or "ratio". Null until the first report.
+    std::string_view field{};  // "closed", "position" or "ratio". Empty until the first report.
     nlohmann::json value;
     grid::Quality quality{};
     bool is_scanned = false;
     Turn turn{};  // Its last in `unsent_`.
+    Instant arrived{};
   };
   using Key = std::pair<iec104::CommonAddress, iec104::ObjectAddress>;
 
@@ -50,10 +54,13 @@ class PointStates {
                                  by_address_.upper_bound({station, iec104::object_address_max}));
   }
   static void interpret(Point& point, const iec104::Reading& reading);
+  [[nodiscard]] nlohmann::json report_of(const Point& point) const;
+  void date(Point& point, Instant tag, Instant now);
   void enqueue(std::size_t index, News news);
 
   std::vector<Point> points_;
   std::map<Key, std::size_t> by_address_;
+  std::map<std::string, Batch> by_subject_;
   std::map<Turn, std::size_t> unsent_;
   std::uint64_t last_turn_ = 0;
   Duration utc_offset_;

@@ -33,12 +33,13 @@ std::vector<PointRow> read_points(tables::CsvReader table) {
     row.address = static_cast<iec104::ObjectAddress>(table.integer(address, 0, iec104::object_address_max));
     claim(fmt::format("point {} of common address {}", row.address, row.station));
     if (table.has(equipment)) {
-      row.equipment = {{"id", name_in(equipment)}};
+      row.subject = name_in(equipment);
+      row.equipment = {{"id", row.subject}};
     } else if (table.has(bus)) {
       constexpr auto most = std::numeric_limits<std::int32_t>::max();
-      row.equipment = {{"bus", table.integer(bus, 0, most)},
-                       {"to_bus", table.integer(to_bus, 0, most)},
-                       {"circuit", name_in(circuit)}};
+      const auto near = table.integer(bus, 0, most), far = table.integer(to_bus, 0, most);
+      row.subject = fmt::format("{}\n{}\n{}", std::min(near, far), std::max(near, far), name_in(circuit));
+      row.equipment = {{"bus", near}, {"to_bus", far}, {"circuit", name_in(circuit)}};
     } else {
       table.fail("give the mRID or name in the column equipment, or a branch's bus and to_bus");
     }
@@ -48,6 +49,21 @@ std::vector<PointRow> read_points(tables::CsvReader table) {
   }
   if (rows.empty()) table.fail("this table has no points");
   return rows;
+}
+
+void find_subjects(std::vector<PointRow>& rows, const switching::Points& points) {
+  constexpr auto kind = switching::Kind::branch;
+  for (PointRow& row : rows) {
+    const nlohmann::json& name = row.equipment;
+    try {
+      const switching::Point point = name.contains("id")
+                                         ? points.find(name["id"].get<std::string>(), kind)
+                                         : points.find(name["bus"], name["to_bus"], name["circuit"], kind);
+      row.subject = fmt::format("\n{}", point.id);
+    } catch (const Error&) {
+      continue;  // It is a tap changer or shunt, or only a later model has it.
+    }
+  }
 }
 
 }  // namespace meridian::scada

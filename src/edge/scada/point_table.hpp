@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "iec104/asdu.hpp"
+#include "switching/points.hpp"
 #include "tables/csv_reader.hpp"
 
 namespace meridian::scada {
@@ -12,6 +13,7 @@ struct PointRow {
   iec104::CommonAddress station = 1;
   iec104::ObjectAddress address = 0;
   nlohmann::json equipment;  // As POST /api/v1/topology names it.
+  std::string subject;       // The same in all the rows of one piece of equipment.
   bool inverted = false;     // On means open.
   double scale = 1;          // A position or ratio is value × scale + offset.
   double offset = 0;
@@ -22,5 +24,8 @@ inline const std::vector<std::string_view> required_point_columns{"ioa"};
 
 // Throws Error, naming the file, line and cause.
 std::vector<PointRow> read_points(tables::CsvReader table);
+
+// Gives one subject to rows that name one piece of equipment in different ways.
+void find_subjects(std::vector<PointRow>& rows, const switching::Points& points);
 
 }  // namespace meridian::scada

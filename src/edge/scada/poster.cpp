@@ -98,9 +98,13 @@ void Poster::take_answer(const std::string& cause_of_end) {
     model_ = model_.value_or("");
   } else if (status == "200" && answer.contains("saved")) {
     note_unknown(answer);
+    // Without a link, what it holds may truly be outdated. The next link begins with a scan.
+    for (const std::size_t number : answer.value("overruled", std::vector<std::size_t>{})) {
+      if (is_current_) states_.note_overruled(batch_.at(number - 1));
+    }
     // A report is saved only for the equipment that its row names in the model of the moment.
     const std::string model = answer.value("model", "");
-    if (std::exchange(model_, model).value_or(model) != model) states_.repeat_all();
+    if (std::exchange(model_, model).value_or(model) != model) states_.repeat_all(is_current_ ? std::optional(wall_clock()) : std::nullopt);
     if (!saved_at_ || failures_ > 0) log::info("reports are being saved through {}", gateways_.front().name);
     saved_at_ = net::steady_clock();
   } else {

@@ -57,6 +57,8 @@ void ServerReader::serve(ByteView bytes) {
     session_->receive(clocks(), bytes);
     stream_->write(session_->take_output());
     if (session_->is_current()) failures_.clear();
+    // The only server may still send changes.
+    if (servers_.size() > 1 && session_->is_refused()) give_up("its scans bring no points");
   } catch (const Malformed& fault) {
     give_up(fault.what());
   }
@@ -70,6 +72,7 @@ void ServerReader::give_up(const std::string& cause) {
   session_.reset();
   stream_.reset();
   std::ranges::rotate(servers_, servers_.begin() + 1);
+  on_news_();
 }
 
 void ServerReader::tick() {

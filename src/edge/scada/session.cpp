@@ -83,4 +83,9 @@ bool Session::is_current() const {
          std::ranges::any_of(scans_, [](const auto& entry) { return entry.second.is_current; });
 }
 
+bool Session::is_refused() const {
+  return std::ranges::all_of(
+      scans_, [](const auto& entry) { return !entry.second.outcome.empty() && !entry.second.is_current; });
+}
+
 }  // namespace meridian::scada

@@ -27,6 +27,8 @@ class Session {
 
   // Whether the last scan of some station brought points, so that silence means no change.
   [[nodiscard]] bool is_current() const;
+  // Whether every station has been scanned, and none has given a point, as with a server on standby.
+  [[nodiscard]] bool is_refused() const;
 
  private:
   struct Scan {
@@ -34,7 +36,7 @@ class Session {
     std::optional<Duration> heard_at;  // While it is under way.
     bool has_points = false;           // The one under way.
     bool is_current = false;
-    std::string outcome;  // As last logged.
+    std::string outcome;  // As last logged. Empty until the first has ended.
   };
 
   void take(Clocks now, const iec104::Asdu& asdu);

@@ -114,6 +114,14 @@ bool HttpExchange::has_hung_up() const {
   return ::poll(&socket, 1, 0) > 0;
 }
 
+Duration HttpExchange::waited() const {
+  constexpr Duration kernel_tick_max = 10ms;  // The kernel counts this time in ticks.
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (is_open()) ::getsockopt(bufferevent_getfd(socket_of(request_)), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::max<Duration>(0s, info.tcpi_last_data_recv * 1ms - kernel_tick_max);
+}
+
 bool HttpExchange::names_loopback() const {
   static const std::regex loopback(R"((localhost|127\.\d+\.\d+\.\d+)(:\d+)?)");
   const auto host = headers.find("host");

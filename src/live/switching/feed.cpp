@@ -40,7 +40,7 @@ bool Feed::save(std::vector<Report> reports, Duration patience) {
   std::map<const logbook::Mirror*, std::uint64_t> last_puts;
   net::run_on(thread_.loop(), [&] {
     for (logbook::Mirror& shard : shards_) {
-      for (const logbook::Entry& entry : entries) shard.put(entry, &entry != &entries.back());
+      shard.put_all(entries);
       last_puts[&shard] = shard.last_put();
     }
   }).get();
@@ -53,6 +53,12 @@ bool Feed::save(std::vector<Report> reports, Duration patience) {
   return last_puts.empty();
 }
 
+std::vector<Report> Feed::held_in(std::size_t bucket) const {
+  const logbook::Mirror& best = *std::ranges::max_element(shards_, {}, &logbook::Mirror::is_whole);
+  const logbook::Entry* entry = best.book().find({logbook::Topic::reports, std::to_string(bucket)});
+  return entry != nullptr ? reports_in(*entry) : std::vector<Report>{};
+}
+
 std::vector<Report> Feed::read(Duration patience) {
   wait_for(patience, [&] {
     return std::ranges::any_of(shards_, &logbook::Mirror::is_whole) ||
@@ -60,13 +66,28 @@ std::vector<Report> Feed::read(Duration patience) {
   });
   std::vector<Report> held;
   net::run_on(thread_.loop(), [&] {
-    const logbook::Mirror& best = *std::ranges::max_element(shards_, {}, &logbook::Mirror::is_whole);
-    for (std::size_t bucket = 0; bucket < 1U << logbook::bucket_bits; ++bucket) {
-      if (const logbook::Entry* entry = best.book().find({logbook::Topic::reports, std::to_string(bucket)}))
-        std::ranges::copy(reports_in(*entry), std::back_inserter(held));
-    }
+    for (std::size_t bucket = 0; bucket < 1U << logbook::bucket_bits; ++bucket)
+      std::ranges::copy(held_in(bucket), std::back_inserter(held));
   }).get();
   return held;
+}
+
+std::vector<std::size_t> Feed::overruled(std::span<const Report> reports) {
+  std::map<std::size_t, std::vector<Report>> buckets;
+  for (const Report& report : reports) buckets[logbook::bucket_of(report.point)];
+  net::run_on(thread_.loop(), [&] {
+    for (auto& [bucket, held] : buckets) held = held_in(bucket);
+  }).get();
+  std::vector<std::size_t> places;
+  for (std::size_t place = 0; place < reports.size(); ++place) {
+    const Report& own = reports[place];
+    for (const Report& held :
+         std::ranges::equal_range(buckets[logbook::bucket_of(own.point)], own.point, {}, &Report::point)) {
+      if (held.rank() > own.rank() && (held.value != own.value || held.quality != own.quality))
+        places.push_back(place);
+    }
+  }
+  return places;
 }
 
 }  // namespace meridian::switching

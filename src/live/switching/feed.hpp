@@ -22,9 +22,12 @@ class Feed {
   bool save(std::vector<Report> reports, Duration patience);
 
   std::vector<Report> read(Duration patience);  // By point: all that the stores have told by then.
+  // The places in `reports` of those that a later report of another position overrules, as far as is known.
+  std::vector<std::size_t> overruled(std::span<const Report> reports);
 
  private:
   bool wait_for(Duration patience, const std::function<bool()>& condition);
+  [[nodiscard]] std::vector<Report> held_in(std::size_t bucket) const;  // For its own thread.
 
   net::LoopThread thread_{"switching"};
   std::list<logbook::Mirror> shards_;  // Used on that thread.

@@ -117,7 +117,8 @@ void Follower::on_tick(Instant now, const std::vector<grid::ModelPtr>& models) {
   vouch();
   if (is_busy_) return;
   const Slot present = site_->slot_at(now - site_->settings.deadline);  // The oldest that may be unsolved.
-  Bytes inputs{static_cast<std::uint8_t>(is_whole_)};
+  Bytes inputs;
+  Writer{inputs}(is_whole_, site_->allows(site::Release::v0_5));
   for (const grid::ModelPtr& model : models) {
     const Slot first = first_slot_for(*site_, *model, present);
     Writer{inputs}(model->hash, first == present ? 0 : first,

@@ -3,8 +3,11 @@
 #include "grid/cell_model.hpp"
 #include "site/history/history.hpp"
 #include "site/history/orders.hpp"
+#include "switching/precedence.hpp"
 
 namespace meridian::switching {
+
+Planner::Planner(const grid::ModelPtr& model) : model_(model), lineage_(model->part ? model->part->whole : model) {}
 
 bool Planner::sees(const grid::Position& position) const {
   if (!model_->part) return true;
@@ -21,7 +24,9 @@ std::vector<SettingPtr> Planner::plan(const site::Site& site, const SavedReports
                                       Slot last) {
   const grid::Model& whole = whole_of(*model_);
   if (points_.empty() && !reports.empty()) points_ = points_of(whole.network);
-  const std::vector<grid::Position> reported = reports.departures(points_);
+  // Estimators of release 0.4 must come to the same state.
+  const bool is_upgraded = site.allows(site::Release::v0_5);
+  const std::vector<Report> reported = is_upgraded ? lineage_.follow(site, first, reports.all()) : reports.all();
 
   std::vector<Slot> slots =
       site.history ? site.history->models->order_slots(first, last) : std::vector<Slot>{};
@@ -34,11 +39,13 @@ std::vector<SettingPtr> Planner::plan(const site::Site& site, const SavedReports
     if (!orders_.contains(lineage) && site.ready_model_at(slot)->hash != model_->hash) {
       if (!planned.empty()) break;
       lineage = planned_.empty() ? Digest{} : planned_.back()->orders;
-    } else if (!orders_.contains(lineage) && lineage != Digest{}) {
+    } else if (!orders_.contains(lineage) && site.history) {
       orders_[lineage] = site.history->models->orders_at(slot, whole);
     }
     std::vector<grid::Position> positions = orders[lineage] = orders_[lineage];
-    positions.insert(positions.end(), reported.begin(), reported.end());
+    // With no orders, these are settings that the model has itself. They matter only against reports.
+    if (lineage == Digest{} && (!is_upgraded || reported.empty())) positions.clear();
+    positions = positions_from(whole.network, std::move(positions), points_, reported, is_upgraded);
     std::erase_if(positions, [&](const grid::Position& position) { return !sees(position); });
     Setting setting{model_,
                     grid::SwitchingState(std::move(positions)),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "site/site.hpp"
+#include "switching/report_lineage.hpp"
 #include "switching/saved_reports.hpp"
 #include "switching/setting.hpp"
 
@@ -10,7 +11,7 @@ namespace meridian::switching {
 // for a worker. It keeps what its last call worked out.
 class Planner {
  public:
-  explicit Planner(grid::ModelPtr model) : model_(std::move(model)) {}  // It may be a cell's.
+  explicit Planner(const grid::ModelPtr& model);  // It may be a cell's.
 
   // The setting at `first`, and one for each order that begins by `last`.
   std::vector<SettingPtr> plan(const site::Site& site, const SavedReports& reports, Slot first, Slot last);
@@ -20,6 +21,7 @@ class Planner {
 
   grid::ModelPtr model_;
   std::vector<Point> points_;
+  ReportLineage lineage_;
   std::map<Digest, std::vector<grid::Position>> orders_;  // By lineage.
   std::vector<SettingPtr> planned_;
 };

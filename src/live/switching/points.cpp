@@ -21,11 +21,15 @@ std::pair<std::string, double> name_and_setting(const grid::Network& network, Ki
 
 }  // namespace
 
-Point point_at(const grid::Network& network, Kind kind, std::int32_t index) {
-  const auto [name, setting] = name_and_setting(network, kind, index);
+PointId point_id(Kind kind, const std::string& name) {
   // A bypass is a switch in an export that has it open, and a branch in one that has it closed.
   const Digest hash = sha256(as_bytes(static_cast<char>(std::max(kind, Kind::branch)) + name));
-  return {Reader(hash).read<PointId>(), kind, index, static_cast<float>(setting)};
+  return Reader(hash).read<PointId>();
+}
+
+Point point_at(const grid::Network& network, Kind kind, std::int32_t index) {
+  const auto [name, setting] = name_and_setting(network, kind, index);
+  return {point_id(kind, name), kind, index, static_cast<float>(setting)};
 }
 
 std::vector<Point> points_of(const grid::Network& network) {

@@ -63,6 +63,7 @@ class Points {
   std::vector<Point> all_;
 };
 
+PointId point_id(Kind kind, const std::string& name);
 Point point_at(const grid::Network& network, Kind kind, std::int32_t index);
 
 }  // namespace meridian::switching

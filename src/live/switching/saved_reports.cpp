@@ -63,17 +63,10 @@ std::optional<Report> SavedReports::heartbeat() const {
   return !first.empty() && first.front().point == heartbeat_id ? std::optional(first.front()) : std::nullopt;
 }
 
-std::vector<grid::Position> SavedReports::departures(std::span<const Point> points) const {
-  std::vector<grid::Position> positions;
-  auto point = points.begin();
-  for (const Bucket& bucket : buckets_) {
-    for (const Report& report : bucket.saved) {
-      while (point != points.end() && point->id < report.point) ++point;
-      if (point == points.end() || point->id != report.point) continue;
-      if (const auto position = departure_of(*point, report)) positions.push_back(*position);
-    }
-  }
-  return positions;
+std::vector<Report> SavedReports::all() const {
+  std::vector<Report> reports;
+  for (const Bucket& bucket : buckets_) reports.insert(reports.end(), bucket.saved.begin(), bucket.saved.end());
+  return reports;
 }
 
 }  // namespace meridian::switching

@@ -22,8 +22,7 @@ class SavedReports {
   // For each store that has shown a report which isn't known to be saved: the earliest `since` of those.
   [[nodiscard]] std::map<NodeId, Duration> unsettled() const;
   [[nodiscard]] bool empty() const { return empty_; }
-  [[nodiscard]] std::vector<grid::Position> departures(
-      std::span<const Point> points) const;  // From points_of.
+  [[nodiscard]] std::vector<Report> all() const;  // By point.
 
  private:
   struct Shown {

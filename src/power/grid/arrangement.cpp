@@ -54,18 +54,19 @@ struct View {
     }
     sections.flatten();
 
-    std::vector<std::int32_t> terminals(equipment.nodes.size());
+    terminals.resize(equipment.nodes.size());
     for_each_terminal(equipment, [&](NodeIndex node) { ++terminals[head_of(node)]; });
-    const auto leads_on = [&](NodeIndex node) {
-      return head_of(node) < std::ssize(network.buses) || terminals[head_of(node)] > 1;
-    };
     for (const BranchNodes& ends : equipment.branches)
-      connected.push_back(leads_on(ends.from) && leads_on(ends.to));
+      connected.push_back(leads_on(network, ends.from) && leads_on(network, ends.to));
   }
 
   [[nodiscard]] NodeIndex head_of(NodeIndex node) const { return sections.known_set_of(node); }
+  [[nodiscard]] bool leads_on(const Network& network, NodeIndex node) const {
+    return head_of(node) < std::ssize(network.buses) || terminals[head_of(node)] > 1;
+  }
 
   DisjointSets sections{0};
+  std::vector<std::int32_t> terminals;  // By the head of a section.
   std::vector<bool> connected;  // By branch. Empty without equipment.
   std::vector<bool> in_service;
 };
@@ -296,6 +297,24 @@ Digest Structure::key() const {
 
 ArrangementPtr arrange(const Model& model, const SwitchingState& state, bool is_exact) {
   return std::make_shared<const Arrangement>(Arranger(model, state).run(is_exact));
+}
+
+std::vector<SwitchIndex> switches_around_stubs(const Network& network, const SwitchingState& state,
+                                               std::span<const BranchIndex> branches) {
+  const Equipment& equipment = *network.equipment;
+  const View view(network, state, Hearing::scada, nullptr);
+  std::set<NodeIndex> stubs;
+  for (const BranchIndex branch : branches) {
+    for (const NodeIndex node : {equipment.branches[branch].from, equipment.branches[branch].to}) {
+      if (!view.leads_on(network, node)) stubs.insert(view.head_of(node));
+    }
+  }
+  std::vector<SwitchIndex> around;
+  for (SwitchIndex index = 0; index < std::ssize(equipment.switches); ++index) {
+    const NodeIndex from = view.head_of(equipment.switches[index].from), to = view.head_of(equipment.switches[index].to);
+    if (from != to && (stubs.contains(from) || stubs.contains(to))) around.push_back(index);
+  }
+  return around;
 }
 
 DisjointSets sections_at_import(const Equipment& equipment) {

@@ -95,6 +95,10 @@ BusIndex bus_of_node(const Model& model, const Arrangement& arrangement, NodeInd
 // Where a voltage channel of `model` is in the whole equipment.
 NodeIndex node_of(const Model& model, ChannelIndex voltage);
 
+// In order, the open switches around each end of these branches that they leave connected to nothing.
+std::vector<SwitchIndex> switches_around_stubs(const Network& network, const SwitchingState& state,
+                                               std::span<const BranchIndex> branches);
+
 DisjointSets sections_at_import(const Equipment& equipment);
 
 // Visits the node of each branch end, generator, load and shunt.

@@ -16,6 +16,9 @@ class Book {
   void forget_through(std::uint64_t place);
 
   [[nodiscard]] const Entry* find(const Entry::Key& key) const;
+  [[nodiscard]] std::uint64_t place_of(const Entry::Key& key) const {  // 0 if it has none.
+    return places_.contains(key) ? places_.at(key) : 0;
+  }
   [[nodiscard]] const std::map<std::uint64_t, Entry>& by_place() const { return entries_; }
   [[nodiscard]] std::uint64_t last_place() const { return last_place_; }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }

@@ -49,6 +49,12 @@ void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
   if (topic == Topic::reports) {
     std::vector<Report> reports = reports_in(put.entry);  // The writer's own clock may be wrong.
     if (date_no_later_than(now, reports) > 0) put.entry = entries_of(std::move(reports)).front();
+    // A gateway takes only the model's points. An operator's own program may send any.
+    const Entry* held = book_.find(put.entry.key());
+    const std::size_t before = role != Role::gateway && held != nullptr ? reports_in(*held).size() : 0;
+    if (role != Role::gateway && reports_in(held != nullptr ? join_reports(*held, put.entry) : put.entry).size() >
+        std::max(before, bucket_points_max(site_->models.largest().network)))
+      throw Malformed("those are reports of more points than the model has");
   }
   book_.merge(put.entry);
   unsaved_puts_[from] = put.number;

@@ -7,9 +7,9 @@ namespace meridian::logbook {
 namespace {
 
 constexpr Duration redial_interval = 1s, keeper_silence_max = 4 * Ask::heartbeat;
-// Unsynced on one link, as Entry::bytes counts. That is under 660 entries. A store closes a link on which
-// more requests wait than node::UserTurns allows, and the same burst would follow every new dial.
-constexpr std::size_t window_bytes = 128 << 10;
+// Unsynced on one link. A store closes a link on which more requests wait than node::UserTurns allows, and
+// the same burst would follow every new dial.
+constexpr std::size_t window_entries = 660, window_bytes = 2 << 20;
 
 }  // namespace
 
@@ -62,7 +62,7 @@ void Mirror::drop(NodeId store) {
 void Mirror::offer(Link& link) {
   auto next = outbox_.by_place().upper_bound(link.sent);
   const auto can_send = [&] {
-    return next != outbox_.by_place().end() && link.unsynced_bytes < window_bytes;
+    return next != outbox_.by_place().end() && link.unsynced.size() < window_entries && link.unsynced_bytes < window_bytes;
   };
   while (link.is_ready && can_send()) {
     const auto& [place, entry] = *next++;
@@ -113,13 +113,20 @@ std::vector<Entry> Mirror::unsaved_entries() const {
   return entries;
 }
 
-void Mirror::put(const Entry& entry, bool has_more) {
-  if (entry.bytes() > Entry::bytes_max) {
-    log::warn("'{}' is too large for the logbook", entry.name);
-  } else if (volume_ != Volume::events || book_.merge(entry)) {
-    outbox_.merge(entry);
+// News moves an entry to the outbox's end. So those that are still to be sent go first, in their old order.
+// Otherwise batches that come faster than they are saved would never get past their first entries.
+void Mirror::put_all(std::vector<Entry> entries) {
+  std::ranges::stable_sort(entries, {}, [&, sent = reached_by_three(&Link::sent)](const Entry& entry) {
+    const std::uint64_t place = outbox_.place_of(entry.key());
+    return std::pair(place <= sent, place);
+  });
+  for (const Entry& entry : entries) {
+    if (entry.bytes() > Entry::bytes_max) {
+      log::warn("'{}' is too large for the logbook", entry.name);
+    } else if (volume_ != Volume::events || book_.merge(entry)) {
+      outbox_.merge(entry);
+    }
   }
-  if (has_more) return;
   for (auto& [store, link] : links_) offer(link);
 }
 

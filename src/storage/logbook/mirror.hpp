@@ -17,9 +17,9 @@ class Mirror {
   void set_site(site::SitePtr site) { site_ = std::move(site); }
   [[nodiscard]] const Book& book() const { return book_; }
 
-  // It is offered until three keepers have synced it, merged with whatever else waits under its key. With
-  // `has_more`, nothing is sent until the last of its batch is put.
-  void put(const Entry& entry, bool has_more = false);
+  // It is offered until three keepers have synced it, merged with whatever else waits under its key.
+  void put(const Entry& entry) { put_all({entry}); }
+  void put_all(std::vector<Entry> entries);
   [[nodiscard]] std::size_t unsaved() const { return outbox_.by_place().size(); }
   [[nodiscard]] std::vector<Entry> unsaved_entries() const;
   [[nodiscard]] std::uint64_t last_put() const { return outbox_.last_place(); }

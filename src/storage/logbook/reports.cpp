@@ -4,8 +4,14 @@
 #include <unordered_map>
 
 #include "base/time_limits.hpp"
+#include "grid/equipment/equipment.hpp"
 
 namespace meridian::logbook {
+
+std::size_t bucket_points_max(const grid::Network& network) {
+  const std::size_t points = 2 * network.branches.size() + (network.equipment ? network.equipment->switches.size() : 0);
+  return 32 + (4 * points >> bucket_bits);
+}
 
 std::vector<Entry> entries_of(std::vector<Report> reports) {
   if (!std::ranges::is_sorted(reports, {}, &Report::rank)) std::ranges::sort(reports, {}, &Report::rank);

@@ -6,6 +6,7 @@
 
 #include <functional>
 
+#include "grid/network.hpp"
 #include "grid/switching.hpp"
 #include "logbook/entry.hpp"
 
@@ -30,6 +31,9 @@ struct Report {
 // Points share an entry by the top bits of their ids, so a change sends about a thousandth of them on.
 constexpr int bucket_bits = 10;
 constexpr std::size_t bucket_of(PointId point) { return point >> (64 - bucket_bits); }
+
+// Far more than one entry has of this network's points, with those of its earlier versions.
+std::size_t bucket_points_max(const grid::Network& network);
 
 std::vector<Entry> entries_of(std::vector<Report> reports);
 std::vector<Report> reports_in(const Entry& entry);        // By point, and never none. Throws Malformed.

@@ -38,10 +38,10 @@ int run(const Options& options) {
   log::configure("scada");
   std::vector<net::Address> servers(options.servers.size());
   std::ranges::transform(options.servers, servers.begin(), scada::parse_server);
-  scada::PointStates states(
-      scada::read_points(tables::CsvReader(options.points, scada::required_point_columns)),
-      from_seconds(options.utc_offset_hours * 3600), wall_clock());
+  auto rows = scada::read_points(tables::CsvReader(options.points, scada::required_point_columns));
   const site::SitePtr site = changes::open_current_site(options.site);
+  find_subjects(rows, switching::Points(site->model_at(site->slot_at(wall_clock()))));
+  scada::PointStates states(std::move(rows), from_seconds(options.utc_offset_hours * 3600), wall_clock());
   scada::PosterOptions posting = access_to(*site, servers.front());
   posting.stale_after = from_seconds(options.stale_after_s);
   const iec104::LinkOptions link{options.link.k, options.link.w, from_seconds(options.t1_s),

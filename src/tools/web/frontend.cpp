@@ -271,6 +271,7 @@ class Frontend final : public node::Frontend {
     exchange->admit();
     Request request{site_, *user, exchange->query, std::move(exchange->body)};
     if (monitor_) request.asked_at = monitor_->now();
+    request.waited = exchange->waited();
     if (request.asked_at) request.machine_lead = wall_clock() - *request.asked_at;
     const std::string call = exchange->method + " " + exchange->path;
     if (call == "GET /api/v1/session" || call == "GET /api/v1/incidents" || call == "GET /api/v1/timeliness")

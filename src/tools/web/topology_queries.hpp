@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "switching/feed.hpp"
+#include "switching/report_lineage.hpp"
 #include "web/queries.hpp"
 
 namespace meridian::web {
@@ -19,12 +20,14 @@ class TopologyQueries {
  private:
   switching::Feed& feed();
   std::shared_ptr<const switching::Points> points_of(const grid::ModelPtr& model);
+  std::vector<switching::Report> reports_for(const site::Site& site, const grid::ModelPtr& model, Slot slot);
 
-  std::mutex feed_mutex_, points_mutex_;
+  std::mutex feed_mutex_, points_mutex_, lineage_mutex_;
   site::SitePtr site_;
   net::TlsPtr tls_;
   std::optional<switching::Feed> feed_;
   std::shared_ptr<const switching::Points> points_;
+  std::map<Digest, switching::ReportLineage> lineages_;  // Only that of the last model that was asked for.
 };
 
 }  // namespace meridian::web

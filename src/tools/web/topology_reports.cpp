@@ -118,7 +118,8 @@ std::shared_ptr<const switching::Points> TopologyQueries::points_of(const grid::
 
 void TopologyQueries::post(const Request& request, Answer& answer) {
   request.allow_only({});
-  const Instant now = request.asked_at.value_or(wall_clock());
+  // Its sender may have given up on it while it waited, and have reported a later position elsewhere.
+  const Instant now = request.asked_at.value_or(wall_clock()) - request.waited;
   require_shallow(request.body);
   const Json body = Json::parse(request.body);
   require_only(body, {"time", "stale_after_s", "points"});
@@ -133,6 +134,7 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
   std::vector<switching::Report> reports;
   std::unordered_map<switching::PointId, Instant> last_times;
   Json unknown = Json::array();
+  std::vector<std::size_t> numbers;  // Of the reports, in the request's list.
   std::size_t number = 0;
   for (const Json& json : body["points"]) {
     ++number;
@@ -157,6 +159,7 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
     if (!json.contains("time"))
       entry.report.time = last_times.try_emplace(entry.report.point, usual_time - 1us).first->second += 1us;
     reports.push_back(entry.report);
+    numbers.push_back(number);
   }
   if (reports.empty() && !unknown.empty())
     throw Error("nothing was saved, as the model has none of the points. Point 1: {}",
@@ -164,17 +167,20 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
 
   switching::Feed& stores = feed();
   const auto held = [&] { return stores.read(reading_patience); };
-  const Json outcome{{"saved", reports.size()},
+  Json outcome{{"saved", reports.size()},
                      {"ahead_of_clock", date_no_later_than(now, reports, held)},
                      {"model", to_hex(points->model().hash)},
                      {"unknown_count", number - reports.size()},
-                     {"unknown", std::move(unknown)}};
+                     {"unknown", std::move(unknown)},
+{"overruled", Json::array()}};
   if (stale_after_s != 0)
     reports.push_back(switching::heartbeat(now, from_seconds(stale_after_s.get<double>())));
-  if (!stores.save(std::move(reports), saving_patience))
+  if (!stores.save(reports, saving_patience))
     throw HttpError(504,
                     "three stores have not saved these reports yet. They may still take effect, and it is "
                     "safe to send them again");
+  for (const std::size_t place : stores.overruled(std::span(reports).first(numbers.size())))
+    outcome["overruled"].push_back(numbers[place]);
   answer.write(outcome);
 }
 

@@ -20,6 +20,7 @@ struct Seen {
   wire::Switched switched;
   std::vector<estimation::Finding> findings;  // Of branches and buses, by the cells that own them.
   std::map<grid::BranchIndex, wire::TapSetting> taps;
+  std::set<CellId> missing_cells;  // They have no such estimate, so nothing is known of their points.
 };
 
 Seen read_seen(archive::ArchiveReader& archive, Slot slot) {
@@ -36,9 +37,13 @@ Seen read_seen(archive::ArchiveReader& archive, Slot slot) {
   Seen seen;
   for (const auto& [cell, bytes] : records) {
     const wire::EstimateRecord head = wire::decode_without_buses(bytes);
-    if (!seen.model) seen.model = site.find_model(head.model, head.slot, head.lineage);
-    if (!seen.model) throw HttpError(503, "this gateway doesn't have the estimate's model");
+    if (!seen.model) {
+      seen.model = site.find_model(head.model, head.slot, head.lineage);
+      if (!seen.model) throw HttpError(503, "this gateway doesn't have the estimate's model");
+      for (const grid::Bus& bus : seen.model->network.buses) seen.missing_cells.insert(bus.cell);
+    }
     if (head.model != seen.model->hash) continue;
+    seen.missing_cells.erase(cell);
     const wire::EstimateRecord record = wire::decode_estimate(bytes, *seen.model);
     const grid::CellMap& cells = seen.model->cells;
     seen.slot = std::max(seen.slot, record.slot);
@@ -72,8 +77,15 @@ class TopologyView {
 
   [[nodiscard]] bool is_as_modelled(const switching::Point& point) const {
     const switching::Report* report = report_of(point.id);
-    return point.kind <= Kind::branch ? position_of(point) == nullptr
-                                      : report == nullptr || report->value == point.modelled;
+    return position_of(point) == nullptr &&
+           (point.kind <= Kind::branch || report == nullptr || report->value == point.modelled);
+  }
+
+  // A cell's estimates have the positions of all that touches its buses.
+  [[nodiscard]] bool is_known(const switching::Point& point) const {
+    const auto [from, to] = equipment_ != nullptr ? nodes_of(point)
+        : std::pair(network_.branches[point.index].from, network_.branches[point.index].to);
+    return is_known(from) || is_known(to) || position_of(point) != nullptr;
   }
 
   [[nodiscard]] bool is_in(const switching::Point& point, std::int32_t substation) const {
@@ -92,8 +104,12 @@ class TopologyView {
     if (point.kind <= Kind::branch && report != nullptr && report->value != value) report = nullptr;
     if (report != nullptr) value = report->value;
     if (point.kind <= Kind::branch) entry["closed"] = value != 0;
-    if (point.kind == Kind::tap || point.kind == Kind::shunt) entry["position"] = std::lround(value);
-    if (point.kind == Kind::ratio) entry["ratio"] = std::round(value * 1e6) / 1e6;
+    // The operator sets a ratio, and not a step.
+    if (point.kind == Kind::ratio || (point.kind == Kind::tap && position != nullptr)) {
+      entry["ratio"] = std::round(value * 1e6) / 1e6;
+    } else if (point.kind > Kind::branch) {
+      entry["position"] = std::lround(value);
+    }
     entry["source"] = position != nullptr && position->is_signed ? "operator"
                       : position != nullptr || report != nullptr ? "scada"
                                                                  : "model";
@@ -109,6 +125,7 @@ class TopologyView {
     for (grid::NodeIndex index = 0; index < std::ssize(equipment_->nodes); ++index) {
       const grid::Node& node = equipment_->nodes[index];
       if (node.substation != substation) continue;
+      if (!is_known(index)) throw HttpError(503, "the stores give no estimate of that substation's cell for that time");
       const grid::BusIndex bus = bus_of_node(*seen_.model, *arrangement_, index);
       nodes.push_back({{"number", node.number},
                        {"name", node.label.name},
@@ -152,11 +169,16 @@ class TopologyView {
 
  private:
   [[nodiscard]] const grid::Position* position_of(const switching::Point& point) const {
-    if (point.kind == Kind::tap || point.kind == Kind::shunt) return nullptr;
+    if (point.kind == Kind::shunt) return nullptr;
     return state_.find(point.kind == Kind::switch_  ? grid::Device::switch_
                        : point.kind == Kind::branch ? grid::Device::branch
                                                     : grid::Device::tap,
-                       point.index);
+                       branch_of(point));
+  }
+
+  // Without equipment, a bus is its own node.
+  [[nodiscard]] bool is_known(grid::NodeIndex node) const {
+    return !seen_.missing_cells.contains(network_.buses[equipment_ != nullptr ? equipment_->nodes[node].bus : node].cell);
   }
 
   [[nodiscard]] grid::BranchIndex branch_of(const switching::Point& point) const {
@@ -246,16 +268,24 @@ std::int32_t substation_of(const Request& request, std::span<const grid::Label> 
 
 }  // namespace
 
+std::vector<switching::Report> TopologyQueries::reports_for(const site::Site& site, const grid::ModelPtr& model,
+                                                            Slot slot) {
+  std::vector<switching::Report> reports = feed().read(2s);
+  const std::scoped_lock lock(lineage_mutex_);
+  if (!lineages_.contains(model->hash)) lineages_.clear();
+  return lineages_.try_emplace(model->hash, model).first->second.follow(site, slot, std::move(reports));
+}
+
 void TopologyQueries::get(const Request& request, Answer& answer) {
   request.allow_only({"time", "substation", "all"});
   const SlotRate rate = request.site->settings.rate;
   const Instant now = request.asked_at.value_or(wall_clock());
   const bool wants_all = request.flag("all");
-  switching::Feed& stores = feed();
+  feed();  // It dials while the estimates are read.
   const Seen seen = read_seen(
       answer.archive(), rate.nearest(request.has("time") ? request.time("time") : now - archived_within));
   const Instant time = rate.time_of(seen.slot);
-  std::vector<switching::Report> reports = stores.read(2s);
+  std::vector<switching::Report> reports = reports_for(*request.site, seen.model, seen.slot);
   // The stores keep only each point's newest.
   if (request.has("time"))
     std::erase_if(reports, [&](const switching::Report& report) { return report.time > time; });
@@ -270,6 +300,7 @@ void TopologyQueries::get(const Request& request, Answer& answer) {
              {"model", to_hex(seen.model->hash)},
              {"switching", seen.switched.code.empty() ? Json() : Json(to_hex(sha256(seen.switched.code)))},
              {"feed", nullptr},
+             {"missing_cells", seen.missing_cells},
              {"points", Json::array()},
              {"substations", Json::array()},
              {"sections", Json::parse(client::to_json(seen.switched.sections))},
@@ -278,6 +309,7 @@ void TopologyQueries::get(const Request& request, Answer& answer) {
     whole["feed"] = {{"heard", format_time(heartbeat->time)},
                      {"stale", switching::is_stale(*heartbeat, time)}};
   for (const switching::Point& point : points->all()) {
+    if (!view.is_known(point)) continue;
     if (substation >= 0 ? view.is_in(point, substation) : wants_all || !view.is_as_modelled(point))
       whole["points"].push_back(view.describe(point));
   }

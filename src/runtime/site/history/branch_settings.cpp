@@ -35,10 +35,6 @@ std::vector<std::size_t> named(const Circuits& circuits, const std::string& name
   return found;
 }
 
-bool is_alike(const grid::Branch& one, const grid::Branch& other) {
-  return one.impedance_pu == other.impedance_pu && one.charging_pu == other.charging_pu;
-}
-
 std::vector<std::size_t> alike(const Circuits& circuits, const grid::Branch& branch) {
   std::vector<std::size_t> found;
   for (std::size_t at = 0; at < circuits.size(); ++at) {
@@ -115,7 +111,7 @@ Circuits circuits_of(const BranchName& name, const std::string& star, const grid
     const grid::Branch& branch = network.branches[index];
     const grid::Bus &from = network.buses[branch.from], &to = network.buses[branch.to];
     const grid::Bus& higher = from.number > to.number ? from : to;
-    circuits.push_back({branch, grid::unit_of(from).empty() ? from.number : 0, grid::unit_of(higher)});
+    circuits.push_back({branch, grid::unit_of(from).empty() ? from.number : 0, grid::unit_of(higher), index});
   }
   return circuits;
 }

@@ -17,8 +17,13 @@ struct Circuit {
   grid::Branch branch;
   std::int32_t from_bus = 0;  // Its number, or 0 for a star.
   std::string star;           // The grid::unit_of its star, if it is a three-winding transformer's.
+  grid::BranchIndex index = 0;
 };
 using Circuits = std::vector<Circuit>;  // All that join two buses, in the order of the case.
+
+inline bool is_alike(const grid::Branch& one, const grid::Branch& other) {
+  return one.impedance_pu == other.impedance_pu && one.charging_pu == other.charging_pu;
+}
 
 // Stars are numbered in the order of the file, and anew when one comes or goes. So the bus of the unit `star`
 // stands for that end of `name`.

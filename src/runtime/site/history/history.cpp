@@ -241,11 +241,11 @@ class Fold {
 };
 
 // Nothing unless the change activates a model at a time that its command chose, which is further off if it
-// stages the model too. Its other activations are of waiting ones.
+// may have had to stage the model too, as any rollback may. Its other activations are of waiting ones.
 std::optional<Slot> slot_by_own_notice(const Site& site, const Change& change) {
   bool stages = false;
   for (const Action& action : change.actions) {
-    stages = stages || std::holds_alternative<StageModel>(action);
+    stages = stages || std::holds_alternative<StageModel>(action) || std::holds_alternative<EndModelChange>(action);
     const auto* activation = std::get_if<ActivateModel>(&action);
     if (activation == nullptr) continue;
     const Slot latest = stages ? site.settings.rate.at_or_after(change.by.issued + own_notice_max)

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "grid/equipment/equipment.hpp"
+#include "grid/arrangement.hpp"
 #include "grid/model_codec.hpp"
 #include "grid/topology.hpp"
 
@@ -144,11 +144,16 @@ std::map<std::string_view, const OrderDevice*> ModelHistory::named_orders_at(Slo
   return by_id;
 }
 
-std::vector<grid::Position> ModelHistory::orders_at(Slot slot, const grid::Model& model) const {
-  if (orders_until(slot).empty()) return {};
+std::vector<grid::Position> ModelHistory::numbered_orders_at(Slot slot, const grid::Model& model) const {
+  const Steps steps = steps_and_orders(slot);
+  if (std::ranges::none_of(steps, [](const Step* step) { return branch_named_by(*step->action) != nullptr; }))
+    return {};
   grid::Network network{.branches = model.network.branches};
-  std::vector<grid::Position> positions =
-      edit(network, model.network, steps_and_orders(slot), false).positions();
+  return edit(network, model.network, steps, false).positions();
+}
+
+std::vector<grid::Position> ModelHistory::orders_at(Slot slot, const grid::Model& model) const {
+  std::vector<grid::Position> positions = numbered_orders_at(slot, model);
   const auto by_id = named_orders_at(slot);
   if (by_id.empty() || !model.network.equipment) return positions;
   const auto add = [&](grid::Device device, const auto& rows) {
@@ -163,7 +168,28 @@ std::vector<grid::Position> ModelHistory::orders_at(Slot slot, const grid::Model
   return positions;
 }
 
-grid::ModelPtr ModelHistory::as_ordered(Slot slot) const { return build(steps_and_orders(slot)); }
+grid::ModelPtr ModelHistory::as_ordered(Slot slot) const {
+  grid::ModelPtr numbered = build(steps_and_orders(slot));
+  if (named_orders_at(slot).empty() || !numbered->network.equipment) return numbered;
+  const grid::ModelPtr own = at(slot);
+  const grid::ArrangementPtr arrangement = grid::arrange(*own, grid::SwitchingState(orders_at(slot, *own)));
+  grid::Model model = *numbered;
+  for (grid::BranchIndex index = 0; index < std::ssize(model.network.branches); ++index) {
+    model.network.branches[index].in_service =
+        own->network.branches[index].in_service != std::ranges::binary_search(arrangement->switched, index);
+  }
+  return grid::seal(std::move(model));
+}
+
+bool ModelHistory::is_released_by(const Action& setting, Slot slot) const {
+  const BranchName& name = *branch_named_by(setting);
+  return std::ranges::any_of(steps_and_orders(slot), [&](const Step* step) {
+    if (step->action->index() != setting.index() || step->slot <= effective_slot(setting)) return false;
+    const BranchName& other = *branch_named_by(*step->action);
+    return is_release(*step->action) && other.circuit == name.circuit &&
+           std::minmax(other.bus, other.to_bus) == std::minmax(name.bus, name.to_bus);
+  });
+}
 
 bool ModelHistory::may_have_set(const Action& setting) const {
   const BranchName& name = *branch_named_by(setting);

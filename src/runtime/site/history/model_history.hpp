@@ -60,13 +60,17 @@ class ModelHistory {
   [[nodiscard]] Fault doubt_in_settings(Slot slot) const;
   [[nodiscard]] std::vector<std::string> idle_settings(Slot slot) const;  // See BranchSettings::idle.
 
-  // Orders are no steps of any model: see orders.hpp. `model` must be the whole one of `slot`.
+  // All that the operator has set, by orders (see orders.hpp) or by steps of the model. `model` must be the
+  // whole one of `slot`.
   [[nodiscard]] std::vector<grid::Position> orders_at(Slot slot, const grid::Model& model) const;
+  [[nodiscard]] std::vector<grid::Position> numbered_orders_at(Slot slot, const grid::Model& model) const;
   // By mRID: the last by then, which may be a release.
   [[nodiscard]] std::map<std::string_view, const OrderDevice*> named_orders_at(Slot slot) const;
   [[nodiscard]] Digest lineage_of_orders(Slot slot) const;  // It stands for all that have begun by then.
   [[nodiscard]] std::vector<Slot> order_slots(Slot after, Slot last) const;  // At which some begin.
   [[nodiscard]] grid::ModelPtr as_ordered(Slot slot) const;
+  // Whether a release of that name follows this setting, by that slot.
+  [[nodiscard]] bool is_released_by(const Action& setting, Slot slot) const;
   // Whether a step of this setting's kind, between its buses, may hold at its time or later.
   [[nodiscard]] bool may_have_set(const Action& setting) const;
 

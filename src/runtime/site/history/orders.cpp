@@ -6,6 +6,7 @@
 
 #include "grid/equipment/directory.hpp"
 #include "site/history/history.hpp"
+#include "site/history/succession.hpp"
 
 namespace meridian::site {
 namespace {
@@ -38,18 +39,48 @@ void require_device_in_waiting_models(const Site& site, const OrderDevice& order
     if (slot <= order.from_slot) continue;
     const auto others = models.named_orders_at(slot);
     if (others.contains(order.id) && others.at(order.id)->from_slot > order.from_slot) return;
-    if (!has_device(*models.staged_model(hash), order.id)) {
+    const grid::ModelPtr model = models.staged_model(hash);
+    if (!has_device(*model, order.id) ||
+        reidentified_switches(site.model_at(order.from_slot)->network, model->network).contains(order.id)) {
       throw Error(
-          "nothing was changed: the model that waits for {} lacks {}, and would drop this order. First "
+          "nothing was changed: the model that waits for {} lacks {} or has renumbered it, and would drop this order. First "
           "release the switch with an --at just before that time",
           format_time(site.settings.rate.time_of(slot)), order.id);
     }
   }
 }
 
+void require_same_numbers(const Site& site, const grid::Network& before, std::span<const grid::Position> set,
+                          const grid::Model& model, Slot from_slot) {
+  if (set.empty()) return;
+  const Succession succession(before, model.network);
+  for (const grid::Position& position : set) {
+    if (!succession.is_renumbered(position.index)) continue;
+    const grid::Branch& branch = before.branches[position.index];
+    throw Error(
+        "nothing was changed: the model for {} gives the branch {}-{} other bus numbers, and its {} would stay "
+        "with the old ones. Release it first, with an --at just before that time, and set it anew afterwards",
+        format_time(site.settings.rate.time_of(from_slot)), before.buses[branch.from].number,
+        before.buses[branch.to].number, position.device == grid::Device::branch ? "switch" : "tap");
+  }
+}
+
+void require_same_numbers_in_next_model(const Site& site, const Action& setting, Slot from_slot) {
+  const ModelHistory& models = *site.history->models;
+  const std::vector<ActivateModel> planned = models.activations_from(from_slot);
+  if (planned.size() < 2 || models.is_released_by(setting, planned[1].from_slot)) return;
+  const grid::ModelPtr own = models.staged_model(planned[0].hash);
+  grid::Network network = own->network;
+  BranchSettings settings(network, own->network);
+  settings.apply(setting);
+  require_same_numbers(site, own->network, settings.positions(), *models.staged_model(planned[1].hash),
+                       planned[1].from_slot);
+}
+
 }  // namespace
 
 Action as_order(const Site& site, const Action& setting) {
+  require_same_numbers_in_next_model(site, setting, effective_slot(setting).value_or(0));
   if (!site.allows(Release::v0_4) || site.history->models->may_have_set(setting)) return setting;
   if (const auto* position = std::get_if<SetSwitch>(&setting)) return OrderSwitch{*position};
   const auto& tap = std::get<SetTap>(setting);
@@ -81,22 +112,25 @@ OrderDevice order_for(const Site& site, Slot from_slot, const std::string& name,
 void require_no_order_dropped(const Site& site, const grid::Model& model, Slot from_slot) {
   const ModelHistory& models = *site.history->models;
   const std::vector<ActivateModel> planned = models.activations_from(from_slot);
+  const grid::ModelPtr replaced = models.staged_model(planned.front().hash);
+  require_same_numbers(site, replaced->network, models.numbered_orders_at(from_slot, *replaced), model, from_slot);
+
   std::vector<Slot> slots = models.order_slots(
       from_slot, planned.size() > 1 ? planned[1].from_slot - 1 : std::numeric_limits<Slot>::max());
   slots.push_back(from_slot);
   std::set<std::string_view> lacked;
+  const auto renumbered = reidentified_switches(replaced->network, model.network);
   for (const Slot slot : slots) {
     for (const auto& [id, order] : models.named_orders_at(slot)) {
-      if (order->closed.has_value() && !has_device(model, id)) lacked.insert(id);
+      if (order->closed.has_value() && (!has_device(model, id) || renumbered.contains(order->id))) lacked.insert(id);
     }
   }
   if (lacked.empty()) return;
   // One that an earlier release has dropped already can't be released, and must not hold up every model.
-  const grid::ModelPtr replaced = models.staged_model(planned.front().hash);
   std::erase_if(lacked, [&](std::string_view id) { return !has_device(*replaced, id); });
   if (lacked.empty()) return;
   throw Error(
-      "nothing was changed: the model for {} lacks {}, and would drop an operator's order. Release each such "
+      "nothing was changed: the model for {} lacks {} or has renumbered them, and would drop an operator's order. Release each such "
       "switch with an --at just before that time, and set it again afterwards if you need to",
       format_time(site.settings.rate.time_of(from_slot)), fmt::join(lacked, ", "));
 }

@@ -4,7 +4,9 @@
 #include <map>
 
 #include "grid/cell_table.hpp"
-#include "grid/topology.hpp"
+#include "grid/equipment/equipment.hpp"
+#include "operations/models/system_edits.hpp"
+#include "operations/models/transplant.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -37,45 +39,6 @@ void set_rows(grid::Model& model, const std::map<StationId, StationRows>& rows) 
   }
 }
 
-// Finds one network's buses and branches in another.
-class Transplant {
- public:
-  Transplant(const grid::Network& from, const grid::Network& to) : from_(from), old_(from), new_(to) {}
-
-  void move(StationRows& rows) const {
-    for (grid::Channel& row : rows.channels) {
-      row.bus = bus_for(row.bus);
-      if (row.branch >= 0) move_end(row.branch, row.end);
-    }
-    for (grid::Breaker& row : rows.breakers) move_end(row.branch, row.end);
-  }
-
- private:
-  [[nodiscard]] grid::BusIndex bus_for(grid::BusIndex old) const {
-    const grid::BusIndex bus = new_.find_bus(from_.buses[old].number);
-    if (bus < 0) throw Error("it has no bus {}", from_.buses[old].number);
-    return bus;
-  }
-
-  void move_end(grid::BranchIndex& index, grid::End& end) const {
-    const grid::Branch& branch = from_.branches[index];
-    const grid::BusIndex near = grid::bus_at(branch, end), far = grid::bus_at(branch, grid::opposite(end));
-    const auto circuits = [](const grid::Topology& topology, grid::BusIndex one, grid::BusIndex other) {
-      return std::ranges::count(topology.ends_at(one), other, &grid::BranchEnd::far_bus);
-    };
-    const auto found = new_.find_end(bus_for(near), bus_for(far), branch.circuit);
-    // Circuits may be numbered by their rows, so with one more or fewer the name proves nothing.
-    if (!found || circuits(old_, near, far) != circuits(new_, bus_for(near), bus_for(far)))
-      throw Error("it has other circuits between the buses {} and {}", from_.buses[near].number,
-                  from_.buses[far].number);
-    index = found->branch;
-    end = found->end;
-  }
-
-  const grid::Network& from_;
-  grid::Topology old_, new_;
-};
-
 // What a station's frames mean, in terms that hold in any network.
 std::set<std::string> wiring_of(const StationRows& rows, const grid::Network& network) {
   const auto name_end = [&](grid::BranchIndex index, grid::End end) {
@@ -87,7 +50,7 @@ std::set<std::string> wiring_of(const StationRows& rows, const grid::Network& ne
   std::set<std::string> wiring;
   for (const grid::Channel& row : rows.channels) {
     wiring.insert(fmt::format("channel {} {} {} {:.6f} {:.6f}", row.name, network.buses[row.bus].number,
-                              name_end(row.branch, row.end), row.correction.real(), row.correction.imag()));
+                              row.node >= 0 && row.node != row.bus ? network.equipment->nodes[row.node].lasting_id() : name_end(row.branch, row.end), row.correction.real(), row.correction.imag()));
   }
   for (const grid::Breaker& row : rows.breakers)
     wiring.insert(
@@ -96,10 +59,14 @@ std::set<std::string> wiring_of(const StationRows& rows, const grid::Network& ne
 }
 
 // A list that the model has chosen for itself keeps its order, and gains any newcomer as a spare: a device
-// may have been pointed at that one.
+// may have been pointed at that one. One that differs only in its order also loses what an edit drops.
 void repeat_on_list(std::vector<std::string>& list, const std::vector<std::string>& before,
                     const std::vector<std::string>& after) {
-  if (list == before) list = after;
+  if (list == before) {
+    list = after;
+  } else if (std::ranges::is_permutation(list, before) && after.size() < before.size()) {
+    std::erase_if(list, [&](const std::string& name) { return std::ranges::count(after, name) == 0; });
+  }
   for (const std::string& name : after) {
     if (std::ranges::count(before, name) == 0 && std::ranges::count(list, name) == 0) list.push_back(name);
   }
@@ -121,11 +88,21 @@ void drop_stations(grid::Model& model, const std::set<StationId>& ids) {
 }
 
 void copy_stations(grid::Model& model, const grid::Model& source, const std::set<StationId>& ids) {
-  auto rows = rows_by_station(model);
-  const Transplant transplant(source.network, model.network);
-  for (auto& [id, own] : rows_by_station(source)) {
-    if (ids.contains(id) && !rows.contains(id)) transplant.move(rows[id] = std::move(own));
+  auto rows = rows_by_station(source);
+  std::erase_if(rows, [&](const auto& one) { return !ids.contains(one.first) || std::ranges::count(model.stations, one.first, &grid::Station::id) > 0; });
+  std::set<grid::BranchIndex> branches;
+  for (const auto& [id, own] : rows) {
+    for (const grid::Channel& row : own.channels) branches.insert(row.branch);
+    for (const grid::Breaker& row : own.breakers) branches.insert(row.branch);
   }
+  branches.erase(-1);
+  add_feeders_of(model, source.network, branches);
+  const Transplant transplant(source.network, model.network);
+  for (auto& [id, own] : rows) {
+    for (grid::Channel& row : own.channels) transplant.move(row);
+    for (grid::Breaker& row : own.breakers) transplant.move(row);
+  }
+  rows.merge(rows_by_station(model));
   set_rows(model, rows);
 }
 
@@ -148,6 +125,11 @@ void repeat_edit(grid::Model& model, const grid::Model& before, const grid::Mode
     const grid::StationIndex was = before.find_station(station.id), is = after.find_station(station.id);
     if (was < 0 || is < 0) continue;
     if (station.address == before.stations[was].address) station.address = after.stations[is].address;
+    if (lacks_named_pmu(station, before.stations[was], after.stations[is])) {
+      throw Error(
+          "it gives station {} another address, which may need the pmu= of {}. Export the active model, make "
+          "the edits there, and stage that", station.id, after.stations[is].address);
+    }
     repeat_on_list(station.concentrators, before.stations[was].concentrators,
                    after.stations[is].concentrators);
   }

@@ -4,11 +4,20 @@
 
 #include <algorithm>
 
+#include "devices/address.hpp"
+
 namespace meridian::operations {
 
 bool is_system_edit(std::string_view staged_name) {
   return std::ranges::any_of(std::array{naming_pmus, moving_paths, dropping_old_paths},
                              [&](const char* purpose) { return staged_name.starts_with(purpose); });
+}
+
+bool lacks_named_pmu(const grid::Station& station, const grid::Station& before, const grid::Station& after) {
+  const auto is_unnamed = [](const grid::Station& one) {
+    return !one.address.empty() && !devices::parse_address(one.address).pmu_id;
+  };
+  return before.address != after.address && is_unnamed(before) && is_unnamed(station);
 }
 
 std::optional<std::string> system_edit_undone_by(const grid::Model& model, bool was_staged_before,
@@ -21,7 +30,8 @@ std::optional<std::string> system_edit_undone_by(const grid::Model& model, bool 
     };
     const grid::Station *was = row_in(before), *became = row_in(after), *is = row_in(now);
     if (was == nullptr || became == nullptr || is == nullptr) continue;
-    if (station.address == was->address && is->address == became->address && was->address != is->address)
+    if (lacks_named_pmu(station, *was, *became) && is->address == became->address &&
+        (was_staged_before || station.address == was->address))
       return fmt::format("`upgrade` gave station {} the address {}", station.id, is->address);
     if (was->concentrators != became->concentrators && station.concentrators != is->concentrators &&
         station.concentrators != became->concentrators &&

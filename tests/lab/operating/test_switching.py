@@ -1,15 +1,20 @@
-"""Open bugs that lose, move or overrule a saved order, report or edit."""
+"""A saved order, report or edit stays in force, on the right equipment."""
 
+import hashlib
 import json
+import re
 import socket
+import struct
 import time
 from http.client import HTTPConnection
 
+import pytest
 from asking import await_estimate, flow_of, line, live, open_points, report, running, scada_api, topology
 from circuit import chain, edit_branches
 from harness import read_rows, wait_for, write_rows
 from http_client import Api
-from lab import edit_rows, promise, soon
+from lab import edit_rows, promise, soon, time_of
+from link import Link
 from substations import Substations, mesh
 from test_scada import Server
 
@@ -167,3 +172,144 @@ def test_a_gateway_that_wakes_does_not_date_an_old_report_by_the_present(lab):
     report(other, line(4, 5, True))
     site.resume("gateway-1")
     promise(not soon(lambda: open_points(other), 25), "the earlier report has undone the later one")
+
+
+def test_a_trip_with_a_slow_time_tag_overrules_another_copys_scan(lab):
+    class Slow(Server):
+        def trip(self, address):
+            self.closed[address] = False
+            tag = struct.pack("<HBBBBB", 0, 0, 0, 1, 1, time.gmtime().tm_year - 2001)
+            with self._lock:
+                self.link.sendall(struct.pack("<BBHHBBHHHxB", 0x68, 21, self._sent, self._received,
+                                              31, 1, 3, 1, address, 1) + tag)
+                self._sent += 2
+
+    site = running(lab, mesh())
+    write_rows(lab.folder / "points.csv", [{"ioa": 1, "bus": 4, "to_bus": 5}])
+    server, api = Slow({1: True}), scada_api(site)
+    site.spawn("scada", server.address, "--points", lab.folder / "points.csv")
+    wait_for(lambda: any(one["source"] == "scada" for one in topology(api, all="true")["points"]), "a scan")
+    report(api, line(4, 5, True))
+    server.trip(1)
+    promise(soon(lambda: open_points(api), 15), "the trip has no effect")
+
+
+def test_a_line_is_not_kept_open_by_the_terminals_that_its_export_disconnected(lab):
+    def disconnect(row):  # The breaker opens, and a terminal's switch comes between it and the line.
+        nonlocal bay
+        label, (bar, bay, *_) = row[1], row[2].split()
+        return f"{label} {bar} {bay} 0 0;\n'end' 'end' {bay} 999 4 0;"
+
+    site, bay = lab.wired(mesh(Substations)), None
+    case = site.folder / "grid.m"
+    text = re.sub(r"('[^']*'\s+'CB4-5')([^;]*);", disconnect, case.read_text())
+    text = re.sub(rf"('L4-5'\s+){bay}(\s+\d+\s+)0", r"\g<1>999\g<2>1", text)
+    text = re.sub(rf"(?m)^(\s*'node-4-\d+'\s+'[^']*'\s+){bay}\b(.*)$", r"\g<0>\n'end' 'end' 999\2", text)
+    case.write_text(text)
+    edit_branches(case, lambda rows: [[*row[:10], "0", *row[11:]] if row[:2] == ["4", "5"] else row
+                                      for row in rows])
+    api = scada_api(site.begin())
+    assert flow_of(next(live(site, 30)), 4, 5).get("open")
+    report(api, {"id": "CB4-5", "closed": True})
+    flow = next(flow_of(one, 4, 5) for one in live(site, 30) if "switching" in one)
+    promise(not flow.get("open") or flow["status"] == "contested", flow)
+
+
+def test_a_setting_from_before_the_upgrade_overrules_scada(lab):
+    site = lab.wired(mesh())
+    site.set_format(3)
+    site.begin().change_model("switch", 4, 5, "open")
+    site.run("upgrade")
+    api = scada_api(site)
+    report(api, line(4, 5, True), line(4, 7, False))
+    wait_for(lambda: any(one["name"] == "4-7/1" for one in open_points(api)), "the reports to take effect")
+    point = next(one for one in topology(api, all="true")["points"] if one["name"] == "4-5/1")
+    promise(not point["closed"], point)
+
+
+def test_the_operators_tap_is_among_the_points_that_differ(lab):
+    site = lab.simulated().begin()
+    tap = site.feed.next(lambda one: one.get("taps"))["taps"][0]
+    ratio = round(tap["ratio"] + 0.02, 3)
+    site.change_model("tap", tap["bus"], tap["to_bus"], "--circuit", tap["circuit"], "--ratio", ratio)
+    promise(soon(lambda: [one.get("ratio") for one in topology(Api(site))["points"]] == [ratio], 5),
+            "it isn't listed")
+
+
+def test_a_second_rollback_at_once_undoes_another_change(lab):
+    site = running(lab, mesh())
+    channel = {"channel": "VT", "kind": "V", "bus": 4}
+    assert add_station(site, channel).returncode == 0
+    site.run("station remove", 9)
+    assert add_station(site, channel).returncode == 0
+    site.run("roster add", "concentrator", "--machine", "m1")
+    time.sleep(6)
+    told = [wait_for(lambda: re.findall(r"undoes the change (\w+)", (
+        done := site.run("model rollback", check=False)).stdout + done.stderr), "a rollback") for _ in range(3)]
+    undone = sum(told, [])
+    promise(len(set(undone)) == len(undone), undone)
+
+
+@pytest.mark.parametrize("source", ["operator", "scada"])
+def test_a_position_stays_with_its_breaker_when_two_nodes_exchange_numbers(lab, source):
+    def exchange(folder):  # Nodes are numbered in the order of the lines.
+        circuit = mesh(Substations)
+        circuit.lines[4, 7] = circuit.lines.pop((4, 7))
+        (folder / "grid.m").unlink()
+        (folder / "grid.raw").write_text(circuit.raw())
+
+    site = running(lab, mesh(Substations))
+    api = scada_api(site)
+    report(api, {"id": "CB4-5", "closed": False}) if source == "scada" else site.run("switch", "CB4-5", "open")
+    wait_for(lambda: open_points(api), "it to take effect")
+    if is_taken(site, exchange):
+        time.sleep(2)
+        promise([one["name"] for one in open_points(api)] == ["CB4-5"], open_points(api))
+
+
+def test_scans_that_come_faster_than_they_are_saved_all_take_effect(lab):
+    site = lab.simulated("--buses", 700, "--substations", rate=2).begin()
+    api = scada_api(site)
+    switches = [one for one in topology(api, all="true")["points"] if one["kind"] == "switch"]
+    last = max(switches, key=lambda one: hashlib.sha256(b"\1" + one["id"].encode()).digest()[7::-1])
+    body = json.dumps({"points": [{"id": one["id"], "closed": one["closed"] != (one is last)} for one in switches]})
+    lab.delay_calls("fsync,fdatasync", 1.5, map(site.running.get, site.role("store")), "-o/dev/null")
+
+    def scan():
+        api.open("topology", body.encode(), {"Content-Type": "application/json"})
+        return "switching" in site.feed.records()[-1]
+
+    promise(soon(scan, 40), "the scans' last points are never saved")
+
+
+def test_a_server_that_died_while_the_gateways_were_down_is_not_heard(lab):
+    site = running(lab, mesh())
+    write_rows(lab.folder / "points.csv", [{"ioa": 1, "bus": 4, "to_bus": 5}])
+    server, api = Server({1: False}), Api(site)
+    site.spawn("scada", server.address, "--points", lab.folder / "points.csv", "--stale-after", 3)
+    wait_for(lambda: open_points(api), "the scan")
+    site.kill(*site.role("gateway"))
+    time.sleep(2)
+    server._listener.shutdown(socket.SHUT_RDWR)
+    server.link.shutdown(socket.SHUT_RDWR)
+    time.sleep(2)
+    back = time.time()
+    site.start(*site.role("gateway"))
+    wait_for(lambda: site.says("ready", *site.role("gateway")), "the gateways")
+    promise(not soon(lambda: time_of({"time": topology(api)["feed"]["heard"]}) > back, 6), "it was heard since")
+
+
+def test_a_store_refuses_reports_of_more_points_than_the_model_has(lab):
+    def listed(data):
+        return struct.pack("<I", len(data)) + data
+
+    def is_saved(count):
+        body = b"".join(struct.pack("<QqfB", (5 << 54) + row, int(time.time() * 1e6), 1, 0) for row in range(count))
+        entry = b"\5" + listed(b"5") + struct.pack("<qq?q?", 0, 2**63 - 1, False, 0, False) + listed(body)
+        with Link(site, "store-1", "admin") as link:
+            link.send(0xB2, struct.pack("<BQ", 1, 1) + entry + b"\0")
+            return link.receive(0xB3)
+
+    site = running(lab, mesh())
+    assert is_saved(3)
+    promise(not is_saved(40_000), "it saved them")

@@ -1,0 +1,72 @@
+#include "switching/precedence.hpp"
+
+#include <set>
+
+#include "grid/arrangement.hpp"
+
+namespace meridian::switching {
+namespace {
+
+// An export disconnects the terminals of whatever is off, and SCADA has no points for those. But a terminal
+// may also stand for jumpers that were taken away, so its position becomes unknown, and not closed.
+void doubt_terminals(const grid::Network& network, const std::vector<bool>& has_word,
+                     std::vector<grid::Position>& positions) {
+  const std::vector<grid::Switch>& switches = network.equipment->switches;
+  if (std::ranges::count(switches, grid::SwitchKind::terminal, &grid::Switch::kind) == 0) return;
+  grid::DisjointSets sections = sections_at_import(*network.equipment);
+  std::set<grid::NodeIndex> reached;
+  for (const grid::Position& position : positions) {
+    if (position.device != grid::Device::switch_ || !position.is_closed()) continue;
+    if (const grid::Switch& device = switches[position.index]; !device.closed)
+      reached.insert({sections.find(device.from), sections.find(device.to)});
+  }
+  for (grid::SwitchIndex index = 0; index < std::ssize(switches); ++index) {
+    const grid::Switch& device = switches[index];
+    if (device.kind != grid::SwitchKind::terminal || device.closed || has_word[index]) continue;
+    // The switches at a bus itself are those of other bays.
+    if (const grid::NodeIndex bay = sections.find(device.from);
+        bay >= std::ssize(network.buses) && reached.contains(bay))
+      positions.push_back({grid::Device::switch_, index, 0, grid::Quality::invalid});
+  }
+}
+
+// Each round reaches one switch further from the branch.
+void connect_ordered_branches(const grid::Network& network, std::vector<grid::Position>& positions) {
+  std::vector<grid::BranchIndex> ordered;
+  for (const grid::Position& position : positions) {
+    if (position.is_signed && position.device == grid::Device::branch && position.is_closed())
+      ordered.push_back(position.index);
+  }
+  for (bool may_be_cut_off = !ordered.empty(); may_be_cut_off;) {
+    const auto cutting = switches_around_stubs(network, grid::SwitchingState(positions), ordered);
+    may_be_cut_off = std::erase_if(positions, [&](const grid::Position& position) {
+                       return !position.is_signed && position.device == grid::Device::switch_ &&
+                              std::ranges::binary_search(cutting, position.index);
+                     }) > 0;
+  }
+}
+
+}  // namespace
+
+std::vector<grid::Position> positions_from(const grid::Network& network, std::vector<grid::Position> orders,
+                                           std::span<const Point> points, std::span<const Report> reports,
+                                           bool relates_devices) {
+  std::vector<bool> has_word(network.equipment ? network.equipment->switches.size() : 0);
+  for (const grid::Position& order : orders) {
+    if (order.device == grid::Device::switch_) has_word[order.index] = true;
+  }
+  std::vector<grid::Position> positions = std::move(orders);
+  auto point = points.begin();
+  for (const Report& report : reports) {
+    while (point != points.end() && point->id < report.point) ++point;
+    if (point == points.end() || point->id != report.point) continue;
+    if (point->kind == Kind::switch_) has_word[point->index] = true;
+    if (const auto position = departure_of(*point, report)) positions.push_back(*position);
+  }
+  if (!relates_devices || !network.equipment || positions.empty()) return positions;
+  doubt_terminals(network, has_word, positions);
+  connect_ordered_branches(network, positions);
+  return positions;
+}
+
+}  // namespace meridian::switching

@@ -1,0 +1,87 @@
+#include "site/history/succession.hpp"
+
+#include "grid/equipment/equipment.hpp"
+#include "grid/star.hpp"
+
+namespace meridian::site {
+namespace {
+
+BranchName name_in(const grid::Network& network, grid::BranchIndex index) {
+  const grid::Branch& branch = network.branches[index];
+  const auto [bus, to_bus] = std::minmax(network.buses[branch.from].number, network.buses[branch.to].number);
+  return {bus, to_bus, branch.circuit};
+}
+
+// By substation and name. Null if several have them.
+std::map<std::pair<std::string_view, std::string_view>, const grid::Switch*> named_switches(const grid::Equipment& equipment) {
+  std::map<std::pair<std::string_view, std::string_view>, const grid::Switch*> named;
+  for (const grid::Switch& device : equipment.switches) {
+    if (device.label.name.empty() || !device.label.id.starts_with("switch-")) continue;
+    const grid::Label& substation = equipment.substations[equipment.nodes[device.from].substation];
+    if (const auto [place, is_new] = named.try_emplace({substation.name, device.label.name}, &device); !is_new)
+      place->second = nullptr;
+  }
+  return named;
+}
+
+}  // namespace
+
+std::map<std::string, std::string> reidentified_switches(const grid::Network& before, const grid::Network& after) {
+  std::map<std::string, std::string> ids;
+  if (!before.equipment || !after.equipment) return ids;
+  auto now = named_switches(*after.equipment);
+  for (const auto& [name, old] : named_switches(*before.equipment)) {
+    if (const grid::Switch* heir = now[name]; old != nullptr && heir != nullptr && heir->label.id != old->label.id)
+      ids[old->label.id] = heir->label.id;
+  }
+  return ids;
+}
+
+Succession::Succession(const grid::Network& before, const grid::Network& after)
+    : before_(before), after_(after), old_(before), new_(after) {
+  for (const grid::Bus& bus : after.buses) {
+    const grid::BusIndex former = old_.find_bus(bus.number);
+    // A star is followed by its unit, whatever its number.
+    if (!bus.name.empty() && grid::unit_of(bus).empty() && (former < 0 || before.buses[former].name != bus.name))
+      renamed_.insert(bus.name);
+  }
+}
+
+bool Succession::is_renumbered(grid::BranchIndex index) const {
+  const grid::Branch& branch = before_.branches[index];
+  bool are_names_kept = true;
+  for (const grid::Bus* bus : {&before_.buses[branch.from], &before_.buses[branch.to]}) {
+    if (!grid::unit_of(*bus).empty()) continue;
+    const grid::BusIndex now = new_.find_bus(bus->number);
+    if (now >= 0 && !bus->name.empty() && after_.buses[now].name == bus->name) continue;
+    if (renamed_.contains(bus->name)) return true;
+    are_names_kept = false;
+  }
+  const auto is_between = [&](const BranchName& name, const grid::Network& network, const grid::Topology& topology) {
+    return std::ranges::any_of(circuits_of(name, "", network, topology),
+                               [&](const Circuit& circuit) { return is_alike(circuit.branch, branch); });
+  };
+  if (are_names_kept || is_between(name_in(before_, index), after_, new_)) return false;
+  for (grid::BranchIndex other = 0; other < std::ssize(after_.branches); ++other) {
+    if (is_alike(after_.branches[other], branch) && !is_between(name_in(after_, other), before_, old_))
+      return circuits_of(name_in(before_, index), "", before_, old_).front().star.empty();
+  }
+  return false;
+}
+
+bool Succession::has_passed_its_numbers_to(grid::BranchIndex index, grid::BranchIndex other) const {
+  const BranchName own = name_in(before_, index), others = name_in(after_, other);
+  return own.bus == others.bus && own.to_bus == others.to_bus && is_renumbered(index);
+}
+
+Succession::Heir Succession::heir_of(grid::BranchIndex index) const {
+  const BranchName name = name_in(before_, index);
+  std::optional<MeantBranch> meant = MeantBranch::find(name, circuits_of(name, "", before_, old_));
+  if (!meant || is_renumbered(index)) return {};
+  const Circuits circuits = circuits_of(name, meant->star(), after_, new_);
+  meant->follow(circuits);
+  const auto position = meant->position();
+  return position ? Heir{circuits[*position].index, meant->is_sure(), meant->is_turned()} : Heir{};
+}
+
+}  // namespace meridian::site
