@@ -154,6 +154,19 @@ TEST_F(Sequence, ResumesWithExactlyTheCorrectionsThatTheSubscriberLacks) {
   EXPECT_EQ(decode<wire::Delivery>(link.sent[1]).mark, wire::Mark::late);
 }
 
+TEST_F(Sequence, OneThatResumesAheadGetsWhatWasSkippedForIt) {
+  decide(start, 30ms);
+  Subscriber& subscriber = ask(encode(wire::Resume{{{.corrections = true}, start + 3}, {1, 0, 0}}));
+  link.sent.clear();
+  for (Slot slot = start + 1; slot < start + 3; ++slot) {
+    decide(slot, 30ms);
+    subscriber.send_first_records();
+    subscriber.send_corrections();
+  }
+  ASSERT_EQ(link.sent.size(), 2);
+  for (const Bytes& one : link.sent) EXPECT_EQ(decode<wire::Delivery>(one).mark, wire::Mark::late);
+}
+
 TEST_F(Sequence, AResumedFeedIsToldOfTheCorrectionsThatAreGone) {
   for (Slot slot = start; slot < start + 3; ++slot) decide(slot, 30ms);
   for (Slot slot = start; slot < start + 2; ++slot) decide(slot, 100ms, 2);

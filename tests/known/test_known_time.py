@@ -2,72 +2,8 @@
 
 import time
 
-from asking import line, promise_estimates_lack, report, running, scada_api
-from harness import wait_for
-from http_client import Api
-from lab import USUAL_TIMES, estimates, firsts, following, promise, soon, time_of
-
-
-def test_history_tells_of_estimates_that_went_with_their_estimators_disks(lab):
-    site = running(lab)
-    estimators, stores = site.role("estimator"), site.role("store")
-    site.kill(*estimators[3:])
-    time.sleep(10)
-    site.kill(*stores)
-    published = wait_for(lambda: estimates(following(site.feed, 2)), "estimates")
-    site.wipe(*estimators[:3])
-    site.start(*stores, *estimators)
-
-    def hides_them():
-        done = site.query("history", time_of(published[0]), time_of(published[-1]) + 0.05)
-        return done.returncode == 0 and not done.stdout
-
-    promise(not soon(hides_them, 45), f"it lacks {len(published)} published estimates, and exits with 0")
-
-
-def test_an_estimate_has_the_first_report_or_says_that_it_may_not(lab):
-    site = running(lab)
-    api, stores = scada_api(site), site.role("store")
-    site.kill(*stores[3:])
-    site.cut(site.role("estimator"), stores)
-    time.sleep(4)  # Until those links close, the stores still get through on them.
-    report(api, line(1, 2, False))
-    site.kill(*stores[:2])
-    site.wipe(stores[2])
-    site.start(*stores[2:])
-    lab.heal()
-    time.sleep(5)
-    promise_estimates_lack(
-        site, lambda one: "switching" not in one and not one["measurements"] and "no report and no doubt")
-
-
-def test_three_clocks_that_step_a_little_ahead_darken_no_estimate(lab):
-    site = lab.wired(rate=20, **USUAL_TIMES)
-    set_ahead = site.give_clocks(*site.role("estimator")[:3])
-    site.begin()
-    time.sleep(3)
-    set_ahead(0.1)
-    time.sleep(6)
-    records = firsts(following(site.feed, 3))
-    dark = sum(one["type"] != "estimate" or one["counts"]["unobservable"] > 0 for one in records)
-    promise(dark < len(records) / 4, f"{dark} of {len(records)} first records have no values")
-
-
-def test_machines_that_boot_with_wrong_clocks_do_not_outvote_a_proven_time(lab):
-    site = lab.wired()
-    booting = [*site.role("estimator")[2:], *site.role("store")[2:], "concentrator-3"]
-    set_ahead = site.give_clocks(*booting)
-    site.begin().kill(*booting)
-    set_ahead(5)
-    site.cut(booting, site.nodes.keys() - booting)
-    site.start(*booting)
-    time.sleep(6)
-    lab.heal()
-
-    def is_ahead():
-        return time_of({"time": site.report("estimator-1")["cluster_clock"]}) > time.time() + 1
-
-    promise(not soon(is_ahead, 30), "an estimator with a right clock has taken their time")
+from asking import running
+from lab import estimates, firsts, promise, soon, time_of
 
 
 def test_a_site_that_starts_with_its_clocks_ahead_and_no_stations_never_goes_back_in_time(lab):
@@ -84,24 +20,6 @@ def test_a_site_that_starts_with_its_clocks_ahead_and_no_stations_never_goes_bac
     times = list(map(time_of, firsts(feed.records())))
     back = max(earlier - later for earlier, later in zip([0, *times], times))
     promise(back < 0, f"the feed went back by {back:.1f} s")
-
-
-def test_status_counts_no_station_as_usable_before_it_has_sent(lab):
-    site = lab.simulated()
-    site.start(*site.nodes)
-    usable = soon(lambda: (site.status().get("stations") or {}).get("usable"), 30)
-    promise(not usable, f"it counts {usable}")
-
-
-def test_a_gateway_that_paused_does_not_blame_its_subscriber(lab):
-    site = running(lab)
-    records = site.stream(Api(site).open("live"))
-    wait_for(lambda: estimates(records), "the stream")
-    site.pause("gateway-1")
-    time.sleep(6)
-    site.resume("gateway-1")
-    blame = soon(lambda: [one for one in records if "subscriber" in one.get("reason", "")], 15)
-    promise(not blame, blame[:1])
 
 
 def test_estimators_restart_while_two_others_disks_stall(lab):

@@ -230,13 +230,17 @@ void Fence::note_unwitnessed() {
   const Slot claimed_below = rate_.nearest(*began_together_at_ + horizon_lead - straggler_wait);
   Ledger ledger = roll_call_->second;
   const Slot heard = ledger.lives[peers_.self()].horizon;
-  const Slot own =
-      std::max(heard < claimed_below ? heard : stored_horizon_, stalled_lives_.lives[peers_.self()].horizon);
+  heard_horizon_ = heard < claimed_below ? heard : stored_horizon_;
+  const Slot own = std::max(heard_horizon_, stalled_lives_.lives[peers_.self()].horizon);
   for (Seat seat = 0; seat < replica_count; ++seat) merge(ledger.lives[seat], stalled_lives_.lives[seat]);
   const auto outlived_it = [&](const Life& life) {
     return life.horizon > own + rate_.slots_in(horizon_lead) && life.horizon < claimed_below;
   };
   if (std::ranges::count_if(ledger.lives, outlived_it) < majority) unwitnessed_below_ = own;
+}
+
+Slot Fence::disk_known_from() const {
+  return stored_horizon_ + rate_.slots_in(horizon_lead) < heard_horizon_ ? first_floor_ : 0;
 }
 
 std::optional<Slot> Fence::horizon_on_the_stores() const {
@@ -289,6 +293,8 @@ void Fence::try_to_settle() {
     if (!roll_call_ && answered >= majority - 1 && (unaccounted == 0 || waited))
       roll_call_.emplace(host_.steady_time(), ledger_);
     if (!cover_what_disks_may_lack()) return;
+  } else if (!began_together_at_) {
+    heard_horizon_ = ledger_.lives[peers_.self()].horizon;
   }
   first_floor_ = floor_ = horizon_ = std::max(floor_, ledger_.lives[peers_.self()].horizon);
   settled_ = true;

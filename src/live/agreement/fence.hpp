@@ -57,6 +57,8 @@ class Fence {
   // Once it knows its past: the previous life's horizon if it may have ended together with two others, or
   // else 0. It rises if a store shows that the life went on through a stall.
   [[nodiscard]] Slot unwitnessed_below() const { return unwitnessed_below_; }
+  // Once it knows its past: 0 if its disk is that of its previous life's end, and otherwise its first floor.
+  [[nodiscard]] Slot disk_known_from() const;
   // Until enough stores have answered: from there to the floor that this life began with. Otherwise empty.
   [[nodiscard]] std::pair<Slot, Slot> perhaps_voted_on() const;
   // The highest that the stores synced for an earlier life, once enough of them have answered.
@@ -117,6 +119,7 @@ class Fence {
   Slot horizon_ = 0;
   Slot first_proposable_ = 0;
   Slot stored_horizon_ = 0;  // Its own, as the disk had it at the start.
+  Slot heard_horizon_ = 0;   // The same, as the other replicas had it.
   Slot unwitnessed_below_ = 0;
   std::optional<Instant> began_together_at_;  // The time of the roll call, once it is believed.
   Slot first_floor_ = 0;

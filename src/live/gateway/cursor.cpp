@@ -32,10 +32,8 @@ void Cursor::resume(std::vector<std::uint32_t> versions, Sink& sink) {
     holds_from_ = 0;  // It has had only skips for long, and may have had estimates before those.
   }
   next_correction_ = sequence_.oldest_correction();
-  for (Slot slot = sequence_.oldest_slot(); slot < std::min(resumed_at_, sequence_.next_slot()); ++slot) {
-    const PublicationPtr& estimate = sequence_.first_record(slot).estimate;
-    if (estimate && lacked_on_resuming(slot, 1)) skipped_elsewhere_.push_back(estimate);
-  }
+  passed_until_ = sequence_.oldest_slot();
+  look_at_passed_slots(sink);
   if (!versions_held_.empty() && sequence_.has_dropped_since(resumed_at_))
     sink.report_missed({sequence_.cell()});
   wire::MissedVersions missed{sequence_.cell()};
@@ -46,16 +44,30 @@ void Cursor::resume(std::vector<std::uint32_t> versions, Sink& sink) {
   pass_over_lost(sink, std::move(missed));
 }
 
+bool Cursor::has_passed_more() const { return passed_until_ < std::min(resumed_at_, sequence_.next_slot()); }
+
+void Cursor::look_at_passed_slots(Sink& sink) {
+  if (has_passed_more() && passed_until_ < sequence_.oldest_slot()) {
+    passed_until_ = sequence_.oldest_slot();
+    sink.report_missed({sequence_.cell()});
+  }
+  for (; has_passed_more(); ++passed_until_) {
+    const PublicationPtr& estimate = sequence_.first_record(passed_until_).estimate;
+    if (estimate && lacked_on_resuming(passed_until_, 1)) skipped_elsewhere_.push_back(estimate);
+  }
+}
+
 void Cursor::skip_next(Sink& sink, const char* reason) {
   send_skip(sink, next_slot_ + 1, reason);
   ++next_slot_;
 }
 
 bool Cursor::send_first_records(Sink& sink, Slot until_slot) {
+  const Slot offered_until = std::exchange(offered_until_, sequence_.next_slot());
   for (; next_slot_ < std::min(until_slot, sequence_.next_slot()); ++next_slot_) {
     if (!sink.has_room()) return false;
     if (next_slot_ < sequence_.oldest_slot()) {
-      send_skip(sink, sequence_.oldest_slot(), sent_any_ ? too_slow : too_old);
+      send_skip(sink, sequence_.oldest_slot(), sent_any_ && next_slot_ < offered_until ? too_slow : too_old);
       next_slot_ = sequence_.oldest_slot() - 1;
     } else if (const auto& record = sequence_.first_record(next_slot_); !wants(next_slot_)) {
       continue;
@@ -70,12 +82,13 @@ bool Cursor::send_first_records(Sink& sink, Slot until_slot) {
 }
 
 bool Cursor::has_corrections() const {
-  return corrections_ && (!skipped_elsewhere_.empty() || next_correction_ < sequence_.next_correction());
+  return corrections_ && (has_passed_more() || !skipped_elsewhere_.empty() || next_correction_ < sequence_.next_correction());
 }
 
 bool Cursor::send_corrections(Sink& sink) {
   // One might be of a slot whose first record is still to be sent. Whoever sends that calls this again.
   if (!has_corrections() || (!retired_ && next_slot_ < sequence_.next_slot())) return true;
+  look_at_passed_slots(sink);
   const Slot slots_passed = sequence_.next_slot() - std::exchange(credited_until_, sequence_.next_slot());
   correction_credit_ =
       std::min(correction_credit_ + slots_passed * corrections_per_slot, corrections_per_slot);

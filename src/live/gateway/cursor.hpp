@@ -56,6 +56,8 @@ class Cursor {
   void pass_over_lost(Sink& sink, wire::MissedVersions missed);
   void send_correction(Sink& sink, const Publication& estimate, wire::Mark mark) const;
   void send_skip(Sink& sink, Slot until_slot, const char* reason);
+  [[nodiscard]] bool has_passed_more() const;
+  void look_at_passed_slots(Sink& sink);
   bool send_fresh_corrections(Sink& sink);
 
   const Sequencer& sequence_;
@@ -72,7 +74,10 @@ class Cursor {
   Slot resumed_at_ = 0;
   std::vector<std::uint32_t> versions_held_;
   std::list<PublicationPtr> skipped_elsewhere_;  // First records here, and so late for this subscriber.
+  // Its subscriber may resume ahead of this gateway. First records from here to resumed_at_ are yet to come.
+  Slot passed_until_ = std::numeric_limits<Slot>::max();
   bool sent_any_ = false;
+  Slot offered_until_ = 0;  // First records before this were there when it last had the chance to send.
   bool retired_ = false;
   std::list<std::pair<Slot, Slot>> skipped_;  // The latest ranges that it was told are skipped.
 };

@@ -76,6 +76,7 @@ nlohmann::json StationUse::describe(const grid::Model& model) const {
   std::vector<StationId> unusable;
   for (const grid::Station& station : model.stations) {
     const auto cell = cells_.find(first_cell_of(station));
+    if (cell == cells_.end()) unusable.push_back(station.id);
     if (cell == cells_.end() || station.id >= stations_.size()) continue;
     const Station& use = stations_[station.id];
     if (use.unused_in == cell->second.estimates && cell->second.latest - use.unused_since >= unusable_after)

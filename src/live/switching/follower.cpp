@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.hpp"
+#include "site/history/history.hpp"
 #include "site/history/orders.hpp"
 
 namespace meridian::switching {
@@ -39,6 +40,10 @@ const std::vector<NodeId>& Follower::own_stores() const {
   return site_->shards.at(group == 0 ? 0 : site_->grouping.groups[group - 1].shards.front()).stores;
 }
 
+bool Follower::expects_reports() const {
+  return has_seen_reports_ || (site_->history && !site_->history->reporting_tokens.empty());
+}
+
 void Follower::forget(node::Peer peer) {
   if (const auto store = stores_.find(static_cast<NodeId>(peer.id));
       peer.role == Role::store && store != stores_.end())
@@ -71,7 +76,7 @@ bool Follower::on_message(node::Peer from, ByteView message) {
 void Follower::on_mark(node::Peer from, std::uint64_t mark, Duration asked_at) {
   const auto found = stores_.find(static_cast<NodeId>(from.id));
   if (found == stores_.end() || mark == 0) return;
-  if (Store& store = found->second; mark == store.cursor.mark() && (store.is_caught_up || !has_seen_reports_))
+  if (Store& store = found->second; mark == store.cursor.mark() && (store.is_caught_up || !expects_reports()))
     store.read_until = std::max(store.read_until, asked_at);
 }
 
@@ -100,7 +105,7 @@ void Follower::ask_stores() {
   // A site without SCADA mustn't be in doubt for as long as its stores can't catch up.
   if (std::ranges::count_if(stores_, [](const auto& one) { return one.second.is_read; }) < logbook::copies)
     last_unread_at_ = host_.steady_time();
-  is_whole_ |= !has_seen_reports_ && host_.steady_time() > last_unread_at_ + spreading_time;
+  is_whole_ |= !expects_reports() && host_.steady_time() > last_unread_at_ + spreading_time;
   for (const NodeId id : own) {
     if (Store& store = stores_[id]; !store.is_asked && std::ranges::count(pages_, id, &News::store) == 0)
       store.is_asked = host_.send(

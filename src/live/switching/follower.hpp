@@ -63,6 +63,7 @@ class Follower {
   void ask_stores();
   void work(Job& job);
   void finish(Job& job);
+  [[nodiscard]] bool expects_reports() const;
   void vouch();
 
   node::Host& host_;

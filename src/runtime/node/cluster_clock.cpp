@@ -11,6 +11,7 @@ namespace {
 
 constexpr int majority_least = 3;
 constexpr Duration tolerance = 1ms;
+constexpr Duration setting_error_max = 10ms;  // Of a machine whose time service works.
 constexpr Duration silence_max = 5s;
 // Until the stations have given a measure: clocks that are further apart don't tell the same time.
 constexpr Duration first_doubt = 50ms;
@@ -60,12 +61,25 @@ bool ClusterClock::heeds_tentative_clocks() const {
   return !borne_out_ && (legacy_ == Legacy::awaited || legacy_ == Legacy::given_up);
 }
 
+bool ClusterClock::is_against_the_proven(const Range& range) const {
+  if (range.standing != Standing::unopposed) return false;
+  bool is_against = false;
+  for (const auto& [estimator, other] : ranges_) {
+    if (other.standing != Standing::proven || range.as_of - other.as_of > silence_max) continue;
+    if (range.low <= other.high + first_doubt && range.high >= other.low - first_doubt) return false;
+    is_against = true;
+  }
+  return is_against;
+}
+
 void ClusterClock::observe(NodeId estimator, Duration asked, Instant its_clock, Duration answered,
                            Standing standing, Instant machine_clock) {
   doubted_at_.erase(estimator);
   if (standing > Standing::tentative || heeds_tentative_clocks()) {
     const Duration told = its_clock.time_since_epoch();
-    return narrow(estimator, {told - answered, told - asked, answered, standing});
+    narrow(estimator, {told - answered, told - asked, answered, standing});
+    std::erase_if(ranges_, [&](const auto& entry) { return is_against_the_proven(entry.second); });
+    return;
   }
   first_unheeded_at_ = first_unheeded_at_.value_or(answered);
   if (standing == Standing::opposed ? fits(machine_clock, its_clock, answered - asked)
@@ -83,6 +97,7 @@ void ClusterClock::inherit(Duration asked, Instant its_clock, Duration answered,
           answered;
   stations_ = {.doubt = first_doubt};
   counts_on_ = has_witness_ = true;
+  borne_out_ = false;
   std::erase_if(ranges_, [](const auto& entry) { return entry.second.standing <= Standing::tentative; });
 }
 
@@ -127,6 +142,7 @@ void ClusterClock::forget_the_silent() {
 }
 
 void ClusterClock::observe_own(NodeId self, Duration before, Instant machine_clock, Duration after) {
+  is_machine_early_ &= machine_clock > zero_ + after + setting_error_max;
   const Duration told = own(machine_clock, after).time_since_epoch();
   narrow(self, {told - after, told - before, after, standing()});
   const Instant zero = now(machine_clock, after) - after;
@@ -154,6 +170,7 @@ void ClusterClock::note(StationsTime stations) {
   if (stations.is != the_same && legacy_ != Legacy::awaited) legacy_ = Legacy::given_up;
   stations_ = stations;
   counts_on_ = (counts_on_ || stations.is == the_same) && stations.lead;
+  if (stations.is != the_same) is_machine_early_ = stations.is == earlier;
   // Their frames may only have been held up.
   returning_ = former_zero_ && stations.lead > 0us && *former_zero_ > zero_ &&
                abs(*former_zero_ - zero_ - *stations.lead) <= 2 * stations.doubt;
@@ -163,6 +180,7 @@ Instant ClusterClock::own(Instant machine_clock, Duration steady) const {
   if (returning_) return *former_zero_ + steady;
   if (!counts_on_) return machine_clock;
   const Instant counted = zero_ + steady;
+  if (is_machine_early_ && machine_clock > counted + setting_error_max) return counted;
   const Duration lead = *stations_.lead;
   // Delay hides some of a lead, so any clock will do that the stations are nearer to.
   const bool believed =

@@ -22,6 +22,8 @@ namespace meridian::node {
 // Gateways, and estimators that know the time, don't heed a tentative clock. Concentrators must, so that the
 // stations can be compared with it. Stations that are silent or late say nothing of a small error, so the
 // time also stays tentative while most nodes' machines are behind it.
+//
+// A time that merely went unopposed has no vote against a proven one, and still inherits that.
 class ClusterClock {
  public:
   // What speaks for a node's time. Only a proven one is inherited.
@@ -32,7 +34,7 @@ class ClusterClock {
   // An estimator read `its_clock` between two readings of our steady clock.
   void observe(NodeId estimator, Duration asked, Instant its_clock, Duration answered,
                Standing standing = Standing::unopposed, Instant machine_clock = {});
-  // For an estimator whose time is tentative: the same for any node whose time is proven.
+  // For an estimator that may inherit: the same for any node whose time is proven.
   void inherit(Duration asked, Instant its_clock, Duration answered, Instant machine_clock);
   // And for any node's machine clock.
   void note_machine(NodeId node, Duration asked, Instant its_clock, Duration answered);
@@ -49,6 +51,7 @@ class ClusterClock {
   [[nodiscard]] bool is_proven() const { return standing() == Standing::proven; }
   [[nodiscard]] bool is_tentative() const { return standing() <= Standing::tentative; }
   [[nodiscard]] bool has_witness() const { return has_witness_; }
+  [[nodiscard]] bool may_inherit() const { return role_ == Role::estimator && (is_tentative() || !has_witness_); }
   // As in Host. A gateway's is if it has only its own clock, while the estimators are still trying theirs, or
   // have the same and find the stations against it.
   [[nodiscard]] bool is_in_doubt(Duration steady) const;
@@ -69,6 +72,7 @@ class ClusterClock {
   // The machine's clock, if that can be believed.
   [[nodiscard]] Instant own(Instant machine_clock, Duration steady) const;
   [[nodiscard]] bool heeds_tentative_clocks() const;
+  [[nodiscard]] bool is_against_the_proven(const Range& range) const;
   void narrow(NodeId estimator, const Range& fresh);
   void forget_the_silent();
   [[nodiscard]] bool most_machines_are_behind(Duration steady) const;
@@ -88,6 +92,7 @@ class ClusterClock {
   Duration zero_as_of_{};
   StationsTime stations_;
   bool counts_on_ = false;  // It believes only a machine clock that lies between `zero_` and the stations.
+  bool is_machine_early_ = false;  // It is a little ahead of `zero_`, and the stations came late by it.
   std::optional<Instant> former_zero_;  // Before the time last went back on the stations' word.
   bool returning_ = false;              // They now speak for that one.
 };

@@ -190,7 +190,7 @@ void Mesh::on_pong(Link& link, const Pong& pong, ClusterClock::Standing standing
   const Duration answered = unslewed_.now();
   if (pong.ping_sent > answered) throw Malformed("an answer came before its ping");
   link.told_time = true;
-  if (standing == ClusterClock::Standing::proven && asks_all_for_time())
+  if (standing == ClusterClock::Standing::proven && clock_.may_inherit())
     clock_.inherit(pong.ping_sent, pong.clock, answered, wall_clock());
   if (takes_time_from(link.peer.role))
     clock_.observe(link.peer.id, pong.ping_sent, pong.clock, answered, standing, wall_clock());

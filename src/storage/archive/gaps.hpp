@@ -39,6 +39,16 @@ struct Account {
 };
 constexpr std::size_t account_gaps_max = 256;
 
+// It takes the place of an Account from release 0.5, and is sent four times a second. It can wait in a link
+// behind the very estimates that it names, so an open link doesn't show that the last one still holds.
+struct DatedAccount {
+  static constexpr std::uint8_t kind = 0x55;
+  std::vector<Gap> overdue;
+  Slot known_from = 0;  // Earlier estimates may have waited on a disk that this estimator has lost.
+  Instant as_of;
+  MERIDIAN_FIELDS(overdue, known_from, as_of)
+};
+
 // As ListBlocks for estimates. The reply is an EstimateListing, or Unable.
 struct ListEstimates {
   static constexpr std::uint8_t kind = 0x4A;

@@ -108,7 +108,9 @@ class Store final : public node::Node {
         if (Writers::includes(from)) return writers_.on_round(from, decode<archive::NewRound>(message).round);
         break;
       case archive::Account::kind:
-        if (auto account = decode<archive::Account>(message);
+      case archive::DatedAccount::kind:
+        if (auto account = kind_of(message) == archive::DatedAccount::kind ? decode<archive::DatedAccount>(message)
+                : archive::DatedAccount{decode<archive::Account>(message).overdue, 0, Accounts::undated};
             from.role == Role::estimator && account.overdue.size() <= archive::account_gaps_max) {
           keeper_.accounts().linked[static_cast<NodeId>(from.id)] = std::move(account);
           return;

@@ -13,6 +13,7 @@ static_assert(agreement::proposing_window <= archive::versions_made_within);
 
 constexpr Duration step_in_delay = 500ms;
 constexpr Duration overdue_after = 2s;  // By then every replica has had its turn.
+constexpr Duration account_lead = 1s;   // An account counts for so long, and so names what will be overdue by then.
 constexpr Duration between_reviews = 250ms;
 constexpr Duration between_inquiries = 2s;  // An answer can be megabytes.
 // For a vote to be found undecided, or a sheet to be closed, and then for the sync.
@@ -73,7 +74,7 @@ void Saver::on_link_up(Instant now, node::Peer peer) {
   replicator_.on_link_up(now, peer);
   if (peer.role == Role::store) {
     stores_.insert(peer);
-    if (account_) host_.send(peer, archive::Account{*account_});
+    if (!account_.empty()) host_.send(peer, ByteView(account_));
   } else if (peer.role == Role::gateway) {
     gateways_.insert(peer);
     if (host_.steady_time() < hears_gateways_until_)
@@ -276,7 +277,9 @@ void Saver::look_back() {
   if (spool_.stopped_below() < horizon) {
     log::warn("most replicas stopped at once, so history is marked as unknown from {}",
               format_time(site_->settings.rate.time_of(last_seconds_.from)));
-    add_gap({last_seconds_});
+    // With its disk went the word of when it stopped. The others may have stopped hearing of it long before.
+    const Slot known_from = member_.fence().began_together() ? member_.fence().disk_known_from() : 0;
+    add_gap({{last_seconds_.from, std::max(horizon, known_from)}});
   }
   hears_gateways_until_ = host_.steady_time() + gateways_heard_for;
   for (const node::Peer gateway : gateways_) host_.send(gateway, agreement::AskReleased{horizon});
@@ -342,7 +345,7 @@ void Saver::give_account() {
   // The stores take older timestamps for whole unless they hear of them, however new the version.
   const Slot all_made_through = member_.slot_at(-archive::versions_made_within);
   for (const auto& [subject, waiting] : waiting_) {
-    if (waiting.overdue_at > member_.watch().steady() && subject.slot > all_made_through) continue;
+    if (waiting.overdue_at - account_lead > member_.watch().steady() && subject.slot > all_made_through) continue;
     if (overdue.size() < archive::account_gaps_max) {
       overdue.push_back(subject.as_gap());
     } else {
@@ -350,8 +353,11 @@ void Saver::give_account() {
       overdue.back() = {{std::min(last.from, subject.slot), std::max(last.until, subject.until)}};
     }
   }
-  if (std::exchange(account_, overdue) == overdue) return;
-  for (const node::Peer store : stores_) host_.send(store, archive::Account{overdue});
+  const Bytes account = site_->allows(site::Release::v0_5)
+      ? encode(archive::DatedAccount{overdue, member_.fence().disk_known_from(), member_.now()})
+      : encode(archive::Account{overdue});
+  if (std::exchange(account_, account) == account) return;
+  for (const node::Peer store : stores_) host_.send(store, ByteView(account_));
 }
 
 }  // namespace meridian::estimator

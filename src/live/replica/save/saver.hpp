@@ -85,7 +85,7 @@ class Saver {
   std::set<node::Peer> gateways_;
   std::map<agreement::Key, bool> undecided_;  // At the last review, and whether it has its gap.
   Duration next_review_at_{}, next_inquiry_at_{};
-  std::optional<std::vector<archive::Gap>> account_;
+  Bytes account_;  // As it was last sent.
   std::set<node::Peer> stores_;
 
   node::Metric& saved_;

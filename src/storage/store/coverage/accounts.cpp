@@ -1,5 +1,7 @@
 #include "store/coverage/accounts.hpp"
 
+#include <set>
+
 #include "archive/record_file.hpp"
 
 namespace meridian::store {
@@ -7,8 +9,9 @@ namespace {
 
 const char* const accounts_file = "accounted";
 constexpr std::uint8_t accounts_format = 1;
-// For the last version to be made, for the next account to name it, and for a silent link to be closed.
-constexpr Duration accounts_lag = archive::versions_made_within + 500ms + 1s;
+constexpr Duration account_life = 1s;  // A silent link is closed as soon.
+// For the last version to be made, for the next account to name it, and for the one before to run out.
+constexpr Duration accounts_lag = archive::versions_made_within + 500ms + account_life;
 // After this store has stood still, its links may be dead, or have news waiting.
 constexpr Duration stall_least = 1s;
 constexpr Duration links_tested_within = 3s;
@@ -43,7 +46,7 @@ void Accounts::on_tick(Instant now, const site::Site& site) {
   if (now - std::exchange(last_tick_, now).value_or(now) > stall_least)
     links_tested_ = {now, links_tested_within};
   if (!links_tested_.passed(now)) return;
-  for (const auto& [id, cell] : by_cell(site)) {
+  for (const auto& [id, cell] : by_cell(site, 0, now)) {
     if (cell.accounted_by.size() < archive::accounts_needed) continue;
     Slot until = site.slot_at(now - accounts_lag);
     for (const archive::Gap& gap : cell.overdue) until = std::min(until, gap.range.from);
@@ -53,9 +56,10 @@ void Accounts::on_tick(Instant now, const site::Site& site) {
   }
 }
 
-std::map<CellId, archive::CellGaps> Accounts::by_cell(const site::Site& site) const {
+std::map<CellId, archive::CellGaps> Accounts::by_cell(const site::Site& site, Slot from, Instant now) const {
   const std::scoped_lock lock(mutex_);
   std::map<CellId, archive::CellGaps> cells;
+  std::set<CellId> with_absentee;
   for (const site::NodeSpec& node : site.nodes) {
     if (node.role != Role::estimator) continue;
     archive::CellGaps& cell = cells[node.cell];
@@ -63,11 +67,27 @@ std::map<CellId, archive::CellGaps> Accounts::by_cell(const site::Site& site) co
     if (const auto known = accounted_until_.find(node.cell); known != accounted_until_.end())
       cell.accounted_until = known->second;
     const auto account = linked.find(node.id);
-    if (account == linked.end()) continue;
+    if (account == linked.end() || account->second.as_of < now - account_life) {
+      with_absentee.insert(node.cell);
+      continue;
+    }
     cell.accounted_by.push_back(node.id);
     cell.overdue.insert(cell.overdue.end(), account->second.overdue.begin(), account->second.overdue.end());
   }
+  // What went with one estimator's disk may still wait on an absent one's.
+  for (const CellId id : with_absentee) {
+    const Slot needed = std::max(from, cells[id].accounted_until);
+    std::erase_if(cells[id].accounted_by, [&](NodeId node) { return linked.at(node).known_from > needed; });
+  }
   return cells;
+}
+
+bool Accounts::has_closed(const site::Site& site, Slot until) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::all_of(site.nodes, [&](const site::NodeSpec& node) {
+    const auto known = accounted_until_.find(node.cell);
+    return node.role != Role::estimator || until <= (known != accounted_until_.end() ? known->second : 0);
+  });
 }
 
 }  // namespace meridian::store

@@ -15,14 +15,19 @@ namespace meridian::store {
 // therefore kept on the disk.
 class Accounts {
  public:
-  std::map<NodeId, archive::Account> linked;
+  // That of a site whose upgrade isn't finished has no date, and counts for as long as its link lasts.
+  static constexpr Instant undated = Instant::max();
+  std::map<NodeId, archive::DatedAccount> linked;
 
   // These two on a worker, and the rest on the node's thread.
   void load(Disk& disk);
   void save(Disk& disk);
 
   void on_tick(Instant now, const site::Site& site);
-  [[nodiscard]] std::map<CellId, archive::CellGaps> by_cell(const site::Site& site) const;
+  // Only accounts that reach from that slot to the present count.
+  [[nodiscard]] std::map<CellId, archive::CellGaps> by_cell(const site::Site& site, Slot from, Instant now) const;
+  // Whether the estimators have said that no earlier estimate waits, so that none can come any more.
+  [[nodiscard]] bool has_closed(const site::Site& site, Slot until) const;
 
  private:
   mutable std::mutex mutex_;

@@ -4,13 +4,13 @@
 
 namespace meridian::store {
 
-std::function<archive::EstimateListing(archive::Listing)> find_gaps(archive::SlotRange range,
+std::function<archive::EstimateListing(archive::Listing)> find_gaps(Instant now, archive::SlotRange range,
                                                                     const site::Site& site,
                                                                     const Accounts& accounts,
                                                                     OpenBlocks& open,
                                                                     SegmentStore& segment_store) {
   std::map<Stream, archive::CellGaps> cells;
-  for (const auto& [id, cell] : accounts.by_cell(site)) cells[archive::gap_stream(id)] = cell;
+  for (const auto& [id, cell] : accounts.by_cell(site, range.from, now)) cells[archive::gap_stream(id)] = cell;
   std::vector<Stream> streams;
   std::map<Stream, std::function<Slot()>> newest;
   for (const auto& [stream, cell] : cells) {

@@ -7,7 +7,7 @@ namespace meridian::store {
 
 // Looks at the open blocks now, and returns the rest of the work, which blocks on the disk: it adds to the
 // listing of that range what is known of missing estimates.
-std::function<archive::EstimateListing(archive::Listing)> find_gaps(archive::SlotRange range,
+std::function<archive::EstimateListing(archive::Listing)> find_gaps(Instant now, archive::SlotRange range,
                                                                     const site::Site& site,
                                                                     const Accounts& accounts,
                                                                     OpenBlocks& open,

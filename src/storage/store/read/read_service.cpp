@@ -115,11 +115,11 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
   switch (kind_of(request)) {
     case archive::ListBlocks::kind:
       asker.drops_at_listing = segment_store_.drop_count();
-      return list(decode<archive::ListBlocks>(request), false, std::move(reply));
+      return list(now, decode<archive::ListBlocks>(request), false, std::move(reply));
     case archive::ListEstimates::kind: {
       asker.drops_at_listing = segment_store_.drop_count();
       const auto [id, range] = decode<archive::ListEstimates>(request);
-      return list({.id = id, .range = range, .estimates = true}, true, std::move(reply));
+      return list(now, {.id = id, .range = range, .estimates = true}, true, std::move(reply));
     }
     case archive::FetchBlocks::kind:
       return fetch(decode<archive::FetchBlocks>(request), std::nullopt, asker, std::move(reply));
@@ -202,7 +202,7 @@ void ReadService::refuse(std::uint64_t id, std::string_view reason, Reply reply)
 
 // Memory is looked at before the segments, and a block leaves memory only once it is in a segment, so no item
 // slips between the two.
-void ReadService::list(const archive::ListBlocks& request, bool with_gaps, Reply reply) {
+void ReadService::list(Instant now, const archive::ListBlocks& request, bool with_gaps, Reply reply) {
   const auto& [from, until] = request.range;
   require_sense(request);
   if (!request.sealed_only && origins_.awaits_others())
@@ -219,7 +219,7 @@ void ReadService::list(const archive::ListBlocks& request, bool with_gaps, Reply
       request.id,
       [this, request, streams, unsealed = std::move(unsealed), listing,
        wiped = origins_.wiped(coverage_.doubted()), names_damage = request.sealed_only && streams.empty(),
-       add_gaps = with_gaps ? find_gaps(request.range, *site_, keeper_.accounts(), open_, segment_store_)
+       add_gaps = with_gaps ? find_gaps(now, request.range, *site_, keeper_.accounts(), open_, segment_store_)
                             : nullptr] {
         archive::Listing listed =
             list_blocks(segment_store_, request, streams, unsealed, wiped, names_damage, listing);
@@ -244,11 +244,7 @@ void ReadService::on_tick(Instant now) {
 void ReadService::receipts(const archive::AskReceipts& request, Reply reply) {
   const archive::WindowSpan span{archive::window_of(request.range.from),
                                  archive::window_of(request.range.until - 1) + 1};
-  // Once the estimators have said that no earlier estimate waits, none can come any more.
-  const bool is_closed =
-      !request.frames && std::ranges::all_of(keeper_.accounts().by_cell(*site_), [&](const auto& cell) {
-        return request.range.until <= cell.second.accounted_until;
-      });
+  const bool is_closed = !request.frames && keeper_.accounts().has_closed(*site_, request.range.until);
   const auto is_asked_for = [request](BlockKey key) {
     return (request.stations.empty() ||
             std::ranges::binary_search(request.stations, key.stream, std::less<Stream>{})) &&

@@ -40,7 +40,7 @@ class ReadService {
  private:
   void receipts(const archive::AskReceipts& request, Reply reply);
   void run(node::Worker& worker, std::uint64_t id, ReceiptService::Job job, Reply reply);
-  void list(const archive::ListBlocks& request, bool with_gaps, Reply reply);
+  void list(Instant now, const archive::ListBlocks& request, bool with_gaps, Reply reply);
   void fetch(const archive::FetchBlocks& request, std::optional<archive::Picks> picks, Asker asker,
              Reply reply);
   void outline(const archive::AskOutline& request, Reply reply);
