@@ -165,7 +165,8 @@ TEST(ModelPlans, AnotherAddressDoesNotDropTheNameOfAPmu) {
   planned.edit_as("second", [](grid::Station& station) { station.address = "tcp://localhost:4712"; });
   const grid::ModelPtr before = planned.at(planned.soon());
   planned.edit_as("name-pmus", [](grid::Station& station) { station.address += "?pmu=9"; });
-  EXPECT_THROW(ModelPlan(*planned.site).require_no_edit_undone(*staged, planned.soon(), planned.soon()), Error);
+  EXPECT_THROW(ModelPlan(*planned.site).require_no_edit_undone(*staged, planned.soon(), planned.soon()),
+               Error);
   grid::Model model = *staged;
   EXPECT_THROW(repeat_edit(model, *before, *planned.at(planned.soon())), Error);
 }

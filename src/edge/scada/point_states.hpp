@@ -30,7 +30,8 @@ class PointStates {
   void put_back(const Batch& batch);    // Behind the others of their kind, so that every row has its turn.
   void repeat_all(std::optional<Instant> still_true_at);
   // The site holds another position for this row, with a later time. If that is earlier than this one's
-  // arrival, it is the server's time tag that is wrong. So the report is dated by its arrival, and sent again.
+  // arrival, it is the server's time tag that is wrong. So the report is dated by its arrival, and sent
+  // again.
   void note_overruled(std::size_t index);
   [[nodiscard]] nlohmann::json reports_of(const Batch& batch) const;
 

@@ -82,7 +82,8 @@ bool Cursor::send_first_records(Sink& sink, Slot until_slot) {
 }
 
 bool Cursor::has_corrections() const {
-  return corrections_ && (has_passed_more() || !skipped_elsewhere_.empty() || next_correction_ < sequence_.next_correction());
+  return corrections_ &&
+         (has_passed_more() || !skipped_elsewhere_.empty() || next_correction_ < sequence_.next_correction());
 }
 
 bool Cursor::send_corrections(Sink& sink) {

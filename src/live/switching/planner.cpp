@@ -7,7 +7,8 @@
 
 namespace meridian::switching {
 
-Planner::Planner(const grid::ModelPtr& model) : model_(model), lineage_(model->part ? model->part->whole : model) {}
+Planner::Planner(const grid::ModelPtr& model)
+    : model_(model), lineage_(model->part ? model->part->whole : model) {}
 
 bool Planner::sees(const grid::Position& position) const {
   if (!model_->part) return true;
@@ -26,7 +27,8 @@ std::vector<SettingPtr> Planner::plan(const site::Site& site, const SavedReports
   if (points_.empty() && !reports.empty()) points_ = points_of(whole.network);
   // Estimators of release 0.4 must come to the same state.
   const bool is_upgraded = site.allows(site::Release::v0_5);
-  const std::vector<Report> reported = is_upgraded ? lineage_.follow(site, first, reports.all()) : reports.all();
+  const std::vector<Report> reported =
+      is_upgraded ? lineage_.follow(site, first, reports.all()) : reports.all();
 
   std::vector<Slot> slots =
       site.history ? site.history->models->order_slots(first, last) : std::vector<Slot>{};

@@ -17,7 +17,8 @@ ReportLineage::Heirs ReportLineage::heirs_of(const grid::Network& before) const 
     // An mRID stays with its equipment, whatever the numbers. The ids of a RAW file are made of numbers.
     const auto same = std::ranges::equal_range(points, point.id, {}, &Point::id);
     if (before.equipment && !same.empty() &&
-        (same.front().kind != Kind::branch || !succession.has_passed_its_numbers_to(point.index, same.front().index)))
+        (same.front().kind != Kind::branch ||
+         !succession.has_passed_its_numbers_to(point.index, same.front().index)))
       continue;
     const site::Succession::Heir heir = succession.heir_of(point.index);
     std::optional<PointId> id;
@@ -38,14 +39,18 @@ std::vector<Report> ReportLineage::follow(const site::Site& site, Slot slot, std
   std::vector<Report> renamed;
   std::erase_if(reports, [&](Report report) {
     const Slot own_slot = std::max<Slot>(0, site.settings.rate.at_or_before(report.time));
-    const Digest& then = std::ranges::upper_bound(steps, own_slot, {}, &site::ActivateModel::from_slot)[-1].hash;
+    const Digest& then =
+        std::ranges::upper_bound(steps, own_slot, {}, &site::ActivateModel::from_slot)[-1].hash;
     if (then == steps.back().hash) return false;
     auto heirs = heirs_.find(then);
-    if (heirs == heirs_.end()) heirs = heirs_.emplace(then, heirs_of(models.staged_model(then)->network)).first;
+    if (heirs == heirs_.end())
+      heirs = heirs_.emplace(then, heirs_of(models.staged_model(then)->network)).first;
     const auto found = heirs->second.find(report.point);
     if (found == heirs->second.end()) return false;
     const auto& [point, is_sure] = found->second;
-    if (point) renamed.push_back({*point, report.time, report.value, is_sure ? report.quality : grid::Quality::invalid});
+    if (point)
+      renamed.push_back(
+          {*point, report.time, report.value, is_sure ? report.quality : grid::Quality::invalid});
     return true;
   });
   if (renamed.empty()) return reports;

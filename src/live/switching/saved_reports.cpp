@@ -65,7 +65,8 @@ std::optional<Report> SavedReports::heartbeat() const {
 
 std::vector<Report> SavedReports::all() const {
   std::vector<Report> reports;
-  for (const Bucket& bucket : buckets_) reports.insert(reports.end(), bucket.saved.begin(), bucket.saved.end());
+  for (const Bucket& bucket : buckets_)
+    reports.insert(reports.end(), bucket.saved.begin(), bucket.saved.end());
   return reports;
 }
 

@@ -67,7 +67,7 @@ struct View {
 
   DisjointSets sections{0};
   std::vector<std::int32_t> terminals;  // By the head of a section.
-  std::vector<bool> connected;  // By branch. Empty without equipment.
+  std::vector<bool> connected;          // By branch. Empty without equipment.
   std::vector<bool> in_service;
 };
 
@@ -311,7 +311,8 @@ std::vector<SwitchIndex> switches_around_stubs(const Network& network, const Swi
   }
   std::vector<SwitchIndex> around;
   for (SwitchIndex index = 0; index < std::ssize(equipment.switches); ++index) {
-    const NodeIndex from = view.head_of(equipment.switches[index].from), to = view.head_of(equipment.switches[index].to);
+    const NodeIndex from = view.head_of(equipment.switches[index].from),
+                    to = view.head_of(equipment.switches[index].to);
     if (from != to && (stubs.contains(from) || stubs.contains(to))) around.push_back(index);
   }
   return around;

@@ -51,7 +51,9 @@ class ClusterClock {
   [[nodiscard]] bool is_proven() const { return standing() == Standing::proven; }
   [[nodiscard]] bool is_tentative() const { return standing() <= Standing::tentative; }
   [[nodiscard]] bool has_witness() const { return has_witness_; }
-  [[nodiscard]] bool may_inherit() const { return role_ == Role::estimator && (is_tentative() || !has_witness_); }
+  [[nodiscard]] bool may_inherit() const {
+    return role_ == Role::estimator && (is_tentative() || !has_witness_);
+  }
   // As in Host. A gateway's is if it has only its own clock, while the estimators are still trying theirs, or
   // have the same and find the stations against it.
   [[nodiscard]] bool is_in_doubt(Duration steady) const;
@@ -92,7 +94,7 @@ class ClusterClock {
   Duration zero_as_of_{};
   StationsTime stations_;
   bool counts_on_ = false;  // It believes only a machine clock that lies between `zero_` and the stations.
-  bool is_machine_early_ = false;  // It is a little ahead of `zero_`, and the stations came late by it.
+  bool is_machine_early_ = false;       // It is a little ahead of `zero_`, and the stations came late by it.
   std::optional<Instant> former_zero_;  // Before the time last went back on the stations' word.
   bool returning_ = false;              // They now speak for that one.
 };

@@ -52,8 +52,9 @@ void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
     // A gateway takes only the model's points. An operator's own program may send any.
     const Entry* held = book_.find(put.entry.key());
     const std::size_t before = role != Role::gateway && held != nullptr ? reports_in(*held).size() : 0;
-    if (role != Role::gateway && reports_in(held != nullptr ? join_reports(*held, put.entry) : put.entry).size() >
-        std::max(before, bucket_points_max(site_->models.largest().network)))
+    if (role != Role::gateway &&
+        reports_in(held != nullptr ? join_reports(*held, put.entry) : put.entry).size() >
+            std::max(before, bucket_points_max(site_->models.largest().network)))
       throw Malformed("those are reports of more points than the model has");
   }
   book_.merge(put.entry);

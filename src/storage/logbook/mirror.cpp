@@ -62,7 +62,8 @@ void Mirror::drop(NodeId store) {
 void Mirror::offer(Link& link) {
   auto next = outbox_.by_place().upper_bound(link.sent);
   const auto can_send = [&] {
-    return next != outbox_.by_place().end() && link.unsynced.size() < window_entries && link.unsynced_bytes < window_bytes;
+    return next != outbox_.by_place().end() && link.unsynced.size() < window_entries &&
+           link.unsynced_bytes < window_bytes;
   };
   while (link.is_ready && can_send()) {
     const auto& [place, entry] = *next++;

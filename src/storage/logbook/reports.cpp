@@ -9,7 +9,8 @@
 namespace meridian::logbook {
 
 std::size_t bucket_points_max(const grid::Network& network) {
-  const std::size_t points = 2 * network.branches.size() + (network.equipment ? network.equipment->switches.size() : 0);
+  const std::size_t points =
+      2 * network.branches.size() + (network.equipment ? network.equipment->switches.size() : 0);
   return 32 + (4 * points >> bucket_bits);
 }
 

@@ -109,8 +109,10 @@ class Store final : public node::Node {
         break;
       case archive::Account::kind:
       case archive::DatedAccount::kind:
-        if (auto account = kind_of(message) == archive::DatedAccount::kind ? decode<archive::DatedAccount>(message)
-                : archive::DatedAccount{decode<archive::Account>(message).overdue, 0, Accounts::undated};
+        if (auto account =
+                kind_of(message) == archive::DatedAccount::kind
+                    ? decode<archive::DatedAccount>(message)
+                    : archive::DatedAccount{decode<archive::Account>(message).overdue, 0, Accounts::undated};
             from.role == Role::estimator && account.overdue.size() <= archive::account_gaps_max) {
           keeper_.accounts().linked[static_cast<NodeId>(from.id)] = std::move(account);
           return;

@@ -168,11 +168,11 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
   switching::Feed& stores = feed();
   const auto held = [&] { return stores.read(reading_patience); };
   Json outcome{{"saved", reports.size()},
-                     {"ahead_of_clock", date_no_later_than(now, reports, held)},
-                     {"model", to_hex(points->model().hash)},
-                     {"unknown_count", number - reports.size()},
-                     {"unknown", std::move(unknown)},
-{"overruled", Json::array()}};
+               {"ahead_of_clock", date_no_later_than(now, reports, held)},
+               {"model", to_hex(points->model().hash)},
+               {"unknown_count", number - reports.size()},
+               {"unknown", std::move(unknown)},
+               {"overruled", Json::array()}};
   if (stale_after_s != 0)
     reports.push_back(switching::heartbeat(now, from_seconds(stale_after_s.get<double>())));
   if (!stores.save(reports, saving_patience))

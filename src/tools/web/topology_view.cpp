@@ -84,7 +84,8 @@ class TopologyView {
   // A cell's estimates have the positions of all that touches its buses.
   [[nodiscard]] bool is_known(const switching::Point& point) const {
     const auto [from, to] = equipment_ != nullptr ? nodes_of(point)
-        : std::pair(network_.branches[point.index].from, network_.branches[point.index].to);
+                                                  : std::pair(network_.branches[point.index].from,
+                                                              network_.branches[point.index].to);
     return is_known(from) || is_known(to) || position_of(point) != nullptr;
   }
 
@@ -125,7 +126,8 @@ class TopologyView {
     for (grid::NodeIndex index = 0; index < std::ssize(equipment_->nodes); ++index) {
       const grid::Node& node = equipment_->nodes[index];
       if (node.substation != substation) continue;
-      if (!is_known(index)) throw HttpError(503, "the stores give no estimate of that substation's cell for that time");
+      if (!is_known(index))
+        throw HttpError(503, "the stores give no estimate of that substation's cell for that time");
       const grid::BusIndex bus = bus_of_node(*seen_.model, *arrangement_, index);
       nodes.push_back({{"number", node.number},
                        {"name", node.label.name},
@@ -178,7 +180,8 @@ class TopologyView {
 
   // Without equipment, a bus is its own node.
   [[nodiscard]] bool is_known(grid::NodeIndex node) const {
-    return !seen_.missing_cells.contains(network_.buses[equipment_ != nullptr ? equipment_->nodes[node].bus : node].cell);
+    return !seen_.missing_cells.contains(
+        network_.buses[equipment_ != nullptr ? equipment_->nodes[node].bus : node].cell);
   }
 
   [[nodiscard]] grid::BranchIndex branch_of(const switching::Point& point) const {
@@ -268,8 +271,8 @@ std::int32_t substation_of(const Request& request, std::span<const grid::Label> 
 
 }  // namespace
 
-std::vector<switching::Report> TopologyQueries::reports_for(const site::Site& site, const grid::ModelPtr& model,
-                                                            Slot slot) {
+std::vector<switching::Report> TopologyQueries::reports_for(const site::Site& site,
+                                                            const grid::ModelPtr& model, Slot slot) {
   std::vector<switching::Report> reports = feed().read(2s);
   const std::scoped_lock lock(lineage_mutex_);
   if (!lineages_.contains(model->hash)) lineages_.clear();

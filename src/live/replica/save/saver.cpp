@@ -13,7 +13,8 @@ static_assert(agreement::proposing_window <= archive::versions_made_within);
 
 constexpr Duration step_in_delay = 500ms;
 constexpr Duration overdue_after = 2s;  // By then every replica has had its turn.
-constexpr Duration account_lead = 1s;   // An account counts for so long, and so names what will be overdue by then.
+constexpr Duration account_lead =
+    1s;  // An account counts for so long, and so names what will be overdue by then.
 constexpr Duration between_reviews = 250ms;
 constexpr Duration between_inquiries = 2s;  // An answer can be megabytes.
 // For a vote to be found undecided, or a sheet to be closed, and then for the sync.
@@ -345,7 +346,8 @@ void Saver::give_account() {
   // The stores take older timestamps for whole unless they hear of them, however new the version.
   const Slot all_made_through = member_.slot_at(-archive::versions_made_within);
   for (const auto& [subject, waiting] : waiting_) {
-    if (waiting.overdue_at - account_lead > member_.watch().steady() && subject.slot > all_made_through) continue;
+    if (waiting.overdue_at - account_lead > member_.watch().steady() && subject.slot > all_made_through)
+      continue;
     if (overdue.size() < archive::account_gaps_max) {
       overdue.push_back(subject.as_gap());
     } else {
@@ -353,9 +355,10 @@ void Saver::give_account() {
       overdue.back() = {{std::min(last.from, subject.slot), std::max(last.until, subject.until)}};
     }
   }
-  const Bytes account = site_->allows(site::Release::v0_5)
-      ? encode(archive::DatedAccount{overdue, member_.fence().disk_known_from(), member_.now()})
-      : encode(archive::Account{overdue});
+  const Bytes account =
+      site_->allows(site::Release::v0_5)
+          ? encode(archive::DatedAccount{overdue, member_.fence().disk_known_from(), member_.now()})
+          : encode(archive::Account{overdue});
   if (std::exchange(account_, account) == account) return;
   for (const node::Peer store : stores_) host_.send(store, ByteView(account_));
 }

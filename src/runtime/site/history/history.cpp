@@ -245,7 +245,8 @@ class Fold {
 std::optional<Slot> slot_by_own_notice(const Site& site, const Change& change) {
   bool stages = false;
   for (const Action& action : change.actions) {
-    stages = stages || std::holds_alternative<StageModel>(action) || std::holds_alternative<EndModelChange>(action);
+    stages = stages || std::holds_alternative<StageModel>(action) ||
+             std::holds_alternative<EndModelChange>(action);
     const auto* activation = std::get_if<ActivateModel>(&action);
     if (activation == nullptr) continue;
     const Slot latest = stages ? site.settings.rate.at_or_after(change.by.issued + own_notice_max)

@@ -43,7 +43,8 @@ void require_device_in_waiting_models(const Site& site, const OrderDevice& order
     if (!has_device(*model, order.id) ||
         reidentified_switches(site.model_at(order.from_slot)->network, model->network).contains(order.id)) {
       throw Error(
-          "nothing was changed: the model that waits for {} lacks {} or has renumbered it, and would drop this order. First "
+          "nothing was changed: the model that waits for {} lacks {} or has renumbered it, and would drop "
+          "this order. First "
           "release the switch with an --at just before that time",
           format_time(site.settings.rate.time_of(slot)), order.id);
     }
@@ -58,7 +59,8 @@ void require_same_numbers(const Site& site, const grid::Network& before, std::sp
     if (!succession.is_renumbered(position.index)) continue;
     const grid::Branch& branch = before.branches[position.index];
     throw Error(
-        "nothing was changed: the model for {} gives the branch {}-{} other bus numbers, and its {} would stay "
+        "nothing was changed: the model for {} gives the branch {}-{} other bus numbers, and its {} would "
+        "stay "
         "with the old ones. Release it first, with an --at just before that time, and set it anew afterwards",
         format_time(site.settings.rate.time_of(from_slot)), before.buses[branch.from].number,
         before.buses[branch.to].number, position.device == grid::Device::branch ? "switch" : "tap");
@@ -113,7 +115,8 @@ void require_no_order_dropped(const Site& site, const grid::Model& model, Slot f
   const ModelHistory& models = *site.history->models;
   const std::vector<ActivateModel> planned = models.activations_from(from_slot);
   const grid::ModelPtr replaced = models.staged_model(planned.front().hash);
-  require_same_numbers(site, replaced->network, models.numbered_orders_at(from_slot, *replaced), model, from_slot);
+  require_same_numbers(site, replaced->network, models.numbered_orders_at(from_slot, *replaced), model,
+                       from_slot);
 
   std::vector<Slot> slots = models.order_slots(
       from_slot, planned.size() > 1 ? planned[1].from_slot - 1 : std::numeric_limits<Slot>::max());
@@ -122,7 +125,8 @@ void require_no_order_dropped(const Site& site, const grid::Model& model, Slot f
   const auto renumbered = reidentified_switches(replaced->network, model.network);
   for (const Slot slot : slots) {
     for (const auto& [id, order] : models.named_orders_at(slot)) {
-      if (order->closed.has_value() && (!has_device(model, id) || renumbered.contains(order->id))) lacked.insert(id);
+      if (order->closed.has_value() && (!has_device(model, id) || renumbered.contains(order->id)))
+        lacked.insert(id);
     }
   }
   if (lacked.empty()) return;
@@ -130,7 +134,8 @@ void require_no_order_dropped(const Site& site, const grid::Model& model, Slot f
   std::erase_if(lacked, [&](std::string_view id) { return !has_device(*replaced, id); });
   if (lacked.empty()) return;
   throw Error(
-      "nothing was changed: the model for {} lacks {} or has renumbered them, and would drop an operator's order. Release each such "
+      "nothing was changed: the model for {} lacks {} or has renumbered them, and would drop an operator's "
+      "order. Release each such "
       "switch with an --at just before that time, and set it again afterwards if you need to",
       format_time(site.settings.rate.time_of(from_slot)), fmt::join(lacked, ", "));
 }

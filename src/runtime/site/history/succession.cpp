@@ -13,12 +13,14 @@ BranchName name_in(const grid::Network& network, grid::BranchIndex index) {
 }
 
 // By substation and name. Null if several have them.
-std::map<std::pair<std::string_view, std::string_view>, const grid::Switch*> named_switches(const grid::Equipment& equipment) {
+std::map<std::pair<std::string_view, std::string_view>, const grid::Switch*> named_switches(
+    const grid::Equipment& equipment) {
   std::map<std::pair<std::string_view, std::string_view>, const grid::Switch*> named;
   for (const grid::Switch& device : equipment.switches) {
     if (device.label.name.empty() || !device.label.id.starts_with("switch-")) continue;
     const grid::Label& substation = equipment.substations[equipment.nodes[device.from].substation];
-    if (const auto [place, is_new] = named.try_emplace({substation.name, device.label.name}, &device); !is_new)
+    if (const auto [place, is_new] = named.try_emplace({substation.name, device.label.name}, &device);
+        !is_new)
       place->second = nullptr;
   }
   return named;
@@ -26,12 +28,14 @@ std::map<std::pair<std::string_view, std::string_view>, const grid::Switch*> nam
 
 }  // namespace
 
-std::map<std::string, std::string> reidentified_switches(const grid::Network& before, const grid::Network& after) {
+std::map<std::string, std::string> reidentified_switches(const grid::Network& before,
+                                                         const grid::Network& after) {
   std::map<std::string, std::string> ids;
   if (!before.equipment || !after.equipment) return ids;
   auto now = named_switches(*after.equipment);
   for (const auto& [name, old] : named_switches(*before.equipment)) {
-    if (const grid::Switch* heir = now[name]; old != nullptr && heir != nullptr && heir->label.id != old->label.id)
+    if (const grid::Switch* heir = now[name];
+        old != nullptr && heir != nullptr && heir->label.id != old->label.id)
       ids[old->label.id] = heir->label.id;
   }
   return ids;
@@ -42,7 +46,8 @@ Succession::Succession(const grid::Network& before, const grid::Network& after)
   for (const grid::Bus& bus : after.buses) {
     const grid::BusIndex former = old_.find_bus(bus.number);
     // A star is followed by its unit, whatever its number.
-    if (!bus.name.empty() && grid::unit_of(bus).empty() && (former < 0 || before.buses[former].name != bus.name))
+    if (!bus.name.empty() && grid::unit_of(bus).empty() &&
+        (former < 0 || before.buses[former].name != bus.name))
       renamed_.insert(bus.name);
   }
 }
@@ -57,7 +62,8 @@ bool Succession::is_renumbered(grid::BranchIndex index) const {
     if (renamed_.contains(bus->name)) return true;
     are_names_kept = false;
   }
-  const auto is_between = [&](const BranchName& name, const grid::Network& network, const grid::Topology& topology) {
+  const auto is_between = [&](const BranchName& name, const grid::Network& network,
+                              const grid::Topology& topology) {
     return std::ranges::any_of(circuits_of(name, "", network, topology),
                                [&](const Circuit& circuit) { return is_alike(circuit.branch, branch); });
   };

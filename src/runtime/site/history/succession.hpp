@@ -8,7 +8,8 @@ namespace meridian::site {
 class Succession {
  public:
   struct Heir {
-    grid::BranchIndex branch = -1;  // In the other network. It is -1 if the branch is gone, or was renumbered.
+    grid::BranchIndex branch =
+        -1;  // In the other network. It is -1 if the branch is gone, or was renumbered.
     bool is_sure = true;
     bool is_turned = false;
   };
@@ -30,6 +31,7 @@ class Succession {
 
 // A RAW file's switches have ids that are made of their nodes' numbers, and an export may number those anew.
 // By former id: the new one of each switch whose name, in its substation, has passed to another id.
-std::map<std::string, std::string> reidentified_switches(const grid::Network& before, const grid::Network& after);
+std::map<std::string, std::string> reidentified_switches(const grid::Network& before,
+                                                         const grid::Network& after);
 
 }  // namespace meridian::site

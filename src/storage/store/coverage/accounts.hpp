@@ -25,7 +25,8 @@ class Accounts {
 
   void on_tick(Instant now, const site::Site& site);
   // Only accounts that reach from that slot to the present count.
-  [[nodiscard]] std::map<CellId, archive::CellGaps> by_cell(const site::Site& site, Slot from, Instant now) const;
+  [[nodiscard]] std::map<CellId, archive::CellGaps> by_cell(const site::Site& site, Slot from,
+                                                            Instant now) const;
   // Whether the estimators have said that no earlier estimate waits, so that none can come any more.
   [[nodiscard]] bool has_closed(const site::Site& site, Slot until) const;
 

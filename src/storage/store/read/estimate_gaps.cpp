@@ -10,7 +10,8 @@ std::function<archive::EstimateListing(archive::Listing)> find_gaps(Instant now,
                                                                     OpenBlocks& open,
                                                                     SegmentStore& segment_store) {
   std::map<Stream, archive::CellGaps> cells;
-  for (const auto& [id, cell] : accounts.by_cell(site, range.from, now)) cells[archive::gap_stream(id)] = cell;
+  for (const auto& [id, cell] : accounts.by_cell(site, range.from, now))
+    cells[archive::gap_stream(id)] = cell;
   std::vector<Stream> streams;
   std::map<Stream, std::function<Slot()>> newest;
   for (const auto& [stream, cell] : cells) {

@@ -50,7 +50,10 @@ std::set<std::string> wiring_of(const StationRows& rows, const grid::Network& ne
   std::set<std::string> wiring;
   for (const grid::Channel& row : rows.channels) {
     wiring.insert(fmt::format("channel {} {} {} {:.6f} {:.6f}", row.name, network.buses[row.bus].number,
-                              row.node >= 0 && row.node != row.bus ? network.equipment->nodes[row.node].lasting_id() : name_end(row.branch, row.end), row.correction.real(), row.correction.imag()));
+                              row.node >= 0 && row.node != row.bus
+                                  ? network.equipment->nodes[row.node].lasting_id()
+                                  : name_end(row.branch, row.end),
+                              row.correction.real(), row.correction.imag()));
   }
   for (const grid::Breaker& row : rows.breakers)
     wiring.insert(
@@ -89,7 +92,9 @@ void drop_stations(grid::Model& model, const std::set<StationId>& ids) {
 
 void copy_stations(grid::Model& model, const grid::Model& source, const std::set<StationId>& ids) {
   auto rows = rows_by_station(source);
-  std::erase_if(rows, [&](const auto& one) { return !ids.contains(one.first) || std::ranges::count(model.stations, one.first, &grid::Station::id) > 0; });
+  std::erase_if(rows, [&](const auto& one) {
+    return !ids.contains(one.first) || std::ranges::count(model.stations, one.first, &grid::Station::id) > 0;
+  });
   std::set<grid::BranchIndex> branches;
   for (const auto& [id, own] : rows) {
     for (const grid::Channel& row : own.channels) branches.insert(row.branch);
@@ -128,7 +133,8 @@ void repeat_edit(grid::Model& model, const grid::Model& before, const grid::Mode
     if (lacks_named_pmu(station, before.stations[was], after.stations[is])) {
       throw Error(
           "it gives station {} another address, which may need the pmu= of {}. Export the active model, make "
-          "the edits there, and stage that", station.id, after.stations[is].address);
+          "the edits there, and stage that",
+          station.id, after.stations[is].address);
     }
     repeat_on_list(station.concentrators, before.stations[was].concentrators,
                    after.stations[is].concentrators);

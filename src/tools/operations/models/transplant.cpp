@@ -10,7 +10,9 @@ std::optional<grid::Feeder> feeder_for(const grid::Network& network, const grid:
                                        grid::BranchIndex index) {
   using enum grid::EquipmentKind;
   const grid::Branch& tie = other.branches[index];
-  const grid::EquipmentKind kind = tie.circuit == "load" ? load : tie.circuit == "generator" ? generator : shunt;
+  const grid::EquipmentKind kind = tie.circuit == "load"        ? load
+                                   : tie.circuit == "generator" ? generator
+                                                                : shunt;
   if (other.equipment && network.equipment) {
     const std::string& id = other.equipment->branches[index].label.id;
     if (std::ranges::any_of(network.equipment->branches, [&](const auto& one) { return one.label.id == id; }))
@@ -28,7 +30,8 @@ std::optional<grid::Feeder> feeder_for(const grid::Network& network, const grid:
 
 }  // namespace
 
-void add_feeders_of(grid::Model& model, const grid::Network& other, const std::set<grid::BranchIndex>& branches) {
+void add_feeders_of(grid::Model& model, const grid::Network& other,
+                    const std::set<grid::BranchIndex>& branches) {
   std::vector<grid::Feeder> feeders;
   for (const grid::BranchIndex index : branches) {
     if (!is_feeder(other.branches[index])) continue;
@@ -36,7 +39,8 @@ void add_feeders_of(grid::Model& model, const grid::Network& other, const std::s
   }
   if (feeders.empty()) return;
   for (grid::Channel& channel : model.channels) {
-    if (channel.node >= std::ssize(model.network.buses)) channel.node += static_cast<grid::NodeIndex>(feeders.size());
+    if (channel.node >= std::ssize(model.network.buses))
+      channel.node += static_cast<grid::NodeIndex>(feeders.size());
   }
   add_feeders(model.network, feeders);
 }
