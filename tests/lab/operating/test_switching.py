@@ -203,7 +203,7 @@ def test_a_line_is_not_kept_open_by_the_terminals_that_its_export_disconnected(l
     site, bay = lab.wired(mesh(Substations)), None
     case = site.folder / "grid.m"
     text = re.sub(r"('[^']*'\s+'CB4-5')([^;]*);", disconnect, case.read_text())
-    text = re.sub(rf"('L4-5'\s+){bay}(\s+\d+\s+)0", r"\g<1>999\g<2>1", text)
+    text = re.sub(rf"('L4-5'\s+){bay}([^;]*)0;", r"\g<1>999\g<2>1;", text)
     text = re.sub(rf"(?m)^(\s*'node-4-\d+'\s+'[^']*'\s+){bay}\b(.*)$", r"\g<0>\n'end' 'end' 999\2", text)
     case.write_text(text)
     edit_branches(case, lambda rows: [[*row[:10], "0", *row[11:]] if row[:2] == ["4", "5"] else row
@@ -244,9 +244,12 @@ def test_a_second_rollback_at_once_undoes_another_change(lab):
     assert add_station(site, channel).returncode == 0
     site.run("roster add", "concentrator", "--machine", "m1")
     time.sleep(6)
-    told = [wait_for(lambda: re.findall(r"undoes the change (\w+)", (
-        done := site.run("model rollback", check=False)).stdout + done.stderr), "a rollback") for _ in range(3)]
-    undone = sum(told, [])
+
+    def roll_back():
+        done = site.run("model rollback", check=False)
+        return re.findall(r"undoes the change (\w+)", done.stdout + done.stderr)
+
+    undone = [change for _ in range(3) for change in wait_for(roll_back, "a rollback")]
     promise(len(set(undone)) == len(undone), undone)
 
 
@@ -260,7 +263,10 @@ def test_a_position_stays_with_its_breaker_when_two_nodes_exchange_numbers(lab, 
 
     site = running(lab, mesh(Substations))
     api = scada_api(site)
-    report(api, {"id": "CB4-5", "closed": False}) if source == "scada" else site.run("switch", "CB4-5", "open")
+    if source == "scada":
+        report(api, {"id": "CB4-5", "closed": False})
+    else:
+        site.run("switch", "CB4-5", "open")
     wait_for(lambda: open_points(api), "it to take effect")
     if is_taken(site, exchange):
         time.sleep(2)
@@ -272,7 +278,8 @@ def test_scans_that_come_faster_than_they_are_saved_all_take_effect(lab):
     api = scada_api(site)
     switches = [one for one in topology(api, all="true")["points"] if one["kind"] == "switch"]
     last = max(switches, key=lambda one: hashlib.sha256(b"\1" + one["id"].encode()).digest()[7::-1])
-    body = json.dumps({"points": [{"id": one["id"], "closed": one["closed"] != (one is last)} for one in switches]})
+    body = json.dumps({"points": [{"id": one["id"], "closed": one["closed"] != (one is last)}
+                                  for one in switches]})
     lab.delay_calls("fsync,fdatasync", 1.5, map(site.running.get, site.role("store")), "-o/dev/null")
 
     def scan():
@@ -304,7 +311,8 @@ def test_a_store_refuses_reports_of_more_points_than_the_model_has(lab):
         return struct.pack("<I", len(data)) + data
 
     def is_saved(count):
-        body = b"".join(struct.pack("<QqfB", (5 << 54) + row, int(time.time() * 1e6), 1, 0) for row in range(count))
+        now = int(time.time() * 1e6)
+        body = b"".join(struct.pack("<QqfB", (5 << 54) + row, now, 1, 0) for row in range(count))
         entry = b"\5" + listed(b"5") + struct.pack("<qq?q?", 0, 2**63 - 1, False, 0, False) + listed(body)
         with Link(site, "store-1", "admin") as link:
             link.send(0xB2, struct.pack("<BQ", 1, 1) + entry + b"\0")

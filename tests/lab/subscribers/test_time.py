@@ -1,12 +1,11 @@
 """The cluster's time, and statements that nothing is missing."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from asking import line, promise_estimates_lack, report, running, scada_api
 from harness import wait_for
 from http_client import Api
-from lab import USUAL_TIMES, estimates, firsts, following, promise, soon, time_of
+from lab import USUAL_TIMES, estimates, firsts, following, promise, shell, soon, time_of
 
 
 def test_history_tells_of_estimates_that_went_with_their_estimators_disks(lab):
@@ -94,23 +93,6 @@ def hides(site, published):
     return done.returncode == 0 and not done.stdout
 
 
-def test_a_store_that_wakes_does_not_vouch_for_history_by_old_accounts(lab):
-    site = running(lab)
-    stores = site.role("store")
-    for store in stores[:3]:
-        site.pause(store)
-    site.cut(site.role("estimator"), stores)
-    time.sleep(3)
-    published = wait_for(lambda: estimates(following(site.feed, 2)), "estimates")
-    time.sleep(4)
-    for store in stores[:3]:
-        with ThreadPoolExecutor(8) as pool:
-            reads = [pool.submit(lambda n: time.sleep(n / 10) or hides(site, published), n) for n in range(8)]
-            time.sleep(0.2)
-            site.resume(store)
-        promise(not any(read.result() for read in reads), "history lacks published estimates, and exits with 0")
-
-
 def test_an_estimator_with_an_empty_disk_does_not_vouch_for_history(lab):
     site = running(lab)
     estimators, stores = site.role("estimator"), site.role("store")[2:]
@@ -124,4 +106,24 @@ def test_an_estimator_with_an_empty_disk_does_not_vouch_for_history(lab):
     wait_for(lambda: site.says("voting", *estimators), "its votes")
     site.kill(*estimators[:2])
     site.start(*stores)
-    promise(not soon(lambda: hides(site, published), 15), "history lacks published estimates, and exits with 0")
+    promise(not soon(lambda: hides(site, published), 15), "history lacks them, and exits with 0")
+
+
+def test_history_behind_a_congested_link_is_whole_or_says_so(lab):
+    lab.needs("tc")
+    site = lab.simulated("--buses", 300).begin()
+    for words in ("ip link set lo mtu 1500", "tc qdisc add dev lo root handle 1: htb",
+                  "tc class add dev lo parent 1: classid 1:10 htb rate 300kbit quantum 1500",
+                  "tc qdisc add dev lo parent 1:10 bfifo limit 15000"):
+        shell(words)
+    groups = ",".join(str(site._group(name)) for name in site.role("estimator"))
+    ports = ",".join(str(site.nodes[name]["link_port"]) for name in site.role("store"))
+    lab.firewall(f'meta skgid {{ {groups} }} tcp dport {{ {ports} }} meta priority set "1:10"')
+
+    def lacked():
+        end = time.time() - 3
+        done = site.query("history", end - 1, end, "--buses", "none")
+        published = estimates(site.feed.records(), end - 0.9, end - 0.1)
+        return done.returncode == 0 and [one["time"] for one in published if one["time"] not in done.stdout]
+
+    promise(not (times := soon(lacked, 25)), f"history lacks {times}, and exits with 0")

@@ -1,0 +1,11 @@
+# A new model lost a report, or moved a report or an order to other equipment
+
+Found by models testing switching and the operator's tools, in four ways. A RAW file that reversed a line lost SCADA's report of it. A case that dropped a parallel circuit passed its report to the circuit that was left. An order stayed with its bus numbers when two buses exchanged them. And both stayed with a RAW switch's id when two nodes exchanged numbers.
+
+A point was a hash of a name that is made of numbers, and nothing asked what that name had meant.
+
+`Succession` now says what has become of a branch or switch in another model. `ReportLineage` reads each report by the model of its own time and follows it, for the estimators and `/topology` alike. Stored reports keep their keys. A model that would move an order is refused when it is activated. That check is the command's, since a new rule of admission would have voided changes that are already saved. `meridian scada` dates its repeats anew after a change of the model, or they would be read by the old one.
+
+The cost is that an estimator or gateway unpacks each earlier model that still has a report, once and off the live path. A report that is posted after a change but dated before it is read by the old model. A report of a branch whose buses were renumbered waits for the next scan.
+
+The tests are in `tests/lab/operating/test_switching.py`: those of a reversed line, a dropped circuit, and exchanged buses and nodes. Each failed without the fix.
