@@ -303,7 +303,7 @@ def test_a_server_that_died_while_the_gateways_were_down_is_not_heard(lab):
     back = time.time()
     site.start(*site.role("gateway"))
     wait_for(lambda: site.says("ready", *site.role("gateway")), "the gateways")
-    promise(not soon(lambda: time_of({"time": topology(api)["feed"]["heard"]}) > back, 6), "it was heard since")
+    promise(not soon(lambda: time_of({"time": topology(api)["feed"]["heard"]}) > back, 6), "it was heard")
 
 
 def test_a_store_refuses_reports_of_more_points_than_the_model_has(lab):

@@ -118,7 +118,7 @@ def test_history_behind_a_congested_link_is_whole_or_says_so(lab):
         shell(words)
     groups = ",".join(str(site._group(name)) for name in site.role("estimator"))
     ports = ",".join(str(site.nodes[name]["link_port"]) for name in site.role("store"))
-    lab.firewall(f'meta skgid {{ {groups} }} tcp dport {{ {ports} }} meta priority set "1:10"')
+    lab.firewall(f'meta skgid {{ {groups} }} tcp dport {{ {ports} }} meta priority set 1:10 ;')
 
     def lacked():
         end = time.time() - 3

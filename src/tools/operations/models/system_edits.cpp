@@ -30,8 +30,8 @@ std::optional<std::string> system_edit_undone_by(const grid::Model& model, bool 
     };
     const grid::Station *was = row_in(before), *became = row_in(after), *is = row_in(now);
     if (was == nullptr || became == nullptr || is == nullptr) continue;
-    if (lacks_named_pmu(station, *was, *became) && is->address == became->address &&
-        (was_staged_before || station.address == was->address))
+    if (was->address != is->address && is->address == became->address &&
+        (station.address == was->address || (was_staged_before && lacks_named_pmu(station, *was, *became))))
       return fmt::format("`upgrade` gave station {} the address {}", station.id, is->address);
     if (was->concentrators != became->concentrators && station.concentrators != is->concentrators &&
         station.concentrators != became->concentrators &&
