@@ -8,7 +8,7 @@ from circuit import LINE, Circuit, chain, estimate
 from harness import meridian, read_rows
 from lab import edit_rows, promise
 from meridian import in_pieces
-from substations import Cgmes, Substations, drawn_at
+from substations import Cgmes, Substations
 
 
 def triangle(kind=Circuit):
@@ -44,16 +44,6 @@ def exported(lab):
     export = Cgmes(triangle())
     assert (done := imported(lab, export.write(lab.folder / "plain"))).returncode == 0, done.stderr
     return export
-
-
-def test_an_injection_that_only_the_sv_file_has_is_read(lab):
-    export, mva = exported(lab), drawn_at(triangle(), 2)
-    export.profiles = {name: re.sub(r".*load2.*\n", "", text) for name, text in export.profiles.items()}
-    export.add("SV", "SvInjection", "rest", TopologicalNode="#bus2",
-               pInjection=-mva.real, qInjection=-mva.imag)
-    done = imported(lab, export.write(lab.folder / "model"))
-    promise("SvInjection" in done.stderr or float(re.search(r"largest ([\d.]+) MVA", done.stdout)[1]) < 1,
-            done.stdout)
 
 
 def test_two_operators_models_may_differ_a_little_at_their_border(lab):

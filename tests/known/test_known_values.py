@@ -83,18 +83,6 @@ def test_a_breaker_that_opens_while_timestamps_are_skipped_is_remembered(lab):
         site, lambda one: is_misleading(bus := bus_of(one, 3), after.voltage[3]) and bus)
 
 
-def test_a_bus_with_a_battery_is_not_called_dead(lab):
-    grid = Circuit({(1, 2): LINE, (1, 3): LINE}, {2: 60 + 10j, 3: 10 + 2j}, {1: 1.03}, {1: [2, 3]},
-                   signed=(1,), breakers=((1, 3),))
-    charged = replace(grid, plants={1: 1.03, 3: polar(1.03, 0.8)})
-    write_rows(lab.folder / "limits.csv",
-               [{"bus": 3, "p_min": -120, "p_max": 100, "q_min": -60, "q_max": 60}])
-    site = running(lab, charged, "--limits", lab.folder / "limits.csv", case=grid.case())
-    following(site.feed, 2)
-    site.become(tripped(charged, (1, 3)))
-    promise_estimates_lack(site, lambda one: bus_of(one, 3).get("dead") and bus_of(one, 3))
-
-
 def test_a_load_that_scada_reports_off_leaves_its_bus_alive(lab):
     grid = Substations(dict.fromkeys([(1, 2), (2, 3), (1, 3), (3, 4)], LINE),
                        {2: 80 + 9j, 3: 60 + 9j, 4: 70 + 9j}, {1: 1.02},

@@ -254,6 +254,9 @@ Layout::Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, Revisio
     shunts_pu[bus] = model->network.buses[bus].shunt_pu;
     if (model->network.buses[bus].load_pu.real() < 0) may_have_source[bus] = 1;
   }
+  for (const grid::InjectionLimit& limit : model->limits) {
+    if (revision >= Revision::v0_5 && limit.p_max_mw > 0) may_have_source[limit.bus] = 1;
+  }
 }
 
 void mark_places(const Layout& layout, solver::FlagsView channels, Flags& marks) {

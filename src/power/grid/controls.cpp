@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "grid/topology.hpp"
+
 namespace meridian::grid {
 namespace {
 
@@ -12,8 +14,9 @@ Range holding(Range range, double setting) {
   return {std::min(range.least, setting), std::max(range.most, setting)};
 }
 
-// By bus: of low voltage, with no line, and with more generation than load.
-std::vector<bool> generator_terminals(const Network& network) {
+// By bus: of low voltage, with no line, and with generators of whose capacity its load takes at most that
+// share.
+std::vector<bool> generator_terminals(const Network& network, double load_share_max) {
   std::vector<double> capacities_pu(network.buses.size(), no_value);
   for (const Generator& generator : network.generators) {
     double& capacity_pu = capacities_pu[generator.bus];
@@ -23,7 +26,7 @@ std::vector<bool> generator_terminals(const Network& network) {
   std::vector<bool> terminals(network.buses.size());
   for (std::size_t bus = 0; bus < terminals.size(); ++bus) {
     terminals[bus] = network.buses[bus].base_kv < machine_kv_max &&
-                     capacities_pu[bus] >= network.buses[bus].load_pu.real();
+                     load_share_max * capacities_pu[bus] >= network.buses[bus].load_pu.real();
   }
   for (const Branch& branch : network.branches) {
     if (!branch.transformer) terminals[branch.from] = terminals[branch.to] = false;
@@ -40,7 +43,7 @@ bool is_vector_group(double shift_rad) {
 }  // namespace
 
 std::vector<TapChanger> find_tap_changers(const Network& network) {
-  const std::vector<bool> terminals = generator_terminals(network);
+  const std::vector<bool> terminals = generator_terminals(network, 1);
   std::vector<TapChanger> changers;
   for (BranchIndex index = 0; index < std::ssize(network.branches); ++index) {
     const Branch& branch = network.branches[index];
@@ -56,6 +59,37 @@ std::vector<TapChanger> find_tap_changers(const Network& network) {
       changers.push_back({index, holding(tap, branch.tap), holding(shift_rad, branch.shift_rad)});
   }
   return changers;
+}
+
+std::vector<BranchIndex> free_doubtful_taps(Network& network) {
+  // Wind and solar farms collect at 30 to 35 kV, and their transformers have tap changers.
+  constexpr double collector_kv_min = 30, auxiliary_share_max = 0.1;
+  const std::vector<bool> terminals = generator_terminals(network, auxiliary_share_max);
+  std::vector<bool> moves(network.branches.size());
+  for (const TapChanger& changer : find_tap_changers(network))
+    moves[changer.branch] = !changer.tap.is_fixed();
+  const Topology topology(network);
+  const auto kv = [&](BusIndex bus) { return network.buses[bus].base_kv; };
+  const auto is_fixed_at = [&](BusIndex end, BusIndex other) {
+    const bool is_star = network.buses[other].is_star();
+    if (kv(end) == 0) return false;
+    if (terminals[end] && kv(end) < collector_kv_min && (is_star || kv(other) > kv(end))) return true;
+    return is_tertiary(network.buses[end], network.buses[other]) &&
+           std::ranges::all_of(topology.ends_at(other), [&](const BranchEnd& winding) {
+             return winding.far_bus == end || kv(winding.far_bus) > kv(end);
+           });
+  };
+  std::vector<BranchIndex> fixed;
+  for (BranchIndex index = 0; index < std::ssize(network.branches); ++index) {
+    Branch& branch = network.branches[index];
+    if (!branch.transformer || branch.tap_range || moves[index]) continue;
+    if (is_fixed_at(branch.from, branch.to) || is_fixed_at(branch.to, branch.from)) {
+      fixed.push_back(index);
+    } else {
+      branch.tap_range = Range::around(branch.tap, default_tap_reach * branch.tap);
+    }
+  }
+  return fixed;
 }
 
 Range susceptance_range_pu(const Bus& bus) {

@@ -23,6 +23,11 @@ struct TapChanger {
 // generators' step-ups and tertiary windings, and so does a phase shift that no vector group explains.
 std::vector<TapChanger> find_tap_changers(const Network& network);
 
+// Those defaults fix some taps on little evidence, but stored models and their readers rest on them. So a
+// user's case is given the default range for each of those taps. Returns the branches that stay fixed by
+// default: each joins a machine's terminals to a higher voltage, or is the lowest of three windings.
+std::vector<BranchIndex> free_doubtful_taps(Network& network);
+
 // Of the imaginary part of `shunt_pu`, which it holds. By default a shunt may be off, or twice the model's.
 Range susceptance_range_pu(const Bus& bus);
 

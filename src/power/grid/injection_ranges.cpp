@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <map>
 
 namespace meridian::grid {
 namespace {
@@ -46,15 +47,43 @@ std::pair<double, double> overridden(double least, double most, double given_lea
           std::isnan(given_most) ? std::fmax(most, given_least) : given_most};
 }
 
-}  // namespace
-
-std::vector<InjectionRange> injection_ranges(const Model& model, std::optional<double> growth_pu) {
-  const Network& network = model.network;
-  if (!growth_pu) growth_pu = usual_load_growth_pu(network);
+// By bus.
+std::vector<InjectionRange> ranges_of_loads(const Network& network, LoadRule rule) {
+  const double growth_pu = rule == LoadRule::doubles ? 0 : usual_load_growth_pu(network);
+  std::map<double, double> largest_by_kv_pu;
+  double largest_pu = 0;
+  for (const Bus& bus : network.buses) {
+    double& at_kv_pu = largest_by_kv_pu[bus.base_kv];
+    at_kv_pu = std::max(at_kv_pu, std::abs(bus.load_pu.real()));
+    largest_pu = std::max(largest_pu, at_kv_pu);
+  }
+  std::vector<bool> generates(network.buses.size());
+  for (const Generator& generator : network.generators) generates[generator.bus] = true;
   std::vector<InjectionRange> ranges;
   ranges.reserve(network.buses.size());
-  for (const Bus& bus : network.buses)
-    ranges.push_back(range_of_load(bus.load_pu, bus.load_pu == 0.0 ? 0 : *growth_pu));
+  for (const Bus& bus : network.buses) {
+    constexpr double any = std::numeric_limits<double>::infinity();
+    const double at_kv_pu = largest_by_kv_pu[bus.base_kv];
+    if (bus.load_pu != 0.0) {
+      ranges.push_back(range_of_load(bus.load_pu, growth_pu));
+    } else if (bus.zero_injection || (generates[ranges.size()] && !bus.lists_load && largest_pu > 0) ||
+               rule != LoadRule::idle_ones_start) {
+      ranges.push_back(range_of_load(bus.load_pu, 0));
+    } else if (largest_pu == 0) {
+      ranges.push_back({{-any, -any}, {any, any}});
+    } else {
+      const double like_others_pu = generates[ranges.size()] ? 0 : at_kv_pu > 0 ? at_kv_pu : largest_pu;
+      ranges.push_back(range_of_load({}, std::max(growth_pu, like_others_pu)));
+    }
+  }
+  return ranges;
+}
+
+}  // namespace
+
+std::vector<InjectionRange> injection_ranges(const Model& model, LoadRule rule) {
+  const Network& network = model.network;
+  std::vector<InjectionRange> ranges = ranges_of_loads(network, rule);
   for (const Generator& generator : network.generators) {
     const InjectionRange own = range_of_generator(generator);
     ranges[generator.bus].least_pu += own.least_pu;
@@ -71,6 +100,38 @@ std::vector<InjectionRange> injection_ranges(const Model& model, std::optional<d
     most = {p_max, q_max};
   }
   return ranges;
+}
+
+void share_limits_with_feeders(Model& model, BranchIndex first) {
+  const Network& network = model.network;
+  std::map<BusIndex, InjectionLimit> limits;
+  for (const InjectionLimit& limit : std::exchange(model.limits, {})) limits.emplace(limit.bus, limit);
+  const std::vector<InjectionRange> usual = injection_ranges(model);
+  std::map<BusIndex, std::vector<BusIndex>> parts_by_bus;
+  for (const Branch& feeder : std::span(network.branches).subspan(first)) {
+    if (limits.contains(feeder.from) && !limits.contains(feeder.to) &&
+        !network.buses[feeder.to].zero_injection)
+      parts_by_bus.try_emplace(feeder.from, 1, feeder.from).first->second.push_back(feeder.to);
+  }
+  for (const auto& [bus, parts] : parts_by_bus) {
+    const InjectionLimit whole = limits[bus];
+    for (const BusIndex part : parts) {
+      Complex others_least_mva, others_most_mva;
+      for (const BusIndex other : parts) {
+        if (other == part) continue;
+        others_least_mva += usual[other].least_pu * network.base_mva;
+        others_most_mva += usual[other].most_pu * network.base_mva;
+      }
+      const Complex least_mva = usual[part].least_pu * network.base_mva;
+      const Complex most_mva = usual[part].most_pu * network.base_mva;
+      // A side that isn't given stays NaN, which is why it comes first. Tables read no minus zero.
+      limits[part] = {part, std::min(whole.p_min_mw - others_most_mva.real(), least_mva.real()) + 0.0,
+                      std::max(whole.p_max_mw - others_least_mva.real(), most_mva.real()) + 0.0,
+                      std::min(whole.q_min_mvar - others_most_mva.imag(), least_mva.imag()) + 0.0,
+                      std::max(whole.q_max_mvar - others_least_mva.imag(), most_mva.imag()) + 0.0};
+    }
+  }
+  for (const auto& [bus, limit] : limits) model.limits.push_back(limit);
 }
 
 std::optional<std::string> fault_in(const InjectionLimit& limit, const Network& network) {

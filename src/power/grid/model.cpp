@@ -113,6 +113,13 @@ void index_channels(Model& model) {
   }
 }
 
+void note_listed_loads(Network& network) {
+  for (Bus& bus : network.buses) bus.lists_load = false;
+  if (!network.equipment) return;
+  for (const Load& load : network.equipment->loads)
+    network.buses[network.equipment->nodes[load.node].bus].lists_load = true;
+}
+
 void check_limits(const Model& model) {
   BusIndex last = -1;
   for (const InjectionLimit& limit : model.limits) {
@@ -147,6 +154,7 @@ ModelPtr seal(Model model) {
   for (Channel& channel : model.channels) {
     if (!model.network.equipment || channel.node == channel.bus) channel.node = -1;
   }
+  if (!model.part) note_listed_loads(model.network);
   index_stations(model);
   index_channels(model);
   check_limits(model);

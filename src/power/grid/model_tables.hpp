@@ -13,7 +13,7 @@ struct TableFiles {
   std::filesystem::path channels;
   std::filesystem::path breakers;  // Empty if there is no such table.
   std::filesystem::path limits;    // The same.
-  std::filesystem::path ranges;    // The same. It is only read: what it says becomes part of the network.
+  std::filesystem::path ranges;    // The same. What it says becomes part of the network.
 };
 
 // Stations come out by increasing id, and each one's channels in the order of their rows. The model is
@@ -33,8 +33,9 @@ Model parse_model(Network network, const TableTexts& texts);
 // of zeros confirms the zero injection, and any other row ends it.
 void read_limits(const std::filesystem::path& file, Model& model);
 
-// ranges.csv alone. Its rows replace the ranges that the network has.
+// ranges.csv alone. Its rows replace the ranges that the network has, but carried ones only widen them.
 void read_ranges(Network& network, const std::filesystem::path& file);
+void write_ranges(const Network& network, const std::filesystem::path& file);  // As carried rows.
 
 // Branches are named by bus, to_bus and circuit. Reading these back gives the same model.
 TableTexts format_tables(const Model& model);

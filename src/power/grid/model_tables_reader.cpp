@@ -4,8 +4,8 @@
 
 #include "grid/channel_sums.hpp"
 #include "grid/file_precision.hpp"
-#include "grid/formats/case_builder.hpp"
 #include "grid/injection_ranges.hpp"
+#include "grid/limits_table.hpp"
 #include "grid/model_tables.hpp"
 #include "grid/table_names.hpp"
 #include "tables/text.hpp"
@@ -193,138 +193,32 @@ void read_breakers(CsvReader table, Model& model) {
   std::ranges::stable_sort(model.breakers, {}, &Breaker::station);
 }
 
-std::vector<InjectionLimit> limits_in(CsvReader table, Network& network) {
-  const BusNames buses(table, network);
-  const Column bus = table.column("bus"), p_min = table.column("p_min"), p_max = table.column("p_max"),
-               q_min = table.column("q_min"), q_max = table.column("q_max");
-  if (!p_min && !p_max && !q_min && !q_max)
-    table.fail("this table needs a column named p_min, p_max, q_min or q_max");
-  table.warn_of_unread_columns();
-  const auto limit_in = [&](Column column, double none) {
-    if (!table.has(column)) return no_value;
-    return table.keyword(column) == "none" ? none : table.quantity(column) + 0.0;  // Never minus zero.
-  };
-  std::vector<InjectionLimit> limits;
-  std::map<BusIndex, std::int64_t> lines;
-  while (table.next()) {
-    const InjectionLimit none = InjectionLimit::none(buses.bus_in(bus));
-    if (const auto [first, fresh] = lines.emplace(none.bus, table.line()); !fresh) {
-      table.fail("bus {} is already on line {}", table.text(bus), first->second);
-    }
-    const InjectionLimit limit{none.bus, limit_in(p_min, none.p_min_mw), limit_in(p_max, none.p_max_mw),
-                               limit_in(q_min, none.q_min_mvar), limit_in(q_max, none.q_max_mvar)};
-    Bus& limited = network.buses[limit.bus];
-    limited.zero_injection &=
-        limit.p_min_mw == 0 && limit.p_max_mw == 0 && limit.q_min_mvar == 0 && limit.q_max_mvar == 0;
-    limited.zero_injection_confirmed = limited.zero_injection;
-    if (limited.zero_injection) continue;
-    if (const auto fault = fault_in(limit, network)) table.fail("{}", *fault);
-    limits.push_back(limit);
-  }
-  std::ranges::sort(limits, {}, &InjectionLimit::bus);
-  return limits;
-}
-
-// Two columns, for the least and the most of one setting.
-class RangeColumns {
- public:
-  RangeColumns(const CsvReader& table, const std::string& setting, double unit)
-      : table_(table),
-        least_(table.column(setting + "_min")),
-        most_(table.column(setting + "_max")),
-        unit_(unit) {}
-
-  [[nodiscard]] bool is_given() const { return table_.has(least_) || table_.has(most_); }
-
-  // `sane` is in the table's unit, and `words` say it.
-  [[nodiscard]] Range around(double modelled, Range sane, std::string_view words) const {
-    if (table_.keyword(least_) == "fixed" && (!table_.has(most_) || table_.keyword(most_) == "fixed"))
-      return {modelled, modelled};
-    const auto value_in = [&](Column column) {
-      const double value = sane.most > 1000 ? table_.quantity(column) : table_.number(column);
-      if (value < sane.least || value > sane.most) table_.fail_cell(column, words);
-      return value * unit_;
-    };
-    const Range range{value_in(least_), value_in(most_)};
-    if (range.least > range.most) table_.fail_cell(most_, fmt::format("at least {}", table_.text(least_)));
-    if (range.is_fixed() && std::abs(range.least - modelled) > 1e-4)
-      table_.fail_cell(least_,
-                       fmt::format("the case's {:g}, as this setting doesn't move", modelled / unit_));
-    return range;
-  }
-
- private:
-  const CsvReader& table_;
-  Column least_, most_;
-  double unit_;
-};
-
-void read_range_rows(CsvReader table, Network& network) {
-  const PlaceColumns place(table, network);
-  const RangeColumns tap(table, "tap", 1), shift(table, "shift", to_radians(1)),
-      shunt(table, "shunt", 1 / network.base_mva);
-  table.warn_of_unread_columns();
-  std::map<const void*, std::int64_t> lines;
-  const auto set = [&](std::optional<Range>& setting, Range range) {
-    if (const auto [first, fresh] = lines.emplace(&setting, table.line()); !fresh)
-      table.fail("this range is already on line {}", first->second);
-    setting = range;
-  };
-  while (table.next()) {
-    if (shunt.is_given()) {
-      Bus& bus = network.buses[place.bus()];
-      set(bus.shunt_range_pu, shunt.around(bus.shunt_pu.imag(), {-1e5, 1e5}, "in Mvar"));
-    }
-    if (!tap.is_given() && !shift.is_given()) {
-      if (shunt.is_given()) continue;
-      table.fail("this row needs tap_min and tap_max, shift_min and shift_max, or shunt_min and shunt_max");
-    }
-    const BranchEnd end =
-        network.equipment && !place.names_an_end() ? place.named_branch_end() : place.branch_end();
-    Branch& branch = network.branches[end.branch];
-    if (end.end != End::from)
-      table.fail("the case has this branch's tap at bus {}, so give that as bus",
-                 network.buses[branch.from].number);
-    if (tap.is_given()) {
-      set(branch.tap_range, tap.around(branch.tap, {branch.tap / 2, branch.tap * 2},
-                                       fmt::format("a ratio like the case's {:g}, or fixed", branch.tap)));
-    }
-    if (shift.is_given())
-      set(branch.shift_range_rad, shift.around(branch.shift_rad, {-360, 360}, "in degrees"));
-  }
-  round_ranges_to_file_precision(network);
-}
-
 // `Sources` is TableFiles or TableTexts.
 template <class Sources, class Open>
 Model assemble_model(Network network, const Sources& sources, Open open) {
+  const auto first_new_feeder = static_cast<BranchIndex>(network.branches.size());
   Model model{.network = std::move(network)};
   model.stations = read_stations(open(sources.stations, "stations.csv", {"station"}));
   read_channels(open(sources.channels, "channels.csv", {"station", "channel", "kind"}), model);
   if (!sources.breakers.empty()) {
     read_breakers(open(sources.breakers, "breakers.csv", {"station", "bit"}), model);
   }
-  if (!sources.limits.empty())
+  if (!sources.limits.empty()) {
     model.limits = limits_in(open(sources.limits, "limits.csv", {"bus"}), model.network);
+    share_limits_with_feeders(model, first_new_feeder);
+  }
   return model;
 }
 
 }  // namespace
 
-void read_limits(const std::filesystem::path& file, Model& model) {
-  model.limits = limits_in(CsvReader(file, {"bus"}), model.network);
-}
-
-void read_ranges(Network& network, const std::filesystem::path& file) {
-  read_range_rows(CsvReader(file, {"bus"}), network);
-}
-
 Model read_model(Network network, const TableFiles& files) {
-  if (!files.ranges.empty()) read_ranges(network, files.ranges);
-  return assemble_model(
-      std::move(network), files,
-      [](const std::filesystem::path& path, const char* /*name*/,
-         const std::vector<std::string_view>& required) { return CsvReader(path, required); });
+  Model model =
+      assemble_model(std::move(network), files,
+                     [](const std::filesystem::path& path, const char* /*name*/,
+                        const std::vector<std::string_view>& required) { return CsvReader(path, required); });
+  if (!files.ranges.empty()) read_ranges(model.network, files.ranges);
+  return model;
 }
 
 Model parse_model(Network network, const TableTexts& texts) {

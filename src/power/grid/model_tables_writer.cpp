@@ -2,6 +2,7 @@
 #include "grid/channel_sums.hpp"
 #include "grid/equipment/feeders.hpp"
 #include "grid/file_precision.hpp"
+#include "grid/limits_table.hpp"
 #include "grid/model_tables.hpp"
 #include "grid/topology.hpp"
 #include "tables/csv_writer.hpp"
@@ -99,19 +100,6 @@ std::string format_breakers(const Model& model) {
     write_branch_end(table, model.network, breaker.branch, breaker.end);
     table.cell(breaker.closed_when ? 1 : 0);
     if (model.network.equipment) write_equipment(table, model.network, breaker.branch, breaker.end);
-    table.end_row();
-  }
-  table.finish();
-  return text;
-}
-
-std::string format_limits(const Model& model) {
-  std::string text;
-  CsvWriter table(CsvWriter::append_to(text), {"bus", "p_min", "p_max", "q_min", "q_max"});
-  for (const InjectionLimit& limit : model.limits) {
-    table.cell(model.network.buses[limit.bus].number);
-    for (const double value : {limit.p_min_mw, limit.p_max_mw, limit.q_min_mvar, limit.q_max_mvar})
-      std::isinf(value) ? table.cell("none") : table.cell(value);
     table.end_row();
   }
   table.finish();

@@ -49,6 +49,8 @@ struct Bus {
   // Model format 3. Of the imaginary part of `shunt_pu`; without one, the default of controls.hpp applies.
   std::optional<Range> shunt_range_pu;
   bool zero_injection_confirmed = false;  // Model format 3. The operator's word that nothing is connected.
+  // The case has a load here, if only of 0 MW. It isn't stored, so a sealed model has it from its equipment.
+  bool lists_load = false;
 
   // The middle of a three-winding transformer, which cases give a base of 1 kV.
   [[nodiscard]] bool is_star() const { return base_kv == 1 && zero_injection; }

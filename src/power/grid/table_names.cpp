@@ -9,6 +9,23 @@ namespace meridian::grid {
 BusNames::BusNames(const tables::CsvReader& table, const Network& network)
     : table_(table), network_(network), topology_(network) {}
 
+bool BusNames::is_outdated(const std::function<std::int32_t()>& find) const {
+  try {
+    if (is_carried()) find();
+    return false;
+  } catch (const Error& error) {
+    fmt::print(stderr, "meridian: {}; this carried row is left out\n", error.what());
+    return true;
+  }
+}
+
+void BusNames::yield_to_case(std::string_view what_it_has) const {
+  fmt::print(
+      stderr,
+      "meridian: {}: the case has {}, and this row yields to that unless you empty its cell under carried\n",
+      table_.where(), what_it_has);
+}
+
 const Directory& BusNames::directory() const {
   return directory_ ? *directory_ : directory_.emplace(network_);
 }

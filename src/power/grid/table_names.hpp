@@ -2,6 +2,8 @@
 
 // How the rows of users' tables name buses, nodes and branch ends.
 
+#include <functional>
+
 #include "grid/equipment/directory.hpp"
 #include "grid/equipment/feeders.hpp"
 #include "grid/topology.hpp"
@@ -22,6 +24,13 @@ class BusNames {
     return network_.equipment ? network_.equipment->nodes[node].bus : node;
   }
 
+  // `model export` carries what an earlier model knew in rows that yield to the case beside them. A model
+  // doesn't tell the operator's word from its case's, and the latter must not outlast that case.
+  [[nodiscard]] bool is_carried() const { return table_.has(carried_) && table_.yes_no(carried_); }
+  // Whether the row is carried, and `find` throws since the case lacks what it names. Both of these warn.
+  [[nodiscard]] bool is_outdated(const std::function<std::int32_t()>& find) const;
+  void yield_to_case(std::string_view what_it_has) const;
+
  protected:
   [[nodiscard]] std::vector<NodeIndex> nodes_in(tables::Column column) const;
   [[nodiscard]] const Directory& directory() const;
@@ -31,6 +40,7 @@ class BusNames {
   Topology topology_;
 
  private:
+  tables::Column carried_ = table_.column("carried");
   // Most tables need none of these, so each is made when it is first used.
   mutable std::optional<Directory> directory_;
   mutable std::unordered_map<std::int64_t, NodeIndex> nodes_by_number_;

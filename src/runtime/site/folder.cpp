@@ -166,11 +166,12 @@ void replace_file(const fs::path& file, std::string_view content) {
   fs::rename(draft, file);
 }
 
-grid::Model read_model_files(const fs::path& folder, const char* case_file, const grid::Network& earlier) {
+grid::Model read_model_files(const fs::path& folder, const char* case_file, const grid::Network& earlier,
+                             bool frees_taps) {
   const auto if_present = [&](const char* name) {
     return fs::exists(folder / name) ? folder / name : fs::path{};
   };
-  grid::ImportedCase imported = grid::import_case(folder / case_file);
+  grid::ImportedCase imported = (frees_taps ? grid::import_case : grid::read_stored_case)(folder / case_file);
   // A site's own grid.m was remarked on when it was made.
   if (std::string_view(case_file) != case_name) {
     if (const auto note = grid::note_on_mismatch(imported.network)) imported.notes.push_back(*note);

@@ -8,8 +8,11 @@ namespace meridian::estimation {
 namespace {
 
 void describe_buses(const grid::Model& source, Revision revision, InjectionModel& model) {
+  using enum grid::LoadRule;
   const std::vector<grid::InjectionRange> ranges =
-      revision >= Revision::v0_4 ? grid::injection_ranges(source) : grid::injection_ranges(source, 0);
+      grid::injection_ranges(source, revision >= Revision::v0_5   ? idle_ones_start
+                                     : revision == Revision::v0_4 ? small_ones_grow
+                                                                  : doubles);
   for (std::size_t bus = 0; bus < ranges.size(); ++bus) {
     const auto& [least, most] = ranges[bus];
     model.buses.push_back({ranges[bus], -source.network.buses[bus].load_pu});

@@ -46,7 +46,9 @@ TripDiagnosis::Pocket TripDiagnosis::pocket_at(BusIndex entrance, BusIndex acros
     if (bus == across || next == pocket_buses_max)
       return {.entrance = entrance, .cut_off = false, .live = true, .lost_another = pocket.lost_another};
     pocket.has_source |= layout_.may_have_source[bus] != 0;
-    pocket.has_load |= layout_.model->network.buses[bus].load_pu != 0.0;
+    const grid::Bus& place = layout_.model->network.buses[bus];
+    pocket.has_load |= place.load_pu != 0.0 || (layout_.revision >= Revision::v0_5 && !place.zero_injection &&
+                                                layout_.may_have_source[bus] == 0);
     if (const auto voltage = voltage_at(bus, Precision::rough))
       (std::norm(*voltage) > square(live_voltage_min_pu) ? pocket.live : pocket.shows_dead) = true;
     for (const grid::BranchEnd& end : layout_.topology.ends_at(bus)) {

@@ -41,6 +41,27 @@ Range susceptances_of(const Shunt& shunt) {
   return range;
 }
 
+// Several tap changers on one branch each reach out from its settings at import.
+void widen_ranges(Branch& branch, const Tap& tap) {
+  const auto [least, most] = std::ranges::minmax(tap.steps.values, {}, &TapStep::tap);
+  if (least.tap < most.tap) {
+    const Range so_far = branch.tap_range.value_or(Range::around(branch.tap, 0));
+    branch.tap_range = {so_far.least * least.tap / branch.tap, so_far.most * most.tap / branch.tap};
+  }
+  const auto [first, last] = std::ranges::minmax(tap.steps.values, {}, &TapStep::shift_rad);
+  if (first.shift_rad < last.shift_rad) {
+    const Range so_far = branch.shift_range_rad.value_or(Range::around(branch.shift_rad, 0));
+    branch.shift_range_rad = {so_far.least + first.shift_rad - branch.shift_rad,
+                              so_far.most + last.shift_rad - branch.shift_rad};
+  }
+}
+
+void widen_range(Bus& bus, const Shunt& shunt) {
+  const Range own = susceptances_of(shunt);
+  const Range so_far = bus.shunt_range_pu.value_or(Range{});
+  bus.shunt_range_pu = {so_far.least + own.least, so_far.most + own.most};
+}
+
 void move_tap(Branch& branch, const Tap& tap, std::int32_t step) {
   if (step == tap.steps.position) return;
   const TapStep& was = tap.steps.at(tap.steps.position);

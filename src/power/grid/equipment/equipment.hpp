@@ -150,6 +150,10 @@ class NodeNumbers {
 
 Range susceptances_of(const Shunt& shunt);  // In per unit, at any position, connected or not.
 
+// Each adds what one more device can do to the ranges that are stated so far.
+void widen_ranges(Branch& branch, const Tap& tap);
+void widen_range(Bus& bus, const Shunt& shunt);
+
 // Moves a branch from this tap changer's position at import to `step`, which it must have. The moves of
 // several tap changers on one branch combine.
 void move_tap(Branch& branch, const Tap& tap, std::int32_t step);

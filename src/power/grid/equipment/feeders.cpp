@@ -1,5 +1,6 @@
 #include "grid/equipment/feeders.hpp"
 
+#include "grid/controls.hpp"
 #include "grid/equipment/anchors.hpp"
 #include "grid/formats/case_builder.hpp"
 
@@ -26,11 +27,14 @@ class FeederBuilder {
     const BusIndex own = add_bus(
         host, kind, fmt::format("{}-{}", circuit_of(kind), network_.buses[host].number), circuit_of(kind));
     Bus& old = network_.buses[host];
-    if (kind == EquipmentKind::load) network_.buses[own].load_pu = std::exchange(old.load_pu, {});
+    if (kind == EquipmentKind::load) {
+      network_.buses[own].load_pu = std::exchange(old.load_pu, {});
+      old.lists_load = false;
+    }
     for (Generator& generator : network_.generators) {
       if (kind == EquipmentKind::generator && generator.bus == host) move(generator, own);
     }
-    settle(host, old.load_pu != Complex{});
+    settle(host, old.lists_load || old.load_pu != Complex{});
   }
 
   void add(Feeder feeder) {
@@ -136,10 +140,18 @@ class FeederBuilder {
 }  // namespace
 
 void add_feeders(Network& network, std::span<const Feeder> feeders) {
+  std::vector<bool> moved(network.branches.size());
+  for (const TapChanger& changer : find_tap_changers(network))
+    moved[changer.branch] = !changer.tap.is_fixed();
   FeederBuilder builder(network, feeders.size());
   for (const Feeder& feeder : feeders)
     network.equipment ? builder.add(feeder) : builder.add_at_bus(feeder.kind, feeder.index);
   builder.finish();
+  // A step-up stays one, though its generator has left its bus.
+  for (const TapChanger& changer : find_tap_changers(network)) {
+    Branch& branch = network.branches[changer.branch];
+    if (!moved[changer.branch] && !changer.tap.is_fixed()) branch.tap_range = Range::around(branch.tap, 0);
+  }
 }
 
 bool is_feeder(const Branch& branch) {

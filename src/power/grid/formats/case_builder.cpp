@@ -33,6 +33,7 @@ BusIndex CaseBuilder::add_bus(Bus bus) {
   if (!by_number_.emplace(bus.number, index).second) fail("bus {} is listed twice", bus.number);
   bus.name = clean_name(bus.name);
   bus.zero_injection = true;
+  bus.lists_load = false;
   buses.push_back(std::move(bus));
   return index;
 }
@@ -45,6 +46,7 @@ BusIndex CaseBuilder::bus_numbered(double number) const {
 
 void CaseBuilder::add_load(BusIndex bus, Complex power_pu) {
   network().buses[bus].load_pu += power_pu;
+  network().buses[bus].lists_load = true;
   network().buses[bus].zero_injection = false;
 }
 

@@ -76,7 +76,8 @@ class MatpowerWriter : TableWriter {
         "{\n";
     for (std::size_t index = 0; index < network_.buses.size(); ++index) {
       const Bus& bus = network_.buses[index];
-      const bool hidden = !bus.zero_injection && !plainly_injects[index] && bus.load_pu == Complex{};
+      const bool hidden =
+          !bus.zero_injection && (bus.lists_load || !plainly_injects[index]) && bus.load_pu == Complex{};
       row(bus.number, matlab_text(bus.name), bus.substation, bus.latitude_deg, bus.longitude_deg,
           hidden ? 1 : 0);
     }

@@ -207,21 +207,6 @@ class BusFinder {
     }
   }
 
-  // Several tap changers on one branch each reach out from its settings at import.
-  static void widen_ranges(Branch& branch, const Tap& tap) {
-    const auto [least, most] = std::ranges::minmax(tap.steps.values, {}, &TapStep::tap);
-    if (least.tap < most.tap) {
-      const Range so_far = branch.tap_range.value_or(Range::around(branch.tap, 0));
-      branch.tap_range = {so_far.least * least.tap / branch.tap, so_far.most * most.tap / branch.tap};
-    }
-    const auto [first, last] = std::ranges::minmax(tap.steps.values, {}, &TapStep::shift_rad);
-    if (first.shift_rad < last.shift_rad) {
-      const Range so_far = branch.shift_range_rad.value_or(Range::around(branch.shift_rad, 0));
-      branch.shift_range_rad = {so_far.least + first.shift_rad - branch.shift_rad,
-                                so_far.most + last.shift_rad - branch.shift_rad};
-    }
-  }
-
   void add_branches() {
     for (const Tap& tap : found_.taps) widen_ranges(found_.branches[tap.branch].branch, tap);
     equipment_.taps = std::move(found_.taps);
@@ -266,9 +251,7 @@ class BusFinder {
       } else if (sections.position == 0 && sections.has(1)) {
         sections.position = 1;  // Its breaker may be all that SCADA reports of it.
       }
-      const Range own = susceptances_of(shunt);
-      const Range so_far = bus.shunt_range_pu.value_or(Range{});
-      bus.shunt_range_pu = {so_far.least + own.least, so_far.most + own.most};
+      widen_range(bus, shunt);
       shunt.node = position_[shunt.node];
     }
     equipment_.shunts = std::move(found_.shunts);

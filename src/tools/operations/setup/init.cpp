@@ -62,16 +62,18 @@ grid::Model make_model(const InitOptions& options, std::vector<std::string>& not
     notes = std::move(imported.notes);
     if (const auto note = grid::note_on_mismatch(network)) notes.push_back(*note);
   }
-  if (!options.ranges.empty()) grid::read_ranges(network, options.ranges);
+  if (!options.ranges.empty() && (options.stations.empty() || options.substations))
+    grid::read_ranges(network, options.ranges);
   if (options.substations) grid::add_substations(network);
   grid::Model model =
       options.stations.empty()
           ? grid::place_stations(std::move(network), {.stations = options.station_count,
                                                       .signed_share = options.signed_share,
                                                       .seed = options.settings.seed})
-          : grid::read_model(std::move(network), {options.stations, options.channels, options.breakers});
+          : grid::read_model(std::move(network), {options.stations, options.channels, options.breakers,
+                                                  options.limits, options.ranges});
   require_no_sums(model);
-  if (!options.limits.empty()) grid::read_limits(options.limits, model);
+  if (!options.limits.empty() && options.stations.empty()) grid::read_limits(options.limits, model);
   cells::cut_into_cells(model.network, cell_count(options, model));
   const bool has_agents = !options.machines.empty() && !options.stations.empty();
   require_base_voltages(model,

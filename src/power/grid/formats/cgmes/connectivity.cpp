@@ -228,6 +228,11 @@ void Connectivity::read_solved_voltages() {
     }
   }
   for (std::size_t node = 0; node < buses.size(); ++node) {
+    if (buses[node] != nullptr) {
+      NodeIndex& chosen = by_bus_.emplace(buses[node], node).first->second;
+      if (found_.nodes[node].node.is_bus_bar && !found_.nodes[chosen].node.is_bus_bar)
+        chosen = static_cast<NodeIndex>(node);
+    }
     const Object* solved = voltages.only(buses[node], "SvVoltage.v");
     if (solved == nullptr || solved->number("SvVoltage.v") <= 0) continue;
     if (!std::exchange(is_solved_, true)) {
@@ -243,6 +248,11 @@ NodeIndex Connectivity::node_at(const Object& terminal) const {
   const auto found = by_terminal_.find(&terminal);
   if (found == by_terminal_.end()) terminal.fail("a transformer's winding takes this for a terminal");
   return found->second;
+}
+
+std::optional<NodeIndex> Connectivity::node_of_bus(const Object* bus) const {
+  const auto found = by_bus_.find(bus);
+  return found == by_bus_.end() ? std::nullopt : std::optional(found->second);
 }
 
 NodeIndex Connectivity::connect(const Object& terminal) {

@@ -22,6 +22,8 @@ class Connectivity {
   [[nodiscard]] NodeIndex node_at(const Object& terminal) const;
   // The same, but a disconnected terminal gets a node of its own behind an open switch.
   NodeIndex connect(const Object& terminal);
+  // One of a TopologicalNode's nodes, a bus bar if it has one. None if nothing is connected to it.
+  [[nodiscard]] std::optional<NodeIndex> node_of_bus(const Object* bus) const;
   // A node that the files lack, with the place and base voltage of another.
   NodeIndex add_node_beside(NodeIndex other, Label label);
 
@@ -44,7 +46,7 @@ class Connectivity {
   NodeBreakerCase& found_;
   CaseBuilder& builder_;
   std::vector<Connected> equipment_;
-  std::unordered_map<const Object*, NodeIndex> by_terminal_;
+  std::unordered_map<const Object*, NodeIndex> by_terminal_, by_bus_;
   ObjectList sources_;                                 // Of each node that the files have.
   std::unordered_map<const Object*, double> base_kv_;  // Of the base voltages that no file describes.
   std::optional<Backlinks> windings_;                  // By base voltage.

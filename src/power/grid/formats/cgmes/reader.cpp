@@ -94,6 +94,7 @@ class ModelReader {
           has_state_ || terminals.front()->has("ACDCTerminal.connected") || equipment->has("Switch.open");
       add(*equipment, terminals);
     }
+    for (const Object* injection : all_.of_type("SvInjection")) add_injection(*injection);
     nodes_.number_nodes();
     ImportedCase imported = build_buses(std::move(found_), builder_, fmt::format("CGMES {}", all_.version()));
     if (nodes_.is_solved()) {
@@ -210,7 +211,7 @@ class ModelReader {
   }
 
   [[nodiscard]] std::optional<Complex> solved_flow_pu(const Object& terminal) const {
-    const Object* solved = solved_flows_.only(&terminal, "SvPowerFlow.p");
+    const Object* solved = nodes_.is_solved() ? solved_flows_.only(&terminal, "SvPowerFlow.p") : nullptr;
     if (solved == nullptr) return std::nullopt;
     return Complex{solved->number("SvPowerFlow.p"), solved->number("SvPowerFlow.q")} / base_mva_;
   }
@@ -359,6 +360,23 @@ class ModelReader {
                             is_in_service(load) ? demand_pu_of(load, terminal, holder) : Complex{}});
   }
 
+  // What the solution has flowing into a bus from no equipment. Some writers give each bus one, for what
+  // their solver left over.
+  void add_injection(const Object& injection) {
+    constexpr double left_over_max_mva = 0.1;
+    const Complex mva{injection.number("SvInjection.pInjection", 0),
+                      injection.number("SvInjection.qInjection", 0)};
+    const std::optional<NodeIndex> node = nodes_.node_of_bus(injection.link("SvInjection.TopologicalNode"));
+    if (!node || std::abs(mva) <= left_over_max_mva) return;
+    const Node& place = found_.nodes[*node].node;
+    const std::string id = place.lasting_id() + "-injection";  // Its own mRID is new in each export.
+    const auto [row, fresh] = injections_.emplace(*node, found_.loads.size());
+    if (fresh) found_.loads.push_back({Label{id, place.label.name + " injection"}, *node});
+    found_.loads[row->second].power_pu -= mva / base_mva_;
+    builder_.set_subject(place.label);
+    builder_.note("an SvInjection, which stands for no equipment, became a load");
+  }
+
   // A target is of use only if it is for the generator's own voltage level.
   [[nodiscard]] double setpoint_pu_of(const Object& source, NodeIndex node) const {
     const Bus& bus = found_.nodes[node].bus;
@@ -402,7 +420,8 @@ class ModelReader {
   Backlinks solved_sections_{
       all_, {"SvShuntCompensatorSections"}, "SvShuntCompensatorSections.ShuntCompensator"};
   Backlinks solved_flows_{all_, {"SvPowerFlow"}, "SvPowerFlow.Terminal"};
-  std::vector<std::size_t> converters_;  // Among the generators.
+  std::vector<std::size_t> converters_;          // Among the generators.
+  std::map<NodeIndex, std::size_t> injections_;  // Among the loads.
   bool has_state_ = false;
   bool heeds_service_flags_ = true;
 };

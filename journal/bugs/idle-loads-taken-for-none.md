@@ -1,0 +1,22 @@
+# A load of 0 MW was taken for no load
+
+**Found by** a model testing with real files, and the battery by one testing values.
+
+**How it showed.** Honest loads were flagged as impossible, honest stations were excluded, and forged ones put buses outside their loose bounds.
+
+| Cause | Fix |
+|---|---|
+| A load of exactly 0 got limits of 0 to 0. | From revision 0.5 it may draw as much as the largest load at its voltage, and anything in a case with no loads. Beside a generator it may grow like a small load. |
+| A generator's feeder made a bus with such a load a zero injection. | The importers note that a load is listed, and grid.m keeps that. |
+| An unsolved SV file's flows of zero replaced the SSH file's loads. | Flows count only beside solved voltages. |
+| `SvInjection` wasn't read. | It becomes a load. |
+| A row of limits.csv stayed at the bus that its load had left for a feeder. | Each part gets what the row leaves it. Moving the row would be wrong if it stood for a battery at the bus. |
+| A source that only limits.csv gives didn't keep a bus from being called dead. | From revision 0.5 it does. |
+
+**Cost.** Loose bounds are wider near idle loads.
+
+**Tried.** Letting every plant's bus gain a small load. An attacker then reached only 45 to 47% of the generated grid's loose bounds, where a test asks for half.
+
+**What is left.** A stored model of buses and branches forgets an idle load beside a generator, so that load can't grow. A generator's feeder that is added to its exported grid.m still makes that bus an unconfirmed zero injection.
+
+**Tests.** The first five of `tests/lab/estimates/test_equipment.py`, `test_an_injection_that_only_the_sv_file_has_is_read` and `test_a_bus_with_a_battery_is_not_called_dead` fail without the fixes.
