@@ -278,10 +278,17 @@ def test_five_machines_are_restored_at_new_addresses(make_cluster, tmp_path):
     time.sleep(3)
     readings = cluster.run("export", *times).stdout
     cluster.run("backup", tmp_path / "backup")
+    # The backup's administrator is refused from here on.
+    cluster.run("credential renew", "admin")
+    cluster.run("credential retire")
+    assert "only its folder" in meridian("restore", tmp_path / "backup", tmp_path / "folder").stdout
+    assert "restore" not in meridian("audit", tmp_path / "folder", "--offline").stdout
     hosts = ",".join(f"m{n}=127.27.2.{n}" for n in range(1, 6))
     beside = meridian("restore", tmp_path / "backup", tmp_path / "second", "--host", hosts, check=False)
     assert "still running on m1, m2" in beside.stderr and not list(tmp_path.glob("second*"))
     cluster.run("credential renew", "store-1")
+    meridian("credential", "renew", tmp_path / "folder", "admin")
+    meridian("audit", tmp_path / "folder")
     cluster.close()
     original = cluster.folder.rename(tmp_path / "original")
 

@@ -2,53 +2,12 @@
 
 import json
 import shutil
-import time
 
 from asking import line, open_points, report, running, scada_api, topology
-from circuit import iso
 from harness import meridian, wait_for
 from lab import promise, soon
+from restoring import back_up, lose_and_restore
 from substations import mesh
-
-
-def back_up(site):
-    wait_for(lambda: site.run("backup", site.logs / "backup", check=False).returncode == 0, "a backup")
-
-
-def lose_and_restore(site):
-    site.kill(*site.nodes)
-    shutil.rmtree(site.folder)
-    meridian("restore", site.logs / "backup", site.folder)
-    site.start(*site.nodes)
-    site.wait_ready()
-
-
-def add_operator(site):
-    site.run("user add", "ana", "--role", "operator")
-    return shutil.copytree(site.folder / "bundles/users/ana", site.logs / "laptop")
-
-
-def test_a_user_who_was_added_after_the_backup_can_be_removed_from_the_restored_site(lab):
-    site = running(lab)
-    back_up(site)
-    laptop = add_operator(site)
-    lose_and_restore(site)
-    site.run("user add", "ana", "--role", "operator")
-    site.run("user remove", "ana")
-    time.sleep(2)
-    promise(not soon(lambda: meridian("switch", laptop, 1, 2, "open", check=False).returncode == 0, 10),
-            "the removed user has opened a line")
-
-
-def test_a_bundle_drops_the_changes_that_the_restored_site_lacks(lab):
-    site = running(lab)
-    laptop = add_operator(site)
-    back_up(site)
-    meridian("hold", laptop, "blizzard", "--from", iso(time.time() - 2), "--to", iso(time.time()))
-    lose_and_restore(site)
-    assert "blizzard" not in site.run("audit").stdout
-    done = meridian("audit", laptop, check=False)
-    promise(done.returncode or "blizzard" not in done.stdout, "it shows a hold that the site lacks")
 
 
 def test_a_restored_site_does_not_take_old_switch_positions_for_fresh(lab):

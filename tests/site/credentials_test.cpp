@@ -23,7 +23,7 @@ TEST(Credentials, ARemovalVoidsARenewalThatDidntKnowOfItInEitherOrder) {
     const SitePtr added = admit_change(
         removed, change_by(Role::administrator, 4, with_removals_noted(*removed, {again})), test_time);
     const SitePtr site = apply_changes(added, {unaware}, test_time);
-    EXPECT_EQ(site->revoked_serials, std::set<std::string>{"NEW"}) << renewal_sequence;
+    EXPECT_EQ(site->revoked_serials.named, std::set<std::string>{"NEW"}) << renewal_sequence;
     EXPECT_FALSE(authenticate_token(*site, "secret")) << renewal_sequence;
   }
 }

@@ -79,11 +79,14 @@ Key make_key() {
 
 // Lacks its issuer, extensions and signature.
 Certificate draft_certificate(EVP_PKEY* key, std::string_view unit, std::string_view name, Instant now,
-                              Duration life) {
+                              Duration life, std::uint32_t epoch = 0) {
   Certificate certificate(X509_new());
   X509* draft = certificate.get();
   X509_set_version(draft, X509_VERSION_3);
-  const Owned<BIGNUM, BN_free> serial(BN_bin2bn(random_secret().data(), 16, nullptr));
+  auto number = random_secret();
+  for (unsigned i = 0; epoch != 0 && i < sizeof epoch; ++i)
+    number[i] = static_cast<std::uint8_t>(epoch >> (24 - 8 * i));
+  const Owned<BIGNUM, BN_free> serial(BN_bin2bn(number.data(), 16, nullptr));
   BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(draft));
   ASN1_TIME_set(X509_getm_notBefore(draft), std::chrono::system_clock::to_time_t(now - backdating));
   ASN1_TIME_set(X509_getm_notAfter(draft), std::chrono::system_clock::to_time_t(now + life));
@@ -173,9 +176,9 @@ Bytes Holder::sign(ByteView message) const {
 }
 
 IssuedCredential Holder::issue(Role role, const std::string& name, const std::string& host, Instant now,
-                               Duration life) const {
+                               Duration life, std::uint32_t epoch) const {
   const Key key = make_key();
-  const Certificate certificate = draft_certificate(key.get(), to_string(role), name, now, life);
+  const Certificate certificate = draft_certificate(key.get(), to_string(role), name, now, life, epoch);
   Extensions extensions{{NID_basic_constraints, "critical,CA:FALSE"},
                         {NID_key_usage, "critical,digitalSignature"},
                         {NID_ext_key_usage, "clientAuth,serverAuth"},

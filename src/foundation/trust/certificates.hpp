@@ -36,9 +36,10 @@ class Holder {
   [[nodiscard]] Bytes sign(ByteView message) const;
 
   // For an authority. The credential serves as client and as server; `host`, if not empty, is the name or
-  // address at which clients may expect it.
+  // address at which clients may expect it. The serial number begins with `epoch`, unless that is 0.
   [[nodiscard]] IssuedCredential issue(Role role, const std::string& name, const std::string& host,
-                                       Instant now, Duration life = credential_life) const;
+                                       Instant now, Duration life = credential_life,
+                                       std::uint32_t epoch = 0) const;
 
  private:
   struct Parts;

@@ -25,7 +25,7 @@ void Roster::learn(site::GatewayList list, const site::GroupGateways& of_groups)
   if (list.changes < changes_known_ || list.gateways.empty()) return;
   changes_known_ = list.changes;
   list.gateways.insert(list.gateways.end(), of_groups.gateways.begin(), of_groups.gateways.end());
-  revoked_serials_.insert(list.revoked_serials.begin(), list.revoked_serials.end());
+  revoked_serials_.named.insert(list.revoked_serials.begin(), list.revoked_serials.end());
   if (std::ranges::is_permutation(in_turn_, list.gateways, {}, &Entry::gateway)) return;
   in_turn_.clear();
   for (const site::GatewayAddress& gateway : list.gateways) in_turn_.push_back({gateway});

@@ -12,8 +12,10 @@ inline nlohmann::json audit_entry(const site::Site& site, const site::Change& ch
                        {"user", change.by.user},          {"role", to_string(change.by.user_role)},
                        {"signer", change.by.signer.name}, {"serial", change.by.signer.serial},
                        {"note", change.by.note},          {"actions", nlohmann::json::array()}};
-  for (const site::Action& action : change.actions)
-    entry["actions"].push_back(site::describe(action, site.settings.rate));
+  for (const site::Action& action : change.actions) {
+    if (const std::string words = site::describe(action, site.settings.rate); !words.empty())
+      entry["actions"].push_back(words);
+  }
   if (const auto reason = site.history->void_changes.find(change.id);
       reason != site.history->void_changes.end()) {
     entry["void"] = reason->second;

@@ -81,8 +81,10 @@ bool ChangeClient::refresh_from(const site::NodeSpec& node, Duration timeout) {
   node::Session session(*site_, node, tls_);
   session.send(ListRequest{}, timeout);
   auto holdings = decode<Holdings>(session.receive(timeout));
-  std::set<Digest> lacking(holdings.saved.begin(), holdings.saved.end());
-  lacking.insert(holdings.unsaved.begin(), holdings.unsaved.end());
+  std::set<Digest> held(holdings.saved.begin(), holdings.saved.end());
+  held.insert(holdings.unsaved.begin(), holdings.unsaved.end());
+  std::set<Digest> lacking = held;
+  for (const site::ChangePtr& change : site_->history->lost_revocations) lacking.erase(change->id);
   for (const site::ChangePtr& change : site_->history->changes) lacking.erase(change->id);
   std::vector<site::ChangePtr> fetched;
   while (!lacking.empty()) {
@@ -99,8 +101,52 @@ bool ChangeClient::refresh_from(const site::NodeSpec& node, Duration timeout) {
     }
   }
   if (!fetched.empty()) site_ = site::apply_changes(site_, fetched, wall_clock());
+  if (holdings.current && site_->history->epoch && is_source(node.role)) {
+    if (!held.contains(site_->history->epoch->id)) {
+      throw OtherCopy(
+          "this folder is of the site as it was restored at {}, and {} is of another copy. Finish that "
+          "restore; or, "
+          "to go on with the copy that runs, restore the folder again or take a new bundle",
+          format_time(site_->history->epoch->by.issued), node.name);
+    }
+    set_aside_revocations_unknown_to(held);
+  }
   file(fetched);
   return holdings.current;
+}
+
+// They aren't in force just because this folder has them.
+void ChangeClient::set_aside_revocations_unknown_to(const std::set<Digest>& held) {
+  std::vector<site::ChangePtr> known = site_->history->changes, unknown;
+  for (const site::ChangePtr& lost : site_->history->lost_revocations)
+    (held.contains(lost->id) ? known : unknown).push_back(lost);
+  if (unknown.empty()) return;
+  const site::SitePtr with_them =
+      std::exchange(site_, site::apply_changes(site_->history->origin, known, wall_clock()));
+  for (const site::ChangePtr& lost : unknown) {
+    for (const site::RevokeCertificate& one : lost->all<site::RevokeCertificate>()) {
+      const std::string& serial = one.holder.serial;
+      if (with_them->revoked_serials.contains(serial) && !site_->revoked_serials.contains(serial) &&
+          serial != identity_.serial)
+        lost_revocations_.emplace_back(one);
+    }
+  }
+  for (const auto& [name, token] : site_->history->tokens) {
+    if (!with_them->history->tokens.contains(name)) lost_revocations_.emplace_back(site::RevokeToken{name});
+  }
+}
+
+void ChangeClient::repeat_lost_revocations() {
+  if (lost_revocations_.empty() || identity_.role != Role::administrator) return;
+  const Draft draft{std::exchange(lost_revocations_, {}),
+                    "revoked after the backup that the site was restored from"};
+  const Outcome outcome = submit(draft);
+  for (const site::Action& action : draft.actions) {
+    fmt::print(
+        stderr, "Note: the restore lost a change that this folder has: {}. {}.\n",
+        site::describe(action, site_->settings.rate),
+        outcome.result == Result::saved ? "It is in force again" : "It isn't saved yet: " + outcome.reason);
+  }
 }
 
 void ChangeClient::refresh() {
@@ -113,6 +159,8 @@ void ChangeClient::refresh() {
       try {
         if (refresh_from(node, timeout)) return void(last_helpful_ = node.id);
         out_of_touch.insert(node.name);
+      } catch (const OtherCopy&) {
+        throw;
       } catch (const Error& error) {
         if (first_cause.empty()) first_cause = error.what();
         silent.insert(node.name);
@@ -348,7 +396,12 @@ void finish_interrupted(const site::Site& site) {
 site::SitePtr open_current_site(const std::filesystem::path& folder) {
   site::SitePtr site = site::open_site(folder);
   ChangeClient change_client(site, site::user_credential(*site));
-  if (!change_client.try_refresh()) {
+  try {
+    change_client.refresh();
+    change_client.repeat_lost_revocations();
+  } catch (const OtherCopy&) {
+    throw;
+  } catch (const Error&) {
     fmt::print(stderr, "No node could confirm that this folder has the site's latest changes.\n");
   }
   return change_client.site();
@@ -358,6 +411,7 @@ ChangeClient open_change_client(const std::filesystem::path& folder) {
   const site::SitePtr site = site::open_site(folder);
   ChangeClient change_client(site, site::user_credential(*site));
   change_client.refresh();
+  change_client.repeat_lost_revocations();
   finish_interrupted(*change_client.site());
   return change_client;
 }

@@ -23,6 +23,11 @@ struct Overtaken : Error {
   using Error::Error;
 };
 
+// The folder has been restored from a backup, and the nodes that answer have not.
+struct OtherCopy : Error {
+  using Error::Error;
+};
+
 // Where a command, or a gateway's HTTP interface, reads and submits changes. Its calls block for up to
 // several seconds. One thread at a time.
 class ChangeClient {
@@ -43,6 +48,10 @@ class ChangeClient {
   // From that node alone, which may be a concentrator. One can withhold changes, but not forge them.
   bool try_refresh_from(const site::NodeSpec& node);
 
+  // An administrator's folder may have revocations that a restore has lost. This submits those that a refresh
+  // found.
+  void repeat_lost_revocations();
+
   // If the change was taken, site() has it afterwards.
   Outcome submit(const Draft& draft);
 
@@ -60,6 +69,7 @@ class ChangeClient {
                 const std::optional<Identity>& on_behalf_of, bool& may_be_taken);
   [[nodiscard]] std::vector<site::NodeSpec> nodes_to_try() const;
   bool refresh_from(const site::NodeSpec& node, Duration timeout);
+  void set_aside_revocations_unknown_to(const std::set<Digest>& held);
   void tell_banned(const site::Change& change) const;
   void tell_of_own_ban(const site::Change& change) const;
   void file(const std::vector<site::ChangePtr>& changes) const;
@@ -70,6 +80,7 @@ class ChangeClient {
   std::filesystem::path holder_file_;
   trust::Verifier authority_;
   Identity identity_;
+  std::vector<site::Action> lost_revocations_;
   NodeId last_helpful_ = 0;
   bool has_committed_ = false;
 };

@@ -40,14 +40,6 @@ bool is_at(const site::NodeSpec* node, const site::NodeSpec& place) {
          node->machine == place.machine;
 }
 
-bool only_revokes(const site::Change& change) {
-  return std::ranges::all_of(change.actions, [](const site::Action& action) {
-    return std::holds_alternative<site::RevokeCertificate>(action) ||
-           std::holds_alternative<site::RevokeToken>(action) ||
-           std::holds_alternative<site::RemoveHolder>(action);
-  });
-}
-
 Instant first_expiry_of_tokens(const site::Site& site) {
   Instant first = Instant::max();
   for (const auto& [name, token] : site.history->tokens) first = std::min(first, token.expires);
@@ -106,6 +98,7 @@ class Keeper final : public node::Node {
       current = site::keep_lengthened_retention(std::move(current), host_.disk());
     if (exchange_.is_blank()) recall_.note_blank_start();
     for (const site::ChangePtr& change : current->history->changes) exchange_.add(change);
+    for (const site::ChangePtr& change : current->history->lost_revocations) exchange_.add(change);
     adopt(now, with_view(std::move(current), self_, nullptr));
     advance(now);
   }

@@ -35,7 +35,7 @@ class StatusLinks {
   static void fail(Link& link, const std::string& cause);
 
   net::TlsPtr tls_;
-  std::set<std::string> revoked_serials_;
+  site::RevokedSerials revoked_serials_;
   net::Loop loop_;
   std::map<std::string, Link> links_;  // By name and address.
 };

@@ -14,7 +14,8 @@ GatewayList list_gateways(const Site& site) {
       list.gateways.push_back({node.name, node.host, node.link_port});
   }
   if (!site.history) return list;
-  list.changes = site.history->changes.size();
+  // A restored site may have fewer changes than its subscribers have seen the lost one make.
+  list.changes = (std::uint64_t{site.revoked_serials.epoch} << 20U) + site.history->changes.size();
   list.revoked_serials = site.history->revoked_gateway_serials;
   return list;
 }

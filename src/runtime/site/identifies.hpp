@@ -1,14 +1,13 @@
 #pragma once
 
-#include <set>
-
 #include "base/identity.hpp"
+#include "site/revoked_serials.hpp"
 
 namespace meridian::site {
 
 // Whether the other end of a dialled stream is that very node, with a credential still in force.
 inline bool identifies(const Identity& peer, Role role, std::string_view name,
-                       const std::set<std::string>& revoked_serials) {
+                       const RevokedSerials& revoked_serials) {
   return peer.role == role && peer.name == name && !revoked_serials.contains(peer.serial);
 }
 

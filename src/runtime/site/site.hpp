@@ -14,6 +14,7 @@
 #include "base/time.hpp"
 #include "grid/model.hpp"
 #include "site/release.hpp"
+#include "site/revoked_serials.hpp"
 #include "site/timetable.hpp"
 
 namespace meridian::site {
@@ -140,7 +141,7 @@ struct Site {
   Grouping grouping;
   Timetable models;
   std::vector<StationKey> station_keys;  // By station, then key id.
-  std::set<std::string> revoked_serials;
+  RevokedSerials revoked_serials;
   std::vector<Hold> holds;
   std::optional<Duration> longest_retention;  // At a store: see retention.hpp.
   // By station id. A large site keeps each region in one shard, so that a concentrator writes to only a few.

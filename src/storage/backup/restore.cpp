@@ -159,9 +159,6 @@ void restore_site_files(const BackupFolder& backup, std::span<const FileCopy> fi
       throw Error("the backup has no sound copy of the site's {}", file.source.name);
     }
   }
-  // The second line tells two restores of one backup apart.
-  write_file(folder / site::restored_name,
-             fmt::format("{}\n{}\n", format_time(backup.manifest().taken), format_time(wall_clock())));
 }
 
 void restore_data(const BackupFolder& backup, const site::Site& site,

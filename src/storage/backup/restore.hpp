@@ -7,7 +7,7 @@ namespace meridian::backup {
 
 enum class Secrets : std::uint8_t { left_out, included };
 
-// Writes the site's own folder, marked as restored. Without its secrets, it gets only the settings, models
+// Writes the site's own folder. Without its secrets, it gets only the settings, models
 // and changes. Throws Error if one of those has no sound copy, and leaves out any other such file.
 void restore_site_files(const BackupFolder& backup, std::span<const FileCopy> files,
                         const std::filesystem::path& folder, Secrets secrets, const OnDamage& on_damage);

@@ -122,6 +122,11 @@ int restore(const Options& options) {
                   : fmt::print("Restored {} as of {}.\n", fmt::join(nodes, " and "), taken);
   } else if (restored = operations::restore_site(folder, options.site, restoring); restored.is_trial) {
     fmt::print("Restored the site as of {}. Start it with `meridian up {}`.\n", taken, options.site.string());
+  } else if (restored.is_still_running) {
+    fmt::print(
+        "The site is still running, so only its folder was restored, as of {}.\n"
+        "To restore the site itself, stop it on every machine, remove this folder, and run this again.\n",
+        taken);
   } else {
     fmt::print(
         "Restored the site's folder as of {}. Before you start a machine, give it its data with\n"

@@ -9,6 +9,7 @@
 #include "node/session.hpp"
 #include "node/status_links.hpp"
 #include "operations/access/access.hpp"
+#include "operations/access/any_copy.hpp"
 #include "operations/access/authority.hpp"
 #include "operations/roster/rebalance.hpp"
 #include "operations/setup/machines.hpp"
@@ -380,8 +381,8 @@ class Doctor {
 };
 
 // The old nodes' credentials are revoked here, but they don't know it.
-std::set<std::string> find_old_site(site::Site site, std::span<const trust::CertificateFacts> in_force,
-                                    const net::TlsPtr& tls) {
+std::set<std::string> find_old_site(const site::Site& site,
+                                    std::span<const trust::CertificateFacts> in_force) {
   if (!std::filesystem::exists(site.folder / site::restored_name)) return {};
   std::vector<site::NodeSpec> former = site.history->origin->nodes;
   for (const site::ChangePtr& change : site.history->changes) {
@@ -392,9 +393,8 @@ std::set<std::string> find_old_site(site::Site site, std::span<const trust::Cert
   std::erase_if(former, [&](const site::NodeSpec& node) {
     return site.find_node(node.id) == nullptr || site.find_node(node.id)->host == node.host;
   });
-  site.revoked_serials.clear();
   std::set<std::string> hosts;
-  for (std::size_t i = 0; const json& answer : node::query_status(site, former, tls)) {
+  for (std::size_t i = 0; const json& answer : query_any_copy(site, former)) {
     const auto is_its_own = [&](const trust::CertificateFacts& facts) {
       return facts.identity.serial == answer.value("serial", "");
     };
@@ -414,7 +414,7 @@ Examination examine(const site::Site& site, const Credential& credential) {
                           .began = wall_clock()};
   examination.answers = node::query_status(site, site.nodes, tls);
   examination.ended = wall_clock();
-  examination.hosts_of_old_site = find_old_site(site, examination.certificates, tls);
+  examination.hosts_of_old_site = find_old_site(site, examination.certificates);
   examination.awaits_a_station = excuse_gateways(site, examination.answers);
   if (load_holder(credential.holder_file).facts().identity.role < Role::operator_) return examination;
   for (std::size_t i = 0; i < site.nodes.size(); ++i) {

@@ -3,8 +3,8 @@
 #include <fmt/ranges.h>
 
 #include "backup/restore.hpp"
-#include "node/status_links.hpp"
 #include "operations/access/access.hpp"
+#include "operations/access/any_copy.hpp"
 #include "operations/access/authority.hpp"
 #include "operations/access/bundles.hpp"
 #include "operations/access/lost_secrets.hpp"
@@ -12,6 +12,7 @@
 #include "operations/site_files.hpp"
 #include "site/folder.hpp"
 #include "site/gateway_list.hpp"
+#include "site/history/epoch.hpp"
 #include "site/history/history.hpp"
 #include "site/retention.hpp"
 
@@ -75,18 +76,22 @@ std::vector<std::string> restore_nodes(const backup::BackupFolder& backup, const
 
 // While addresses stay the same, no node can run twice. At new ones the restored nodes would be a second
 // site, with other estimates for the same timestamps, or would reach the first and have its nodes shut out.
-void require_stopped(const site::Site& site) {
-  const std::vector<nlohmann::json> answers =
-      node::query_status(site, site.nodes, std::make_shared<net::Tls>(site::user_credential(site)));
+bool is_still_running(const site::Site& site, const RestoreOptions& options) {
+  const std::vector<nlohmann::json> answers = query_any_copy(site, site.nodes);
   std::set<std::string> running;
+  bool is_in_touch = false;
   for (std::size_t i = 0; i < answers.size(); ++i) {
-    if (!answers[i].contains("error")) running.insert(site.nodes[i].machine);
+    if (answers[i].contains("error")) continue;
+    running.insert(site.nodes[i].machine);
+    is_in_touch |=
+        site.nodes[i].role != Role::concentrator && answers[i].value("/site/current"_json_pointer, false);
   }
-  if (!running.empty())
+  if (!running.empty() && !options.hosts.empty())
     throw Error(
         "the site is still running on {}: stop it there first, as two copies of a site must never run at "
         "once",
         fmt::join(running, ", "));
+  return is_in_touch;
 }
 
 // The backup may have been taken under another credential, as the folder's own user was removed or has none.
@@ -113,8 +118,19 @@ site::SitePtr record_change(const site::SitePtr& site, const changes::Draft& dra
   return changed;
 }
 
+void mark_as_restored(const site::Site& site, Instant backed_up) {
+  std::vector<std::string> serials;
+  for (const trust::CertificateFacts& facts : live_certificates(site))
+    serials.push_back(facts.identity.serial);
+  const Instant now = wall_clock();
+  site::write_change(*open_disk(site.folder / site::changes_name),
+                     *site::begin_epoch(site, backed_up, serials, now, signer_of_restore(site)));
+  // The second line tells two restores of one backup apart.
+  write_file(site.folder / site::restored_name,
+             fmt::format("{}\n{}\n", format_time(backed_up), format_time(now)));
+}
+
 void move_machines(const site::SitePtr& site, const std::map<std::string, std::string>& hosts) {
-  require_stopped(*site);
   changes::Draft removal, draft;
   std::vector<Applicant> applicants;
   for (const auto& [machine, host] : hosts) {
@@ -125,8 +141,6 @@ void move_machines(const site::SitePtr& site, const std::map<std::string, std::s
       if (node.machine != machine) continue;
       node.host = host;
       std::ranges::move(revocations_for(*site, node.name), std::back_inserter(removal.actions));
-      removal.actions.emplace_back(
-          site::RemoveHolder{node.name});  // It may have been renewed since the backup.
       draft.actions.emplace_back(site::PutNode{node});
       applicants.push_back(applicant_for(node));
     }
@@ -221,14 +235,21 @@ RestoredSite restore_site(const backup::BackupFolder& backup, const fs::path& fo
   const FileFaults faults = faults_in_site_files(backup);
   for (const auto& [name, fault] : faults) options.on_damage(fmt::format("In the backup, {}.", fault));
   RestoredSite restored;
+  const site::SitePtr as_backed_up = site::load_site(staged.path());
+  restored.is_trial = as_backed_up->trial;
+  // Only the folder has been lost. An epoch would void the site's later changes if it ever reached the nodes.
+  restored.is_still_running = !restored.is_trial && is_still_running(*as_backed_up, options);
+  if (restored.is_still_running) {
+    staged.put_in_place();
+    return restored;
+  }
+  mark_as_restored(*as_backed_up, backup.manifest().taken);
   reissue_lost_secrets(site::load_site(staged.path()), faults, restored);
   if (!options.hosts.empty()) move_machines(site::load_site(staged.path()), options.hosts);
   hold_the_archive(site::load_site(staged.path()), backup.manifest(), restored);
   const site::SitePtr site = site::load_site(staged.path());
-  if (!options.hosts.empty())
-    write_file(site->folder / site::gateways_name, site::format_gateway_list(*site));
+  write_file(site->folder / site::gateways_name, site::format_gateway_list(*site));
   make_restored_bundles(*site, options.on_damage);
-  restored.is_trial = site->trial;
   if (site->trial) restore_nodes(backup, *site, "", options);
   staged.put_in_place();
   return restored;

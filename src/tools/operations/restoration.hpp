@@ -17,6 +17,7 @@ struct RestoreOptions {
 
 struct RestoredSite {
   bool is_trial = false;
+  bool is_still_running = false;  // So the folder is just as it was backed up.
   std::vector<std::string>
       notes;  // Sentences on what it changed, and what the administrator is to do about that.
 };

@@ -173,6 +173,10 @@ struct Describer {
                        : *action.retention == 0s ? "for ever"
                                                  : fmt::format("for {} s", to_seconds(*action.retention)));
   }
+  std::string operator()(const BeginEpoch& action) const {
+    return "restore the site from its backup of " + format_time(action.backed_up);
+  }
+  std::string operator()(const KeepChanges& /*action*/) const { return ""; }
   std::string operator()(const NoteRestart& action) const { return "restart " + action.node; }
   std::string operator()(const NoteAuthority& action) const {
     return action.is_new ? "make a new authority" : "retire the older authorities";

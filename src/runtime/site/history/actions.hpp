@@ -295,13 +295,32 @@ struct AllowReports {
   MERIDIAN_FIELDS(token)
 };
 
+// The first change of a restored site: see epoch.hpp. Only a restore makes one.
+struct BeginEpoch {
+  static constexpr std::uint8_t kind = 80;
+  Instant backed_up;
+  MERIDIAN_FIELDS(backed_up)
+};
+
+// Beside it, as many of these two as it takes to list all that the backup had.
+struct KeepChanges {
+  static constexpr std::uint8_t kind = 81;
+  static constexpr std::size_t prints_max = 14;
+  std::vector<std::uint64_t> prints;
+  MERIDIAN_FIELDS(prints)
+};
+
+struct KeepCertificates : KeepChanges {
+  static constexpr std::uint8_t kind = 82;
+};
+
 using Action =
     std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard, SetDraining,
                  SetBanned, AddStationKey, EndStationKey, NoteCertificate, RevokeCertificate, GrantToken,
                  RevokeToken, AcknowledgeIncident, SetHold, ReleaseHold, NoteRestart, NoteMacSecret,
                  NoteAuthority, JoinCell, FinishUpgrade, EndModelChange, RemoveHolder, NoteRemovals,
                  ReleaseSpan, SetRetention, SetKindRetention, FoundGroup, KeepByGroup, PartGroups, JoinGroup,
-                 OrderSwitch, OrderTap, OrderDevice, AllowReports>;
+                 OrderSwitch, OrderTap, OrderDevice, AllowReports, BeginEpoch, KeepChanges, KeepCertificates>;
 
 // The name of a holder's file, as Site::credential_of takes it.
 inline std::string holder_name(const Identity& identity) {
@@ -320,7 +339,7 @@ Release release_needed(const Action& action);
 // Nothing unless the action changes the model, or is an order.
 std::optional<Slot> effective_slot(const Action& action);
 
-// For the audit record: "open 7-9 circuit 1 from 2027-01-05T12:00:00.000000Z".
+// For the audit record: "open 7-9 circuit 1 from 2027-01-05T12:00:00.000000Z". Empty for a mere list.
 std::string describe(const Action& action, SlotRate rate);
 
 // The first twelve digits, as users see a model's hash or a change's id.

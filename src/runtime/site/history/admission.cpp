@@ -104,6 +104,7 @@ class Judge {
   void operator()(const SetKindRetention& action) const {
     (*this)(SetRetention{action.retention.value_or(0s)});
   }
+  void operator()(const BeginEpoch& /*action*/) const { throw Error("a running site can't be restored"); }
   void operator()(const auto& /*other*/) const {}
 
  private:
@@ -205,6 +206,8 @@ SitePtr admit_change(const SitePtr& site, const ChangePtr& change, Instant now) 
           "the change is dated {}, and the cluster's time is {}", format_time(by.issued), format_time(now));
   require(by.sequence <= site->history->next_sequence() + sequence_gap_max,
           "the change is numbered far past the last one");
+  require(!site->history->epoch || by.sequence > site->history->epoch->by.sequence,
+          "the site has been restored from a backup, and this command didn't know: run it again");
   const bool revokes = std::ranges::all_of(change->actions, [](const Action& action) {
     return std::holds_alternative<RevokeCertificate>(action) || std::holds_alternative<RemoveHolder>(action);
   });

@@ -72,6 +72,13 @@ Change::Change(Bytes bytes) : record(std::move(bytes)) {
   signature = envelope.signature;
 }
 
+bool only_revokes(const Change& change) {
+  return std::ranges::all_of(change.actions, [](const Action& action) {
+    return std::holds_alternative<RevokeCertificate>(action) || std::holds_alternative<RevokeToken>(action) ||
+           std::holds_alternative<RemoveHolder>(action);
+  });
+}
+
 ChangePtr make_change(const Authorship& by, const std::vector<Action>& actions, const trust::Holder* holder) {
   std::vector<Bytes> encoded(actions.size());
   std::ranges::transform(actions, encoded.begin(), encode_action);

@@ -55,6 +55,9 @@ class Change {
 
 using ChangePtr = std::shared_ptr<const Change>;
 
+// Whether all its actions end certificates or tokens.
+bool only_revokes(const Change& change);
+
 // Without a holder the change is unsigned, which only a site in memory accepts.
 ChangePtr make_change(const Authorship& by, const std::vector<Action>& actions, const trust::Holder* holder);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "site/cell_view.hpp"
+#include "site/history/epoch.hpp"
 #include "site/history/rivals.hpp"
 #include "site/retention.hpp"
 #include "site/roster.hpp"
@@ -44,6 +45,17 @@ class Fold {
       if (const auto* acknowledgement = std::get_if<AcknowledgeIncident>(&action)) {
         history_.acknowledged_incidents.emplace(acknowledgement->incident, change);
       }
+    }
+  }
+
+  // After all the others. It ends only what was granted before it, however often that has been renewed since.
+  void add_lost_revocation(const Change& lost) {
+    for (const std::string& serial : still_revoked_by(lost, *history_.epoch))
+      site_.revoked_serials.named.insert(serial);
+    for (const auto& [name] : lost.all<RevokeToken>()) {
+      const auto token = history_.tokens.find(name);
+      if (token != history_.tokens.end() && first_grants_.at(token->second.digest) < lost.by.sequence)
+        history_.tokens.erase(token);
     }
   }
 
@@ -179,7 +191,7 @@ class Fold {
   // those after it must show that they knew.
   void apply(const RemoveHolder& action) {
     ++history_.removals[action.holder];
-    site_.revoked_serials.merge(serials_by_holder_[action.holder]);
+    site_.revoked_serials.named.merge(serials_by_holder_[action.holder]);
     history_.tokens.erase(action.holder);
   }
   [[nodiscard]] bool overlooks_a_removal(const std::string& holder) {
@@ -189,11 +201,11 @@ class Fold {
   void apply(const NoteCertificate& action) {
     history_.certificates.push_back(action);
     const std::string holder = holder_name(action.holder);
-    (overlooks_a_removal(holder) ? site_.revoked_serials : serials_by_holder_[holder])
+    (overlooks_a_removal(holder) ? site_.revoked_serials.named : serials_by_holder_[holder])
         .insert(action.holder.serial);
   }
   void apply(const RevokeCertificate& action) {
-    site_.revoked_serials.insert(action.holder.serial);
+    site_.revoked_serials.named.insert(action.holder.serial);
     if (action.holder.role == Role::gateway) history_.revoked_gateway_serials.push_back(action.holder.serial);
   }
   void apply(const NoteAuthority& action) {
@@ -209,6 +221,7 @@ class Fold {
       token.expires = std::min(token.expires, expiry_of_a_new_token());
   }
   void apply(const GrantToken& action) {
+    first_grants_.emplace(action.digest, change_->by.sequence);
     if (!overlooks_a_removal(action.name)) history_.tokens[action.name] = {action, expiry_of_a_new_token()};
   }
   void apply(const AllowReports& action) { history_.reporting_tokens.insert(action.token); }
@@ -233,6 +246,7 @@ class Fold {
   Site& site_;
   History& history_;
   std::map<std::string, std::set<std::string>> serials_by_holder_;
+  std::map<Digest, std::uint64_t> first_grants_;  // Each token's change's sequence number.
   // Of the change at hand.
   const Change* change_ = nullptr;
   NodeId last_id_before_ = 0;
@@ -264,12 +278,21 @@ SitePtr apply_changes(const SitePtr& site, const std::vector<ChangePtr>& more, I
   const auto history = std::make_shared<History>();
   history->origin = before != nullptr ? before->origin : site;
   std::vector<ChangePtr>& changes = history->changes;
-  if (before != nullptr) changes = before->changes;
+  if (before != nullptr) {
+    changes = before->changes;
+    std::ranges::copy(before->lost_revocations, std::back_inserter(changes));
+  }
   changes.insert(changes.end(), more.begin(), more.end());
   std::ranges::sort(changes, {}, [](const ChangePtr& change) {
     return std::tie(change->by.sequence, change->by.issued, change->id);
   });
   changes.erase(std::ranges::unique(changes, {}, &Change::id).begin(), changes.end());
+  for (const ChangePtr& change : changes) {
+    if (epoch_of(*change) > 0 && change->has_any<BeginEpoch>()) history->epoch = change;
+  }
+  if (history->epoch) history->lost_revocations = remove_foreign(*history->epoch, changes);
+  if (before != nullptr && history->epoch && (!before->epoch || before->epoch->id != history->epoch->id))
+    before = nullptr;  // Nothing of it need hold.
 
   const auto next = std::make_shared<Site>(*history->origin);
   for (const NodeSpec& node : next->nodes) history->last_node_id = std::max(history->last_node_id, node.id);
@@ -277,6 +300,11 @@ SitePtr apply_changes(const SitePtr& site, const std::vector<ChangePtr>& more, I
   history->overruled = find_overruled(*next, changes);
   Fold fold(*next, *history);
   for (const ChangePtr& change : changes) fold.add(change);
+  for (const ChangePtr& change : history->lost_revocations) fold.add_lost_revocation(*change);
+  if (history->epoch) {
+    next->revoked_serials.on_record = certificates_on_record(*history->epoch, history->certificates);
+    next->revoked_serials.epoch = epoch_of(*history->epoch);
+  }
   // A store may have lengthened it: see keep_lengthened_retention().
   if (const auto change = retention_change(*history);
       change && before != nullptr && change == retention_change(*before))

@@ -19,6 +19,8 @@ struct Token : GrantToken {
 struct History {
   SitePtr origin;                  // As the folder's files give it.
   std::vector<ChangePtr> changes;  // By sequence, then time, then id.
+  ChangePtr epoch;                 // The last of them that a restore began with, if any: see epoch.hpp.
+  std::vector<ChangePtr> lost_revocations;  // Foreign to that epoch, and honoured all the same.
   std::map<Digest, std::string>
       void_changes;  // With the reason: each clashed with one made at the same time.
   std::set<std::string, std::less<>> overruled;   // Ids in hexadecimal, also of changes that it lacks.

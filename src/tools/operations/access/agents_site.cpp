@@ -49,7 +49,12 @@ site::ChangePtr agents_change(const site::Site& site, const std::vector<StationI
       if (revocation != nullptr && revocation->holder.role == Role::concentrator) actions.push_back(action);
     }
   }
-  return site::make_change({.sequence = site.history->next_sequence()}, actions, nullptr);
+  site::Authorship by{.sequence = site.history->next_sequence()};
+  if (site.history->epoch) {  // Those that the lost site left may revoke what is now in force.
+    by.signer.role = Role::administrator;
+    actions.push_back(site.history->epoch->actions.front());
+  }
+  return site::make_change(by, actions, nullptr);
 }
 
 }  // namespace

@@ -37,7 +37,8 @@ std::vector<trust::IssuedCredential> issue_credentials(const site::Site& site,
   for (std::size_t first = 0; first < threads; ++first) {
     shares.push_back(std::async(std::launch::async, [&, first] {
       for (std::size_t i = first; i < applicants.size(); i += threads) {
-        issued[i] = authority.issue(applicants[i].role, applicants[i].name, applicants[i].host, now);
+        issued[i] = authority.issue(applicants[i].role, applicants[i].name, applicants[i].host, now,
+                                    trust::credential_life, site.revoked_serials.epoch);
       }
     }));
   }

@@ -165,7 +165,7 @@ void hide_from_first_release(changes::Draft& draft, const grid::Model& model) {
 
 // "add-stations-17" for a change's first model, and "add-stations-17-2" for its second.
 std::string name_of_model(const site::Site& site, std::string_view purpose, std::size_t index) {
-  return fmt::format("{}-{}{}", purpose, site.history->next_sequence(),
+  return fmt::format("{}-{}{}", purpose, static_cast<std::uint32_t>(site.history->next_sequence()),
                      index == 0 ? "" : fmt::format("-{}", index + 1));
 }
 

@@ -1,0 +1,32 @@
+#pragma once
+
+// A restore forks a site. What the lost site made after its backup bears the same authority's signature, and
+// lives on in bundles. So the restored site's first change begins an epoch, and lists all the changes and
+// certificates that the backup had. Any other from before the epoch is foreign, and counts for nothing.
+//
+// An epoch's number is the upper half of its changes' sequence numbers, so they sort after all that the lost
+// site can have made. It is the restore's time in seconds, so a second restore of one backup outranks the
+// first.
+
+#include "site/history/change.hpp"
+
+namespace meridian::site {
+
+inline std::uint32_t epoch_of(const Change& change) { return change.by.sequence >> 32U; }
+
+// The first change of a site that has just been read from its backup.
+ChangePtr begin_epoch(const Site& site, Instant backed_up, const std::vector<std::string>& serials_in_force,
+                      Instant now, const trust::Holder& administrator);
+
+// Takes the foreign changes out of `in_order`, and returns those of them that only revoke credentials.
+std::vector<ChangePtr> remove_foreign(const Change& epoch, std::vector<ChangePtr>& in_order);
+
+// Which certificates such a change still ends. A renewal's new certificate is foreign, so the old one must
+// stand wherever the site can't run without it: at nodes, at stations, and with whoever restored it.
+std::vector<std::string> still_revoked_by(const Change& lost, const Change& epoch);
+
+// For RevokedSerials. Null if the epoch lists none, as in an agents' bundle.
+std::shared_ptr<const std::set<std::uint64_t>> certificates_on_record(const Change& epoch,
+                                                                      std::span<const NoteCertificate> noted);
+
+}  // namespace meridian::site
