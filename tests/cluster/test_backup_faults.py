@@ -1,5 +1,6 @@
 """No run makes a backup worse, a sound one restores, and the restored site keeps what it was given."""
 
+import csv
 import fcntl
 import random
 import shutil
@@ -27,8 +28,12 @@ def restore(cluster, backup):
     return done
 
 
+def times_of(window):
+    return [datetime.fromtimestamp(one * 512 / RATE - 0.001, timezone.utc) for one in (window, window + 1)]
+
+
 def frames(cluster, window):
-    times = (datetime.fromtimestamp(one * 512 / RATE - 0.001, timezone.utc) for one in (window, window + 1))
+    times = times_of(window)
     return without_paths(cluster.run("export", *span(*times), "--format", "frames", check=False).stdout)[1:]
 
 
@@ -37,6 +42,7 @@ def with_a_window(make_cluster):
     """A running site, and a full window that has its receipt."""
     cluster = make_cluster("--grid", ROOT / "examples/five-buses/grid.raw", "--rate", RATE)
     cluster.up()
+    time.sleep(1)  # Frames are due, and none comes.
     cluster.simulate()
     cluster.wait_ready()
     wait_caught_up(cluster)
@@ -185,3 +191,21 @@ def test_frames_under_keys_from_after_the_backup_wait(make_site, make_device, tm
     rotate()
     for station in 1, 2:
         expect_archived(cluster, station, device.rate, under_lost_keys)
+
+
+def test_one_restored_store_brings_no_doubt_to_a_healthy_site(with_a_window, tmp_path):
+    cluster, window = with_a_window
+    made = datetime.fromtimestamp((cluster.folder / "meridian.toml").stat().st_mtime, timezone.utc)
+    with_a_gap = "completeness", *span(made, times_of(window)[0])
+    before = cluster.run(*with_a_gap).stdout
+    [station] = csv.DictReader(before.splitlines())
+    assert int(station["present"]) < int(station["due"])
+    cluster.run("backup", tmp_path / "backup")
+    meridian("restore", tmp_path / "backup", tmp_path / "trial")
+    cluster.kill("store-1")
+    shutil.rmtree(cluster.data_folder("store-1"))
+    (tmp_path / "trial/data/store-1").rename(cluster.data_folder("store-1"))
+    cluster.start("store-1")
+    wait_caught_up(cluster)
+    cluster.wait_ready()
+    assert cluster.run(*with_a_gap).stdout == before

@@ -135,7 +135,6 @@ void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
   own.doubted = doubts->spans();
   Statement& statement = statements_.own();
   if (statements_.has_three_old_disks(shard) && !own.doubted.empty()) on_wipe(own.doubted.back().until);
-  if (statement.is_restored) add_spans(own.doubted, statement.restored);
   if (statements_.is_own_disk_lost(shard)) statement.lost_before = statement.began_before;
   if (!have_three_run_throughout(shard)) {
     own.at_risk = statements_.at_stake_in(shard).spans();
@@ -143,10 +142,30 @@ void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
   }
   own.is_sure = own.was_sure = true;
   if (unsure_shards().empty()) {
+    if (statement.is_restored) judge_restore();
     statement.is_intact = true;
     statement.was_mistaken = statement.is_restored = statement.is_known_old = false;
   }
   next_saving_ = {};
+}
+
+// A backup never vouches for its last window. So if that isn't doubted, three disks have outlasted the
+// backup, and only this one was restored. The site then lacks nothing.
+void Coverage::judge_restore() {
+  Statement& own = statements_.own();
+  const auto doubts_the_last = [&](const ShardStatement& shard) {
+    return own.restored.empty() || WindowSet(shard.doubted).contains(own.restored.back().until - 1);
+  };
+  if (std::ranges::any_of(own.shards, doubts_the_last)) {
+    for (std::size_t shard = 0; shard < own.shards.size(); ++shard) {
+      if (own.shards[shard].is_sure) add_spans(own.shards[shard].doubted, own.restored);
+    }
+    return;
+  }
+  own.restored.clear();
+  for (const auto& [store, other] : statements_.all()) {
+    if (!other.is_restored) add_spans(other.restored, own.restored);
+  }
 }
 
 // Since this store's disk was written. Then it doesn't matter how old that is.
@@ -301,7 +320,7 @@ void Coverage::hear(const Statement& statement) {
   for (std::size_t shard = 0; shard < statement.shards.size(); ++shard)
     add_spans(statement.shards[shard].doubted, statements_.own().shards[shard].doubted);
   on_wipe(statement.wiped_until);
-  add_spans(statement.restored, statements_.own().restored);
+  if (!statement.is_restored) add_spans(statement.restored, statements_.own().restored);
 }
 
 void Coverage::hear(const archive::Trails& trails) {

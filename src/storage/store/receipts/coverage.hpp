@@ -69,6 +69,7 @@ class Coverage {
   void hear(const archive::Trails& trails);
   void hear(const Statement& statement);
   void owe(const WindowSet& windows);
+  void judge_restore();
   void try_to_be_sure(std::size_t shard, const WindowSet& unkept);
   void tell(node::Peer peer);
   void tell_stores();
