@@ -1,10 +1,9 @@
 """Open bugs of a site that has been restored from its backup."""
 
 import json
-import shutil
 
 from asking import line, open_points, report, running, scada_api, topology
-from harness import meridian, wait_for
+from harness import wait_for
 from lab import promise, soon
 from restoring import back_up, lose_and_restore
 from substations import mesh
@@ -28,15 +27,3 @@ def test_a_restored_site_does_not_take_old_switch_positions_for_fresh(lab):
                 and [one for one in open_points(api) if one["quality"] == "good"])
 
     promise(not (old := soon(passes_for_fresh, 20)), old)
-
-
-def test_a_restore_of_a_machine_that_stopped_between_its_folders_runs_again(lab):
-    site, data = lab.wired(), lab.folder / "data"
-    machine, other = (site.nodes[name]["machine"] for name in ("store-1", "estimator-1"))
-    site.config.write_text(site.config.read_text().replace(f'machine = "{other}"', f'machine = "{machine}"'))
-    back_up(site.begin())
-    words = "restore", site.logs / "backup", data, "--machine", machine
-    meridian(*words)
-    shutil.rmtree(data / "store-1")
-    done = meridian(*words, check=False)
-    promise(done.returncode == 0, done.stderr)

@@ -54,23 +54,46 @@ class StagedFolder {
   std::optional<FileSystemSync> file_system_;
 };
 
+// What a restore leaves in a node's folder, to know it again. A node adds files as soon as it starts.
+constexpr const char* stamp_name = ".restored";
+std::string stamp_for(const fs::path& folder, const backup::Manifest& manifest,
+                      const RestoreOptions& options) {
+  std::vector<std::string> names = open_disk(folder)->list();
+  std::erase(names, stamp_name);
+  return to_hex(sha256(as_bytes(fmt::format("{} {} {} {}", to_hex(manifest.site), format_time(manifest.taken),
+                                            options.from == Instant{}, fmt::join(names, "/")))));
+}
+
 // Of every machine, if none is named.
 std::vector<std::string> restore_nodes(const backup::BackupFolder& backup, const site::Site& site,
                                        const std::string& machine, const RestoreOptions& options) {
   std::map<std::string, StagedFolder> staged;
   std::map<NodeId, fs::path> folders;
+  std::vector<std::string> names;
   for (const site::NodeSpec& node : site.nodes) {
-    if ((machine.empty() || node.machine == machine) &&
-        (node.role == Role::store || node.role == Role::estimator))
-      folders[node.id] = staged.try_emplace(node.name, site.data_folder(node)).first->second.path();
+    if ((!machine.empty() && node.machine != machine) ||
+        (node.role != Role::store && node.role != Role::estimator))
+      continue;
+    names.push_back(node.name);
+    const fs::path place = site.data_folder(node);
+    const std::string stamp = site::read_marker(place / stamp_name);
+    if (stamp.empty() || stamp != stamp_for(place, backup.manifest(), options))
+      folders[node.id] = staged.try_emplace(node.name, place).first->second.path();
   }
+  // Its options may differ, or the backup may have been mended since, so a finished restore mustn't pass for
+  // a new one.
+  if (staged.empty() && !names.empty())
+    throw Error(
+        "{} has been restored already, and a restore replaces nothing: to do it anew, move its data away "
+        "first",
+        machine);
   backup::restore_data(backup, site, folders, archive::window_of(site.slot_at(options.from)),
                        options.on_damage);
-  std::vector<std::string> names;
   for (const auto& [name, folder] : staged) {
+    write_file(folder.path() / stamp_name, stamp_for(folder.path(), backup.manifest(), options));
     folder.put_in_place();
-    names.push_back(name);
   }
+  std::ranges::sort(names);
   return names;
 }
 

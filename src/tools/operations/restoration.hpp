@@ -2,7 +2,7 @@
 
 // Both calls write under other names, and rename their folders once everything is synced. So one that is cut
 // short leaves nothing that a node would start on, and can be run again. They replace nothing: they throw
-// Error if a folder that they would fill isn't empty.
+// Error if a folder that they would fill isn't empty, unless a run that was cut short has finished it.
 
 #include "backup/backup_folder.hpp"
 #include "site/site.hpp"

@@ -71,7 +71,7 @@ def test_a_lost_revocation_that_turns_up_is_honoured_and_stops_no_node(lab, plac
     back_up(site)
     site.run("user remove", "ana", "board")
     site.run("credential renew", "store-1", "admin")
-    wait_for(lambda: site.run("credential retire", check=False).returncode == 0, "the old certificates to end")
+    wait_for(lambda: site.run("credential retire", check=False).returncode == 0, "the old ones to end")
     assert gets_in(deputy)
     lose_and_restore(site)
     assert gets_in(laptop) and "board" in site.run("user list").stdout
@@ -80,8 +80,8 @@ def test_a_lost_revocation_that_turns_up_is_honoured_and_stops_no_node(lab, plac
         own = set((site.folder / "changes").iterdir())
         shutil.copytree(deputy / "changes", site.folder / "changes", dirs_exist_ok=True)
         site.start(*site.nodes)
-        wait_for(lambda: all(len(list(site.folder.glob(f"data/{name}/change-*"))) > len(own) for name in site.nodes),
-                 "the nodes to read them")
+        wait_for(lambda: all(len(list(site.folder.glob(f"data/{name}/change-*"))) > len(own)
+                             for name in site.nodes), "the nodes to read them")
         for file in set((site.folder / "changes").iterdir()) - own:
             file.unlink()
         site.wait_ready()
@@ -101,3 +101,18 @@ def test_a_restored_folder_voids_nothing_of_a_site_that_runs_on(lab):
         done = meridian(command[0], site.logs / "copy", *command[1:], check=False)
         assert done.returncode == 1 and "another copy" in done.stderr
     assert gets_in(laptop)
+
+
+def test_a_restore_of_a_machine_that_stopped_between_its_folders_runs_again(lab):
+    site, data = lab.wired(), lab.folder / "data"
+    machine, other = (site.nodes[name]["machine"] for name in ("store-1", "estimator-1"))
+    site.config.write_text(site.config.read_text().replace(f'machine = "{other}"', f'machine = "{machine}"'))
+    back_up(site.begin())
+    words = "restore", site.logs / "backup", data, "--machine", machine
+    meridian(*words)
+    shutil.rmtree(data / "store-1")
+    done = meridian(*words, check=False)
+    promise(done.returncode == 0, done.stderr)
+    shutil.rmtree(data / "store-1")
+    (data / "estimator-1/changes-fetched").touch()
+    assert "replaces nothing" in meridian(*words, check=False).stderr
