@@ -260,12 +260,27 @@ TEST(PlainFrames, OnAFullDiskTheyWaitInMemoryAndThatShows) {
   EXPECT_EQ(site.count("saved"), frames);
 }
 
-TEST(PlainFrames, ThoseThatNoStoreWillEverTakeAreGivenUpAndCounted) {
-  PlainSite site(1);
-  auto without = std::make_shared<site::Site>(*site.region.site);
-  std::ranges::find(without->nodes, site.host().self(), &site::NodeSpec::id)->banned = true;
+void set_banned(PlainSite& site, bool banned) {
+  auto next = std::make_shared<site::Site>(*site.region.site);
+  std::ranges::find(next->nodes, site.host().self(), &site::NodeSpec::id)->banned = banned;
   for (world::SimulatedHost* store : site.region.hosts[Role::store])
-    store->node().on_site(site.region.world.now(), without);
+    store->node().on_site(site.region.world.now(), next);
+}
+
+TEST(PlainFrames, ThoseThatStoresRefuseForLongAreKeptWhileThereIsRoom) {
+  PlainSite site(1);
+  set_banned(site, true);
+  site.stream(0s, 100ms);
+  EXPECT_FALSE(site.drain(16min));
+  set_banned(site, false);
+  EXPECT_TRUE(site.drain(1min));
+  EXPECT_EQ(site.count("saved"), 6);
+}
+
+TEST(PlainFrames, ThoseThatNoStoreWillEverTakeAreGivenUpAndCountedOnAFullDisk) {
+  PlainSite site(1);
+  set_banned(site, true);
+  site.host().disk().full = true;
   site.stream(0s, 100ms);
   EXPECT_TRUE(site.drain(16min));
   EXPECT_EQ(site.saver().take_losses()[1], 6);

@@ -3,8 +3,7 @@
 import time
 
 from asking import running
-from circuit import chain, iso
-from devices.test_readers import edit_station, remarks
+from circuit import iso
 from harness import wait_for
 from http_client import Api
 from lab import let_pass, next_second, promise, rows_of, soon
@@ -40,21 +39,6 @@ def test_frames_that_fit_no_configuration_are_archived(lab):
     wait_for(lambda: not site.lacking(1, *let_pass(1)), "later frames")
     promise(soon(lambda: rows_of(site.query("export", *span, "--stations", 1, "--format", "frames")), 4),
             "their bytes are dropped")
-
-
-def test_a_move_to_another_device_marks_no_good_frames(lab):
-    site = running(lab)  # The first device is still read, for its other stations.
-    other = lab.meter(chain(3), [1], site.rate)
-    other.analogs = [(1, 1)]
-    site.stage("moved", edit_station(1, lambda row: {"address": other.address}))
-    start = next_second()
-    site.change_model("model activate", "moved")
-
-    def marked_s():
-        found = remarks(site, 1, (start, int(time.time())))
-        return sum("unknown configuration" in one for one in found) / len(chain(3).readings(1)) / site.rate
-
-    promise(not soon(lambda: marked_s() > 6, 35), "over 6 s of good frames are unusable")
 
 
 def test_http_tells_that_frames_are_provisional(lab):

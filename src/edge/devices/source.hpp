@@ -10,6 +10,9 @@ struct WantedStation {
   std::optional<std::uint16_t> pmu_id;  // Its id in the stream, if not the same.
   std::string acronym;                  // Or, in lower case, that of its device at an STTP publisher.
   int rate = 0;                         // There, its frames a second, if the model states them.
+  // These keep its sightings apart from those of a device or PMU that it had before.
+  std::uint16_t device_tag = 0;
+  std::optional<std::uint16_t> first_pmu_id;
 
   auto operator<=>(const WantedStation&) const = default;
 };

@@ -15,7 +15,7 @@ StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const 
       alone && !needs_pmu_ids && std::ranges::none_of(stations, [&](const WantedStation& other) {
         return !other.pmu_id && other.station == stream.pmus[0].id;
       });
-  for (const auto& [station, pmu_id, acronym, rate] : stations) {
+  for (const auto& [station, pmu_id, acronym, rate, device_tag, first_pmu_id] : stations) {
     const std::uint16_t id =
         pmu_id.value_or(is_lone_device && stream.stream_id == station ? stream.pmus[0].id : station);
     if (const auto count = std::ranges::count(stream.pmus, id, &c37118::Pmu::id); count != 1) {
@@ -33,6 +33,8 @@ StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const 
     for (; pmu->id != id; ++pmu) offset += c37118::block_bytes(*pmu);
     const bool untouched = alone && (stream.stream_id == station || id == station);
     const std::uint16_t cut = frames::cut_of(c37118::header_bytes + offset, frame_bytes);
+    const std::uint16_t source =
+        stream.stream_id + device_tag + (alone ? 0 : 251 * (id - first_pmu_id.value_or(id)));
     try {
       // Never with the device's stamp, or the hash would depend on when the device was asked.
       const auto stamped = [&](c37118::Stamp stamp) {
@@ -44,7 +46,7 @@ StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const 
                                                    stream.data_rate},
                                                   stamp));
       };
-      parts_.push_back({stamped({}), stamped(frames::stamp_for_sighted_stream(stream.stream_id, cut)),
+      parts_.push_back({stamped({}), stamped(frames::stamp_for_sighted_stream(source, cut)),
                         static_cast<std::size_t>(pmu - stream.pmus.begin()), offset, untouched});
     } catch (const Error& error) {
       on_trouble(error.what());

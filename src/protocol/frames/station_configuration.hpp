@@ -39,8 +39,8 @@ struct StationConfiguration {
   Doubt doubt = Doubt::none;
 
   // Set if its reader records sightings (sighting.hpp), so that its frames are good only as far as those
-  // confirm them. It is the id of the device's stream, which keeps two sources of one station apart. Like a
-  // doubt, it stands in the stamp.
+  // confirm them. It stands for the device, its stream and the PMU, which keeps two sources of one station
+  // apart. Like a doubt, it stands in the stamp.
   std::optional<std::uint16_t> sighted_stream;
   std::uint16_t cut = 0;  // With it: where the reader took the PMU's block from, as cut_of gives it.
   Bytes frame;

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -26,6 +27,33 @@ constexpr int released_in_turn_max = 2000;  // So that live frames wait a millis
 
 bool is_over_tcp(const devices::DeviceAddress& address) {
   return address.transport == devices::Transport::tcp || address.transport == devices::Transport::tcp_udp;
+}
+
+// In the site's first model, which is the same on all its machines, for ever.
+std::optional<devices::DeviceAddress> first_address_of(StationId id, const site::Site& site) {
+  const grid::Model& model = *(site.history ? site.history->origin->models : site.models).front().model;
+  const grid::StationIndex index = model.find_station(id);
+  if (index < 0 || model.stations[index].address.empty()) return std::nullopt;
+  try {
+    return devices::parse_address(model.stations[index].address);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+// Devices may share a stream's id. A station's first has no tag, so that its sightings of any release agree.
+devices::WantedStation wanted_at(const devices::DeviceAddress& address, const grid::Station& station,
+                                 const site::Site& site) {
+  devices::WantedStation wanted{station.id, address.pmu_id, address.acronym};
+  if (address.transport == devices::Transport::sttp) {
+    wanted.rate = station.rate;
+    return wanted;
+  }
+  const std::optional<devices::DeviceAddress> first = first_address_of(station.id, site);
+  if (const std::string device = address.device.text(); !first || first->device.text() != device)
+    wanted.device_tag = Reader(sha256(as_bytes(device))).read<std::uint16_t>();
+  wanted.first_pmu_id = first ? first->pmu_id.value_or(station.id) : station.id;
+  return wanted;
 }
 
 }  // namespace
@@ -90,9 +118,7 @@ void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& se
       const auto address = index < 0 ? std::nullopt : address_of(version.model->stations[index], self, false);
       const auto found = address ? bindings.find(devices::name_of_stream(*address)) : bindings.end();
       if (found != bindings.end())
-        found->second.back().stations.push_back(
-            {id, address->pmu_id, address->acronym,
-             address->transport == devices::Transport::sttp ? version.model->stations[index].rate : 0});
+        found->second.back().stations.push_back(wanted_at(*address, version.model->stations[index], site));
     }
   }
   for (auto& [name, stream] : streams_) {

@@ -38,7 +38,7 @@ class Spool {
   void add(const SpoolRecord& record);
   Place add_taken(const SpoolRecord& record);
   void settle(Place place);
-  // The stores refused it for now. False if they have for so long that it is given up.
+  // The stores refused it for now. False if it is given up: they have for long, and its room is needed.
   [[nodiscard]] bool put_back(Place place);
 
   // Both every 50 ms or so.
