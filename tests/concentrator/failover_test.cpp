@@ -1,6 +1,7 @@
 #include <numeric>
 
 #include "concentrator/region.hpp"
+#include "wire/frame_audit.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -54,6 +55,25 @@ TEST(Failover, WithOnePathAStationIsBackWithinASecondAndFillsTheGap) {
     EXPECT_EQ(region.count_late(1, region.run(5s)), 0U);
     EXPECT_EQ(region.station(1).sender.live_paths(), region.concentrators({0}));
     region.expect_all_acknowledged(1);
+  }
+}
+
+TEST(Failover, AnAuditOfHonestAcknowledgementsResendsNothing) {
+  for (const int paths : {1, 2}) {
+    Region region({Signing::ed25519}, paths);
+    region.run(2s);
+    std::size_t vouched_for = 0, resent = 0;
+    region.world.on_send = [&](const world::SimulatedHost& from, node::Peer to, ByteView message) {
+      if (to.role == Role::station && kind_of(message) == wire::LinkAudited::kind)
+        vouched_for += std::ranges::count(decode<wire::LinkAudited>(message).held, 1);
+      if (from.peer().role == Role::station && kind_of(message) == wire::LinkFrame::kind)
+        resent += decode<wire::LinkFrame>(message).way == wire::FrameWay::resent ? 1 : 0;
+    };
+    region.run(30s);
+    EXPECT_EQ(resent, 0U);
+    EXPECT_TRUE(paths == 1 ? vouched_for > 1700 : vouched_for == 0) << vouched_for;
+    EXPECT_LT(region.station(1).spool.end() - region.station(1).spool.first(), 200U);
+    region.world.on_send = nullptr;
   }
 }
 

@@ -19,19 +19,14 @@ constexpr Duration hand_over_patience = 3s;
 constexpr int syncs_a_refresh = 5;
 constexpr int syncs_a_report = 60;
 
-// With the models that this machine's clock alone has left behind.
+// With the release that its bundle tells of, and the models that this machine's clock alone has left behind.
 site::SitePtr load_site_in_doubt(const std::filesystem::path& folder) {
-  site::SitePtr site = site::load_site(folder);
-  const Slot first = surely_reached(*site);
-  if (!site->history || first >= site->models.front().from_slot) return site;
-  const auto wider = std::make_shared<site::Site>(*site);
-  wider->models = site::Timetable(site->history->models->versions_from(first, first));
-  return wider;
-}
-
-site::Release release_of(const site::Site& site) {
-  const std::string told = site::read_marker(site.folder / site::release_name);
-  return told.empty() ? site.release : site::release_of(told);
+  const auto site = std::make_shared<site::Site>(*site::load_site(folder));
+  if (const std::string told = site::read_marker(folder / site::release_name); !told.empty())
+    site->release = site::release_of(told);
+  if (const Slot first = surely_reached(*site); site->history && first < site->models.front().from_slot)
+    site->models = site::Timetable(site->history->models->versions_from(first, first));
+  return site;
 }
 
 devices::DeviceAddress address_in(const AgentOptions& options) {
@@ -277,7 +272,7 @@ class Agent {
   const AgentOptions& options_;
   site::SitePtr site_;
   // Not by a bundle that comes later: the sightings that were sent until then may have been refused.
-  const bool began_upgraded_ = release_of(*site_) >= site::Release::v0_4;
+  const bool began_upgraded_ = site_->allows(site::Release::v0_4);
   const std::vector<devices::WantedStation> wanted_;
   station::Hub hub_;
   std::map<StationId, ServedStation> stations_;

@@ -61,7 +61,7 @@ Route route_of(const site::Site& site, StationId station, Instant now) {
   const grid::Station* today = site.models.station_from(station, site.slot_at(now));
   if (today == nullptr) return {};
   const grid::Station* soon = site.models.station_from(station, site.slot_at(now + model_lead));
-  Route route{{}, today->paths};
+  Route route{{}, today->paths, site.allows(site::Release::v0_5)};
   for (const std::string& name :
        bridge(today->concentrators, (soon != nullptr ? soon : today)->concentrators)) {
     const site::NodeSpec* node = site.find_node(name);
@@ -86,6 +86,7 @@ void Paths::set_route(Route route) {
     const auto place = static_cast<std::size_t>(find(concentrator) - paths_.data());
     if (std::ranges::count(order_, place) == 0) order_.push_back(place);
   }
+  takes_audits_ = route.takes_audits;
   required_ = std::max(1, std::min<int>(route.paths, order_.size()));
   choose_live_paths();
 }
@@ -339,7 +340,7 @@ void Paths::dial_wanted_paths() {
   if (shunned != order.end()) std::rotate(shunned, shunned + 1, order.end());
   for (const std::size_t place : order) {
     Path& path = paths_[place];
-    if (found >= required_ && !path.live) {
+    if (found >= required_ + (keeps_a_witness() ? 1 : 0) && !path.live) {
       if (!path.surplus_since) path.surplus_since = clock_;
       if (path.phase != Phase::idle && clock_ - *path.surplus_since > surplus_linger) hang_up(path);
       continue;

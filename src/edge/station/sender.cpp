@@ -1,8 +1,11 @@
 #include "station/sender.hpp"
 
+#include <sodium.h>
+
 #include <algorithm>
 
 #include "station/paths.hpp"
+#include "wire/frame_audit.hpp"
 #include "wire/frame_feed.hpp"
 
 namespace meridian::station {
@@ -17,6 +20,8 @@ constexpr std::ptrdiff_t resend_scan_max = 100'000;  // For each receipt, so tha
 constexpr Duration wish_patience = 1s;
 // A lost datagram this young can still make a correction, so it doesn't queue behind a backlog.
 constexpr Duration fresh_loss_age_max = 300ms;
+constexpr Duration audit_interval = 1s;
+constexpr Duration audit_patience = 5s;
 constexpr std::size_t boots_remembered = 8;
 constexpr std::size_t fresh_losses_max = 4;  // For each receipt.
 
@@ -89,9 +94,15 @@ class Sender::State final : Paths::Owner {
   // With fewer paths, a frame may have enough answers already.
   void settle_answered(Instant now) {
     for (const auto& [sequence, progress] : progress_.all()) {
+      if (progress && progress->answered != 0 && !paths_.has_several()) end_audit_of(sequence);
       if (progress) settle_if_answered(now, sequence);
     }
     release_settled(now);
+  }
+
+  void on_tick(Instant now) {
+    paths_.on_tick(now);
+    if (paths_.clock() >= audit_due_) audit_ ? close_audit({}) : begin_audit();
   }
 
   void on_connected(NodeId concentrator) {
@@ -128,6 +139,8 @@ class Sender::State final : Paths::Owner {
     try {
       if (kind_of(message) == wire::LinkClockWanted::kind && clock_)
         return on_clock_wanted(*path, decode<wire::LinkClockWanted>(message).now);
+      if (kind_of(message) == wire::LinkAudited::kind)
+        return on_audited(*path, decode<wire::LinkAudited>(message));
       Reader reader(message);
       if (reader.read<std::uint8_t>() != wire::LinkReceipt::kind) throw Malformed("not a receipt");
       reader(receipt_);
@@ -142,7 +155,7 @@ class Sender::State final : Paths::Owner {
     }
     paths_.on_receipt(*path, receipt_.state);
     read_receipt(now, *path);
-    if (path->live) use_credit(now, *path, receipt_.resend_credit);
+    if (may_resend_on(*path)) use_credit(now, *path, receipt_.resend_credit);
     release_settled(now);
   }
 
@@ -160,7 +173,8 @@ class Sender::State final : Paths::Owner {
   int send_backfill(Instant now) {
     int sent = 0;
     for (Path& path : paths_.all()) {
-      if (const int credit = std::exchange(path.credit, 0); path.live) sent += resend(now, path, credit);
+      if (const int credit = std::exchange(path.credit, 0); may_resend_on(path))
+        sent += resend(now, path, credit);
     }
     return sent;
   }
@@ -183,7 +197,85 @@ class Sender::State final : Paths::Owner {
     bool refused : 1 = false;
     bool settled : 1 = false;
     bool repeat : 1 = false;
+    bool awaits_witness : 1 = false;  // It was settled on one concentrator's word, and so is still kept.
+    bool is_doubted : 1 = false;      // Its audit failed, so it is resent to another.
+
+    [[nodiscard]] bool may_go() const { return settled && !awaits_witness; }
   };
+  struct Audit {
+    NodeId witness = 0;
+    std::uint64_t salt = 0;
+    std::vector<Sequence> frames;
+    bool leaves_some = false;
+  };
+
+  void begin_audit() {
+    audit_due_ = paths_.clock() + audit_interval;
+    Audit audit;
+    wire::LinkAudit request;
+    PathSet witness = 0;
+    for (auto& [sequence, progress] : progress_.from(audit_cursor_) | std::views::take(resend_scan_max)) {
+      if (witness == 0) audit_cursor_ = sequence;
+      if (!progress || !progress->awaits_witness || progress->is_doubted) continue;
+      if (witness == 0) {
+        const PathSet others = paths_.good() & ~progress->answered;
+        if (others == 0) return;
+        const Path& path = paths_.all()[std::countr_zero(others)];
+        witness = paths_.bit_of(path);
+        randombytes_buf(&request.salt, sizeof request.salt);
+        audit = {path.concentrator, request.salt};
+      }
+      const SpooledFrame* frame = spool_.read(sequence);
+      if (frame == nullptr || frame->slot < 0) {
+        doubt(sequence);
+        continue;
+      }
+      if (audit.frames.empty()) request.base_slot = frame->slot;
+      audit.leaves_some = (progress->answered & witness) != 0 ||
+                          audit.frames.size() == wire::audit_entries_max ||
+                          !std::in_range<std::int16_t>(frame->slot - request.base_slot);
+      if (audit.leaves_some) break;
+      audit.frames.push_back(sequence);
+      request.entries.push_back(
+          {static_cast<std::int16_t>(frame->slot - request.base_slot),
+           request.fingerprint_of({.config = frame->config, .frame = frame->frame, .proof = frame->proof})});
+    }
+    if (audit.frames.empty()) return;
+    links_.send(audit.witness, encode(request));
+    audit_ = std::move(audit);
+    audit_due_ = paths_.clock() + audit_patience;
+  }
+
+  void on_audited(const Path& path, const wire::LinkAudited& answer) {
+    if (audit_ && audit_->witness == path.concentrator && audit_->salt == answer.salt)
+      close_audit(answer.held);
+  }
+
+  void close_audit(ByteView held) {
+    const Audit audit = std::exchange(audit_, {}).value();
+    audit_due_ = paths_.clock() + (audit.leaves_some ? 0s : audit_interval);
+    for (std::size_t index = 0; index < audit.frames.size(); ++index)
+      index < held.size() && held[index] != 0 ? end_audit_of(audit.frames[index])
+                                              : doubt(audit.frames[index]);
+  }
+
+  void doubt(Sequence sequence) {
+    Progress* progress = progress_of(sequence);
+    if (progress == nullptr) return;
+    progress->is_doubted = progress->awaits_witness;
+    for (Path& path : paths_.all()) path.resend_cursor = std::min(path.resend_cursor, sequence);
+  }
+
+  void end_audit_of(Sequence sequence) {
+    Progress* progress = progress_of(sequence);
+    if (progress == nullptr) return;
+    progress->awaits_witness = progress->is_doubted = false;
+    if (sequence + frames_kept() < spool_.end()) release_if_settled(sequence);
+  }
+
+  [[nodiscard]] bool may_resend_on(const Path& path) const {
+    return path.live || (paths_.keeps_a_witness() && (paths_.good() & paths_.bit_of(path)) != 0);
+  }
 
   // Null once the spool has let go of the frame.
   Progress* progress_of(Sequence sequence) { return progress_.find(sequence); }
@@ -218,6 +310,10 @@ class Sender::State final : Paths::Owner {
   }
 
   void on_connection_lost(const Path& path) override {
+    if (audit_ && audit_->witness == path.concentrator) {
+      audit_.reset();
+      audit_due_ = paths_.clock();
+    }
     for (const Path::InFlight& frame : path.in_flight) give_up(path, frame.sequence);
   }
 
@@ -324,6 +420,8 @@ class Sender::State final : Paths::Owner {
   void record_answer(Instant now, Path& path, Sequence sequence, bool saved) {
     path.unanswered_since.reset();
     Progress* progress = progress_of(sequence);
+    if (progress != nullptr && progress->settled && (progress->answered & paths_.bit_of(path)) == 0)
+      return end_audit_of(sequence);
     if (progress == nullptr || progress->settled) return;
     progress->in_flight &= ~paths_.bit_of(path);
     progress->answered |= paths_.bit_of(path);
@@ -337,6 +435,9 @@ class Sender::State final : Paths::Owner {
 
   [[nodiscard]] bool needs_resending(const Path& path, const Progress& progress) const {
     const PathSet covered = progress.answered | (progress.in_flight & (paths_.good() | paths_.bit_of(path)));
+    if (progress.is_doubted && covered == progress.answered && (covered & paths_.bit_of(path)) == 0)
+      return true;
+    if (!path.live) return false;
     return progress.repeat || (!progress.settled && (covered & paths_.bit_of(path)) == 0 &&
                                std::popcount(covered) < paths_.required());
   }
@@ -408,6 +509,7 @@ class Sender::State final : Paths::Owner {
       return false;
     } else {
       settle(now, sequence, Outcome::dropped);
+      end_audit_of(sequence);
     }
     return true;
   }
@@ -422,6 +524,10 @@ class Sender::State final : Paths::Owner {
     Progress& progress = *progress_of(sequence);
     if (progress.settled) return;
     progress.settled = true;
+    // With no witness at hand, frames that nobody has answered for need the room more.
+    progress.awaits_witness = paths_.keeps_a_witness() && std::popcount(progress.answered) == 1 &&
+                              ((paths_.good() & ~progress.answered) != 0 || !spool_.is_over_half_full());
+    if (progress.awaits_witness) audit_cursor_ = std::min(audit_cursor_, sequence);
     --unsettled_;
     if (observer_.on_outcome) {
       static const SpooledFrame unreadable;
@@ -435,7 +541,7 @@ class Sender::State final : Paths::Owner {
 
   void release_if_settled(Sequence sequence) {
     const Progress* progress = progress_of(sequence);
-    if (progress == nullptr || !progress->settled) return;
+    if (progress == nullptr || !progress->may_go()) return;
     progress_.erase(sequence);
     spool_.release(sequence);
   }
@@ -446,7 +552,7 @@ class Sender::State final : Paths::Owner {
     for (const auto& [sequence, progress] : progress_.all()) {
       if (progress && sequence < fits) settle(now, sequence, Outcome::dropped);
       if (!progress) continue;
-      if (sequence >= fits && (!progress->settled || sequence + frames_kept() >= spool_.end())) {
+      if (sequence >= fits && (!progress->may_go() || sequence + frames_kept() >= spool_.end())) {
         first = sequence;
         break;
       }
@@ -470,6 +576,9 @@ class Sender::State final : Paths::Owner {
   Sequence first_;             // As in the spool.
   Ledger<Progress> progress_;  // Of the frames that the spool has.
   std::size_t unsettled_ = 0;
+  std::optional<Audit> audit_;  // That awaits its answer.
+  Duration audit_due_{};        // To give that up, or else to begin the next.
+  Sequence audit_cursor_ = 0;   // No earlier frame needs one.
 
   // Shared by all of a thread's stations, which keeps them in the cache.
   static inline thread_local Bytes message_;
@@ -507,7 +616,7 @@ int Sender::send_backfill(Instant now) { return state_->send_backfill(now); }
 bool Sender::has_backfill_credit() const {
   return std::ranges::any_of(state_->paths().all(), [](const Path& path) { return path.credit > 0; });
 }
-void Sender::on_tick(Instant now) { state_->paths().on_tick(now); }
+void Sender::on_tick(Instant now) { state_->on_tick(now); }
 void Sender::on_dial_queued(NodeId concentrator) { state_->paths().on_dial_queued(concentrator); }
 void Sender::on_connected(Instant /*now*/, NodeId concentrator) { state_->on_connected(concentrator); }
 void Sender::on_disconnected(Instant /*now*/, NodeId concentrator) {

@@ -28,6 +28,7 @@ class Links {
 struct Route {
   std::vector<NodeId> concentrators;  // Best first; at most 16 count.
   int paths = 2;
+  bool takes_audits = false;  // See wire/frame_audit.hpp.
 
   bool operator==(const Route&) const = default;
 };

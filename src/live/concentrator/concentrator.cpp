@@ -10,6 +10,7 @@
 #include "concentrator/intake.hpp"
 #include "concentrator/plain/plain_devices.hpp"
 #include "concentrator/save/resend_budget.hpp"
+#include "concentrator/save/witness.hpp"
 #include "site/folder.hpp"
 #include "site/history/history.hpp"
 
@@ -102,6 +103,8 @@ class Concentrator final : public node::Node {
         devices_->votes().set(from.id, voter->cell, decode<wire::FeedStandIn>(message));
     } else if (is_user(from.role) && kind_of(message) == wire::TapRequest::kind) {
       intake_.taps().on_request(from, decode<wire::TapRequest>(message));
+    } else if (from.role == Role::store && kind_of(message) == wire::StoreAudited::kind) {
+      witness_.on_answer(static_cast<NodeId>(from.id), decode<wire::StoreAudited>(message));
     } else if (from.role == Role::store) {
       intake_.replicator().on_message(now, from, message);
     }
@@ -285,6 +288,8 @@ class Concentrator final : public node::Node {
       } else if (!std::exchange(station->link->asked_for_clock, true)) {
         host_.send({Role::station, id}, wire::LinkClockWanted{now});
       }
+    } else if (kind == wire::LinkAudit::kind) {
+      if (station->pay_for_extra_frame(1)) witness_.on_audit(*site_, id, decode<wire::LinkAudit>(message));
     } else if (kind == wire::LinkClock::kind) {
       station->link->ages.note_clock(host_.steady_time(), decode<wire::LinkClock>(message).sent);
     } else if (kind == wire::LinkConfiguration::kind) {
@@ -366,6 +371,7 @@ class Concentrator final : public node::Node {
                      intake_.saver().is_spool_behind());
     if (interval_ % intervals_a_loss_report == 0) report_losses();
     intake_.taps().tick();
+    witness_.tick();
     intake_.review_clock(now, stations_);
     archive::Replicator& replicator = intake_.replicator();
     Tempo& tempo = intake_.saver().tempo();
@@ -432,6 +438,7 @@ class Concentrator final : public node::Node {
 
   CellFeeds feed_;
   Intake intake_;
+  Witness witness_{host_};
   std::optional<PlainDevices> devices_;  // Only on real sockets.
   Watermark watermark_;
   Pacer pacer_;

@@ -1,10 +1,9 @@
 #include "concentrator/intake.hpp"
 
-#include <sodium.h>
-
 #include "base/log.hpp"
 #include "frames/sighting.hpp"
 #include "site/history/history.hpp"
+#include "wire/frame_audit.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -320,15 +319,7 @@ void Intake::pass_to_taps(const Judged& arrival) {
 
 // Keyed, so that nobody can make a forgery that passes for a repeat of the genuine frame, or the reverse.
 std::uint64_t Intake::fingerprint_of(const wire::FrameRecord& record) const {
-  std::array<std::uint64_t, 2> key = fingerprint_key_;
-  key[1] ^= record.config;
-  for (const ByteView part : {record.frame, record.proof}) {
-    std::uint64_t hash = 0;
-    crypto_shorthash(reinterpret_cast<std::uint8_t*>(&hash), part.data(), part.size(),
-                     reinterpret_cast<const std::uint8_t*>(key.data()));
-    key[0] ^= hash;
-  }
-  return key[0];
+  return wire::fingerprint_of(record, fingerprint_key_);
 }
 
 }  // namespace meridian::concentrator

@@ -104,6 +104,10 @@ class Store final : public node::Node {
     switch (kind_of(message)) {
       case archive::Write::kind:
         return intake_.on_write(now, from, decode<archive::Write>(message));
+      case wire::StoreAudit::kind:
+        if (from.role == Role::concentrator)
+          return intake_.on_audit(now, from, decode<wire::StoreAudit>(message));
+        break;
       case archive::NewRound::kind:
         if (Writers::includes(from)) return writers_.on_round(from, decode<archive::NewRound>(message).round);
         break;

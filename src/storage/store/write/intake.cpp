@@ -406,6 +406,10 @@ void Intake::send(Answers answers, bool synced) {
     for (archive::ParcelAnswer& answer : message.written.answers) {
       if (!synced) answer = {answer.id, Answer::unavailable};
     }
+    for (const wire::StoreAudited& audited : message.audits) {
+      if (synced) host_.send(peer, audited);
+    }
+    if (message.written.answers.empty()) continue;
     message.holdings.empty() ? host_.send(peer, message.written) : host_.send(peer, message);
   }
 }

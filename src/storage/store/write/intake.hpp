@@ -4,6 +4,7 @@
 
 #include "store/keeper.hpp"
 #include "store/write/admission.hpp"
+#include "wire/frame_audit.hpp"
 
 namespace meridian::store {
 
@@ -15,6 +16,7 @@ class Intake {
 
   // Throws Malformed if the sender's role may not write that.
   void on_write(Instant now, node::Peer from, const archive::Write& write);
+  void on_audit(Instant now, node::Peer concentrator, const wire::StoreAudit& request);
   void on_link_down(node::Peer peer);
   void on_wake(Instant now);
   void on_site();
@@ -42,7 +44,10 @@ class Intake {
     archive::FrameQuery frames;
     archive::Deadline patience;
   };
-  using Answers = std::map<node::Peer, archive::WrittenWithHoldings>;
+  struct Reply : archive::WrittenWithHoldings {
+    std::vector<wire::StoreAudited> audits;
+  };
+  using Answers = std::map<node::Peer, Reply>;
 
   void take_frames(Instant now, node::Peer from, const archive::Parcel& parcel, bool accepting);
   void take_query(Instant now, node::Peer from, const archive::Parcel& parcel, bool accepting);

@@ -10,6 +10,7 @@ using archive::Answer;
 
 constexpr Duration query_patience = 10ms;
 constexpr std::size_t queries_per_writer_max = 256;
+constexpr std::size_t audits_per_writer_max = 4096;
 constexpr std::size_t query_entries_max = 8 << 10;
 // Four bytes of a query make a store hash a whole frame. Past this a concentrator is told to send its frames.
 constexpr double queried_bytes_per_second = 40e6;
@@ -26,6 +27,39 @@ void Intake::take_query(Instant now, node::Peer from, const archive::Parcel& par
       std::cmp_greater_equal(std::ranges::count(queries_, from, &Query::from), queries_per_writer_max))
     return answer_now(from, parcel.id, Answer::unavailable);
   queries_.push_back({from, parcel.id, std::move(frames), {now, query_patience}});
+}
+
+// Like a query, it is answered after the next commit, and only from memory. A station resends the rest.
+void Intake::on_audit(Instant now, node::Peer concentrator, const wire::StoreAudit& request) {
+  const wire::LinkAudit& audit = request.audit;
+  audit.check_limits();
+  Credit& credit = query_credit_[concentrator];
+  credit.earn(now, queried_bytes_per_second, 250ms);
+  const auto holds = [&](Stream stream, wire::LinkAudit::Entry entry) {
+    const Slot slot = audit.base_slot + entry.offset;
+    const archive::Block* block = open_.find({archive::window_of(slot), stream});
+    if (block == nullptr || credit.bytes <= 0 || keeper_.is_restoring(slot)) return false;
+    for (std::size_t index = block->lower_bound(slot); index < block->size() && block->slot_at(index) == slot;
+         ++index) {
+      const wire::FrameRecord record = block->frame(index);
+      credit.bytes -=
+          static_cast<double>(wire::record_head_bytes + record.frame.size() + record.proof.size());
+      if (audit.fingerprint_of(record) == entry.fingerprint) return true;
+    }
+    return false;
+  };
+  const bool may_vouch =
+      !keeper_.why_not_accepting() &&
+      admission_.find_route(static_cast<NodeId>(concentrator.id), request.station) != nullptr;
+  std::vector<wire::StoreAudited>& waiting = next_commit_[concentrator].audits;
+  if (waiting.size() >= audits_per_writer_max) return;
+  Bytes& held = waiting.emplace_back(wire::StoreAudited{request.station, {audit.salt}}).answer.held;
+  for (const wire::LinkAudit::Entry entry : audit.entries)
+    held.push_back(may_vouch && (holds(request.station, entry) ||
+                                 holds(archive::sighting_stream(request.station), entry))
+                       ? 1
+                       : 0);
+  commit_if_due(now);
 }
 
 void Intake::answer_queries(Instant now) {
