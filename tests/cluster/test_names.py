@@ -2,10 +2,12 @@
 
 import itertools
 import os
+import signal
 import socket
 import subprocess
 import sys
 import threading
+import time
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -22,7 +24,7 @@ inside = pytest.mark.skipif(INSIDE not in os.environ, reason="another test runs 
 
 
 @pytest.mark.skipif(INSIDE in os.environ, reason="it starts the others")
-@pytest.mark.parametrize("case", ["concentrator", "agent", "watch", "python", "archive", "outage", "deleted"])
+@pytest.mark.parametrize("case", "concentrator agent reload watch python archive outage deleted".split())
 def test_a_silent_name_server(case, tmp_path):
     unshare = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
     if subprocess.run([*unshare, "ip", "link", "set", "lo", "up"], capture_output=True).returncode != 0:
@@ -144,6 +146,23 @@ def test_inside_agent(hosts, machines, make_site, make_device):  # noqa: F811
     wait_for(lambda: device.connections > 1, "the device to be dialled again")
     end(agent)
     assert agent.returncode == 0
+
+
+@inside
+def test_inside_reload(hosts, make_site, make_device):  # noqa: F811
+    hosts.write_text("127.0.0.1 localhost listed.test\n")
+    device, cluster = make_device(1, [1]), make_site({1: {"signed": "yes"}})
+    cluster.up()
+    agent = cluster.spawn("agent", 1, device.address.replace("127.0.0.1", "listed.test"))
+    watch = cluster.watch("--buses", "all")
+    watch.next(lambda record: valued(record) == {1})
+
+    hosts.write_text("127.0.0.1 localhost\n")
+    agent.send_signal(signal.SIGUSR2)
+    time.sleep(4)
+    watch.next(lambda record: valued(record) == {1})
+    device.hang_up()
+    wait_for(lambda: device.connections > 1, "the device to be dialled again")
 
 
 @inside

@@ -4,7 +4,7 @@ from asking import running
 from circuit import iso
 from harness import wait_for
 from http_client import Api
-from lab import let_pass, next_second, promise, rows_of, soon
+from lab import let_pass, promise, rows_of, soon
 
 
 def test_frames_that_fit_no_configuration_are_archived(lab):

@@ -20,6 +20,7 @@ struct SenderTest : ::testing::Test, Links {
   void send(NodeId concentrator, ByteView message) override {
     if (kind_of(message) == wire::LinkProbe::kind) probed.insert(concentrator);
     if (kind_of(message) == wire::LinkWish::kind) last_wish = decode<wire::LinkWish>(message).frames;
+    if (kind_of(message) == wire::LinkConfiguration::kind) ++configurations[concentrator];
     if (kind_of(message) != wire::LinkFrame::kind) return;
     const auto frame = decode<wire::LinkFrame>(message);
     received[concentrator].insert(frame.sequence);
@@ -54,6 +55,7 @@ struct SenderTest : ::testing::Test, Links {
   std::set<NodeId> dialled, connected, withholding, outdated, silent, probed;
   bool machines_are_gone = false;
   std::uint16_t last_wish = 0;
+  std::map<NodeId, int> configurations;
   std::map<wire::FrameWay, int> ways;
   std::map<NodeId, std::set<Sequence>> received;
   std::map<Outcome, std::vector<Slot>> outcomes;
@@ -156,6 +158,20 @@ TEST_F(SenderTest, RenewsEveryConnectionAndNeverLacksALivePath) {
     EXPECT_EQ(connected, std::set(before.begin(), before.end()));
   }
   EXPECT_EQ(outcomes.size(), 1U) << "every frame was acknowledged";
+}
+
+TEST_F(SenderTest, ABacklogsConfigurationsStayWithinTheLinksLimit) {
+  c37118::Configuration stream = sample_stream(1);
+  for (Slot slot = 0; slot < 60; ++slot) {
+    ++stream.pmus[0].change_count;
+    sender.set_configuration(*configuration_of(stream));
+    sender.submit(now, slot, Bytes(20), {});
+  }
+  for (int second = 0; second < 40; ++second) {
+    run(1s, false);
+    ASSERT_LE(std::exchange(configurations[1], 0), 4);
+  }
+  EXPECT_EQ(outcomes[Outcome::acknowledged].size(), 60U);
 }
 
 TEST_F(SenderTest, HangsUpOnNonsense) {

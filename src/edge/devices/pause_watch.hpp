@@ -15,6 +15,11 @@ class PauseWatch {
   // Less than it takes to make a prompt frame late.
   static constexpr Duration pause_least = 130ms;
 
+  struct Frame {
+    Instant stamp;
+    Duration at{};
+  };
+
   explicit PauseWatch(Duration now, Duration least = pause_least) : least_(least), ran_at_(now) {}
 
   // More often than the least pause, and before each `date`.
@@ -46,15 +51,13 @@ class PauseWatch {
     return arrival;
   }
   void on_hang_up() { last_.reset(); }
+  // For a connection that passes to another process.
+  [[nodiscard]] const std::optional<Frame>& last_frame() const { return last_; }
+  void go_on_from(const std::optional<Frame>& frame) { last_ = frame; }
 
  private:
   static constexpr Duration long_pause = 750ms;
   static constexpr Duration backlog_time_max = 5s;  // To read all that has waited.
-
-  struct Frame {
-    Instant stamp;
-    Duration at{};
-  };
 
   Duration least_;
   Duration ran_at_;

@@ -32,6 +32,8 @@ DeviceReader::DeviceReader(net::Loop& loop, DataPorts& ports, DeviceAddress addr
       command_timer_(loop, [this] { send_due_command(); }),
       pulse_(loop, [this] { pulse(); }),
       session_(address_.stream_id.value(), address_.configuration, session_handlers()) {
+  pauses_.go_on_from(inherited_.last_frame);
+  net::Lookup::remember(address_.device.host, inherited_.host);
   timer_.start_in(0ms);
   pulse();
 }
@@ -81,7 +83,10 @@ void DeviceReader::tick() {
 
 void DeviceReader::connect() {
   attempt_began_ = net::steady_clock();
-  attempt_.emplace(loop_, address_.device,
+  net::Address target = address_.device;
+  const bool goes_on = inherited_.stream.descriptor() >= 0 || has_inherited_a_port();
+  if (goes_on && !inherited_.host.empty()) target.host = inherited_.host;
+  attempt_.emplace(loop_, target,
                    [this](const std::optional<net::Endpoint>& device, const std::string& failure) {
                      device ? on_resolved(*device) : disconnect(failure);
                    });
@@ -89,6 +94,7 @@ void DeviceReader::connect() {
 
 void DeviceReader::on_resolved(const net::Endpoint& device) {
   const net::Address resolved = net::address_of(device);
+  inherited_.host = resolved.host;
   stream_splitter_ = datagram_splitter_ = {};
   if (address_.transport != Transport::tcp) {
     const net::Address local = address_.group.empty()
@@ -124,6 +130,7 @@ DeviceSockets DeviceReader::hand_over() {
   const Duration now = net::steady_clock();
   pauses_.note_running(now);
   sockets.unread_since = now - pauses_.wait_at(now);
+  sockets.last_frame = pauses_.last_frame();
   if (stream_ && stream_->stream().is_open()) sockets.stream = stream_->stream().socket().duplicate();
   if (datagrams_) sockets.datagrams = datagrams_->socket().duplicate();
   hang_up();
@@ -231,6 +238,7 @@ void DeviceReader::disconnect(const std::string& cause) {
   const bool is_foreign = !stream_splitter_.foreign_protocol().empty();
   report(is_foreign ? explain_silence() : cause);
   hang_up();
+  session_.offer_stranded_frames(net::steady_clock());
   if (net::steady_clock() < eager_until_) failures_ = 0;
   timer_.start_in(redial_min * (1 << failures_));
   failures_ = std::min(failures_ + 1, dials_often_ ? frequent_redial_doublings_max : redial_doublings_max);

@@ -15,6 +15,8 @@ namespace meridian::devices {
 struct DeviceSockets {
   net::Socket stream, datagrams;
   std::optional<Duration> unread_since;  // On the steady clock.
+  std::string host;                      // The device's, as a number. The name server may be silent by now.
+  std::optional<PauseWatch::Frame> last_frame;
 };
 
 // Reads one plain C37.118 device, over any transport.

@@ -4,8 +4,17 @@
 #include <sys/socket.h>
 
 #include "base/error.hpp"
+#include "base/log.hpp"
+#include "c37118/data.hpp"
 
 namespace meridian::devices {
+namespace {
+
+constexpr std::size_t backlog_bytes_free = 1 << 20;
+// Frames that have waited behind a silent station's, or for this process, go out all at once.
+constexpr Duration backlog_span_max = 20s;
+
+}  // namespace
 
 Bytes answer_command(const c37118::Configuration& configuration, ByteView frame, Instant now,
                      bool& streaming) {
@@ -71,14 +80,25 @@ void DeviceServer::accept_client() {
   const auto client = clients_.emplace(clients_.end());
   const auto on_bytes = [this, client](ByteView bytes) {
     client->splitter.feed(bytes, [&](const c37118::Header&, ByteView frame) {
-      client->stream->write(answer_command(configuration_, frame, wall_clock(), client->streaming));
+      write(*client, answer_command(configuration_, frame, wall_clock(), client->streaming));
     });
   };
   client->stream.emplace(
       loop_, connection,
       net::Stream::Handlers{.on_bytes = on_bytes,
                             .on_close = [this, client](const std::string&) { clients_.erase(client); }},
-      net::Stream::Limits{.queued_bytes = 1 << 20});
+      net::Stream::Limits{.queued_bytes = SIZE_MAX});
+}
+
+void DeviceServer::write(Client& client, ByteView bytes) const {
+  net::Stream& stream = *client.stream;
+  stream.write(bytes);
+  if (!stream.is_open() || stream.queued_bytes() <= backlog_bytes_free) return;
+  const std::size_t frames = stream.queued_bytes() / c37118::data_frame_bytes(configuration_);
+  if (static_cast<double>(frames) <= to_seconds(backlog_span_max) * configuration_.frames_per_second())
+    return;
+  log::warn("client {} is dropped, as it reads too slowly", net::address_of(stream.remote()).text());
+  stream.close("it reads too slowly");
 }
 
 void DeviceServer::announce(c37118::Configuration configuration) {
@@ -90,8 +110,8 @@ void DeviceServer::send(ByteView frame) {
   for (Client& client : clients_) {
     if (!client.streaming) continue;
     if (std::exchange(client.is_owed_the_configuration, false))
-      client.stream->write(c37118::encode_configuration(configuration_));
-    client.stream->write(frame);
+      write(client, c37118::encode_configuration(configuration_));
+    write(client, frame);
   }
 }
 

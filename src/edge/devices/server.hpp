@@ -12,8 +12,8 @@ namespace meridian::devices {
 // The device's side of C37.118 over TCP: answers commands, and streams to the clients that have asked.
 class DeviceServer {
  public:
-  // A client beyond `clients_max` is turned away, and one that falls 1 MB behind is dropped. Port 0 takes
-  // any. Throws Error.
+  // A client beyond `clients_max` is turned away, and one that falls behind by both 1 MB and 20 s is dropped.
+  // Port 0 takes any. Throws Error.
   DeviceServer(net::Loop& loop, const net::Address& address, c37118::Configuration configuration,
                std::size_t clients_max = 8);
 
@@ -36,6 +36,7 @@ class DeviceServer {
   };
 
   void accept_client();
+  void write(Client& client, ByteView bytes) const;
 
   net::Loop& loop_;
   c37118::Configuration configuration_;

@@ -17,6 +17,7 @@ constexpr Duration unanswered_max = 20s;  // While data come. A new connection m
 // few places in an archive's block. One that reads as the last is adopted only this long after it.
 constexpr Duration trifle_interval = 10min;
 constexpr Duration ours_within = 500ms;
+constexpr Duration stranded_after = 5s;
 constexpr Duration live_within = 1s;
 constexpr Duration unconfigured_max = 7s;          // Time to ask for each kind twice.
 constexpr std::size_t kept_bytes_max = 128 << 20;  // A minute of 1,000 ordinary stations.
@@ -100,6 +101,13 @@ void Session::give_up_held() {
   const std::vector<KeptFrame> frames = held_.take();
   hand_on_those_that_fit(frames, Fit::guess);
   report_dropped(frames, 0);
+}
+
+void Session::offer_stranded_frames(Duration now) {
+  if (!is_sighted_ || !are_sightings_saved_ || (data_at_ && now - *data_at_ < stranded_after)) return;
+  std::vector<KeptFrame> frames = held_.frames(std::exchange(offered_, held_.pushed()));
+  for (KeptFrame& kept : frames) kept.arrival.may_be_misread = true;
+  hand_on_those_that_fit(frames, Fit::unsure);
 }
 
 bool Session::is_stuck(Duration now) const {

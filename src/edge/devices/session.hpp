@@ -50,6 +50,9 @@ class Session {
   void confirm(Duration now);
   // Before it goes with no successor: held frames go on as guesses, as far as they fit.
   void give_up_held();
+  // As a connection ends or fails. Another reader may have the device by now, and only its sightings can then
+  // judge the frames that are held here. So those go to the archive, though they stay held too.
+  void offer_stranded_frames(Duration now);
 
   [[nodiscard]] bool awaits_an_answer() const { return conversation_.awaits_an_answer(); }
   [[nodiscard]] bool awaits_a_better_kind() const { return conversation_.awaits_a_better_kind(); }
@@ -107,6 +110,7 @@ class Session {
 
   Sign hold_ = Sign::change;  // Why frames are held. A new connection counts as a change.
   FrameQueue held_;
+  std::uint64_t offered_ = 0;   // Of all that were ever held.
   std::size_t overflowed_ = 0;  // Frames dropped from this hold.
   std::optional<Duration> jump_held_at_;
 

@@ -69,6 +69,7 @@ struct Path {
   int credit = 0;                                   // That it has had and not yet used.
   Duration wish_expires{};
   std::array<std::optional<wire::ConfigTag>, wire::link_configurations_kept> configurations;  // Latest first.
+  Duration may_reconfigure_at{};                                                              // For a resend.
 
   bool takes_timing = false;
   bool datagrams_work = false;  // A probe has come back.

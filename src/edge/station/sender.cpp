@@ -20,6 +20,8 @@ constexpr std::ptrdiff_t resend_scan_max = 100'000;  // For each receipt, so tha
 constexpr Duration wish_patience = 1s;
 // A lost datagram this young can still make a correction, so it doesn't queue behind a backlog.
 constexpr Duration fresh_loss_age_max = 300ms;
+// A concentrator hangs up at over four configurations a second, and live frames may need some of those.
+constexpr Duration old_configuration_interval = 500ms;
 constexpr Duration audit_interval = 1s;
 constexpr Duration audit_patience = 5s;
 constexpr std::size_t boots_remembered = 8;
@@ -484,7 +486,9 @@ class Sender::State final : Paths::Owner {
     Sequence passed_over = spool_.end();
     for (const auto& [sequence, progress] : frames_to_scan(path)) {
       if (progress && needs_resending(path, *progress)) {
-        if (sent == credit || path.in_flight.size() >= in_flight_max) break;
+        if (sent == credit || path.in_flight.size() >= in_flight_max ||
+            !pay_for_configuration(path, sequence))
+          break;
         if (resend_one(now, path, sequence)) {
           ++sent;
         } else {
@@ -495,6 +499,14 @@ class Sender::State final : Paths::Owner {
     }
     path.resend_cursor = std::min(path.resend_cursor, passed_over);
     return sent;
+  }
+
+  bool pay_for_configuration(Path& path, Sequence sequence) {
+    const SpooledFrame* frame = spool_.read(sequence);
+    if (frame == nullptr || std::ranges::count(path.configurations, frame->config) > 0) return true;
+    if (paths_.clock() < path.may_reconfigure_at) return false;
+    path.may_reconfigure_at = paths_.clock() + old_configuration_interval;
+    return true;
   }
 
   // False if the spool can't give it just now.

@@ -47,6 +47,11 @@ class Lookup::Names {
     return name.known;
   }
 
+  void remember(const std::string& host, in_addr known) {
+    const std::scoped_lock lock(mutex_);
+    names_[host].known = known;
+  }
+
   void remove(Lookup& lookup) {
     const std::scoped_lock lock(mutex_);
     if (const auto name = names_.find(lookup.address_.host); name != names_.end())
@@ -108,6 +113,11 @@ Lookup::Lookup(Loop& loop, Address address, Done done)
 }
 
 Lookup::~Lookup() { Names::instance().remove(*this); }
+
+void Lookup::remember(const std::string& host, const std::string& number) {
+  if (in_addr known{}; inet_pton(AF_INET, number.c_str(), &known) == 1)
+    Names::instance().remember(host, known);
+}
 
 void Lookup::finish(std::optional<in_addr> host, const std::string& failure) {
   alive_.reset();

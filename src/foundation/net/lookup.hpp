@@ -20,6 +20,9 @@ class Lookup {
   Lookup& operator=(const Lookup&) = delete;
   ~Lookup();
 
+  // Takes over what an earlier process last knew of a name. `number` may be empty.
+  static void remember(const std::string& host, const std::string& number);
+
  private:
   class Names;
 

@@ -29,26 +29,37 @@ std::vector<devices::WantedStation> parse_stations(const std::string& text) {
   return stations;
 }
 
+std::string write_inheritance(const devices::DeviceSockets& left) {
+  std::string text = fmt::format("{} {} {} {}", left.stream.descriptor(), left.datagrams.descriptor(),
+                                 left.unread_since.value().count(), left.host);
+  if (const auto& frame = left.last_frame)
+    text += fmt::format(" {} {}", frame->stamp.time_since_epoch().count(), frame->at.count());
+  return text;
+}
+
+// Releases before 0.5 give only the sockets.
+devices::DeviceSockets read_inheritance(const std::string& text) {
+  std::istringstream words(text);
+  int stream = -1, datagrams = -1;
+  words >> stream >> datagrams;
+  devices::DeviceSockets left{net::Socket(stream), net::Socket(datagrams)};
+  if (Duration::rep since = 0; words >> since) left.unread_since = Duration{since};
+  if (Duration::rep stamp = 0, at = 0; words >> left.host >> stamp >> at)
+    left.last_frame = {Instant{Duration{stamp}}, Duration{at}};
+  return left;
+}
+
 // Runs the agent, and on SIGUSR2 the program that is now at this one's path in its place.
 int run(const agent::AgentOptions& options) {
   const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");
   std::signal(SIGUSR2,
               SIG_IGN);  // While an agent starts or ends, it is about to run the newest program anyway.
-  std::array descriptors{-1, -1};
-  std::optional<Duration> unread_since;
-  if (const char* inherited = std::getenv(sockets_variable)) {
-    std::istringstream words(inherited);
-    // Releases before 0.5 give no time.
-    if (Duration::rep count = 0; words >> descriptors[0] >> descriptors[1] >> count)
-      unread_since = Duration{count};
-  }
-  const auto left =
-      agent::run_agent(options, {net::Socket(descriptors[0]), net::Socket(descriptors[1]), unread_since});
+  const char* inherited = std::getenv(sockets_variable);
+  const auto left = agent::run_agent(
+      options, inherited != nullptr ? read_inheritance(inherited) : devices::DeviceSockets{});
   if (!left) return 0;
-  descriptors = {left->stream.descriptor(), left->datagrams.descriptor()};
-  setenv(sockets_variable,
-         fmt::format("{} {} {}", descriptors[0], descriptors[1], left->unread_since.value().count()).c_str(),
-         1);
+  const std::array descriptors{left->stream.descriptor(), left->datagrams.descriptor()};
+  setenv(sockets_variable, write_inheritance(*left).c_str(), 1);
   changes::run_afresh(program, descriptors);
   return 1;
 }

@@ -48,3 +48,31 @@ def test_an_agents_slow_reload_is_not_held_against_its_devices_clock(lab):
     promise_archived(site, 1, start + 1, start + 2, patience_s=20)
     late = site.meters[1].sent_late & {*range((start + 1) * site.rate, (start + 2) * site.rate)}
     assert late or "late" not in remarks(site, 1, (start + 1, start + 2))
+
+
+def test_an_agents_slow_reload_clears_no_wrong_clock(lab):
+    site = lab.wired(by_agent=[1]).begin()
+    site.meters[1].behind = -4
+    let_pass(4)
+    lab.delay_calls("execve,execveat", 3, [site.agents[1]], "-o/dev/null")
+    start = next_second()
+    site.agents[1].send_signal(signal.SIGUSR2)
+    let_pass(3)
+    promise_archived(site, 1, start + 1, start + 2, patience_s=20)
+    assert not {"", "late"} & set(remarks(site, 1, (start + 1, start + 2)))
+
+
+def test_held_frames_are_archived_though_a_stand_in_keeps_their_device(lab):
+    site = lab.wired(apart=[1], paths=1).begin()
+    meter = site.meters[1]
+    meter.clients_max, meter.describes = 1, lambda streaming: False
+    time.sleep(0.5)
+    meter.statuses[1] = 0x400
+    span = let_pass(2)
+    site.running["concentrator-1"].terminate()
+    site.running["concentrator-1"].wait()
+    meter.statuses[1], meter.describes = 0, lambda streaming: True
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "a stand-in")
+    site.start("concentrator-1")
+    promise_archived(site, 1, *span, patience_s=20)
+    assert "unknown configuration" not in remarks(site, 1, span)
