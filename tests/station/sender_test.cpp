@@ -41,6 +41,7 @@ struct SenderTest : ::testing::Test, Links {
         if (silent.contains(concentrator)) continue;
         wire::LinkReceipt receipt{.resend_credit = credit};
         (withholding.contains(concentrator) ? receipt.held : receipt.saved) = all;
+        if (refusing.contains(concentrator)) std::swap(receipt.saved, receipt.refused);
         sender.on_message(now, concentrator, encode(receipt));
         if (probed.erase(concentrator) > 0) sender.on_message(now, concentrator, encode(wire::LinkProbe{}));
       }
@@ -52,7 +53,7 @@ struct SenderTest : ::testing::Test, Links {
 
   Instant now = noon;
   std::uint16_t credit = 10;
-  std::set<NodeId> dialled, connected, withholding, outdated, silent, probed;
+  std::set<NodeId> dialled, connected, withholding, outdated, silent, probed, refusing;
   bool machines_are_gone = false;
   std::uint16_t last_wish = 0;
   std::map<NodeId, int> configurations;
@@ -172,6 +173,14 @@ TEST_F(SenderTest, ABacklogsConfigurationsStayWithinTheLinksLimit) {
     ASSERT_LE(std::exchange(configurations[1], 0), 4);
   }
   EXPECT_EQ(outcomes[Outcome::acknowledged].size(), 60U);
+}
+
+TEST_F(SenderTest, WhatALonePathRefusesIsOfferedToItsWitness) {
+  sender.set_route(now, {{1, 2, 3}, 1, true});
+  refusing = {1};
+  run(2s);
+  run(15s, false);
+  EXPECT_EQ(received[2].size(), 40U);
 }
 
 TEST_F(SenderTest, HangsUpOnNonsense) {

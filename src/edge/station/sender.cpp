@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <list>
 
 #include "station/paths.hpp"
 #include "wire/frame_audit.hpp"
@@ -24,6 +25,9 @@ constexpr Duration fresh_loss_age_max = 300ms;
 constexpr Duration old_configuration_interval = 500ms;
 constexpr Duration audit_interval = 1s;
 constexpr Duration audit_patience = 5s;
+// A refused frame, or one with no slot, can't pass an audit. It may be forged, so it is resent only when no
+// estimate can use it.
+constexpr Duration unauditable_resent_after = wire::feed_late_max + 1s;
 constexpr std::size_t boots_remembered = 8;
 constexpr std::size_t fresh_losses_max = 4;  // For each receipt.
 
@@ -104,6 +108,8 @@ class Sender::State final : Paths::Owner {
 
   void on_tick(Instant now) {
     paths_.on_tick(now);
+    for (; !unauditable_.empty() && paths_.clock() >= unauditable_.front().first; unauditable_.pop_front())
+      doubt(unauditable_.front().second);
     if (paths_.clock() >= audit_due_) audit_ ? close_audit({}) : begin_audit();
   }
 
@@ -201,6 +207,7 @@ class Sender::State final : Paths::Owner {
     bool repeat : 1 = false;
     bool awaits_witness : 1 = false;  // It was settled on one concentrator's word, and so is still kept.
     bool is_doubted : 1 = false;      // Its audit failed, so it is resent to another.
+    bool is_unauditable : 1 = false;
 
     [[nodiscard]] bool may_go() const { return settled && !awaits_witness; }
   };
@@ -218,7 +225,8 @@ class Sender::State final : Paths::Owner {
     PathSet witness = 0;
     for (auto& [sequence, progress] : progress_.from(audit_cursor_) | std::views::take(resend_scan_max)) {
       if (witness == 0) audit_cursor_ = sequence;
-      if (!progress || !progress->awaits_witness || progress->is_doubted) continue;
+      if (!progress || !progress->awaits_witness || progress->is_doubted || progress->is_unauditable)
+        continue;
       if (witness == 0) {
         const PathSet others = paths_.good() & ~progress->answered;
         if (others == 0) return;
@@ -228,8 +236,9 @@ class Sender::State final : Paths::Owner {
         audit = {path.concentrator, request.salt};
       }
       const SpooledFrame* frame = spool_.read(sequence);
-      if (frame == nullptr || frame->slot < 0) {
-        doubt(sequence);
+      if (frame == nullptr || frame->slot <= 0 || progress->refused) {
+        progress->is_unauditable = true;
+        unauditable_.emplace_back(paths_.clock() + unauditable_resent_after, sequence);
         continue;
       }
       if (audit.frames.empty()) request.base_slot = frame->slot;
@@ -588,9 +597,10 @@ class Sender::State final : Paths::Owner {
   Sequence first_;             // As in the spool.
   Ledger<Progress> progress_;  // Of the frames that the spool has.
   std::size_t unsettled_ = 0;
-  std::optional<Audit> audit_;  // That awaits its answer.
-  Duration audit_due_{};        // To give that up, or else to begin the next.
-  Sequence audit_cursor_ = 0;   // No earlier frame needs one.
+  std::list<std::pair<Duration, Sequence>> unauditable_;  // With the time at which to doubt each.
+  std::optional<Audit> audit_;                            // That awaits its answer.
+  Duration audit_due_{};                                  // To give that up, or else to begin the next.
+  Sequence audit_cursor_ = 0;                             // No earlier frame needs one.
 
   // Shared by all of a thread's stations, which keeps them in the cache.
   static inline thread_local Bytes message_;

@@ -26,7 +26,7 @@ struct Birth {
 };
 
 struct SpooledFrame {
-  Slot slot = 0;  // The owner's label, handed back with the outcome.
+  Slot slot = 0;  // Its stamp's, or 0 if that gives none.
   wire::ConfigTag config = 0;
   Bytes frame;
   Bytes proof;

@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 
 from harness import BINARY, wait_for
 from lab import let_pass, next_second
