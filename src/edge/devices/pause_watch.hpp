@@ -43,7 +43,8 @@ class PauseWatch {
   Arrival date(Arrival arrival, Instant stamp) {
     if (wait_at(arrival.at) > 0us) {
       // No later than its stamp's distance from the frame before, unless the clock has stepped back.
-      if (last_ && stamp > last_->stamp)
+      // Held frames go on after the newest, so they are dated back from that.
+      if (last_ && (stamp > last_->stamp || (!arrival.live && last_->at + (stamp - last_->stamp) >= began_)))
         arrival.at = std::min(arrival.at, last_->at + (stamp - last_->stamp));
       arrival.doubt = std::max(arrival.at - began_, 0us);
     }
