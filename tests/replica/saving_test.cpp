@@ -490,5 +490,23 @@ TEST_F(History, MarksAVersionWhoseVotersNeverLearnItsFate) {
   expect_whole(from_ - 30, from_);
 }
 
+TEST_F(History, TellsOfUnsavedEstimatesThatCannotBeReadAndGetsThemOnceTheyCan) {
+  start();
+  all(Role::store, &SimulatedHost::shut_down);
+  run_for(6s);
+  const Slot until = cluster_->present() - 60;
+  for (const Role role : {Role::gateway, Role::estimator}) all(role, &SimulatedHost::shut_down);
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) {
+    for (const std::string& name : replica->disk().list()) {
+      if (name.ends_with(".unsaved")) replica->disk().forbidden.insert(name);
+    }
+  }
+  recover(30s);
+  EXPECT_NE(read(from_ + 60, until).doubts, std::set<std::string>{});
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) replica->disk().forbidden.clear();
+  run_for(15s);
+  expect_whole(from_ + 60, until);
+}
+
 }  // namespace
 }  // namespace meridian::world

@@ -55,5 +55,14 @@ TEST_F(RetentionTime, TheOneThatRelease03RecordedStillHolds) {
   EXPECT_EQ(start_store(20s), 0s);
 }
 
+TEST_F(RetentionTime, ARecordThatCannotBeReadShortensNothingAndIsKept) {
+  start_store(100s);
+  const std::filesystem::path record = scratch.path() / "store-1" / retention_record_name;
+  std::filesystem::remove(record);
+  std::filesystem::create_symlink(scratch.path(), record);
+  EXPECT_EQ(start_store(20s), 0s);
+  EXPECT_TRUE(std::filesystem::is_symlink(record));
+}
+
 }  // namespace
 }  // namespace meridian::site

@@ -13,7 +13,7 @@ TEST(RecordFile, TellsAMissingFileFromADamagedOneAndFromOtherFormats) {
   world::World world(1);
   world::SimulatedDisk disk(world, world.random());
   const auto read = [&](std::uint8_t format) {
-    const auto [content, is_damaged] = archive::read_record_file<int>(disk, "file", format);
+    const auto [content, is_damaged, read_failure] = archive::read_record_file<int>(disk, "file", format);
     return std::pair(content.value_or(0), is_damaged);
   };
   EXPECT_EQ(read(2), std::pair(0, false));

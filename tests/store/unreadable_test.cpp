@@ -66,11 +66,30 @@ TEST_F(UnreadableLogbook, OnEveryStoreIsNeitherReplacedNorTakenForEmpty) {
 }
 
 TEST_F(UnreadableLogbook, OnTwoStoresIsCopiedFromTheOthers) {
-  strike(std::span(rig.stores).first(2), &world::SimulatedDisk::unreadable, "logbook");
-  stop_and_start_stores(rig);
-  ASSERT_TRUE(rig.wait_for("three_copies"));
-  EXPECT_EQ(count_vouching(), 5);
-  EXPECT_TRUE(rig.stores[0]->disk().unreadable.empty());
+  for (const FaultyFiles fault : read_faults) {
+    strike(std::span(rig.stores).first(2), fault, "logbook");
+    stop_and_start_stores(rig);
+    ASSERT_TRUE(rig.wait_for("three_copies"));
+    EXPECT_EQ(count_vouching(), 5);
+    EXPECT_TRUE((rig.stores[0]->disk().*fault).empty());
+  }
+}
+
+TEST_F(Summaries, ThatCannotBeReadAreNotReplacedByEmptyOnesFromANewDisk) {
+  const std::string before = answers();
+  keep(15s, {}, 0s);
+  rig.flow(40s, 60);
+  for (SimulatedHost* store : rig.stores) store->shut_down();
+  for (const char* ending : {".index", ".head", ".tables"})
+    strike(std::span(rig.stores).first(4), &world::SimulatedDisk::forbidden, ending);
+  rig.stores[4]->disk().restore({});
+  for (SimulatedHost* store : rig.stores) store->start();
+  rig.world.run_for(5s);
+  renew_accounts(rig);
+  rig.world.run_for(60s);
+  for (SimulatedHost* store : rig.stores) store->disk().forbidden.clear();
+  await_summaries();
+  EXPECT_EQ(answers(), before);
 }
 
 TEST_F(Summaries, ThatNoStoreCanReadForAWhileAreKept) {
@@ -102,6 +121,65 @@ TEST_F(Summaries, ThatTwoStoresCanNeverReadAgainAreCopiedFromTheOthers) {
   replace({2, 3});
   replace({4});
   EXPECT_EQ(answers(), before);
+}
+
+TEST(UnreadableLogs, OnEveryStoreAreAwaited) {
+  for (const FaultyFiles fault : read_faults) {
+    Rig rig;
+    rig.flow(1s, 6);
+    ASSERT_TRUE(rig.wait_all_saved());
+    for (SimulatedHost* store : rig.stores) store->kill();
+    strike(rig.stores, fault, ".log");
+    for (SimulatedHost* store : rig.stores) store->start();
+    rig.world.run_for(30s);
+    EXPECT_NE(Rig::status(rig.stores[0]).value("problem", "").find(".log"), std::string::npos);
+    for (SimulatedHost* store : rig.stores) (store->disk().*fault).clear();
+    ASSERT_TRUE(rig.wait_for("three_copies"));
+    rig.expect_exactly_the_saved();
+  }
+}
+
+TEST(UnreadableLogs, BesideTwoLostDisksMakeReadsDoubtful) {
+  Rig rig;
+  rig.flow(20s, 6);
+  for (SimulatedHost* store : rig.stores) store->kill();
+  strike(std::span(rig.stores).first(1), &world::SimulatedDisk::forbidden, ".log");
+  for (const int store : {1, 2}) rig.stores[store]->disk().restore({});
+  for (SimulatedHost* store : rig.stores) store->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  EXPECT_FALSE(rig.read_all().completeness.complete());
+}
+
+TEST(UnreadableRecords, OnEveryStoreAreAwaited) {
+  for (const std::string name : {"expired", "coverage"}) {
+    Rig rig(1, sample_site(Rig::station_count, {.retention = 20s}));
+    rig.flow(50s, 30);
+    for (SimulatedHost* store : rig.stores) store->shut_down();
+    strike(rig.stores, &world::SimulatedDisk::unreadable, name);
+    for (SimulatedHost* store : rig.stores) store->start();
+    rig.world.run_for(40s);
+    EXPECT_EQ(Rig::status(rig.stores[0])["problem"], name + ": a simulated read failed");
+    for (SimulatedHost* store : rig.stores) store->disk().unreadable.clear();
+    ASSERT_TRUE(rig.wait_for("caught_up"));
+    EXPECT_EQ(rig.read_all().completeness.doubts, std::set<std::string>{archive::Completeness::deleted});
+  }
+}
+
+TEST(UnreadableTrails, AreReadAgainAndNotReplacedMeanwhile) {
+  for (const FaultyFiles fault : read_faults) {
+    Rig rig;
+    rig.flow(5s, 30);
+    SimulatedHost& estimator = *rig.estimators.back();
+    estimator.kill();
+    const Bytes before = estimator.disk().image().at("trails");
+    (estimator.disk().*fault).insert("trails");
+    estimator.start();
+    rig.world.run_for(10s);
+    EXPECT_EQ(estimator.disk().image().at("trails"), before);
+    (estimator.disk().*fault).clear();
+    rig.world.run_for(10s);
+    EXPECT_NE(estimator.disk().image().at("trails"), before);
+  }
 }
 
 TEST(ForbiddenRecords, KeepAStoreWaitingAndAreNotWrittenAnew) {

@@ -22,11 +22,13 @@ class OutboxFile {
   // A mirror's last put and its count of unsaved entries. Between puts, entries only leave.
   using Version = std::pair<std::uint64_t, std::size_t>;
 
+  bool has_read_file();  // It tries again, if that is due.
   void poll();
   void write(std::span<const logbook::Entry> entries, Version version);
 
   Disk& disk_;
   logbook::Mirror& mirror_;
+  std::optional<Duration> read_at_;  // By the steady clock, until the file is known to have been read.
   std::uint64_t put_at_last_poll_ = 0;
   bool is_writing_ = false;
   Version written_;  // These two are the worker's while it writes.

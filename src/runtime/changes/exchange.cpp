@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "site/history/change_file.hpp"
 
 namespace meridian::changes {
 namespace {
@@ -12,6 +13,7 @@ constexpr const char* blank_name = "changes-unfetched";
 constexpr const char* not_blank_name = "changes-fetched";
 constexpr std::size_t fetches_max = 16;
 constexpr Duration pause_after_failed_save = 5s;
+constexpr Duration pause_after_failed_read = 5s;
 // Between a concentrator's or a gateway's pieces while only estimators have the change. A model is megabytes,
 // and dozens of copies at full speed hold up an estimator's frames for most of a second.
 constexpr Duration pause_for_stores = 200ms;
@@ -35,10 +37,10 @@ Exchange::Exchange(node::Host& host, Role role, node::Worker& disk_worker, Handl
       disk_worker_(disk_worker),
       handlers_(std::move(handlers)) {}
 
-std::vector<site::ChangePtr> Exchange::load(const std::vector<site::ChangePtr>& known) {
+std::vector<site::ChangePtr> Exchange::load(const std::vector<site::ChangePtr>& known, Instant now) {
   std::vector<site::ChangePtr> changes;
   try {
-    changes = site::read_changes(host_.disk());
+    changes = site::read_changes(host_.disk(), unread_);
     is_blank_ = is_blank_ && shows_blankness(host_.disk().list());
   } catch (const DiskError& error) {
     log::warn("could not read the site's changes, so they must come from other nodes: {}", error.what());
@@ -52,11 +54,39 @@ std::vector<site::ChangePtr> Exchange::load(const std::vector<site::ChangePtr>& 
   if (foreign > 0)
     log::warn("passing over {} changes in the data folder: another site's authority signed them", foreign);
   for (const site::ChangePtr& change : changes) held_[change->id] = change;
+  if (!unread_.empty()) host_.wake_by(now);
   return changes;
+}
+
+void Exchange::read_again(Instant now) {
+  if (const Duration wait = read_again_at_ - host_.steady_time(); wait > 0s) return host_.wake_by(now + wait);
+  read_again_at_ = host_.steady_time() + pause_after_failed_read;
+  host_.wake_by(now + pause_after_failed_read);
+  const auto changes = std::make_shared<std::vector<site::ChangePtr>>();
+  disk_worker_.submit(
+      [&disk = host_.disk(), files = unread_, changes] {
+        for (const auto& [name, failure] : files) {
+          try {
+            changes->push_back(site::decode_change_file(disk.read_whole(name).value_or(Bytes{})));
+          } catch (const Error& error) {
+            log::warn("it lacks one of the site's changes: {}", error.what());
+          }
+        }
+      },
+      [this, changes](Instant when) {
+        for (const site::ChangePtr& change : *changes) {
+          if (unread_.erase(site::file_name_of(*change)) == 0 || !handlers_.is_authentic(*change)) continue;
+          add(change);
+          handlers_.on_received(change);
+        }
+        end_blankness();
+        handlers_.on_progress(when);
+      });
 }
 
 void Exchange::add(const site::ChangePtr& change) {
   if (!held_.emplace(change->id, change).second) return;
+  unread_.erase(site::file_name_of(*change));
   wanted_.erase(change->id);
   fetches_.erase(change->id);
   unsaved_.insert(change->id);
@@ -134,6 +164,7 @@ void Exchange::mark_as_blank(bool is_blank) {
 }
 
 void Exchange::on_wake(Instant now) {
+  if (!unread_.empty()) read_again(now);
   for (auto& [id, fetch] : fetches_) {
     if (!fetch.paused_at) continue;
     std::chrono::abs(now - *fetch.paused_at) < pause_for_stores

@@ -38,7 +38,7 @@ class Exchange {
   Exchange(node::Host& host, Role role, node::Worker& disk_worker, Handlers handlers);
 
   // Reads the disk, and returns this site's changes that are on it. It takes `known` on trust.
-  std::vector<site::ChangePtr> load(const std::vector<site::ChangePtr>& known);
+  std::vector<site::ChangePtr> load(const std::vector<site::ChangePtr>& known, Instant now);
   // Saves it and tells the neighbours, unless it is known.
   void add(const site::ChangePtr& change);
   // Makes on_saved be called again for every holder of this change.
@@ -60,7 +60,9 @@ class Exchange {
   [[nodiscard]] const std::set<node::Peer>& compared() const { return compared_; }
   [[nodiscard]] const std::set<node::Peer>& blank_peers() const { return blank_peers_; }
   [[nodiscard]] bool is_blank() const { return is_blank_; }
-  [[nodiscard]] bool is_fetching() const { return !wanted_.empty(); }
+  [[nodiscard]] bool is_fetching() const { return !wanted_.empty() || !unread_.empty(); }
+  // Why it can't read a change that is on its disk, and that no other node has given it.
+  [[nodiscard]] std::string read_failure() const { return unread_.empty() ? "" : unread_.begin()->second; }
   [[nodiscard]] std::size_t unsaved_count() const { return unsaved_.size(); }
   [[nodiscard]] Digest digest() const;
 
@@ -78,6 +80,7 @@ class Exchange {
   void fetch_more();
   [[nodiscard]] node::Peer best_holder(const Digest& id) const;
   void ask(const Digest& id, Fetch& fetch);
+  void read_again(Instant now);
   void save_next();
   void end_blankness();
   void mark_as_blank(bool is_blank);
@@ -90,6 +93,9 @@ class Exchange {
   node::Worker& disk_worker_;
   Handlers handlers_;
   std::map<Digest, site::ChangePtr> held_;
+  // Failures by file name. Every holder may have the same fault, so these count as changes yet to be fetched.
+  std::map<std::string, std::string> unread_;
+  Duration read_again_at_{};  // By steady time.
   std::set<Digest> unsaved_;
   bool saving_ = false;
   std::optional<Instant> save_again_at_;

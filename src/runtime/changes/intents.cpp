@@ -23,10 +23,16 @@ struct IntentsFile {
 // overruled to no effect.
 void Intents::load() {
   try {
-    if (const auto bytes = host_.disk().read_whole(file_name))
-      ids_ = saved_ = decode<IntentsFile>(*bytes).ids;
+    if (const auto bytes = host_.disk().read_whole(file_name)) saved_ = decode<IntentsFile>(*bytes).ids;
+  } catch (const DiskError& error) {
+    save_again_at_ = host_.steady_time() + pause_after_unsaved_intents;
+    return log::warn("can't note site changes: {}", error.what());
   } catch (const Error& error) {
     log::warn("passing over {}, which other stores hold too: {}", file_name, error.what());
+  }
+  is_loaded_ = true;
+  for (const Digest& id : std::exchange(ids_, saved_)) {
+    if (std::ranges::count(ids_, id) == 0) ids_.push_back(id);
   }
 }
 
@@ -35,7 +41,8 @@ void Intents::note(const Digest& id) {
     std::erase_if(ids_, is_settled_);
     ids_.push_back(id);
   }
-  if (saving_ || ids_ == saved_ || host_.steady_time() < save_again_at_) return;
+  if (!is_loaded_ && host_.steady_time() >= save_again_at_) load();
+  if (!is_loaded_ || saving_ || ids_ == saved_ || host_.steady_time() < save_again_at_) return;
   saving_ = true;
   const auto failure = std::make_shared<std::optional<std::string>>();
   disk_worker_.submit(

@@ -33,6 +33,7 @@ class Intents {
   IsSettled is_settled_;
   std::vector<Digest> ids_;
   std::vector<Digest> saved_;
+  bool is_loaded_ = false;  // The file isn't replaced before.
   bool saving_ = false;
   Duration save_again_at_{};  // Steady time.
 };

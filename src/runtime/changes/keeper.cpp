@@ -93,7 +93,7 @@ class Keeper final : public node::Node {
     started_ = built_at_ = now;
     if (self_.role == Role::store) intents_.load();
     const auto bundled = site_->history ? site_->history->changes : std::vector<site::ChangePtr>{};
-    site::SitePtr current = site::apply_changes(site_, exchange_.load(bundled), now);
+    site::SitePtr current = site::apply_changes(site_, exchange_.load(bundled, now), now);
     if (self_.role == Role::store)
       current = site::keep_lengthened_retention(std::move(current), host_.disk());
     if (exchange_.is_blank()) recall_.note_blank_start();
@@ -206,6 +206,7 @@ class Keeper final : public node::Node {
     answer["authorities"] = site::authorities_fingerprint(*site_);
     if (self_.role != Role::gateway) answer["mac_secret"] = site::mac_secrets_fingerprint(*site_, self_.role);
     for (const auto& [station, serial] : station_serials_) answer[station_serials_key].push_back(serial);
+    if (!exchange_.read_failure().empty()) answer["unread_change"] = exchange_.read_failure();
     answer["data"] = site_->data_folder(self_).string();
     answer["site"] = {
         {"changes", site_->history->changes.size()},

@@ -18,14 +18,16 @@ struct RetentionRecord {
   MERIDIAN_FIELDS(format, retention, set)
 };
 
-// One that is damaged counts as none. A store still needs the others' leave.
+// One that is damaged counts as none. A store still needs the others' leave. Throws DiskError.
 std::optional<Duration> recorded_retention(const std::filesystem::path& folder) {
+  std::error_code error;
+  if (!std::filesystem::exists(folder / retention_record_name, error)) return std::nullopt;
   try {
     const auto record = decode<RetentionRecord>(as_bytes(read_file(folder / retention_record_name)));
     const bool was_set = record.retention != 0s || record.set != Instant{};
     return record.format == RetentionRecord::current_format && was_set ? std::optional(record.retention)
                                                                        : std::nullopt;
-  } catch (const Error&) {
+  } catch (const Malformed&) {
     return std::nullopt;
   }
 }
@@ -47,7 +49,7 @@ std::optional<Duration> recorded_lengthening(Disk& disk, const Digest& change) {
     return record.format == Lengthening::current_format && record.change == change
                ? std::optional(record.retention)
                : std::nullopt;
-  } catch (const Error&) {
+  } catch (const Malformed&) {
     return std::nullopt;
   }
 }
@@ -56,9 +58,21 @@ Duration longer_of(Duration one, Duration other) {
   return one == 0s || other == 0s ? 0s : std::max(one, other);
 }
 
+// The record may hold any time, so only "for ever" is safe.
+Duration retention_if_unread(const DiskError& error) {
+  log::warn("a store deletes nothing unless it can read this file when it starts: {}", error.what());
+  return 0s;
+}
+
 Duration record_retention_in(const std::filesystem::path& folder, const Site& site) {
   const Duration wanted = site.settings.retention;
-  const std::optional<Duration> kept = recorded_retention(folder), bundled = recorded_retention(site.folder);
+  std::optional<Duration> kept, bundled;
+  try {
+    kept = recorded_retention(folder);
+    bundled = recorded_retention(site.folder);
+  } catch (const DiskError& error) {
+    return retention_if_unread(error);
+  }
   const Duration longest = longer_of(wanted, longer_of(kept.value_or(wanted), bundled.value_or(wanted)));
   try {
     if (kept != longest && (kept || bundled || longest != 0s))
@@ -96,9 +110,14 @@ std::optional<Digest> retention_change(const History& history) {
 SitePtr keep_lengthened_retention(SitePtr site, Disk& disk) {
   const std::optional<Digest> change = retention_change(*site->history);
   if (!change) return site;
-  const std::optional<Duration> kept = recorded_lengthening(disk, *change);
   const auto lengthened = std::make_shared<Site>(*site);
   Duration& retention = lengthened->settings.retention;
+  std::optional<Duration> kept;
+  try {
+    kept = recorded_lengthening(disk, *change);
+  } catch (const DiskError& error) {
+    kept = retention_if_unread(error);  // Which equals the result, so the file stays.
+  }
   retention = longer_of(retention, kept.value_or(retention));
   try {
     if (kept != retention)

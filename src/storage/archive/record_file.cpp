@@ -38,7 +38,7 @@ Stored<Bytes> read_record(Disk& disk, const std::string& name, std::uint8_t form
     return read_record_or_throw(disk, name, format);
   } catch (const FileUnusable& error) {
     log::warn("{}", error.what());
-    return {.is_damaged = true};
+    return {.is_damaged = true, .read_failure = error.what()};
   }
 }
 

@@ -17,7 +17,8 @@ class NewerFormat : public Error {
 template <class Content>
 struct Stored {
   std::optional<Content> content;
-  bool is_damaged = false;  // It is there, and can't be read or fails its checksum.
+  bool is_damaged = false;     // It is there, and can't be read or fails its checksum.
+  std::string read_failure{};  // In the first case. Its bytes may then be sound.
 };
 
 Bytes record_file_of(std::uint8_t format, ByteView record);
@@ -35,8 +36,8 @@ void write_record_file(Disk& disk, const std::string& name, std::uint8_t format,
 
 template <class Content>
 Stored<Content> read_record_file(Disk& disk, const std::string& name, std::uint8_t format) {
-  const auto [record, is_damaged] = read_record(disk, name, format);
-  if (!record) return {std::nullopt, is_damaged};
+  const auto [record, is_damaged, read_failure] = read_record(disk, name, format);
+  if (!record) return {std::nullopt, is_damaged, read_failure};
   return {Reader(*record).read<Content>()};
 }
 

@@ -160,7 +160,7 @@ void BookKeeper::load() {
       [file, is_unusable, volume = volume_, &disk = host_.disk()] {
         try {
           *file = read_book(disk, volume);
-        } catch (const FileUnusable& error) {
+        } catch (const DiskError& error) {
           log::warn("can't read the logbook, and will copy it if the others have theirs: {}", error.what());
           *is_unusable = true;
         } catch (const Error& error) {

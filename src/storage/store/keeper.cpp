@@ -86,12 +86,15 @@ void Keeper::recover(Instant now) {
   retry_ = {now, retry_after};
   run_job(
       inspector_,
-      [this, site = site_] {
+      [this, site = site_, must_read_all = !others_have_read_theirs()] {
         Disk& disk = host_.disk();
         segment_store_.open();
         comparisons_.load(disk);
         accounts_.load(disk);
         RecoveredLog recovered = recover_log(disk);
+        for (const std::string& failure : {segment_store_.read_failure(), recovered.failure}) {
+          if (must_read_all && !failure.empty()) throw DiskError("{}", failure);
+        }
         const bool has_data = segment_store_.oldest() != archive::window_end || !recovered.blocks.empty();
         return std::tuple(std::move(recovered), RetentionClock::load(disk), disk.free_bytes(),
                           contradiction_in_layout(disk, *site, has_data));
@@ -103,6 +106,8 @@ void Keeper::recover(Instant now) {
         auto& [recovered, clock, free_bytes, contradiction] = *result.value;
         contradiction_ = contradiction;
         if (contradiction) return log::warn("the store can't start: {}", *contradiction);
+        log_failure_ = recovered.failure;
+        if (!log_failure_.empty()) log::warn("going on as after the loss of a disk: {}", log_failure_);
         log_.adopt(recovered.files);
         for (auto& [key, block] : recovered.blocks) open_.restore(when, std::move(block));
         if (!recovered.blocks.empty()) {

@@ -26,6 +26,7 @@ class Keeper {
   std::function<Retention::SummaryTest()> summary_test;
   std::function<ByKind<WindowSet>()> unsummarized;
   std::function<WindowSet()> owed_receipts;
+  std::function<bool()> others_have_read_theirs;  // As Coverage's.
 
   // Before the first tick: the receipts allow for all that was logged before the file with this salt.
   void note_accounted_log(std::uint64_t salt) { accounted_log_salt_ = salt; }
@@ -62,6 +63,10 @@ class Keeper {
   // Why the last try to read the folder failed, as for a file of a later release. Nothing is written until
   // one succeeds.
   [[nodiscard]] const std::string& start_failure() const { return start_failure_; }
+  // Its disk counts as lost then, until it has caught up.
+  [[nodiscard]] bool has_lost_files() const {
+    return segment_store_.has_lost_records() || !log_failure_.empty();
+  }
   // False once retention has passed it.
   [[nodiscard]] bool is_kept(Window window) const { return retention_.is_kept(window); }
   // Whether new frames of it are refused. Retention passes a window no sooner.
@@ -122,7 +127,7 @@ class Keeper {
   bool disk_failed_ = false;
   bool disk_hung_ = false;
   std::optional<std::string> contradiction_;  // Of the folder by the site. It isn't opened then.
-  std::string start_failure_;
+  std::string start_failure_, log_failure_;
   bool probing_ = false;
   bool recovering_ = false;
   std::array<bool, 2> sealing_{};  // A live window, and a late one.

@@ -57,6 +57,7 @@ class Store final : public node::Node {
         owed.add(WindowSet(shard.owed));
       return owed;
     };
+    keeper_.others_have_read_theirs = [this] { return coverage_.others_have_read_theirs(); };
     add_gauge("summary_pages_waiting", "Pages in which summaries are still to be made",
               [this] { return summaries_.pages_waiting(); });
     add_gauge("accepting", "1 if it takes writes", [this] { return !keeper_.why_not_accepting(); });
@@ -335,7 +336,7 @@ class Store final : public node::Node {
   }
 
   void open_coverage() {
-    if (keeper_.is_open()) coverage_.on_open(segment_store_.has_lost_records());
+    if (keeper_.is_open()) coverage_.on_open(keeper_.has_lost_files());
   }
 
   void note_old_disks() {

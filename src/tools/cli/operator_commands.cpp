@@ -183,11 +183,13 @@ const Command retention(
           site::SetKindRetention action{words == &options->summaries};
           if (std::int64_t seconds = 0; CLI::detail::lexical_cast(*words, seconds))
             action.retention = 1s * seconds;
-          // "Delete nothing" ends a kind's own time. No other time may, as it could shorten that one.
+          // "Delete nothing" makes a kind's own time endless. To drop it would let the frames' next time
+          // shorten it.
           const site::Settings& settings = change_client.site()->settings;
           const bool is_ended =
               options->seconds == 0U &&
               (action.is_of_summaries ? settings.summary_retention : settings.estimate_retention) > 0s;
+          if (words->empty() && is_ended) action.retention = 0s;
           if (!words->empty() || is_ended) actions.emplace_back(action);
         }
         if (!actions.empty()) operations::set_retention(change_client, actions, options->note);

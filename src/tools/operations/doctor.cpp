@@ -242,12 +242,16 @@ class Doctor {
     std::string finding = fmt::format("the nodes run {}", fmt::join(running, " and "));
     if (running.size() > 1) note(Severity::warning, "{}", finding);
     if (!site_.allows(site::Release::current))
-      note(Severity::warning,
-           "the upgrade is not finished, and retention waits for that: see `meridian upgrade`");
+      note(Severity::warning, "the upgrade is not finished: see `meridian upgrade`");
     return finding;
   }
 
   std::string disks() {
+    for (const auto& [node, answer] : up_) {
+      if (answer.contains("unread_change"))
+        note(Severity::failure, "{} lacks one of the site's changes: {}", node.name,
+             answer.value("unread_change", ""));
+    }
     if (examination_.disks.empty())
       note(Severity::warning, "no disk was probed; that takes an operator's credential");
     Duration slowest{};

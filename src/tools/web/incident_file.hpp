@@ -23,13 +23,15 @@ class IncidentFile {
   void poll();
 
  private:
+  void read(void (Incidents::*take)(ByteView));
   void write(const Bytes& bytes);
 
   Incidents& incidents_;
   std::unique_ptr<Disk> disk_;
   std::uint64_t saved_revision_ = 0;
-  Duration saved_at_{};  // On the steady clock.
-  Bytes written_;        // The worker's.
+  Duration saved_at_{};   // On the steady clock.
+  Bytes written_;         // The worker's.
+  bool is_read_ = false;  // The file isn't replaced before.
   bool saving_ = false;
   std::optional<node::ThreadWorker> worker_;
 };

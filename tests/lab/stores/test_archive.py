@@ -89,6 +89,43 @@ def test_a_store_starts_though_a_log_file_cannot_be_opened(lab):
     wait_for(lambda: site.says("caught_up", "store-3"), "store-3 to be at work")
 
 
+def test_a_hold_that_no_node_can_read_still_keeps_its_span(lab):
+    site = site_that_minds_permissions(lab)
+    site.start(*site.role("estimator"))
+    nodes = list(site.running)
+
+    def changes():
+        return {file for node in nodes for file in site.data_folder(node).glob("change-*")}
+
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "the device to be read")
+    site.run("retention", 5)
+    earlier, start = {file.name for file in changes()}, int(time.time()) + 1
+    site.run("hold", "kept", "--from", iso(start), "--to", iso(start + 1))
+    wait_for(lambda: not site.lacking(1, start, start + 1), "the span to be saved")
+    site.kill(*nodes)
+    files = [file for file in changes() if file.name not in earlier]
+    for file in files:
+        file.chmod(0)
+        for bundled in site.folder.glob(f"**/changes/{file.name}"):
+            bundled.unlink()  # As in a bundle from before the hold.
+    site.launch(*nodes)
+    time.sleep(30)
+    told = site.run("doctor", check=False).stdout
+    for file in files:
+        file.chmod(0o640)
+    wait_for(lambda: site.says("may_delete", *site.role("store")), "retention to go on")
+    assert not site.lacking(1, start, start + 1)
+    assert files[0].name in told
+
+
+def test_doctor_promises_no_pause_of_retention_during_an_upgrade(lab):
+    site = lab.wired()
+    site.set_format(4)
+    start_archive(site)
+    lines = site.run("doctor", check=False).stdout.splitlines()
+    assert ["retention" in line for line in lines if "upgrade is not finished" in line] == [False]
+
+
 def test_a_trend_shows_no_forgery(lab):
     site = lab.simulated("--signed-share", 1).begin()
     (site.logs / "forge.toml").write_text(

@@ -7,3 +7,4 @@ def test_a_retention_time_of_zero_stops_the_deletion_of_estimates_too(lab):
     assert site.run("retention", 7200).stdout.count(" for ") == 3
     told = site.run("retention", 0).stdout
     assert told.count(" for ") == told.count(" for ever"), told
+    assert "estimates for ever" in site.run("retention", 20).stdout

@@ -21,6 +21,7 @@ constexpr std::size_t unwritten_bytes_max = 64 << 20;  // While the disk hangs.
 // The ledger and the site's changes need room too, and on a trial site so do the stores.
 constexpr std::uint64_t bytes_max = std::uint64_t{16} << 30;
 constexpr std::uint64_t free_space_divisor = 4;
+constexpr Duration pause_after_failed_read = 5s;
 
 // A file is a run of these.
 struct Sealed {
@@ -71,28 +72,19 @@ Spool::Spool(node::Host& host, OnLoaded on_loaded)
       on_loaded_(std::move(on_loaded)) {}
 
 void Spool::start() {
-  struct Found {
-    std::vector<Sheet> sheets;
-    Slot stopped_below = 0;
-    archive::SlotRange unkept, doubt;
-  };
-  auto found = std::make_shared<Found>();
+  auto sheets = std::make_shared<std::vector<Sheet>>();
   worker_.submit(
-      [&disk = host_.disk(), found] {
+      [&disk = host_.disk(), sheets] {
         try {
           for (const std::string& name : disk.list()) {
             if (!name.ends_with(suffix)) continue;
-            Sheet& sheet = found->sheets.emplace_back(Sheet{.name = name, .synced = true});
+            Sheet& sheet = sheets->emplace_back(Sheet{.name = name, .synced = true});
             std::from_chars(name.data(), name.data() + name.size(), sheet.begun);
           }
-          for_each_sealed(disk, stop_file, [&](Reader& fields) { fields(found->stopped_below); });
-          for_each_sealed(disk, unkept_file, [&](Reader& fields) {
-            fields(found->unkept.from, found->unkept.until, found->doubt.from, found->doubt.until);
-          });
         } catch (const DiskError& error) {
           log::warn("can't look for unsaved estimates: {}", error.what());
         }
-        for (Sheet& sheet : found->sheets) {
+        for (Sheet& sheet : *sheets) {
           try {
             const std::shared_ptr<File> file = disk.open(sheet.name);
             if (!file) continue;
@@ -103,16 +95,44 @@ void Spool::start() {
           }
         }
       },
-      [this, found](Instant) {
-        for (const Sheet& sheet : found->sheets) {
+      [this, sheets](Instant) {
+        for (const Sheet& sheet : *sheets) {
           parked_[sheet.name] = std::make_shared<Sheet>(sheet);
           bytes_ += sheet.bytes;
         }
+        read_marks();
+        load_oldest();
+      });
+}
+
+// The replica gives no account of itself without them, as they may be the only word of a loss.
+void Spool::read_marks() {
+  struct Found {
+    Slot stopped_below = 0;
+    archive::SlotRange unkept, doubt;
+    bool is_read = false;
+  };
+  auto found = std::make_shared<Found>();
+  read_marks_again_at_.reset();
+  worker_.submit(
+      [&disk = host_.disk(), found] {
+        try {
+          for_each_sealed(disk, stop_file, [&](Reader& fields) { fields(found->stopped_below); });
+          for_each_sealed(disk, unkept_file, [&](Reader& fields) {
+            fields(found->unkept.from, found->unkept.until, found->doubt.from, found->doubt.until);
+          });
+          found->is_read = true;
+        } catch (const DiskError& error) {
+          log::warn("can't tell what the last start left unsaved: {}", error.what());
+        }
+      },
+      [this, found](Instant) {
+        if (!found->is_read)
+          return void(read_marks_again_at_ = host_.steady_time() + pause_after_failed_read);
         stopped_below_ = found->stopped_below;
         unkept_before_ = found->unkept;
         doubt_before_ = found->doubt;
-        listed_ = true;
-        load_oldest();
+        has_read_marks_ = true;
       });
 }
 
@@ -182,6 +202,7 @@ Spool::SheetPtr Spool::add(Entry entry, Slot present) {
 
 void Spool::on_tick() {
   if (host_.steady_time() >= current_until_) current_.reset();
+  if (host_.steady_time() >= read_marks_again_at_.value_or(Duration::max())) read_marks();
   flush();
 }
 
@@ -264,9 +285,12 @@ std::optional<std::pair<Slot, Slot>> Spool::parked_span() const {
 }
 
 void Spool::load_oldest() {
-  if (loading_ || parked_.empty()) return;
+  const auto oldest = std::ranges::find_if(parked_, [now = host_.steady_time()](const auto& parked) {
+    return parked.second->read_again_at <= now;
+  });
+  if (loading_ || oldest == parked_.end()) return;
   loading_ = true;
-  const SheetPtr sheet = parked_.begin()->second;
+  const SheetPtr sheet = oldest->second;
   auto entries = std::make_shared<std::optional<std::vector<Entry>>>();
   worker_.submit(
       [&disk = host_.disk(), name = sheet->name, entries] {
@@ -284,9 +308,9 @@ void Spool::load_oldest() {
       },
       [this, sheet, entries](Instant) {
         loading_ = false;
+        // One that can't be read stays parked, so the stores go on hearing that its span is overdue.
+        if (!*entries) return void(sheet->read_again_at = host_.steady_time() + pause_after_failed_read);
         parked_.erase(sheet->name);
-        // One that can't be read is left for a later start. The other replicas have files of their own.
-        if (!*entries) return;
         active_[sheet->name] = sheet;
         on_loaded_(sheet, **entries);
       });

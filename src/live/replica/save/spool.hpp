@@ -38,6 +38,7 @@ class Spool {
     bool whole = true;                  // No entry has been left out.
     std::optional<Duration> sync_at{};  // Once it is closed.
     bool synced = false;
+    Duration read_again_at{};  // After a failure to, by steady time.
   };
   using SheetPtr = std::shared_ptr<Sheet>;
   // The owner counts each entry that it takes in `needed`.
@@ -52,7 +53,7 @@ class Spool {
   // The newest that is safe on the disk, or null. The owner lets go of its entries.
   SheetPtr park();
   void load_oldest();  // If one is parked, and none is being loaded.
-  [[nodiscard]] bool is_reading() const { return !listed_ || loading_; }
+  [[nodiscard]] bool is_reading() const { return !has_read_marks_ || loading_; }
   // When the first and the last of those were begun.
   [[nodiscard]] std::optional<std::pair<Slot, Slot>> parked_span() const;
 
@@ -82,6 +83,7 @@ class Spool {
   };
 
   [[nodiscard]] SheetPtr new_sheet(Slot present);
+  void read_marks();
   void flush();
   static void perform(Disk& disk, Task& task);
 
@@ -100,7 +102,8 @@ class Spool {
   archive::SlotRange unkept_before_, doubt_before_;
   std::optional<std::array<Slot, 4>> unkept_written_;
   bool writing_unkept_ = false;
-  bool listed_ = false;
+  bool has_read_marks_ = false;
+  std::optional<Duration> read_marks_again_at_;
   bool loading_ = false;
   bool flushing_ = false;
   bool failing_ = false;

@@ -6,6 +6,7 @@
 #include "base/log.hpp"
 #include "base/time_limits.hpp"
 #include "site/folder.hpp"
+#include "site/history/change_file.hpp"
 
 namespace meridian::site {
 namespace {
@@ -42,11 +43,9 @@ std::vector<ChangePtr> read_change_files(const std::vector<std::string>& names,
   for (const std::string& name : names) {
     if (!name.starts_with(file_prefix) || name.size() != file_prefix.size() + 2 * sizeof(Digest)) continue;
     try {
-      auto file = decode<ChangeFile>(read(name));
-      if (sha256(file.record) != file.checksum) throw Malformed("its checksum is wrong");
-      changes.push_back(std::make_shared<Change>(std::move(file.record)));
+      changes.push_back(decode_change_file(read(name)));
     } catch (const Error& error) {
-      log::warn("passing over {}, which other nodes hold too: {}", name, error.what());
+      log::warn("passing over {}: {}", name, error.what());
     }
   }
   return changes;
@@ -127,9 +126,28 @@ Fault fault_in_release(const Change& change, const Site& site) {
   return {};
 }
 
+std::string file_name_of(const Change& change) { return std::string(file_prefix) + to_hex(change.id); }
+
+ChangePtr decode_change_file(ByteView bytes) {
+  auto file = decode<ChangeFile>(bytes);
+  if (sha256(file.record) != file.checksum) throw Malformed("its checksum is wrong");
+  return std::make_shared<Change>(std::move(file.record));
+}
+
+std::vector<ChangePtr> read_changes(Disk& disk, std::map<std::string, std::string>& failures) {
+  return read_change_files(disk.list(), [&](const std::string& name) {
+    try {
+      return disk.read_whole(name).value_or(Bytes{});
+    } catch (const DiskError& error) {
+      failures[name] = error.what();
+      throw;
+    }
+  });
+}
+
 std::vector<ChangePtr> read_changes(Disk& disk) {
-  return read_change_files(disk.list(),
-                           [&](const std::string& name) { return disk.read_whole(name).value_or(Bytes{}); });
+  std::map<std::string, std::string> failures;
+  return read_changes(disk, failures);
 }
 
 std::vector<ChangePtr> read_changes(const std::filesystem::path& folder) {
@@ -144,8 +162,7 @@ std::vector<ChangePtr> read_changes(const std::filesystem::path& folder) {
 }
 
 void write_change(Disk& disk, const Change& change) {
-  disk.replace_whole(std::string(file_prefix) + to_hex(change.id),
-                     encode(ChangeFile{sha256(change.record), change.record}));
+  disk.replace_whole(file_name_of(change), encode(ChangeFile{sha256(change.record), change.record}));
 }
 
 }  // namespace meridian::site

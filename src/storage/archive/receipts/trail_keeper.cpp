@@ -11,21 +11,30 @@ constexpr std::uint8_t trails_format = 1;
 // A power cut forgets what came since the last saving. A store's new run is saved at once.
 constexpr Duration between_mark_savings = 1s;
 constexpr Duration between_late_write_savings = 200ms;
+constexpr Duration between_trail_loadings = 5s;
 
 }  // namespace
 
 TrailKeeper::TrailKeeper(node::Host& host)
     : host_(host), worker_(host.make_worker("trails", 1, node::Priority::normal)) {
+  load();
+}
+
+void TrailKeeper::load() {
+  is_busy_ = true;
   const auto loaded = std::make_shared<std::optional<Trails>>();
   worker_.submit(
-      [loaded, &disk = host.disk()] {
+      [loaded, &disk = host_.disk()] {
         try {
-          *loaded = read_record_file<Trails>(disk, trails_file, trails_format).content.value_or(Trails{});
+          const Stored<Trails> stored = read_record_file<Trails>(disk, trails_file, trails_format);
+          if (stored.read_failure.empty()) *loaded = stored.content.value_or(Trails{});
         } catch (const Error& error) {
           log::warn("can't vouch for the stores' disks: {}", error.what());
         }
       },
       [this, loaded](Instant now) {
+        is_busy_ = false;
+        next_loading_ = host_.steady_time() + between_trail_loadings;
         is_loaded_ = loaded->has_value();
         trails_.add(loaded->value_or(Trails{}));
         answer();
@@ -55,10 +64,13 @@ void TrailKeeper::answer() {
 }
 
 void TrailKeeper::on_wake(Instant now) {
-  if (!is_loaded_ || is_saving_ || !next_saving_) return;
+  if (is_busy_) return;
+  if (const Duration wait = next_loading_ - host_.steady_time(); !is_loaded_)
+    return wait > Duration{0} ? host_.wake_by(now + wait) : load();
+  if (!next_saving_) return;
   if (const Duration wait = *next_saving_ - host_.steady_time(); wait > Duration{0})
     return host_.wake_by(now + wait);
-  is_saving_ = true;
+  is_busy_ = true;
   marks_wait_until_ = host_.steady_time() + between_mark_savings;
   if (std::exchange(has_late_write_, false))
     late_writes_wait_until_ = host_.steady_time() + between_late_write_savings;
@@ -72,7 +84,7 @@ void TrailKeeper::on_wake(Instant now) {
         }
       },
       [this](Instant when) {
-        is_saving_ = false;
+        is_busy_ = false;
         on_wake(when);
       });
 }

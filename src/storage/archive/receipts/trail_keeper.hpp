@@ -18,6 +18,7 @@ class TrailKeeper {
   void on_wake(Instant now);
 
  private:
+  void load();
   void answer();
 
   node::Host& host_;
@@ -25,9 +26,10 @@ class TrailKeeper {
   Trails trails_;
   std::map<NodeId, bool> is_answered_;  // For each store that has spoken on its present link.
   bool is_loaded_ = false;              // Never, if a later release wrote the file.
-  bool is_saving_ = false;
+  bool is_busy_ = false;
   bool has_late_write_ = false;  // Since the last saving.
   // By steady time.
+  Duration next_loading_{};
   Duration marks_wait_until_{};
   Duration late_writes_wait_until_{};
   std::optional<Duration> next_saving_;  // If there is news.

@@ -19,15 +19,19 @@ struct Kept {
 
 Digest digest_of(const std::vector<Sighting>& sightings) { return sha256(encode(sightings)); }
 
-std::vector<Sighting> load(Disk& disk) {
+// Nothing if the file can't be read.
+std::optional<std::vector<Sighting>> read_sightings(Disk& disk) {
   try {
     const std::optional<Bytes> file = disk.read_whole(sightings_file);
     const Kept kept = file ? decode<Kept>(*file) : Kept{};
     if (kept.format == sightings_format && kept.digest == digest_of(kept.sightings)) return kept.sightings;
+  } catch (const DiskError& error) {
+    log::warn("{}", error.what());
+    return std::nullopt;
   } catch (const Error& error) {
-    log::warn("can't read the file {}: {}", sightings_file, error.what());
+    log::warn("the file {} is damaged: {}", sightings_file, error.what());
   }
-  return {};
+  return std::vector<Sighting>{};
 }
 
 void save(Disk& disk, const std::vector<Sighting>& sightings) {
@@ -42,11 +46,17 @@ void save(Disk& disk, const std::vector<Sighting>& sightings) {
 
 StoreWitness::StoreWitness(node::Host& host, const site::SitePtr& site)
     : host_(host), site_(site), worker_(host.make_worker("witness", 1, node::Priority::normal)) {
-  const auto loaded = std::make_shared<std::vector<Sighting>>();
-  worker_.submit([loaded, &disk = host.disk()] { *loaded = load(disk); },
+  load();
+}
+
+void StoreWitness::load() {
+  const auto loaded = std::make_shared<std::optional<std::vector<Sighting>>>();
+  worker_.submit([loaded, &disk = host_.disk()] { *loaded = read_sightings(disk); },
                  [this, loaded](Instant) {
                    is_busy_ = false;
-                   for (const Sighting& sighting : *loaded) note(sightings_, sighting);
+                   is_loaded_ = loaded->has_value();
+                   for (const Sighting& sighting : loaded->value_or(std::vector<Sighting>{}))
+                     note(sightings_, sighting);
                    for (const NodeId store : linked_) tell(store);
                  });
 }
@@ -68,6 +78,7 @@ void StoreWitness::on_sighting(NodeId store, const Sighting& sighting) {
   is_busy_ = true;
   has_new_store_ = false;
   next_saving_ = host_.steady_time() + between_savings;
+  if (!is_loaded_) return load();
   worker_.submit([&disk = host_.disk(), sightings = sightings_] { save(disk, sightings); },
                  [this](Instant) { is_busy_ = false; });
 }

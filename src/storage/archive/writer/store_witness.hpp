@@ -19,6 +19,7 @@ class StoreWitness {
   void on_sighting(NodeId store, const Sighting& sighting);
 
  private:
+  void load();
   void tell(NodeId store);
 
   node::Host& host_;
@@ -27,6 +28,7 @@ class StoreWitness {
   std::vector<Sighting> sightings_;
   std::set<NodeId> linked_;
   bool is_busy_ = true;
+  bool is_loaded_ = false;
   bool has_new_store_ = false;
   Duration next_saving_{};  // By steady time.
 };

@@ -79,7 +79,8 @@ void Origins::load() {
   run_job(
       worker_,
       [&disk = host_.disk(), fresh = Origin{host_.random()}]() mutable {
-        auto [kept, is_damaged] = archive::read_record_file<Origin>(disk, origin_file, Origin::file_format);
+        auto [kept, is_damaged, read_failure] =
+            archive::read_record_file<Origin>(disk, origin_file, Origin::file_format);
         if (kept) return *kept;
         const std::vector<std::string> names = disk.list();
         fresh.is_new = std::ranges::none_of(names, is_of_the_archive);

@@ -42,7 +42,10 @@ Coverage::Coverage(node::Host& host, const site::SitePtr& site, std::function<Wi
 void Coverage::load() {
   next_saving_ = host_.steady_time() + between_loadings;
   run_job(
-      worker_, [&disk = host_.disk(), site = site_] { return load_coverage(disk, *site); },
+      worker_,
+      [&disk = host_.disk(), site = site_, must_read = !others_have_read_theirs()] {
+        return load_coverage(disk, *site, must_read);
+      },
       [this](Instant now, Result<CoverageFile>& result) {
         is_busy_ = false;
         start_failure_ = result.error;
@@ -59,6 +62,18 @@ void Coverage::load() {
         hear(heard_meanwhile);
         host_.wake_by(now);
       });
+}
+
+// A store makes a statement only once it has opened its folder.
+bool Coverage::others_have_read_theirs() const {
+  const auto may_lack = [this](NodeId store) {
+    return store == host_.self() || !statements_.all().contains(store);
+  };
+  return !site_->allows(site::Release::v0_4) ||
+         std::ranges::none_of(site_->shards, [&](const site::Shard& shard) {
+           return archive::is_member(shard, host_.self()) &&
+                  std::cmp_greater_equal(std::ranges::count_if(shard.stores, may_lack), archive::copies);
+         });
 }
 
 void Coverage::on_open(bool has_lost_records) {

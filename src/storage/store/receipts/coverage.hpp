@@ -16,6 +16,9 @@ class Coverage {
 
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }  // The store takes no writes before.
   [[nodiscard]] const std::string& start_failure() const { return start_failure_; }
+  // So many that every saved item has a holder among them. Only then may this store start without a file that
+  // it can't read, as the same fault may have struck them all.
+  [[nodiscard]] bool others_have_read_theirs() const;
 
   // `standing` is by shard. Receipts of `unkept` windows aren't needed.
   void on_tick(Instant now, std::span<const archive::ShardStanding> standing, const WindowSet& unkept);

@@ -25,9 +25,11 @@ void allow_for_a_slow_copy(Disk& disk, CoverageFile& file) {
 
 }  // namespace
 
-CoverageFile load_coverage(Disk& disk, const site::Site& site) {
+CoverageFile load_coverage(Disk& disk, const site::Site& site, bool must_read) {
   const std::size_t shards = site.shards.size();
-  auto [file, is_damaged] = archive::read_record_file<CoverageFile>(disk, coverage_file, coverage_format);
+  auto [file, is_damaged, read_failure] =
+      archive::read_record_file<CoverageFile>(disk, coverage_file, coverage_format);
+  if (must_read && !read_failure.empty()) throw DiskError("{}", read_failure);
   if (!file || file->statement.shards.size() != shards) {
     // A restored site whose stores are started without their data mustn't pass for a new one.
     std::error_code error;

@@ -22,8 +22,8 @@ struct CoverageFile {
 };
 
 // Both block, and throw Error. What is loaded claims no more than the folder bears out, as it may be a
-// backup.
-CoverageFile load_coverage(Disk& disk, const site::Site& site);
+// backup. Unless it `must_read` the file, one that the disk fails to give counts as lost.
+CoverageFile load_coverage(Disk& disk, const site::Site& site, bool must_read = true);
 void save_coverage(Disk& disk, CoverageFile file);
 
 // The store owes these windows' receipts again, in every shard.

@@ -19,7 +19,9 @@ bool ExpiredWindows::load(Disk& disk) {
   uses_spare_ = spare.content || spare.is_damaged;
   const std::string& name = uses_spare_ ? spare_name_ : name_;
   for (const std::uint8_t format : {expired_format, hearsay_format}) {
-    const auto [spans, is_damaged] = archive::read_record_file<std::vector<WindowSpan>>(disk, name, format);
+    const auto [spans, is_damaged, read_failure] =
+        archive::read_record_file<std::vector<WindowSpan>>(disk, name, format);
+    read_failure_ = read_failure;
     if (is_damaged) return false;
     if (!spans) continue;
     const std::scoped_lock lock(mutex_);

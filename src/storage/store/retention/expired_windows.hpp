@@ -22,6 +22,7 @@ class ExpiredWindows {
 
   bool load(Disk& disk);  // False if the file is damaged.
   void save(Disk& disk);  // If anything is new. Throws DiskError.
+  [[nodiscard]] const std::string& read_failure() const { return read_failure_; }  // Of the last `load`.
 
   void add(const WindowSet& windows);
   // For windows that are about to be deleted. Also adds the gap to the span before, if that ends at
@@ -35,6 +36,7 @@ class ExpiredWindows {
  private:
   std::string name_;
   std::string spare_name_;  // That file takes over for good if the other's inode goes bad.
+  std::string read_failure_;
   mutable std::mutex mutex_;
   WindowSet windows_;
   std::uint64_t changes_ = 0;

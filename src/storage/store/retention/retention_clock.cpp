@@ -31,11 +31,11 @@ bool is_known(const RetentionClock::Offset& offset) { return offset.stamp_less_r
 }  // namespace
 
 std::optional<RetentionClock::State> RetentionClock::load(Disk& disk) {
-  auto [state, is_damaged] = archive::read_record_file<State>(disk, clock_file, clock_format);
+  auto [state, is_damaged, read_failure] = archive::read_record_file<State>(disk, clock_file, clock_format);
   if (is_damaged) return std::nullopt;  // It then starts from the newest window, as without the file.
-  if (auto first = state ? std::nullopt
-                         : archive::read_record_file<FirstState>(disk, clock_file, first_format).content)
-    state = State{first->running, std::move(first->offsets)};
+  archive::Stored<FirstState> earlier;
+  if (!state) earlier = archive::read_record_file<FirstState>(disk, clock_file, first_format);
+  if (auto& first = earlier.content) state = State{first->running, std::move(first->offsets)};
   return state && !state->offsets.empty() ? std::move(state) : std::nullopt;
 }
 

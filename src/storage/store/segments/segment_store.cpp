@@ -66,8 +66,11 @@ void SegmentStore::open() {
   const std::scoped_lock lock(mutex_);
   indexes_.clear();
   catalogue_.open();
+  has_lost_records_ = false;
+  read_failure_.clear();
   for (ExpiredWindows* record : {&expired_, &thinned_.frames, &thinned_.estimates}) {
     if (!record->load(disk_)) has_lost_records_ = true;
+    if (read_failure_.empty()) read_failure_ = record->read_failure();
   }
   load_damage();
   publish_totals();

@@ -134,6 +134,8 @@ class SegmentStore {
   [[nodiscard]] WindowSet deleted(Kind kind) const;  // Expired or thinned.
   // Its list of damage or of deleted windows was itself damaged, so it may lack more than it knows.
   [[nodiscard]] bool has_lost_records() const { return has_lost_records_; }
+  // Why `open` couldn't read one of them, if so. For the thread that called it.
+  [[nodiscard]] const std::string& read_failure() const { return read_failure_; }
   [[nodiscard]] std::uint64_t drop_count() const { return drop_count_; }
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
   [[nodiscard]] std::uint64_t damage_count() const { return damage_count_; }  // Ever found.
@@ -198,6 +200,7 @@ class SegmentStore {
   Window salvaged_again_until_ = -1;
   std::deque<Window> dropped_;  // Where the latest drops were.
   std::atomic<bool> has_lost_records_{false};
+  std::string read_failure_;
   std::atomic<std::uint64_t> drop_count_{0};
   std::atomic<std::uint64_t> bytes_{0};
   std::atomic<std::uint64_t> damage_count_{0};

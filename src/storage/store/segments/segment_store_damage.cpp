@@ -93,8 +93,10 @@ WindowSet SegmentStore::damaged_windows() const {
 }
 
 void SegmentStore::load_damage() {
-  const auto [file, is_damaged] = archive::read_record_file<DamageFile>(disk_, damage_file, damage_format);
+  const auto [file, is_damaged, read_failure] =
+      archive::read_record_file<DamageFile>(disk_, damage_file, damage_format);
   if (is_damaged) has_lost_records_ = true;
+  if (read_failure_.empty()) read_failure_ = read_failure;
   damage_standing_ = 0;
   if (!file) return;
   for (const archive::Loss& loss : file->losses) losses_.add(loss);

@@ -84,29 +84,43 @@ void SummaryRound::drop_expired() {
   }
 }
 
-// Whether the others have just read every summary that this store is known to have. That they list one is no
-// proof, as the same fault may have struck them all.
-bool SummaryRound::can_replace(FamilyPage key) {
-  WindowSet needed(files_.head(key).value_or(PageHead{}).state.made);
-  for (const auto& [store, states] : currency_.states) {
-    if (const archive::PageState* state = archive::find_page(states, key.page))
-      needed.add(WindowSet(state->made));
-  }
-  if (needed.empty()) needed = WindowSet(key.span());  // Nobody knows what it holds.
+// The windows of that store's page, if it has just read them all. That it lists one is no proof, as the same
+// fault may have struck every store.
+std::optional<WindowSet> SummaryRound::read_whole_at(NodeId store, FamilyPage key) {
+  const auto states = currency_.states.find(store);
+  if (states == currency_.states.end() ||
+      WindowSet(key.span()).without(WindowSet(states->second.unsettled)).empty())
+    return std::nullopt;
+  const archive::PageState* state = archive::find_page(states->second, key.page);
+  WindowSet made = state != nullptr ? WindowSet(state->made) : WindowSet{};
   FetchSummaries request{0, family_, progress_.is_keeper};
-  for (const auto [from, until] : needed.without(unkept_).spans()) {
+  for (const auto [from, until] : made.without(unkept_).spans()) {
     for (Window window = from; window < until; ++window) request.windows.push_back(window);
   }
-  for (const auto& [store, states] : currency_.states) {
-    std::size_t left = 0;
-    while (store != setting_.self && std::exchange(left, request.windows.size()) != request.windows.size()) {
-      for (const auto& [from, reply] : reader_.ask({{store, encode(request)}}, ample)) {
-        for (const LabelledTable& summary : decode<FetchedSummaries>(reply).summaries)
-          std::erase(request.windows, summary.label.window);
-      }
+  while (const std::size_t left = request.windows.size()) {
+    for (const auto& [from, reply] : reader_.ask({{store, encode(request)}}, ample)) {
+      for (const LabelledTable& summary : decode<FetchedSummaries>(reply).summaries)
+        std::erase(request.windows, summary.label.window);
+    }
+    if (request.windows.size() == left) return std::nullopt;
+  }
+  return made;
+}
+
+// A saved edition is on three of the five keepers, and so on one of any three others.
+bool SummaryRound::can_replace(FamilyPage key) {
+  WindowSet served;
+  std::size_t readers = 0;
+  for (const NodeId keeper : home_.keepers) {
+    if (keeper == setting_.self) continue;
+    if (const std::optional<WindowSet> windows = read_whole_at(keeper, key)) {
+      served.add(*windows);
+      ++readers;
     }
   }
-  return request.windows.empty();
+  WindowSet needed(files_.head(key).value_or(PageHead{}).state.made);
+  if (needed.empty() && served.empty()) needed = WindowSet(key.span());  // Nobody knows what it holds.
+  return readers >= archive::copies && needed.without(unkept_).without(served).empty();
 }
 
 std::uint64_t SummaryRound::print_at(NodeId store, Window page) const {

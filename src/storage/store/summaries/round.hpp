@@ -54,6 +54,7 @@ class SummaryRound {
   void drop_expired();
   [[nodiscard]] std::uint64_t print_at(NodeId store, Window page) const;
   void note_summarized(FamilyPage key, bool is_on_three);
+  std::optional<WindowSet> read_whole_at(NodeId store, FamilyPage key);
   bool can_replace(FamilyPage key);
   bool fetch(Window page);  // False if no store has anything later.
   [[nodiscard]] WindowSet wanted_in(Window page) const;

@@ -254,7 +254,7 @@ void Summaries::run_round(Instant now, bool is_overloaded) {
         pages_waiting_ = 0;
         unfit_.clear();
         for (const auto& [family, progress] : progress_) {
-          if (ended < progress.unfit_until || files_.has_unreadable(family)) unfit_.insert(family);
+          if (ended < progress.unfit_until || !files_.unreadable_pages(family).empty()) unfit_.insert(family);
           summarized_[family] = progress.summarized;
           pages_waiting_ = std::max(pages_waiting_, progress.pages_waiting);
           if (progress.has_all && duties_.contains(family) && duties_[family] == progress.is_keeper)

@@ -499,9 +499,13 @@ void SummaryFiles::note_unreadable(FamilyPage key) {
   if (unreadable_.insert(key).second) changed_pages_.insert(key.page);  // So that a round comes to it.
 }
 
-bool SummaryFiles::has_unreadable(Family family) const {
+WindowSet SummaryFiles::unreadable_pages(Family family) const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::count(unreadable_, family, &FamilyPage::family) > 0;
+  WindowSet windows;
+  for (const FamilyPage key : unreadable_) {
+    if (key.family == family) windows.add(key.span());
+  }
+  return windows;
 }
 
 bool SummaryFiles::is_unreadable(FamilyPage key) const {

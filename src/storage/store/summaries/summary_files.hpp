@@ -84,7 +84,7 @@ class SummaryFiles {
   [[nodiscard]] std::optional<PageHead> head(FamilyPage key) const;
   [[nodiscard]] std::vector<FamilyPage> pages() const;
   [[nodiscard]] std::array<std::string, 2> names_of(FamilyPage key) const;  // Its index, and its tables.
-  [[nodiscard]] bool has_unreadable(Family family) const;
+  [[nodiscard]] WindowSet unreadable_pages(Family family) const;
   std::set<Window> take_changed_pages();
   // Three machines have the page's editions with that print.
   void note_on_three(FamilyPage key, std::uint64_t print);

@@ -100,6 +100,7 @@ SummaryService::Job SummaryService::states(const archive::AskSummaryStates& requ
         states.pages.emplace_back(head.state).outdated = head.state.made;
     }
     unsettled.add(segment_store_.damaged_windows());
+    unsettled.add(files_.unreadable_pages(request.family));  // Lest they pass for pages without summaries.
     states.unsettled = unsettled.spans();
     states.expired = pages.shared_with(segment_store_.deleted(kind_of_family(request.family))).spans();
     states.basis = archive::basis_print(site->basis, request);

@@ -6,7 +6,6 @@
 #include "archive/write_at_once.hpp"
 #include "base/log.hpp"
 #include "store/checksum.hpp"
-#include "store/unusable_files.hpp"
 
 namespace meridian::store {
 namespace {
@@ -66,13 +65,15 @@ void replay(ByteView entries, LogNumber log, RecoveredLog& recovered) {
   }
 }
 
-std::optional<Bytes> read_log(Disk& disk, const std::string& name) {
+std::optional<Bytes> read_log(Disk& disk, const std::string& name, std::string& failure) {
   try {
-    return unless_unusable([&] { return disk.read_whole(name); });
+    return disk.read_whole(name);
+  } catch (const FileUnusable& error) {
+    failure = error.what();
   } catch (const NoPermission& error) {
-    log::warn("{}", error.what());
-    return std::nullopt;
+    failure = error.what();
   }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -84,7 +85,8 @@ RecoveredLog recover_log(Disk& disk) {
   for (const std::string& name : disk.list()) {
     auto file = parse_name(name);
     if (!file) continue;
-    const std::optional<Bytes> found = file->number == spare_number ? Bytes{} : read_log(disk, name);
+    const std::optional<Bytes> found =
+        file->number == spare_number ? Bytes{} : read_log(disk, name, recovered.failure);
     if (!found) continue;  // It is left where it is, for a later start to try.
     const Bytes& content = *found;
     file->bytes = content.size();

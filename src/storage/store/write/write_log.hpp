@@ -24,6 +24,7 @@ struct RecoveredLog {
   std::vector<LogFile> files;
   std::map<BlockKey, archive::Block> blocks;
   std::map<Window, LogNumber> last_log;  // That has anything of the window.
+  std::string failure;                   // Why one of the files couldn't be read, if so.
 
   // The windows that were last written to before the file with this salt began. None if there is no such
   // file.
