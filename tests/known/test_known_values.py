@@ -6,7 +6,7 @@ from dataclasses import replace
 from asking import flow_of, promise_estimates_lack, report, running, scada_api
 from circuit import LINE, Circuit, edit_branches, error_of, estimate, is_misleading, polar, tripped
 from estimates.test_dependent_evidence import last_estimate
-from harness import wait_for, write_rows
+from harness import wait_for
 from lab import bus_of, edit_rows, following, let_pass, promise, time_of
 from substations import Substations
 
