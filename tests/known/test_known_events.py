@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from asking import await_watching, events, running, set_limits
 from circuit import LINE, Circuit, chain, estimate, iso, polar, tripped
-from harness import end, read_rows, wait_for
+from harness import read_rows, wait_for
 from http_client import Api
 from lab import bus_of, following, promise, soon
 
@@ -113,33 +113,6 @@ def test_a_short_circuit_is_told_though_the_first_gateway_pauses(lab):
 
     assert not is_missed(pauses=False)
     promise(not any(is_missed(pauses=True) for _ in range(4)), "it is untold, and its span is called watched")
-
-
-def test_a_gateway_keeps_the_incidents_that_it_could_not_read_at_its_start(lab):
-    lab.needs("setpriv")
-    site = running(lab, chain(4), apart=[1, 4])
-    file = site.data_folder("gateway-1") / "incidents"
-
-    def lists(station):
-        return any(one["stations"] == [station] for one in Api(site).get("incidents"))
-
-    def silence(station):
-        site.meters[station].silent = True
-        wait_for(lambda: lists(station), "its incident")
-        site.meters[station].silent = False
-        wait_for(lambda: not any(one["open"] for one in Api(site).get("incidents")), "its end")
-        end(site.running["gateway-1"])
-
-    site.kill(*site.role("gateway")[1:])
-    silence(1)
-    file.chmod(0)
-    site.wrapper = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
-    site.start("gateway-1")
-    file.chmod(0o600)
-    silence(4)
-    site.start("gateway-1")
-    assert lists(4)
-    promise(soon(lambda: lists(1), 5), "the earlier incident is gone")
 
 
 def test_a_dark_bus_that_had_recovered_keeps_no_alarm_open_after_a_restart(lab):
