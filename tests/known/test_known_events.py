@@ -5,7 +5,7 @@ import time
 from dataclasses import replace
 
 from asking import await_watching, events, running, set_limits
-from circuit import LINE, Circuit, chain, estimate, iso, polar, tripped
+from circuit import LINE, Circuit, estimate, iso, polar, tripped
 from harness import read_rows, wait_for
 from http_client import Api
 from lab import bus_of, following, promise, soon
