@@ -2,8 +2,8 @@
 
 Found by models testing the core and the stores: behind a congested link, as a paused store woke, and after estimators had lost their disks.
 
-Stores took any three estimators' last accounts as current and as covering the whole past. An account now has its time, and counts for a second. It also says from when its author's disk is unbroken. For earlier times it counts only if all five are heard, since then nobody else can hold anything. Without that exception, three replaced disks would have doubted a returning store's past for ever. An estimator that starts with the others on an empty or old disk marks the whole outage as unknown, as nobody can say when it stopped.
+Stores took any three estimators' last accounts as current and as covering the whole past. An account now has its time, and counts for 1.25 s. It also says from when its author's disk is unbroken. For earlier times it counts only if all five are heard, since then nobody else can hold anything. Without that exception, three replaced disks would have doubted a returning store's past for ever. An estimator that starts with the others on an empty or old disk marks the whole outage as unknown, as nobody can say when it stopped.
 
-The costs are four small messages a second from each estimator to each store, and that wider mark. An estimator forgets that its disk was new if it restarts again within the same outage of the stores.
+The costs are two small messages a second from each estimator to each store, and that wider mark. My first version sent four, which broke the budget of messages in calm. An estimator forgets that its disk was new if it restarts again within the same outage of the stores.
 
 Three tests in `tests/lab/subscribers/test_time.py` show it. I wrote one of the woken store too, but it passed without the fix in both forms that I tried, so the congested link stands for that cause.

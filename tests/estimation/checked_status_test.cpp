@@ -149,7 +149,8 @@ TEST(CheckedStatus, AtTheDefaultSigmas) {
 
 // For pairs of unsigned neighbours in turn: every station near them is absent, and so is a share of the rest.
 // The first `liars` of the pair turn their readings, as a replay does.
-testing::Score score_of_isolated_pairs(int liars, double absent_share, Revision revision = Revision::current) {
+testing::Score score_of_isolated_pairs(int liars, double absent_share,
+                                       Revision revision = Revision::current) {
   const grid::ModelPtr& model = testing::trial_grid();
   const Layout layout(model);
   const simulation::Snapshot truth =

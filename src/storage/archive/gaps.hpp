@@ -39,10 +39,11 @@ struct Account {
 };
 constexpr std::size_t account_gaps_max = 256;
 
-// It takes the place of an Account from release 0.5, and is sent four times a second. It can wait in a link
+// It takes the place of an Account from release 0.5, and is sent twice a second. It can wait in a link
 // behind the very estimates that it names, so an open link doesn't show that the last one still holds.
 struct DatedAccount {
   static constexpr std::uint8_t kind = 0x55;
+  static constexpr Duration life = 1250ms;
   std::vector<Gap> overdue;
   Slot known_from = 0;  // Earlier estimates may have waited on a disk that this estimator has lost.
   Instant as_of;

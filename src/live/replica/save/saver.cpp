@@ -13,8 +13,9 @@ static_assert(agreement::proposing_window <= archive::versions_made_within);
 
 constexpr Duration step_in_delay = 500ms;
 constexpr Duration overdue_after = 2s;  // By then every replica has had its turn.
-constexpr Duration account_lead =
-    1s;  // An account counts for so long, and so names what will be overdue by then.
+// An account counts for so long, and so names what will be overdue by then.
+constexpr Duration account_lead = archive::DatedAccount::life;
+constexpr Duration between_accounts = 450ms;
 constexpr Duration between_reviews = 250ms;
 constexpr Duration between_inquiries = 2s;  // An answer can be megabytes.
 // For a vote to be found undecided, or a sheet to be closed, and then for the sync.
@@ -355,9 +356,12 @@ void Saver::give_account() {
       overdue.back() = {{std::min(last.from, subject.slot), std::max(last.until, subject.until)}};
     }
   }
+  // With no news, it keeps its date and so isn't sent.
+  if (std::exchange(overdue_, overdue) != overdue || abs(member_.now() - account_dated_) >= between_accounts)
+    account_dated_ = member_.now();
   const Bytes account =
       site_->allows(site::Release::v0_5)
-          ? encode(archive::DatedAccount{overdue, member_.fence().disk_known_from(), member_.now()})
+          ? encode(archive::DatedAccount{overdue, member_.fence().disk_known_from(), account_dated_})
           : encode(archive::Account{overdue});
   if (std::exchange(account_, account) == account) return;
   for (const node::Peer store : stores_) host_.send(store, ByteView(account_));

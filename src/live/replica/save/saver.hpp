@@ -85,6 +85,8 @@ class Saver {
   std::set<node::Peer> gateways_;
   std::map<agreement::Key, bool> undecided_;  // At the last review, and whether it has its gap.
   Duration next_review_at_{}, next_inquiry_at_{};
+  std::vector<archive::Gap> overdue_;
+  Instant account_dated_;
   Bytes account_;  // As it was last sent.
   std::set<node::Peer> stores_;
 

@@ -9,9 +9,8 @@ namespace {
 
 const char* const accounts_file = "accounted";
 constexpr std::uint8_t accounts_format = 1;
-constexpr Duration account_life = 1s;  // A silent link is closed as soon.
 // For the last version to be made, for the next account to name it, and for the one before to run out.
-constexpr Duration accounts_lag = archive::versions_made_within + 500ms + account_life;
+constexpr Duration accounts_lag = archive::versions_made_within + 250ms + archive::DatedAccount::life;
 // After this store has stood still, its links may be dead, or have news waiting.
 constexpr Duration stall_least = 1s;
 constexpr Duration links_tested_within = 3s;
@@ -67,7 +66,7 @@ std::map<CellId, archive::CellGaps> Accounts::by_cell(const site::Site& site, Sl
     if (const auto known = accounted_until_.find(node.cell); known != accounted_until_.end())
       cell.accounted_until = known->second;
     const auto account = linked.find(node.id);
-    if (account == linked.end() || account->second.as_of < now - account_life) {
+    if (account == linked.end() || account->second.as_of < now - archive::DatedAccount::life) {
       with_absentee.insert(node.cell);
       continue;
     }
