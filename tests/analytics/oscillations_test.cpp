@@ -1,6 +1,7 @@
 #include <set>
 
 #include "analytics/ring.hpp"
+#include "support/known.hpp"
 
 namespace meridian::analytics {
 namespace {
@@ -17,18 +18,28 @@ void oscillate(Moment& moment, double hz, double damping, double at_s = 3) {
   moment.turns_rad.fill(0.01 * (1 - size * std::cos(phase)));
 }
 
+Event told_despite_gaps(double hz, int rate) {
+  std::mt19937 random(1);
+  return only(events_in(
+      33,
+      [&](Moment& moment) {
+        oscillate(moment, hz, 0);
+        moment.is_skipped = random() % 20 == 0 || (moment.time_s > 9 && moment.time_s < 9.3);
+      },
+      "kind\n", rate));
+}
+
+TEST(Oscillations, DISABLED_AFastOneHasItsSizeDespiteGaps) {
+  const Event event = told_despite_gaps(2.9, 25);
+  PROMISE();
+  EXPECT_NEAR(event.mw, 100, 12);
+}
+
 TEST(Oscillations, HaveTheirFrequencySizeAndSourceDespiteGaps) {
   for (const auto& [hz, rate] :
        {std::pair(0.1, 60), {0.27, 30}, {0.82, 50}, {1.4, 10}, {2.9, 25}, {5.0, 60}}) {
     SCOPED_TRACE(hz);
-    std::mt19937 random(1);
-    const Event event = only(events_in(
-        33,
-        [&, frequency = hz](Moment& moment) {
-          oscillate(moment, frequency, 0);
-          moment.is_skipped = random() % 20 == 0 || (moment.time_s > 9 && moment.time_s < 9.3);
-        },
-        "kind\n", rate));
+    const Event event = told_despite_gaps(hz, rate);
     EXPECT_NEAR(event.hz, hz, 0.005);
     EXPECT_NEAR(event.damping, 0, 0.005);
     EXPECT_NEAR(event.mw, 100, 15);

@@ -6,7 +6,7 @@ import time
 from asking import running
 from circuit import LINE, Circuit, iso, tripped
 from harness import read_rows
-from lab import following, let_pass, promise, soon
+from lab import following, let_pass, promise, rows_of, soon
 from shelves import RATE, blocks, sealed_window
 
 
@@ -36,3 +36,15 @@ def test_replay_follows_a_switch_that_fell_in_an_outage(lab):
     named = [row for row in read_rows(lab.folder / "out/measurements.csv")
              if row["time"] > iso(after) and row["verdict"] == "flagged" and "1-3/1" in row.values()]
     promise(not named, f"the order is taken for an unreported trip: {named[:1]}")
+
+
+def test_clocks_that_are_a_little_behind_from_the_start_get_no_frame_blamed(lab):
+    site = lab.wired()
+    site.give_clocks(*site.nodes)(-0.06)
+    site.begin()
+
+    def blamed():
+        rows = rows_of(site.query("export", *let_pass(2), "--format", "frames"))
+        return [row["quality"] for row in rows if re.search("far from now|time unconfirmed", row["quality"])]
+
+    promise(not (remarks := soon(blamed, 25)), f"good frames are archived as {remarks[:1]}")

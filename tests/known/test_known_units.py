@@ -80,3 +80,11 @@ def test_errors_within_the_standard_get_no_channel_named(lab):
 
 def test_a_bend_with_no_signed_station_costs_few_honest_channels(lab):
     unit(lab, "estimation", "CostFewHonestChannelsInABendWhereNoStationSigns")
+
+
+def test_an_overloads_skips_name_it(lab):
+    unit(lab, "replica", "IsNamedByTheSkipsThatItCauses")
+
+
+def test_a_fast_oscillation_has_its_size_despite_gaps(lab):
+    unit(lab, "analytics", "AFastOneHasItsSizeDespiteGaps")

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/log.hpp"
+#include "support/known.hpp"
 #include "world/cluster/cluster.hpp"
 
 namespace meridian::world {
@@ -43,14 +44,15 @@ TEST(Overload, SomeTimestampsAreGivenUpAndTheRestAreOnTime) {
 }
 
 // All five share a fifth of the cores that they took in calm. Down to a quarter, it is enough that
-// twins and head starts stop.
-TEST(Overload, CostsWholeTimestampsAndEndsWithItsCause) {
+// twins and head starts stop. Gives the fewest skips that named the overload in any run.
+int squeeze_and_relieve() {
+  int fewest_told = 240;
   log::configure("test", log::Level::silent);
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     SCOPED_TRACE(seed);
     Cluster cluster(seed, {.frames_per_second = 60, .solve_time = 12ms});
     Processor processor(cluster.world);
-    ASSERT_TRUE(cluster.await_ready(10s));
+    EXPECT_TRUE(cluster.await_ready(10s));
     for (SimulatedHost* replica : cluster.with(Role::estimator)) replica->processor = &processor;
     cluster.world.run_for(1s);
     processor.set_cores(processor.used_s() / 5);
@@ -63,7 +65,7 @@ TEST(Overload, CostsWholeTimestampsAndEndsWithItsCause) {
       if (!reason) ++(cluster.audit.estimates.at({slot, 1}).absent.empty() ? whole : thin);
     }
     EXPECT_GE(whole, 60);
-    EXPECT_GT(told, 0);
+    fewest_told = std::min(fewest_told, told);
     EXPECT_EQ(thin, 0);
 
     processor.set_cores(64);
@@ -74,6 +76,15 @@ TEST(Overload, CostsWholeTimestampsAndEndsWithItsCause) {
     cluster.expect_no_skips(0, relieved);
     EXPECT_EQ(cluster.audit.violations, std::vector<std::string>{});
   }
+  return fewest_told;
+}
+
+TEST(Overload, CostsWholeTimestampsAndEndsWithItsCause) { EXPECT_GT(squeeze_and_relieve(), 0); }
+
+TEST(Overload, DISABLED_IsNamedByTheSkipsThatItCauses) {
+  const int told = squeeze_and_relieve();
+  PROMISE();
+  EXPECT_GE(told, 60);
 }
 
 TEST(Overload, IsNotBroughtOnByOneLateConcentrator) {
