@@ -8,6 +8,6 @@
 
 **Fix.** A small current flows only if none of its station's voltages at that bus explains it as charging, and one is live. In a substation it proves only its own end. What is left over must exceed what the taps may have scaled away.
 
-**Test.** `PartialEvidence.ChargingIsNoFlowBesideADeadOrDetachedVoltage` and `AMovedTapFeedsNoDeadBus`, which also show the mistakes in release 0.4's method. The rule on a line's own end has no test of its own yet.
+**Test.** `PartialEvidence.ChargingIsNoFlowBesideADeadOrDetachedVoltage` and `AMovedTapFeedsNoDeadBus`, which also show the mistakes in release 0.4's method. So does `ACurrentProvesOnlyItsOwnEndJoined`.
 
 **Cost.** The count of anchored and of contested buses didn't change on the generated grid. With substations it wasn't measured.

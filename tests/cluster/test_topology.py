@@ -93,6 +93,25 @@ def test_an_order_through_a_gateway_reaches_the_estimates_and_a_replay_afresh(cl
     assert "branch closed" in (tmp_path / "afresh" / "measurements.csv").read_text()
 
 
+def test_a_replay_follows_an_order_that_fell_in_an_outage(cluster, tmp_path):
+    api = operator_api(cluster)
+    line, watch = loaded_lines(api)[0], cluster.watch("--buses", "none")
+    due, end = ago(-10), ago(-11)
+    cluster.run("switch", line["bus"], line["to_bus"], "open", "--circuit", line["circuit"], "--at", due)
+    record = watch.next()
+    assert "switching" not in record
+
+    def replay(until):
+        span = "--from", record["time"], "--to", until
+        return cluster.run("replay", *span, "--out", tmp_path / until, check=False).returncode == 0
+
+    before = ago(0)
+    wait_for(lambda: replay(before), "the archive to have an estimate")
+    cluster.kill("estimator-1", "estimator-2", "estimator-3")
+    wait_for(lambda: ago(1) > end and replay(end), "the archive to have the outage")
+    assert "branch closed" in (tmp_path / end / "measurements.csv").read_text()
+
+
 def test_a_split_keeps_the_model_its_buses_and_their_flows(make_cluster, tmp_path):
     cluster = make_cluster("--buses", 200, "--substations", "--rate", 20)
     cluster.up()

@@ -1,6 +1,7 @@
 // No claim rests on evidence that is about something else, or that is counted twice, or that was set aside.
 
 #include "estimation/fixtures.hpp"
+#include "estimation/switching/yards.hpp"
 #include "estimation/topology/branch_states.hpp"
 
 namespace meridian::estimation {
@@ -73,6 +74,54 @@ TEST_P(PartialEvidence, ChargingIsNoFlowBesideADeadOrDetachedVoltage) {
     };
     EXPECT_EQ(flow_of({0, 0.1}) == Flow::like_open, is_mended());
     EXPECT_EQ(flow_of(0.1), Flow::flowing);
+  }
+}
+
+TEST_P(PartialEvidence, AClosedBitOutweighsAGuessedTrip) {
+  testing::Sketch sketch({1, 1.0 - 0.5 * impedance_pu});
+  sketch.draft.network.generators.resize(1);
+  sketch.draft.network.buses[1].load_pu = 0.5;
+  sketch.station();
+  sketch.voltage(0);
+  sketch.current(0, sketch.line(0, 1));
+  sketch.breaker(0, 0);
+  sketch.breaker(1, 0);
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  StateEstimator estimator(model, options());
+  State state;
+  for (int frame = 0; frame < 60; ++frame) {
+    if (frame == 30) sketch.voltages_pu[1] = 1;
+    state = estimator.estimate(sketch.read(*model, frame * 20ms));
+  }
+  EXPECT_NE(state.buses[1].dead, is_mended());
+}
+
+TEST_P(PartialEvidence, ACurrentProvesOnlyItsOwnEndJoined) {
+  for (const grid::BusIndex metered : {0, 1}) {
+    testing::Sketch sketch({1, 1.0 + impedance_pu});
+    sketch.draft.network.generators.resize(1);
+    sketch.station();
+    sketch.voltage(0);
+    sketch.draft.channels[0].node = 2;  // On the line's side of its breaker.
+    sketch.current(metered, sketch.line(0, 1));
+    grid::Equipment equipment;
+    equipment.substations.resize(1);
+    equipment.nodes.resize(3);
+    for (int at = 0; at < 3; ++at) {
+      equipment.nodes[at].number = at + 1;
+      equipment.nodes[at].label.id = std::to_string(at);
+      equipment.nodes[at].bus = at % 2;
+    }
+    equipment.switches.emplace_back().to = 2;
+    equipment.switches[0].closed = true;
+    equipment.branches.push_back({.label = {}, .from = 2, .to = 1});
+    equipment.generators.resize(1);
+    sketch.draft.network.equipment = std::make_shared<grid::Equipment>(equipment);
+    const grid::ModelPtr model = grid::seal(sketch.draft);
+    const Layout layout(model, GetParam());
+    const Yards yards(layout, *model, {}, {}, false);
+    EXPECT_EQ(yards.show(0, Selection(layout), sketch.read(*model).values_pu).reference == 0,
+              metered == 0 || !is_mended());
   }
 }
 

@@ -102,32 +102,6 @@ def test_pieces_of_a_span_do_not_overlap_as_summer_time_begins():
     promise(lengths == [1800] * 4, f"they last {lengths} s")
 
 
-def test_a_tap_on_the_second_winding_moves_without_getting_stations_excluded(lab):
-    winding, ratio = 0.001 + 0.056j, 1.15
-
-    def grid(ratio):  # Referred to the first winding.
-        return Circuit({(1, 2): LINE / 2, (2, 3): winding, (3, 4): LINE / ratio**2},
-                       {3: 170 + 55j, 4: 210 + 70j}, {1: 1.03}, {1: [2], 3: [2, 4]})
-
-    export = Cgmes(grid(1))
-    export.profiles = {name: re.sub(r".*line2-3.*\n", "", text) for name, text in export.profiles.items()}
-    export.connect("PowerTransformer", "T", 2, 3)
-    for end, ohms in (1, winding * 529), (2, 0j):
-        export.add("EQ", "PowerTransformerEnd", f"w{end}", PowerTransformer="#T", ratedU=230, r=ohms.real,
-                   x=ohms.imag, b=0, TransformerEnd_endNumber=end, TransformerEnd_Terminal=f"#Tt{end}")
-    export.add("EQ", "RatioTapChanger", "tap", TransformerEnd="#w2", stepVoltageIncrement=1.25,
-               TapChanger_lowStep=-14, TapChanger_highStep=14, TapChanger_neutralStep=0,
-               TapChanger_normalStep=0, TapChanger_ltcFlag="true")
-    tables = ["--grid", export.write(lab.folder / "model"), *grid(1).write(lab.folder)[2:]]
-    edit_rows(lab.folder / "channels.csv",
-              lambda row: {end: f"Bus {row[end]}" for end in ("bus", "to_bus") if row[end]})
-    moved = {(station, name): value * (1 if station == 1 else ratio if name == "V" else 1 / ratio)
-             for (station, name), value in grid(ratio).snapshot().items()}
-    results = estimate(lab.folder, tables, [grid(1).snapshot()] * 30 + [moved] * 30, run=30)
-    assert not results[29][1]
-    promise(not (named := [one for one in results[-1][1] if one["verdict"] == "excluded"]), named)
-
-
 def test_every_bus_that_a_plan_calls_observable_gets_a_value(lab):
     # Bus 4 follows from the currents at the empty bus 2, of which the short line's is known only roughly.
     grid = Circuit({(1, 2): LINE, (1, 3): LINE, (1, 5): LINE, (2, 3): LINE / 300, (2, 4): 10 * LINE},

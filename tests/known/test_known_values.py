@@ -3,12 +3,11 @@
 import time
 from dataclasses import replace
 
-from asking import flow_of, promise_estimates_lack, report, running, scada_api
-from circuit import LINE, Circuit, edit_branches, error_of, estimate, is_misleading, polar, tripped
+from asking import promise_estimates_lack
+from circuit import LINE, Circuit, edit_branches, error_of, is_misleading, polar
 from estimates.test_dependent_evidence import last_estimate
 from harness import wait_for
-from lab import bus_of, edit_rows, following, let_pass, promise, time_of
-from substations import Substations
+from lab import bus_of, edit_rows, following, let_pass, promise
 
 
 def promise_right(state, truth):
@@ -36,32 +35,6 @@ def test_a_short_circuit_leaves_no_unchecked_bus_wrong(lab):
     promise_right(last_estimate(lab, grid.write(lab.folder), grid.snapshot(), after)[0][2], struck.voltage[2])
 
 
-def test_a_contested_buses_sigma_covers_its_error(lab):
-    grid = Circuit({(bus, bus + 1): LINE for bus in range(1, 5)}, dict.fromkeys(range(2, 6), 20 + 5j),
-                   {1: 1.04}, {1: [2], 4: [5], 5: []}, signed=(1,))
-    site = running(lab, grid, hz=60.1)
-    following(site.feed, 2)
-    site.meters[4].forge = lambda station, read: grid.readings(4) if station == 4 else {"V": 9 + 0j}
-
-    def fault(record):
-        bus, truth = bus_of(record, 5), grid.voltage[5] * site.meters[4].turn(time_of(record))
-        return bus["status"] == "contested" and error_of(bus, truth) > 6 * bus["sigma"] and bus
-
-    promise_estimates_lack(site, fault)
-
-
-def test_the_end_of_an_excluded_false_flow_is_no_trip(lab):
-    grid = Circuit(dict.fromkeys([(1, 2), (2, 3), (1, 3), (3, 4), (1, 4), (2, 5)], 2 * LINE),
-                   {2: 60 + 20j, 3: 80 + 20j, 4: 50 + 10j, 5: 0.2 + 0j}, {1: 1.02},
-                   {1: [2, 3, 4], 2: [1, 3, 5], 3: [1, 2, 4], 4: [1, 3]}, signed=(1, 3))
-    honest = grid.snapshot()
-    false = {key: (value + 0.5 * (key == (2, "I5"))) * polar(1, 12 * (key[0] == 2))
-             for key, value in honest.items()}
-    states, findings = estimate(lab.folder, grid.write(lab.folder),
-                                [honest] * 180 + [false] * 180 + [honest] * 420)[-1]
-    promise(states[5]["vm"] and not findings, f"7 s later, the live bus is {states[5]}, with {findings}")
-
-
 def test_a_breaker_that_opens_while_timestamps_are_skipped_is_remembered(lab):
     grid = Circuit({(1, 2): LINE, (2, 3): 2 * LINE}, {3: 150 + 10j}, {1: 1.04}, {1: [2], 2: []},
                    breakers=((2, 3),))
@@ -81,27 +54,3 @@ def test_a_breaker_that_opens_while_timestamps_are_skipped_is_remembered(lab):
         site.resume(estimator)
     promise_estimates_lack(
         site, lambda one: is_misleading(bus := bus_of(one, 3), after.voltage[3]) and bus)
-
-
-def test_a_load_that_scada_reports_off_leaves_its_bus_alive(lab):
-    grid = Substations(dict.fromkeys([(1, 2), (2, 3), (1, 3), (3, 4)], LINE),
-                       {2: 80 + 9j, 3: 60 + 9j, 4: 70 + 9j}, {1: 1.02},
-                       {1: [2, 3], 2: [1, 3], 3: [1, 2, 4]}, signed=(3,))
-    site = running(lab, grid)
-    following(site.feed, 4)
-    report(scada_api(site), {"id": "CB3-4", "closed": True}, {"id": "CB4-3", "closed": True})
-    api = scada_api(site)
-    site.become(replace(grid, loads=grid.loads | {4: 0j}))
-    report(api, {"id": "LOAD4", "closed": False})
-    promise_estimates_lack(site, lambda one: bus_of(one, 4).get("dead") and bus_of(one, 4))
-
-
-def test_a_line_whose_current_is_signed_is_not_called_open(lab):
-    lines = dict.fromkeys([(1, 2), (1, 3), (2, 103), (3, 4), (4, 6), (5, 6), (103, 5)], 0.005 + 0.05j)
-    grid = Substations(lines | {(3, 103): 1e-6j}, {2: 120 + 24j, 4: 30 + 6j, 5: 200 + 40j, 6: 50 + 10j},
-                       {1: 1.02}, signed=(1, 103, 5))
-    site = running(lab, grid)
-    report(scada_api(site), {"id": "CB5-103", "closed": False})
-    following(site.feed, 3)
-    site.become(tripped(grid, (3, 103)))
-    promise_estimates_lack(site, lambda one: flow_of(one, 3, 5).get("open") and flow_of(one, 3, 5))

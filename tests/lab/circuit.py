@@ -135,7 +135,7 @@ def behind_a_breaker(length=4):
                    {**base.meters, 1: [2, 101], 101: [], 103: []}, breakers=((101, 102),))
 
 
-def estimate(folder, tables, snapshots, run=10**6):
+def estimate(folder, tables, snapshots, run=10**6, noise=3e-4):
     """Runs `meridian estimate` on {(station, channel): phasor} for each timestamp.
 
     After each `run` of them comes a gap that the estimator remembers nothing across.
@@ -146,7 +146,7 @@ def estimate(folder, tables, snapshots, run=10**6):
         {"time": iso(1.8e9 + index / 60 + index // run * 100), "station": station, "channel": name,
          "magnitude": abs(read), "angle": math.degrees(cmath.phase(read))}
         for index, snapshot in enumerate(snapshots) for (station, name), value in snapshot.items()
-        for read in [value + complex(dice.gauss(0, 3e-4), dice.gauss(0, 3e-4))]])
+        for read in [value + complex(dice.gauss(0, noise), dice.gauss(0, noise))]])
     meridian("estimate", *tables, "--readings", folder / "readings.csv", "--out", folder / "out")
     results = {}
     for row in read_rows(folder / "out" / "states.csv"):

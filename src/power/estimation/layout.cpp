@@ -88,6 +88,11 @@ void describe_controls(Layout& layout) {
     branch.shifts_phase = !changer.shift_rad.is_fixed();
     branch.tap_reach = static_cast<float>(reach_of(changer, network.branches[changer.branch]));
     branch.tap_sigma = static_cast<float>(std::sqrt(layout.rows->inner_nodes()[index].variance));
+    if (layout.revision < Revision::v0_5) continue;
+    constexpr double flow_growth = 2;
+    branch.impedance_reach = static_cast<float>(changer.impedance_reach);
+    branch.drop_variance = static_cast<float>(square(flow_growth * changer.impedance_reach / alarm_sigmas) *
+                                              branch.usual_flow_squared / branch.series_squared);
   }
   std::ranges::transform(network.buses, layout.shunt_reaches_pu.begin(), [](const grid::Bus& bus) {
     return static_cast<float>(grid::susceptance_range_pu(bus).reach_from(bus.shunt_pu.imag()));
@@ -217,7 +222,7 @@ Lists::Lists(const Nested& lists) {
 }
 
 BranchWords BranchWords::with(const grid::Model& model, std::span<const BranchIndex> switched) const {
-  BranchWords words{.open = open, .said_open = said_open};
+  BranchWords words{.open = open, .said_open = said_open, .shed = shed};
   for (const BranchIndex branch : switched) words.open[branch] ^= 1;
   for (const grid::Breaker& breaker : model.breakers)
     words.breakers.push_back(words.open[breaker.branch] != 0 ? BreakerReading::open : BreakerReading::closed);

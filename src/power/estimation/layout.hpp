@@ -122,10 +122,14 @@ struct BranchModel {
   // that voltage, and its weak row's sigma. The current at that end is off from the rows' by the same share.
   float tap_reach = 0;
   float tap_sigma = 0;
+  float impedance_reach = 0;  // As grid::TapChanger has it.
+  float drop_variance = 0;    // Of the voltage across it at its usual flow, from that.
 
   [[nodiscard]] bool is_tap_changer() const { return tap_reach > 0; }
   // Of the angle across it, from a tap that may be anywhere. Under load a ratio turns the voltage a little.
-  [[nodiscard]] float tap_turn_variance() const { return tap_sigma * tap_sigma * (shifts_phase ? 1 : 0.01F); }
+  [[nodiscard]] float tap_turn_variance() const {
+    return tap_sigma * tap_sigma * (shifts_phase ? 1 : 0.01F) + drop_variance;
+  }
   [[nodiscard]] bool has_fixed_tap() const { return transformer && !is_tap_changer(); }
 };
 
@@ -134,6 +138,7 @@ struct BranchWords {
   Flags open;                            // By branch: the word of the model and the operator.
   std::vector<BreakerReading> breakers;  // The same by breaker.
   Flags said_open;                       // By branch: only SCADA says so.
+  std::vector<BusIndex> shed{};          // Those that have a load behind an open switch, in increasing order.
 
   // With these branches the other way.
   [[nodiscard]] BranchWords with(const grid::Model& model, std::span<const BranchIndex> switched) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "grid/equipment/equipment.hpp"
 #include "grid/topology.hpp"
 
 namespace meridian::grid {
@@ -57,6 +58,16 @@ std::vector<TapChanger> find_tap_changers(const Network& network) {
         Range::around(branch.shift_rad, is_vector_group(branch.shift_rad) ? 0 : default_shift_reach_rad));
     if (!tap.is_fixed() || !shift_rad.is_fixed())
       changers.push_back({index, holding(tap, branch.tap), holding(shift_rad, branch.shift_rad)});
+  }
+  if (!network.equipment) return changers;
+  for (const Tap& tap : network.equipment->taps) {
+    if (!tap.steps.has(tap.steps.position)) continue;
+    const Complex present_pu = tap.steps.at(tap.steps.position).impedance_pu;
+    for (TapChanger& changer : std::ranges::equal_range(changers, tap.branch, {}, &TapChanger::branch)) {
+      for (const TapStep& step : tap.steps.values)
+        changer.impedance_reach =
+            std::fmax(changer.impedance_reach, std::abs(step.impedance_pu / present_pu - 1.0));
+    }
   }
   return changers;
 }

@@ -17,6 +17,7 @@ struct TapChanger {
   BranchIndex branch = 0;
   Range tap;
   Range shift_rad;
+  double impedance_reach = 0;  // The most that any step changes its impedance, as a share of that.
 };
 
 // By increasing branch, in service or not. By default the ratio of every transformer moves, but for

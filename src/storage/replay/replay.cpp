@@ -198,7 +198,8 @@ class CellModels {
   std::map<CellId, grid::ModelPtr> last_;
 };
 
-// The switching state that the published estimates had. A timestamp without one has the state before.
+// The switching state that the published estimates had. A timestamp without one has its own orders, and
+// SCADA's reports from before.
 class PublishedSwitching {
  public:
   void add(const wire::EstimateRecord& record) {
@@ -211,11 +212,17 @@ class PublishedSwitching {
     for (; !coming_.empty() && coming_.front().slot <= slot; coming_.pop_front())
       latest_[coming_.front().cell] = coming_.front();
     std::erase_if(latest_, [&](const auto& one) { return one.second.model != model.hash; });
-    if (latest_.empty() && site.history)
-      return grid::SwitchingState(site.history->models->orders_at(slot, model));
-    Bytes code;
-    for (const auto& [cell, one] : latest_) Writer(code).raw(one.code);
-    return grid::SwitchingState::from_code(code);
+    std::vector<grid::Position> positions;
+    const auto is_stale = [&](const auto& one) { return one.second.slot < slot; };
+    if (site.history && (latest_.empty() || std::ranges::any_of(latest_, is_stale)))
+      positions = site.history->models->orders_at(slot, model);
+    for (const auto& one : latest_) {
+      const grid::SwitchingState used = grid::SwitchingState::from_code(one.second.code);
+      std::ranges::copy_if(
+          used.positions(), std::back_inserter(positions),
+          [&](const grid::Position& position) { return !position.is_signed || !is_stale(one); });
+    }
+    return grid::SwitchingState(std::move(positions));
   }
 
  private:

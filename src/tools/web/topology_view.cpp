@@ -20,6 +20,7 @@ struct Seen {
   wire::Switched switched;
   std::vector<estimation::Finding> findings;  // Of branches and buses, by the cells that own them.
   std::map<grid::BranchIndex, wire::TapSetting> taps;
+  std::map<grid::BranchIndex, Complex> across_taps;  // The `to` bus's voltage over the `from` bus's.
   std::set<CellId> missing_cells;  // They have no such estimate, so nothing is known of their points.
 };
 
@@ -54,8 +55,16 @@ Seen read_seen(archive::ArchiveReader& archive, Slot slot) {
               : finding.reason == Reason::switches_disagree && cells.cell_of_bus(finding.index) == cell)
         seen.findings.push_back(finding);
     }
-    for (std::size_t row = 0; row < record.taps.settings.size(); ++row)
-      seen.taps[(*record.taps.transformers)[row].branch] = record.taps.settings[row];
+    const auto voltage_at = [&, buses = cells.buses_of(cell)](grid::BusIndex bus) -> Complex {
+      const auto found = std::ranges::equal_range(buses, bus);
+      return found.empty() ? no_value : record.buses.at(found.begin() - buses.begin()).voltage_pu;
+    };
+    for (std::size_t row = 0; row < record.taps.settings.size(); ++row) {
+      const grid::BranchIndex index = (*record.taps.transformers)[row].branch;
+      const grid::Branch& branch = seen.model->network.branches[index];
+      seen.taps[index] = record.taps.settings[row];
+      seen.across_taps[index] = voltage_at(branch.to) / voltage_at(branch.from);
+    }
   }
   return seen;
 }
@@ -195,9 +204,13 @@ class TopologyView {
     const grid::Steps<grid::TapStep>& steps = equipment_->taps[point.index].steps;
     if (!steps.has(std::lround(value))) return true;
     const grid::TapStep& step = steps.at(static_cast<std::int32_t>(value));
+    // The estimate's setting gives the flow with the model's impedance. This one gives it with the step's.
+    const Complex across = seen_.across_taps.at(branch_of(point));
+    const Complex drop = std::exp(Complex{0, -estimated.shift_rad}) / double{estimated.ratio} - across;
+    const Complex setting = 1.0 / (across + drop * step.impedance_pu / steps.at(steps.position).impedance_pu);
     return steps.values.front().shift_rad != steps.values.back().shift_rad
-               ? std::abs(estimated.shift_rad - step.shift_rad) > shift_gap_max_rad
-               : std::abs(estimated.ratio - step.tap) > ratio_gap_max;
+               ? std::abs(std::arg(setting * std::polar(1.0, -step.shift_rad))) > shift_gap_max_rad
+               : std::abs(std::abs(setting) - step.tap) > ratio_gap_max;
   }
 
   [[nodiscard]] std::pair<grid::NodeIndex, grid::NodeIndex> nodes_of(const switching::Point& point) const {

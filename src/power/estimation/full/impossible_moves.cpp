@@ -26,6 +26,15 @@ Complex ImpossibleMoves::move_of(BranchIndex branch, const solver::Solution& sol
          std::conj(direction_of(solution.voltages_pu[layout_.rows->ends_of(branch).first]));
 }
 
+double ImpossibleMoves::turn_max_pu(BranchIndex branch, const solver::Solution& solution) const {
+  constexpr double unevenness = 1.5;  // Impedance doesn't go quite in step with the ratio.
+  const BranchModel& model = layout_.branches[branch];
+  if (model.impedance_reach == 0) return 0;
+  const Complex current_pu = layout_.end_model(branch, grid::End::to).current_at(solution.voltages_pu);
+  return model.impedance_reach * std::sqrt(std::norm(current_pu) / model.series_squared) *
+         std::min(1.0, unevenness * std::abs(move_of(branch, solution).real()) / model.tap_reach);
+}
+
 // With a redundancy r, noise gives a move r·(1 - r) of its weak row's variance, if it is all that keeps r
 // from
 // 1. But tap changers in series or in parallel may share one redundancy, and then the noise is only what
@@ -52,8 +61,9 @@ std::vector<BranchIndex> ImpossibleMoves::find(const solver::Solution& solution,
       const double redundancy = solution.redundancies[layout_.rows->weak_row(branch)];
       const double variance = redundancy * std::min(1 - redundancy, noise_share) * square(model.tap_sigma);
       const Complex move_pu = move_of(branch, solution);
+      const double turn_pu = std::max(std::abs(move_pu.imag()) - turn_max_pu(branch, solution), 0.0);
       return redundancy >= solver::redundancy_min &&
-             (square(move_pu.imag()) > std::max(turned_score * variance, square(turn_min_pu)) ||
+             (square(turn_pu) > std::max(turned_score * variance, square(turn_min_pu)) ||
               std::abs(move_pu.real()) > model.tap_reach + tap_move_max);
     };
     if (std::ranges::any_of(branches, is_impossible))
@@ -67,10 +77,12 @@ void ImpossibleMoves::hold(std::span<const BranchIndex> branches, const solver::
   constexpr double held_sigma_pu = 0.001;
   for (const BranchIndex branch : branches) {
     const BranchModel& model = layout_.branches[branch];
-    const double move_pu = move_of(branch, solution).real();
-    if (std::isnan(move_pu)) continue;
+    const Complex move_pu = move_of(branch, solution);
+    const double turn_pu = turn_max_pu(branch, solution);
+    if (std::isnan(move_pu.real() + turn_pu)) continue;
     const RowIndex row = layout_.rows->weak_row(branch);
-    problem.values_pu[row] = std::clamp<double>(move_pu, -model.tap_reach, model.tap_reach) *
+    problem.values_pu[row] = Complex{std::clamp<double>(move_pu.real(), -model.tap_reach, model.tap_reach),
+                                     std::clamp(move_pu.imag(), -turn_pu, turn_pu)} *
                              direction_of(solution.voltages_pu[model.from]);
     problem.variances[row] = square(held_sigma_pu);
   }

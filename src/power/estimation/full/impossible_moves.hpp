@@ -24,6 +24,8 @@ class ImpossibleMoves {
  private:
   // As a share of the `from` bus's voltage, times the size of that. NaN if it has no value.
   [[nodiscard]] Complex move_of(BranchIndex branch, const solver::Solution& solution) const;
+  // The turn that such a move may bring with it under load, by changing the transformer's impedance.
+  [[nodiscard]] double turn_max_pu(BranchIndex branch, const solver::Solution& solution) const;
 
   const Layout& layout_;
   Lists substations_;  // For each that has any, the tap changers that are no phase shifters.

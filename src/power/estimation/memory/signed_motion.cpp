@@ -22,7 +22,9 @@ double seconds_between(const Entry& later, const Entry& earlier) {
 class Trail {
  public:
   Trail(const SignedMotion::Frames& frames, Instant time, std::span<const grid::Channel> channels)
-      : now_(frames.upper_bound(time)), end_(frames.rend()), channels_(channels) {}
+      : now_(frames.rbegin()->first == time ? frames.end() : frames.upper_bound(time)),
+        end_(frames.rend()),
+        channels_(channels) {}
 
   [[nodiscard]] std::size_t size() const { return now_->second.phasors_pu.size(); }
   [[nodiscard]] bool is_live(std::size_t phasor) const {
@@ -51,8 +53,12 @@ class Trail {
   [[nodiscard]] bool has_stalled() const {
     constexpr double lag_sigmas = 3;
     const Entry last = std::next(now_);
+    if (last == end_) return false;
+    const double most_rad = turn_rad * std::abs(now_->second.offset_hz) * seconds_between(now_, last);
     for (std::size_t at = 0; at < channels_.size(); ++at) {
-      if (channels_[at].kind != grid::ChannelKind::voltage || !has_changed(at)) continue;
+      if (channels_[at].kind != grid::ChannelKind::voltage ||
+          most_rad <= lag_sigmas * channels_[at].sigma_rel || !has_changed(at))
+        continue;
       const double earlier_rad = std::arg(value(last, at) * std::conj(value(std::next(last), at)));
       if (std::isnan(earlier_rad)) continue;
       const double sign = std::copysign(1.0, earlier_rad);
@@ -128,11 +134,14 @@ void SignedMotion::learn(const grid::Model& model, const Readings& readings) {
   for (const grid::StationIndex index : heard_signed(model, readings)) {
     const grid::Station& station = model.stations[index];
     Frames& frames = stations_[station.id].frames;
-    frames.erase(frames.begin(), frames.lower_bound(readings.time - reach_));
-    frames.erase(frames.upper_bound(readings.time + reach_), frames.end());
+    // Only the ends are touched, since a search of each station's tree would miss the cache at every level.
+    while (!frames.empty() && frames.begin()->first < readings.time - reach_) frames.erase(frames.begin());
+    while (!frames.empty() && frames.rbegin()->first > readings.time + reach_)
+      frames.erase(std::prev(frames.end()));
     const auto values_pu =
         std::span(readings.values_pu).subspan(station.first_channel, station.channel_count);
-    frames[readings.time] = {readings.stations[index].offset_hz, {values_pu.begin(), values_pu.end()}};
+    frames.insert_or_assign(frames.end(), readings.time,
+                            Frame{readings.stations[index].offset_hz, {values_pu.begin(), values_pu.end()}});
   }
   for (const Addend& addend : readings.addends) {
     const grid::StationIndex index = model.channels[addend.channel].station;

@@ -113,7 +113,7 @@ void Check::centre_taps() {
 
 std::vector<BranchIndex> Check::overruled() const {
   return overruled_reports(layout_, analysis_.injections, *positions_, last_solve(), selection_,
-                           model_error_);
+                           intake_.values_pu(), model_error_);
 }
 
 bool Check::decide_branches() {
@@ -287,7 +287,7 @@ bool Check::remember(const State& concluded) {
     if (task == 0) usual_steps_.remember(time_, concluded, full_solve_.disturbed(), selection_);
     if (task == 1) frozen_readings_.remember(time_, values_pu, delivered_, frozen_);
     if (task == 1) history_.remember(time_, tested_, full_solve_.convictions(values_pu, tested_));
-    if (task == 2) lost_flows_.remember(time_, intake_, delivered_);
+    if (task == 2) lost_flows_.remember(time_, intake_, delivered_, tested_);
     if (task == 3) std::swap(past_trips_, trips_);
     if (task == 3) inferred_flows_.remember(time_);
     if (task == 3) fault_draws_.remember(time_);

@@ -146,7 +146,8 @@ float Sides::turn_score(ChannelIndex across_tap, const View& other) const {
                                         : view.voltage_pu;
   const float aside = ((view.voltage_pu - other.voltage_pu) * std::conj(along)).imag();
   return aside * aside /
-         ((std::norm(along) + 1e-30F) * (view.variance - sight.tap_variance + other.turn_variance));
+         ((std::norm(along) + 1e-30F) * (view.variance - sight.tap_variance + other.turn_variance +
+                                         layout_.branches[layout_.places[across_tap]].drop_variance));
 }
 
 void Sides::split_turned_buses() {

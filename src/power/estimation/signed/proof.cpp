@@ -183,12 +183,14 @@ std::optional<Proof::Crossing> Proof::cross(BusIndex bus, Way way, const Current
   double charging_pu = 0;
   double tap_sigma = 0;
   double tap_reach = 0;
+  double impedance_reach = 0;
   for (const grid::BranchEnd& end : way) {
     const BranchModel& model = layout_.branches[end.branch];
     if (selection_->closed(end.branch)) closed.add(layout_, end);
     charging_pu += std::sqrt(model.charging_squared);
     if (model.transformer) tap_sigma = tap_error * model_error_;
     tap_reach = std::max<double>(tap_reach, model.tap_reach);
+    impedance_reach = std::max<double>(impedance_reach, model.impedance_reach);
   }
 
   // With its far end open a way draws its charging, or that of some of its branches.
@@ -216,6 +218,8 @@ std::optional<Proof::Crossing> Proof::cross(BusIndex bus, Way way, const Current
       // step also drive a current round each other, and scale that.
       voltage.event_pu += tap_reach * (size_of(by.voltage_per_voltage) * near.most_pu() +
                                        size_of(by.voltage_per_current) * into.most_pu());
+      voltage.event_pu +=
+          impedance_reach * (1 + tap_reach) * size_of(by.voltage_per_current) * into.most_pu();
       const double circulating_pu =
           way.size() > 1 ? tap_reach * size_of(branches.mutual) * near.most_pu() : 0;
       arrival.event_pu += tap_reach * (arrival.most_pu() + 2 * charging_pu + circulating_pu);

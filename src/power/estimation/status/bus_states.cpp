@@ -350,7 +350,7 @@ void BusStates::widen_untied(const solver::Problem& problem, const solver::Solut
 }
 
 void BusStates::widen_doubtful_sigmas(std::span<BusState> states) const {
-  const auto widen = [](BusState& state, double most_pu = observable_sigma_max_pu) {
+  const auto widen = [](BusState& state, double most_pu) {
     // With neither bound, both are NaN, and the largest sigma is left.
     const double sigma_pu = std::fmin(state.bound_pu, state.loose_bound_pu) / alarm_sigmas;
     state.sigma_pu = std::max(state.sigma_pu, std::fmin(sigma_pu, most_pu));
@@ -359,7 +359,10 @@ void BusStates::widen_doubtful_sigmas(std::span<BusState> states) const {
     if (states[bus].status == BusStatus::unchecked) widen(states[bus], sigma_pu);
   });
   for (BusState& state : states) {
-    if (state.status == BusStatus::contested) widen(state);
+    if (state.status != BusStatus::contested) continue;
+    const double any_voltage_pu = size_of(state.voltage_pu) + voltage_max_pu;
+    widen(state,
+          layout_.revision >= Revision::v0_5 ? any_voltage_pu / alarm_sigmas : observable_sigma_max_pu);
   }
 }
 

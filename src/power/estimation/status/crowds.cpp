@@ -233,7 +233,7 @@ void Crowds::mark_adrift(const Evidence& evidence, const Selection& selection) {
     tied[pockets.known_set_of(bus)] |=
         evidence.undisputed.variances[bus] <= square(anchored_sigma_max_pu) ? 1 : 0;
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus)
-    adrift_[bus] = signed_islands_[layout_.island[bus]] > tied[pockets.find(bus)] ? 1 : 0;
+    adrift_[bus] = signed_islands_[layout_.island[bus]] > tied[pockets.known_set_of(bus)] ? 1 : 0;
 }
 
 void Crowds::for_each_least_sigma(const std::function<void(BusIndex, double)>& visit) const {

@@ -44,6 +44,11 @@ Positions::Positions(const Analysis& analysis, grid::ArrangementPtr arranged)
   inner_factors.assign(factors.begin(), factors.end());
 
   if (!grid::whole_of(model).network.equipment) return;
+  for (const auto& load : grid::whole_of(model).network.equipment->loads) {
+    if (arrangement->moved_nodes.empty() || grid::bus_of_node(model, *arrangement, load.node) >= 0) continue;
+    if (const BusIndex bus = grid::bus_of_node(model, {}, load.node); bus >= 0) branches.shed.push_back(bus);
+  }
+  std::ranges::sort(branches.shed);
   yards = yards_of(analysis, arrangement->held_closed, false);
   signed_yards = yards_of(analysis.base(), arrangement->held_closed, true);
 }

@@ -27,7 +27,8 @@ void leave_out_detached(const Positions& positions, std::span<const Complex> val
 
 std::vector<BranchIndex> overruled_reports(const Layout& layout, const InjectionModel& injections,
                                            const Positions& positions, const Solved& solved,
-                                           const Selection& selection, double model_error) {
+                                           const Selection& selection, std::span<const Complex> values_pu,
+                                           double model_error) {
   std::vector<BranchIndex> overruled;
   if (positions.reports.empty()) return overruled;
   Selection believing = selection;
@@ -44,9 +45,15 @@ std::vector<BranchIndex> overruled_reports(const Layout& layout, const Injection
   for (const auto& [branch, report] : positions.reports) {
     const auto [from, to] = layout.rows->ends_of(branch);
     const auto is_read = [&](ChannelIndex current) { return selection.in_use(current); };
+    // Doubt from any other cause doesn't silence the branch's own currents.
+    const auto shows_flow = [&](ChannelIndex current) {
+      return layout.revision >= Revision::v0_5 && selection.standing(current) <= Standing::disputed &&
+             flow_at(layout, selection, values_pu, current) == Flow::flowing;
+    };
     const auto seems_closed = [&] {
-      return selection.closed(branch) || (std::ranges::none_of(layout.currents_on[branch], is_read) &&
-                                          (lacks_balance(from) || lacks_balance(to)));
+      return selection.closed(branch) || std::ranges::any_of(layout.currents_on[branch], shows_flow) ||
+             (std::ranges::none_of(layout.currents_on[branch], is_read) &&
+              (lacks_balance(from) || lacks_balance(to)));
     };
     if (report == grid::Report::open
             ? seems_closed()

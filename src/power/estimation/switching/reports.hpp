@@ -21,7 +21,8 @@ void leave_out_detached(const Positions& positions, std::span<const Complex> val
 // balance without the branch.
 std::vector<BranchIndex> overruled_reports(const Layout& layout, const InjectionModel& injections,
                                            const Positions& positions, const Solved& solved,
-                                           const Selection& selection, double model_error);
+                                           const Selection& selection, std::span<const Complex> values_pu,
+                                           double model_error);
 
 // Calls the others open that are said to be. Their zero injections stay out, so this changes no solve.
 void accept_reports(const Positions& positions, std::span<const BranchIndex> overruled, Selection& selection);

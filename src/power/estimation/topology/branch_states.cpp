@@ -293,6 +293,15 @@ bool BranchReader::decide(Bits bits, std::span<const grid::BreakerIndex> silent,
     return bits[breaker] == BreakerReading::open &&
            !is_discredited(layout_, selection, layout_.model->breakers[breaker].station);
   };
+  const auto closed_ends = [&](BranchIndex branch) {
+    std::set<grid::End> ends;
+    for (const grid::BreakerIndex index : breakers_on_[branch]) {
+      const grid::Breaker& breaker = layout_.model->breakers[index];
+      if (bits[index] == BreakerReading::closed && !is_discredited(layout_, selection, breaker.station))
+        ends.insert(breaker.end);
+    }
+    return static_cast<int>(ends.size());
+  };
   const auto is_silent = [&](grid::BreakerIndex breaker) {
     return std::ranges::binary_search(silent, breaker);
   };
@@ -306,6 +315,7 @@ bool BranchReader::decide(Bits bits, std::span<const grid::BreakerIndex> silent,
         .reads_open = is_witnessed(layout_, selection, values_pu, branch, Flow::like_open),
         .has_open_bit =
             selection.words().said_open[branch] != 0 || std::ranges::any_of(breakers_on_[branch], shows_open),
+        .closed_ends = layout_.revision >= Revision::v0_5 ? closed_ends(branch) : 0,
         .had_open_bit = std::ranges::any_of(breakers_on_[branch], is_silent),
         .ends_differ =
             has_ends_apart(layout_, solved, branch) && !may_have_split(from) && !may_have_split(to),

@@ -14,6 +14,7 @@ struct BranchEvidence {
   bool flows = false;
   bool reads_open = false;
   bool has_open_bit = false;
+  int closed_ends = 0;        // By such bits.
   bool had_open_bit = false;  // When its station was last heard.
   bool ends_differ = false;   // By more than a closed branch that carries nothing would let them.
   Fall fall = Fall::unseen;
@@ -27,8 +28,10 @@ constexpr BranchState verdict_on(const BranchEvidence& branch) {
   if (branch.reads_open && branch.ends_differ) return open;
   if (branch.suspected == in_doubt) return in_doubt;
   // Between live buses any event may bring a flow to nothing. But branches open together, as an island parts.
-  const bool has_tripped = branch.fall == Fall::into_the_dark ||
-                           (branch.fall == Fall::between_live_buses && branch.is_near_another_opening);
+  // That is only a guess, which one closed bit outweighs. A fall into the dark takes one at each end.
+  const bool has_tripped =
+      (branch.fall == Fall::into_the_dark && branch.closed_ends < 2) ||
+      (branch.fall == Fall::between_live_buses && branch.is_near_another_opening && branch.closed_ends == 0);
   return branch.has_open_bit || (branch.reads_open && (has_tripped || branch.had_open_bit)) ? open : in_doubt;
 }
 

@@ -150,7 +150,8 @@ FlowMemories::Seen LostFlows::classify(ChannelIndex small, std::span<const Compl
              : faint;
 }
 
-void LostFlows::remember(Instant time, const Intake& intake, const Selection& delivered) {
+void LostFlows::remember(Instant time, const Intake& intake, const Selection& delivered,
+                         const Selection& tested) {
   const double gap_s = last_ == Instant::min() ? flow_memory_s : to_seconds(time - last_);
   last_ = time;
   for (const ChannelIndex channel : incidental_) flows_.add(channel, FlowMemories::slight);
@@ -161,6 +162,12 @@ void LostFlows::remember(Instant time, const Intake& intake, const Selection& de
   });
   for (const ChannelIndex small : intake.small_currents())
     seen[small] = classify(small, intake.values_pu(), delivered);
+  tested.for_each_demoted([&](RowIndex row) {
+    if (layout_.revision >= Revision::v0_5 && layout_.is_channel(row) &&
+        tested.standing(row) == Standing::excluded && seen[row] == FlowMemories::Seen::flowing &&
+        (!flows_[row].is(FlowMemories::carried) || flows_[row].is(FlowMemories::lost)))
+      seen[row] = FlowMemories::Seen::unread;
+  });
   flows_.follow(seen, intake.squares(), static_cast<float>(gap_s));
 }
 

@@ -26,8 +26,9 @@ class LostFlows {
   // Before `remember`, with the readings as delivered. `opened` is Remembered's.
   void find(Instant time, const Intake& intake, const Selection& delivered,
             std::span<const BranchIndex> opened);
-  // Only for a timestamp later than all before it. It may run beside `blame`.
-  void remember(Instant time, const Intake& intake, const Selection& delivered);
+  // Only for a timestamp later than all before it. It may run beside `blame`. A flow that the tests
+  // have left out is not learnt, or its end would pass for a trip.
+  void remember(Instant time, const Intake& intake, const Selection& delivered, const Selection& tested);
   // Opens, doubts or flags what `find` found, as far as the buses that it cuts off let one tell.
   void blame(std::span<const Complex> values_pu, Selection& selection);
   // After `blame`: what is known of how this branch came to read like an open one.
