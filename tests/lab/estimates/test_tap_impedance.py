@@ -44,7 +44,10 @@ def test_a_tap_on_the_second_winding_moves_without_getting_stations_excluded(lab
 def test_a_right_report_of_such_a_tap_is_no_disagreement(lab):
     grid, tables, moved = second_winding(lab)
     meridian("import", tables[1], "--hz", 60, "--out", case := lab.folder / "imported.m")
-    site, calm = running(lab, grid(1), case=case.read_text()), grid(1).snapshot()
+    text = case.read_text()
+    for bus, row in enumerate(text.split("mpc.bus = [\n")[1].splitlines()[:4], 1):
+        text = text.replace(row.split()[0], str(bus))  # The import makes up numbers of nine digits.
+    site, calm = running(lab, grid(1), case=text), grid(1).snapshot()
     site.meters[1].forge = lambda station, readings: {
         name: value * moved[station, name] / calm[station, name] for name, value in readings.items()}
     await_estimate(site, lambda one: any(abs(tap.get("ratio", 1) - 1) > 0.05 for tap in one.get("taps", [])))
