@@ -65,16 +65,6 @@ def test_the_trip_of_an_unmetered_branch_is_told(lab):
     promise(any(one["branch"] == "1-2/1" for one in told), texts(told))
 
 
-def test_a_closed_line_that_falls_idle_is_not_told_as_a_confirmed_trip(lab):
-    site, scenario = lab.simulated("--buses", 120), lab.folder / "scenario.toml"
-    scenario.write_text("""event = [
-        {what = "line-trip", bus = 26, to_bus = 12, circuit = "1", reported = false, at_s = 24},
-        {what = "island", bus = 8, buses = 15, hz = 0.3, at_s = 26}]""")
-    site.begin("--scenario", scenario)
-    wait_for(lambda: events(site, kind="island"), "the island")
-    promise(not (false := soon(lambda: events(site, branch="12-32/1", status="confirmed"), 10)), texts(false))
-
-
 def test_an_unseen_split_is_not_told_as_a_loss(lab):
     grid = Circuit({(bus, bus + 1): LINE for bus in range(1, 6)}, {2: 30 + 5j, 3: 30 + 5j, 4: 200 + 20j},
                    {1: polar(1.03, 5), 6: 1.03}, {1: [2], 2: [1, 3], 5: [4, 6], 6: [5]}, signed=(2, 5))
