@@ -7,3 +7,5 @@ A step within the stations' doubt was believed for good, and a time that had mer
 Refusing every small step forward would have kept a site that started a little slow from ever being corrected. So such a step still costs first versions for up to a second.
 
 The two tests of clocks in `tests/lab/subscribers/test_time.py` failed without the fix.
+
+A tester of the fix found that machines which reached the stations, but not the survivors, kept their time. Late frames had counted as a witness. Now only timely ones end the inheriting.

@@ -4,7 +4,7 @@ Found by a model testing switching, and the last two by a model testing the oper
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| With two copies of `meridian scada` and slow time tags, trips had no effect after one copy died. | Each copy knew only its own last report. | The gateway's answer lists the reports that are `overruled`, and the command dates those by their arrival. Dating all by arrival would have dropped the time tags that the manual promises. |
+| With two copies of `meridian scada` and slow time tags, trips had no effect after one copy died. | Each copy knew only its own last report. | The gateway's answer lists the reports that are `overruled`, and the command scans their stations again. My first fix dated them by their arrival, and a tester showed that a late link then undid a reclosing. Dating all by arrival would have dropped the time tags that the manual promises. |
 | A gateway that woke undid a later report. | It dated a request when it got round to it. | It subtracts the time for which the kernel has had the request. A body that is too large for the sockets' buffers still counts from when it is read. |
 | A scan closed a tripped line that had two points. | The last row to be sent won. | Rows of one subject make one report, which is `invalid` while they differ. "Open" would be wrong for a breaker and a half. |
 | The command stayed with a standby server. | Only a broken link was a failure. | It goes on to the next server if no scan brings a point. |

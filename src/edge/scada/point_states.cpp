@@ -100,23 +100,16 @@ void PointStates::put_back(const Batch& batch) {
   for (const std::size_t index : batch) enqueue(index, points_[index].turn.first);
 }
 
-void PointStates::repeat_all(std::optional<Instant> still_true_at) {
-  for (std::size_t index = 0; index < points_.size(); ++index) {
-    if (points_[index].field.empty()) continue;
-    if (still_true_at) date(points_[index], *still_true_at, *still_true_at);
-    enqueue(index, News::repeat);
-  }
+void PointStates::want_all_scanned() {
+  for (const iec104::CommonAddress station : stations()) to_scan_.insert(station);
 }
 
 void PointStates::note_overruled(std::size_t index) {
-  Point& point = points_[index];
-  if (point.time >= point.arrived) return;
-  point.time = point.arrived;
-  enqueue(index, News::change);
+  if (const Point& point = points_[index]; point.time < point.arrived) to_scan_.insert(point.row.station);
 }
 
 // Several points of one thing, such as a line's breakers, make one report. Nothing shows whether breakers are
-// in series or side by side, so where they differ the position is unknown.
+// in series or side by side, so where they differ, or one is unheard, the position is unknown.
 nlohmann::json PointStates::report_of(const Point& point) const {
   nlohmann::json report = point.row.equipment;
   nlohmann::json value = point.value;
@@ -124,6 +117,7 @@ nlohmann::json PointStates::report_of(const Point& point) const {
   Instant time = point.time;
   for (const std::size_t index : by_subject_.at(point.row.subject)) {
     const Point& other = points_[index];
+    if (other.field.empty() && point.field == "closed") quality = grid::Quality::invalid;
     if (other.field != point.field) continue;
     quality = std::max(quality, other.value == point.value ? other.quality : grid::Quality::invalid);
     value = std::min(value, other.value);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "grid/switching.hpp"
 #include "scada/point_table.hpp"
@@ -28,11 +29,12 @@ class PointStates {
   [[nodiscard]] bool has_unsent() const { return !unsent_.empty(); }
   Batch take_unsent(std::size_t most);  // Changes go before what a scan only repeats, and the oldest first.
   void put_back(const Batch& batch);    // Behind the others of their kind, so that every row has its turn.
-  void repeat_all(std::optional<Instant> still_true_at);
-  // The site holds another position for this row, with a later time. If that is earlier than this one's
-  // arrival, it is the server's time tag that is wrong. So the report is dated by its arrival, and sent
-  // again.
+  // Only the server can show that a position still holds, as a link may be late or silent. So these ask for
+  // scans. The first is for a new model. The second is for a row whose report a later one has overruled,
+  // perhaps only because the server's time tags are slow.
+  void want_all_scanned();
   void note_overruled(std::size_t index);
+  bool take_wish_to_scan(iec104::CommonAddress station) { return to_scan_.erase(station) > 0; }
   [[nodiscard]] nlohmann::json reports_of(const Batch& batch) const;
 
  private:
@@ -62,6 +64,7 @@ class PointStates {
   std::vector<Point> points_;
   std::map<Key, std::size_t> by_address_;
   std::map<std::string, Batch> by_subject_;
+  std::set<iec104::CommonAddress> to_scan_;
   std::map<Turn, std::size_t> unsent_;
   std::uint64_t last_turn_ = 0;
   Duration utc_offset_;

@@ -104,8 +104,7 @@ void Poster::take_answer(const std::string& cause_of_end) {
     }
     // A report is saved only for the equipment that its row names in the model of the moment.
     const std::string model = answer.value("model", "");
-    if (std::exchange(model_, model).value_or(model) != model)
-      states_.repeat_all(is_current_ ? std::optional(wall_clock()) : std::nullopt);
+    if (std::exchange(model_, model).value_or(model) != model) states_.want_all_scanned();
     if (!saved_at_ || failures_ > 0) log::info("reports are being saved through {}", gateways_.front().name);
     saved_at_ = net::steady_clock();
   } else {

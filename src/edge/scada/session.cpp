@@ -7,6 +7,7 @@ namespace {
 
 constexpr int scans_at_once_max = 8;
 constexpr Duration scan_silence_max = 30s;
+constexpr Duration scans_apart_least = 1s;
 constexpr Duration rescan_delay = 10s;  // After a scan that brought nothing.
 
 }  // namespace
@@ -61,6 +62,8 @@ void Session::tick(Clocks now) {
   for (auto& [station, scan] : scans_) {
     if (scan.heard_at && now.steady - *scan.heard_at >= scan_silence_max)
       finish(now, station, "has had no end");
+    if (states_.take_wish_to_scan(station))
+      scan.due_at = std::min(scan.due_at, scan.began_at + scans_apart_least);
   }
   // The longest overdue goes first, so that stations that never answer can't keep the others waiting.
   for (; under_way_ < scans_at_once_max; ++under_way_) {
@@ -71,7 +74,7 @@ void Session::tick(Clocks now) {
     if (due_at(*next) > now.steady) return;
     auto& [station, scan] = *next;
     scan.due_at = Duration::max();
-    scan.heard_at = now.steady;
+    scan.heard_at = scan.began_at = now.steady;
     scan.has_points = false;
     states_.begin_scan(station);
     link_.send(now.steady, iec104::general_interrogation(station));

@@ -32,7 +32,7 @@ class Session {
 
  private:
   struct Scan {
-    Duration due_at{};
+    Duration due_at{}, began_at{};
     std::optional<Duration> heard_at;  // While it is under way.
     bool has_points = false;           // The one under way.
     bool is_current = false;

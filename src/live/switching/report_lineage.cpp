@@ -11,7 +11,7 @@ ReportLineage::Heirs ReportLineage::heirs_of(const grid::Network& before) const 
   const site::Succession succession(before, now);
   Heirs heirs;
   for (const auto& [old_id, id] : site::reidentified_switches(before, now))
-    heirs[point_id(Kind::switch_, old_id)] = {point_id(Kind::switch_, id)};
+    heirs[point_id(Kind::switch_, old_id)] = id.empty() ? Heir{} : Heir{point_id(Kind::switch_, id)};
   for (const Point& point : points_of(before)) {
     if (point.kind != Kind::branch && point.kind != Kind::ratio) continue;
     // An mRID stays with its equipment, whatever the numbers. The ids of a RAW file are made of numbers.

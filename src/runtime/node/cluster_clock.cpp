@@ -97,7 +97,7 @@ void ClusterClock::inherit(Duration asked, Instant its_clock, Duration answered,
           answered;
   stations_ = {.doubt = first_doubt};
   counts_on_ = has_witness_ = true;
-  borne_out_ = false;
+  borne_out_ &= legacy_ != Legacy::taken;
   std::erase_if(ranges_, [](const auto& entry) { return entry.second.standing <= Standing::tentative; });
 }
 
@@ -166,6 +166,7 @@ void ClusterClock::note(StationsTime stations) {
   using enum StationsTime::Is;
   borne_out_ |= stations.is == the_same || (stations.is == unopposed && !outvoted_);
   has_witness_ |= stations.is == the_same || (stations.is == unopposed && stations.has_witness);
+  was_timely_ |= stations.is == the_same;
   if (stations.is == unopposed) return;
   if (stations.is != the_same && legacy_ != Legacy::awaited) legacy_ = Legacy::given_up;
   stations_ = stations;

@@ -52,7 +52,7 @@ class ClusterClock {
   [[nodiscard]] bool is_tentative() const { return standing() <= Standing::tentative; }
   [[nodiscard]] bool has_witness() const { return has_witness_; }
   [[nodiscard]] bool may_inherit() const {
-    return role_ == Role::estimator && (is_tentative() || !has_witness_);
+    return role_ == Role::estimator && (is_tentative() || !was_timely_);
   }
   // As in Host. A gateway's is if it has only its own clock, while the estimators are still trying theirs, or
   // have the same and find the stations against it.
@@ -82,6 +82,7 @@ class ClusterClock {
   Role role_;
   bool borne_out_ = false;
   bool has_witness_ = false;  // Some station has been near its time, or near the one that it inherited.
+  bool was_timely_ = false;   // Most stations' frames have come in time since its start.
   Legacy legacy_ = Legacy::awaited;
   std::optional<Duration> first_unheeded_at_;
   std::map<NodeId, Duration> doubted_at_;  // By those whose clocks aren't heeded.

@@ -174,10 +174,11 @@ def test_a_gateway_that_wakes_does_not_date_an_old_report_by_the_present(lab):
     promise(not soon(lambda: open_points(other), 25), "the earlier report has undone the later one")
 
 
-def test_a_trip_with_a_slow_time_tag_overrules_another_copys_scan(lab):
+@pytest.mark.parametrize("has_reclosed", [False, True])
+def test_a_trip_with_an_old_time_tag_overrules_another_copy_only_if_it_still_holds(lab, has_reclosed):
     class Slow(Server):
         def trip(self, address):
-            self.closed[address] = False
+            self.closed[address] = has_reclosed
             tag = struct.pack("<HBBBBB", 0, 0, 0, 1, 1, time.gmtime().tm_year - 2001)
             with self._lock:
                 self.link.sendall(struct.pack("<BBHHBBHHHxB", 0x68, 21, self._sent, self._received,
@@ -191,7 +192,7 @@ def test_a_trip_with_a_slow_time_tag_overrules_another_copys_scan(lab):
     wait_for(lambda: any(one["source"] == "scada" for one in topology(api, all="true")["points"]), "a scan")
     report(api, line(4, 5, True))
     server.trip(1)
-    promise(soon(lambda: open_points(api), 15), "the trip has no effect")
+    promise(bool(soon(lambda: open_points(api), 15)) != has_reclosed, "the line is not as the server has it")
 
 
 def test_a_line_is_not_kept_open_by_the_terminals_that_its_export_disconnected(lab):
@@ -254,23 +255,26 @@ def test_a_second_rollback_at_once_undoes_another_change(lab):
 
 
 @pytest.mark.parametrize("source", ["operator", "scada"])
-def test_a_position_stays_with_its_breaker_when_two_nodes_exchange_numbers(lab, source):
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_position_stays_with_its_breaker_when_nodes_get_other_numbers(lab, source, is_removed):
     def exchange(folder):  # Nodes are numbered in the order of the lines.
         circuit = mesh(Substations)
         circuit.lines[4, 7] = circuit.lines.pop((4, 7))
+        if is_removed:
+            del circuit.lines[4, 7]
         (folder / "grid.m").unlink()
         (folder / "grid.raw").write_text(circuit.raw())
 
     site = running(lab, mesh(Substations))
     api = scada_api(site)
     if source == "scada":
-        report(api, {"id": "CB4-5", "closed": False})
+        report(api, {"id": "CB4-7", "closed": False})
     else:
-        site.run("switch", "CB4-5", "open")
+        site.run("switch", "CB4-7", "open")
     wait_for(lambda: open_points(api), "it to take effect")
     if is_taken(site, exchange):
         time.sleep(2)
-        promise([one["name"] for one in open_points(api)] == ["CB4-5"], open_points(api))
+        promise([one["name"] for one in open_points(api)] == ["CB4-7"] * (not is_removed), open_points(api))
 
 
 def test_scans_that_come_faster_than_they_are_saved_all_take_effect(lab):
@@ -321,3 +325,11 @@ def test_a_store_refuses_reports_of_more_points_than_the_model_has(lab):
     site = running(lab, mesh())
     assert is_saved(3)
     promise(not is_saved(40_000), "it saved them")
+
+
+def test_a_line_with_an_unreported_point_is_not_called_closed(lab):
+    site = running(lab, mesh())
+    write_rows(lab.folder / "points.csv", [{"ioa": ioa, "bus": 4, "to_bus": 5} for ioa in (1, 2)])
+    site.spawn("scada", Server({1: True}).address, "--points", lab.folder / "points.csv")
+    promise(soon(lambda: [one["quality"] for one in topology(Api(site))["points"]] == ["invalid"], 10),
+            "one point alone has closed it")

@@ -38,6 +38,7 @@ std::map<std::string, std::string> reidentified_switches(const grid::Network& be
         old != nullptr && heir != nullptr && heir->label.id != old->label.id)
       ids[old->label.id] = heir->label.id;
   }
+  for (const auto& [old_id, id] : std::map(ids)) ids.try_emplace(id);
   return ids;
 }
 
@@ -83,11 +84,15 @@ bool Succession::has_passed_its_numbers_to(grid::BranchIndex index, grid::Branch
 Succession::Heir Succession::heir_of(grid::BranchIndex index) const {
   const BranchName name = name_in(before_, index);
   std::optional<MeantBranch> meant = MeantBranch::find(name, circuits_of(name, "", before_, old_));
-  if (!meant || is_renumbered(index)) return {};
+  if (!meant) return {};
   const Circuits circuits = circuits_of(name, meant->star(), after_, new_);
   meant->follow(circuits);
   const auto position = meant->position();
-  return position ? Heir{circuits[*position].index, meant->is_sure(), meant->is_turned()} : Heir{};
+  // If only names speak for other numbers, they may merely have been corrected.
+  const bool may_be_another = is_renumbered(index);
+  if (!position || (may_be_another && !is_alike(circuits[*position].branch, before_.branches[index])))
+    return {};
+  return {circuits[*position].index, meant->is_sure() && !may_be_another, meant->is_turned()};
 }
 
 }  // namespace meridian::site

@@ -31,6 +31,7 @@ class Succession {
 
 // A RAW file's switches have ids that are made of their nodes' numbers, and an export may number those anew.
 // By former id: the new one of each switch whose name, in its substation, has passed to another id.
+// It is empty if another switch has taken that id, and its own is gone.
 std::map<std::string, std::string> reidentified_switches(const grid::Network& before,
                                                          const grid::Network& after);
 
