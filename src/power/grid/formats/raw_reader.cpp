@@ -45,7 +45,7 @@ class RawReader {
       if (version_ >= 36 && !lines_.at_end()) section(name, &RawReader::pass_over_named);
     }
     transformers.build();
-    if (!lines_.at_end()) substations_.read(lines_);
+    if (!lines_.at_end()) substations_.read(lines_, version_);
     add_switched_shunts();
     balance_terminals();
     return substations_.finish(fmt::format("PSS/E RAW v{}", version_));

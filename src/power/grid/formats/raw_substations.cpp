@@ -12,13 +12,14 @@ constexpr int substation_node_max = 9999;
 constexpr std::int32_t first_node_number = 1'000'000'000;  // Then five digits of substation and four of node.
 constexpr double positions_max = 200;                      // Of a tap changer, or of a shunt's block.
 
-RawTerminal terminal_in(const RawRecord& record) {
+RawTerminal terminal_in(const RawRecord& record, int version) {
   const auto type = static_cast<char>(std::toupper(static_cast<unsigned char>(record.text(3, "?").front())));
   const double bus = record.number(1);
   if (type == 'B' || type == '2') return {type, bus, record.text(5, "1"), record.number(4)};
   if (type == '3') return {type, bus, record.text(6, "1"), record.number(4), record.number(5)};
   if (std::string_view("LFMS").find(type) == std::string_view::npos) return RawTerminal::of_devices_at(bus);
-  return {type, bus, record.text(4, "1")};
+  // Before version 35 a bus has one switched shunt, whose record has no id.
+  return {type, bus, type == 'S' && version < 35 ? "1" : record.text(4, "1")};
 }
 
 // Evenly spaced over the range that the file gives, from 1. The nearest to the branch's settings takes those.
@@ -93,11 +94,11 @@ void RawSubstations::list_shunt(const RawTerminal& terminal, Steps<Complex> sect
   shunts_.emplace_back(terminal, std::move(sections));
 }
 
-void RawSubstations::read(RawLines& lines) {
-  while (const auto heading = lines.next_in("substation")) read_substation(*heading, lines);
+void RawSubstations::read(RawLines& lines, int version) {
+  while (const auto heading = lines.next_in("substation")) read_substation(*heading, lines, version);
 }
 
-void RawSubstations::read_substation(const RawRecord& heading, RawLines& lines) {
+void RawSubstations::read_substation(const RawRecord& heading, RawLines& lines, int version) {
   const int substation = heading.code(1, "the substation", 1, substation_max, 0);
   const std::string id = fmt::format("substation-{}", substation);
   if (id_counts_[id]++ > 0) builder_.fail("substation {} is listed twice", substation);
@@ -147,10 +148,13 @@ void RawSubstations::read_substation(const RawRecord& heading, RawLines& lines) 
                                           from.record.in_service(4) && to.record.in_service(4)}});
   }
   while (const auto record = lines.next_in("substation terminal"))
-    terminals_.emplace(terminal_in(*record), Placed{node_at(*record, 2).node, *record});
+    terminals_.emplace(terminal_in(*record, version), Placed{node_at(*record, 2).node, *record});
 }
 
 void RawSubstations::add_nodes_of_plain_buses(const Network& plain) {
+  // A bus that is switched off has no node in service.
+  for (NodeIndex node = 0; node < std::ssize(found_.nodes); ++node)
+    first_nodes_.emplace(found_.nodes[node].bus.number, node);
   for (const Bus& bus : plain.buses) {
     if (!first_nodes_.emplace(bus.number, found_.nodes.size()).second) continue;
     const Label label{fmt::format("bus-{}", bus.number), bus.name};

@@ -42,7 +42,7 @@ class RawSubstations {
   void add_winding(const RawTerminal& terminal, const std::string& name, Branch branch, double tap_positions);
   void list_shunt(const RawTerminal& terminal, Steps<Complex> sections);  // The caller adds it to its bus.
 
-  void read(RawLines& lines);
+  void read(RawLines& lines, int version);
 
   // With the buses that the switches give, if the file has any nodes.
   ImportedCase finish(std::string format);
@@ -54,7 +54,7 @@ class RawSubstations {
     double tap_positions = 0;
   };
 
-  void read_substation(const RawRecord& heading, RawLines& lines);
+  void read_substation(const RawRecord& heading, RawLines& lines, int version);
   void add_nodes_of_plain_buses(const Network& plain);
   void place_branches(Network& plain);
   NodeIndex node_of(const RawTerminal& terminal);

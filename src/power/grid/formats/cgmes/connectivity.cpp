@@ -67,7 +67,9 @@ Connectivity::Connectivity(const Objects& all, NodeBreakerCase& found, CaseBuild
   for (const Object* terminal : terminals) {
     const Object* equipment = terminal->link("Terminal.ConductingEquipment");
     if (equipment == nullptr || equipment->type().empty() || equipment->type() == "Equipment")
-      terminal->fail("no file describes its equipment; the EQ file is missing, or is of another export");
+      terminal->fail(
+          "no file describes its equipment; the boundary files or the EQ file are missing, or are of another "
+          "export");
     const auto [row, fresh] = rows.emplace(equipment, equipment_.size());
     if (fresh) equipment_.push_back({equipment});
     equipment_[row->second].terminals.push_back(terminal);
@@ -233,8 +235,16 @@ void Connectivity::read_solved_voltages() {
       if (found_.nodes[node].node.is_bus_bar && !found_.nodes[chosen].node.is_bus_bar)
         chosen = static_cast<NodeIndex>(node);
     }
-    const Object* solved = voltages.only(buses[node], "SvVoltage.v");
-    if (solved == nullptr || solved->number("SvVoltage.v") <= 0) continue;
+    // Each operator solves its own model, so a border's node can have several voltages.
+    const Object* solved = nullptr;
+    for (const Object* one : voltages.to(buses[node])) {
+      if (one->number("SvVoltage.v") <= 0) continue;
+      if (solved == nullptr) solved = one;
+      if (one->number("SvVoltage.v") == solved->number("SvVoltage.v")) continue;
+      builder_.set_subject(found_.nodes[node].node.label);
+      builder_.note("the SV files give this node different voltages, which shows as a mismatch beside it");
+    }
+    if (solved == nullptr) continue;
     if (!std::exchange(is_solved_, true)) {
       for (auto& row : found_.nodes) row.bus.voltage_pu = 0;
     }

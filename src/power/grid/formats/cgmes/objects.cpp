@@ -30,9 +30,53 @@ bool say_the_same(std::string_view one, std::string_view other) {
          (number && number == tables::parse_number(other));
 }
 
+// A comment or a CDATA section parts an element's text.
+std::string_view text_of(pugi::xml_node element, std::deque<std::string>& joined) {
+  if (!element.first_child()) return element.child_value();
+  std::string& text = joined.emplace_back(element.value());
+  for (const pugi::xml_node part : element.children()) {
+    if (part.type() != pugi::node_element) text += part.value();
+  }
+  return text;
+}
+
+std::vector<std::string_view> vendor_prefixes_of(pugi::xml_node root) {
+  constexpr std::array<std::string_view, 5> standard{"iec.ch", "ucaiug", "entsoe.eu", "CIM100#",
+                                                     "CIM-schema-cim"};
+  std::vector<std::string_view> prefixes;
+  for (const pugi::xml_attribute attribute : root.attributes()) {
+    const std::string_view name = attribute.name(), address = attribute.value();
+    const auto has = [&](std::string_view part) { return address.find(part) != std::string_view::npos; };
+    if (name.starts_with("xmlns:") && std::ranges::none_of(standard, has))
+      prefixes.push_back(local_name(name));
+  }
+  return prefixes;
+}
+
+// Other profiles than EQ may call an object by a class that its own derives from.
+bool is_abstract(std::string_view type) {
+  constexpr std::array<std::string_view, 15> types{"",
+                                                   "Description",
+                                                   "IdentifiedObject",
+                                                   "Equipment",
+                                                   "ConductingEquipment",
+                                                   "Conductor",
+                                                   "ACDCTerminal",
+                                                   "ACDCConverter",
+                                                   "RegulatingCondEq",
+                                                   "RotatingMachine",
+                                                   "ShuntCompensator",
+                                                   "TapChanger",
+                                                   "PhaseTapChanger",
+                                                   "PhaseTapChangerNonLinear",
+                                                   "OperationalLimit"};
+  return std::ranges::count(types, type) > 0;
+}
+
 }  // namespace
 
 std::string Document::place_of(std::ptrdiff_t offset) const {
+  if (converted) return file.name;  // The parser's offsets are then in another text than `line_ends`.
   return fmt::format("{}:{}", file.name, std::ranges::lower_bound(line_ends, offset) - line_ends.begin() + 1);
 }
 
@@ -159,10 +203,10 @@ void Objects::parse(Document& document) {
   const pugi::xml_parse_result result = xml.load_buffer_inplace(
       text.data(), text.size(),
       pugi::parse_cdata | pugi::parse_escapes | pugi::parse_doctype | pugi::parse_embed_pcdata);
+  if (result.encoding != pugi::encoding_utf8) document.converted = tree;
   if (!result)
     throw Error("{}: this XML is damaged or cut short ({})", document.place_of(result.offset),
                 result.description());
-  if (result.encoding != pugi::encoding_utf8) document.converted = tree;
   const pugi::xml_node root = xml.document_element();
   for (const pugi::xml_node node : xml.children()) {
     const std::string place = document.place_of(node.offset_debug());
@@ -173,6 +217,7 @@ void Objects::parse(Document& document) {
   }
   if (local_name(root.name()) != "RDF") return;  // A manifest, or a validator's report.
   read_version(document, root);
+  document.vendor_prefixes = vendor_prefixes_of(root);
   for (const pugi::xml_node element : root.children()) read_element(document, element);
 }
 
@@ -185,16 +230,17 @@ void Objects::read_element(const Document& document, const pugi::xml_node& eleme
   const std::string_view id = defined.empty() ? attribute_of(element, "about") : defined;
   if (id.empty()) return;
   Object& object = named(id);
-  // SSH files call anything Equipment if all that they say of it is whether it is in service.
-  if (!defined.empty() || object.type_.empty() || object.type_ == "Equipment") {
+  if (!defined.empty() || is_abstract(object.type_)) {
     object.type_ = *name_of(element);
     object.place_ = {&document, element.offset_debug()};
   }
   object.properties_.reserve(std::distance(element.begin(), element.end()));
   for (const pugi::xml_node child : element.children()) {
+    const std::string_view tag = child.name();
+    if (std::ranges::count(document.vendor_prefixes, tag.substr(0, tag.find(':'))) > 0) continue;
     const std::string_view resource = attribute_of(child, "resource");
     object.properties_.push_back({name_of(child),
-                                  tables::trim(resource.empty() ? child.child_value() : resource),
+                                  tables::trim(resource.empty() ? text_of(child, joined_texts_) : resource),
                                   resource.empty() ? nullptr : &named(resource),
                                   {&document, child.offset_debug()}});
   }
@@ -224,6 +270,18 @@ Object& Objects::named(std::string_view reference) {
   Object& object = objects_.emplace_back(*this, std::move(id));
   by_id_.emplace(object.id(), &object);
   return object;
+}
+
+ObjectList Objects::with_garbled_names() const {
+  constexpr std::string_view replacement = "\uFFFD";
+  ObjectList garbled;
+  for (const Object& object : objects_) {
+    const std::string_view name = object.text(name_property);
+    if (name.find(replacement) == std::string_view::npos &&
+        tables::printable(name).find(replacement) != std::string::npos)
+      garbled.push_back(&object);
+  }
+  return garbled;
 }
 
 ObjectList Objects::of_type(std::string_view type) const {

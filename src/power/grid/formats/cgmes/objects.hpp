@@ -21,9 +21,10 @@ namespace meridian::grid::cgmes {
 class Objects;
 
 struct Document {
-  File file;                             // Parsed in place.
-  std::vector<std::uint32_t> line_ends;  // From before that.
-  std::shared_ptr<void> converted;       // Holds its strings instead, if it isn't in UTF-8.
+  File file;                                      // Parsed in place.
+  std::vector<std::uint32_t> line_ends;           // From before that.
+  std::shared_ptr<void> converted;                // Holds its strings instead, if it isn't in UTF-8.
+  std::vector<std::string_view> vendor_prefixes;  // Their properties can have the names of CIM's own.
 
   [[nodiscard]] std::string place_of(std::ptrdiff_t offset) const;  // "EQ.xml:12"
 };
@@ -103,6 +104,7 @@ class Objects {
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] std::string_view version() const { return version_; }  // Of CGMES.
   [[nodiscard]] ObjectList of_type(std::string_view type) const;       // By increasing mRID.
+  [[nodiscard]] ObjectList with_garbled_names() const;
 
  private:
   friend class Object;
@@ -116,6 +118,7 @@ class Objects {
   std::string_view version_;
   std::size_t marks_ = 0;
   std::deque<Document> documents_;
+  std::deque<std::string> joined_texts_;
   std::deque<Object> objects_;  // A link to an unknown mRID adds an empty one.
   tsl::robin_map<std::string_view, Object*> by_id_;
   std::unordered_set<std::string_view> names_;  // Of types and properties.

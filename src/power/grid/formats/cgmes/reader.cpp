@@ -89,6 +89,10 @@ class ModelReader {
     builder_.network().nominal_hz =
         frequencies.empty() ? 50 : frequencies.front()->number("BaseFrequency.frequency");
     judge_service_flags();
+    for (const Object* object : all_.with_garbled_names()) {
+      builder_.set_subject(object->label());
+      builder_.clean_name(object->text("IdentifiedObject.name"));
+    }
     for (const auto& [equipment, terminals] : nodes_.equipment()) {
       has_state_ =
           has_state_ || terminals.front()->has("ACDCTerminal.connected") || equipment->has("Switch.open");
@@ -177,12 +181,23 @@ class ModelReader {
          device.flag("Switch.retained", false)});
   }
 
+  // A set that names no terminal is for its equipment's first.
+  [[nodiscard]] ObjectList limit_sets_at(const Object& terminal) const {
+    const auto own = limit_sets_.to(&terminal);
+    ObjectList sets(own.begin(), own.end());
+    if (terminal.whole("ACDCTerminal.sequenceNumber", 1) != 1) return sets;
+    for (const Object* set : equipment_limit_sets_.to(terminal.link("Terminal.ConductingEquipment"))) {
+      if (!set->has("OperationalLimitSet.Terminal")) sets.push_back(set);
+    }
+    return sets;
+  }
+
   // The least limit on current or apparent power, which is the permanent one. 0 if there is none.
   [[nodiscard]] double rating_mva_at(const ObjectList& terminals) const {
     double least_mva = 0;
     for (const Object* terminal : terminals) {
       const double mva_per_ampere = std::numbers::sqrt3 * kv_at(nodes_.node_at(*terminal)) / 1000;
-      for (const Object* set : limit_sets_.to(terminal)) {
+      for (const Object* set : limit_sets_at(*terminal)) {
         for (const Object* limit : limits_.to(set)) {
           const std::string type(limit->type());
           const double mva = limit->number(type + ".value", limit->number(type + ".normalValue", 0)) *
@@ -414,6 +429,7 @@ class ModelReader {
   Connectivity nodes_{all_, found_, builder_};
   Transformers transformers_{all_, base_mva_};
   Backlinks limit_sets_{all_, {"OperationalLimitSet"}, "OperationalLimitSet.Terminal"};
+  Backlinks equipment_limit_sets_{all_, {"OperationalLimitSet"}, "OperationalLimitSet.Equipment"};
   Backlinks limits_{all_, {"CurrentLimit", "ApparentPowerLimit"}, "OperationalLimit.OperationalLimitSet"};
   Backlinks shunt_points_{
       all_, {"NonlinearShuntCompensatorPoint"}, "NonlinearShuntCompensatorPoint.NonlinearShuntCompensator"};
