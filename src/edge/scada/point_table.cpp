@@ -12,7 +12,6 @@ std::vector<PointRow> read_points(tables::CsvReader table) {
                        to_bus = table.column("to_bus"), circuit = table.column("circuit"),
                        inverted = table.column("inverted"), scale = table.column("scale"),
                        offset = table.column("offset");
-  table.warn_of_unread_columns();
   const auto name_in = [&](tables::Column column) {
     const std::string_view name = table.text(column);
     if (name.size() > name_bytes_max || tables::printable(name) != name)

@@ -78,6 +78,7 @@ struct CsvReader::State {
   char decimal_mark = 0;       // As first seen.
   std::string point_in_doubt;  // The error, should no number show that points are decimal.
   int warnings = 0;
+  bool has_begun = false;
   std::string last_time_text;
   Instant last_time;
 };
@@ -152,6 +153,7 @@ CsvReader::CsvReader(std::unique_ptr<std::istream> in, std::string name,
                      const std::vector<std::string_view>& required)
     : state_(std::make_unique<State>(std::move(in), std::move(name))) {
   state_->find_header(required);
+  for (const std::string_view one : required) std::ignore = column(one);
 }
 
 CsvReader CsvReader::from_text(std::string_view text, std::string name,
@@ -177,20 +179,18 @@ Column CsvReader::column(std::string_view name) const {
 }
 
 void CsvReader::warn_of_unread_columns() const {
-  if (const std::string names = unread_columns(); !names.empty())
-    fmt::print(stderr, "meridian: {}: these columns are unknown, and ignored: {}\n", where(), names);
-}
-
-std::string CsvReader::unread_columns() const {
   std::vector<std::string> names;
   for (int i = 0; i < std::ssize(state_->header); ++i) {
     if (!state_->columns_read.contains(i) && !state_->header[i].empty())
       names.push_back(excerpt(state_->header[i]));
   }
-  return fmt::format("{}", fmt::join(names, ", "));
+  if (names.empty()) return;
+  fmt::print(stderr, "meridian: {}: these columns are unknown, and ignored: {}\n", where(),
+             fmt::join(names, ", "));
 }
 
 bool CsvReader::next() {
+  if (!std::exchange(state_->has_begun, true)) warn_of_unread_columns();
   do {
     if (!state_->scanner.next_row(state_->separator, cells_)) {
       if (state_->decimal_mark != '.' && !state_->point_in_doubt.empty())

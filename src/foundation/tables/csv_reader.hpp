@@ -43,13 +43,10 @@ class CsvReader {
 
   // `name` is in lower case, with _ between words.
   [[nodiscard]] Column column(std::string_view name) const;
-  // The header's names that `column` has not been asked for, as text for a message. Empty if there are none.
-  [[nodiscard]] std::string unread_columns() const;
-  // On standard error. A column under a name of the user's own would otherwise leave its default in force
-  // without a word.
-  void warn_of_unread_columns() const;
 
-  // Moves to the next row; false at the end.
+  // Moves to the next row; false at the end. The first call names, on standard error, each column that is
+  // neither required nor asked for. One under a name of the user's own would leave its default in force
+  // unseen.
   bool next();
 
   // Without surrounding blanks. Valid until the next row.
@@ -84,6 +81,7 @@ class CsvReader {
   [[noreturn]] void fail_cell(Column column, std::string_view expected) const;
 
  private:
+  void warn_of_unread_columns() const;
   [[nodiscard]] double parse(Column column, bool may_be_large) const;
 
   struct State;

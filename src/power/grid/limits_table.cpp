@@ -19,7 +19,6 @@ std::vector<InjectionLimit> limits_in(CsvReader table, Network& network) {
                q_min = table.column("q_min"), q_max = table.column("q_max");
   if (!p_min && !p_max && !q_min && !q_max)
     table.fail("this table needs a column named p_min, p_max, q_min or q_max");
-  table.warn_of_unread_columns();
   const auto limit_in = [&](Column column, double none) {
     if (!table.has(column)) return no_value;
     return table.keyword(column) == "none" ? none : table.quantity(column) + 0.0;  // Never minus zero.

@@ -44,7 +44,6 @@ std::vector<Station> read_stations(CsvReader table) {
   const Column id = table.column("station"), name = table.column("name"), signing = table.column("signed"),
                address = table.column("address"), rate = table.column("rate"), paths = table.column("paths"),
                concentrators = table.column("concentrators");
-  table.warn_of_unread_columns();
   std::vector<Station> stations;
   std::map<StationId, std::int64_t> lines;
   while (table.next()) {
@@ -131,7 +130,6 @@ void read_channels(CsvReader table, Model& model) {
                kind = table.column("kind"), sigma = table.column("sigma"),
                sigma_rel = table.column("sigma_rel"), ratio = table.column("correction_ratio"),
                angle = table.column("correction_angle"), sum = table.column("sum");
-  table.warn_of_unread_columns();
   NameLines names;
   NewFeeders feeders;
   while (table.next()) {
@@ -182,7 +180,6 @@ void read_breakers(CsvReader table, Model& model) {
   const PlaceColumns place(table, model.network);
   const Column station_id = table.column("station"), bit = table.column("bit"),
                closed_when = table.column("closed_when");
-  table.warn_of_unread_columns();
   NameLines names;
   while (table.next()) {
     const StationIndex station = station_in(table, station_id, model);

@@ -59,7 +59,6 @@ void read_range_rows(CsvReader table, Network& network) {
   const PlaceColumns place(table, network);
   const RangeColumns tap(table, "tap", 1), shift(table, "shift", to_radians(1)),
       shunt(table, "shunt", 1 / network.base_mva);
-  table.warn_of_unread_columns();
   std::map<const void*, std::int64_t> lines;
   const auto set = [&](std::optional<Range>& setting, Range range) {
     if (const auto [first, fresh] = lines.emplace(&setting, table.line()); !fresh)

@@ -56,7 +56,6 @@ std::vector<Partner> read_partners(const site::Site& site) {
                        stations = table.column("stations"), buses = table.column("buses"),
                        flows = table.column("flows"), least = table.column("status"),
                        rate = table.column("rate"), wait = table.column("wait_ms");
-  table.warn_of_unread_columns();
   const int site_rate = site.settings.rate.per_second;
   std::vector<Partner> partners;
   std::set<std::pair<std::string, int>> ports;
@@ -108,7 +107,8 @@ HealthPort::HealthPort(net::Loop& loop, const Partner& partner, const SttpStream
                                        net::Stream::Handlers{.on_bytes = [](ByteView) {},
                                                              .on_close = [](const std::string&) {}},
                                        net::Stream::Limits{});
-                  askers_.back().send(as_bytes(health.dump()));
+                  askers_.back().send(
+                      as_bytes(health.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)));
                 }) {}
 
 json partners_health(const site::Site& site, const net::TlsPtr& tls) {
