@@ -15,7 +15,7 @@ FileSummary estimate_file(const grid::ModelPtr& model, const std::filesystem::pa
                           const OnStates& on_states) {
   const std::size_t batch_size = 1 + 200'000 / (1 + model->channels.size() + model->network.buses.size());
   FileSummary summary;
-  with_readings_file(model, readings, units, Corrections::of_the_row, [&](ReadingsFile& file) {
+  with_readings_file(model, readings, units, Corrections::of_the_row_if_changed, [&](ReadingsFile& file) {
     summary = {};
     CellEstimators estimator(model, options);
     StateTables tables(folder, model->cells.count() > 1);

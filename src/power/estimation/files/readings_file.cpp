@@ -12,6 +12,7 @@ namespace meridian::estimation {
 namespace {
 
 constexpr Duration same_timestamp = 1ms;
+constexpr double same_correction = 1e-6;
 
 // NaN and the infinities are what a device sent, not a fault of the file.
 double measured_number(const tables::CsvReader& table, tables::Column column, bool may_be_large) {
@@ -28,7 +29,7 @@ const std::vector<std::string_view> ReadingsFile::required_columns{"time", "stat
 tables::CsvReader ReadingsFile::open(const std::filesystem::path& path) { return {path, required_columns}; }
 
 ReadingsFile::ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units units, Order order,
-                           Corrections corrections)
+                           Corrections corrections, std::vector<bool> rewired)
     : model_(std::move(model)),
       table_(std::move(table)),
       time_(table_.column("time")),
@@ -42,7 +43,11 @@ ReadingsFile::ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units 
       turn_(table_.column("correction_angle")),
       units_(units),
       corrections_(corrections),
+      rewired_(std::move(rewired)),
+      first_applied_(model_->channels.size()),
       followed_by_(model_->channels.size() + model_->breakers.size()) {
+  rewired_.resize(model_->channels.size());
+  std::ignore = table_.column("unit");  // Exports have it, for people.
   if (!magnitude_) {
     magnitude_ = table_.column("rms");
     if (!magnitude_) table_.fail("there is no column named magnitude");
@@ -102,13 +107,29 @@ grid::ChannelIndex ReadingsFile::find_channel() {
 Complex ReadingsFile::correction_to_apply(grid::ChannelIndex channel) {
   const Complex wanted = model_->channels[channel].correction;
   if (!table_.has(corrected_) || !table_.yes_no(corrected_)) return wanted;
-  if (corrections_ == Corrections::of_the_row) return 1;
+  const bool may_keep = corrections_ == Corrections::of_the_row_if_changed;
+  if (may_keep && (rewired_[channel] || !table_.has(ratio_))) return 1;
   if (!table_.has(ratio_)) {
     table_.fail("this row has had a correction, and no correction_ratio says which; export the span again");
   }
   const grid::PolarDegrees applied{table_.number(ratio_), table_.number_or(turn_, 0)};
   if (applied.magnitude == 0) table_.fail_cell(ratio_, "a factor other than 0");
+  Complex& first = first_applied_[channel];
+  if (first == 0.0) first = applied.value();
+  if (first != applied.value()) {
+    rewired_[channel] = true;
+    if (may_keep && std::abs(wanted / first - 1.0) > same_correction)
+      throw CorrectionChanged(
+          "{}: this channel's correction changes here, and a pipe can't be read again to allow for that",
+          table_.where());
+    if (may_keep) return 1;
+  }
   return wanted / applied.value();
+}
+
+std::vector<bool> ReadingsFile::find_rewired() {
+  while (ahead_) ahead_ = parse_row();
+  return rewired_;
 }
 
 std::optional<ReadingRow> ReadingsFile::parse_row() {
@@ -206,15 +227,22 @@ std::optional<Readings> ReadingsFile::next() {
 
 void with_readings_file(const grid::ModelPtr& model, const std::filesystem::path& path, Units units,
                         Corrections corrections, const std::function<void(ReadingsFile&)>& work) {
-  const auto attempt = [&](ReadingsFile::Order order) {
-    ReadingsFile file(model, ReadingsFile::open(path), units, order, corrections);
-    work(file);
-  };
-  try {
-    attempt(ReadingsFile::Order::by_time);
-  } catch (const OutOfOrder&) {
-    if (!std::filesystem::is_regular_file(path)) throw;
-    attempt(ReadingsFile::Order::any);
+  auto order = ReadingsFile::Order::by_time;
+  std::vector<bool> rewired;
+  // Neither fault comes back once it is allowed for, unless the file is being changed.
+  for (int retries = std::filesystem::is_regular_file(path) ? 2 : 0;; --retries) {
+    try {
+      ReadingsFile file(model, ReadingsFile::open(path), units, order, corrections, rewired);
+      return work(file);
+    } catch (const OutOfOrder&) {
+      if (retries == 0) throw;
+      order = ReadingsFile::Order::any;
+    } catch (const CorrectionChanged&) {
+      if (retries == 0) throw;
+      rewired = ReadingsFile(model, ReadingsFile::open(path), units, ReadingsFile::Order::by_time,
+                             Corrections::of_the_model)
+                    .find_rewired();
+    }
   }
 }
 

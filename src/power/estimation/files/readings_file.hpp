@@ -18,8 +18,16 @@ enum class Units : std::uint8_t {
 
 // Whose correction a row gets that says which one it has had.
 enum class Corrections : std::uint8_t {
-  of_the_row,   // The one that was in force at its time.
-  of_the_model  // For judging a table other than the one that the export was made under.
+  // The model's, unless the file has several for that channel: it then spans a rewiring, and each row keeps
+  // its own.
+  of_the_row_if_changed,
+  of_the_model
+};
+
+// The file must be read again, now that it is known to span a change of a channel's correction.
+class CorrectionChanged : public Error {
+ public:
+  using Error::Error;
 };
 
 // A row is earlier than the timestamp before it. Reading again with Order::any copes with that.
@@ -32,18 +40,20 @@ class OutOfOrder : public Error {
 //
 // Stamps within a millisecond are one timestamp, as devices round differently. A repeated row is passed over;
 // rows that give one channel two values at one time get it excluded, as does any remark but 'good' or 'ok' in
-// a quality column. Each channel's correction is applied, unless the row's `corrected` column says yes.
+// a quality column. Each channel's correction replaces any that its row says it has had.
 // A row that names a breaker bit has the bit as its magnitude.
 class ReadingsFile {
  public:
   enum class Order : std::uint8_t { by_time, any };
 
   ReadingsFile(grid::ModelPtr model, tables::CsvReader table, Units units, Order order,
-               Corrections corrections = Corrections::of_the_row);
+               Corrections corrections = Corrections::of_the_row_if_changed, std::vector<bool> rewired = {});
   static tables::CsvReader open(const std::filesystem::path& path);
   static const std::vector<std::string_view> required_columns;
 
   std::optional<Readings> next();
+  // Reads all the rest. By channel: whether its rows have had different corrections.
+  std::vector<bool> find_rewired();
   [[nodiscard]] Units units() const { return units_; }
 
  private:
@@ -63,6 +73,8 @@ class ReadingsFile {
   tables::Column time_, station_, channel_, magnitude_, angle_, quality_, corrected_, ratio_, turn_;
   Units units_;
   Corrections corrections_;
+  std::vector<bool> rewired_;           // By channel.
+  std::vector<Complex> first_applied_;  // By channel; 0 until a row tells.
   std::map<std::pair<grid::StationIndex, std::string>, grid::ChannelIndex> by_name_;
   std::vector<grid::ChannelIndex> followed_by_;  // By channel or bit: whose row came next the last time.
   grid::ChannelIndex last_channel_ = 0;
