@@ -30,11 +30,26 @@ AnchorForecast::AnchorForecast(const grid::Model& model)
         layout_.rows->evaluate(channel, voltages_pu, layout_.rows->out_of_service());
 }
 
-Flags AnchorForecast::anchored_by(const std::vector<StationIndex>& stations) {
+estimation::StatePtr AnchorForecast::estimate_with(const std::vector<StationIndex>& stations) {
   std::ranges::fill(readings_.stations, estimation::StationReading{});
   for (const StationIndex station : stations) readings_.stations[station].unusable.reset();
   const estimation::Remembered nothing;
-  const estimation::StatePtr state = estimator_.solve_ahead(readings_, &nothing);  // This leaves no history.
+  return estimator_.solve_ahead(readings_, &nothing);  // This leaves no history.
+}
+
+std::vector<BusIndex> AnchorForecast::dark_with(const std::vector<StationIndex>& stations) {
+  const estimation::StatePtr state = estimate_with(stations);
+  std::vector<BusIndex> dark;
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    if (state->buses[bus].status == estimation::BusStatus::unobservable &&
+        model_->network.buses[bus].voltage_pu != 0.0)
+      dark.push_back(bus);
+  }
+  return dark;
+}
+
+Flags AnchorForecast::anchored_by(const std::vector<StationIndex>& stations) {
+  const estimation::StatePtr state = estimate_with(stations);
   Flags anchored(layout_.bus_count);
   std::ranges::transform(state->buses, anchored.begin(), [](const estimation::BusState& bus) {
     return bus.status == estimation::BusStatus::anchored;

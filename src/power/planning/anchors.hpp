@@ -13,6 +13,8 @@ class AnchorForecast {
   explicit AnchorForecast(const grid::Model& model);
 
   Flags anchored_by(const std::vector<StationIndex>& stations);  // By bus.
+  // The live buses to which these stations give no value.
+  std::vector<BusIndex> dark_with(const std::vector<StationIndex>& stations);
 
   // Adds to `given` until these buses are anchored, as far as they can be.
   void complete(std::vector<StationIndex>& given, const std::vector<BusIndex>& buses);
@@ -26,6 +28,7 @@ class AnchorForecast {
     bool is_enough;  // Otherwise it takes two.
   };
   [[nodiscard]] std::vector<std::vector<View>> views_by_station() const;
+  estimation::StatePtr estimate_with(const std::vector<StationIndex>& stations);
 
   grid::ModelPtr model_;  // With every station signed.
   estimation::Layout layout_;

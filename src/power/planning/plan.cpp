@@ -54,6 +54,31 @@ std::vector<StationIndex> sort_stations(Model& model) {
   return former;
 }
 
+// The equations can determine a bus too roughly for the estimator to give it a value. Each such bus gets a
+// station that sees it, and then the next if need be. Returns those that stay dark.
+std::vector<BusIndex> light_dark_buses(Model candidates, std::size_t existing,
+                                       std::vector<StationIndex>& added) {
+  for (StationId id = 0; grid::Station & station : candidates.stations)
+    station.id = ++id;  // Sealing needs them in order.
+  AnchorForecast forecast(candidates);
+  const Observer observer(candidates);
+  for (;;) {
+    std::vector<StationIndex> stations = first_indices(existing);
+    stations.insert(stations.end(), added.begin(), added.end());
+    std::vector<BusIndex> dark = forecast.dark_with(stations);
+    const Flags is_chosen = observer.only(stations);
+    std::set<BusIndex> newly_seen;
+    for (const BusIndex bus : dark) {
+      const std::vector<StationIndex>& seers = observer.seers_of(bus);
+      const auto seer = std::ranges::find(seers, 0, [&](StationIndex station) { return is_chosen[station]; });
+      if (seer == seers.end() || newly_seen.contains(bus)) continue;
+      added.push_back(*seer);
+      newly_seen.insert(observer.sight_of(*seer).begin(), observer.sight_of(*seer).end());
+    }
+    if (newly_seen.empty()) return dark;
+  }
+}
+
 Model add_stations(const Model& existing, Plan& plan) {
   const grid::Network& network = existing.network;
   std::vector<grid::BusSet> places = grid::buses_by_substation(network);
@@ -71,6 +96,7 @@ Model add_stations(const Model& existing, Plan& plan) {
   append_stations(candidates, grid::equip_stations(network, places), first_indices(places.size()));
   plan.placement =
       fewest_stations(candidates, first_indices(existing.stations.size()), targets, plan.options.time_limit);
+  plan.dark = light_dark_buses(candidates, existing.stations.size(), plan.placement.added);
   Model fleet = existing;
   append_stations(fleet, candidates, plan.placement.added);
   for (const StationIndex former : sort_stations(fleet))
@@ -187,6 +213,7 @@ Plan make_plan(Model existing, const PlanOptions& options) {
   plan.model = grid::seal(std::move(fleet));
   weigh_budgets(anchors, plan);
   plan.exposure = assess_exposure(*plan.model, options.time_limit);
+  for (const BusIndex bus : plan.dark) plan.exposure.buses[bus] = {};
   return plan;
 }
 

@@ -34,7 +34,8 @@ struct Plan {
   PlanOptions options;
   std::size_t existing_stations = 0;
   std::size_t observable_before = 0;
-  Selection placement;  // Its stations are those of `model` that `is_new` marks.
+  Selection placement;         // Its stations are those of `model` that `is_new` marks.
+  std::vector<BusIndex> dark;  // Live buses to which no placement gives a value.
   std::vector<StationIndex> strategic_signing;
   grid::ModelPtr model;  // The existing stations and the new, signed as planned.
   Flags is_new;
