@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <functional>
-#include <set>
+#include <map>
 
 #include "estimation/full/error_sizes.hpp"
 #include "estimation/limits.hpp"
@@ -215,8 +215,38 @@ WiringFault Misfit::mend(Explanation explanation) {
   return fault;
 }
 
-std::optional<WiringFault> Misfit::explain_and_mend(StationIndex station) {
+std::set<StationIndex> Misfit::find_misfitting() {
   solve();
+  std::set<StationIndex> stations;
+  for (ChannelIndex channel = 0; channel < layout_.channel_count; ++channel) {
+    if (score_of(channel) > alarm_score) stations.insert(layout_.meters[channel].station);
+  }
+  return stations;
+}
+
+// A distant explanation is of the same misfit if the remedy takes its gain away.
+std::vector<WiringFault> Misfit::mend_unless_rivalled(const Explanation& best,
+                                                      const std::vector<Explanation>& distant) {
+  const std::vector<Complex> before_pu = values_pu;
+  const WiringFault fault = mend(best);
+  if (!distant.empty()) solve();
+  std::map<StationIndex, std::vector<ChannelIndex>> rivals;
+  for (const Explanation& other : distant) {
+    if (fit_factor(other.channels).gain < other.gain / 2)
+      rivals.emplace(layout_.meters[other.channels.front()].station, other.channels);
+  }
+  if (rivals.empty()) return {fault};
+  values_pu = before_pu;
+  std::vector<WiringFault> faults{WiringFault{WiringCause::undecided, fault.channels}};
+  for (const auto& [station, channels] : rivals) faults.push_back({WiringCause::undecided, channels});
+  for (const WiringFault& one : faults) {
+    for (const ChannelIndex channel : one.channels) in_use[channel] = 0;
+  }
+  return faults;
+}
+
+std::vector<WiringFault> Misfit::explain_and_mend(StationIndex station) {
+  const std::set<StationIndex> misfitting = find_misfitting();
   std::set<StationIndex> stations{station};
   double worst_balance = 0;
   for (auto [own, last] = layout_.channels_of(station); own < last; ++own) {
@@ -230,7 +260,7 @@ std::optional<WiringFault> Misfit::explain_and_mend(StationIndex station) {
   std::vector<Explanation> explanations;
   for (const StationIndex near : stations) add_explanations(near, explanations);
   const double best_gain = std::ranges::max(explanations, {}, &Explanation::gain).gain;
-  if (best_gain < alarm_score) return std::nullopt;
+  if (best_gain < alarm_score) return {};
   const double tied_gain = tie_share * best_gain - misfit_tie_margin;
   std::erase_if(explanations, [&](const Explanation& explanation) { return explanation.gain < tied_gain; });
 
@@ -243,22 +273,28 @@ std::optional<WiringFault> Misfit::explain_and_mend(StationIndex station) {
   const bool any_usual = std::ranges::any_of(explanations, is_usual);
   if (any_usual) std::erase_if(explanations, std::not_fn(is_usual));
 
-  std::ranges::stable_sort(explanations, {},
-                           [](const Explanation& explanation) { return explanation.channels.size(); });
+  const auto size_of = [](const Explanation& explanation) { return explanation.channels.size(); };
+  std::ranges::stable_sort(explanations, {}, size_of);
   const Explanation& least = explanations.front();
   const bool nested = std::ranges::all_of(explanations, [&](const Explanation& other) {
     return std::ranges::includes(other.channels, least.channels);
   });
   if (nested && (any_usual || worst_balance < tied_gain)) {
-    // Where the other channels are too weak to tell, a pure turn of a voltage is likely the whole station's.
     const double gain = std::ranges::max(explanations, {}, &Explanation::gain).gain;
     std::erase_if(explanations, [&](const Explanation& explanation) {
       return explanation.gain < gain - misfit_tie_margin;
     });
-    const Explanation& fewest = explanations.front();
-    const bool turned_voltage = !layout_.meters[fewest.channels.front()].is_current() &&
-                                std::abs(std::abs(fewest.factor) - 1) < 3 * fewest.sigma;
-    return mend(turned_voltage ? explanations.back() : fewest);
+    // Zero injections carry a misfit far from its cause.
+    std::vector<Explanation> distant;
+    for (const StationIndex other : misfitting) {
+      if (!stations.contains(other)) add_explanations(other, distant);
+    }
+    std::erase_if(distant, [&](const Explanation& other) {
+      return other.gain < tied_gain || (any_usual && !is_usual(other));
+    });
+    std::ranges::stable_sort(distant, {}, size_of);
+    // The fewest channels are wrong by every explanation that is left.
+    return mend_unless_rivalled(explanations.front(), distant);
   }
 
   std::set<ChannelIndex> candidates;
@@ -269,7 +305,7 @@ std::optional<WiringFault> Misfit::explain_and_mend(StationIndex station) {
     candidates.insert(explanation.channels.begin(), explanation.channels.end());
   }
   for (const ChannelIndex channel : candidates) in_use[channel] = 0;
-  return WiringFault{WiringCause::undecided, {candidates.begin(), candidates.end()}};
+  return {WiringFault{WiringCause::undecided, {candidates.begin(), candidates.end()}}};
 }
 
 }  // namespace meridian::estimation

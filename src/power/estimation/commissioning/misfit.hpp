@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <set>
 
 #include "estimation/commissioning/wiring_faults.hpp"
 #include "estimation/full/weights.hpp"
@@ -18,8 +18,12 @@ class Misfit {
   Misfit(const Layout& layout, double model_error);
 
   // The best explanation for the misfit at or beside a station, if there is a misfit. The readings are then
-  // mended as it says, or its channels taken out of use.
-  std::optional<WiringFault> explain_and_mend(StationIndex station);
+  // mended as it says, or its channels taken out of use. If distant stations explain it as well, each gets an
+  // undecided fault.
+  std::vector<WiringFault> explain_and_mend(StationIndex station);
+
+  // The stations that have a channel in use that doesn't fit.
+  std::set<StationIndex> find_misfitting();
 
   // The currents in use that nothing can check, and that flow just opposite to the case's.
   std::vector<ChannelIndex> find_mirrored();
@@ -67,6 +71,8 @@ class Misfit {
   [[nodiscard]] Explanation fit_factor(std::vector<ChannelIndex> channels) const;
   void add_explanations(StationIndex station, std::vector<Explanation>& explanations) const;
   WiringFault mend(Explanation explanation);
+  std::vector<WiringFault> mend_unless_rivalled(const Explanation& best,
+                                                const std::vector<Explanation>& distant);
   [[nodiscard]] BranchIndex branch_that_fits(ChannelIndex channel, Complex reading);
 
   const Layout& layout_;

@@ -61,6 +61,8 @@ class Inquiry {
       if (std::ranges::count(rows, 0) == 0) set_in_use(station, false);
     }
     for (const StationIndex station : suspects) examine(station);
+    // The estimator may have put a misfit down to a branch or a tap.
+    for (const StationIndex station : misfit.find_misfitting()) examine(station);
     // Power may really flow that way today, so there is no remedy.
     const std::vector<ChannelIndex> mirrored = misfit.find_mirrored();
     for (const ChannelIndex channel : mirrored) faults.push_back({WiringCause::undecided, {channel}, -1});
@@ -82,16 +84,18 @@ class Inquiry {
   void examine(StationIndex station) {
     set_in_use(station, true);
     for (int count = 0; count < faults_per_station_max; ++count) {
-      std::optional<WiringFault> fault = misfit_.explain_and_mend(station);
-      if (!fault) return;
-      for (const ChannelIndex channel : fault->channels) usable_[channel] = misfit_.in_use[channel];
-      // An exchange that leaves one of its two wrong was only the nearest of the usual mistakes.
-      if (count > 0 && faults.back().cause == WiringCause::exchanged &&
-          std::ranges::includes(faults.back().channels, fault->channels)) {
-        faults.back().cause = WiringCause::undecided;
-        continue;
+      std::vector<WiringFault> found = misfit_.explain_and_mend(station);
+      if (found.empty()) return;
+      for (WiringFault& fault : found) {
+        for (const ChannelIndex channel : fault.channels) usable_[channel] = misfit_.in_use[channel];
+        // An exchange that leaves one of its two wrong was only the nearest of the usual mistakes.
+        if (count > 0 && faults.back().cause == WiringCause::exchanged &&
+            std::ranges::includes(faults.back().channels, fault.channels)) {
+          faults.back().cause = WiringCause::undecided;
+          continue;
+        }
+        faults.push_back(std::move(fault));
       }
-      faults.push_back(std::move(*fault));
     }
     set_in_use(station, false);
   }
