@@ -1,14 +1,11 @@
 """Open bugs that make a read of the archive mislead."""
 
-import re
 import time
 from datetime import UTC, datetime
-from pathlib import Path
 
 from asking import running
 from circuit import LINE, Circuit, iso
 from harness import read_rows, wait_for, write_rows
-from http_client import Api
 from lab import let_pass, promise, rows_of, soon
 from meridian import Archive, Site
 from shelves import RATE, sealed_window
@@ -73,15 +70,6 @@ def test_measured_power_does_not_come_from_a_dead_voltage_sensor(lab):
     archive = Archive(Site.load(site.folder))
     frame = archive.readings_frame(*span, [1], quantities=["mw"], allow_incomplete=True)
     promise(not (frame["mw", "1/I2"] < 70).any(), f"80 MW are given as {frame['mw', '1/I2'].mean()}")
-
-
-def test_a_trend_within_the_limits_takes_bounded_memory(lab):
-    site = lab.simulated().begin()
-    span = {"from": iso(time.time() - 2000), "to": iso(time.time())}
-    Api(site).open("trend", buses=",".join(map(str, range(1, 101))), points=10_000, **span).read()
-    status = Path(f"/proc/{site.running['gateway-1'].pid}/status").read_text()
-    peak_mb = int(re.search(r"VmHWM:\s*(\d+)", status)[1]) // 1000
-    promise(peak_mb < 300, f"the gateway took {peak_mb} MB")
 
 
 def test_history_takes_a_buses_old_and_new_numbers_together(lab):

@@ -1,3 +1,5 @@
+#include <atomic>
+
 #include "archive/reader/export.hpp"
 #include "archive/reader/station_report.hpp"
 #include "archive/reader/trend.hpp"
@@ -52,6 +54,31 @@ void require_complete(bool may_lack, const archive::Completeness& completeness) 
   if (completeness.complete() || may_lack) return;
   throw HttpError(503, "this may be incomplete: " + *completeness.doubts.begin());
 }
+
+// A trend is in memory until its client has read it. The large ones share what one of the largest takes.
+class TrendShare {
+ public:
+  TrendShare() = default;
+  TrendShare(const TrendShare&) = delete;
+  TrendShare& operator=(const TrendShare&) = delete;
+  ~TrendShare() { in_use() -= cells_; }
+
+  void take(std::size_t cells) {
+    constexpr std::size_t small_cells_max = 50'000;  // So that no console's plot is refused.
+    if (cells <= small_cells_max) return;
+    cells_ = cells;
+    if (in_use().fetch_add(cells) + cells > archive::trend_cells_max)
+      throw HttpError(503, "other large trends are under way; ask again later, or for fewer points");
+  }
+
+ private:
+  static std::atomic<std::size_t>& in_use() {
+    static std::atomic<std::size_t> cells = 0;
+    return cells;
+  }
+
+  std::size_t cells_ = 0;
+};
 
 }  // namespace
 
@@ -121,14 +148,21 @@ void get_trend(const Request& request, Answer& answer) {
                                   {buses.begin(), buses.end()},
                                   request.site->slot_at(request.asked_at.value_or(wall_clock()))};
   const std::size_t points = request.number("points", 600, 1, archive::trend_points_max);
-  const archive::Trend trend = archive::read_trend(answer.archive(), query, points);
+  TrendShare share;
+  const archive::Trend trend =
+      archive::read_trend(answer.archive(), query, points, [&](std::size_t cells) { share.take(cells); });
   const SlotRate rate = request.site->settings.rate;
-  Json list = Json::array();
+  // One series at a time, as a tree of them all takes several times the trend's own memory.
+  const auto write = [&](std::string_view text) { answer.write("application/json", text); };
+  std::string head = to_text({{"from", format_time(rate.time_of(trend.from_slot))},
+                              {"step_s", static_cast<double>(trend.slots_per_point) / rate.per_second},
+                              {"doubts", trend.completeness.doubts}});
+  head.pop_back();
+  write(head + R"(,"series":[)");
   for (const archive::TrendSeries& series : trend.series) {
     using Point = archive::TrendPoint;
-    Json& entry =
-        list.emplace_back(series.bus ? Json{{"bus", *series.bus}}
-                                     : Json{{"station", series.station}, {"channel", series.channel}});
+    Json entry = series.bus ? Json{{"bus", *series.bus}}
+                            : Json{{"station", series.station}, {"channel", series.channel}};
     entry["quantity"] = to_string(series.quantity);
     const auto add = [&](const char* name, auto Point::* field) {
       Json& column = entry[name];
@@ -148,11 +182,9 @@ void get_trend(const Request& request, Answer& answer) {
       add("late", &Point::late);
       add("unconfirmed", &Point::unconfirmed);
     }
+    write((&series == trend.series.data() ? "" : ",") + to_text(entry));
   }
-  answer.write({{"from", format_time(rate.time_of(trend.from_slot))},
-                {"step_s", static_cast<double>(trend.slots_per_point) / rate.per_second},
-                {"series", std::move(list)},
-                {"doubts", trend.completeness.doubts}});
+  write("]}\n");
 }
 
 void get_completeness(const Request& request, Answer& answer) {

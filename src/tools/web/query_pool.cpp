@@ -11,6 +11,9 @@ namespace {
 constexpr std::size_t chunk_bytes = 256 << 10;
 constexpr std::size_t answer_queue_bytes_max = 2 << 20;  // And the longest answer that isn't a download.
 
+// Of requests that wait or run. All users together may have twice as much.
+constexpr std::size_t body_bytes_per_user_max = 64 << 20;
+
 constexpr Duration query_sweep_interval = 100ms;
 constexpr Duration idle_before_tidying = 5s;
 
@@ -42,7 +45,8 @@ struct QueryPool::Shared {
     Identity user;
     std::shared_ptr<std::atomic<bool>> dropped;
     std::optional<Job> job;  // Until it has its turn.
-    bool begun = false;      // Its answer.
+    std::size_t body_bytes = 0;
+    bool begun = false;  // Its answer.
   };
   std::map<std::uint64_t, Caller> exchanges;  // The loop's alone, like the next two.
   std::map<std::uint64_t, UserKey> turns;     // The jobs that have or await one of the `threads`.
@@ -216,16 +220,23 @@ QueryPool::~QueryPool() {
 }
 
 void QueryPool::submit(const ExchangePtr& exchange, Request request, Query query) {
-  const auto own = std::ranges::count(shared_->exchanges, key_of(request.user),
-                                      [](const auto& entry) { return key_of(entry.second.user); });
-  if (own >= waiting_per_user_max || shared_->exchanges.size() >= waiting_max)
+  const std::size_t body_bytes = request.body.size();
+  std::size_t own = 0, own_bytes = body_bytes, all_bytes = body_bytes;
+  for (const auto& [earlier, caller] : shared_->exchanges) {
+    all_bytes += caller.body_bytes;
+    if (key_of(caller.user) != key_of(request.user)) continue;
+    ++own;
+    own_bytes += caller.body_bytes;
+  }
+  if (own >= waiting_per_user_max || shared_->exchanges.size() >= waiting_max ||
+      own_bytes > body_bytes_per_user_max || all_bytes > 2 * body_bytes_per_user_max)
     throw HttpError(503, "too many queries are waiting");
   if (shared_->exchanges.empty()) sweep_.start_in(query_sweep_interval);
   const std::uint64_t number = ++shared_->last_number;
   const auto dropped = std::make_shared<std::atomic<bool>>(false);
   Identity user = request.user;
   shared_->exchanges[number] = {exchange, std::move(user), dropped,
-                                Job{number, std::move(request), std::move(query), dropped}};
+                                Job{number, std::move(request), std::move(query), dropped}, body_bytes};
   start_next();
 }
 

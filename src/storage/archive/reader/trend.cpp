@@ -165,7 +165,10 @@ struct TrendRead {
       const Slot from = std::max({intervals.start_of(at), query.range.from, site_began});
       due[at] = std::max<Slot>(std::min(intervals.start_of(at + 1), due_until) - from, 0);
     }
-    for (const std::int32_t bus : query.buses) add_series(trend, {.bus = bus}, sums_of(bus), due);
+    for (const std::int32_t bus : query.buses) {
+      add_series(trend, {.bus = bus}, sums_of(bus), due);
+      buses.erase(bus);
+    }
   }
 };
 
@@ -176,7 +179,8 @@ std::string_view to_string(Quantity quantity) {
   return names.at(static_cast<std::size_t>(quantity));
 }
 
-Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points) {
+Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points,
+                 const std::function<void(std::size_t cells)>& admit) {
   if (points < 1 || points > trend_points_max)
     throw Error("a trend has from 1 to {} points", trend_points_max);
   const site::Site& site = *reader.site();
@@ -199,6 +203,7 @@ Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points) {
     throw Error("{} {} of {} points are more than {} in all: ask for fewer", series,
                 query.buses.empty() ? "channels" : "channels and buses", count, trend_cells_max);
   }
+  if (admit) admit(series * count);
 
   if (query.stations.empty() && !query.channels.empty()) {
     for (const auto& [station, name] : channels) query.stations.push_back(station);

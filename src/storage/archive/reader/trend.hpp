@@ -46,7 +46,9 @@ struct TrendQuery : Query {
 };
 
 // At most `points` intervals of equal length, of which the first and last are cut to the span. Long ones are
-// whole summaries. Throws Error past the limits above.
-Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points);
+// whole summaries. Throws Error past the limits above. `admit` is told its size before any is read, and may
+// throw.
+Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points,
+                 const std::function<void(std::size_t cells)>& admit = {});
 
 }  // namespace meridian::archive
