@@ -172,6 +172,11 @@ grid::Model read_model_files(const fs::path& folder, const char* case_file, cons
     return fs::exists(folder / name) ? folder / name : fs::path{};
   };
   grid::ImportedCase imported = (frees_taps ? grid::import_case : grid::read_stored_case)(folder / case_file);
+  const auto is_on_frequency = [](const std::string& note) {
+    return note.starts_with(grid::note_on_frequency);
+  };
+  if (!earlier.buses.empty() && std::erase_if(imported.notes, is_on_frequency) > 0)
+    imported.network.nominal_hz = earlier.nominal_hz;
   // A site's own grid.m was remarked on when it was made.
   if (std::string_view(case_file) != case_name) {
     if (const auto note = grid::note_on_mismatch(imported.network)) imported.notes.push_back(*note);
