@@ -6,7 +6,7 @@ import csv
 import io
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from datetime import datetime, timedelta
+from datetime import datetime, timedelta, timezone
 from typing import TYPE_CHECKING, Any, BinaryIO
 
 import numpy as np
@@ -106,6 +106,8 @@ def in_pieces(start: datetime, end: datetime, length: timedelta) -> Iterator[tup
     """Cuts a span that is too long for memory. Each timestamp is in exactly one piece."""
     if length <= timedelta(0):
         raise ValueError("a piece must be longer than nothing")
+    if start.tzinfo is not None:  # Within one time zone, Python adds and compares by the wall clock.
+        start = start.astimezone(timezone.utc)
     while start < end:
         yield start, min(start + length, end)
         start += length

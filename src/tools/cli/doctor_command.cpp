@@ -18,7 +18,8 @@ int run(const Options& options) {
     const char* verdict = std::array{"ok", "warning", "failure"}.at(static_cast<std::size_t>(severity));
     failed = failed || severity == operations::Severity::failure;
     if (options.json) {
-      fmt::print("{}\n", nlohmann::json{{"check", check}, {"verdict", verdict}, {"finding", finding}}.dump());
+      fmt::print("{}\n", nlohmann::json{{"check", check}, {"verdict", verdict}, {"finding", finding}}.dump(
+                             -1, ' ', false, nlohmann::json::error_handler_t::replace));
     } else {
       fmt::print("{:<8} {:<14} {}\n", verdict, check, finding);
     }

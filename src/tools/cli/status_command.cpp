@@ -33,7 +33,7 @@ int run(const Options& options) {
   }
   const nlohmann::json partners = output::partners_health(*change_client.site(), change_client.tls());
   if (!partners.empty()) status["partners"] = partners;
-  fmt::print("{}", options.json ? status.dump() + "\n"
+  fmt::print("{}", options.json ? status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"
                                 : operations::format_status(status) + output::describe_partners(partners));
   return options.wait_s > 0 && !is_ready() ? 1 : 0;
 }
