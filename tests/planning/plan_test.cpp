@@ -162,7 +162,11 @@ TEST(PublicCases, NeedTheKnownFewestStations) {
     const grid::Model bare{.network = grid::read_case(testing::outside_data() / "grids" / name)};
     EXPECT_EQ(make_plan(bare, {.station_per_bus = true, .zero_injections = false}).model->stations.size(),
               without);
-    EXPECT_EQ(make_plan(bare, {.station_per_bus = true}).model->stations.size(), with);
+    // The published counts leave some buses too roughly known for a value, so the plan then adds to them.
+    const Plan plan = make_plan(bare, {.station_per_bus = true});
+    EXPECT_EQ(plan.placement.by_pattern, with);
+    EXPECT_EQ(plan.placement.least_by_pattern, with);
+    EXPECT_TRUE(plan.dark.empty());
   }
 }
 

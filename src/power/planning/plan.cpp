@@ -56,17 +56,16 @@ std::vector<StationIndex> sort_stations(Model& model) {
 
 // The equations can determine a bus too roughly for the estimator to give it a value. Each such bus gets a
 // station that sees it, and then the next if need be. Returns those that stay dark.
-std::vector<BusIndex> light_dark_buses(Model candidates, std::size_t existing,
+std::vector<BusIndex> light_dark_buses(const Model& existing, const Model& candidates,
                                        std::vector<StationIndex>& added) {
-  for (StationId id = 0; grid::Station & station : candidates.stations)
-    station.id = ++id;  // Sealing needs them in order.
-  AnchorForecast forecast(candidates);
   const Observer observer(candidates);
   for (;;) {
-    std::vector<StationIndex> stations = first_indices(existing);
-    stations.insert(stations.end(), added.begin(), added.end());
-    std::vector<BusIndex> dark = forecast.dark_with(stations);
-    const Flags is_chosen = observer.only(stations);
+    Model fleet = existing;
+    append_stations(fleet, candidates, added);
+    sort_stations(fleet);
+    std::vector<BusIndex> dark = AnchorForecast(fleet).dark_with(first_indices(fleet.stations.size()));
+    Flags is_chosen = observer.only(added);
+    std::fill_n(is_chosen.begin(), existing.stations.size(), 1);
     std::set<BusIndex> newly_seen;
     for (const BusIndex bus : dark) {
       const std::vector<StationIndex>& seers = observer.seers_of(bus);
@@ -96,7 +95,7 @@ Model add_stations(const Model& existing, Plan& plan) {
   append_stations(candidates, grid::equip_stations(network, places), first_indices(places.size()));
   plan.placement =
       fewest_stations(candidates, first_indices(existing.stations.size()), targets, plan.options.time_limit);
-  plan.dark = light_dark_buses(candidates, existing.stations.size(), plan.placement.added);
+  plan.dark = light_dark_buses(existing, candidates, plan.placement.added);
   Model fleet = existing;
   append_stations(fleet, candidates, plan.placement.added);
   for (const StationIndex former : sort_stations(fleet))

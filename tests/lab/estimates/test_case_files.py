@@ -5,7 +5,7 @@ from datetime import datetime, timedelta
 from zoneinfo import ZoneInfo
 
 import pytest
-from circuit import LINE, Circuit, chain, estimate
+from circuit import LINE, Circuit, chain, estimate, polar
 from harness import meridian, read_rows
 from lab import edit_rows, promise
 from meridian import in_pieces
@@ -173,7 +173,7 @@ def test_commission_changes_no_healthy_station_to_match_a_distant_one(lab, wrong
     grid = Circuit({(bus, bus + 1): LINE / 3 for bus in range(1, 6)}, {6: 50 + 5j}, {1: 1.03},
                    {1: [], 6: [5]})
     tables = grid.write(lab.folder)
-    estimate(lab.folder, tables, [grid.snapshot() | {(wrong, "V"): 1.2 * grid.voltage[wrong]}] * 5)
+    estimate(lab.folder, tables, [grid.snapshot() | {(wrong, "V"): polar(1, 30) * grid.voltage[wrong]}] * 5)
     done = meridian("commission", *tables, "--readings", lab.folder / "readings.csv", check=False)
     assert f"station {wrong}, V" in done.stdout
     assert not re.search(f"station {7 - wrong},.*multiply", done.stdout), done.stdout
