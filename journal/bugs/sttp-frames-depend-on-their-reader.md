@@ -18,6 +18,8 @@
 | Frames went by outdated metadata. | They are kept until the new comes, and retracted if a signal's meaning has changed. |
 | Published words were numbered by place. | They go by their bits' names. |
 
+**Two mistakes of the first fix**, found by reading it again. A frame that waited for stragglers swallowed a later one with the same stamp. And two gaps of the whole device made all its signals seem slow.
+
 **Options not taken.** Holding frames until the new metadata comes would darken all of a publisher's stations at each edit of any device. Sending enlarged frames to the estimators would need containment in the solve's rules.
 
 **Cost.** A device whose status signal is offered but never sent is now unusable. A word `DV3` that follows no `DV2` is now published as the third. Estimates still use an edited device's frames until the metadata comes, and a signal that lags by under a second still delays its frames.

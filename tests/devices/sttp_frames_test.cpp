@@ -110,6 +110,21 @@ TEST_F(SttpFrames, ASlowSignalIsAwaitedOnlyWhereItIsDue) {
   EXPECT_EQ(block(180).frequency_hz, 59.5);
 }
 
+TEST_F(SttpFrames, AStampThatComesAgainIsANewFrameThoughTheFirstWasIncomplete) {
+  const auto give_three = [&](const Values& values) { give(std::span(values).first(3)); };
+  for (int frame = 0; frame < 100; ++frame) give_three(values_at(frame));
+  made.clear();
+  for (int frame = 90; frame < 100; ++frame) give_three(values_at(frame));
+  EXPECT_EQ(made.size(), 10U);
+}
+
+TEST_F(SttpFrames, FramesThatTheWholeDeviceMissesMakeNoSignalSlow) {
+  for (const int frame : {0, 2, 4, 5}) {
+    for (const sttp::Value& value : values_at(frame)) give({&value, 1});
+  }
+  EXPECT_TRUE(arrival.live);
+}
+
 TEST_F(SttpFrames, TimesThatWereCutToMillisecondsSplitNoFrame) {
   Values values = values_at(1);
   values[3].ticks -= values[3].ticks % 10'000;

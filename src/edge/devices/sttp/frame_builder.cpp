@@ -128,7 +128,11 @@ FrameBuilder::Draft& FrameBuilder::draft_for(Duration now, std::size_t place, st
     for (auto near = drafts->lower_bound(ticks - std::min(ticks, slack));
          near != drafts->end() && std::max(near->first, ticks) - ticks <= slack; ++near) {
       const std::optional<sttp::Value>& taken = near->second.values[place];
-      if (!taken || taken->ticks == ticks || near->first == ticks) return near->second;
+      if (taken && taken->ticks != ticks && near->first != ticks) continue;
+      if (!taken || near->second.count_sent == 0) return near->second;
+      // The stamp has come again, as from a clock that stepped back.
+      drafts == &parts_ ? forget(near, on_frame) : close(near, on_frame);
+      break;
     }
   }
   if (drafts_.size() == drafts_max) close(drafts_.begin(), on_frame);
@@ -146,7 +150,8 @@ void FrameBuilder::add(Duration now, std::size_t place, const sttp::Value& value
   Progress& signal = progress_[place];
   if (signal.first == 0) {
     signal.first = draft.serial;
-  } else if (const std::int64_t gap = frames_between(signal.ticks, value.ticks); gap > 0) {
+  } else if (const std::int64_t apart = frames_between(signal.ticks, value.ticks); apart > 0) {
+    const std::int64_t gap = draft.serial == signal.filled + 1 ? 1 : apart;  // Unless all signals had it.
     signal.stride = signal.gap > 0 ? std::min(signal.gap, gap) : gap;
     signal.gap = gap;
   }
