@@ -1,24 +1,10 @@
 """Open bugs that make a read of the archive mislead."""
 
 import time
-from datetime import UTC, datetime
 
 from asking import running
-from circuit import LINE, Circuit, iso
-from harness import read_rows, wait_for, write_rows
-from lab import let_pass, promise, rows_of, soon
-from meridian import Archive, Site
-from shelves import RATE, sealed_window
-
-
-def saved_span(site, station=1):
-    return wait_for(lambda: not site.lacking(station, *(span := let_pass(1))) and span, "a saved second")
-
-
-def present(site, *span):
-    """What `completeness` counts, if it has no doubt."""
-    done = site.query("completeness", *span, "--stations", 1)
-    return not done.returncode and int(rows_of(done)[0]["present"])
+from lab import promise, rows_of, soon
+from shelves import saved_span
 
 
 def test_an_archive_whose_disks_were_all_emptied_does_not_read_as_complete(lab):
@@ -29,56 +15,3 @@ def test_an_archive_whose_disks_were_all_emptied_does_not_read_as_complete(lab):
     site.start(*emptied)
     promise(not soon(lambda: (done := site.query("export", *span)).returncode == 0 and not rows_of(done), 40),
             "a saved second is gone, and `export` exits with 0")
-
-
-def test_a_held_span_past_the_retention_time_is_counted_from_its_frames(lab):
-    site = running(lab, rate=RATE)
-    _, span = sealed_window(site)
-    site.run("hold", "kept", "--from", iso(span[0]), "--to", iso(span[1]))
-    site.run("retention", 5, "--summaries", 0)
-    promise(not soon(lambda: present(site, *span) > 2 * RATE, 45), "it counts a whole window for two seconds")
-
-
-def test_a_trend_has_rows_for_a_station_that_was_silent(lab):
-    site = running(lab, apart=[3])
-    site.meters[3].silent = True
-    time.sleep(1)
-    rows = rows_of(site.query("trend", *saved_span(site), "--stations", "1,3", "--points", 1))
-    assert rows
-    promise(any(row["station"] == "3" for row in rows), "nothing tells of its missing frames")
-
-
-def test_a_trend_gives_buses_and_channels_in_the_same_units(lab):
-    site = running(lab)
-
-    def sizes():
-        done = site.query("trend", *saved_span(site), "--buses", 1, "--stations", 1, "--channels", "V",
-                          "--points", 1, "--units", "si")
-        rows = [row for row in rows_of(done) if row["quantity"] == "magnitude" and row["mean"]]
-        return len(rows) == 2 and [float(row["mean"]) for row in rows]
-
-    read, estimated = wait_for(sizes, "both series")
-    promise(abs(read / estimated - 1) < 0.01, f"one voltage is {read} and {estimated}")
-
-
-def test_measured_power_does_not_come_from_a_dead_voltage_sensor(lab):
-    site = lab.wired(Circuit({(1, 2): LINE}, {2: 80 + 10j}, {1: 1.0}))
-    rows = read_rows(site.folder / "channels.csv")
-    write_rows(site.folder / "channels.csv", [rows[0] | {"channel": "VDEAD"}, *rows])
-    site.meters[1].forge = lambda station, read: {"VDEAD": 0j} | read
-    span = [datetime.fromtimestamp(edge, UTC) for edge in saved_span(site.begin())]
-    archive = Archive(Site.load(site.folder))
-    frame = archive.readings_frame(*span, [1], quantities=["mw"], allow_incomplete=True)
-    promise(not (frame["mw", "1/I2"] < 70).any(), f"80 MW are given as {frame['mw', '1/I2'].mean()}")
-
-
-def test_history_takes_a_buses_old_and_new_numbers_together(lab):
-    def grid(last):
-        return Circuit({(1, 2): LINE, (2, last): LINE}, {2: 50 + 9j, last: 50 + 9j}, {1: 1.03}, {1: [2]})
-
-    site = running(lab, grid(3))
-    start = saved_span(site)[0]
-    site.stage("next", lambda folder: (folder / "grid.m").write_text(grid(30).case()))
-    site.change_model("model activate", "next")
-    done = site.query("history", start, saved_span(site)[1], "--buses", "3,30")
-    promise("has no bus" not in done.stderr, done.stderr)

@@ -1,9 +1,7 @@
 """Open bugs that lose a device's frames, or give them the wrong remark."""
 
 from asking import running
-from circuit import iso
 from harness import wait_for
-from http_client import Api
 from lab import let_pass, promise, rows_of, soon
 
 
@@ -16,13 +14,3 @@ def test_frames_that_fit_no_configuration_are_archived(lab):
     wait_for(lambda: not site.lacking(1, *let_pass(1)), "later frames")
     promise(soon(lambda: rows_of(site.query("export", *span, "--stations", 1, "--format", "frames")), 4),
             "their bytes are dropped")
-
-
-def test_http_tells_that_frames_are_provisional(lab):
-    site = running(lab, apart=[1])
-    api = Api(site)
-    site.meters[1].describes = lambda streaming: False
-    start, end = let_pass(1)
-    wait_for(lambda: "provisional" in site.query("export", start, end, "--stations", 1).stderr, "the warning")
-    answer = api.open("readings", stations=1, **{"from": iso(start), "to": iso(end)})
-    promise("provisional" in (str(answer.headers) + answer.read().decode()).lower(), "only `export` says so")

@@ -4,6 +4,7 @@ import struct
 import time
 
 from harness import wait_for
+from lab import let_pass
 
 WINDOW = 512  # Slots.
 RATE = 120  # So that a window lasts about 4 s.
@@ -38,3 +39,7 @@ def sealed_window(site, station=1):
     wait_for(lambda: len(blocks(site, window + 1, station)) >= 3, "the window to be sealed and settled")
     start = window * WINDOW // RATE + 1
     return window, (start, start + 2)
+
+
+def saved_span(site, station=1):
+    return wait_for(lambda: not site.lacking(station, *(span := let_pass(1))) and span, "a saved second")

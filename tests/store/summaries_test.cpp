@@ -1,4 +1,5 @@
 #include <random>
+#include <ranges>
 
 #include "logbook/messages.hpp"
 #include "store/retention/event_spans.hpp"
@@ -218,6 +219,35 @@ TEST_F(Summaries, OfADeletedSpanAreReadInWholeWindows) {
   EXPECT_TRUE(near_dip.completeness.complete());
   EXPECT_EQ(near_dip.slots_per_point, archive::window_slots);
   EXPECT_LT(near_dip.series.at(0).points.at(0).minimum, 0.51);
+}
+
+TEST_F(Summaries, OfADeletedSpanStillAnswerAfterRetentionIsLengthened) {
+  keep(15s, {}, 0s);
+  rig.flow(40s, 60);
+  keep(1h, {}, 0s);
+  asked = {dip - 5, dip + 5};
+  EXPECT_TRUE(trend().completeness.complete());
+  EXPECT_LT(trend().series.at(2).points.at(0).minimum, 0.52);
+}
+
+TEST_F(Summaries, DoNotHideWhatWentWithThreeDisks) {
+  await_summaries();
+  ASSERT_TRUE(rig.wait_for("receipts_done"));
+  const auto is_holder = [&](const SimulatedHost* store) {
+    return std::ranges::count(std::span(rig.site->shards[of_station_3.number].stores).first(3),
+                              store->self()) > 0;
+  };
+  for (SimulatedHost* store : rig.stores | std::views::filter(is_holder)) Rig::destroy(store);
+  for (SimulatedHost* store : rig.stores | std::views::filter(is_holder)) store->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  ASSERT_FALSE(rig.reader().read_frames(past, std::vector<StationId>{3}, [](auto) {}).complete());
+  for (const Duration wait : {1s, 60s}) {
+    renew_accounts(rig);
+    rig.world.run_for(wait);
+    archive::ArchiveReader reader = rig.reader();
+    EXPECT_FALSE(archive::report_stations(reader, {past, {3}}).completeness.complete());
+  }
+  EXPECT_TRUE(is_current(of_station_3));
 }
 
 TEST_F(Summaries, ComeToAnOlderArchiveAtEveryWidthAndCoverItsOutages) {

@@ -261,6 +261,9 @@ class Store final : public node::Node {
       surplus_.on_tick(now);
       reads_.on_tick(now);
       if (keeper_.is_open()) auditor_.on_tick(now);
+      // Readers have their own rule for what a restore may lack.
+      if (const Statement& own = coverage_.statements().own(); site_->allows(site::Release::v0_5))
+        summaries_.on_wipe(WindowSet(WindowSpan{0, own.wiped_until}).without(WindowSet(own.restored)));
       summaries_.on_tick(now, pressure_.read(host_.steady_time()));
       event_spans_.on_tick(logbook_.whole_book());
       for (const auto& [metric, value] : gauges_) *metric = value();

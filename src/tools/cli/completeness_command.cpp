@@ -16,7 +16,7 @@ Command::Run define(CLI::App& app) {
     archive::Query query = options->query();
     const site::Site& site = *options->reader().site();
     const Instant now = operations::archive_time(site, site::user_credential(site));
-    query = archive::due_by(site, std::move(query), site.slot_at(now));
+    query = archive::due_by(options->reader(), std::move(query), site.slot_at(now));
     const archive::StationReport result = archive::report_stations(options->reader(), query);
     tables::CsvWriter table(
         tables::CsvWriter::standard_output(),

@@ -25,15 +25,18 @@ Command::Run define(CLI::App& app) {
     const auto print = tables::CsvWriter::standard_output();
     const site::SitePtr site = options->reader().site();
     // A bus that was added or removed within the span is only left out where the model lacks it.
-    const bool fits_a_model = site->any_model_between(range.from, range.until, [&](const grid::Model& model) {
-      return gateway::select_buses(filter, model).unknown.empty();
+    std::set<std::int32_t> unknown(filter.buses.begin(), filter.buses.end());
+    std::ignore = site->any_model_between(range.from, range.until, [&](const grid::Model& model) {
+      for (const grid::Bus& bus : model.network.buses) unknown.erase(bus.number);
+      return unknown.empty();
     });
     Digest selected_for{};
     gateway::Selection selection;
     const auto visit = [&](const client::Estimate& estimate, const grid::ModelPtr& model) {
       if (std::exchange(selected_for, model->hash) != model->hash)
         selection = gateway::select_buses(filter, *model);
-      if (!fits_a_model && !selection.unknown.empty()) throw Error("{}", selection.unknown);
+      if (!unknown.empty() && !selection.unknown.empty())
+        throw Error("the model has no bus {}", *unknown.begin());
       print(client::to_json(gateway::narrow(estimate, selection, *model)) + "\n");
     };
     gateway::Retelling retelling(*site, {}, visit);

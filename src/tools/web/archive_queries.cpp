@@ -27,6 +27,7 @@ archive::Query unchecked_query_of(const Request& request) {
   const std::string units = request.text("units", "pu");
   if (units != "pu" && units != "si") throw Error("units takes pu or si");
   if (units == "si") query.units = frames::Units::volts_and_amperes;
+  query.remarks_provisional = true;
   return query;
 }
 
@@ -191,7 +192,8 @@ void get_completeness(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations"});
   const Instant now =
       request.asked_at ? *request.asked_at : operations::archive_time(*request.site, answer.credential());
-  const archive::Query query = archive::due_by(*request.site, query_of(request), request.site->slot_at(now));
+  const archive::Query query =
+      archive::due_by(answer.archive(), query_of(request), request.site->slot_at(now));
   const archive::StationReport report = archive::report_stations(answer.archive(), query);
   Json list = Json::array();
   for (const archive::StationRecord& one : report.stations) {

@@ -145,7 +145,7 @@ QueryResult export_readings(ArchiveReader& reader, const Query& query, const Sin
     const Instant time = slot.time();
     for (const CheckedFrame& frame : slot.frames) {
       if (!frame.is_reading()) continue;
-      const std::string quality = frame.quality();
+      const std::string quality = frame.quality(query.remarks_provisional);
       for (std::size_t channel = 0; channel < slot.channels.size(); ++channel) {
         const Complex value = frame.values_pu[channel];
         const double magnitude = std::sqrt(std::norm(value));
@@ -175,7 +175,7 @@ QueryResult export_frame_list(ArchiveReader& reader, const Query& query, const S
                         for (const CheckedFrame& frame : slot.frames) {
                           const Item& item = frame.item;
                           table.row(slot.time(), slot.station(), to_string(frame.judgement),
-                                    frame.is_reading() ? frame.quality() : "",
+                                    frame.is_reading() ? frame.quality(query.remarks_provisional) : "",
                                     item.via != 0 ? site::name_of_node(site, item.via) : "",
                                     frame.timing.delay_ms, to_hex(encode(item.tag)), to_hex(item.body),
                                     to_hex(item.proof));

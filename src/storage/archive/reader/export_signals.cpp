@@ -99,7 +99,7 @@ QueryResult export_signals(ArchiveReader& reader, const Query& query, const Sink
       if (!frame.is_reading()) continue;
       const frames::StationConfiguration& configuration = frame.decoder->configuration();
       const c37118::BlockView block(configuration.pmu(), c37118::body_of(frame.item.body));
-      const std::string quality = frame.quality();
+      const std::string quality = frame.quality(query.remarks_provisional);
       const WantedSignals::List signals = wanted.of(configuration);
       for (const Signal& signal : *signals) {
         const auto [value, angle] = value_of(signal, configuration.pmu(), block);

@@ -1,4 +1,5 @@
 #include "archive/reader/tables.hpp"
+#include "grid/base_values.hpp"
 
 namespace meridian::archive {
 namespace {
@@ -7,6 +8,7 @@ enum class Measured : std::uint8_t { magnitude, angle, mw, mvar, hz, hz_per_s };
 constexpr std::array<std::string_view, 6> measured_names{"magnitude", "angle", "mw",
                                                          "mvar",      "hz",    "hz_per_s"};
 constexpr std::array<std::string_view, 6> measured_units{"", "degrees", "MW", "Mvar", "Hz", "Hz/s"};
+constexpr double voltages_agree_within_pu = 0.1;  // One blown fuse takes a third off.
 
 // The columns of one station under one model.
 class StationColumns {
@@ -15,7 +17,11 @@ class StationColumns {
                  StationId station, std::span<const grid::Channel> channels)
       // Volts are phase to neutral.
       : mva_per_unit_(query.units == frames::Units::per_unit ? model.network.base_mva : 3e-6),
-        station_(station) {
+        station_(station),
+        remarks_provisional_(query.remarks_provisional) {
+    for (const grid::Channel& channel : channels)
+      bases_.push_back(query.units == frames::Units::per_unit ? 1
+                                                              : grid::base_value_of(model.network, channel));
     for (const std::size_t number : quantities) {
       const auto quantity = static_cast<Measured>(number);
       const std::string name(measured_names[number]);
@@ -27,9 +33,9 @@ class StationColumns {
       for (std::size_t at = 0; at < channels.size(); ++at) {
         const grid::Channel& channel = channels[at];
         if (!query.wants(channel)) continue;
-        const std::optional<std::size_t> voltage = voltage_for(channel, channels);
-        if (quantity >= Measured::mw && !voltage) continue;
-        sources_.push_back({quantity, at, voltage.value_or(0)});
+        const std::vector<std::size_t> voltages = voltages_for(channel, channels);
+        if (quantity >= Measured::mw && voltages.empty()) continue;
+        sources_.push_back({quantity, at, voltages});
         names_.push_back(
             {name, fmt::format("{}/{}", station, channel.name),
              std::string(quantity == Measured::magnitude ? query.unit_of(channel) : measured_units[number])});
@@ -45,22 +51,40 @@ class StationColumns {
   void add(const CheckedFrame& frame, Table& table) const {
     table.begin_row(frame.item.slot, frame.time);
     for (const Source& source : sources_) table.add(static_cast<float>(value_of(source, frame)));
-    table.add_code(table.code_of(frame.quality()));
+    table.add_code(table.code_of(frame.quality(remarks_provisional_)));
   }
 
  private:
   struct Source {
     Measured quantity{};
-    std::size_t channel = 0, voltage = 0;
+    std::size_t channel = 0;
+    std::vector<std::size_t> voltages{};
   };
 
-  // The station's first voltage at a current's bus.
-  static std::optional<std::size_t> voltage_for(const grid::Channel& current,
-                                                std::span<const grid::Channel> channels) {
+  // The station's voltages at a current's bus.
+  static std::vector<std::size_t> voltages_for(const grid::Channel& current,
+                                               std::span<const grid::Channel> channels) {
+    std::vector<std::size_t> voltages;
     for (std::size_t at = 0; current.kind != grid::ChannelKind::voltage && at < channels.size(); ++at) {
-      if (channels[at].kind == grid::ChannelKind::voltage && channels[at].bus == current.bus) return at;
+      if (channels[at].kind == grid::ChannelKind::voltage && channels[at].bus == current.bus)
+        voltages.push_back(at);
     }
-    return std::nullopt;
+    return voltages;
+  }
+
+  // The first, unless another is much nearer to nominal: a sensor may be dead, or on a bar that is switched
+  // off.
+  [[nodiscard]] Complex voltage_of(const Source& source, const CheckedFrame& frame) const {
+    Complex voltage{no_value, no_value};
+    double deviation_pu = std::numeric_limits<double>::infinity();
+    for (const std::size_t at : source.voltages) {
+      const double own_pu = std::abs(std::sqrt(std::norm(frame.values_pu[at])) / bases_[at] - 1);
+      if (own_pu + voltages_agree_within_pu < deviation_pu) {
+        voltage = frame.values_pu[at];
+        deviation_pu = own_pu;
+      }
+    }
+    return voltage;
   }
 
   [[nodiscard]] double value_of(const Source& source, const CheckedFrame& frame) const {
@@ -70,12 +94,14 @@ class StationColumns {
     if (!std::isfinite(std::norm(value))) return no_value;
     if (source.quantity == Measured::magnitude) return std::sqrt(std::norm(value));
     if (source.quantity == Measured::angle) return to_degrees(std::arg(value));
-    const Complex power_mva = frame.values_pu[source.voltage] * std::conj(value) * mva_per_unit_;
+    const Complex power_mva = voltage_of(source, frame) * std::conj(value) * mva_per_unit_;
     return source.quantity == Measured::mw ? power_mva.real() : power_mva.imag();
   }
 
   double mva_per_unit_;
   StationId station_;
+  bool remarks_provisional_;
+  std::vector<double> bases_;  // By channel: one per unit, in the query's units.
   std::vector<Source> sources_;
   std::vector<ColumnName> names_;
 };

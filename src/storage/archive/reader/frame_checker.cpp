@@ -75,7 +75,7 @@ std::string_view to_string(Judgement judgement) {
   return names.at(static_cast<std::size_t>(judgement));
 }
 
-std::string CheckedFrame::quality() const {
+std::string CheckedFrame::quality(bool tells_provisional) const {
   std::string text;
   const auto add = [&](std::string_view remark) { text.append(text.empty() ? "" : "; ").append(remark); };
   if (copies > 1) add(fmt::format("conflict {} of {}", copy, copies));
@@ -86,6 +86,7 @@ std::string CheckedFrame::quality() const {
             : estimation::to_string(*reason));
   if (timing.is_late()) add(timing.text());
   if (is_unconfirmed()) add("configuration unconfirmed");
+  if (tells_provisional && confirmation == frames::Confirmation::provisional) add("provisional");
   return text;
 }
 

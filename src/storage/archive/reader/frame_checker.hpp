@@ -52,7 +52,7 @@ struct CheckedFrame {
     return std::nullopt;
   }
   // Empty for a plain good reading; else such as "conflict 1 of 2; clock unlocked".
-  [[nodiscard]] std::string quality() const;
+  [[nodiscard]] std::string quality(bool tells_provisional = false) const;
 };
 
 enum class Proofs : std::uint8_t {

@@ -21,7 +21,8 @@ struct Query {
   std::optional<std::pair<Instant, Instant>> exactly;
   Role checks_as =
       Role::estimator;  // Whose secret checks a MAC. No concentrator can forge a store's tag either.
-  bool asks_for_verdicts = false;  // Stores check the MACs whose secret this machine lacks.
+  bool asks_for_verdicts = false;    // Stores check the MACs whose secret this machine lacks.
+  bool remarks_provisional = false;  // For a stream, which has nowhere else to tell of those frames.
 
   [[nodiscard]] bool wants(const std::string& name) const;
   [[nodiscard]] bool wants(const grid::Channel& channel) const { return wants(channel.name); }

@@ -36,9 +36,9 @@ StationRecord record_of(StationId station, const Dues& dues, const Arrivals& arr
 
 }  // namespace
 
-Query due_by(const site::Site& site, Query query, Slot present) {
+Query due_by(ArchiveReader& reader, Query query, Slot present) {
   query.range.until = std::max(query.range.from, std::min(query.range.until, present));
-  query.range = in_whole_windows_before(only_summaries_before(site, present, true, false), query.range);
+  query.range = with_whole(only_summarized(reader, query, windows_cut_by(query.range)), query.range);
   return query;
 }
 

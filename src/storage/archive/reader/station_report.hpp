@@ -26,9 +26,9 @@ struct StationReport : QueryResult {
   std::vector<StationRecord> stations;  // By id, silent ones too.
 };
 
-// Ends its span at the present: what isn't due yet isn't missing. An end whose frames may be deleted is moved
+// Ends its span at the present: what isn't due yet isn't missing. An end whose frames are deleted is moved
 // out to that of its window.
-Query due_by(const site::Site& site, Query query, Slot present);
+Query due_by(ArchiveReader& reader, Query query, Slot present);
 
 StationReport report_stations(ArchiveReader& reader, const Query& query);
 

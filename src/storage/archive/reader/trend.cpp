@@ -3,6 +3,7 @@
 #include "archive/reader/dues.hpp"
 #include "archive/summaries/messages.hpp"
 #include "archive/summaries/summary_reader.hpp"
+#include "grid/base_values.hpp"
 
 namespace meridian::archive {
 namespace {
@@ -12,12 +13,12 @@ constexpr Slot unsummarized_bus_values_max = 64 << 20;
 
 Slot divide_up(Slot total, Slot part) { return (total + part - 1) / part; }
 
-Intervals choose_intervals(const site::Site& site, const TrendQuery& query, Slot points, Slot blocks_from) {
+Intervals choose_intervals(const site::Site& site, const TrendQuery& query, Slot points, bool lacks_blocks) {
   const auto [from, until] = query.range;
   const Slot step = divide_up(std::max<Slot>(until - from, 1), points);
   const grid::Model& model = *site.ready_model_at(from);
   const bool needs_summaries =
-      from < blocks_from ||
+      lacks_blocks ||
       (!query.buses.empty() &&
        (until - from) * std::ssize(model.network.buses) / model.cells.count() > unsummarized_bus_values_max);
   const bool gains_little = until - from < 2 * window_slots || 2 * step < window_slots;
@@ -65,6 +66,29 @@ std::map<CellId, std::set<std::int32_t>> buses_by_cell(const site::Site& site, c
   for (const site::ModelVersion& version : site.models) look_in(*version.model);
   if (!unknown.empty()) throw Error("this site has no bus {}", *unknown.begin());
   return cells;
+}
+
+Sums scaled(Sums sums, double factor) {
+  for (double* value : {&sums.magnitudes, &sums.magnitude.low, &sums.magnitude.high}) *value *= factor;
+  return sums;
+}
+
+// What one per unit is at each bus, in the query's units. Estimates' summaries don't record it.
+std::map<std::int32_t, double> bus_bases(const site::Site& site, const TrendQuery& query) {
+  std::map<std::int32_t, double> bases;
+  if (query.units == frames::Units::per_unit || query.buses.empty()) return bases;
+  std::ignore = site.any_model_between(
+      query.range.from, std::max(query.range.from, query.range.until - 1), [&](const grid::Model& model) {
+        for (grid::BusIndex bus = 0; bus < std::ssize(model.network.buses); ++bus) {
+          const std::int32_t number = model.network.buses[bus].number;
+          if (!query.buses.contains(number)) continue;
+          const double base_v = grid::base_values_of(model.network, bus).volts;
+          if (bases.try_emplace(number, base_v).first->second != base_v)
+            throw Error("the base voltage of bus {} changes within this span: ask for per unit", number);
+        }
+        return false;
+      });
+  return bases;
 }
 
 void add_series(Trend& trend, const TrendSeries& label, std::span<const Sums> intervals,
@@ -116,7 +140,7 @@ struct TrendRead {
     return due;
   }
 
-  void add_readings() {
+  void add_readings(const std::set<std::pair<StationId, std::string>>& channels) {
     struct Gathered {
       std::map<std::string, std::vector<Sums>> signals;
       std::vector<Stretch> stretches;
@@ -129,18 +153,22 @@ struct TrendRead {
       station.present[interval] += part.arrivals.present;
       for (const auto& [name, base, per_unit] : part.signals) {
         if (!query.wants(name.empty() ? std::string(frequency_name) : name)) continue;
-        Sums sums = per_unit;
-        for (double* value : {&sums.magnitudes, &sums.magnitude.low, &sums.magnitude.high})
-          *value *= query.units == frames::Units::per_unit ? 1 : base;
-        station.signals.try_emplace(name, points).first->second[interval].merge(sums);
+        station.signals.try_emplace(name, points)
+            .first->second[interval]
+            .merge(scaled(per_unit, query.units == frames::Units::per_unit ? 1 : base));
       }
     };
     static_cast<QueryResult&>(trend) =
         read_frame_summaries(reader, query, Detail::signals_too, intervals, visit);
     for (const auto& [id, dues] : dues_of(*reader.site(), query, site_began)) {
       Gathered station = std::move(stations[id]);
-      if (station.signals.empty() && trend.restored.empty()) continue;
       const std::vector<std::int64_t> due = frames_due(dues, station.stretches);
+      // A silent station has its series too, which tell what is missing.
+      if (std::ranges::max(due) > 0) {
+        for (auto own = channels.lower_bound({id, ""}); own != channels.end() && own->first == id; ++own)
+          station.signals.try_emplace(own->second, points);
+        if (query.channels.empty()) station.signals.try_emplace("", points);
+      }
       for (const auto& [name, sums] : station.signals) add_series(trend, {id, name}, sums, due);
       for (std::int64_t at = 0; at < points; ++at) {
         if (trend.restored.overlaps(
@@ -165,10 +193,11 @@ struct TrendRead {
       const Slot from = std::max({intervals.start_of(at), query.range.from, site_began});
       due[at] = std::max<Slot>(std::min(intervals.start_of(at + 1), due_until) - from, 0);
     }
-    for (const std::int32_t bus : query.buses) {
-      add_series(trend, {.bus = bus}, sums_of(bus), due);
-      buses.erase(bus);
+    for (const auto& [bus, base] : bus_bases(*reader.site(), query)) {
+      for (Sums& sums : sums_of(bus)) sums = scaled(sums, base);
     }
+    for (const std::int32_t bus : query.buses)
+      add_series(trend, {.bus = bus}, std::exchange(sums_of(bus), std::vector<Sums>()), due);
   }
 };
 
@@ -191,10 +220,15 @@ Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points,
   const auto cells = buses_by_cell(site, query);
 
   const bool has_readings = query.buses.empty() || !query.stations.empty() || !query.channels.empty();
-  const Slot blocks_from =
-      only_summaries_before(site, query.present.value_or(0), has_readings, !query.buses.empty());
-  query.range = in_whole_windows_before(blocks_from, query.range);
-  const Intervals intervals = choose_intervals(site, query, static_cast<Slot>(points), blocks_from);
+  const Intervals finest = choose_intervals(site, query, static_cast<Slot>(points), false);
+  const WindowSet cut = finest.origin % window_slots == 0 && finest.step % window_slots == 0
+                            ? windows_cut_by(query.range)
+                            : WindowSet(WindowSpan{window_of(query.range.from),
+                                                   window_of(query.range.until + window_slots - 1)});
+  WindowSet deleted = has_readings ? only_summarized(reader, query, cut) : WindowSet{};
+  for (const auto& [cell, buses] : cells) deleted.add(only_summarized(reader, cell, cut));
+  query.range = with_whole(deleted, query.range);
+  const Intervals intervals = choose_intervals(site, query, static_cast<Slot>(points), !deleted.empty());
   const Slot count = divide_up(std::max<Slot>(query.range.until - intervals.origin, 1), intervals.step);
   const auto channels =
       has_readings ? wanted_channels(site, query) : decltype(wanted_channels(site, query)){};
@@ -209,7 +243,7 @@ Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points,
     for (const auto& [station, name] : channels) query.stations.push_back(station);
   }
   TrendRead read{reader, query, intervals, count};
-  if (has_readings) read.add_readings();
+  if (has_readings) read.add_readings(channels);
   read.add_buses(cells);
   return std::move(read.trend);
 }

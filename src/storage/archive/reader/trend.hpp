@@ -33,8 +33,7 @@ struct TrendSeries {
 struct Trend : QueryResult {
   Slot from_slot = 0;  // Point i starts at from_slot + i * slots_per_point, which may be before the span.
   Slot slots_per_point = 1;
-  std::vector<TrendSeries>
-      series;  // By station, channel and quantity, but for those without frames; then by bus.
+  std::vector<TrendSeries> series;  // By station, channel and quantity; then by bus.
 };
 
 constexpr std::size_t trend_points_max = 100'000;

@@ -1,7 +1,6 @@
 #include "archive/summaries/summary_reader.hpp"
 
 #include "archive/summaries/currency.hpp"
-#include "site/retention.hpp"
 
 namespace meridian::archive {
 namespace {
@@ -113,28 +112,7 @@ class FamilyRead {
   WindowSet restored_;
 };
 
-}  // namespace
-
-Slot only_summaries_before(const site::Site& site, Slot present, bool of_frames, bool of_estimates) {
-  const site::RetentionTimes times(site.settings);
-  Slot first = 0;
-  for (const Duration kept : {of_frames ? times.frames : 0s, of_estimates ? times.estimates : 0s}) {
-    if (kept > 0s && kept != times.summaries)
-      first = std::max(first, present - site.settings.rate.slots_in(kept));
-  }
-  return first;
-}
-
-SlotRange in_whole_windows_before(Slot first, SlotRange range) {
-  if (range.from >= range.until) return range;
-  if (range.from < first) range.from = first_slot_of(window_of(range.from));
-  if (range.until < first) range.until = first_slot_of(window_of(range.until - 1) + 1);
-  return range;
-}
-
-QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Detail detail,
-                                 Intervals intervals, const OnSummary& visit) {
-  const site::Site& site = *reader.site();
+std::map<std::size_t, std::set<StationId>> stations_by_shard(const site::Site& site, const Query& query) {
   std::map<std::size_t, std::set<StationId>> shards;
   for (const StationId station : query.stations) shards[site.shard_of(station)].insert(station);
   if (query.stations.empty()) {
@@ -144,7 +122,59 @@ QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Deta
       return false;
     });
   }
+  return shards;
+}
 
+WindowSet only_summarized_in(ArchiveReader& reader, std::span<const Family> families,
+                             const WindowSet& windows) {
+  const site::Site& site = *reader.site();
+  WindowSet found;
+  for (const Family family : families) {
+    const WindowSet left = windows.shared_with(WindowSet(WindowSpan{0, window_end})).without(found);
+    if (left.empty() || !site.allows(site::Release::v0_4)) break;
+    WindowSet expired, made;
+    for (const auto& [store, states] : reader.ask_all<SummaryStates>(
+             FamilyHome(family, site).stores, AskSummaryStates{0, family, left.spans()},
+             ArchiveReader::Patience::brief)) {
+      expired.add(WindowSet(states.expired));
+      for (const PageState& page : states.pages) made.add(WindowSet(page.made));
+    }
+    found.add(left.shared_with(expired).shared_with(made));
+  }
+  return found;
+}
+
+}  // namespace
+
+WindowSet only_summarized(ArchiveReader& reader, const Query& query, const WindowSet& windows) {
+  std::vector<Family> families;
+  for (const auto& [shard, stations] : stations_by_shard(*reader.site(), query))
+    families.push_back(Family::of_shard(shard));
+  return only_summarized_in(reader, families, windows);
+}
+
+WindowSet only_summarized(ArchiveReader& reader, CellId cell, const WindowSet& windows) {
+  return only_summarized_in(reader, Family::all_of_cell(cell, *reader.site()), windows);
+}
+
+WindowSet windows_cut_by(SlotRange range) {
+  WindowSet windows;
+  for (const Slot end : {range.from, range.until}) {
+    if (range.from < range.until && end % window_slots != 0) windows.add(WindowSet::of(window_of(end)));
+  }
+  return windows;
+}
+
+SlotRange with_whole(const WindowSet& windows, SlotRange range) {
+  if (range.from >= range.until) return range;
+  if (windows.contains(window_of(range.from))) range.from = first_slot_of(window_of(range.from));
+  if (const Window last = window_of(range.until - 1); windows.contains(last))
+    range.until = first_slot_of(last + 1);
+  return range;
+}
+
+QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Detail detail,
+                                 Intervals intervals, const OnSummary& visit) {
   QueryResult result;
   const OnSummary tally_and_visit = [&](std::int64_t interval, Subject subject, const Summary& part) {
     result.tally.readings += part.arrivals.readings;
@@ -154,7 +184,7 @@ QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Deta
     result.tally.undecodable += part.arrivals.undecodable;
     visit(interval, subject, part);
   };
-  for (const auto& [shard, stations] : shards) {
+  for (const auto& [shard, stations] : stations_by_shard(*reader.site(), query)) {
     Query of_shard = query;
     of_shard.stations.assign(stations.begin(), stations.end());
     const auto summarize = [&](SlotRange range) {

@@ -7,10 +7,14 @@
 
 namespace meridian::archive {
 
-// Before this slot, retention may have left only summaries of those kinds. They can't be cut finer than a
-// window.
-Slot only_summaries_before(const site::Site& site, Slot present, bool of_frames, bool of_estimates);
-SlotRange in_whole_windows_before(Slot first, SlotRange range);
+// Those of the windows of which the stores say that only summaries are left: of the query's frames, or of
+// that cell's estimates. They can't be cut finer. The retention time can't tell, as holds and events outlast
+// it, and it can change.
+WindowSet only_summarized(ArchiveReader& reader, const Query& query, const WindowSet& windows);
+WindowSet only_summarized(ArchiveReader& reader, CellId cell, const WindowSet& windows);
+WindowSet windows_cut_by(SlotRange range);
+SlotRange with_whole(const WindowSet& windows,
+                     SlotRange range);  // Moves its ends out to those windows' ends.
 
 // `visit` may also be given channels that weren't asked for. The query must have been validated.
 QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Detail detail,

@@ -11,8 +11,9 @@ constexpr Window reads_like_a_comparison = 16;
 
 }  // namespace
 
-SummarySite::SummarySite(site::SitePtr its_site, NodeId store)
-    : site(std::move(its_site)),
+SummarySite::SummarySite(site::SitePtr its_site, NodeId store, WindowSet its_wiped)
+    : wiped(std::move(its_wiped)),
+      site(std::move(its_site)),
       basis(*site),
       sightings_before(archive::window_of(site->settings.rate.slots_in(frames::sightings_needed_before)) + 1),
       sightings_after(archive::window_of(site->settings.rate.slots_in(frames::sightings_needed_after)) + 1) {
@@ -28,6 +29,15 @@ std::vector<std::uint64_t> SummarySite::prints_for(Family family, Window window,
   std::vector prints{basis.of_readings(range)};
   if (has_refusals) prints.push_back(basis.of_refusals(range));
   return prints;
+}
+
+std::uint64_t SummarySite::print_of_wipe() const {
+  return checksum(as_bytes("wipe"), wiped.spans().back().until);
+}
+
+bool SummarySite::predates_a_wipe(const SummaryLabel& label) const {
+  return label.edition.items > 0 && wiped.contains(label.window) &&
+         !label.was_made_from(std::array{print_of_wipe()});
 }
 
 std::optional<Holdings::Prints> Holdings::prints_of(const site::Site& site, Family family, Window window,
@@ -105,6 +115,10 @@ std::uint64_t Holdings::print_of_page(const SummarySite& site, FamilyPage key, c
   Writer{all}(site.basis.of_readings(range), site.basis.of_refusals(range), expired.overlaps(reach));
   for (Window page = archive::page_start(reach.from); page < reach.until; page += archive::page_windows)
     Writer{all}(segment_store_.summarize_page(page));
+  if (site.wiped.overlaps(key.span()))
+    Writer{all}(
+        site.print_of_wipe(),
+        segment_store_.deleted(kind_of_family(key.family)).shared_with(WindowSet(key.span())).spans());
   return checksum(all) | 1;
 }
 
@@ -114,6 +128,7 @@ std::optional<WindowSet> Holdings::outdated_in(const SummarySite& site, Family f
   const Window first = index.labels.front().window;
   const auto held = sources_of(site, family, {first, index.labels.back().window + 1}, reads_left);
   if (held.empty()) return std::nullopt;
+  const WindowSet deleted = segment_store_.deleted(kind_of_family(family));
   WindowSet outdated;
   for (const SummaryLabel& label : index.labels) {
     const Window window = label.window;
@@ -122,7 +137,7 @@ std::optional<WindowSet> Holdings::outdated_in(const SummarySite& site, Family f
     const auto knew_of = [&](std::uint64_t sightings, WindowSpan reach) {
       return sightings == 0 || label.was_made_from({&sightings, 1}) || expired.overlaps(reach);
     };
-    if (!label.was_made_from(own.blocks) ||
+    if (!label.was_made_from(own.blocks) || (site.predates_a_wipe(label) && !deleted.contains(window)) ||
         (!own.blocks.empty() && !label.was_made_from(site.prints_for(family, window, label.has_refusals))) ||
         !knew_of(own.earlier_sightings, {window - site.sightings_before, window + 1}) ||
         !knew_of(own.later_sightings, {window, window + site.sightings_after + 1}))

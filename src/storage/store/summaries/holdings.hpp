@@ -6,9 +6,18 @@
 
 namespace meridian::store {
 
+inline Kind kind_of_family(Family family) {
+  return family.is_of_estimates() ? Kind::estimates : Kind::frames;
+}
+
 // A site, and what one store's summaries need of it.
 struct SummarySite {
-  SummarySite(site::SitePtr its_site, NodeId store);
+  SummarySite(site::SitePtr its_site, NodeId store, WindowSet its_wiped);
+
+  // A store that holds nothing of a window vouches for any summary. So once three disks have been lost
+  // together, each is made again, which shows whether its items are still there.
+  [[nodiscard]] bool predates_a_wipe(const SummaryLabel& label) const;
+  [[nodiscard]] std::uint64_t print_of_wipe() const;
 
   // What a summary of that window must have been made from, besides blocks.
   [[nodiscard]] std::vector<std::uint64_t> prints_for(Family family, Window window, bool has_refusals) const;
@@ -18,6 +27,7 @@ struct SummarySite {
     return label.table.buckets > 0 && !label.was_made_from(prints_for(family, label.window, false));
   }
 
+  WindowSet wiped;  // The windows from before such a loss.
   site::SitePtr site;
   std::map<Family, archive::FamilyHome> homes;  // Of the families whose blocks it may hold.
   archive::Basis basis;

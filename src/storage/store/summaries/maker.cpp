@@ -52,6 +52,7 @@ std::map<Window, SummaryMaker::Held> SummaryMaker::ask_holdings(WindowSpan span,
         throw Malformed("a store's holdings make no sense");
       const archive::SummarySources& sources = reply.sources[window - span.from];
       std::ranges::copy(sources.blocks, std::back_inserter(held.blocks));
+      held.blocks_by_store.push_back(sources.blocks);
       for (const std::uint64_t print : {sources.earlier_sightings, sources.later_sightings}) {
         if (print != 0) held.sightings.push_back(print);
       }
@@ -65,9 +66,23 @@ std::map<Window, SummaryMaker::Held> SummaryMaker::ask_holdings(WindowSpan span,
 }
 
 bool SummaryMaker::is_judged_alike(const SummaryLabel* label, const Held& held) const {
-  return label != nullptr && label->was_made_from(held.sightings) &&
+  return label != nullptr && !site_.predates_a_wipe(*label) && label->was_made_from(held.sightings) &&
          (held.blocks.empty() ||
           label->was_made_from(site_.prints_for(family_, label->window, label->has_refusals)));
+}
+
+bool SummaryMaker::is_current(Window window) const {
+  const auto page = currency_.pages.find(archive::page_start(window));
+  return page != currency_.pages.end() && page->second.current.contains(window);
+}
+
+// A summary that is made from a deleted window is doubted for good. While fewer than three stores hold more
+// than the present one has, the rest may yet vouch for that.
+bool SummaryMaker::awaits_vouchers(const SummaryLabel* label, const Held& held) const {
+  const auto is_more = [&](const auto& blocks) { return !label->was_made_from(blocks); };
+  return label != nullptr && !label->is_doubted && currency_.expired.contains(label->window) &&
+         !is_current(label->window) &&
+         std::cmp_less(std::ranges::count_if(held.blocks_by_store, is_more), archive::copies);
 }
 
 bool SummaryMaker::make_some(WindowSpan span, Window count_max) {
@@ -76,8 +91,8 @@ bool SummaryMaker::make_some(WindowSpan span, Window count_max) {
   for (const auto& [window, held] : ask_holdings(span, false)) {
     const SummaryLabel* before = index_->find(window);
     const bool awaits_sightings = !held.sightings.empty() && window + site_.sightings_after >= sealed_until_;
-    if (!awaits_sightings && (!is_judged_alike(before, held) || !before->was_made_from(held.blocks)))
-      news.add({window, window + 1});
+    if (awaits_sightings || awaits_vouchers(before, held)) continue;
+    if (!is_judged_alike(before, held) || !before->was_made_from(held.blocks)) news.add({window, window + 1});
   }
   return std::ranges::any_of(news.spans(), [&](WindowSpan some) {
     return make({some.from, std::min(some.until, some.from + count_max)});
@@ -103,15 +118,16 @@ bool SummaryMaker::make(WindowSpan span) {
   }
   if (!are_lasting) return false;
 
-  const auto page = currency_.pages.find(key.page);
   std::vector<LabelledTable> made;
   for (const auto& [window, held] : holdings) {
     const SummaryLabel* earlier = index_->find(window);
     const bool is_expired = currency_.expired.contains(window);
+    // It was deleted during this round, so the next must ask who vouches.
+    if (!is_expired && earlier != nullptr && completeness.doubts.contains(Completeness::deleted))
+      return false;
     const bool is_misjudged = is_expired && earlier != nullptr && site_.judges_otherwise(family_, *earlier);
     // Three stores vouch for it, so what another has left of it was never saved, and may go too.
-    if (is_expired && earlier != nullptr && page != currency_.pages.end() &&
-        page->second.current.contains(window)) {
+    if (is_expired && earlier != nullptr && is_current(window)) {
       made.push_back(label(window, before[window], held, earlier->is_doubted || is_misjudged));
       continue;
     }
@@ -141,6 +157,11 @@ SummaryMaker::Read SummaryMaker::read(WindowSpan span, const std::map<Window, He
     read.sheets[window][subject].append(part, site.settings.rate);
   };
   if (family_.is_of_estimates()) {
+    // What was deleted before a cell was added was none of its own.
+    const auto has_cell = [&](const grid::Model& model) { return family_.cell() <= model.cells.count(); };
+    if (std::ranges::all_of(holdings, [](const auto& one) { return one.second.blocks.empty(); }) &&
+        !site.any_model_between(range.from, range.until, has_cell))
+      return read;
     read.completeness = archive::summarize_estimates(reader_, range, family_.cell(), {}, {}, visit);
     return read;
   }
@@ -193,6 +214,7 @@ LabelledTable SummaryMaker::label(Window window, const archive::Sheet& sheet, co
   for (const auto& prints :
        {held.blocks, held.sightings, site_.prints_for(family_, window, label.has_refusals)})
     sources.insert(prints.begin(), prints.end());
+  if (site_.wiped.contains(window)) sources.insert(site_.print_of_wipe());
   label.sources.assign(sources.begin(), sources.end());
   const archive::Edition last = earlier != nullptr ? earlier->edition : archive::Edition{};
   label.edition = {std::max(label.edition.items, last.items), last.number + 1};

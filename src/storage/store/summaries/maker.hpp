@@ -22,6 +22,7 @@ class SummaryMaker {
   // What the stores hold between them.
   struct Held {
     std::vector<std::uint64_t> blocks, sightings;
+    std::vector<std::vector<std::uint64_t>> blocks_by_store;
     std::map<StationId, std::uint64_t> stations;
   };
   struct Read {
@@ -31,6 +32,8 @@ class SummaryMaker {
 
   std::map<Window, Held> ask_holdings(WindowSpan span, bool with_stations);
   [[nodiscard]] bool is_judged_alike(const SummaryLabel* label, const Held& held) const;
+  [[nodiscard]] bool is_current(Window window) const;
+  [[nodiscard]] bool awaits_vouchers(const SummaryLabel* label, const Held& held) const;
   bool make(WindowSpan span);
   Read read(WindowSpan span, const std::map<Window, Held>& holdings,
             std::map<Window, archive::Sheet>& before);

@@ -5,10 +5,6 @@
 
 namespace meridian::store {
 
-inline Kind kind_of_family(Family family) {
-  return family.is_of_estimates() ? Kind::estimates : Kind::frames;
-}
-
 // Later windows may still get live items, and have no summary yet.
 Window sealed_before(const site::Site& site, Family family, Instant now);
 

@@ -37,8 +37,9 @@ Summaries::Summaries(node::Host& host, const site::SitePtr& site, SegmentStore& 
 }
 
 const SummarySitePtr& Summaries::summary_site() {
-  if (summary_site_ && summary_site_->site == site_) return summary_site_;
-  summary_site_ = std::make_shared<const SummarySite>(site_, host_.self());
+  if (summary_site_ && summary_site_->site == site_ && summary_site_->wiped.spans() == wiped_.spans())
+    return summary_site_;
+  summary_site_ = std::make_shared<const SummarySite>(site_, host_.self(), wiped_);
   const std::map<Family, bool> before = std::exchange(duties_, {});
   for (const auto& [family, home] : summary_site_->homes)
     duties_[family] = std::ranges::count(home.keepers, host_.self()) > 0;
@@ -179,7 +180,8 @@ void Summaries::widen_changes(bool with_empty_pages) {
     }
   }
   const std::uint64_t basis =
-      archive::basis_print(summary_site()->basis, {.spans = {{0, archive::window_end}}});
+      archive::basis_print(summary_site()->basis, {.spans = {{0, archive::window_end}}}) +
+      (wiped_.empty() ? 0 : summary_site()->print_of_wipe());
   if (std::exchange(basis_of_rounds_, basis) != basis) changed_pages_ = pages_ever_named_;
 }
 

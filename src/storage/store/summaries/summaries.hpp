@@ -18,6 +18,7 @@ class Summaries {
   void on_link_up(NodeId store) { untold_.insert(store); }
   void on_link_down(NodeId store);
   void on_changes(NodeId store, const ChangedPages& changes);
+  void on_wipe(WindowSet windows) { wiped_ = std::move(windows); }  // As SummarySite::wiped.
   Errands& errands() { return errands_; }
   SummaryFiles& files() { return files_; }
   Holdings& holdings() { return holdings_; }
@@ -53,6 +54,7 @@ class Summaries {
   node::Worker& worker_;
 
   SummarySitePtr summary_site_;
+  WindowSet wiped_;
   std::map<Family, bool> duties_;           // Whether it keeps the tables too.
   std::map<Family, WindowSet> summarized_;  // As of the last round.
   std::set<NodeId> untold_, told_, heard_;
