@@ -180,6 +180,29 @@ TEST_F(Summaries, DamageToWhatIsDeletedAnywayIsNoLoss) {
             0);
 }
 
+// Its own deletions lag by the time for which it was off.
+TEST_F(Summaries, DamageToWhatOnlyTheOthersHaveDeletedIsNoLoss) {
+  keep(200s, 0s, {});
+  await_summaries();
+  rig.flow(15s, 60);
+  SimulatedHost* late =
+      *std::ranges::find(rig.stores, rig.site->shards[of_station_3.number].stores[0], &SimulatedHost::self);
+  late->shut_down();
+  for (const std::string& name : Rig::segments_of(late)) {
+    const auto id = store::SegmentId::parse(name).value();
+    const auto file = late->disk().open(name);
+    if (const auto entry = store::read_index(*file, id).value().find(3); entry && id.window == window_of(dip))
+      file->write_at(entry->offset, Bytes(entry->size));
+  }
+  rig.flow(200s, 60);
+  late->start();
+  for (int second = 0; second < 40; ++second) {
+    rig.flow(1s, 60);
+    ASSERT_EQ(Rig::status(late)["lost_windows"], 0) << second;
+  }
+  EXPECT_EQ(Rig::status(late)["damaged_blocks"], 0);
+}
+
 TEST_F(Summaries, AnEventKeepsItsSpanForAsLongAsTheyLast) {
   SimulatedHost& gateway = rig.add_client({Role::gateway, rig.site->nodes_with(Role::gateway).front()});
   gateway.start();

@@ -1,6 +1,7 @@
 #include "store/repair/repair.hpp"
 
 #include "base/log.hpp"
+#include "site/retention.hpp"
 
 namespace meridian::store {
 namespace {
@@ -337,7 +338,22 @@ void Repair::next_difference(Instant now) {
       if (!reply.windows.empty()) listings.emplace(store, std::move(reply.windows.front()));
     }
     plan_fetches(when, listings);
-    fetch_round(when);
+    const bool may_miss_a_kind = site::RetentionTimes(site_->settings).summaries_outlast_any();
+    may_miss_a_kind && !pass_->differences.front().evidence.listings.empty()
+        ? ask_if_deleted(when, Kind::frames)
+        : fetch_round(when);
+  });
+}
+
+// A store that has been away deletes later than the others. That they lack its damaged block is then no loss.
+void Repair::ask_if_deleted(Instant now, Kind kind) {
+  const Slot first = archive::first_slot_of(pass_->differences.front().window);
+  const archive::ListBlocks request{
+      0, {first, first + 1}, kind == Kind::frames, kind == Kind::estimates, true};
+  ask_present<archive::Listing>(now, request, [this, kind](Instant when, auto& replies) {
+    pass_->differences.front().evidence.is_deleted[kind] =
+        std::ranges::any_of(replies, [](const auto& reply) { return reply.second.expired; });
+    kind == Kind::frames ? ask_if_deleted(when, Kind::estimates) : fetch_round(when);
   });
 }
 

@@ -148,6 +148,7 @@ class Repair {
   void find_crowded();
   [[nodiscard]] bool can_relieve(std::size_t shard, const Summaries& summaries) const;
   void relieve(Window window, const Summaries& summaries);
+  void ask_if_deleted(Instant now, Kind kind);
   void ask_to_seal(Instant now);
   void look_out(Instant now);
   void outline(Instant now);

@@ -44,6 +44,7 @@ struct Evidence {
   bool covers_all_saved = false;        // In all this store's shards, if no loss comes to light.
   // For those shards: damage up to this count stood while two other holders had lost their copies too.
   std::map<std::size_t, std::uint64_t> third_fault_through{};
+  ByKind<bool> is_deleted{};  // By some store's retention.
 };
 
 // The sealed part of one store: its segments, by window. All calls block on the disk, so they are made on

@@ -148,6 +148,7 @@ bool SegmentStore::is_lost(Window window, const Shelved& shelved, const Damage& 
     return known.number <= evidence.third_fault_through.at(shard);
   };
   if (const std::optional<IndexEntry>& lost = known.block) {
+    if (evidence.is_deleted[kind_of_stream(lost->stream)]) return false;
     const std::size_t shard = archive::shard_of({window, lost->stream}, *shards_.load());
     // Where this run would have seen two other faults, all that was saved has a sound copy. The block may
     // have been larger by items that never were.
