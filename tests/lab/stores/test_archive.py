@@ -118,6 +118,21 @@ def test_a_hold_that_no_node_can_read_still_keeps_its_span(lab):
     assert files[0].name in told
 
 
+def test_files_that_cannot_be_read_are_not_written_anew(lab):
+    site = lab.wired()
+    files = [site.data_folder("store-1") / "intents"]
+    files += [site.data_folder(one) / name
+              for one in site.role("gateway") for name in ("incidents", "logbook")]
+    for file in files:
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.symlink_to(file.name)  # It can be replaced, but not opened.
+    site.begin().run("retention", 3600)
+    site.kill(*site.role("store"))
+    site.meters[1].silent = True
+    time.sleep(15)
+    assert [file for file in files if not file.is_symlink()] == []
+
+
 def test_doctor_promises_no_pause_of_retention_during_an_upgrade(lab):
     site = lab.wired()
     site.set_format(4)
