@@ -195,9 +195,12 @@ TEST_F(Summaries, DamageToWhatOnlyTheOthersHaveDeletedIsNoLoss) {
       file->write_at(entry->offset, Bytes(entry->size));
   }
   rig.flow(200s, 60);
+  ASSERT_EQ(frames_and_estimates().first, -1);
   late->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  rig.read_all();
   for (int second = 0; second < 40; ++second) {
-    rig.flow(1s, 60);
+    rig.world.run_for(1s);
     ASSERT_EQ(Rig::status(late)["lost_windows"], 0) << second;
   }
   EXPECT_EQ(Rig::status(late)["damaged_blocks"], 0);
