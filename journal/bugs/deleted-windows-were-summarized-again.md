@@ -8,6 +8,8 @@
 
 **Fix.** A sound summary of a deleted window is made again only if three stores hold more than it has. Otherwise the maker waits for the others to vouch. It doesn't read a cell's estimates for a time at which no model had that cell and no store has any.
 
-**Tests.** `test_a_store_that_returns_after_a_deletion_spoils_no_summary`. The new cell has no test in the repository.
+**What failed.** The new cell is right now, but the returning store is not. The tester's case still shows the bug, and so does a simulated store that wakes from a long pause and reaches only two others. Perhaps repair copies its leftovers to two others, so that three hold more. That wasn't traced.
+
+**Tests.** Neither part has a test in the repository. One on real processes took too long.
 
 **Cost.** The returning store keeps its leftovers until three others vouch.

@@ -9,7 +9,7 @@ from harness import read_rows, wait_for, write_rows
 from http_client import Api
 from lab import let_pass, promise, rows_of, soon
 from meridian import Archive, Site
-from shelves import RATE, WINDOW, saved_span, sealed_window
+from shelves import RATE, saved_span, sealed_window
 
 
 def present(site, *span):
