@@ -3,18 +3,22 @@
 from __future__ import annotations
 
 import json
+import logging
 import time
 from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime, timedelta
-from typing import Any
+from typing import Any, BinaryIO
 
 from .gateways import Gateways, Incomplete, span_query
 from .site import Site
 
 Event = dict[str, Any]
 
-# An event can be told to have ended this long after it did.
-LATE_NEWS = timedelta(minutes=2)
+# An event can wait this long on a gateway's disk, and still be followed. A gateway's own list spans a day.
+LATE_NEWS = timedelta(hours=23)
+SEARCH_INTERVAL_S = 5
+
+log = logging.getLogger("meridian.events")
 
 
 class EventList(list[Event]):
@@ -29,6 +33,29 @@ class EventList(list[Event]):
         if gaps:
             self.doubts.append(f"no gateway watched the whole grid from {gaps[0]['from']} to {gaps[0]['to']}"
                                + (f", nor in {len(gaps) - 1} later spans" if len(gaps) > 1 else ""))
+
+
+class Place:
+    """How far a follower has come: what it has had of each event that hadn't ended before `start`."""
+
+    def __init__(self, start: datetime) -> None:
+        self.start = start
+        self.seen: dict[str, Event] = {}
+
+    def is_news(self, event: Event) -> bool:
+        """Another gateway may be a moment behind."""
+        if (old := self.seen.get(event["id"])) is None:
+            return not _ended_before(event, self.start)
+        return event["updated"] > old["updated"] or any(
+            name in event and name not in old for name in ("ended", "acknowledged"))
+
+    def note(self, event: Event) -> None:
+        self.seen[event["id"]] = {name: event[name] for name in ("id", "updated", "ended", "acknowledged")
+                                  if name in event}
+
+    def advance(self, start: datetime) -> None:
+        self.start = start
+        self.seen = {name: event for name, event in self.seen.items() if not _ended_before(event, start)}
 
 
 class Events:
@@ -51,38 +78,49 @@ class Events:
             raise Incomplete("; ".join(found.doubts))
         return found
 
-    def follow(self, start: datetime | None = None, interval_s: float = 0.5) -> Iterator[Event]:
+    def follow(self, start: datetime | Place | None = None, interval_s: float = 0.5) -> Iterator[Event]:
         """Each event that goes on at `start` or later, and again whenever it changes or is acknowledged.
 
         It raises Incomplete if no gateway answers.
         """
-        start = start or datetime.now(UTC)
-        whole_until, seen = start, dict[str, Event]()
+        place = start if isinstance(start, Place) else Place(start or datetime.now(UTC))
+        was_complete, next_search = True, time.monotonic()
         while True:
-            now, since = datetime.now(UTC), max(start, whole_until - LATE_NEWS)
-            answer = self._ask()
+            now, answer = datetime.now(UTC), self._ask()
             is_watched = answer["watching"]
-            if answer["more"] or now - since > timedelta(hours=23):
-                answer = self._ask(**span_query(since, now + LATE_NEWS))
-            events = [event for event in answer["events"] if not _ended_before(event, since)]
-            yield from sorted((event for event in events if _is_news(event, seen.get(event["id"]))),
-                              key=lambda event: str(event["raised"]))
-            seen |= {event["id"]: event for event in events if _is_news(event, seen.get(event["id"]))}
-            seen = {name: event for name, event in seen.items() if not _ended_before(event, since)}
+            has_all = not answer["more"] and now - place.start < LATE_NEWS + timedelta(minutes=30)
+            if not has_all and time.monotonic() >= next_search:
+                answer, has_all = self._ask(**span_query(place.start, now + LATE_NEWS)), True
+                next_search = time.monotonic() + SEARCH_INTERVAL_S
+            if was_complete and not answer["complete"]:
+                log.warning("events may come late: %s", "; ".join(answer["doubts"]))
+            was_complete = answer["complete"]
+            for event in sorted(filter(place.is_news, answer["events"]), key=lambda one: str(one["raised"])):
+                yield event
+                place.note(event)
             # After an outage, a gateway logs the events that it kept before it says that it watches.
-            if answer["complete"] and is_watched:
-                whole_until = now
+            is_behind = now - place.start > LATE_NEWS + timedelta(minutes=10)
+            if has_all and was_complete and is_watched and is_behind:
+                place.advance(now - LATE_NEWS)
             time.sleep(interval_s)
 
     def _ask(self, **query: str) -> Any:
-        return json.loads(self._gateways.get("events", query))
+        """The first answer that is complete, or else the one with the most events."""
+        answers = []
+
+        def insist(body: BinaryIO) -> Any:
+            answers.append(json.load(body))
+            if not answers[-1]["complete"]:
+                raise Incomplete("; ".join(answers[-1]["doubts"]))
+            return answers[-1]
+
+        try:
+            return self._gateways.read("events", query, insist)
+        except Incomplete:
+            if not answers:
+                raise
+            return max(answers, key=lambda answer: len(answer["events"]))
 
 
 def _ended_before(event: Event, moment: datetime) -> bool:
     return "ended" in event and datetime.fromisoformat(event["updated"]) < moment
-
-
-def _is_news(event: Event, old: Event | None) -> bool:
-    """Another gateway may be a moment behind."""
-    return old is None or any(("ended" in event and "ended" not in old, event["updated"] > old["updated"],
-                               "acknowledged" in event and "acknowledged" not in old))

@@ -1,0 +1,67 @@
+"""The webhook's secrets and its place, without a site."""
+
+import sys
+import threading
+from datetime import UTC, datetime, timedelta
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+from harness import ROOT
+
+sys.path.insert(0, str(ROOT / "python"))
+from meridian import Events, webhook  # noqa: E402
+
+
+class Scripted(Events):
+    def __init__(self, *lists):
+        answers = iter(lists)
+        self._ask = lambda: {"events": next(answers), "watching": True, "complete": True, "more": 0}
+
+
+def fault(name, minutes_ago):
+    time = datetime.now(UTC) - timedelta(minutes=minutes_ago)
+    return {"id": name} | dict.fromkeys(("raised", "updated", "ended"), time.isoformat())
+
+
+def test_a_follower_gets_an_event_that_is_saved_long_after_later_ones():
+    late, prompt = fault("late", 50), fault("prompt", 0)
+    news = Scripted([prompt], [prompt, late]).follow(datetime.now(UTC) - timedelta(hours=1), interval_s=0)
+    assert [next(news), next(news)] == [prompt, late]
+
+
+def test_the_webhook_finds_such_an_event_after_a_restart_and_repeats_no_other(tmp_path):
+    late, prompt, last = fault("late", 50), fault("prompt", 1), fault("last", 0)
+    (state := tmp_path / "state").write_text(f"{(datetime.now(UTC) - timedelta(hours=1)).isoformat()}\n")
+    news = Scripted([prompt, last]).follow(webhook.SavedPlace(state))
+    assert [next(news), next(news)] == [prompt, last]  # It dies as it delivers the last.
+    state.write_text(state.read_text() + '{"id": "la')
+    news = Scripted([last, prompt, late, fault("earlier", 70)]).follow(webhook.SavedPlace(state))
+    assert [next(news), next(news)] == [late, last]
+
+
+@pytest.mark.parametrize("url, authorization", [
+    ("http://127.0.0.1:sesame/", ""), ("http://127.0.0.1/open sesame", ""), ("sesame://127.0.0.1/", ""),
+    ("http://127.0.0.1/", "Bearer sesame\nmore"), ("http://a:sesame@127.0.0.1/", "Bearer sesame")])
+def test_unusable_settings_are_refused_without_being_shown(url, authorization):
+    with pytest.raises(ValueError) as refusal:
+        webhook.Receiver(url, authorization)
+    assert "sesame" not in str(refusal.value)
+
+
+def test_a_password_in_the_url_is_sent_and_never_logged(caplog, monkeypatch):
+    got = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            got.append(self.headers["Authorization"])
+            self.send_response(200 if len(got) > 1 else 401, "sesame is wrong")
+            self.end_headers()
+
+    monkeypatch.setenv("no_proxy", "127.0.0.1")
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        webhook.Receiver(f"http://grid:sesame@127.0.0.1:{server.server_port}/", "").deliver({"id": "one"})
+        server.shutdown()
+    assert got == 2 * ["Basic Z3JpZDpzZXNhbWU="]
+    assert "401" in caplog.text and "sesame" not in caplog.text
