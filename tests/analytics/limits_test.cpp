@@ -85,6 +85,31 @@ TEST(Limits, ANewTableKeepsTheAlarmsOfUnchangedLimits) {
   for (const auto& [id, event] : ring.told) EXPECT_EQ(event.ended.has_value(), event.limit == "gone");
 }
 
+TEST(Limits, AWholeTurnBetweenTwoSignedTicksIsNotConfirmed) {
+  const auto evidence_with = [](int period) {
+    return only(events_in(
+                    20,
+                    [period](Ring::Moment& moment) {
+                      const bool is_signed = std::lround(moment.time_s * 15) % period == 0;
+                      moment.statuses.fill(is_signed ? estimation::BusStatus::anchored
+                                                     : estimation::BusStatus::checked);
+                      moment.turns_rad.fill(turn_rad * (15.0 / 7 - 0.02) * moment.time_s);
+                    },
+                    "kind\n", 15))
+        .evidence;
+  };
+  EXPECT_EQ(evidence_with(7), Evidence::unconfirmed);
+  EXPECT_EQ(evidence_with(1), Evidence::confirmed);
+}
+
+TEST(Limits, ABusThatIsSwitchedOffHasNoFrequency) {
+  for (const Event& event : events_in(10, [](Ring::Moment& moment) {
+         moment.vm_pu[1] = 0.001;
+         moment.turns_rad[1] = turn_rad * 3 * moment.time_s;
+       }))
+    EXPECT_EQ(event.limit, "default voltage");
+}
+
 TEST(AlarmTable, NamesTheLineAndTheMistake) {
   const Ring ring;
   for (const auto& [row, cause] : {std::pair("volts,10,,0.9,,", "kind is"),

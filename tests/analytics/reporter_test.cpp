@@ -120,6 +120,64 @@ TEST(Reporter, TwoAlarmsThatShareABusBothOutlastARestart) {
     EXPECT_NEAR(seconds_at(event.ended.value_or(ring_start)), 34, 0.3);
 }
 
+TEST(Reporter, ABusThatCameBackBeforeARestartKeepsNoAlarmOpen) {
+  const auto script = [](Ring::Moment& moment) {
+    if (moment.time_s < 30) moment.vm_pu[1] = 0.88;
+    if (moment.time_s < 8) moment.vm_pu[3] = 0.88;
+    if (moment.time_s > 18) moment.statuses[3] = estimation::BusStatus::unobservable;
+  };
+  Ring ring;
+  alarms::Reporter first(0), second(0);
+  ring.play(first, 0, 20, script);
+  second.on_logged(*alarms::event_in(alarms::entry_of(ring.told.begin()->second)));
+  ring.play(second, 22, 40, script);
+  ASSERT_EQ(ring.told.size(), 1U);
+  EXPECT_NEAR(seconds_at(ring.told.begin()->second.ended.value_or(ring_start)), 35, 0.3);
+}
+
+TEST(Reporter, AGatewayThatLacksTheNewestLimitsEndsNoneOfTheirAlarms) {
+  AlarmTable table("name,kind,bus,low\nLow,voltage,20,0.95\n", "", nullptr);
+  table.edition = 1;
+  const auto sag = [](Ring::Moment& moment) { moment.vm_pu[1] = moment.time_s < 12 ? 0.94 : 1; };
+  Ring ring;
+  alarms::Reporter first(0), second(0);
+  first.detectors().set_table(table);
+  ring.play(first, 0, 4, sag);
+  second.on_logged(*alarms::event_in(alarms::entry_of(ring.told.begin()->second)));
+  ring.play(second, 5, 8, sag);
+  second.detectors().set_table(table);
+  ring.play(second, 8, 15, sag);
+  ASSERT_EQ(ring.told.size(), 1U);
+  EXPECT_NEAR(seconds_at(ring.told.begin()->second.ended.value_or(ring_start)), 13, 0.3);
+}
+
+TEST(Reporter, AnIslandKeepsItsFrequencyWhenItRejoins) {
+  std::vector<Event> events = events_in(30, [](Ring::Moment& moment) {
+    // The estimate sees its branches close a little after they have.
+    if (moment.time_s >= 2 && moment.time_s < 13) moment.findings = {branch_is(1), branch_is(3)};
+    if (moment.time_s >= 2 && moment.time_s < 10)
+      moment.turns_rad[2] = moment.turns_rad[3] = turn_rad * 0.3 * (moment.time_s - 2);
+  });
+  std::erase_if(events, [](const Event& event) { return event.kind != Kind::island; });
+  EXPECT_NEAR(only(events).hz, 60.32, 0.02);
+}
+
+TEST(Reporter, AnAlarmCostsNoMoreInAFloodOfThem) {
+  const auto cost_of_each = [](std::size_t count) {
+    std::string table = "name,kind,bus,high\n";
+    for (std::size_t row = 0; row < count; ++row) table += fmt::format("{},voltage,20,0.5\n", row);
+    Ring ring;
+    alarms::Reporter first(0), second(1);
+    first.detectors().set_table({table, "", nullptr});
+    const std::clock_t start = std::clock();
+    ring.play(first, 0, 1.5, [](Ring::Moment&) {}, 15);
+    for (const auto& [id, event] : ring.told) second.on_logged(event);
+    EXPECT_EQ(ring.told.size(), count);
+    return static_cast<double>(std::clock() - start) / static_cast<double>(count);
+  };
+  EXPECT_LT(cost_of_each(AlarmTable::rows_max), 10 * cost_of_each(200));
+}
+
 TEST(Reporter, ATripThatOutlastsItsIslandIsToldAfterATakeover) {
   const auto part_and_rejoin = [](Ring::Moment& moment) {
     if (moment.time_s >= 2) moment.findings = {branch_is(1)};

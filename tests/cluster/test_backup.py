@@ -216,6 +216,13 @@ def test_a_backup_has_summaries_and_keeps_expired_frames_until_it_is_pruned(make
     wait_for(lambda: cluster.run("export", *times, check=False).stdout.count("\n") == 1, "the frames to go")
     summary, history = cluster.run(*trend).stdout, cluster.run("history", *times, "--buses", 1).stdout
     wait_for(lambda: now().timestamp() > (window + 2) * 512 / 120 + 16, "the estimators' account")
+
+    def unwatched():
+        """Only the logbook knows."""
+        lines = cluster.run("events", *at_first, check=False).stderr.splitlines()
+        return [line for line in lines if "no record" in line]
+
+    gaps = unwatched()
     cluster.run("backup", tmp_path / "whole")
 
     # What all five stores lose, the backup keeps.
@@ -235,6 +242,7 @@ def test_a_backup_has_summaries_and_keeps_expired_frames_until_it_is_pruned(make
         cluster.up()
         wait_caught_up(cluster)
         assert "Too fast" in cluster.run("alarms").stdout
+        assert unwatched() == gaps
         assert cluster.run(*trend).stdout == summary
         for command in "trend", "completeness":
             with_a_gap = cluster.run(command, *at_first, check=False)

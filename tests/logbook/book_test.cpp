@@ -37,6 +37,19 @@ TEST(Book, PagesHaveEachEntryOfTheSpanOnce) {
   EXPECT_EQ(count, 2001U);
 }
 
+TEST(Book, NotesOfDutyPushOutNoEvent) {
+  Book book(20'000);
+  book.merge(event_at(1));
+  for (int second = 2; second < 1000; ++second) {
+    Entry note = event_at(second);
+    note.topic = Topic::duty;
+    book.merge(note);
+  }
+  EXPECT_LE(book.bytes(), 20'000U);
+  EXPECT_NE(book.find(event_at(1).key()), nullptr);
+  EXPECT_EQ(book.find({Topic::dropped, ""}), nullptr);
+}
+
 TEST(Book, AFloodDropsNeitherOpenNorPreciousEntriesAndIsNoted) {
   Book book(20'000);
   Entry precious = event_at(2);

@@ -26,13 +26,14 @@ class UnreadableLogbook : public ::testing::Test {
  protected:
   void SetUp() override {
     user.start();
-    for (const SimulatedHost* store : rig.stores) user.dial(store->peer());
+    gateway.start();
+    gateway.dial(rig.stores[0]->peer());
     rig.world.run_for(1s);
-    user.send(rig.stores[0]->peer(), logbook::Put{1, logbook::Entry{.topic = logbook::Topic::limits}});
+    gateway.send(rig.stores[0]->peer(), logbook::Put{1, logbook::Entry{.topic = logbook::Topic::event}});
     rig.world.run_for(2s);
   }
 
-  // How many say that they have caught up. Each of those must have the limits.
+  // How many say that they have caught up. Each of those must have the event.
   int count_vouching() {
     int count = 0;
     for (const SimulatedHost* store : rig.stores) {
@@ -51,6 +52,7 @@ class UnreadableLogbook : public ::testing::Test {
 
   Rig rig;
   SimulatedHost& user = rig.add_client({Role::operator_, 1000});
+  SimulatedHost& gateway = rig.add_client({Role::gateway, rig.site->nodes_with(Role::gateway).front()});
 };
 
 TEST_F(UnreadableLogbook, OnEveryStoreIsNeitherReplacedNorTakenForEmpty) {

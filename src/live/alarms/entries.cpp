@@ -3,6 +3,7 @@
 #include <bitset>
 #include <ranges>
 
+#include "site/history/history.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::alarms {
@@ -13,9 +14,9 @@ using logbook::Topic;
 constexpr int kind_count = static_cast<int>(analytics::Kind::oscillation) + 1;
 
 // A later release may add fields at the end.
-std::string body_of(const auto& record) {
+std::string text_of(const auto&... records) {
   Bytes bytes;
-  Writer{bytes}(record);
+  Writer{bytes}(records...);
   return std::string(as_text(bytes));
 }
 
@@ -58,11 +59,11 @@ std::vector<logbook::Span> gaps_between(std::vector<logbook::Span> watched, logb
   std::vector<logbook::Span> gaps;
   Instant reached = span.from;
   for (const logbook::Span& one : watched) {
+    if (one.until <= one.from) continue;
     if (one.from > reached) gaps.push_back({reached, one.from});
     reached = std::max(reached, one.until);
   }
-  if (reached < span.until && now - reached > watch_noted_within)
-    gaps.push_back({reached, std::min(span.until, now)});
+  if (reached < span.until && reached < now) gaps.push_back({reached, std::min(span.until, now)});
   return gaps;
 }
 
@@ -76,24 +77,42 @@ logbook::Entry entry_of(const Event& event) {
           event.ended.has_value(),
           event.updated,
           event.evidence == analytics::Evidence::confirmed,
-          body_of(event)};
+          event.kind == analytics::Kind::limit ? text_of(event, event.progress) : text_of(event)};
 }
 
 std::optional<Event> event_in(const logbook::Entry& entry) {
-  std::optional<Event> event = entry.topic == Topic::event ? record_in<Event>(entry) : std::nullopt;
-  return event && is_understood(*event) ? event : std::nullopt;
+  if (entry.topic != Topic::event) return std::nullopt;
+  try {
+    Reader reader(as_bytes(entry.body));
+    auto event = reader.read<Event>();
+    if (!reader.done()) reader(event.progress);
+    return is_understood(event) ? std::optional(std::move(event)) : std::nullopt;
+  } catch (const Malformed&) {
+    return std::nullopt;
+  }
 }
 
-logbook::Entry entry_of(const StoredLimits& limits, const logbook::Book& book, Instant now) {
-  const logbook::Entry* old = book.find({Topic::limits, ""});
-  return {.topic = Topic::limits,
-          .updated = old != nullptr ? std::max(now, old->updated + 1us) : now,
-          .body = body_of(limits)};
-}
-
-std::optional<StoredLimits> limits_in(const logbook::Book& book) {
+std::optional<StoredLimits> limits_in(const site::Site& site, const logbook::Book& book) {
+  if (const site::ChangePtr& change = site.history->limits)
+    return StoredLimits{change->by.user, change->all<site::SetLimits>().back().table, change->by.sequence};
   const logbook::Entry* entry = book.find({Topic::limits, ""});
   return entry != nullptr ? record_in<StoredLimits>(*entry) : std::nullopt;
+}
+
+std::string body_of(std::vector<analytics::RunningDelays> delays) {
+  // The note must fit even if 70,000 buses are outside. Some of them then raise the alarm in time.
+  std::string body = text_of(delays);
+  for (; body.size() > logbook::Entry::bytes_max - 1024; body = text_of(delays)) {
+    auto& starts =
+        std::ranges::max_element(delays, {}, [](const auto& one) { return one.starts.size(); })->starts;
+    starts.size() > 1 ? starts.resize(starts.size() / 2) : delays.resize(delays.size() * 9 / 10);
+  }
+  return body;
+}
+
+std::vector<analytics::RunningDelays> delays_in(const logbook::Entry& note) {
+  using Delays = std::vector<analytics::RunningDelays>;
+  return record_in<Delays>(note).value_or(Delays{});
 }
 
 Found find_events(const logbook::Mirror& mirror, const Search& search, Instant now) {
@@ -104,7 +123,7 @@ Found find_events(const logbook::Mirror& mirror, const Search& search, Instant n
   std::vector<logbook::Span> watched;
   for (const auto& [place, entry] : mirror.book().by_place()) {
     if (!search.span.touches(entry)) continue;
-    if (entry.topic == Topic::watch) watched.push_back({entry.from, entry.until});
+    if (entry.topic == Topic::watch) watched.push_back({entry.from, entry.until - judged_after});
     if (entry.topic == Topic::dropped)
       found.doubts.push_back(
           fmt::format("events up to {} may be gone, as disks were lost or the logbook was full",
@@ -127,8 +146,14 @@ Found read_events(const site::SitePtr& site, const Credential& credential, const
   require_logbook(*site);
   if (search.span.until <= search.span.from) throw Error("the span must end after it begins");
   net::Loop loop;
-  logbook::Mirror mirror(loop, site, std::make_shared<net::Tls>(credential), search.span);
-  mirror.run_until(10s, [&] { return mirror.is_settled(); });
+  const Instant end = std::min(search.span.until, now);
+  logbook::Mirror mirror(loop, site, std::make_shared<net::Tls>(credential),
+                         {std::min(search.span.from, end - watch_noted_within),
+                          std::max(search.span.until, end + watch_noted_within)});
+  mirror.run_until(10s, [&] {
+    return mirror.is_settled() && (!mirror.is_whole() || !is_being_watched(mirror, now) ||
+                                   watched_until(mirror) >= end + judged_after);
+  });
   return find_events(mirror, search, now);
 }
 

@@ -2,7 +2,7 @@
 
 // What the logbook's entries hold.
 
-#include "analytics/event.hpp"
+#include "analytics/limits.hpp"
 #include "logbook/mirror.hpp"
 
 namespace meridian::alarms {
@@ -17,12 +17,18 @@ struct StoredLimits {
   std::string author;
   std::string table;  // alarms.csv, as it was given.
   MERIDIAN_FIELDS(author, table)
+  std::uint64_t edition = 0;  // As an AlarmTable's.
 };
 
-// It supersedes what `book` has, whatever the clocks say.
-logbook::Entry entry_of(const StoredLimits& limits, const logbook::Book& book, Instant now);
-std::optional<StoredLimits> limits_in(const logbook::Book& book);
+// Those of the site's last change of them, or else those that release 0.4 left in the logbook.
+std::optional<StoredLimits> limits_in(const site::Site& site, const logbook::Book& book);
 
+// The body of a note of duty.
+std::string body_of(std::vector<analytics::RunningDelays> delays);
+std::vector<analytics::RunningDelays> delays_in(const logbook::Entry& note);
+
+// A step is told this long after it, so the last second of a watch can hide one.
+constexpr Duration judged_after = 1100ms;
 // A gateway that watches has said so by then.
 constexpr Duration watch_noted_within = 10s;
 
@@ -38,9 +44,10 @@ struct Found {
   std::vector<std::string> doubts;       // Why some that were saved may be missing.
 };
 
-// Throws Error for an unknown kind.
+// No time after `now` is called unwatched. Throws Error for an unknown kind.
 Found find_events(const logbook::Mirror& mirror, const Search& search, Instant now);
-// The same from the stores. It blocks for up to a few seconds.
+// The same from the stores. It blocks for up to 10 s. If the span reaches the present, it waits for the
+// watching gateway to say that it has told all up to then.
 Found read_events(const site::SitePtr& site, const Credential& credential, const Search& search, Instant now);
 
 std::optional<Instant> watched_until(const logbook::Mirror& mirror);

@@ -15,6 +15,15 @@ std::string dumped(const json& value) { return value.dump(-1, ' ', false, json::
 
 }  // namespace
 
+site::ChangePtr acknowledgement_in(const site::Site& site, const Event& event) {
+  const auto& acknowledged = site.history->acknowledged_incidents;
+  auto change = acknowledged.find(acknowledgement_of(event.id).incident);
+  for (const std::string& id : event.other_ids) {
+    if (change == acknowledged.end()) change = acknowledged.find(acknowledgement_of(id).incident);
+  }
+  return change != acknowledged.end() ? change->second : nullptr;
+}
+
 json describe(const Event& event, const site::Site& site) {
   json record{{"type", "event"},
               {"id", event.id},
@@ -38,18 +47,14 @@ json describe(const Event& event, const site::Site& site) {
     if (!std::isnan(value)) record[name] = to_places(value, places);
   }
   for (const analytics::Source& source : event.sources)
-    record["sources"].push_back({{"bus", source.bus}, {"share", to_places(source.share, 3)}});
+    record["sources"].push_back(
+        {{"bus", source.bus}, {"share", to_places(source.share, 3)}, {"or_nearby", source.has_rivals}});
   for (const analytics::Swing& swing : event.shape)
     record["shape"].push_back({{"bus", swing.bus},
                                {"degrees", to_places(swing.amplitude_deg, 4)},
                                {"phase", to_places(swing.phase_deg, 0)}});
-  const auto& acknowledged = site.history->acknowledged_incidents;
-  auto change = acknowledged.find(acknowledgement_of(event.id).incident);
-  for (const std::string& id : event.other_ids) {
-    if (change == acknowledged.end()) change = acknowledged.find(acknowledgement_of(id).incident);
-  }
-  if (change != acknowledged.end()) {
-    const site::Authorship& by = change->second->by;
+  if (const site::ChangePtr change = acknowledgement_in(site, event)) {
+    const site::Authorship& by = change->by;
     record["acknowledged"] = {{"by", by.user}, {"time", format_time(by.issued)}, {"note", by.note}};
   }
   return record;

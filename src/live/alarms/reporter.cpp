@@ -2,17 +2,31 @@
 
 namespace meridian::alarms {
 
-void Reporter::on_logged(const Event& event) {
-  const auto [entry, is_new] = logged_.try_emplace(event.id, event);
-  if (entry->second.is_duplicate) return;
-  entry->second = event;
-  for (const auto& [id, other] : logged_) {
-    if (other.is_duplicate) point_to(other);
+Event& Reporter::log(const Event& event) {
+  by_limit_.emplace(event.limit, event.id);
+  return logged_[event.id] = event;
+}
+
+Reporter::Logged::iterator Reporter::find_beside(const Event& event,
+                                                 const std::function<bool(const Event&)>& fits) {
+  for (auto next = by_limit_.lower_bound({event.limit, ""});
+       next != by_limit_.end() && next->first == event.limit; ++next) {
+    if (const auto other = logged_.find(next->second); fits(other->second)) return other;
   }
+  return logged_.end();
+}
+
+void Reporter::on_logged(const Event& event) {
+  const auto [entry, is_new] = logged_.try_emplace(event.id);
+  if (entry->second.is_duplicate) return;
+  log(event);
+  find_beside(event, [this](const Event& other) {
+    if (other.is_duplicate) point_to(other);
+    return false;
+  });
   if (event.is_duplicate) return;
-  const auto twin = std::ranges::find_if(logged_, [&](const auto& other) {
-    return own_.contains(other.first) != own_.contains(event.id) && !other.second.ended &&
-           is_same(other.second, event);
+  const auto twin = find_beside(event, [&](const Event& other) {
+    return own_.contains(other.id) != own_.contains(event.id) && !other.ended && is_same(other, event);
   });
   if (!is_new || twin == logged_.end()) return detectors_.adopt(event);
 
@@ -57,20 +71,23 @@ std::vector<Event> Reporter::add(const grid::ModelPtr& model, Instant time, Cell
     }
     // Its own detectors have told apart whatever they have in hand.
     if (known == logged_.end())
-      known = std::ranges::find_if(logged_, [&](const auto& entry) {
-        return !own_.contains(entry.first) && !entry.second.is_duplicate && is_same(entry.second, event);
+      known = find_beside(event, [&](const Event& other) {
+        return !own_.contains(other.id) && !other.is_duplicate && is_same(other, event);
       });
     if (known != logged_.end() && (known->first != event.id || known->second.ended)) {
       if (!known->second.is_duplicate) detectors_.adopt(known->second);
     } else {
       own_.insert(event.id);
       event.other_ids = logged_[event.id].other_ids;
-      due.push_back(logged_[event.id] = event);
+      due.push_back(log(event));
     }
     next = held_.erase(next);
   }
+  if (time - pruned_at_ < 1s) return due;
+  pruned_at_ = time;
   std::erase_if(logged_,
                 [&](const auto& entry) { return entry.second.ended && time - entry.second.updated > 1min; });
+  std::erase_if(by_limit_, [&](const auto& key) { return !logged_.contains(key.second); });
   std::erase_if(own_, [&](const std::string& id) { return !logged_.contains(id); });
   return due;
 }

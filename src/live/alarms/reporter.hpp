@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -21,7 +22,7 @@ class Reporter {
   explicit Reporter(int rank, double model_error = analytics::usual_model_error, Team* team = nullptr)
       : delay_(rank * turn), detectors_({}, model_error, team) {}
 
-  void set_table(analytics::AlarmTable table) { detectors_.set_table(std::move(table)); }
+  analytics::Detectors& detectors() { return detectors_; }
   void set_rank(int rank) { delay_ = rank * turn; }
   void on_logged(const Event& event);  // By another gateway, or before a restart.
   // This gateway told that event before a restart, and no other may have heard of it yet.
@@ -34,12 +35,19 @@ class Reporter {
   [[nodiscard]] const std::map<std::string, Event>& logged() const { return logged_; }
 
  private:
+  using Logged = std::map<std::string, Event>;
+
+  Event& log(const Event& event);
+  // The first logged event of the same limit, or of none, that fits.
+  Logged::iterator find_beside(const Event& event, const std::function<bool(const Event&)>& fits);
   void amend(Event& event);
   void point_to(const Event& duplicate);
 
   Duration delay_;
   analytics::Detectors detectors_;
-  std::map<std::string, Event> logged_, held_;
+  Logged logged_, held_;
+  std::set<std::pair<std::string, std::string>> by_limit_;  // Each logged event's limit and id.
+  Instant pruned_at_;
   std::vector<Event> amended_;  // Still to be logged.
   std::set<std::string> own_;   // The logged ones that it has written a version of.
 };

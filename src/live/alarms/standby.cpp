@@ -4,7 +4,6 @@ namespace meridian::alarms {
 namespace {
 
 constexpr Duration lead_in = 4s;  // A step needs the second before it, and is told a second after it.
-constexpr std::ptrdiff_t unseen_least = 3;
 
 }  // namespace
 
@@ -28,7 +27,7 @@ bool Standby::is_needed() const {
     };
     return kept_.back().time - one.time > patience_ && std::ranges::none_of(notes_, covers);
   };
-  return std::ranges::count_if(kept_, is_overdue) >= unseen_least;
+  return std::ranges::any_of(kept_, is_overdue);
 }
 
 bool Standby::is_relieved(Instant now) const {

@@ -1,17 +1,21 @@
 #include "alarms/watch.hpp"
 
+#include <numeric>
+
 #include "alarms/cell_states.hpp"
 #include "alarms/entries.hpp"
 #include "alarms/outbox_file.hpp"
 #include "alarms/reporter.hpp"
 #include "alarms/standby.hpp"
 #include "gateway/node_subscription.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::alarms {
 namespace {
 
 constexpr int watching_gateways = 3;  // So that any two machines can be lost.
-constexpr Duration break_least = 1s;  // In the estimates. Across a longer one, a step can go unseen.
+// Of missing estimates: one of the detectors' ticks. A short circuit can hide in a longer hole.
+constexpr Duration hole_max = 70ms;
 constexpr Duration warm_up = 1s, note_interval = 2s;
 // Estimates a second. Thirty still show a fault of two cycles, and fifteen are one for each of the detectors'
 // ticks.
@@ -38,32 +42,41 @@ logbook::Span span_to_mirror(std::span<const logbook::Entry> left) {
   return span;
 }
 
-// Writes each unbroken run of the timestamps that it is given as one entry of the logbook, which grows.
+// Writes each run of the timestamps that it is given as one entry of the logbook, which grows.
 class RunNotes {
  public:
   RunNotes(logbook::Topic topic, std::string gateway, Duration left_out)
       : gateway_(std::move(gateway)), left_out_(left_out), run_{.topic = topic, .until = {}} {}
 
-  void add(Instant time, logbook::Mirror& mirror) {
-    if (time - run_.until > break_least) {
-      flush(mirror);
+  // `describe` gives the entry's body.
+  void add(Instant time, logbook::Mirror& mirror, const std::function<std::string()>& describe = {}) {
+    if (!std::exchange(is_open_, true)) {
       run_.name = gateway_ + " " + format_time(time);
       run_.from = time + left_out_;
     }
     // On the same beat for every topic, so that the stores sync once.
     const auto beat_of = [](Instant at) { return at.time_since_epoch() / note_interval; };
-    if (beat_of(std::exchange(run_.until, time)) != beat_of(time)) flush(mirror);
+    if (beat_of(std::exchange(run_.until, time)) == beat_of(time)) return;
+    if (describe) run_.body = describe();
+    flush(mirror);
   }
 
+  void end(logbook::Mirror& mirror) {
+    if (std::exchange(is_open_, false)) flush(mirror);
+  }
+
+  [[nodiscard]] Instant last() const { return run_.until; }
+
+ private:
   void flush(logbook::Mirror& mirror) {
     run_.updated = run_.until;
     if (run_.until > run_.from) mirror.put(run_);
   }
 
- private:
   std::string gateway_;
   Duration left_out_;  // At the start of each run.
   logbook::Entry run_;
+  bool is_open_ = false;
 };
 
 class EventMetrics {
@@ -117,7 +130,9 @@ class Watch::Duty {
   }
 
   void set_site(const site::SitePtr& site) {
+    const bool has_new_limits = site->history->limits != site_->history->limits;
     site_ = site;
+    if (has_new_limits) read_limits();
     mirror_.set_site(site);
     if (subscription_) subscription_->set_site(site);
     const std::optional<int> rank = rank_among_gateways(*site, watch_.gateway_);
@@ -154,7 +169,7 @@ class Watch::Duty {
                         .local_door = watch_.door_,
                         .from_slot = next_slot_},
         client::Handlers{.on_estimate = [this](const client::Estimate& estimate) { on_estimate(estimate); },
-                         .on_skip = [](const client::Skipped&) {},
+                         .on_skip = [this](const client::Skipped& skipped) { on_skip(skipped); },
                          .on_local_restart = [this] { restart_.start_in(0ms); }});
   }
 
@@ -170,29 +185,59 @@ class Watch::Duty {
       if (reporter_) reporter_->on_logged(*event);
     }
     read_note(entry);
-    if (entry.topic != logbook::Topic::limits || !reporter_) return;
+    if (entry.topic == logbook::Topic::duty && reporter_ && entry.until >= newest_note_) {
+      newest_note_ = entry.until;
+      reporter_->detectors().resume(delays_in(entry));
+    }
+    if (entry.topic == logbook::Topic::limits) read_limits();
+  }
+
+  void read_limits() {
+    const std::optional<StoredLimits> limits = limits_in(*site_, mirror_.book());
+    if (!reporter_ || !limits) return;
     try {
-      reporter_->set_table({limits_in(mirror_.book()).value_or(StoredLimits{}).table, "alarms.csv", nullptr});
+      analytics::AlarmTable table(limits->table, "alarms.csv", nullptr);
+      table.edition = limits->edition;
+      reporter_->detectors().set_table(std::move(table));
     } catch (const Error& error) {
       log::warn("keeps its limits, as it can't read the new ones: {}", error.what());
     }
   }
 
+  // No other gateway has that estimate either, so none needs to stand in for it.
+  void on_skip(const client::Skipped& skipped) {
+    if (reporter_ && skipped.reason == client::overloaded && !follows_a_hole(skipped.time, looked_at_))
+      note_duty(skipped.time);
+  }
+
+  [[nodiscard]] bool follows_a_hole(Instant time, const RunNotes& run) const {
+    return time - run.last() > Duration(1s) / site_->settings.rate.per_second + hole_max;
+  }
+
+  void note_duty(Instant time) {
+    looked_at_.add(time, mirror_, [this] { return body_of(reporter_->detectors().running_delays()); });
+  }
+
   void on_estimate(const client::Estimate& estimate) {
     next_slot_ = estimate.slot + 1;
     unsaved_ = static_cast<double>(mirror_.unsaved());
+    // Also while it stands in, as the gateway that relieves it may just have missed some.
+    const Slot every = std::max(site_->settings.rate.per_second / standby_rate, 1);
+    if (!reporter_ || (rank_ > 0 && estimate.slot % every < every_)) standby_.keep(estimate);
     if (reporter_) {
       look_at(estimate);
-      if (standby_.is_relieved(estimate.time)) stand_down();
+      if (standby_.is_relieved(estimate.time) && !standby_.is_needed()) stand_down();
       return;
     }
-    standby_.keep(estimate);
-    // Without the logbook it has neither the operator's limits nor the events that are open.
-    if (mirror_.has_heard() && (rank_ == 0 || standby_.is_needed())) take_over(estimate.time);
+    // Without the logbook it has none of the events that are open.
+    if (mirror_.has_heard() && mirror_.is_settled() && (rank_ == 0 || standby_.is_needed()))
+      take_over(estimate.time);
   }
 
   void take_over(Instant now) {
     reporter_.emplace(*rank_, site_->settings.model_error, &team_);
+    newest_note_ = {};
+    read_limits();
     for (const std::string& name : std::exchange(left_names_, {})) reporter_->claim(name);
     for (const auto& [place, entry] : mirror_.book().by_place()) {
       if (entry.until > now - 1min) on_entry(entry);
@@ -202,8 +247,8 @@ class Watch::Duty {
   }
 
   void stand_down() {
-    looked_at_.flush(mirror_);
-    watched_.flush(mirror_);
+    looked_at_.end(mirror_);
+    watched_.end(mirror_);
     reporter_.reset();
     resubscribe_.start_in(0ms);
   }
@@ -223,9 +268,15 @@ class Watch::Duty {
           }
         },
         &team_);
-    looked_at_.add(estimate.time, mirror_);
+    if (follows_a_hole(estimate.time, looked_at_)) looked_at_.end(mirror_);
+    note_duty(estimate.time);
     unsaved_ = static_cast<double>(mirror_.unsaved());
-    if (cells < model->cells.count()) return;
+    const bool is_all_dark = estimate.counts[static_cast<int>(estimation::BusStatus::unobservable)] ==
+                             std::reduce(estimate.counts.begin(), estimate.counts.end());
+    if (cells < model->cells.count() || is_all_dark) return;
+    const Instant since = reporter_->detectors().compares_since();
+    if (std::exchange(compares_since_, since) != since || follows_a_hole(estimate.time, watched_))
+      watched_.end(mirror_);
     watched_.add(estimate.time, mirror_);
     watched_until_ = to_seconds(estimate.time.time_since_epoch());
   }
@@ -239,6 +290,7 @@ class Watch::Duty {
   std::optional<CellStates> states_;
   RunNotes looked_at_{logbook::Topic::duty, watch_.gateway_, 0s},
       watched_{logbook::Topic::watch, watch_.gateway_, warm_up};
+  Instant newest_note_, compares_since_;
   EventMetrics metrics_{watch_.metrics_};
   node::Metric& watched_until_ =
       metrics_.gauge("watched_seconds", "The last timestamp in which it looked for events, since 1970");

@@ -45,6 +45,7 @@ struct AlarmTable {
   // one lacks stays as it was.
   void find_names_in(const grid::Network& network);
 
+  std::uint64_t edition = 0;  // A table that was set later has a greater one.
   std::vector<Limit> limits;
   std::optional<double> loss_least_mw;  // By default 1% of the case's load, from 10 to 100 MW.
   double oscillation_least_mw = 20;     // Peak to peak, of MW or Mvar on any branch whose current is read.

@@ -13,19 +13,23 @@ struct Detectors::Parts {
   void finish_tick(Bulletin& bulletin) {
     history.add(std::move(*builder).finish());
     builder.reset();
-    // The four share no state, and tell in one order however many threads there are.
+    // The three share no state, and tell in one order however many threads there are.
     std::vector<Bulletin> own(4, Bulletin(last));
-    team->run(4, [&](int task) {
+    team->run(3, [&](int task) {
       if (task == 0) oscillations.on_tick(history, table.oscillation_least_mw, *team, own[3]);
       if (task == 1) find_steps(own[0]);
-      if (task == 2) islands.on_tick(history, own[1]);
-      if (task == 3)
-        std::ranges::for_each(limits, [&](LimitWatch& limit) { limit.on_tick(history, own[2]); });
+      if (task == 2) watch_islands_and_limits(own[1]);
     });
     trips.tell_new(islands, own[2]);
     for (Bulletin& one : own) {
       for (Event& event : one.take()) bulletin.tell(event);
     }
+  }
+
+  void watch_islands_and_limits(Bulletin& bulletin) {
+    islands.on_tick(history, bulletin);
+    Gauges gauges(history, islands);
+    for (auto& [name, limit] : limits) limit.on_tick(gauges, bulletin);
   }
 
   void find_steps(Bulletin& bulletin) {
@@ -38,6 +42,21 @@ struct Detectors::Parts {
       losses.search(history, changes,
                     table.loss_least_mw.value_or(std::clamp(equipment->load_mw / 100, 10.0, 100.0)),
                     bulletin);
+    }
+  }
+
+  void take_up_others_work(Bulletin& bulletin) {
+    for (const RunningDelays& delays : std::exchange(to_resume, {})) {
+      if (const auto watch = limits.find(delays.limit); watch != limits.end()) watch->second.resume(delays);
+    }
+    std::vector<Event> events = std::exchange(to_adopt, {});
+    std::map<std::string, const Event*> newest;
+    for (const Event& event : events) newest[event.id] = &event;
+    for (Event& event : events) {
+      if (newest[event.id] != &event) continue;
+      // Whoever told it may be ahead, or have limits that are yet to come here.
+      event.updated < last&& event.progress.edition <= table.edition ? adopt(std::move(event), bulletin)
+                                                                     : to_adopt.push_back(std::move(event));
     }
   }
 
@@ -56,9 +75,8 @@ struct Detectors::Parts {
       case Kind::oscillation:
         return oscillations.adopt(event);
       case Kind::limit:
-        if (const auto watch = std::ranges::find(limits, event.limit, &LimitWatch::name);
-            watch != limits.end())
-          return watch->adopt(event);
+        if (const auto watch = limits.find(event.limit); watch != limits.end())
+          return watch->second.adopt(event);
         if (!std::exchange(event.ended, last)) bulletin.tell(event);
     }
   }
@@ -66,6 +84,7 @@ struct Detectors::Parts {
   Team alone{1};
   Team* team = &alone;
   std::vector<Event> to_adopt;
+  std::vector<RunningDelays> to_resume;
   AlarmTable table;
   double model_error = 0;
   std::optional<Digest> table_fitted_to;  // A model.
@@ -79,7 +98,7 @@ struct Detectors::Parts {
   TripDetector trips;
   IslandDetector islands;
   LossDetector losses;
-  std::vector<LimitWatch> limits;
+  LimitWatches limits;
   OscillationDetector oscillations;
 };
 
@@ -95,10 +114,20 @@ void Detectors::set_table(AlarmTable table) {
   parts_->table_fitted_to.reset();
 }
 
-void Detectors::adopt(const Event& event) {
-  std::erase_if(parts_->to_adopt, [&](const Event& earlier) { return earlier.id == event.id; });
-  parts_->to_adopt.push_back(event);
+void Detectors::adopt(const Event& event) { parts_->to_adopt.push_back(event); }
+
+std::vector<RunningDelays> Detectors::running_delays() const {
+  std::vector<RunningDelays> all;
+  for (const auto& [name, limit] : parts_->limits) {
+    if (RunningDelays delays = limit.running_delays(); !delays.starts.empty())
+      all.push_back(std::move(delays));
+  }
+  return all;
 }
+
+void Detectors::resume(std::vector<RunningDelays> delays) { parts_->to_resume = std::move(delays); }
+
+Instant Detectors::compares_since() const { return parts_->history.began(); }
 
 std::vector<Event> Detectors::add(const grid::ModelPtr& model, Instant time, CellId cell,
                                   const estimation::State& state, const wire::Switched& switched) {
@@ -112,11 +141,7 @@ std::vector<Event> Detectors::add(const grid::ModelPtr& model, Instant time, Cel
   }
   // After a gap that tick is old, and must not judge the events that others have told since.
   if (parts.builder && parts.builder->index() != tick_of(time)) parts.finish_tick(bulletin);
-  for (Event& event : std::exchange(parts.to_adopt, {})) {
-    // Whoever told it may be ahead.
-    event.updated < time ? parts.adopt(std::move(event), bulletin)
-                         : parts.to_adopt.push_back(std::move(event));
-  }
+  parts.take_up_others_work(bulletin);
   if (!parts.builder) {
     if (!parts.equipment || parts.equipment->model->hash != model->hash) {
       parts.equipment = std::make_shared<Equipment>(model, parts.model_error);
@@ -129,7 +154,11 @@ std::vector<Event> Detectors::add(const grid::ModelPtr& model, Instant time, Cel
     parts.builder->add(time, cell, state, switched);
     parts.word.follow(parts.equipment->model, switched);
   }
-  return bulletin.take();
+  std::vector<Event> events = bulletin.take();
+  for (Event& event : events) {
+    if (event.kind == Kind::limit) event.progress.edition = parts.table.edition;
+  }
+  return events;
 }
 
 }  // namespace meridian::analytics

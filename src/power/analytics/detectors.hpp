@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "analytics/alarm_table.hpp"
+#include "analytics/limits.hpp"
 #include "base/team.hpp"
 #include "wire/switched.hpp"
 
@@ -20,6 +20,10 @@ class Detectors {
   void set_table(AlarmTable table);
   // Goes on from an event that was told elsewhere or before a restart, in place of any that is the same.
   void adopt(const Event& event);
+  // So that a limit's delay runs on when another gateway takes over, or this one restarts.
+  [[nodiscard]] std::vector<RunningDelays> running_delays() const;
+  void resume(std::vector<RunningDelays> delays);
+  [[nodiscard]] Instant compares_since() const;  // No estimate is compared with any before that.
 
   // One cell's estimate, as estimation::published_state gives it, on the whole model. One whose time is
   // before the last is passed over. The result has each event that is new or has changed.

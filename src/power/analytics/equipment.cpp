@@ -1,5 +1,6 @@
 #include "analytics/equipment.hpp"
 
+#include <map>
 #include <unordered_set>
 
 #include "estimation/finding_names.hpp"
@@ -42,6 +43,30 @@ Equipment::Equipment(grid::ModelPtr whole, double model_error)
     capacity_pu[generator.bus] += std::max({generator.power_max_pu, generator.power_pu.real(), 0.0});
     has_generator[generator.bus] = true;
   }
+  if (!network.equipment) return;
+  for (const grid::Switch& one : network.equipment->switches) {
+    const BusIndex from = network.equipment->nodes[one.from].bus, to = network.equipment->nodes[one.to].bus;
+    if (from != to && std::min(from, to) >= 0) couplers.emplace_back(from, to);
+  }
+}
+
+bool Equipment::reads_as(const Equipment& other) const {
+  using Meaning = std::tuple<std::string, Complex, std::vector<grid::Term>>;
+  // By bus and name, as a station may have got another id.
+  const auto meanings_in = [](const Equipment& one) {
+    std::map<std::pair<BusNumber, std::string>, std::vector<Meaning>> meanings;
+    for (const grid::Channel& channel : one.model->channels)
+      meanings[{one.number_of(channel.bus), channel.name}].emplace_back(
+          channel.branch < 0 ? "" : one.name_of(channel.branch), channel.correction, channel.terms);
+    for (BranchIndex branch = 0; branch < one.branch_count(); ++branch)
+      meanings[{-1, one.name_of(branch)}] = {{"", one.network.branches[branch].impedance_pu, {}}};
+    return meanings;
+  };
+  const auto others = meanings_in(other);
+  return std::ranges::all_of(meanings_in(*this), [&](const auto& own) {
+    const auto same = others.find(own.first);
+    return same == others.end() || same->second == own.second;
+  });
 }
 
 std::vector<BusNumber> Equipment::numbers_of(std::span<const BusIndex> buses) const {

@@ -26,6 +26,9 @@ struct Equipment {
   // These buses first, and then those within so many branches of them.
   [[nodiscard]] std::vector<BusIndex> around(std::vector<BusIndex> buses, int branches) const;
 
+  // Whether the readings and branches that both models have give the same estimate in each.
+  [[nodiscard]] bool reads_as(const Equipment& other) const;
+
   grid::ModelPtr model;
   const grid::Network& network;
   grid::Topology topology;
@@ -36,7 +39,8 @@ struct Equipment {
   // A signed current that is used has passed the residual test. So unsigned readings can have pulled its
   // branch's flow by five sigmas at most: this much, and this share of the flow.
   float forgeable_pu = 0.02F, forgeable_share = 0;
-  std::vector<std::int32_t> grids;  // By bus: as grid::find_islands numbers them.
+  std::vector<std::pair<BusIndex, BusIndex>> couplers;  // Open switches between two buses. None is metered.
+  std::vector<std::int32_t> grids;                      // By bus: as grid::find_islands numbers them.
 
   // What one cell's estimates speak for. Every estimate is taken through these, so they are packed.
   struct Line {

@@ -14,7 +14,9 @@ std::string id_of(const Event& event) {
   if (event.branch.empty() && event.limit.empty()) return id;
   std::uint32_t hash = 2'166'136'261;  // FNV-1a.
   for (const unsigned char letter : event.limit + event.branch) hash = (hash ^ letter) * 16'777'619;
-  return fmt::format("{}-{:08x}", id, hash + static_cast<std::uint32_t>(event.input));
+  // A notice that a limit can't be watched has no buses, and never a good input. So no alarm has its id.
+  if (event.buses.empty()) hash += static_cast<std::uint32_t>(event.input);
+  return fmt::format("{}-{:08x}", id, hash);
 }
 
 }  // namespace

@@ -73,6 +73,13 @@ struct Event {
   std::vector<HeldTrip> held_trips;
   MERIDIAN_FIELDS(id, kind, began, raised, updated, ended, severity, evidence, input, bus, branch, limit, mw,
                   hz, damping, value, buses, sources, shape, text, is_duplicate, other_ids, held_trips)
+
+  // What a limit's next watcher must know. It is stored after the rest, where release 0.4 passes over it.
+  struct Progress {
+    std::vector<BusNumber> back;  // Those of `buses` that no longer keep it open. Ascending.
+    std::uint64_t edition = 0;    // Of the AlarmTable that it was told under.
+    MERIDIAN_FIELDS(back, edition)
+  } progress;
 };
 
 constexpr double one_oscillation_within_hz = 0.03;

@@ -69,7 +69,7 @@ void FaultDetector::on_tick(const History& history, Bulletin& bulletin) {
     if (std::ranges::any_of(
             recent_, [&](const Event& event) { return std::ranges::binary_search(event.buses, number); }))
       continue;
-    if (frequency_spread_hz(equipment, before, dip.bus) > out_of_step_hz) continue;
+    if (frequency_spread_hz(history, before, dip.bus) > out_of_step_hz) continue;
     // It is felt as far as buses sag. One with no value, as a fault often leaves, may lie on the way.
     const FaultImprint imprint(before.back(), since, dip.bus);
     std::vector<BusIndex> reached{dip.bus}, felt;

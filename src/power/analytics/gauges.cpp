@@ -1,57 +1,110 @@
 #include "analytics/gauges.hpp"
 
+#include "grid/disjoint_sets.hpp"
+
 namespace meridian::analytics {
 namespace {
 
 constexpr Slot frequency_ticks = 7;
+constexpr double parting_hz = 0.05;
 
 bool is_contested(const Tick& tick, BusIndex bus) { return (tick.bus_flags[bus] & bus_flag::contested) != 0; }
 
-Gauge frequency_gauge(const Equipment& equipment, Ticks ticks, BusIndex bus) {
+Gauge frequency_gauge(const History& history, Ticks ticks, BusIndex bus) {
   if (ticks.size() < 3) return {};
-  const double hz = frequency_hz(equipment, ticks, bus),
+  const double hz = frequency_hz(history, ticks, bus),
                span_s = to_seconds(ticks.back().middle - ticks.front().middle);
-  // Bounds tell how far the angle turned in all. A forger could still shape the way between.
+  // Bounds tell how far the angle turned in all, but only if every tick has one: a whole turn can hide
+  // between two that have. A forger could still shape the way within them.
   const double rad_per_hz = 2 * std::numbers::pi * span_s;
-  const float unexplained = wrapped(ticks.back().angle_rad[bus] - ticks.front().angle_rad[bus] -
-                                    static_cast<float>((hz - equipment.network.nominal_hz) * rad_per_hz));
+  double unexplained = (history.equipment().network.nominal_hz - hz) * rad_per_hz;
+  for (std::size_t at = 1; at < ticks.size() && std::isfinite(unexplained); ++at) {
+    const bool is_followed =
+        std::isfinite(ticks[at].bound_pu[bus]) && ticks[at].index - ticks[at - 1].index <= history.step_max();
+    unexplained += is_followed ? wrapped(ticks[at].angle_rad[bus] - ticks[at - 1].angle_rad[bus]) : INFINITY;
+  }
   const double slack_rad =
       std::abs(unexplained) +
       (ticks.front().bound_pu[bus] + ticks.back().bound_pu[bus]) / ticks.back().vm_pu[bus];
   return {hz, slack_rad / rad_per_hz, is_contested(ticks.back(), bus)};
 }
 
+std::vector<std::int32_t> islands_without(const History& history, std::uint8_t flags) {
+  const Equipment& equipment = history.equipment();
+  grid::DisjointSets sets(equipment.bus_count());
+  for (BranchIndex index = 0; index < equipment.branch_count(); ++index) {
+    const grid::Branch& branch = equipment.network.branches[index];
+    if (!history.newest().has(index, flags)) sets.join(branch.from, branch.to);
+  }
+  if ((flags & branch_flag::unread) == 0) {
+    for (const auto& [one, other] : equipment.couplers) sets.join(one, other);
+  }
+  return sets.labels();
+}
+
 }  // namespace
 
-Gauge read_gauge(const History& history, Quantity quantity, BusIndex bus) {
-  const Tick& now = history.newest();
+Gauge Gauges::at(Quantity quantity, BusIndex bus) const {
+  const Tick& now = history_.newest();
   if (quantity == Quantity::voltage) return {now.vm_pu[bus], now.bound_pu[bus], is_contested(now, bus)};
-  const Gauge late = frequency_gauge(history.equipment(), history.aged(frequency_ticks), bus);
+  const Slot span = history_.widened(frequency_ticks);
+  const Ticks last = history_.aged(span);
+  const Gauge late = frequency_gauge(history_, last, bus);
   if (quantity == Quantity::frequency) return late;
-  const Gauge early =
-      frequency_gauge(history.equipment(), history.aged(2 * frequency_ticks, frequency_ticks), bus);
-  constexpr double span_s = static_cast<double>(frequency_ticks) / tick_rate.per_second;
+  const Ticks before = history_.aged(2 * span, span);
+  const Gauge early = frequency_gauge(history_, before, bus);
+  const double span_s = static_cast<double>(span) / tick_rate.per_second;
   return {(late.value - early.value) / span_s, (late.forgeable + early.forgeable) / span_s,
           late.is_contested};
 }
 
-Gauge read_gauge(const History& history, const Limit& limit) {
-  const Equipment& equipment = history.equipment();
-  const Tick& now = history.newest();
+std::vector<Gauge> Gauges::section_voltages(BusNumber bus) const {
+  using enum estimation::BusStatus;
+  std::vector<Gauge> gauges;
+  for (const wire::BusSection& one :
+       std::ranges::equal_range(history_.newest().sections, bus, {}, &wire::BusSection::bus))
+    gauges.push_back({one.status < unobservable ? one.magnitude_pu : NAN,
+                      one.status == anchored ? one.bound_pu : INFINITY, one.status == contested, one.number});
+  return gauges;
+}
+
+// Between two islands an angle means nothing. Where no currents show a whole way from one bus to the other,
+// the grid may have split unseen, and only their frequencies can speak against that.
+Gauge Gauges::angle_between(BusIndex bus, BusIndex far) {
+  using namespace branch_flag;
+  if (by_possible_.empty()) {
+    by_possible_ = islands_without(history_, branch_flag::open);
+    by_closed_ = islands_without(history_, branch_flag::open | doubted);
+    by_read_ = islands_without(history_, branch_flag::open | doubted | unread);
+  }
+  const Equipment& equipment = history_.equipment();
+  const bool is_shown = by_read_[bus] == by_read_[far];
+  if (by_possible_[bus] != by_possible_[far] ||
+      (!is_shown && islands_.are_apart(equipment.number_of(bus), equipment.number_of(far))))
+    return {};
+  const bool is_doubted =
+      !is_shown &&
+      (by_closed_[bus] != by_closed_[far] ||
+       std::abs(at(Quantity::frequency, bus).value - at(Quantity::frequency, far).value) > parting_hz);
+  const Tick& now = history_.newest();
+  return {to_degrees(wrapped(now.live_angle_rad(bus) - now.live_angle_rad(far))),
+          is_doubted ? INFINITY
+                     : to_degrees(now.bound_pu[bus] / now.vm_pu[bus] + now.bound_pu[far] / now.vm_pu[far]),
+          is_doubted || is_contested(now, bus) || is_contested(now, far)};
+}
+
+Gauge Gauges::of(const Limit& limit) {
+  const Equipment& equipment = history_.equipment();
+  const Tick& now = history_.newest();
   Gauge sum{0, 0};
   for (const Term& term : limit.terms) {
     const BusIndex bus = equipment.topology.find_bus(term.bus),
                    far = equipment.topology.find_bus(term.to_bus);
     if (bus < 0) return {};
-    if (limit.quantity != Quantity::angle && limit.quantity != Quantity::flow)
-      return read_gauge(history, limit.quantity, bus);
+    if (limit.quantity != Quantity::angle && limit.quantity != Quantity::flow) return at(limit.quantity, bus);
     if (far < 0) return {};
+    if (limit.quantity == Quantity::angle) return angle_between(bus, far);
     sum.is_contested |= is_contested(now, bus) || is_contested(now, far);
-    if (limit.quantity == Quantity::angle) {
-      return {to_degrees(wrapped(now.angle_rad[bus] - now.angle_rad[far])),
-              to_degrees(now.bound_pu[bus] / now.vm_pu[bus] + now.bound_pu[far] / now.vm_pu[far]),
-              sum.is_contested};
-    }
     const std::optional<grid::BranchEnd> end = equipment.topology.find_end(bus, far, term.circuit);
     if (!end) return {};
     sum.value += now.p_pu(*end) * equipment.network.base_mva;

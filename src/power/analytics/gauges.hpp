@@ -3,7 +3,7 @@
 // The values that limits are set on.
 
 #include "analytics/alarm_table.hpp"
-#include "analytics/history.hpp"
+#include "analytics/islands.hpp"
 
 namespace meridian::analytics {
 
@@ -11,15 +11,33 @@ struct Gauge {
   double value = no_value;
   double forgeable = INFINITY;  // How far from the truth unsigned readings could have put it.
   bool is_contested = false;
+  std::optional<BusNumber> section;  // If it is of one that has split from its bus.
 
   [[nodiscard]] Input input() const {
     return std::isnan(value) ? Input::dark : is_contested ? Input::contested : Input::good;
   }
 };
 
-// A voltage, a frequency or its rate of change.
-Gauge read_gauge(const History& history, Quantity quantity, BusIndex bus);
-// Of a limit that has terms. It is dark if the model has lost one of them.
-Gauge read_gauge(const History& history, const Limit& limit);
+// Of the newest tick.
+class Gauges {
+ public:
+  Gauges(const History& history, const IslandDetector& islands) : history_(history), islands_(islands) {}
+
+  [[nodiscard]] const History& history() const { return history_; }
+  // A voltage, a frequency or its rate of change.
+  [[nodiscard]] Gauge at(Quantity quantity, BusIndex bus) const;
+  [[nodiscard]] std::vector<Gauge> section_voltages(BusNumber bus) const;
+  // Of a limit that has terms. It is dark if the model has lost one of them.
+  Gauge of(const Limit& limit);
+
+ private:
+  Gauge angle_between(BusIndex bus, BusIndex far);
+
+  const History& history_;
+  const IslandDetector& islands_;
+  // Each bus's island, once an angle needs it: by the branches that may be closed, those that aren't doubted
+  // either, and those whose current is read too.
+  std::vector<std::int32_t> by_possible_, by_closed_, by_read_;
+};
 
 }  // namespace meridian::analytics

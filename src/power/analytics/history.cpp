@@ -17,7 +17,8 @@ void reorder(std::vector<T>& values, const std::vector<std::int32_t>& old_rows, 
 void History::adopt(EquipmentPtr next) {
   const EquipmentPtr old = std::exchange(equipment_, std::move(next));
   if (ticks_.empty()) return;
-  if (old->network.base_mva != equipment_->network.base_mva || old->branch_count() == 0)
+  if (old->network.base_mva != equipment_->network.base_mva || old->branch_count() == 0 ||
+      !equipment_->reads_as(*old))
     return ticks_.clear();
   std::unordered_map<std::string, BranchIndex> by_name;
   for (BranchIndex branch = 0; branch < old->branch_count(); ++branch) by_name[old->name_of(branch)] = branch;
@@ -44,6 +45,7 @@ void History::adopt(EquipmentPtr next) {
 
 void History::add(Tick tick) {
   const Slot now = tick.index;
+  if (ticks_.empty()) began_ = tick.first;
   std::erase_if(ticks_, [&](const Tick& old) { return now - old.index >= ticks_max; });
   for (Tick& old : ticks_) {
     if (now - old.index < whole_ticks_max) break;
@@ -51,8 +53,16 @@ void History::add(Tick tick) {
       *column = Column();
     old.voltage_pu = std::vector<std::complex<float>>();
     old.bus_flags = std::vector<std::uint8_t>();
+    old.sections = std::vector<wire::BusSection>();
   }
   ticks_.push_back(std::move(tick));
+  // Three estimates a second still tell frequencies apart up to 1.5 Hz from nominal.
+  constexpr Slot stride_max = 5;
+  Duration interval = 1s;
+  for (std::size_t at = 1; at < ticks_.size(); ++at)
+    interval = std::min(interval, ticks_[at].first - ticks_[at - 1].first);
+  const auto stride = static_cast<Slot>(std::ceil(to_seconds(interval - 2ms) * tick_rate.per_second));
+  stride_ = std::clamp<Slot>(stride, 1, stride_max);
 }
 
 Ticks History::aged(Slot oldest, Slot youngest) const {
@@ -83,27 +93,28 @@ Column mean_of(Ticks ticks, Column Tick::* column) {
 }
 
 // The median leaves out the jump of the angle at a switching.
-double frequency_hz(const Equipment& equipment, Ticks ticks, BusIndex bus) {
+double frequency_hz(const History& history, Ticks ticks, BusIndex bus) {
   Series rates;
   rates.reserve(ticks.size());
   for (std::size_t at = 1; at < ticks.size(); ++at) {
     const Duration span = ticks[at].middle - ticks[at - 1].middle;
-    const float turn = wrapped(ticks[at].angle_rad[bus] - ticks[at - 1].angle_rad[bus]);
-    if (span < 150ms && !std::isnan(turn)) rates.push_back(static_cast<float>(turn / to_seconds(span)));
+    const float turn = wrapped(ticks[at].live_angle_rad(bus) - ticks[at - 1].live_angle_rad(bus));
+    if (ticks[at].index - ticks[at - 1].index <= history.step_max() && !std::isnan(turn))
+      rates.push_back(static_cast<float>(turn / to_seconds(span)));
   }
   if (2 * rates.size() < ticks.size()) return no_value;
-  return equipment.network.nominal_hz + median(std::move(rates)) / (2 * std::numbers::pi);
+  return history.equipment().network.nominal_hz + median(std::move(rates)) / (2 * std::numbers::pi);
 }
 
-double frequency_spread_hz(const Equipment& equipment, Ticks ticks, BusIndex bus) {
+double frequency_spread_hz(const History& history, Ticks ticks, BusIndex bus) {
   constexpr std::size_t buses_max = 60;
   std::vector<BusIndex> reached{bus};
   double least_hz = no_value, most_hz = no_value;
   for (std::size_t next = 0; next < std::min(reached.size(), buses_max); ++next) {
-    const double hz = frequency_hz(equipment, ticks, reached[next]);
+    const double hz = frequency_hz(history, ticks, reached[next]);
     least_hz = std::fmin(least_hz, hz);
     most_hz = std::fmax(most_hz, hz);
-    for (const grid::BranchEnd& end : equipment.topology.ends_at(reached[next])) {
+    for (const grid::BranchEnd& end : history.equipment().topology.ends_at(reached[next])) {
       if (ticks.back().state_of(end.branch) == branch_flag::closed &&
           std::ranges::count(reached, end.far_bus) == 0)
         reached.push_back(end.far_bus);

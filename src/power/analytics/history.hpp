@@ -15,15 +15,24 @@ class History {
   static constexpr Slot whole_ticks_max = 48;
 
   [[nodiscard]] const Equipment& equipment() const { return *equipment_; }
-  // Each bus and branch keeps its past, by its number or name.
+  // Each bus and branch keeps its past, by its number or name. But a model that reads the grid otherwise, as
+  // with a mended CT's ratio, makes the estimates step by itself, and so begins with no past.
   void adopt(EquipmentPtr next);
   void add(Tick tick);
 
   [[nodiscard]] const Tick& newest() const { return ticks_.back(); }
   // Those from `oldest` to `youngest` ticks before the newest, both included.
   [[nodiscard]] Ticks aged(Slot oldest, Slot youngest = 0) const;
+  // That age, or on a slow site the one that gives three ticks.
+  [[nodiscard]] Slot widened(Slot oldest) const { return stride_ > 2 ? 2 * stride_ : oldest; }
+  // The most ticks between two over which an angle can be followed. Over a longer gap, it could have turned
+  // by more than half a turn.
+  [[nodiscard]] Slot step_max() const { return std::max<Slot>(2, stride_); }
+  [[nodiscard]] Instant began() const { return began_; }  // When it last had no past.
 
  private:
+  Instant began_;
+  Slot stride_ = 1;  // Ticks from one estimate to the next.
   EquipmentPtr equipment_;
   std::vector<Tick> ticks_;
 };
@@ -47,11 +56,11 @@ inline float wrapped(float angle_rad) {
 }
 
 // A bus's frequency over these ticks, from how its angle turns. NaN unless it is seen in most of them.
-double frequency_hz(const Equipment& equipment, Ticks ticks, BusIndex bus);
+double frequency_hz(const History& history, Ticks ticks, BusIndex bus);
 
 // How far apart the frequencies of the buses around this one are. Machines that lose step make voltages and
 // injections leap with nothing switched.
-double frequency_spread_hz(const Equipment& equipment, Ticks ticks, BusIndex bus);
+double frequency_spread_hz(const History& history, Ticks ticks, BusIndex bus);
 
 // Of the ticks in which a signed current on the branch was used. NaN if there are none.
 float most_forgeable_pu(Ticks ticks, BranchIndex branch);

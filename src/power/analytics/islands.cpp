@@ -15,6 +15,7 @@ constexpr double drift_gap_rad = to_radians(90);  // Nor do buses swing so far w
 constexpr std::size_t border_named_max = 12;
 constexpr float live_pu = 0.5F;
 constexpr Duration island_lasts_least = 120ms;
+constexpr std::size_t steady_ticks = 9;
 constexpr Duration rejoined_after = 10s;  // An island's frequency may pass through the grid's.
 
 struct Part {
@@ -25,6 +26,7 @@ struct Part {
 struct Island {
   Event event;
   std::vector<std::string> border;  // The branches around it that are seen open.
+  bool is_slipping = false;         // Against the rest of its grid.
 };
 
 // The grid's parts at the newest tick.
@@ -39,7 +41,7 @@ class Partition {
     for (std::size_t at = 1; at < ticks.size(); ++at) {
       // Over a longer gap, some buses of one grid could have turned just under half a turn, and others just
       // over.
-      if (ticks[at].index - ticks[at - 1].index > 2) continue;
+      if (ticks[at].index - ticks[at - 1].index > history.step_max()) continue;
       const Column &vm_pu = ticks[at].vm_pu, &angles_rad = ticks[at].angle_rad,
                    &last_rad = ticks[at - 1].angle_rad;
       for (std::size_t bus = 0; bus < drift_rad_.size(); ++bus) {
@@ -126,8 +128,8 @@ class Partition {
     const double nominal_hz = equipment_.network.nominal_hz;
     Series offsets_hz;
     for (std::size_t at = 0; at < part.live.size(); at += 1 + part.live.size() / 100)
-      offsets_hz.push_back(
-          static_cast<float>(frequency_hz(equipment_, history_.aged(3), part.live[at]) - nominal_hz));
+      offsets_hz.push_back(static_cast<float>(
+          frequency_hz(history_, history_.aged(history_.widened(3)), part.live[at]) - nominal_hz));
     return nominal_hz + median(offsets_hz);
   }
 
@@ -177,7 +179,8 @@ class Partition {
                        part.buses, {}, [&](BusIndex bus) { return equipment_.capacity_pu[bus]; }))),
                    .hz = hz,
                    .buses = equipment_.numbers_of(part.buses)},
-                  std::move(border)};
+                  std::move(border),
+                  slip_hz > 0.02};
   }
 
   const History& history_;
@@ -204,7 +207,8 @@ bool is_in_the_dark(const History& history, const std::vector<BusNumber>& number
 
 void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
   const Instant now = history.newest().first;
-  const bool follows_a_gap = now - std::exchange(looked_at_, now) > 1s;
+  const Instant last_look = std::exchange(looked_at_, now);
+  const bool follows_a_gap = now - last_look > 1s;
   for (Island& island : Partition(history).islands()) {
     Event& found = island.event;
     auto known = std::ranges::find_if(watched_, [&](const Watched& one) {
@@ -212,14 +216,27 @@ void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
           found.buses, [&](BusNumber bus) { return std::ranges::binary_search(one.event.buses, bus); });
     });
     if (known == watched_.end()) known = watched_.insert(known, {found, now});
-    if (std::exchange(known->last_seen, now) == now) continue;  // A smaller piece of it.
+    if (known->last_seen == now) continue;  // A smaller piece of it.
     Event& event = known->event;
+    Series& recent_hz = known->recent_hz;
+    if (known->last_seen != last_look || known->border != island.border || known->size != found.buses.size())
+      recent_hz.clear();
+    if (recent_hz.size() == steady_ticks) recent_hz.erase(recent_hz.begin());
+    recent_hz.push_back(static_cast<float>(found.hz));
+    known->last_seen = now;
+    known->size = found.buses.size();
     known->border = std::move(island.border);
-    const bool is_news = event.buses != found.buses || std::abs(event.hz - found.hz) > 0.02 ||
-                         (event.evidence != Evidence::confirmed && event.evidence != found.evidence);
-    if (event.id.empty() ? now - known->first_seen < island_lasts_least
-                         : !is_news || now - event.updated < 1s)
-      continue;
+    if (event.id.empty()) {
+      if (now - known->first_seen < island_lasts_least) continue;
+    } else {
+      // As it rejoins, its angles leap, its branches are seen to close one by one, and it takes the grid's
+      // frequency. None of that tells of the island.
+      if (recent_hz.size() < steady_ticks || !island.is_slipping || now - event.updated < 1s) continue;
+      found.hz = median(recent_hz);
+      const bool is_news = event.buses != found.buses || std::abs(event.hz - found.hz) > 0.02 ||
+                           (event.evidence != Evidence::confirmed && event.evidence != found.evidence);
+      if (!is_news) continue;
+    }
     event.buses = std::move(found.buses);
     event.hz = found.hz;
     if (event.evidence != Evidence::confirmed) event.evidence = found.evidence;
@@ -234,7 +251,7 @@ void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
     bulletin.tell(event);
   }
   std::erase_if(watched_, [&](const Watched& one) { return one.event.id.empty() && one.last_seen != now; });
-  for (auto& [event, first_seen, last_seen, border] : watched_) {
+  for (auto& [event, first_seen, last_seen, border, recent_hz, size] : watched_) {
     const Input input = is_in_the_dark(history, event.buses) ? Input::dark : Input::good;
     if (input == Input::dark || follows_a_gap) last_seen = now;
     if (now - last_seen > rejoined_after) event.ended = last_seen;
@@ -257,6 +274,13 @@ std::vector<HeldTrip> IslandDetector::hold(std::vector<HeldTrip> trips, Bulletin
     if (is_news && !one.event.id.empty()) bulletin.tell(one.event);
   }
   return trips;
+}
+
+bool IslandDetector::are_apart(BusNumber one, BusNumber other) const {
+  return std::ranges::any_of(watched_, [&](const Watched& island) {
+    return looked_at_ - island.last_seen < 1s && std::ranges::binary_search(island.event.buses, one) !=
+                                                     std::ranges::binary_search(island.event.buses, other);
+  });
 }
 
 void IslandDetector::adopt(const Event& event) {

@@ -1,13 +1,13 @@
 #include "analytics/limits.hpp"
 
-#include <list>
-
 namespace meridian::analytics {
 namespace {
 
 constexpr Duration joining_span = 5s;
 constexpr Duration blind_after = 5s;
-constexpr Duration gap_max = 2s;  // In the estimates. A longer one counts as a dark input.
+constexpr Duration gap_max = 2s;                 // In the estimates. A longer one counts as a dark input.
+constexpr Duration first_value_within = 1500ms;  // After a gap. A rate of change takes a second.
+constexpr const char* changed_text = " The limit was then changed.";
 constexpr Slot all_buses_every_ticks = 3;
 
 grid::Range range_at(const Limit& limit, const grid::Network& network, BusIndex bus) {
@@ -20,33 +20,78 @@ grid::Range range_at(const Limit& limit, const grid::Network& network, BusIndex 
 
 }  // namespace
 
-void LimitWatch::on_tick(const History& history, Bulletin& bulletin) {
+void LimitWatch::exempt(std::set<BusNumber> buses) { exempt_ = std::move(buses); }
+
+void LimitWatch::on_tick(Gauges& gauges, Bulletin& bulletin) {
+  const History& history = gauges.history();
   const Equipment& equipment = history.equipment();
   const Instant now = history.newest().first;
+  if (now - looked_at_ > gap_max) looks_since_ = now;
   if (limit_.terms.empty()) {
     if (tick_of(looked_at_) / all_buses_every_ticks == tick_of(now) / all_buses_every_ticks) return;
     for (BusIndex bus = 0; bus < equipment.bus_count(); ++bus) {
       if (equipment.network.buses[bus].is_star() || exempt_.contains(equipment.number_of(bus))) continue;
-      look_at(history, equipment.number_of(bus), read_gauge(history, limit_.quantity, bus),
+      look_at(gauges, equipment.number_of(bus), gauges.at(limit_.quantity, bus),
               range_at(limit_, equipment.network, bus));
     }
-    std::erase_if(breaches_, [&](const auto& entry) { return equipment.topology.find_bus(entry.first) < 0; });
+    std::erase_if(breaches_, [&](const auto& entry) {
+      return equipment.topology.find_bus(entry.first) < 0 || exempt_.contains(entry.first);
+    });
   } else {
-    const Gauge gauge = read_gauge(history, limit_);
-    look_at(history, limit_.terms.front().bus, gauge, {limit_.low, limit_.high});
+    const Gauge gauge = gauges.of(limit_);
+    look_at(gauges, limit_.terms.front().bus, gauge, {limit_.low, limit_.high});
     // An adopted event may be of another limit that had this name.
     std::erase_if(breaches_, [&](const auto& entry) { return entry.first != limit_.terms.front().bus; });
     report_blindness(open_.empty() ? gauge.input() : Input::good, now, bulletin);
   }
   looked_at_ = now;
+  resume_delays(now);
   raise(now);
   for (Event& event : open_) revise(history, event, bulletin);
   std::erase_if(open_, [](const Event& event) { return event.ended.has_value(); });
 }
 
-void LimitWatch::look_at(const History& history, BusNumber number, const Gauge& gauge, grid::Range range) {
-  const Instant now = history.newest().first;
-  const double excess = std::max(gauge.value - range.most, range.least - gauge.value);
+// Another watcher's word counts only for a bus that was outside when this one began to look.
+void LimitWatch::resume_delays(Instant now) {
+  for (const auto& [bus, time] : inherited_) {
+    const auto own = breaches_.find(bus);
+    if (own != breaches_.end() && !own->second.is_raised &&
+        own->second.began - looks_since_ < first_value_within)
+      own->second.began = std::min(own->second.began, time);
+  }
+  if (now - looks_since_ >= first_value_within) inherited_.clear();
+}
+
+RunningDelays LimitWatch::running_delays() const {
+  RunningDelays delays{limit_.name, limit_.low, limit_.high};
+  for (const auto& [bus, breach] : breaches_) {
+    if (!breach.is_raised) delays.starts.push_back({bus, breach.began});
+  }
+  return delays;
+}
+
+void LimitWatch::resume(const RunningDelays& delays) {
+  if (delays.low == limit_.low && delays.high == limit_.high) inherited_ = delays.starts;
+}
+
+void LimitWatch::look_at(const Gauges& gauges, BusNumber number, Gauge gauge, grid::Range range) {
+  const Instant now = gauges.history().newest().first;
+  const auto excess_of = [&](const Gauge& one) {
+    return std::max(one.value - range.most, range.least - one.value);
+  };
+  if (limit_.quantity == Quantity::voltage) {
+    // A split bus goes by its worst part. One that was outside isn't back just because another is inside.
+    const auto rank_of = [&](const Gauge& one) {
+      const auto breach = breaches_.find(number);
+      const bool is_awaited = breach != breaches_.end() && breach->second.gauge.section == one.section &&
+                              one.input() != Input::good;
+      return std::tuple(excess_of(one) > 0, is_awaited, std::fmax(excess_of(one), -INFINITY));
+    };
+    for (const Gauge& section : gauges.section_voltages(number)) {
+      if (rank_of(section) > rank_of(gauge)) gauge = section;
+    }
+  }
+  const double excess = excess_of(gauge);
   const auto found = excess > 0 ? breaches_.try_emplace(number, Breach{now}).first : breaches_.find(number);
   if (found == breaches_.end()) return;
   Breach& breach = found->second;
@@ -81,16 +126,25 @@ void LimitWatch::revise(const History& history, Event& event, Bulletin& bulletin
   const std::pair<const BusNumber, Breach>* worst = nullptr;
   Input input = Input::dark;
   bool is_confirmed = false;
-  for (const auto& entry : breaches_) {
-    const Breach& breach = entry.second;
-    if (!breach.is_raised || breach.began != event.began) continue;
+  std::vector<BusNumber> back;
+  for (const BusNumber bus : event.buses) {
+    const auto entry = breaches_.find(bus);
+    if (entry == breaches_.end() || !entry->second.is_raised || entry->second.began != event.began) {
+      back.push_back(bus);
+      continue;
+    }
+    const Breach& breach = entry->second;
     if (worst == nullptr || breach.excess > worst->second.excess || std::isnan(worst->second.excess))
-      worst = &entry;
+      worst = &*entry;
     input = std::min(input, breach.gauge.input());
     is_confirmed |= breach.excess > breach.gauge.forgeable;
   }
   if (worst == nullptr) {
     event.ended = now;
+    if (std::ranges::any_of(back, [&](BusNumber bus) {
+          return exempt_.contains(bus) && !std::ranges::binary_search(event.progress.back, bus);
+        }))
+      event.text += changed_text;
     return bulletin.tell(event);
   }
   const bool is_new = event.id.empty();
@@ -99,6 +153,7 @@ void LimitWatch::revise(const History& history, Event& event, Bulletin& bulletin
   const Equipment& equipment = history.equipment();
   const BusIndex bus = equipment.topology.find_bus(number);
   bool is_news = std::exchange(event.input, input) != input;
+  is_news |= std::exchange(event.progress.back, back) != back;
   if (breach.excess > 0) {
     const grid::Range range = range_at(limit_, equipment.network, bus);
     const bool is_high = breach.gauge.value > range.most;
@@ -108,8 +163,11 @@ void LimitWatch::revise(const History& history, Event& event, Bulletin& bulletin
       if (limit_.quantity == Quantity::flow) event.mw = event.value;
       if (limit_.quantity == Quantity::frequency) event.hz = event.value;
       const int decimals = limit_.quantity == Quantity::flow || limit_.quantity == Quantity::angle ? 1 : 3;
-      event.text = fmt::format("{} reached {:.{}f} {}, {} its limit of {:g}.", subject(number), event.value,
-                               decimals, unit_of(limit_.quantity), is_high ? "over" : "under",
+      event.text = fmt::format("{} reached {:.{}f} {}, {} its limit of {:g}.",
+                               breach.gauge.section ? fmt::format("The voltage at section {} of bus {}",
+                                                                  *breach.gauge.section, number)
+                                                    : subject(number),
+                               event.value, decimals, unit_of(limit_.quantity), is_high ? "over" : "under",
                                is_high ? range.most : range.least);
       is_news = true;
     }
@@ -145,7 +203,7 @@ void LimitWatch::end_all(Instant now, Bulletin& bulletin) {
   report_blindness(Input::good, now, bulletin);
   for (Event& event : open_) {
     event.ended = now;
-    event.text += " The limit was then changed.";
+    event.text += changed_text;
     bulletin.tell(event);
   }
 }
@@ -156,6 +214,10 @@ void LimitWatch::adopt(const Event& event) {
     if (event.ended && blindness_ && is_same(*blindness_, event)) blindness_.reset();
     return;
   }
+  const auto is_outside = [&](BusNumber bus) {
+    return std::ranges::binary_search(event.buses, bus) &&
+           !std::ranges::binary_search(event.progress.back, bus);
+  };
   // Two logged events can share a bus, if it came back and then passed the limit again.
   auto own = std::ranges::find(open_, event.id, &Event::id);
   if (own == open_.end()) {
@@ -165,8 +227,7 @@ void LimitWatch::adopt(const Event& event) {
   if (own != open_.end()) {
     // A bus that is still outside, and isn't in an event that goes on, raises a new one.
     std::erase_if(breaches_, [&](const auto& entry) {
-      return entry.second.began == own->began &&
-             (event.ended || !std::ranges::binary_search(event.buses, entry.first));
+      return entry.second.began == own->began && (event.ended || !is_outside(entry.first));
     });
     open_.erase(own);
   }
@@ -175,7 +236,9 @@ void LimitWatch::adopt(const Event& event) {
   adopted_.insert(event.id);
   open_.insert(std::ranges::upper_bound(open_, event.began, {}, &Event::began), event);
   for (const BusNumber bus : event.buses) {
+    if (!is_outside(bus)) continue;
     Breach& breach = breaches_[bus];
+    // Release 0.4 didn't note which buses were back.
     if (breach.is_raised && breach.began > event.began &&
         std::ranges::count(open_, breach.began, &Event::began) > 0)
       continue;
@@ -204,23 +267,19 @@ std::string LimitWatch::subject(BusNumber bus) const {
       limit_.quantity == Quantity::rocof ? "frequency's rate of change" : to_string(limit_.quantity), bus);
 }
 
-void fit_watches(std::vector<LimitWatch>& watches, const AlarmTable& table, Instant now, Bulletin& bulletin) {
+void fit_watches(LimitWatches& watches, const AlarmTable& table, Instant now, Bulletin& bulletin) {
   std::map<Quantity, std::set<BusNumber>> named;
   for (const Limit& limit : table.limits) {
     if (!limit.terms.empty()) named[limit.quantity].insert(limit.terms.front().bus);
   }
-  std::list old(std::make_move_iterator(watches.begin()), std::make_move_iterator(watches.end()));
-  watches.clear();
+  LimitWatches old = std::exchange(watches, {});
   for (const Limit& limit : table.limits) {
-    LimitWatch& watch =
-        watches.emplace_back(limit, limit.terms.empty() ? named[limit.quantity] : std::set<BusNumber>{});
-    const auto same =
-        std::ranges::find_if(old, [&](const LimitWatch& other) { return other.watches_as(watch); });
-    if (same == old.end()) continue;
-    watch = std::move(*same);
-    old.erase(same);
+    if (const auto same = old.find(limit.name); same != old.end() && same->second.limit() == limit)
+      watches.insert(old.extract(same));
+    LimitWatch& watch = watches.try_emplace(limit.name, limit).first->second;
+    if (limit.terms.empty()) watch.exempt(named[limit.quantity]);
   }
-  for (LimitWatch& watch : old) watch.end_all(now, bulletin);
+  for (auto& [name, watch] : old) watch.end_all(now, bulletin);
 }
 
 }  // namespace meridian::analytics

@@ -7,21 +7,33 @@
 
 namespace meridian::analytics {
 
+// The buses that are outside a limit, and have yet to stay there for its delay.
+struct RunningDelays {
+  struct Start {
+    BusNumber bus = 0;
+    Instant time;
+    MERIDIAN_FIELDS(bus, time)
+  };
+  std::string limit;
+  double low = 0, high = 0;
+  std::vector<Start> starts;
+  MERIDIAN_FIELDS(limit, low, high, starts)
+};
+
 // Watches one limit. Buses that pass it at about the same time share an event, which ends when the last is
 // back inside. Only a good input brings a bus back.
 class LimitWatch {
  public:
-  // `exempt` are the buses that have a limit of their own.
-  LimitWatch(Limit limit, std::set<BusNumber> exempt)
-      : limit_(std::move(limit)), exempt_(std::move(exempt)) {}
+  explicit LimitWatch(Limit limit) : limit_(std::move(limit)) {}
 
-  [[nodiscard]] const std::string& name() const { return limit_.name; }
-  [[nodiscard]] bool watches_as(const LimitWatch& other) const {
-    return limit_ == other.limit_ && exempt_ == other.exempt_;
-  }
-  void on_tick(const History& history, Bulletin& bulletin);
+  [[nodiscard]] const Limit& limit() const { return limit_; }
+  void exempt(std::set<BusNumber> buses);  // They have limits of their own.
+  void on_tick(Gauges& gauges, Bulletin& bulletin);
   void end_all(Instant now, Bulletin& bulletin);  // The limit is gone from the table.
-  void adopt(const Event& event);                 // As Detectors::adopt.
+  // These three are as those of Detectors.
+  void adopt(const Event& event);
+  [[nodiscard]] RunningDelays running_delays() const;
+  void resume(const RunningDelays& delays);
 
  private:
   // A bus that is outside, or hasn't yet been back for long enough. A limit with terms has its first one's.
@@ -34,7 +46,8 @@ class LimitWatch {
     double excess = 0;
   };
 
-  void look_at(const History& history, BusNumber number, const Gauge& gauge, grid::Range range);
+  void resume_delays(Instant now);
+  void look_at(const Gauges& gauges, BusNumber number, Gauge gauge, grid::Range range);
   void raise(Instant now);
   void revise(const History& history, Event& event, Bulletin& bulletin) const;
   void report_blindness(Input input, Instant now, Bulletin& bulletin);
@@ -43,14 +56,17 @@ class LimitWatch {
 
   Limit limit_;
   std::set<BusNumber> exempt_;
-  Instant looked_at_;
+  Instant looked_at_, looks_since_;  // The latter is the first look after the last gap.
+  std::vector<RunningDelays::Start> inherited_;
   std::map<BusNumber, Breach> breaches_;
   std::vector<Event> open_;        // Each one's `buses` are those that it has ever had.
   std::set<std::string> adopted_;  // By id.
   std::optional<Event> blindness_;
 };
 
+using LimitWatches = std::map<std::string, LimitWatch>;  // By name.
+
 // Makes the watches fit the table. A limit that hasn't changed keeps its alarms.
-void fit_watches(std::vector<LimitWatch>& watches, const AlarmTable& table, Instant now, Bulletin& bulletin);
+void fit_watches(LimitWatches& watches, const AlarmTable& table, Instant now, Bulletin& bulletin);
 
 }  // namespace meridian::analytics

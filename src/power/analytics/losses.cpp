@@ -119,8 +119,11 @@ std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep&
     const double used_pu = was_seen && !equipment.has_generator[bus] ? -injected_pu : load_pu;
     const double share = size_pu / (is_generation ? made_pu : used_pu);
     if (size_pu < std::abs(found.step.size) / 2 || !(share > share_least && share < 2)) continue;
+    // Of two bars that a coupler could join, it is likelier the one whose own branches show the step.
+    const float own =
+        (median(flow_into(equipment.topology.ends_at(bus), window.after)) - injected_pu) / found.step.size;
     // An estimate can't tell an idle spur from an open one, so a bus that lost all it had may go dark.
-    const double misfit = std::abs(std::log(share)) - (was_seen ? 1 : 0);
+    const double misfit = std::abs(std::log(share)) - (was_seen ? 1 : 0) - (own > 0.8F ? 2 : 0);
     if (misfit < std::exchange(misfit_least, std::min(misfit, misfit_least))) best = {bus, size_pu};
   }
   return best;
@@ -136,15 +139,16 @@ bool is_mirrored(const FlowChanges& changes, const InjectionStep& found) {
 }
 
 // A machine that loses step gives less on average, but goes on heaving. One that has tripped is still.
-bool is_losing_step(const FlowChanges& changes, const InjectionStep& found, BusIndex bus) {
+bool is_losing_step(const History& history, const FlowChanges& changes, const InjectionStep& found,
+                    BusIndex bus) {
   float least = NAN, most = NAN;
   for (const float injected : flow_into(changes.places().ends_leaving(found.place), changes.window().after)) {
     least = std::fmin(least, injected);
     most = std::fmax(most, injected);
   }
   return most - least > std::abs(found.step.size) / 5 &&
-         (frequency_spread_hz(changes.equipment(), changes.window().before, bus) > swinging_apart_hz ||
-          frequency_spread_hz(changes.equipment(), changes.window().after, bus) > slipping_hz);
+         (frequency_spread_hz(history, changes.window().before, bus) > swinging_apart_hz ||
+          frequency_spread_hz(history, changes.window().after, bus) > slipping_hz);
 }
 
 // A large oscillation can have edges as sharp as a loss's. But it has often been at the new level before.
@@ -208,7 +212,7 @@ void LossDetector::search(const History& history, const FlowChanges& changes, do
     if (is_answer || is_told) continue;
     const std::optional<Loss> loss = locate_loss(changes, found);
     const FlowChanges::Witnesses witnesses = witnesses_of_loss(changes, found);
-    if (!loss || !witnesses.any || is_losing_step(changes, found, loss->bus) ||
+    if (!loss || !witnesses.any || is_losing_step(history, changes, found, loss->bus) ||
         is_recurring(history, changes, found))
       continue;
     const BusIndex host = equipment.host_of(loss->bus);
@@ -235,7 +239,7 @@ void LossDetector::follow_frequency(const History& history, Bulletin& bulletin) 
     if (const BusIndex place = equipment.topology.find_bus(*event.bus); place >= 0) {
       for (const BusIndex bus : equipment.around({place}, 6))
         offsets_hz.push_back(
-            static_cast<float>(frequency_hz(equipment, history.aged(8), bus) - equipment.network.nominal_hz));
+            static_cast<float>(frequency_hz(history, history.aged(8), bus) - equipment.network.nominal_hz));
     }
     const double hz = equipment.network.nominal_hz + median(offsets_hz);
     event.hz = event.kind == Kind::generation_loss ? std::fmin(event.hz, hz) : std::fmax(event.hz, hz);

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "analytics/gap_echo.hpp"
 #include "analytics/steady_tone.hpp"
 
 namespace meridian::analytics {
@@ -130,6 +131,16 @@ struct Flows {
     return samples;
   }
 
+  [[nodiscard]] bool is_echo(std::size_t row, double hz) const {
+    std::vector<bool> is_read(sample_count - first);
+    const BranchIndex branch = names[row].first;
+    for (const Tick& tick : ticks) {
+      if (std::isnan(tick.p_from_pu[branch]) || tick.has(branch, branch_flag::unread)) continue;
+      is_read[std::max<Slot>(0, std::ssize(is_read) - 1 - (ticks.back().index - tick.index))] = true;
+    }
+    return is_echo_of_gaps(std::span(levelled[row]).subspan(first), is_read, hz / samples_per_second);
+  }
+
   Ticks ticks;
   std::vector<float> places;  // Of each tick, among the samples.
   std::ptrdiff_t first = 0;   // The history may be shorter than the samples.
@@ -238,7 +249,8 @@ std::vector<Oscillation> find_largest(const History& history, const Flows& flows
   for (const std::size_t bin :
        best_bins(peaks, [&](std::size_t row, std::size_t at) { return spectra[row][at]; })) {
     const auto one = measure(history, flows, peaks[bin], static_cast<double>(bin) * bin_hz);
-    if (one && one->amplitude_pu >= amplitude_least_pu) found.push_back(*one);
+    if (one && one->amplitude_pu >= amplitude_least_pu && !flows.is_echo(peaks[bin].front(), one->hz))
+      found.push_back(*one);
   }
   return found;
 }
@@ -270,7 +282,7 @@ std::vector<Oscillation> find_steady(const History& history, const Flows& flows,
                                          samples_per_second, static_cast<double>(bin) * bin_hz, bin_hz);
       if (!tone || tone->mode.hz < lowest_hz || tone->mode.hz > highest_hz) continue;
       const Oscillation one = as_oscillation(history, flows, row, tone->mode, flows.first + tone->onset);
-      if (one.amplitude_pu >= amplitude_least_pu) found.push_back(one);
+      if (one.amplitude_pu >= amplitude_least_pu && !flows.is_echo(row, one.hz)) found.push_back(one);
       break;
     }
   }

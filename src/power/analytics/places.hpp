@@ -6,7 +6,8 @@
 namespace meridian::analytics {
 
 // The smallest groups of buses whose net injection the estimates show. Where every flow is known, each bus
-// is a place of its own. Otherwise the ends of a branch of unknown flow are in one place.
+// is a place of its own. Otherwise the ends of a branch of unknown flow are in one place. So
+// are those of a coupler, since it may close unreported.
 class Places {
  public:
   Places(const Equipment& equipment, const auto& is_flow_known)
@@ -15,6 +16,7 @@ class Places {
       const grid::Branch& branch = equipment.network.branches[index];
       if (!is_flow_known(index)) sets_.join(branch.from, branch.to);
     }
+    for (const auto& [one, other] : equipment.couplers) sets_.join(one, other);
     sets_.flatten();
   }
 

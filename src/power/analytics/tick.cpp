@@ -27,6 +27,7 @@ void TickBuilder::add(Instant time, CellId cell, const estimation::State& state,
   if (std::exchange(last_, time) != time || tick_.estimates == 0) {
     ++tick_.estimates;
     offsets_ += time - tick_.first;
+    tick_.sections.clear();
   }
   add_buses(cell, state);
   read_findings(cell, state);
@@ -111,6 +112,10 @@ void TickBuilder::read_findings(CellId cell, const estimation::State& state) {
 
 void TickBuilder::read_switching(CellId cell, const wire::Switched& switched) {
   const grid::CellMap& cells = equipment_->model->cells;
+  for (const wire::BusSection& section : switched.sections) {
+    const BusIndex bus = equipment_->topology.find_bus(section.bus);
+    if (bus >= 0 && cells.cell_of_bus(bus) == cell) tick_.sections.push_back(section);
+  }
   moved_ends_pu_.clear();
   for (const auto& [index, end, number] : switched.moved_ends) {
     if (index < 0 || index >= equipment_->branch_count() || cells.cell_of_branch(index) != cell) continue;
@@ -169,6 +174,7 @@ Tick TickBuilder::finish() && {
     if (!is_seen) tick_.bound_pu[bus] = INFINITY;
     voltage_sums_[bus] *= voltage_counts_[bus] == tick_.estimates ? share : NAN;
   }
+  std::ranges::stable_sort(tick_.sections, {}, &wire::BusSection::bus);
   tick_.voltage_pu = std::move(voltage_sums_);
   for (Column* column : {&tick_.p_from_pu, &tick_.q_from_pu, &tick_.p_to_pu}) {
     for (std::size_t branch = 0; branch < column->size(); ++branch)

@@ -47,6 +47,9 @@ struct Tick {
   Column bound_pu;       // The widest. It is infinite unless the bus was always anchored.
   std::vector<std::uint8_t> bus_flags;
 
+  // The parts that have split from buses, as its last estimate has them. By increasing bus number.
+  std::vector<wire::BusSection> sections;
+
   // By branch: the power into it, which is zero while it is open.
   Column p_from_pu, q_from_pu, p_to_pu;
   std::vector<std::uint8_t> branch_flags;
@@ -57,6 +60,8 @@ struct Tick {
   [[nodiscard]] bool is_dark(BusIndex bus) const {
     return std::isnan(vm_pu[bus]) && (bus_flags[bus] & bus_flag::dead) == 0;
   }
+  // The angle of a bus that is switched off, or shorted, is noise.
+  [[nodiscard]] float live_angle_rad(BusIndex bus) const { return vm_pu[bus] > 0.1F ? angle_rad[bus] : NAN; }
   [[nodiscard]] bool has(BranchIndex branch, std::uint8_t flag) const {
     return (branch_flags[branch] & flag) != 0;
   }

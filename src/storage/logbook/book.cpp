@@ -56,6 +56,11 @@ void Book::erase(std::uint64_t place) {
 
 // Forged readings can raise any number of events, but none that is precious.
 void Book::make_room() {
+  // Notes of duty matter only for a minute, and estimates with many holes make many of them.
+  for (auto next = entries_.begin(); next != entries_.end() && bytes_ > bytes_max_ / 10 * 9;) {
+    if (const auto& [place, entry] = *next++; entry.topic == Topic::duty) erase(place);
+  }
+  if (bytes_ <= bytes_max_ / 100 * 99) return;
   std::vector<std::tuple<bool, Instant, std::uint64_t>> order;
   for (const auto& [place, entry] : entries_) {
     if (entry.until != Instant::max() && entry.topic != Topic::dropped)

@@ -39,11 +39,13 @@ void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
   const Identity* writer = host_.identity_of(from);
   const Role role = writer != nullptr ? writer->role : from.role;
   const Topic topic = put.entry.topic;
-  const bool may = volume_ == Volume::switching
-                       ? topic == Topic::reports && (role == Role::gateway || role >= Role::operator_)
-                   : role == Role::gateway ? topic == Topic::event || topic == Topic::watch ||
-                                                 topic == Topic::duty || topic == Topic::dropped
-                                           : topic == Topic::limits && is_user(role) && role != Role::viewer;
+  // From release 0.5 on, limits are a signed change of the site.
+  const bool may =
+      volume_ == Volume::switching
+          ? topic == Topic::reports && (role == Role::gateway || role >= Role::operator_)
+      : role == Role::gateway
+          ? topic == Topic::event || topic == Topic::watch || topic == Topic::duty || topic == Topic::dropped
+          : topic == Topic::limits && role >= Role::operator_ && !site_->allows(site::Release::v0_5);
   if (!may || put.entry.bytes() > Entry::bytes_max)
     throw Malformed("a {} may not write that in the logbook", to_string(role));
   if (topic == Topic::reports) {

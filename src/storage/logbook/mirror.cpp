@@ -18,6 +18,7 @@ Mirror::Mirror(net::Loop& loop, site::SitePtr site, net::TlsPtr tls, Span span,
     : loop_(loop),
       site_(std::move(site)),
       tls_(std::move(tls)),
+      wanted_(span),
       span_(span),
       on_news_(std::move(on_news)),
       volume_(volume),
@@ -102,9 +103,37 @@ void Mirror::on_message(Link& link, ByteView message) {
   link.is_read |= page.is_last;
   if (page.is_last) link.is_caught_up = page.is_caught_up;
   link.stream->send(encode(Ask{span_, link.cursor, volume_}));
-  for (const Entry& entry : page.entries) {
-    if (book_.merge(entry) && on_news_) on_news_(entry);
+  for (const Entry& entry : page.entries) take(entry);
+  has_settled_ |= is_settled();
+  if (is_widening_ || !has_settled_) return;
+  for (const Entry::Key& key : std::exchange(untold_, {})) {
+    if (const Entry* entry = book_.find(key); entry != nullptr && wanted_.touches(*entry))
+      on_news_(Entry(*entry));
   }
+}
+
+// A store that missed an event's end gives it as open. The others send that end only if it is in the span.
+void Mirror::take(const Entry& entry) {
+  const bool is_event = entry.topic == Topic::event;
+  if (is_event && !entry.is_final && entry.from < span_.from) {
+    span_.from = entry.from;
+    is_widening_ = true;
+    widen_.start_in(0ms);
+  }
+  const Entry* old = book_.find(entry.key());
+  const bool was_told = old != nullptr && wanted_.touches(*old) && !untold_.contains(entry.key());
+  if (!book_.merge(entry) || !on_news_) return;
+  if (is_event && !was_told) {
+    untold_.insert(entry.key());
+  } else {
+    on_news_(entry);
+  }
+}
+
+void Mirror::begin_afresh() {
+  for (auto& [store, link] : links_) link = {.has_failed = link.has_failed && !link.is_ready};
+  is_widening_ = has_settled_ = false;
+  tend();
 }
 
 std::vector<Entry> Mirror::unsaved_entries() const {
@@ -142,10 +171,12 @@ bool Mirror::has_heard() const {
 }
 
 bool Mirror::is_whole() const {
-  return std::ranges::count_if(links_, [](const auto& entry) { return entry.second.is_caught_up; }) >= copies;
+  return !is_widening_ &&
+         std::ranges::count_if(links_, [](const auto& entry) { return entry.second.is_caught_up; }) >= copies;
 }
 
 bool Mirror::is_settled() const {
+  if (is_widening_) return false;
   return is_whole() || std::ranges::all_of(links_, [](const auto& entry) {
            return entry.second.is_read || entry.second.has_failed;
          });

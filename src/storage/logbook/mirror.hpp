@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "logbook/book.hpp"
 #include "net/stream.hpp"
@@ -10,7 +11,8 @@ namespace meridian::logbook {
 // A live copy of the logbook's entries about one span, from all its keepers at once. It also writes to them.
 class Mirror {
  public:
-  // `on_news` is called on the loop for each entry that another has written, and may be empty.
+  // `on_news` is called on the loop for each entry that another has written, and may be empty. It isn't
+  // called for an event until the mirror has first settled, as a store that was away may have an old version.
   Mirror(net::Loop& loop, site::SitePtr site, net::TlsPtr tls, Span span,
          std::function<void(const Entry&)> on_news = {}, Volume volume = {}, std::size_t shard = 0);
 
@@ -54,6 +56,8 @@ class Mirror {
   void tend();
   void dial(const site::NodeSpec& store, Link& link);
   void on_message(Link& link, ByteView message);
+  void take(const Entry& entry);
+  void begin_afresh();
   void drop(NodeId store);
   void offer(Link& link);
   void on_synced(Link& link, std::uint64_t place);
@@ -62,7 +66,9 @@ class Mirror {
   net::Loop& loop_;
   site::SitePtr site_;
   net::TlsPtr tls_;
-  Span span_;
+  Span wanted_, span_;  // The latter is asked for, and reaches back to the start of every open event.
+  bool is_widening_ = false, has_settled_ = false;
+  std::set<Entry::Key> untold_;
   std::function<void(const Entry&)> on_news_;
   Volume volume_;
   std::size_t shard_;
@@ -72,6 +78,7 @@ class Mirror {
   std::uint64_t saved_through_ = 0;
   std::map<NodeId, Link> links_;
   net::Timer timer_{loop_, [this] { tend(); }};
+  net::Timer widen_{loop_, [this] { begin_afresh(); }};
 };
 
 }  // namespace meridian::logbook

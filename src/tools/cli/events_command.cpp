@@ -16,8 +16,8 @@ struct Options {
 
 int acknowledge(const Options& options) {
   changes::ChangeClient change_client = changes::open_change_client(options.site);
-  const alarms::Found all = alarms::read_events(
-      change_client.site(), site::user_credential(*change_client.site()), {}, wall_clock());
+  const alarms::Found all =
+      alarms::read_events(change_client.site(), site::user_credential(*change_client.site()), {}, Instant{});
   if (std::ranges::count(all.events, options.acknowledge, &analytics::Event::id) == 0)
     throw Error("no store that answers has the event {}", tables::excerpt(options.acknowledge));
   change_client.commit({{alarms::acknowledgement_of(options.acknowledge)}, options.note});
@@ -67,32 +67,32 @@ const Command events(
       return [options, id] { return id->count() > 0 ? acknowledge(*options) : list(*options); };
     });
 
-int show_or_set_limits(const std::string& folder, const std::filesystem::path& file) {
+int show_limits(const std::string& folder) {
   const changes::ChangeClient change_client = changes::open_change_client(folder);
   const site::Site& site = *change_client.site();
   alarms::require_logbook(site);
   net::Loop loop;
   logbook::Mirror mirror(loop, change_client.site(), change_client.tls(), {Instant::max() - 1us});
-  if (!mirror.run_until(10s, [&] { return mirror.is_whole(); }))
+  if (!site.history->limits && !mirror.run_until(10s, [&] { return mirror.is_whole(); }))
     throw Error("fewer than three of the logbook's stores have answered and caught up");
-  if (file.empty()) {
-    const std::optional<alarms::StoredLimits> limits = alarms::limits_in(mirror.book());
-    if (limits) fmt::print("{}", limits->table);
-    fmt::print(stderr, "{}\n",
-               limits ? fmt::format("Set by {}.", tables::excerpt(limits->author))
-                      : "Only the default limits apply.");
-    return 0;
-  }
+  const std::optional<alarms::StoredLimits> limits = alarms::limits_in(site, mirror.book());
+  if (limits) fmt::print("{}", limits->table);
+  fmt::print(
+      stderr, "{}\n",
+      limits ? fmt::format("Set by {}.", tables::excerpt(limits->author)) : "Only the default limits apply.");
+  return 0;
+}
+
+int set_limits(const std::string& folder, const std::filesystem::path& file) {
+  changes::ChangeClient change_client = changes::open_change_client(folder);
+  const site::SitePtr site = change_client.site();
   if (change_client.identity().role == Role::viewer) throw Error("a viewer can't change anything");
-  const alarms::StoredLimits limits{change_client.identity().name, read_file(file)};
-  const logbook::Entry entry = alarms::entry_of(limits, mirror.book(), wall_clock());
-  if (entry.bytes() > logbook::Entry::bytes_max)
-    throw Error("{}: it may have {} KB", file.string(), (logbook::Entry::bytes_max >> 10) - 1);
-  const grid::ModelPtr model = site.model_at(site.settings.rate.nearest(wall_clock()));
+  const site::SetLimits limits{read_file(file)};
+  if (limits.table.size() > site::SetLimits::bytes_max)
+    throw Error("{}: it may have {} KB", file.string(), site::SetLimits::bytes_max >> 10);
+  const grid::ModelPtr model = site->model_at(site->settings.rate.nearest(wall_clock()));
   const analytics::AlarmTable table(limits.table, file.string(), &model->network);
-  mirror.put(entry);
-  if (!mirror.run_until(20s, [&] { return mirror.unsaved() == 0; }))
-    throw Error("three stores haven't saved the limits, though they may take effect: run this again");
+  change_client.commit({{limits}});
   fmt::print("Saved: {} limits apply, with any defaults.\n", table.limits.size());
   return 0;
 }
@@ -102,7 +102,7 @@ const Command limits("alarms", "Show or set the limits that raise alarms", [](CL
   const auto file = std::make_shared<std::filesystem::path>();
   app.add_option("site", *site, "A site, or a user's bundle")->required();
   app.add_option("file", *file, "alarms.csv, in place of the table before");
-  return [site, file] { return show_or_set_limits(*site, *file); };
+  return [site, file] { return file->empty() ? show_limits(*site) : set_limits(*site, *file); };
 });
 
 }  // namespace

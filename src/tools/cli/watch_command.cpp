@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <cstdio>
+#include <thread>
 
 #include "alarms/event_json.hpp"
 #include "changes/change_client.hpp"
@@ -49,8 +50,20 @@ std::string to_text(const client::Skipped& skipped) {
   return fmt::format("{} skipped by {}: {}", format_time(skipped.time), skipped.by, skipped.reason);
 }
 
+// `on_site` is called on that thread.
+std::jthread follow_site(const site::SitePtr& site, std::function<void(const site::SitePtr&)> on_site) {
+  const auto client = std::make_shared<changes::ChangeClient>(site, site::user_credential(*site));
+  return std::jthread([client, on_site = std::move(on_site)](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(1s)) {
+      const std::size_t known = client->site()->history->changes.size();
+      client->try_refresh();
+      if (client->site()->history->changes.size() != known) on_site(client->site());
+    }
+  });
+}
+
 int watch(WatchArguments& arguments) {
-  const site::SitePtr site = changes::open_current_site(arguments.site);
+  site::SitePtr site = changes::open_current_site(arguments.site);
   wire::Filter& filter = arguments.options.filter;
   choose_buses(arguments.buses, filter);
   filter.all_buses |= arguments.json && arguments.buses.empty() && filter.areas.empty();
@@ -67,9 +80,12 @@ int watch(WatchArguments& arguments) {
     print_line(arguments.json ? client::to_json(wire::MissedCorrections{count})
                               : fmt::format("{} corrections missed", count));
   };
+  std::map<std::string, std::string> last_lines;  // By id.
   const auto print_event = [&](const logbook::Entry& entry) {
-    if (const auto event = alarms::event_in(entry))
-      print_line(alarms::to_line(*event, *site, arguments.json));
+    const auto event = alarms::event_in(entry);
+    if (!event) return;
+    const std::string line = alarms::to_line(*event, *site, arguments.json);
+    if (std::exchange(last_lines[event->id], line) != line) print_line(line);
   };
   const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
   std::optional<client::Subscription> subscription;
@@ -81,6 +97,18 @@ int watch(WatchArguments& arguments) {
     subscription.emplace(loop, site, tls, arguments.options,
                          client::Handlers{print, print, print, print_missed});
   }
+  // An acknowledgement is a change of the site, and so is a new store.
+  const auto adopt = [&](const site::SitePtr& newer) {
+    logbook->set_site(site = newer);
+    for (const auto& [id, line] : last_lines) {
+      if (const logbook::Entry* entry = logbook->book().find({logbook::Topic::event, id}))
+        print_event(*entry);
+    }
+  };
+  std::jthread follower;
+  if (logbook)
+    follower =
+        follow_site(site, [&](const site::SitePtr& newer) { loop.post([&, newer] { adopt(newer); }); });
   // Silence must not pass for a calm grid.
   bool is_watched = true;
   net::Timer check(loop, [&] {

@@ -31,17 +31,24 @@ void EventBoard::answer_all() {
   const Duration steady = net::steady_clock();
   if (!mirror_.is_settled() && steady - made_at_ < board_patience) return retry_.start_in(20ms);
   if (!text_ || steady - described_at_ > board_text_life) {
-    alarms::Found found = alarms::find_events(mirror_, {{now_ - board_span}}, now_);
-    // Open ones come first, the gravest of them first, and otherwise the newest.
-    std::ranges::stable_sort(found.events, std::greater(), [](const alarms::Event& event) {
-      return std::tuple(!event.ended, event.ended ? analytics::Severity::info : event.severity, event.began);
+    const bool is_watched = alarms::is_being_watched(mirror_, now_);
+    const std::optional<Instant> watched = alarms::watched_until(mirror_);
+    // The board doesn't wait for the next note, but says how far the last one reached.
+    alarms::Found found = alarms::find_events(mirror_, {{now_ - board_span}},
+                                              is_watched ? *watched - alarms::judged_after : now_);
+    // Open ones come first, the gravest of them first. Then come alarms that have ended unacknowledged, and
+    // otherwise the newest.
+    std::ranges::stable_sort(found.events, std::greater(), [this](const alarms::Event& event) {
+      const bool calls = !event.ended || (event.severity == analytics::Severity::alarm &&
+                                          !alarms::acknowledgement_in(*site_, event));
+      return std::tuple(!event.ended, calls ? event.severity : analytics::Severity::info, event.began);
     });
     const std::size_t count = found.events.size();
     found.events.resize(std::min(count, board_events_max));
     Json answer = alarms::describe(found, *site_);
     answer["more"] = count - found.events.size();
-    answer["watching"] = alarms::is_being_watched(mirror_, now_);
-    if (const auto watched = alarms::watched_until(mirror_)) answer["watched_until"] = format_time(*watched);
+    answer["watching"] = is_watched;
+    if (watched) answer["watched_until"] = format_time(*watched);
     text_ = net::share(to_text(answer) + "\n");
     described_at_ = steady;
   }

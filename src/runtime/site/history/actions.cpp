@@ -140,6 +140,9 @@ struct Describer {
   std::string operator()(const AcknowledgeIncident& action) const {
     return "acknowledge the incident " + action.incident;
   }
+  std::string operator()(const SetLimits& action) const {
+    return "set the alarm limits to the table " + abbreviate(sha256(as_bytes(action.table)));
+  }
   std::string operator()(const SetHold& action) const {
     return fmt::format("hold {} to {} as {}", time(action.hold.from_slot), time(action.hold.until_slot),
                        action.hold.name);
@@ -205,7 +208,7 @@ Role role_needed(const Action& action) {
       []<class T>(const T&) {
         constexpr bool routine =
             is_one_of<T, SetSwitch, SetTap, OrderSwitch, OrderTap, OrderDevice, ActivateModel, SetDraining,
-                      SetBanned, AcknowledgeIncident, SetHold, EndModelChange>;
+                      SetBanned, AcknowledgeIncident, SetHold, EndModelChange, SetLimits>;
         return routine ? Role::operator_ : Role::administrator;
       },
       action);
@@ -214,6 +217,7 @@ Role role_needed(const Action& action) {
 Release release_needed(const Action& action) {
   return std::visit(
       []<class T>(const T&) {
+        if (is_one_of<T, SetLimits>) return Release::v0_5;
         return is_one_of<T, FoundGroup, KeepByGroup, PartGroups, JoinGroup, OrderSwitch, OrderTap,
                          OrderDevice, AllowReports, RemoveHolder, ReleaseSpan, SetRetention, SetKindRetention>
                    ? Release::v0_4

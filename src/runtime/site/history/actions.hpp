@@ -314,13 +314,23 @@ struct KeepCertificates : KeepChanges {
   static constexpr std::uint8_t kind = 82;
 };
 
+// alarms.csv, in place of the table before. It is stored as a run of these, each with one part of the text,
+// which a Change joins again.
+struct SetLimits {
+  static constexpr std::uint8_t kind = 70;
+  static constexpr std::size_t part_bytes = 119, bytes_max = 900 << 10;
+  std::string table;
+  MERIDIAN_FIELDS(table)
+};
+
 using Action =
     std::variant<SetSwitch, SetTap, StageModel, ActivateModel, PutNode, RemoveNode, SetShard, SetDraining,
                  SetBanned, AddStationKey, EndStationKey, NoteCertificate, RevokeCertificate, GrantToken,
                  RevokeToken, AcknowledgeIncident, SetHold, ReleaseHold, NoteRestart, NoteMacSecret,
                  NoteAuthority, JoinCell, FinishUpgrade, EndModelChange, RemoveHolder, NoteRemovals,
                  ReleaseSpan, SetRetention, SetKindRetention, FoundGroup, KeepByGroup, PartGroups, JoinGroup,
-                 OrderSwitch, OrderTap, OrderDevice, AllowReports, BeginEpoch, KeepChanges, KeepCertificates>;
+                 OrderSwitch, OrderTap, OrderDevice, AllowReports, BeginEpoch, KeepChanges, KeepCertificates,
+                 SetLimits>;
 
 // The name of a holder's file, as Site::credential_of takes it.
 inline std::string holder_name(const Identity& identity) {

@@ -105,6 +105,10 @@ class Judge {
     (*this)(SetRetention{action.retention.value_or(0s)});
   }
   void operator()(const BeginEpoch& /*action*/) const { throw Error("a running site can't be restored"); }
+  void operator()(const SetLimits& action) const {
+    require(action.table.size() <= SetLimits::bytes_max, "a table of limits may have {} KB",
+            SetLimits::bytes_max >> 10);
+  }
   void operator()(const auto& /*other*/) const {}
 
  private:

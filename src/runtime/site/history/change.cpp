@@ -66,7 +66,15 @@ Change::Change(Bytes bytes) : record(std::move(bytes)) {
     throw Malformed("a change has a time, role or name out of range");
   }
   if (by.note.size() > note_bytes_max) throw Malformed("a note is longer than {} bytes", note_bytes_max);
-  for (const ByteView action : body.actions) actions.push_back(decode_action(action, by.signer.role));
+  for (const ByteView stored : body.actions) {
+    Action action = decode_action(stored, by.signer.role);
+    auto* whole = actions.empty() ? nullptr : std::get_if<SetLimits>(&actions.back());
+    if (const auto* part = std::get_if<SetLimits>(&action); part != nullptr && whole != nullptr) {
+      whole->table += part->table;
+    } else {
+      actions.push_back(std::move(action));
+    }
+  }
   certificate = envelope.certificate;
   signature = envelope.signature;
 }
@@ -79,8 +87,15 @@ bool only_revokes(const Change& change) {
 }
 
 ChangePtr make_change(const Authorship& by, const std::vector<Action>& actions, const trust::Holder* holder) {
-  std::vector<Bytes> encoded(actions.size());
-  std::ranges::transform(actions, encoded.begin(), encode_action);
+  std::vector<Bytes> encoded;
+  for (const Action& action : actions) {
+    if (const auto* limits = std::get_if<SetLimits>(&action)) {
+      for (std::size_t at = 0; at < limits->table.size(); at += SetLimits::part_bytes)
+        encoded.push_back(encode_action(SetLimits{limits->table.substr(at, SetLimits::part_bytes)}));
+    } else {
+      encoded.push_back(encode_action(action));
+    }
+  }
   const Bytes body = encode(Body{.by = by, .actions = {encoded.begin(), encoded.end()}});
   const Bytes certificate = holder != nullptr ? holder->certificate_der() : Bytes{};
   const Bytes signature = holder != nullptr ? holder->sign(as_bytes(statement_for(sha256(body)))) : Bytes{};

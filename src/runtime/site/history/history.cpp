@@ -42,6 +42,7 @@ class Fold {
     for (const Action& action : change->actions) {
       if (!site_.allows(release_needed(action))) continue;
       std::visit([&](const auto& chosen) { apply(chosen); }, action);
+      if (std::holds_alternative<SetLimits>(action)) history_.limits = change;
       if (const auto* acknowledgement = std::get_if<AcknowledgeIncident>(&action)) {
         history_.acknowledged_incidents.emplace(acknowledgement->incident, change);
       }

@@ -28,7 +28,8 @@ struct History {
   std::set<Digest> reporting_tokens;              // See AllowReports.
   std::map<std::string, std::uint32_t> removals;  // How many RemoveHolder each name has had.
   std::map<std::string, ChangePtr> acknowledged_incidents;
-  std::vector<NoteCertificate> certificates;                     // Issued since `init`, oldest first.
+  ChangePtr limits;                           // The last with a SetLimits, if there is one.
+  std::vector<NoteCertificate> certificates;  // Issued since `init`, oldest first.
   std::optional<std::size_t> certificates_before_new_authority;  // While older ones are still trusted.
   std::vector<std::string> revoked_gateway_serials;
   NodeId last_node_id = 0;                      // Removed nodes too.
