@@ -1,9 +1,9 @@
 import { useMemo, useRef, useState, useSyncExternalStore } from "react";
 import { createRoot } from "react-dom/client";
 import { amendAddress, goTo, useAddress, type View, views } from "./data/address";
-import type { EventBoard, Incident, Topology } from "./data/answers";
+import type { EventBoard, Incident, ModelTables, Topology } from "./data/answers";
 import { gateways } from "./data/gateways";
-import type { Subject } from "./data/grid";
+import { Grid, type Subject } from "./data/grid";
 import { Live, type LiveState } from "./data/live";
 import { useAnswer } from "./data/useAnswer";
 import { isoTime } from "./data/words";
@@ -33,7 +33,15 @@ function Page({ feed }: { feed: Live }) {
 function Console({ feed, live, signIn }: { feed: Live; live: LiveState; signIn: () => void }) {
   const { view, fields } = useAddress();
   const moment = fields.get("history") ?? "";
-  const grid = live.picture?.grid;
+  // The views need the model even while there are no estimates.
+  const lacksGrid =
+    !live.picture &&
+    live.session !== undefined &&
+    (view === "plots" || Boolean(live.timeliness?.skips) || live.timeliness?.estimates === 0);
+  const { answer: bareGrid } = useAnswer(String(lacksGrid), async (signal) =>
+    lacksGrid ? new Grid(await gateways.get<ModelTables>("model", {}, signal)) : undefined,
+  );
+  const grid = live.picture?.grid ?? bareGrid;
   const lastPlots = useRef("#plots");
   if (view === "plots") lastPlots.current = location.hash;
   const [attention, setAttention] = useState<Attention>({ subjects: [], closeUp: false });
@@ -60,7 +68,7 @@ function Console({ feed, live, signIn }: { feed: Live; live: LiveState; signIn: 
         if (view !== "live" && view !== "history") goTo("live");
       },
       plot(subject: Subject, fromMs: number, toMs: number) {
-        plot([subject], { from: [isoTime(fromMs)], to: [isoTime(toMs)] });
+        plot([subject], { from: [isoTime(fromMs)], to: [isoTime(Math.min(toMs, feed.state.nowMs))] });
       },
       goBack: (timeMs: number) => goTo("history", isoTime(timeMs)),
     }),
@@ -78,7 +86,7 @@ function Console({ feed, live, signIn }: { feed: Live; live: LiveState; signIn: 
       <header>
         <h1>Meridian</h1>
         <Choice options={views} chosen={view} choose={choose} />
-        {picture && <Search grid={picture.grid} />}
+        {grid && <Search grid={grid} />}
         <Banner {...{ live, events }} archive={view === "history" || view === "plots"} signIn={signIn} />
       </header>
       {view !== "live" && <IncidentAlert incidents={incidents.answer} />}
@@ -87,7 +95,7 @@ function Console({ feed, live, signIn }: { feed: Live; live: LiveState; signIn: 
         {view === "live" && picture && session && (
           <LiveView {...{ picture, session, attention, incidents, events }} />
         )}
-        {view === "live" && !picture && live.timeliness?.estimates === 0 && <BareGridView />}
+        {view === "live" && !picture && grid && session && <BareGridView {...{ grid, session, events }} />}
         {view === "history" && session && <HistoryView {...{ moment, session, attention, feed }} />}
         {view === "plots" && session && (
           <PlotsView {...{ fields, grid, feed }} rate={session.frames_per_second} />

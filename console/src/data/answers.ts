@@ -134,6 +134,7 @@ export interface EventBoard {
   more: number;
   watching: boolean;
   watched_until?: string;
+  unwatched: { from: string; to: string }[];
   complete: boolean;
   doubts: string[];
 }

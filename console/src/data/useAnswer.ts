@@ -4,13 +4,13 @@ import { messageOf } from "./gateways";
 const retryMs = 2000;
 
 /**
- * Asks whenever `question` changes, again after a failure, and every `repeatMs` if that is given. An answer is
- * dropped as soon as a later attempt fails, so that nothing old passes for current.
+ * Asks whenever `question` changes, again after a failure, and after the milliseconds that `repeat` gives, if
+ * any. An answer is dropped as soon as a later attempt fails, so that nothing old passes for current.
  */
 export function useAnswer<Answer>(
   question: string,
   ask: (signal: AbortSignal) => Promise<Answer>,
-  repeatMs?: number,
+  repeat?: number | ((answer?: Answer) => number | undefined),
 ): { answer?: Answer; failure?: string } {
   const [outcome, setOutcome] = useState<{ question: string; answer?: Answer; failure?: string }>();
   useEffect(() => {
@@ -19,10 +19,11 @@ export function useAnswer<Answer>(
     const attempt = async () => {
       const result = await ask(asking.signal).then(
         (answer) => ({ answer, failure: undefined }),
-        (error) => ({ failure: messageOf(error) }),
+        (error) => ({ answer: undefined, failure: messageOf(error) }),
       );
       if (asking.signal.aborted) return;
       setOutcome({ question, ...result });
+      const repeatMs = typeof repeat === "function" ? repeat(result.answer) : repeat;
       const delayMs = result.failure === undefined ? repeatMs : Math.min(retryMs, repeatMs ?? Infinity);
       if (delayMs !== undefined) timer = setTimeout(attempt, delayMs);
     };
@@ -31,6 +32,6 @@ export function useAnswer<Answer>(
       asking.abort();
       clearTimeout(timer);
     };
-  }, [question, repeatMs]);
+  }, [question, typeof repeat === "function" || repeat]);
   return outcome?.question === question ? outcome : {};
 }

@@ -47,6 +47,12 @@ function Bus({ picture, row }: Part) {
       </p>
     );
   const branches = grid.branchesAtBus[row];
+  // The feed has each branch's power at its from end, which differs from the other's by the losses.
+  const flowAt = (branch: number) => {
+    const isFromEnd = grid.branches.from[branch] === row;
+    const mw = (isFromEnd ? 1 : -1) * estimate.flows.mw[branch];
+    return amount(Math.abs(mw), 1, ` MW ${mw < 0 ? "in" : "out"}${isFromEnd ? "" : ", at the far end"}`);
+  };
   const seeing = new Set([
     ...grid.channelsAtBus[row],
     ...branches.flatMap((branch) => grid.channelsOnBranch[branch]),
@@ -87,9 +93,7 @@ function Bus({ picture, row }: Part) {
               <td>
                 <SubjectLink grid={grid} subject={grid.line(branch)} />
               </td>
-              <td className="number">
-                {isOut(estimate.flows.status[branch]) ? "open" : amount(estimate.flows.mw[branch], 1, " MW")}
-              </td>
+              <td className="number">{isOut(estimate.flows.status[branch]) ? "open" : flowAt(branch)}</td>
               <td>
                 <StatusBadge status={statusOf(estimate.flows.status[branch])} />
               </td>
@@ -125,6 +129,9 @@ function NamedNearby({ picture: { grid, estimate }, row }: Part) {
 function Line({ picture, row }: Part) {
   const { grid, estimate } = picture;
   const { status, mw, mvar } = estimate.flows;
+  const ends = [grid.branches.from[row], grid.branches.to[row]];
+  const isAsItsEnds =
+    statusOf(status[row]) <= Math.max(...ends.map((bus) => statusOf(estimate.buses.status[bus])));
   const tap = estimate.taps.get(row);
   const named = estimate.findings.filter(
     ({ subject, name }) => subject === "branch" && name === grid.branchNames[row],
@@ -133,7 +140,11 @@ function Line({ picture, row }: Part) {
     <>
       <p>
         <StatusBadge status={statusOf(status[row])} />{" "}
-        {isOut(status[row]) ? "It is open." : "Its flow has the worse status of its two ends."}
+        {isOut(status[row])
+          ? "It is open."
+          : isAsItsEnds
+            ? "Its flow has the worse status of its two ends."
+            : "Its flow is less sure than its two ends, as too few currents on it are in use, or the branch itself is in doubt."}
       </p>
       <Facts
         facts={{

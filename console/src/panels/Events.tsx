@@ -1,8 +1,8 @@
-import { useContext, useState } from "react";
+import { useContext, useMemo, useRef, useState } from "react";
 import type { EventBoard, GridEvent } from "../data/answers";
 import { gateways, messageOf } from "../data/gateways";
 import type { Grid, Picture, Subject } from "../data/grid";
-import { clockTime, counted } from "../data/words";
+import { clockTime, counted, isoTime } from "../data/words";
 import type { Callout } from "../map/paint";
 import { Navigation } from "./common";
 
@@ -16,6 +16,18 @@ const calloutsMax = 6;
 /** The charts show the minute before the moment on show. */
 const plottedAfterMs = 40_000;
 const savedWithinMs = 2000;
+/** Enough for a fault to have cleared. */
+const plottedAfterLeastMs = 500;
+const gapsShown = 3;
+/** A finger can't be seen to aim, so a card takes no tap until it has been in its place for this long. */
+const settledAfterMs = 1000;
+
+export const isMissedAlarm = ({ ended, severity, acknowledged }: GridEvent) =>
+  ended !== undefined && severity === "alarm" && !acknowledged;
+
+/** With its date, unless that is the present one. */
+const timeText = (time: string, nowMs: number) =>
+  isoTime(nowMs).startsWith(time.slice(0, 10)) ? clockTime(time) : `${time.slice(0, 10)} ${clockTime(time)}`;
 
 const evidence = {
   confirmed: "Signed data confirms it.",
@@ -68,18 +80,30 @@ export function Events({
       .change({ action: "acknowledge", event: id })
       .catch((error) => note({ failure: messageOf(error) }));
   };
-  const events = answer?.events ?? [];
+  const events = [...(answer?.events ?? [])];
+  // Under the pointer cards keep their places, and new ones go below, so that a click lands where it was aimed.
+  const [isPointedAt, setPointedAt] = useState(false);
+  const order = useRef<string[]>([]);
+  if (isPointedAt) {
+    const place = ({ id }: GridEvent) => order.current.indexOf(id) + 1 || order.current.length + 1;
+    events.sort((one, other) => place(one) - place(other));
+  }
+  if (answer) order.current = events.map(({ id }) => id);
+  const foremost = answer?.events.slice(0, shownAtFirst) ?? [];
+  const cards = events.filter((event, place) => showAll || place < shownAtFirst || foremost.includes(event));
+  const gaps = answer?.unwatched ?? [];
+  const { timeMs } = picture.estimate;
   return (
-    <section id="events">
+    <section id="events" onPointerEnter={() => setPointedAt(true)} onPointerLeave={() => setPointedAt(false)}>
       <h2>The grid {answer && <small>{events.filter(({ ended }) => !ended).length} going on</small>}</h2>
       {failure && <p className="warning">Unknown: {failure}</p>}
       {answer && !answer.watching && <p className="warning">No gateway is known to watch the whole grid.</p>}
       {answer && !answer.complete && <p className="warning">This may be incomplete: {answer.doubts[0]}.</p>}
       {answer?.events.length === 0 && <p className="quiet">No event was told in the last day.</p>}
-      {events.slice(0, showAll ? undefined : shownAtFirst).map((event) => (
+      {cards.map((event, place) => (
         <Card
           key={event.id}
-          {...{ picture, event }}
+          {...{ picture, event, place }}
           attempt={attempts[event.id]}
           acknowledge={mayAcknowledge ? () => acknowledge(event.id) : undefined}
         />
@@ -87,10 +111,21 @@ export function Events({
       {showAll && answer && answer.more > 0 && (
         <p className="quiet">{answer.more} more are not listed here.</p>
       )}
-      {events.length > shownAtFirst && (
+      {(showAll || events.length > cards.length) && (
         <button className="link" onClick={() => setShowAll(!showAll)}>
-          {showAll ? "Fewer events" : counted(events.length - shownAtFirst, "more event")}
+          {showAll ? "Fewer events" : counted(events.length - cards.length, "more event")}
         </button>
+      )}
+      {gaps.length > 0 && (
+        <p id="unwatched" className="quiet">
+          Events may be missing from{" "}
+          {gaps
+            .slice(-gapsShown)
+            .map(({ from, to }) => `${timeText(from, timeMs)} to ${timeText(to, timeMs)}`)
+            .join(", ")}
+          {gaps.length > gapsShown && ` and ${counted(gaps.length - gapsShown, "earlier span")}`}, when no
+          gateway watched the whole grid.
+        </p>
       )}
     </section>
   );
@@ -99,16 +134,23 @@ export function Events({
 function Card(props: {
   picture: Picture;
   event: GridEvent;
+  place: number;
   attempt?: { failure?: string };
   acknowledge?: () => void;
 }) {
-  const { picture, event, attempt, acknowledge } = props;
+  const { picture, event, place, attempt, acknowledge } = props;
+  const placedAtMs = useMemo(() => performance.now(), [place]);
+  const isStrayTap = useRef(false);
+  const { timeMs } = picture.estimate;
   const { attend, goBack } = useContext(Navigation);
   const { acknowledged, ended } = event;
   const plot = () => {
     const line = event.branch && picture.grid.subjectNamed({ station: 0, name: event.branch });
     attend({ subjects: line ? [line] : busesOf([event.bus ?? event.buses[0]]), closeUp: true });
-    goBack(Math.min(Date.parse(event.time) + plottedAfterMs, picture.estimate.timeMs - savedWithinMs));
+    const beganMs = Date.parse(event.time);
+    goBack(
+      Math.max(beganMs + plottedAfterLeastMs, Math.min(beganMs + plottedAfterMs, timeMs - savedWithinMs)),
+    );
   };
   const places = event.sources?.map(({ bus }) => bus) ?? [...new Set([event.bus ?? [], event.buses].flat())];
   return (
@@ -117,7 +159,9 @@ function Card(props: {
         {event.limit ?? event.kind}
         <small>
           {event.severity},{" "}
-          {ended ? `${clockTime(event.time)} to ${clockTime(ended)}` : `since ${clockTime(event.time)}`}
+          {ended
+            ? `${timeText(event.time, timeMs)} to ${timeText(ended, timeMs)}`
+            : `since ${timeText(event.time, timeMs)}`}
         </small>
       </h3>
       <p>{event.text}</p>
@@ -129,7 +173,12 @@ function Card(props: {
         {acknowledge && !acknowledged && (
           <button
             disabled={attempt && !attempt.failure}
-            onClick={({ detail: clicks }) => clicks < 2 && acknowledge()}
+            onPointerDown={({ pointerType }) => {
+              isStrayTap.current = pointerType === "touch" && performance.now() - placedAtMs < settledAfterMs;
+            }}
+            onClick={({ detail: clicks }) =>
+              clicks < 2 && !(clicks > 0 && isStrayTap.current) && acknowledge()
+            }
           >
             Acknowledge
           </button>

@@ -1,6 +1,7 @@
 import { goTo } from "../data/address";
 import type { EventBoard } from "../data/answers";
 import { counted } from "../data/words";
+import { isMissedAlarm } from "./Events";
 
 /** A watching gateway notes its progress every 2 s, and an estimate may take a second. */
 const watchedWithinMs = 3500;
@@ -21,6 +22,11 @@ function gravestOpen(board?: EventBoard): Condition | undefined {
   if (alarms.some(({ kind }) => kind === "island")) return ["alarm", "island"];
   if (alarms.length > 0)
     return ["alarm", alarms.length === 1 ? alarms[0].kind : counted(alarms.length, "alarm")];
+  const missed = board?.events.filter(isMissedAlarm) ?? [];
+  if (missed.length > 0) {
+    const words = `${missed.length === 1 ? missed[0].kind : counted(missed.length, "alarm")} ended`;
+    return ["caution", warnings.length > 0 ? `${counted(warnings.length, "warning")}, ${words}` : words];
+  }
   return warnings.length > 0 ? ["caution", counted(warnings.length, "warning")] : undefined;
 }
 

@@ -21,7 +21,7 @@ function find(index: ReturnType<typeof indexOf>, query: string): Subject[] {
   const words = query.toLowerCase().trim().split(/\s+/);
   const matches = index.filter(({ title }) => words.every((word) => title.includes(word)));
   const exact = matches.filter(({ title }) => words.every((word) => title.split(/[ /]/).includes(word)));
-  return [...new Set([...exact, ...matches])].slice(0, matchesMax).map(({ subject }) => subject);
+  return [...new Set([...exact, ...matches])].map(({ subject }) => subject);
 }
 
 export function Search({ grid }: { grid: Grid }) {
@@ -46,11 +46,12 @@ export function Search({ grid }: { grid: Grid }) {
       />
       {searching && (
         <div className="matches">
-          {matches.map((subject) => (
+          {matches.slice(0, matchesMax).map((subject) => (
             <button key={subject.kind + subject.key} onClick={() => choose(subject)}>
               {grid.title(subject)}
             </button>
           ))}
+          {matches.length > matchesMax && <p>{matches.length - matchesMax} more match.</p>}
           {matches.length === 0 && <p>Nothing has that name.</p>}
         </div>
       )}

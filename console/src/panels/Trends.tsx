@@ -9,6 +9,8 @@ import { Chart, type Point } from "./Chart";
 import { Choice, Facts, Navigation } from "./common";
 
 const spansMs = { "1 min": 60_000, "10 min": 600_000, "1 h": 3_600_000 };
+/** So that a plot has the moment on show, and whatever began at it. */
+const plottedAfterMs = 2000;
 const pointCount = 60;
 /** Each is a whole estimate that the gateway must read. */
 const samplesMax = 900;
@@ -35,7 +37,10 @@ export function Trends(props: Props) {
         Trends <Choice options={Object.keys(spansMs) as (typeof span)[]} chosen={span} choose={setSpan} />
       </h3>
       <Charts key={span} {...props} spanMs={spansMs[span]} />
-      <button className="link" onClick={() => plot(props.subject, timeMs - spansMs[span], timeMs)}>
+      <button
+        className="link"
+        onClick={() => plot(props.subject, timeMs - spansMs[span], timeMs + plottedAfterMs)}
+      >
         Zoom, compare and download
       </button>
     </>

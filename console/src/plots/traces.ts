@@ -112,9 +112,15 @@ export async function readTraces(
       step: Math.round(answer.step_s * rate),
     })),
   );
+  const absent = signals.filter((wanted) => !traces.some(({ signal }) => signal === wanted));
+  const isCoarse = traces.some(({ step }) => step > until - from);
   return {
     traces: signals.flatMap((wanted) => traces.filter(({ signal }) => signal === wanted)),
-    doubts: [...new Set(answers.flatMap(({ doubts }) => doubts))],
+    doubts: [
+      ...new Set(answers.flatMap(({ doubts }) => doubts)),
+      ...absent.map((signal) => `the archive has nothing of ${signal} in this span`),
+      ...(isCoarse ? ["only summaries are left, and their values may be from outside this span"] : []),
+    ],
   };
 }
 

@@ -1,11 +1,10 @@
-import { useState } from "react";
-import type { ModelTables } from "../data/answers";
+import { useMemo, useState } from "react";
+import type { Session } from "../data/answers";
 import { Status } from "../data/feed";
-import { gateways } from "../data/gateways";
-import { Grid, type Picture } from "../data/grid";
-import { useAnswer } from "../data/useAnswer";
+import type { Grid, Picture } from "../data/grid";
 import { type Attention, GridMap } from "../map/GridMap";
 import { Camera } from "../map/projection";
+import { type Asked, Events } from "../panels/Events";
 
 function withoutValues(grid: Grid): Picture {
   const [buses, branches] = [grid.buses.number.length, grid.branches.from.length];
@@ -15,7 +14,7 @@ function withoutValues(grid: Grid): Picture {
   return {
     grid,
     estimate: {
-      ...{ timeMs: 0, version: 0, digest: "", estimator: "", model: "" },
+      ...{ timeMs: Date.now(), version: 0, digest: "", estimator: "", model: "" },
       ...{ counts: [], frequencies: [], islands: [], findings: [], cells: [] },
       ...{ taps: new Map(), movedEnds: new Map() },
       busNumbers: Int32Array.from(grid.buses.number),
@@ -29,15 +28,18 @@ function withoutValues(grid: Grid): Picture {
 }
 
 /** The model's map with no value at any bus, for a site that has no estimate to show. */
-export function BareGridView() {
+export function BareGridView({ grid, session, events }: { grid: Grid; session: Session; events: Asked }) {
   const [camera] = useState(() => new Camera());
   const [attention, attend] = useState<Attention>({ subjects: [], closeUp: false });
-  const { answer: picture } = useAnswer("", async (signal) =>
-    withoutValues(new Grid(await gateways.get<ModelTables>("model", {}, signal))),
-  );
+  const picture = useMemo(() => withoutValues(grid), [grid]);
   return (
-    <div className="stage">
-      {picture && <GridMap mode="status" {...{ picture, camera, attention, attend }} />}
-    </div>
+    <>
+      <div className="stage">
+        <GridMap mode="status" {...{ picture, camera, attention, attend }} />
+      </div>
+      <aside className="overview">
+        <Events picture={picture} {...events} mayAcknowledge={session.role !== "viewer"} />
+      </aside>
+    </>
   );
 }

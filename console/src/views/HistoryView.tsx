@@ -3,7 +3,6 @@ import type { ArchivedEstimate, Session } from "../data/answers";
 import { readEstimates } from "../data/archive";
 import { withCorrection } from "../data/cells";
 import { FeedDecoder, type Finding, statusOf } from "../data/feed";
-import { gateways } from "../data/gateways";
 import { type Picture, pictureOf } from "../data/grid";
 import type { Live } from "../data/live";
 import { readMoment } from "../data/moment";
@@ -166,25 +165,28 @@ export const HistoryView = memo(function HistoryView({ moment, session, attentio
 function Absence({ timeMs, nowMs, session }: { timeMs: number; nowMs: number; session: Session }) {
   const { goBack } = useContext(Navigation);
   const [ageMs] = useState(nowMs - timeMs);
-  const { answer: nearest } = useAnswer("", async (signal) => {
+  const { answer } = useAnswer("", async (signal) => {
     const span = {
       from: isoTime(timeMs - nearbyMs),
       to: isoTime(timeMs + nearbyMs),
       every: 2 * session.frames_per_second,
     };
     const parameters = { ...span, buses: "none", measurements: false };
-    const text = await gateways.read("estimates", parameters, signal, (response) => response.text());
+    const { body: text, doubt } = await readEstimates(parameters, signal, (response) => response.text());
     const times = text
       .split("\n")
       .flatMap((line) => (line ? Date.parse((JSON.parse(line) as ArchivedEstimate).time) : []));
-    return times.sort((one, other) => Math.abs(one - timeMs) - Math.abs(other - timeMs)).slice(0, 1);
+    times.sort((one, other) => Math.abs(one - timeMs) - Math.abs(other - timeMs));
+    return { nearest: times.slice(0, 1), doubt };
   });
+  const nearest = answer?.nearest;
   const cause = () => {
     if (ageMs < 0) return `That is in the future: it is now ${isoTime(timeMs + ageMs)}. Times are UTC.`;
     if (ageMs < 2000) return "It may not have been saved yet. Press Go to look again.";
     if (session.retention_s && ageMs > 1000 * session.retention_s)
       return `The site keeps only the last ${counted(session.retention_s, "second")}.`;
     if (!nearest) return "";
+    if (answer.doubt) return `It may be incomplete around then: ${answer.doubt}.`;
     return nearest.length > 0
       ? "The site published none: it skipped the timestamp, or wasn't running."
       : "Nor has it any in the minute before or after, so the site wasn't making estimates then.";

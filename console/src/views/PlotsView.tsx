@@ -1,4 +1,4 @@
-import { type FormEvent, memo, useRef, useState } from "react";
+import { type FormEvent, memo, useEffect, useRef, useState } from "react";
 import { amendAddress } from "../data/address";
 import type { Grid } from "../data/grid";
 import type { Live } from "../data/live";
@@ -27,6 +27,7 @@ const longestS = 10 * 366 * 86_400;
 const savedWithinS = 1;
 /** So that turning the wheel asks only for where it stops. */
 const restMs = 120;
+const rereadMs = 5000;
 const colours = ["#7cc4ff", "#ffab2e", "#3fc9ac", "#ff7ab8", "#b9a2ff", "#e8e46a", "#ff6b5e", "#e6edf4"];
 export const signalsMax = colours.length;
 
@@ -62,6 +63,8 @@ export const PlotsView = memo(function PlotsView(props: {
   const [openedSlot] = useState(presentSlot);
   const [pointed, point] = useState<number>();
   const [mistake, setMistake] = useState("");
+  useEffect(() => setMistake(""), [fields]);
+  const [goes, setGoes] = useState(0);
   const signals = [...new Set(fields.getAll("signal"))].slice(0, signalsMax);
   const withAngles = fields.has("angles");
   const slotOf = (text: string | null) => Math.round((Number(readMoment(text ?? "")) * rate) / 1000);
@@ -91,19 +94,29 @@ export const PlotsView = memo(function PlotsView(props: {
     event.preventDefault();
     const texts = [...new FormData(event.currentTarget).values()].map(String);
     const [first, last] = texts.map(slotOf);
+    setGoes(goes + 1);
     if (first < last) return show([first, last]);
     const unreadable = texts.map(readMoment).find((moment) => typeof moment === "string");
-    setMistake(String(unreadable ?? "The span must end after it begins."));
+    setMistake(String(unreadable ?? "The span must end after it begins, by a frame or more."));
   };
   const toggle = (signal: Signal) =>
     amendAddress({
       signal: signals.includes(signal) ? signals.filter((one) => one !== signal) : [...signals, signal],
     });
 
-  const { answer, failure } = useAnswer(JSON.stringify([signals, span]), async (abort) => {
-    await new Promise((resolve) => setTimeout(resolve, restMs));
-    return abort.aborted ? undefined : readTraces(signals, span, rate, abort);
-  });
+  // A span is read again for as long as its answer has doubts, and whenever Go is pressed.
+  const { answer, failure } = useAnswer(
+    JSON.stringify([signals, span, goes]),
+    async (abort) => {
+      await new Promise((resolve) => setTimeout(resolve, restMs));
+      if (abort.aborted) return undefined;
+      const isUnfinished = until > presentSlot();
+      const plotted = await readTraces(signals, span, rate, abort);
+      if (isUnfinished) plotted.doubts.push("the end of this span has yet to be saved");
+      return plotted;
+    },
+    (plotted) => (plotted?.doubts.length ? rereadMs : undefined),
+  );
   // Until the answer comes, the last one is shown dimmed on the new axes.
   const last = useRef<Plotted>();
   last.current = failure ? undefined : (answer ?? last.current);
@@ -111,7 +124,7 @@ export const PlotsView = memo(function PlotsView(props: {
     ({ signal, quantity }) => signals.includes(signal) && (withAngles || quantity !== "angle"),
   );
   const colourOf = (signal: Signal) => colours[signals.indexOf(signal)];
-  const step = answer?.traces[0]?.step;
+  const step = answer?.traces.length ? Math.max(...answer.traces.map((trace) => trace.step)) : undefined;
 
   return (
     <>
@@ -159,6 +172,11 @@ export const PlotsView = memo(function PlotsView(props: {
           </div>
         </div>
         {(mistake || failure) && <p className="strip caution">{mistake || `The archive: ${failure}`}</p>}
+        {(fields.has("from") || fields.has("to")) && !(asked[0] < asked[1]) && (
+          <p className="strip caution">
+            The address needs two whole times in order, so this is the last minute.
+          </p>
+        )}
         {answer && answer.doubts.length > 0 && (
           <p className="strip caution" title={answer.doubts.join("\n")}>
             This may be incomplete: {answer.doubts[0]}

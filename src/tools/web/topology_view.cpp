@@ -49,7 +49,12 @@ Seen read_seen(archive::ArchiveReader& archive, Slot slot) {
     const grid::CellMap& cells = seen.model->cells;
     seen.slot = std::max(seen.slot, record.slot);
     seen.switched.add(record.switched);
-    for (const estimation::Finding& finding : record.findings) {
+    for (estimation::Finding finding : record.findings) {
+      // A voltage that shows a split is named in the place of its bus.
+      if (finding.subject == estimation::Subject::channel && finding.reason == Reason::switches_disagree)
+        finding = {estimation::Subject::zero_injection, seen.model->channels[finding.index].bus,
+                   estimation::Verdict::flagged, finding.reason};
+      if (names_a_bus(finding) && std::ranges::count(seen.findings, finding) > 0) continue;
       if (finding.subject == estimation::Subject::branch
               ? cells.cell_of_branch(finding.index) == cell
               : finding.reason == Reason::switches_disagree && cells.cell_of_bus(finding.index) == cell)
