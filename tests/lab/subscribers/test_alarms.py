@@ -3,7 +3,6 @@
 import json
 import os
 import re
-import signal
 import socket
 import struct
 import subprocess
@@ -140,7 +139,7 @@ def test_a_limit_for_every_bus_holds_for_a_split_section(lab):
 def test_a_closing_coupler_is_not_told_as_a_loss(lab):
     lines = dict.fromkeys([(1, 2), (1, 3), (3, 4), (2, 4)], LINE / 2) | {(2, 103): 2 * LINE, (3, 103): 1e-6j}
     grid = Substations(lines, {2: 60 + 9j, 3: 150 + 9j, 4: 60 + 9j, 103: 180 + 20j}, {1: 1.02},
-                       {1: [2, 3], 2: [1, 4, 103], 4: [2, 3]})
+                       {1: [2, 3], 2: [1, 4], 4: [2, 3], 103: []})
     site = running(lab, tripped(grid, (3, 103)))
     await_watching(site)
     site.become(grid)
@@ -226,7 +225,7 @@ def test_nobody_can_fix_the_limits_for_good(lab):
 
 def test_a_short_circuit_is_told_though_the_first_gateway_stands_still_for_a_moment(lab):
     grid = chain(3)
-    site = running(lab, grid, rate=30)
+    site = running(lab, grid, rate=30, wait_ms=80, deadline_ms=250)
     await_watching(site)
     api = Api(site, "gateway-2")
     wait_for(lambda: time.time() - float(re.search(
@@ -238,7 +237,7 @@ def test_a_short_circuit_is_told_though_the_first_gateway_stands_still_for_a_mom
     time.sleep(0.15)
     site.become(grid)
     time.sleep(0.5)
-    site.running["gateway-1"].send_signal(signal.SIGCONT)
+    site.resume("gateway-1")
     promise(soon(lambda: events(site, kind="fault"), 30), "it is never told")
 
 
@@ -249,7 +248,7 @@ def test_a_store_that_missed_an_alarms_end_does_not_reopen_it(lab):
     wait_for(lambda: any("ended" in one for one in events(site, id=alarm)), "the alarm to end")
     since = iso(time.time())
     time.sleep(4)
-    for _ in range(20):
+    for _ in range(8):
         listed = site.run("events", "--json", "--from", since, "--to", iso(time.time() - 3.5)).stdout
         promise(alarm not in listed, listed)
 

@@ -1,6 +1,5 @@
 """The console's events, plots and details are true."""
 
-import signal
 import time
 from datetime import datetime
 
@@ -47,7 +46,7 @@ def test_the_list_of_events_shows_a_span_that_nobody_watched(lab):
         site.pause(name)
     gap = wait_for(lambda: api.get("events")["unwatched"][before:], "the gap")[-1]
     for name in site.role("estimator"):
-        site.running[name].send_signal(signal.SIGCONT)
+        site.resume(name)
     browser.wait_text("#unwatched", gap["from"][11:19])
 
 
