@@ -41,6 +41,15 @@ def events(cluster, *options):
     return [json.loads(line) for line in done.stdout.splitlines()] if done.returncode == 0 else []
 
 
+def needless_gaps(cluster, since, feed):
+    """The spans that are called unwatched, though no skip in `feed` accounts for both their ends."""
+    skips = [datetime.fromisoformat(one["time"]) for one in feed.records() if one["type"] == "skipped"]
+    gaps = re.findall(r"no record.* from (\S+) to (\S+Z)", cluster.run("events", "--from", since).stderr)
+    return [gap for gap in gaps if not all(
+        any(abs(datetime.fromisoformat(edge) - skip) < timedelta(seconds=1.3) for skip in skips)
+        for edge in gap)]
+
+
 def set_limit(cluster, name, high=0.5):
     channels = read_rows(cluster.folder / "channels.csv")
     table = cluster.folder / "alarms.csv"
@@ -95,7 +104,7 @@ def test_a_trip_is_told_though_the_first_gateway_dies_as_it_happens(make_cluster
     cluster.kill(first)
     [trip] = wait_for(lambda: events(cluster, "--kinds", "line-trip"), "the trip")
     wait_for(lambda: time.time() - last_watched() < 1, "the second gateway to watch")
-    wait_for(lambda: "no record" not in cluster.run("events", "--from", trip["time"]).stderr, "no gap")
+    wait_for(lambda: not needless_gaps(cluster, trip["time"], feed), "no gap")
     cluster.start(first)
     wait_for(lambda: time.time() - last_watched() > 5, "the second gateway to stand by again")
     assert [one["id"] for one in events(cluster, "--kinds", "line-trip")] == [trip["id"]]

@@ -138,15 +138,13 @@ def test_a_limit_for_every_bus_holds_for_a_split_section(lab):
 
 def test_a_closing_coupler_is_not_told_as_a_loss(lab):
     lines = dict.fromkeys([(1, 2), (1, 3), (3, 4), (2, 4)], LINE / 2) | {(2, 103): 2 * LINE, (3, 103): 1e-6j}
-    grid = Substations(lines, {2: 60 + 9j, 3: 150 + 9j, 4: 60 + 9j, 103: 180 + 20j}, {1: 1.02},
+    grid = Substations(lines, {2: 60 + 9j, 3: 150 + 9j, 4: 60 + 9j, 103: 180 + 20j}, {1: 1.02, 4: 1.02},
                        {1: [2, 3], 2: [1, 4], 4: [2, 3], 103: []})
-    site = running(lab, tripped(grid, (3, 103)))
-    await_watching(site)
-    site.become(grid)
-    time.sleep(4)
-    promise(not (false := [one["text"] for one in events(site) if "loss" in one["kind"]]), false)
-    site.become(replace(grid, loads=grid.loads | {103: 0j}))
-    promise(soon(lambda: events(site, kind="load loss"), 20), "a real loss there isn't told")
+    states = tripped(grid, (3, 103)), grid, replace(grid, loads=grid.loads | {103: 0j})
+    frames = [state.snapshot() for state in states for _ in range(360)]
+    promise(not (false := told_of(lab, states[0], frames[:720])[1]), false)
+    [loss] = told_of(lab, states[0], frames)[1]
+    assert loss["kind"] == "load loss" and 160 < float(loss["mw"]) < 200
 
 
 def test_a_site_of_five_frames_a_second_has_frequency_alarms(lab):
