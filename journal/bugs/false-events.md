@@ -17,4 +17,6 @@ An oscillation's text now gives its damping's standard error, and each source sa
 
 **Cost.** A model that changes a correction or an impedance leaves 2 s unwatched, and a new oscillation is then found up to 25 s later. A limit on a named node holds for every section of that node's bus.
 
+The grades on ANDES cases were not run again.
+
 **What failed.** Channels were first matched between models by station id. `Losses.AreFoundAcrossAModelWithOtherRows` showed that renumbered stations then lost a real event, so they are matched by bus and name.

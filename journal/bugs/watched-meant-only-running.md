@@ -12,6 +12,8 @@
 
 **Cost.** A search that reaches the present takes 1 to 3 s, and up to 10 s as an outage begins. More spans are called unwatched: at 10 frames a second, 2 s around each skip. A full logbook drops notes of duty first.
 
+**What failed.** On a crowded machine that skipped 12% of its timestamps, the test of a takeover found unwatched spans, as it now should. It now excuses only those that begin and end at a skip.
+
 **Still open.** A standby keeps 15 estimates a second, so it can miss a fault of under four cycles. Under three frames a second there are still no frequencies.
 
 **Tests.** `test_a_short_circuit_is_told_though_the_first_gateway_stands_still_for_a_moment`, `test_a_limits_delay_runs_on_through_a_takeover`, `test_the_last_seconds_of_an_outage_are_not_called_watched`, `test_a_site_of_five_frames_a_second_has_frequency_alarms` and `Book.NotesOfDutyPushOutNoEvent`.

@@ -44,15 +44,16 @@ def test_the_list_of_events_shows_a_span_that_nobody_watched(lab):
     before = len(api.get("events")["unwatched"])
     for name in site.role("estimator"):
         site.pause(name)
-    gap = wait_for(lambda: api.get("events")["unwatched"][before:], "the gap")[-1]
+    time.sleep(3)
     for name in site.role("estimator"):
         site.resume(name)
-    browser.wait_text("#unwatched", gap["from"][11:19])
+    wait_for(lambda: any(gap["from"][11:19] in browser.text("#unwatched")
+                         for gap in api.get("events")["unwatched"][before:]), "the gap")
 
 
 def open_plots(lab, site, since, until):
     browser = lab.enter_context(Browser())
-    browser.open(f"{Api(site).address}#plots&signal=1&signal=1/I2&from={iso(since)}&to={iso(until)}")
+    browser.driver.get(f"{Api(site).address}#plots&signal=1&signal=1/I2&from={iso(since)}&to={iso(until)}")
     return browser
 
 
