@@ -209,3 +209,24 @@ def test_one_restored_store_brings_no_doubt_to_a_healthy_site(with_a_window, tmp
     wait_caught_up(cluster)
     cluster.wait_ready()
     assert cluster.run(*with_a_gap).stdout == before
+
+
+def test_a_restored_site_doubts_nothing_for_pruning_or_an_idle_cell(with_a_window, tmp_path):
+    cluster, window = with_a_window
+    times = *span(*times_of(window)), "--buses", 1
+    trend = "trend", *times, "--points", 1
+    cluster.run("backup", tmp_path / "pruned")
+    history = cluster.run("history", *times).stdout
+    cluster.run("roster add-cell")
+    cluster.run("backup", tmp_path / "with a cell")
+    cluster.run("retention", 10, "--summaries", 0)
+    wait_for(lambda: not list(cluster.folder.glob(f"data/**/{window:012}-*.segment")), "the window to go")
+    cluster.run("backup", tmp_path / "pruned", "--prune")
+    cluster.run("backup", tmp_path / "late")
+    summary = cluster.run(*trend).stdout
+    for name in "pruned", "late":
+        restore(cluster, tmp_path / name)
+        assert cluster.run(*trend).stdout == summary
+        assert "may have been deleted" in cluster.run("history", *times, check=False).stderr
+    restore(cluster, tmp_path / "with a cell")
+    assert cluster.run("history", *times).stdout == history

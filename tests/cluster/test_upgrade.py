@@ -240,3 +240,47 @@ def test_a_released_site_is_upgraded_under_load(make_cluster, tmp_path, monkeypa
     assert len(estimates) > 0.95 * len(records)
     if skipped := len(records) - len(estimates):
         pytest.xfail(f"{skipped} timestamps were skipped: see docs/known-issues.md")
+
+
+def test_release_0_3_reads_rightly_or_is_told_why_not(make_cluster, tmp_path, monkeypatch):
+    released = Path(BINARY).parent / "released/0.3.0/build/meridian"
+    if not released.exists():
+        pytest.skip("release 0.3.0 isn't built: run `make released`")
+
+    def old(command, *arguments):
+        return subprocess.run([released, command, cluster.folder, *arguments], capture_output=True, text=True,
+                              timeout=PATIENCE_S)
+
+    def is_refused(span):
+        reads = [old(command, *span) for command in ("export", "history")]
+        return all(done.returncode != 0 and "upgrade this program" in done.stderr for done in reads)
+
+    def next_span():
+        first = watch.next(lambda record: record["counts"]["checked"] > 0)["time"]
+        time.sleep(1)
+        return "--from", first, "--to", watch.next()["time"]
+
+    with monkeypatch.context() as patch:
+        patch.setattr(harness, "BINARY", released)
+        cluster = make_cluster("--grid", ROOT / "examples/five-buses/grid.raw", "--rate", 120)
+    cluster.up()
+    cluster.simulate()
+    cluster.wait_ready()
+    watch = cluster.watch("--buses", "none")
+    early = next_span()
+    time.sleep(12)  # By then no correction is still to come.
+    cluster.run("upgrade")
+    # It may exit with 0 only once the stores vouch for the older archive.
+    wait_for(lambda: cluster.run("backup", tmp_path / "backup", check=False).returncode == 0, "a backup")
+    assert is_refused(next_span())
+    done, history = old("export", *early), cluster.run("history", *early).stdout
+    assert done.returncode == 0 and done.stdout.count("\n") > 100
+
+    cluster.close()
+    shutil.rmtree(cluster.folder)
+    harness.meridian("restore", tmp_path / "backup", cluster.folder)
+    cluster.up()
+    wait_for(lambda: all(cluster.report(name)["caught_up"] for name in cluster.names("store")), "catch-up")
+    assert is_refused(early)
+    wait_for(lambda: cluster.run("history", *early, check=False).returncode == 0, "a whole history")
+    assert cluster.run("history", *early).stdout == history

@@ -8,6 +8,7 @@
 #include "logbook/book.hpp"
 #include "logbook/book_file.hpp"
 #include "site/folder.hpp"
+#include "site/history/history.hpp"
 #include "store/write/admission.hpp"
 
 namespace meridian::backup {
@@ -26,20 +27,24 @@ std::map<NodeId, archive::Receipts> ask_for_coverage(Sources& sources, WindowSpa
 }
 
 // Estimates of this window and later ones may yet come to the stores.
-Window first_open_to_estimates(Sources& sources, Window present) {
+Window first_open_to_estimates(Sources& sources, const site::Site& site, Window present) {
   std::map<CellId, Slot> accounted;
   for (const auto& [store, reply] :
        sources.ask_all<archive::EstimateListing>(archive::ListEstimates{.range = {0, 1}})) {
     for (const archive::CellGaps& cell : reply.cells)
       accounted[cell.cell] = std::max(accounted[cell.cell], cell.accounted_until);
   }
-  for (const auto& [cell, until] : accounted) present = std::min(present, archive::window_of(until));
+  // A site never loses a cell, so one that the present model lacks has made no estimate.
+  const CellId cells = site.ready_model_at(archive::first_slot_of(present))->cells.count();
+  for (const auto& [cell, until] : accounted) {
+    if (cell <= cells) present = std::min(present, archive::window_of(until));
+  }
   return present;
 }
 
 // The windows whose receipts list all that is saved in them. It notes the stores' doubts in the manifest.
 WindowSet find_settled(Sources& sources, const site::Site& site, Window present, Manifest& manifest) {
-  WindowSet settled(WindowSpan{0, first_open_to_estimates(sources, present)});
+  WindowSet settled(WindowSpan{0, first_open_to_estimates(sources, site, present)});
   const auto replies = ask_for_coverage(sources, {0, present});
   for (std::size_t shard = 0; shard < site.shards.size(); ++shard) {
     std::vector<WindowSet> by_store;
@@ -211,6 +216,8 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
         "the stores have lost all that this backup has, so it stays as it was: restore from it, or back up "
         "into a new folder");
   }
+  // The side files, which are copied next, will say that these were deleted, so they need no receipts.
+  const WindowSet long_gone = settled.shared_with(sources.ask_what_is_deleted().expired_at_three);
   for (const NodeId store : site->nodes_with(Role::store))
     after.stores.push_back(copy_side_files(sources, *site->find_node(store), folder, options));
   after.logbook = merge_logbooks(after.stores, folder, options);
@@ -236,6 +243,7 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   const WindowSet expired = sources.ask_what_is_deleted().expired;
   settled = settled.without(expired);
   settled.add(WindowSet(before.settled).shared_with(expired).without(pruned.expired));
+  settled.add(long_gone);
   after.settled = settled.without(copier.unsettled()).without(copier.unfinished().without(expired)).spans();
   WindowSet open_to_backfill = WindowSet(before.open_to_backfill).shared_with(expired);
   open_to_backfill.add({archive::window_of(site->slot_at(now - store::Admission::backfill_max)), present});
@@ -263,6 +271,13 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   if (after.stores.back().name == StoreCopy::earlier_runs)
     result.completeness.doubts.insert(
         "the backup keeps a damaged logbook, which may have events that the site no longer has");
+  const WindowSet older(
+      WindowSpan{0, archive::window_of(site::first_slot_under(*site, site::Release::v0_4))});
+  if (!older.without(WindowSet(after.settled)).without(WindowSet(before.settled)).without(expired).empty())
+    result.completeness.doubts.insert(
+        "the stores have yet to vouch for some of the archive from before the upgrade, so a restored site "
+        "would "
+        "doubt it: run this again later");
   for (const WindowSpan span : copier.unfinished().spans())
     result.completeness.doubts.insert("the stores couldn't give all that was saved " + after.times_of(span));
   return result;

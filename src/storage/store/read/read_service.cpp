@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/block_codec.hpp"
+#include "site/history/history.hpp"
 #include "store/jobs.hpp"
 #include "store/read/last_estimates.hpp"
 #include "store/read/side_files.hpp"
@@ -114,12 +115,10 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
   }
   switch (kind_of(request)) {
     case archive::ListBlocks::kind:
-      asker.drops_at_listing = segment_store_.drop_count();
-      return list(now, decode<archive::ListBlocks>(request), false, std::move(reply));
+      return list(now, decode<archive::ListBlocks>(request), false, asker, std::move(reply));
     case archive::ListEstimates::kind: {
-      asker.drops_at_listing = segment_store_.drop_count();
       const auto [id, range] = decode<archive::ListEstimates>(request);
-      return list(now, {.id = id, .range = range, .estimates = true}, true, std::move(reply));
+      return list(now, {.id = id, .range = range, .estimates = true}, true, asker, std::move(reply));
     }
     case archive::FetchBlocks::kind:
       return fetch(decode<archive::FetchBlocks>(request), std::nullopt, asker, std::move(reply));
@@ -146,6 +145,7 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
     case archive::AskReceipts::kind: {
       auto asked = decode<archive::AskReceipts>(request);
       require_sense(asked);
+      asker.may_be_of_release_0_3 = false;
       if (asked.sealed_only || !coverage_.expects_to_judge_soon() ||
           awaiting_judgement_.size() == awaiting_judgement_max)
         return receipts(asked, std::move(reply));
@@ -200,11 +200,24 @@ void ReadService::refuse(std::uint64_t id, std::string_view reason, Reply reply)
   run(id, [id, reason] { return encode(archive::Unable{id, std::string(reason)}); }, std::move(reply));
 }
 
+// It misreads what has been stored since the upgrade to 0.4, and can't be told what a restore has lost. It
+// can't open a site that was made later. A backup asks about slot 0 only for the estimators' accounts.
+bool ReadService::would_mislead_release_0_3(const archive::ListBlocks& request) const {
+  if (request.sealed_only || request.is_for_sightings() || request.range.until == 1) return false;
+  const Slot upgraded = site::first_slot_under(*site_, site::Release::v0_4);
+  return upgraded > 0 && (request.range.until > upgraded || !coverage_.statements().own().restored.empty());
+}
+
 // Memory is looked at before the segments, and a block leaves memory only once it is in a segment, so no item
 // slips between the two.
-void ReadService::list(Instant now, const archive::ListBlocks& request, bool with_gaps, Reply reply) {
+void ReadService::list(Instant now, const archive::ListBlocks& request, bool with_gaps, Asker& asker,
+                       Reply reply) {
   const auto& [from, until] = request.range;
   require_sense(request);
+  asker.drops_at_listing = segment_store_.drop_count();
+  if (asker.may_be_of_release_0_3 && would_mislead_release_0_3(request))
+    return refuse(request.id, "only release 0.4 or later can read this span: upgrade this program",
+                  std::move(reply));
   if (!request.sealed_only && origins_.awaits_others())
     return refuse(request.id, "it is starting", std::move(reply));
   archive::Listing listing{request.id};

@@ -24,6 +24,8 @@ class ReadService {
   // What is remembered of one link.
   struct Asker {
     std::uint64_t drops_at_listing = 0;
+    bool may_be_of_release_0_3 =
+        false;  // A user's program that hasn't asked for receipts, as later ones do first.
   };
 
   ReadService(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, OpenBlocks& open,
@@ -40,7 +42,8 @@ class ReadService {
  private:
   void receipts(const archive::AskReceipts& request, Reply reply);
   void run(node::Worker& worker, std::uint64_t id, ReceiptService::Job job, Reply reply);
-  void list(Instant now, const archive::ListBlocks& request, bool with_gaps, Reply reply);
+  [[nodiscard]] bool would_mislead_release_0_3(const archive::ListBlocks& request) const;
+  void list(Instant now, const archive::ListBlocks& request, bool with_gaps, Asker& asker, Reply reply);
   void fetch(const archive::FetchBlocks& request, std::optional<archive::Picks> picks, Asker asker,
              Reply reply);
   void outline(const archive::AskOutline& request, Reply reply);
