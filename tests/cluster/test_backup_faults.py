@@ -148,7 +148,7 @@ def test_the_only_copy_outlasts_stopped_prunes_mending_and_the_restored_retentio
     segment, page = f"archive/*/{window:012}-*.segment", next(backup.glob(f"archive/*/{window:012}-*")).parent
     steps = [lambda: mend_while_spoilt(segment, chance.randrange(1000)),
              lambda: mend_while_spoilt(segment, -1 - chance.randrange(40)),
-             lambda: mend_while_spoilt(f"summaries/{page.name}/*.index", 20),
+             lambda: mend_while_spoilt(f"summaries/{page.name}/*.tables", -1),
              lambda: cluster.run("key renew-secret")]
     chance.shuffle(steps)
     for step in [stop_a_prune, *steps]:
@@ -230,3 +230,29 @@ def test_a_restored_site_doubts_nothing_for_pruning_or_an_idle_cell(with_a_windo
         assert "may have been deleted" in cluster.run("history", *times, check=False).stderr
     restore(cluster, tmp_path / "with a cell")
     assert cluster.run("history", *times).stdout == history
+
+
+def test_a_backup_outlasts_damaged_indexes_and_sees_a_file_rewritten_in_place(with_a_window, tmp_path):
+    cluster, window = with_a_window
+    backup, trend = tmp_path / "backup", ("trend", *span(*times_of(window)), "--buses", 1, "--points", 1)
+    cluster.run("retention", 10, "--summaries", 0)
+    wait_for(lambda: not list(cluster.folder.glob(f"data/**/{window:012}-*.segment")), "the window to go")
+    summary = cluster.run(*trend).stdout
+    for text in "old", "new":
+        (cluster.data_folder("store-2") / "novel").write_text(text)
+        cluster.run("backup", backup)
+    for index in backup.glob("summaries/*/*.index"):
+        flip(index, 20)
+    cluster.close()
+    shutil.rmtree(cluster.folder)
+    assert meridian("restore", backup, cluster.folder, check=False).returncode == 3
+    cluster.up()
+    wait_caught_up(cluster)
+    assert cluster.run(*trend, check=False).stdout == summary
+    assert (cluster.data_folder("store-2") / "novel").read_text() == "new"
+    cluster.run("retention", 10, "--summaries", 10)
+    cluster.run("hold", "restored", "--release", "--all")
+    cluster.simulate()
+    wait_for(lambda: cluster.run(*trend, check=False).stdout != summary, "the site's summary to go")
+    cluster.run("backup", backup, "--mend")
+    assert verify(backup).returncode == 0

@@ -122,9 +122,15 @@ StoreCopy copy_side_files(Sources& sources, const site::NodeSpec& store, BackupF
     auto listing = sources.ask<store::SideFiles>({{store.id, encode(store::ListSideFiles{})}});
     for (const store::SideFile& file : listing[store.id].files) {
       FileCopy& copy = had.try_emplace(file.name, FileCopy{{file.name, 0, file.identity}}).first->second;
-      if (copy.source != file && (takes_replacements || copy.source.identity == file.identity)) {
-        auto newer = copy_side_file(sources, store.id,
-                                    file.size < copy.source.size ? FileCopy{{file.name}} : copy, folder);
+      // Where a file system keeps no times of birth, a replacement can have the size and identity of the old
+      // file.
+      const bool may_differ =
+          copy.source != file ||
+          (takes_replacements && (options.mends || file.size < store::SideFilePiece::bytes_max));
+      if (may_differ && (takes_replacements || copy.source.identity == file.identity)) {
+        auto newer = copy_side_file(
+            sources, store.id,
+            file.size < copy.source.size || copy.source == file ? FileCopy{{file.name}} : copy, folder);
         if (!newer) continue;
         copy = *std::move(newer);
       }
@@ -254,6 +260,7 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   WindowSet unmended = summaries.update(sources, *site, options, deleted);
   unmended.add(copier.unmended());
   after.summaries = summaries.pages_outside(pruned.summaries);
+  after.stores.push_back(summaries.keep_spare_indexes(folder, options));
 
   // Last, so that they have the model of every estimate and the key of every frame.
   BackupResult result{sources.bytes_received()};
@@ -261,14 +268,19 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   after.site_files = copy_site_files(result.completeness);
   folder.commit(after);
   folder.remove_unnamed_files();
-  summaries.prune(pruned.summaries);
+  if (!pruned.summaries.empty()) {
+    summaries.prune(pruned.summaries);
+    after.stores.back() = summaries.keep_spare_indexes(folder, options);
+    folder.commit(after);
+    folder.remove_unnamed_files();
+  }
 
   for (const WindowSpan span : unmended.spans()) {
     result.completeness.doubts.insert(fmt::format(
         "the backup keeps its damaged files {}, as the site may no longer have all that they hold",
         after.times_of(span)));
   }
-  if (after.stores.back().name == StoreCopy::earlier_runs)
+  if (std::ranges::count(after.stores, StoreCopy::earlier_runs, &StoreCopy::name) > 0)
     result.completeness.doubts.insert(
         "the backup keeps a damaged logbook, which may have events that the site no longer has");
   const WindowSet older(

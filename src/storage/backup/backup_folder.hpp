@@ -33,6 +33,8 @@ enum class Copies : std::uint8_t { one = 1, two = 2 };
 struct StoreCopy {
   // No store can have this name. Its files are merged logbooks that couldn't be read.
   static constexpr const char* earlier_runs = "an earlier run";
+  // Nor this. Its files are second copies of the summaries' indexes, each with its serial for an identity.
+  static constexpr const char* spare_indexes = "the spare index";
 
   std::string name;
   std::vector<FileCopy> side_files;

@@ -13,6 +13,10 @@ using store::PageHead;
 SummaryCopy::SummaryCopy(const BackupFolder& folder, SlotRate rate)
     : folder_(folder), files_(folder.disk(), rate) {
   files_.open();
+  for (const StoreCopy& store : folder.manifest().stores) {
+    if (store.name != StoreCopy::spare_indexes) continue;
+    for (const FileCopy& file : store.side_files) spares_[file.source.name] = file;
+  }
 }
 
 WindowSet SummaryCopy::update(Sources& sources, const site::Site& site, const BackupOptions& options,
@@ -24,7 +28,8 @@ WindowSet SummaryCopy::update(Sources& sources, const site::Site& site, const Ba
   for (const auto& [key, offer] : offers) {
     const std::optional<PageHead> head = files_.head(key);
     bool differs = offer.prints.size() > offer.prints.count(head.value_or(PageHead{}).state.print);
-    if (had.contains(key) && (options.mends || differs || !head) && !is_sound(key, options.on_damage)) {
+    if (had.contains(key) && (options.mends || differs || !head) && !is_sound(key, options.on_damage) &&
+        !mend_index(key)) {
       if (!replaces(offer, key, deleted.summaries, options.prunes ? deleted.summaries : WindowSet{})) {
         unmended_.insert(key);
         unmended.add(key.span());
@@ -110,6 +115,51 @@ void SummaryCopy::prune(const WindowSet& unkept) {
   }
 }
 
+StoreCopy SummaryCopy::keep_spare_indexes(BackupFolder& folder, const BackupOptions& options) {
+  StoreCopy kept{StoreCopy::spare_indexes};
+  std::set<FamilyPage> pages = unmended_;
+  std::ranges::copy(files_.pages(), std::inserter(pages, pages.end()));
+  for (const FamilyPage key : pages) {
+    const std::string name = files_.names_of(key).front();
+    const std::uint64_t serial = files_.head(key).value_or(PageHead{}).serial;
+    if ((options.mends || !spares_.contains(name) || spares_.at(name).source.identity != serial) &&
+        has_sound_index(key)) {
+      spares_[name] = folder.put_file(name, as_bytes(read_file(folder.path() / name)));
+      spares_[name].source.identity = serial;
+    }
+    if (spares_.contains(name)) kept.side_files.push_back(spares_.at(name));
+  }
+  return kept;
+}
+
+bool SummaryCopy::has_sound_index(FamilyPage key) {
+  return store::unless_unusable([&] { return !files_.load_index(key).labels.empty(); });
+}
+
+std::optional<std::string> SummaryCopy::read_spare_index(FamilyPage key) const {
+  const auto spare = spares_.find(files_.names_of(key).front());
+  std::string content;
+  if (spare == spares_.end() || !folder_.read_file(
+                                    spare->second, Copies::one, "", [](const std::string&) {},
+                                    [&](ByteView piece) { content += as_text(piece); }))
+    return std::nullopt;
+  return content;
+}
+
+// A run that was cut short may have changed the page since the spare was made. The spare then replaces no
+// file.
+bool SummaryCopy::mend_index(FamilyPage key) {
+  const std::string name = files_.names_of(key).front();
+  const std::optional<std::string> spare = has_sound_index(key) ? std::nullopt : read_spare_index(key);
+  if (!spare || (std::filesystem::exists(folder_.path() / name) &&
+                 spares_.at(name).source.identity != files_.head(key).value_or(PageHead{}).serial))
+    return false;
+  std::filesystem::create_directories((folder_.path() / name).parent_path());
+  folder_.disk().replace_whole(name, as_bytes(*spare));
+  files_.open();
+  return is_sound(key, [](const std::string&) {});
+}
+
 bool SummaryCopy::is_sound(FamilyPage key, const OnDamage& on_damage) {
   std::optional<std::string> file = files_.names_of(key).front();
   store::unless_unusable([&] { file = files_.damaged_file(key); });
@@ -134,13 +184,19 @@ void SummaryCopy::restore(const site::Site& site, NodeId store, const std::files
   }
   for (const FamilyPage key : folder_.manifest().summaries) {
     if (!kept.contains(key.family)) continue;
-    for (const std::string& name : files_.names_of(key)) {
-      if (!std::filesystem::exists(folder_.path() / name)) continue;
-      std::filesystem::create_directories((folder / name).parent_path());
-      std::filesystem::copy_file(folder_.path() / name, folder / name);
-      std::filesystem::permissions(folder / name, std::filesystem::perms::owner_write,
+    // Only the index tells which file has the tables.
+    const std::filesystem::path index = files_.names_of(key).front(), page = folder / index.parent_path();
+    std::filesystem::create_directories(page);
+    std::error_code missing;
+    for (const std::filesystem::path& file :
+         std::filesystem::directory_iterator(folder_.path() / index.parent_path(), missing)) {
+      if (file.extension() != ".tables" || file.stem().stem() != index.stem()) continue;
+      std::filesystem::copy_file(file, page / file.filename());
+      std::filesystem::permissions(page / file.filename(), std::filesystem::perms::owner_write,
                                    std::filesystem::perm_options::add);
     }
+    if (const auto content = has_sound_index(key) ? read_file(folder_.path() / index) : read_spare_index(key))
+      write_file(folder / index, *content);
   }
 }
 

@@ -17,6 +17,9 @@ class SummaryCopy {
   [[nodiscard]] std::vector<store::FamilyPage> pages_outside(const WindowSet& unkept) const;
   void prune(const WindowSet& unkept);
 
+  // A page's tables can't be read without its index, so the backup has that twice.
+  StoreCopy keep_spare_indexes(BackupFolder& folder, const BackupOptions& options);
+
   // These take the manifest's pages.
   std::uint64_t verify(const OnDamage& on_damage);  // Returns their size.
   void restore(const site::Site& site, NodeId store, const std::filesystem::path& folder);
@@ -32,10 +35,14 @@ class SummaryCopy {
   [[nodiscard]] bool replaces(const Offer& offer, store::FamilyPage key, const WindowSet& deleted,
                               const WindowSet& pruned) const;
   void fetch(Sources& sources, store::FamilyPage key, const Offer& offer, const OnDamage& on_damage);
+  [[nodiscard]] std::optional<std::string> read_spare_index(store::FamilyPage key) const;
+  bool has_sound_index(store::FamilyPage key);
+  bool mend_index(store::FamilyPage key);
   bool is_sound(store::FamilyPage key, const OnDamage& on_damage);
 
   const BackupFolder& folder_;
   store::SummaryFiles files_;
+  std::map<std::string, FileCopy> spares_;  // By name, as the manifest had them.
   std::set<store::FamilyPage> unmended_;
 };
 

@@ -91,6 +91,7 @@ class SummaryFiles {
   [[nodiscard]] WindowSet on_three(Family family);
 
   std::shared_ptr<const PageIndex> index(FamilyPage key);
+  PageIndex load_index(FamilyPage key);  // From the disk. Empty if it is missing or damaged.
   // It throws unless it has every window.
   void read(const archive::ReadSummaries& request, WindowSpan span,
             const std::function<void(archive::SummaryParts::Part)>& visit);
@@ -120,7 +121,6 @@ class SummaryFiles {
 
   // A page that fails is the next to be scrubbed.
   void use_tables(FamilyPage key, std::uint32_t generation, const std::function<void(File&)>& use);
-  PageIndex load_index(FamilyPage key);
   void change(FamilyPage key, const Edit& edit);
   void write_page(FamilyPage key, PageIndex next, const Edit& edit);
   // Goes on from `next_table`, which is 0 again after the last. Returns the cost.
