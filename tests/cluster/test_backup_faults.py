@@ -4,11 +4,12 @@ import csv
 import fcntl
 import random
 import shutil
+import subprocess
 import time
 from datetime import datetime, timezone
 
 import pytest
-from harness import ROOT, meridian, read_rows, wait_for
+from harness import ROOT, end, meridian, read_rows, wait_for
 from test_backup import flip, span, wait_caught_up, without_paths
 from test_devices import expect_archived, make_device, make_site  # noqa: F401
 
@@ -256,3 +257,28 @@ def test_a_backup_outlasts_damaged_indexes_and_sees_a_file_rewritten_in_place(wi
     wait_for(lambda: cluster.run(*trend, check=False).stdout != summary, "the site's summary to go")
     cluster.run("backup", backup, "--mend")
     assert verify(backup).returncode == 0
+
+
+@pytest.mark.parametrize("kept", [(), ("--estimates", 0)], ids=["nothing", "estimates"])
+def test_a_backup_on_a_full_disk_can_be_pruned(make_cluster, tmp_path, request, kept):
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "none", disk], capture_output=True).returncode != 0:
+        pytest.skip("it takes the right to mount a small disk")
+    request.addfinalizer(lambda: subprocess.run(["umount", disk], check=True))
+    cluster = make_cluster("--rate", RATE)
+    cluster.up()
+    simulator = cluster.simulate()
+    cluster.wait_ready()
+    wait_caught_up(cluster)
+    time.sleep(40)
+    cluster.run("backup", disk / "backup")
+    window, used = int(time.time() * RATE) // 512 - 1, shutil.disk_usage(disk).used
+    subprocess.run(["mount", "-o", f"remount,size={used + used // 10}", disk], check=True)
+    cluster.run("retention", 5, *kept)
+    wait_for(lambda: not frames(cluster, window), "the frames to go")
+    end(simulator)
+    cluster.kill(*cluster.names("estimator"))
+    assert "No space left" in cluster.run("backup", disk / "backup", check=False).stderr
+    assert "disk is full" in cluster.run("backup", disk / "backup", "--prune").stderr
+    assert verify(disk / "backup").returncode == 0

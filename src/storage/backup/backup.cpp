@@ -3,6 +3,7 @@
 #include "archive/gaps.hpp"
 #include "archive/quorum.hpp"
 #include "archive/receipts/messages.hpp"
+#include "backup/make_room.hpp"
 #include "backup/page_copier.hpp"
 #include "backup/summary_copy.hpp"
 #include "logbook/book.hpp"
@@ -206,12 +207,14 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
                      BackupFolder& folder, const BackupOptions& options) {
   const Digest site_id = sha256(as_bytes(read_file(site->folder / site::certificates_name)));
   if (folder.manifest().site == Digest{}) folder.commit({site_id});
-  const Manifest before = folder.manifest();
-  if (before.site != site_id) throw Error("{} is a backup of another site", folder.path().string());
+  if (folder.manifest().site != site_id)
+    throw Error("{} is a backup of another site", folder.path().string());
   const std::string restored = require_same_copy(*site, folder);
 
   const Instant now = cluster_time();
   Sources sources(site, dial, options.bytes_per_second_max);
+  if (options.makes_room) make_room(folder, sources.ask_what_is_deleted(), options.on_damage);
+  const Manifest before = folder.manifest();
   Manifest after{site_id, before.run + 1, now, site->settings.rate.per_second};
   after.restored = restored;
   const Window present = archive::window_of(site->slot_at(now));

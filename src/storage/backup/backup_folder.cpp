@@ -108,7 +108,15 @@ void BackupFolder::commit(Manifest manifest) {
   manifest_ = std::move(manifest);
 }
 
-void BackupFolder::remove_unnamed_files() {
+void BackupFolder::remove_unfinished_runs() {
+  std::error_code none_yet;
+  std::set<fs::path> unnamed(fs::directory_iterator(path_ / pages_folder, none_yet), {});
+  for (const PageEntry page : manifest_.pages) unnamed.erase(path_ / folder_of_page(page.page));
+  for (const fs::path& folder : unnamed) fs::remove_all(folder);
+  remove_unnamed_since(0);
+}
+
+void BackupFolder::remove_unnamed_since(std::uint64_t run) {
   const auto keep_only = [this](const std::string& folder, const std::set<std::string>& named) {
     std::vector<fs::path> unnamed;
     std::error_code none_yet;
@@ -123,7 +131,7 @@ void BackupFolder::remove_unnamed_files() {
   for (const char* folder : piece_folders) keep_only(folder, kept_pieces_);
 
   for (const PageEntry page : manifest_.pages) {
-    const std::optional<PageIndex> index = page.run == manifest_.run ? read_index(page) : std::nullopt;
+    const std::optional<PageIndex> index = page.run >= run ? read_index(page) : std::nullopt;
     if (!index) continue;
     const std::string folder = folder_of_page(page.page);
     std::set<std::string> named{path_of_index(page)};

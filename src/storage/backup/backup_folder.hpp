@@ -102,7 +102,8 @@ class BackupFolder {
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   void commit(Manifest manifest);
-  void remove_unnamed_files();
+  void remove_unnamed_files() { remove_unnamed_since(manifest_.run); }
+  void remove_unfinished_runs();  // All that they fetched, which the next would have taken up.
 
   Digest put_piece(ByteView bytes, Copies copies);
   FileCopy put_file(const std::string& name, ByteView content);  // In two copies.
@@ -117,6 +118,8 @@ class BackupFolder {
   void write_index(PageEntry page, const PageIndex& index);
 
  private:
+  void remove_unnamed_since(
+      std::uint64_t run);  // Among the pieces, and in the pages of that run or later ones.
   void lock(const std::filesystem::path& path, const char* mode, Use use);
 
   std::filesystem::path path_;

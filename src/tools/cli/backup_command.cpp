@@ -65,6 +65,20 @@ int take(Options& options) {
   return report(result.completeness);
 }
 
+// The second try opens the backup afresh, as the first may have failed between its two manifests.
+int take_or_make_room(Options& options) {
+  try {
+    return take(options);
+  } catch (const DiskFull&) {
+    if (!options.copying.prunes) throw;
+  } catch (const std::filesystem::filesystem_error& error) {
+    if (!options.copying.prunes || (error.code().value() != ENOSPC && error.code().value() != EDQUOT)) throw;
+  }
+  fmt::print(stderr, "The backup's disk is full, so it is pruned before anything more is fetched.\n");
+  options.copying.makes_room = true;
+  return take(options);
+}
+
 int verify(const Options& options) {
   std::size_t damaged = 0;
   const BackupFolder folder(options.backup, BackupFolder::Use::reading, printing_and_counting(damaged));
@@ -100,7 +114,9 @@ const Command backup_command(
           ->check(CLI::Range(0.01, 1e6));
       CLI::App* verifying = app.add_subcommand("verify", "Read all of a backup, and name any damage");
       verifying->add_option("BACKUP", options->backup, "The backup's folder")->required();
-      return [options, verifying] { return verifying->parsed() ? verify(*options) : take(*options); };
+      return [options, verifying] {
+        return verifying->parsed() ? verify(*options) : take_or_make_room(*options);
+      };
     });
 
 int restore(const Options& options) {
