@@ -20,11 +20,14 @@ def verify(backup):
     return meridian("backup", "verify", backup, check=False)
 
 
-def restore(cluster, backup):
+def restore(cluster, backup, has_idle_cell=False):
     cluster.close()
     shutil.rmtree(cluster.folder)
     done = meridian("restore", backup, cluster.folder)
-    cluster.up()
+    cluster.spawn("up")
+    wait_for(lambda: all(node["up"] for node in cluster.status()["nodes"]), "the nodes to answer")
+    if not has_idle_cell:
+        cluster.wait_up()
     wait_caught_up(cluster)
     return done
 
@@ -216,6 +219,12 @@ def test_a_restored_site_doubts_nothing_for_pruning_or_an_idle_cell(with_a_windo
     cluster, window = with_a_window
     times = *span(*times_of(window)), "--buses", 1
     trend = "trend", *times, "--points", 1
+
+    def whole(*words):
+        """The stores take a few seconds to judge their start."""
+        return wait_for(lambda: (done := cluster.run(*words, check=False)).returncode == 0 and done.stdout,
+                        "a complete read")
+
     cluster.run("backup", tmp_path / "pruned")
     history = cluster.run("history", *times).stdout
     cluster.run("roster add-cell")
@@ -226,11 +235,11 @@ def test_a_restored_site_doubts_nothing_for_pruning_or_an_idle_cell(with_a_windo
     cluster.run("backup", tmp_path / "late")
     summary = cluster.run(*trend).stdout
     for name in "pruned", "late":
-        restore(cluster, tmp_path / name)
-        assert cluster.run(*trend).stdout == summary
+        restore(cluster, tmp_path / name, has_idle_cell=True)
+        assert whole(*trend) == summary
         assert "may have been deleted" in cluster.run("history", *times, check=False).stderr
-    restore(cluster, tmp_path / "with a cell")
-    assert cluster.run("history", *times).stdout == history
+    restore(cluster, tmp_path / "with a cell", has_idle_cell=True)
+    assert whole("history", *times) == history
 
 
 def test_a_backup_outlasts_damaged_indexes_and_sees_a_file_rewritten_in_place(with_a_window, tmp_path):

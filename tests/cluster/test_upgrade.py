@@ -256,7 +256,7 @@ def test_release_0_3_reads_rightly_or_is_told_why_not(make_cluster, tmp_path, mo
         return all(done.returncode != 0 and "upgrade this program" in done.stderr for done in reads)
 
     def next_span():
-        first = watch.next(lambda record: record["counts"]["checked"] > 0)["time"]
+        first = watch.next()["time"]
         time.sleep(1)
         return "--from", first, "--to", watch.next()["time"]
 

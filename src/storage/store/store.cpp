@@ -431,7 +431,10 @@ class Store final : public node::Node {
   void serve(Instant now, node::Peer from, ByteView request) {
     open_coverage();  // A store that repairs by this one's answers must first hear whether its disk is new.
     std::shared_ptr<Reads>& reads = reads_by_peer_[from];
-    if (!reads) reads = std::make_shared<Reads>();
+    if (!reads) {
+      reads = std::make_shared<Reads>();
+      reads->askers.own.may_be_of_release_0_3 = is_user(from.role);
+    }
     if (++reads->waiting > reads_per_peer_max || host_.queued_bytes(from) > unread_reply_bytes_max) {
       throw Malformed("a reader asks without reading the replies");
     }
