@@ -6,6 +6,6 @@
 
 **Cause.** A restored site doubts every window that the backup doesn't call settled. Deleted windows never were, an idle cell had accounted for nothing, and the stores hadn't yet made receipts for the older archive.
 
-**Fix.** A window is also settled if three stores of every shard had settled it and recorded its deletion before their side files were copied. Cells that the model lacks don't count. A run exits with 3 while the older archive is unsettled.
+**Fix.** A window is also settled if three stores of every shard had recorded its deletion before their side files were copied. The first try also asked that they had settled it, and failed, as a store owes a receipt again once it has deleted it. Cells that the model lacks don't count. A run exits with 3 while the older archive is unsettled.
 
 **Tests.** `test_a_restored_site_doubts_nothing_for_pruning_or_an_idle_cell` and `test_release_0_3_reads_rightly_or_is_told_why_not`.

@@ -10,6 +10,7 @@
 #include "logbook/book_file.hpp"
 #include "site/folder.hpp"
 #include "site/history/history.hpp"
+#include "site/retention.hpp"
 #include "store/write/admission.hpp"
 
 namespace meridian::backup {
@@ -226,7 +227,7 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
         "into a new folder");
   }
   // The side files, which are copied next, will say that these were deleted, so they need no receipts.
-  const WindowSet long_gone = settled.shared_with(sources.ask_what_is_deleted().expired_at_three);
+  const WindowSet long_gone = sources.ask_what_is_deleted().expired_at_three;
   for (const NodeId store : site->nodes_with(Role::store))
     after.stores.push_back(copy_side_files(sources, *site->find_node(store), folder, options));
   after.logbook = merge_logbooks(after.stores, folder, options);
@@ -286,8 +287,11 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   if (std::ranges::count(after.stores, StoreCopy::earlier_runs, &StoreCopy::name) > 0)
     result.completeness.doubts.insert(
         "the backup keeps a damaged logbook, which may have events that the site no longer has");
-  const WindowSet older(
-      WindowSpan{0, archive::window_of(site::first_slot_under(*site, site::Release::v0_4))});
+  // The stores make no receipts for what is past its retention time.
+  const Duration kept_for = site::RetentionTimes(site->settings).frames;
+  WindowSet older(WindowSpan{0, archive::window_of(site::first_slot_under(*site, site::Release::v0_4))});
+  if (kept_for > 0s)
+    older.remove({0, archive::window_of(site->slot_at(std::max(now - kept_for, Instant{}))) + 1});
   if (!older.without(WindowSet(after.settled)).without(WindowSet(before.settled)).without(expired).empty())
     result.completeness.doubts.insert(
         "the stores have yet to vouch for some of the archive from before the upgrade, so a restored site "

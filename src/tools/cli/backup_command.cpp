@@ -52,8 +52,11 @@ int take(Options& options) {
   const site::SitePtr site = change_client.site();
   const auto copy_site_files = [&](archive::Completeness& completeness) {
     change_client.refresh();
-    if (site::read_changes(site->folder / site::changes_name).size() <
-        change_client.site()->history->changes.size())
+    std::set<Digest> filed;  // A restored site's folder may have foreign ones too.
+    for (const site::ChangePtr& change : site::read_changes(site->folder / site::changes_name))
+      filed.insert(change->id);
+    if (!std::ranges::all_of(change_client.site()->history->changes,
+                             [&](const auto& one) { return filed.contains(one->id); }))
       throw Error("can't write the site's latest changes into {}", site->folder.string());
     return operations::copy_site_files(*site, folder, completeness);
   };
