@@ -1,11 +1,12 @@
 """`meridian scada` between an IEC 60870-5-104 server and running nodes."""
 
+import shutil
 import socket
 import struct
 import threading
 from contextlib import suppress
 
-from harness import wait_for, write_rows
+from harness import end, meridian, wait_for, write_rows
 from http_client import Api, start_real_site
 
 
@@ -99,3 +100,24 @@ def test_a_real_site_takes_a_viewers_bundle_only_with_a_token(make_cluster, monk
         patch.setenv("MERIDIAN_TOKEN", token)
         names = start_scada(cluster, api)[2]
     wait_until_open(api, names[0])
+
+
+def test_a_restored_site_gets_the_positions_that_its_backup_lacks(make_cluster, tmp_path):
+    cluster = make_cluster()
+    up = cluster.up()
+    cluster.simulate()
+    cluster.wait_ready()
+    api = Api(cluster)
+    server, _, (one, two, _) = start_scada(cluster, api, "--stale-after", 6)
+    wait_until_open(api, one)
+    wait_for(lambda: cluster.run("backup", tmp_path / "backup", check=False).returncode == 0, "a backup")
+    server.report(2, False)
+    wait_until_open(api, one, two)
+    end(up)
+    shutil.rmtree(cluster.folder)
+    meridian("restore", tmp_path / "backup", cluster.folder)
+    cluster.up()
+    cluster.wait_ready()
+    wait_for(lambda: api.open("topology").status == 200, "an estimate in the archive")
+    wait_until_open(api, one, two)
+    wait_for(lambda: not api.get("topology")["feed"]["stale"], "the feed to be fresh")

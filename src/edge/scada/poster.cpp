@@ -105,6 +105,8 @@ void Poster::take_answer(const std::string& cause_of_end) {
     // A report is saved only for the equipment that its row names in the model of the moment.
     const std::string model = answer.value("model", "");
     if (std::exchange(model_, model).value_or(model) != model) states_.want_all_scanned();
+    const bool needs_scan = is_current_ && answer.value("needs_scan", false);
+    if (!std::exchange(was_asked_for_scan_, needs_scan) && needs_scan) states_.want_all_scanned();
     if (!saved_at_ || failures_ > 0) log::info("reports are being saved through {}", gateways_.front().name);
     saved_at_ = net::steady_clock();
   } else {

@@ -42,7 +42,8 @@ class Poster {
   std::string answer_;
   net::Timer deadline_, pause_;
   bool is_current_ = false;  // As last offered.
-  bool is_busy_ = false;     // With a request, or the pause after it.
+  bool was_asked_for_scan_ = false;
+  bool is_busy_ = false;  // With a request, or the pause after it.
 
   std::optional<Duration> saved_at_;
   std::size_t failures_ = 0;  // In a row.

@@ -59,6 +59,12 @@ std::vector<Report> Feed::held_in(std::size_t bucket) const {
   return entry != nullptr ? reports_in(*entry) : std::vector<Report>{};
 }
 
+bool Feed::has_good_heartbeat() {
+  std::vector<Report> held;
+  net::run_on(thread_.loop(), [&] { held = held_in(logbook::bucket_of(heartbeat_id)); }).get();
+  return !held.empty() && held.front().point == heartbeat_id && held.front().quality == grid::Quality::good;
+}
+
 std::vector<Report> Feed::read(Duration patience) {
   wait_for(patience, [&] {
     return std::ranges::any_of(shards_, &logbook::Mirror::is_whole) ||

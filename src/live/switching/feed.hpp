@@ -24,6 +24,7 @@ class Feed {
   std::vector<Report> read(Duration patience);  // By point: all that the stores have told by then.
   // The places in `reports` of those that a later report of another position overrules, as far as is known.
   std::vector<std::size_t> overruled(std::span<const Report> reports);
+  bool has_good_heartbeat();  // As far as is known. It may be stale, but isn't a backup's.
 
  private:
   bool wait_for(Duration patience, const std::function<bool()>& condition);

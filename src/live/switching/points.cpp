@@ -1,5 +1,7 @@
 #include "switching/points.hpp"
 
+#include <set>
+
 #include "tables/text.hpp"
 
 namespace meridian::switching {
@@ -61,6 +63,22 @@ std::optional<grid::Position> departure_of(const Point& point, const Report& rep
                         .value = report.value,
                         .quality = report.quality,
                         .time = report.time};
+}
+
+bool needs_scan(std::span<const Point> points, std::span<const Report> held, std::span<const Report> arriving,
+                Instant restored) {
+  if (held.empty() || (held.front().point == heartbeat_id && held.front().quality == grid::Quality::good))
+    return false;
+  std::set<PointId> renewed;
+  for (const Report& report : arriving) renewed.insert(report.point);
+  std::size_t all = 0, outdated = 0;
+  for (const Report& report : held) {
+    if (!std::ranges::binary_search(points, report.point, {}, &Point::id)) continue;
+    ++all;
+    if (report.quality != grid::Quality::good && report.time < restored && !renewed.contains(report.point))
+      ++outdated;
+  }
+  return outdated > 0 && 2 * outdated >= all;
 }
 
 Points::Points(grid::ModelPtr whole)

@@ -40,8 +40,14 @@ inline Report heartbeat(Instant now, Duration stale_after = usual_stale_after) {
   return {heartbeat_id, now, static_cast<float>(to_seconds(stale_after))};
 }
 inline bool is_stale(const Report& heartbeat, Instant now) {
-  return to_seconds(now - heartbeat.time) > heartbeat.value;
+  return heartbeat.quality != grid::Quality::good || to_seconds(now - heartbeat.time) > heartbeat.value;
 }
+
+// A restore from a backup leaves every report doubtful, the heartbeat too, and only a scan can bring the feed
+// up to date. A scan doesn't say that it is one, so it shows by renewing most of the points. `held` is by
+// point.
+bool needs_scan(std::span<const Point> points, std::span<const Report> held, std::span<const Report> arriving,
+                Instant restored);
 
 // Finds points by what users call them. Both calls throw Error, naming the cause.
 class Points {

@@ -6,6 +6,8 @@
 #include "archive/shards.hpp"
 #include "backup/summary_copy.hpp"
 #include "backup/window_copy.hpp"
+#include "logbook/book_file.hpp"
+#include "logbook/reports.hpp"
 #include "site/folder.hpp"
 #include "store/receipts/coverage_file.hpp"
 
@@ -23,6 +25,20 @@ fs::path place_for(const FileCopy& file, const fs::path& folder) {
     throw Error("the backup names a file outside its site: {}", name.string());
   fs::create_directories((folder / name).parent_path());
   return folder / name;
+}
+
+// Any switch may have moved since the backup. Each report is dated just before its own time, so that it gives
+// way to itself, when SCADA sends it again or another store still has it.
+void doubt_reports(Disk& disk) {
+  std::vector<logbook::Report> reports;
+  for (const logbook::Entry& entry : logbook::read_book(disk, logbook::Volume::switching).entries)
+    std::ranges::copy(logbook::reports_in(entry), std::back_inserter(reports));
+  if (reports.empty()) return;
+  for (logbook::Report& report : reports) {
+    report.quality = std::max(report.quality, grid::Quality::doubtful);
+    report.time = std::max(report.time - 1us, Instant{});
+  }
+  logbook::replace_book(disk, logbook::entries_of(std::move(reports)), logbook::Volume::switching);
 }
 
 // A block goes to the first three stores of its shard, where writes put it too. All five get its receipt.
@@ -47,6 +63,7 @@ class StoresToFill {
       }
     }
     if (archive::is_member(site_.shards.front(), store.id)) put_back(manifest.logbook, Copies::two);
+    doubt_reports(disk);
   }
 
   // Any thread may call it.

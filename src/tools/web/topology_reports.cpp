@@ -173,7 +173,11 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
                {"unknown_count", number - reports.size()},
                {"unknown", std::move(unknown)},
                {"overruled", Json::array()}};
-  if (stale_after_s != 0)
+  const site::ChangePtr restore = request.site->history ? request.site->history->epoch : nullptr;
+  const bool needs_scan = restore && !stores.has_good_heartbeat() &&
+                          switching::needs_scan(points->all(), held(), reports, restore->by.issued);
+  if (needs_scan) outcome["needs_scan"] = true;
+  if (stale_after_s != 0 && !needs_scan)
     reports.push_back(switching::heartbeat(now, from_seconds(stale_after_s.get<double>())));
   if (!stores.save(reports, saving_patience))
     throw HttpError(504,

@@ -1,14 +1,32 @@
 """Whatever a lost site made after its backup is foreign to the restored one."""
 
+import json
 import shutil
 import time
 
 import pytest
-from asking import running
+from asking import line, open_points, report, running, scada_api, topology
 from circuit import iso
 from harness import meridian, wait_for
 from lab import promise, soon
-from restoring import add_operator, back_up, lose_and_restore
+from substations import mesh
+
+
+def back_up(site):
+    wait_for(lambda: site.run("backup", site.logs / "backup", check=False).returncode == 0, "a backup")
+
+
+def lose_and_restore(site):
+    site.kill(*site.nodes)
+    shutil.rmtree(site.folder)
+    meridian("restore", site.logs / "backup", site.folder)
+    site.start(*site.nodes)
+    site.wait_ready()
+
+
+def add_operator(site):
+    site.run("user add", "ana", "--role", "operator")
+    return shutil.copytree(site.folder / "bundles/users/ana", site.logs / "laptop")
 
 
 def gets_in(bundle):
@@ -116,3 +134,45 @@ def test_a_restore_of_a_machine_that_stopped_between_its_folders_runs_again(lab)
     shutil.rmtree(data / "store-1")
     (data / "estimator-1/changes-fetched").touch()
     assert "replaces nothing" in meridian(*words, check=False).stderr
+
+
+def test_a_restored_site_does_not_take_old_switch_positions_for_fresh(lab):
+    site = running(lab, mesh())
+    api = scada_api(site)
+    report(api, line(4, 5, False))
+    wait_for(lambda: open_points(api), "the report to take effect")
+    back_up(site)
+    report(api, line(4, 5, True))
+    lose_and_restore(site)
+
+    def passes_for_fresh():
+        report(api)
+        with api.open("live") as stream:
+            record = json.loads(stream.readline())
+        return (record["type"] == "estimate" and "model unconfirmed" not in str(record)
+                and not topology(api)["feed"]["stale"]
+                and [one for one in open_points(api) if one["quality"] == "good"])
+
+    promise(not (old := soon(passes_for_fresh, 20)), old)
+
+
+def test_a_restored_sites_feed_is_stale_until_a_scan_even_with_the_old_times(lab):
+    site = running(lab, mesh())
+    api = scada_api(site)
+    scan = [point | {"time": iso(time.time() - 60)}
+            for point in (line(4, 5, False), line(1, 2, True), line(2, 3, True))]
+    report(api, *scan)
+    back_up(site)
+    lose_and_restore(site)
+
+    def is_asked_for_a_scan(*points):
+        request = json.dumps({"points": points}).encode(), {"Content-Type": "application/json"}
+        return "needs_scan" in wait_for(
+            lambda: (got := api.open("topology", *request)).status == 200 and json.load(got), "an answer")
+
+    assert is_asked_for_a_scan() and is_asked_for_a_scan(scan[1])
+    [point] = wait_for(lambda: open_points(api), "the report to take effect")
+    assert point["quality"] == "doubtful" and topology(api)["feed"]["stale"]
+    assert not is_asked_for_a_scan(*scan)
+    wait_for(lambda: [one["quality"] for one in open_points(api)] == ["good"], "the scan to take effect")
+    assert not topology(api)["feed"]["stale"]
