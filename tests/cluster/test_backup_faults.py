@@ -145,6 +145,16 @@ def test_the_only_copy_outlasts_stopped_prunes_mending_and_the_restored_retentio
         assert verify(backup).returncode == 1
         flip(file, place)
 
+    def back_up_without(pattern):
+        files = {file: file.read_bytes() for file in backup.glob(pattern)}
+        for file in files:
+            file.unlink()
+        done = cluster.run("backup", backup, check=False)
+        assert done.returncode == 3 and "keeps its damaged files" in done.stderr
+        assert verify(backup).returncode == 1
+        for file, content in files.items():
+            file.write_bytes(content)
+
     at_first = restored_segments()
     assert len(at_first) >= 3
     cluster.run("retention", 10)
@@ -155,6 +165,8 @@ def test_the_only_copy_outlasts_stopped_prunes_mending_and_the_restored_retentio
              lambda: mend_while_spoilt(f"summaries/{page.name}/*.tables", -1),
              lambda: cluster.run("key renew-secret")]
     chance.shuffle(steps)
+    steps += [lambda: back_up_without(f"archive/{page.name}/*"),
+              lambda: back_up_without(f"archive/{page.name}/index-*")]
     for step in [stop_a_prune, *steps]:
         step()
         cluster.run("backup", backup)

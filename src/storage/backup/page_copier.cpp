@@ -78,7 +78,6 @@ PageEntry PageCopier::copy(PageEntry page, const Prints& prints) {
   const PageEntry next{page.page, folder_.manifest().run + 1};
   const std::optional<PageIndex> committed =
       page.run == 0 ? PageIndex{} : folder_.read_index(page, options_.on_damage);
-  if (!committed) unsettled_.add(span);
   if (page.run > 0 && committed && std::ranges::includes(committed->prints, prints) && !options_.mends &&
       !with_new_receipts_.overlaps(span) && (!prunes(span) || committed->windows.empty()))
     return page;
@@ -105,14 +104,31 @@ PageEntry PageCopier::copy(PageEntry page, const Prints& prints) {
     *entry = copy_window(*entry, at_stores);
     if (entry->generations.empty() && !entry->lacks_receipt) index.windows.erase(entry);
     if (std::chrono::steady_clock::now() < checkpoint) continue;
-    folder_.write_index(next, index);
+    if (committed) folder_.write_index(next, index);
     checkpoint = std::chrono::steady_clock::now() + between_checkpoints;
     options_.on_progress(site_.settings.rate.time_of(archive::first_slot_of(window)),
                          sources_.bytes_received());
   }
+  // Only the index tells which segments are missing, and it may come back with them. Until then the page is
+  // known by its segments, those just written too.
+  if (!committed && !may_give_up_index(span)) {
+    unmended_.add(span);
+    unsettled_.add(WindowSet(span).without(WindowSet(folder_.manifest().settled)));
+    return page;
+  }
+  if (!committed) unsettled_.add(span);
   index.prints = unfinished_.overlaps(span) ? Prints{} : prints;
   folder_.write_index(next, index);
   return next;
+}
+
+bool PageCopier::may_give_up_index(WindowSpan page) {
+  if (options_.mends && options_.prunes) return true;
+  deleted_ = sources_.ask_what_is_deleted().blocks;
+  return !unfinished_.overlaps(page) && std::ranges::none_of(store::kinds, [&](store::Kind kind) {
+    return deleted_[kind].without(pruned_[kind]).overlaps(page) ||
+           doubted_.without(pruned_[kind]).overlaps(page);
+  });
 }
 
 WindowEntry PageCopier::copy_window(const WindowEntry& before, const Prints& prints) {

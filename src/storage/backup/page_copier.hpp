@@ -39,6 +39,7 @@ class PageCopier {
   [[nodiscard]] bool prunes(WindowSpan span) const {
     return pruned_.frames.overlaps(span) || pruned_.estimates.overlaps(span);
   }
+  bool may_give_up_index(WindowSpan page);
   WindowEntry copy_window(const WindowEntry& before, const Prints& prints);
   bool copy_receipt(Window window, WindowCopy& copy);
   std::optional<bool> copy_blocks(Window window, WindowCopy& copy);
