@@ -349,3 +349,13 @@ def test_a_site_with_groups_is_restored_whole(tmp_path):
         assert answers() == before
     finally:
         cluster.close()
+
+
+@pytest.mark.parametrize("kind", ["index", "tables"])
+def test_a_restore_goes_on_past_summaries_that_cannot_be_read(lost, tmp_path, kind):
+    backup = shutil.copytree(lost.backup, tmp_path / "backup")
+    for file in list(backup.glob(f"summaries/*/*.{kind}")):
+        file.unlink()
+        file.mkdir()  # Every read of it fails, as on a bad sector.
+    assert meridian("restore", backup, tmp_path / "site", check=False).returncode == 3
+    assert list(tmp_path.glob("site/data/*/*.segment"))

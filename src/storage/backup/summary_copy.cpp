@@ -10,6 +10,24 @@ namespace meridian::backup {
 using store::FamilyPage;
 using store::PageHead;
 
+namespace {
+
+// A bad sector leaves zeros, and so costs only the tables that it is in.
+void copy_what_can_be_read(Disk& from, const std::string& name, Disk& to) {
+  constexpr std::uint64_t part_bytes = 64 << 10;
+  const std::shared_ptr<File> source = store::unless_unusable([&] { return from.open(name); });
+  if (!source) return;
+  const std::shared_ptr<File> copy = to.create(name);
+  const std::uint64_t size = store::unless_unusable([&] { return source->size(); });
+  for (std::uint64_t offset = 0; offset < size; offset += part_bytes) {
+    Bytes part(std::min(part_bytes, size - offset));
+    store::unless_unusable([&] { source->read_at(offset, part); });
+    copy->write_at(offset, part);
+  }
+}
+
+}  // namespace
+
 SummaryCopy::SummaryCopy(const BackupFolder& folder, SlotRate rate)
     : folder_(folder), files_(folder.disk(), rate) {
   files_.open();
@@ -191,9 +209,7 @@ void SummaryCopy::restore(const site::Site& site, NodeId store, const std::files
     for (const std::filesystem::path& file :
          std::filesystem::directory_iterator(folder_.path() / index.parent_path(), missing)) {
       if (file.extension() != ".tables" || file.stem().stem() != index.stem()) continue;
-      std::filesystem::copy_file(file, page / file.filename());
-      std::filesystem::permissions(page / file.filename(), std::filesystem::perms::owner_write,
-                                   std::filesystem::perm_options::add);
+      copy_what_can_be_read(folder_.disk(), index.parent_path() / file.filename(), *open_disk(folder));
     }
     if (const auto content = has_sound_index(key) ? read_file(folder_.path() / index) : read_spare_index(key))
       write_file(folder / index, *content);
