@@ -11,3 +11,5 @@
 **Tests.** `test_frames_under_keys_from_after_the_backup_wait`.
 
 **Cost.** Until they get new keys, those stations count as missing, and their spools grow. Two restores of one backup choose the same number for a station once in 32 times.
+
+**Two gaps that a model found on testing the fix.** A MAC secret that was renewed after the first rotation began at the lost key's number again, so the waiting frames were saved as forged. Now the first key under each secret skips numbers. After a second restore of one backup, an agent didn't sign again if the lost key's number was the higher. Now it does, if its bundle is of a restored site.

@@ -184,7 +184,8 @@ def test_the_only_copy_outlasts_stopped_prunes_mending_and_the_restored_retentio
     wait_for(lambda: not frames(cluster, window), "the hold to end")
 
 
-def test_frames_under_keys_from_after_the_backup_wait(make_site, make_device, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("way", ["at once", "secret later", "higher keys"])
+def test_frames_under_keys_from_after_the_backup_wait(make_site, make_device, tmp_path, way):  # noqa: F811
     device = make_device(60, [1, 2])
     cluster = make_site({1: {"signed": "yes"}, 2: {"signed": "mac"}})
     cluster.up()
@@ -197,6 +198,8 @@ def test_frames_under_keys_from_after_the_backup_wait(make_site, make_device, tm
         cluster.run("key rotate")
         shutil.copytree(bundle, field, dirs_exist_ok=True, copy_function=shutil.copy)
 
+    if way == "higher keys":  # As an earlier restore of the backup may have made.
+        cluster.run("key renew-secret")
     rotate()
     restore(cluster, tmp_path / "backup")
     own, cluster.folder = cluster.folder, field
@@ -204,6 +207,8 @@ def test_frames_under_keys_from_after_the_backup_wait(make_site, make_device, tm
     cluster.folder = own
     wait_for(lambda: len(device.delivered) > 240, "frames under the lost keys")
     under_lost_keys = device.delivered[:]
+    if way == "secret later":
+        cluster.run("key rotate")
     rotate()
     for station in 1, 2:
         expect_archived(cluster, station, device.rate, under_lost_keys)

@@ -111,14 +111,15 @@ void require_newest_key_kept(const site::Site& site, StationId station) {
 
 // The lost site may have used the next numbers after its backup, and so may an earlier restore of that
 // backup. A frame under such a key must not pass for a forgery under a new one. The gap is small, as the high
-// byte of a MAC key's number is taken.
-int key_ids_to_skip(const site::Site& site, StationId station) {
+// byte of a MAC key's number is taken. Each new MAC secret begins its numbers anew, and so needs a gap too.
+int key_ids_to_skip(const site::Site& site, StationId station, int next_id) {
   constexpr int skipped_least = 16;
   constexpr int skipped_spread = 32;
   const std::optional<Instant> restored = site::restored_at(site);
   const auto is_its_key = [&](const site::Action& action) {
     const auto* addition = std::get_if<site::AddStationKey>(&action);
-    return addition != nullptr && addition->key.station == station;
+    return addition != nullptr && addition->key.station == station &&
+           site::MacSecrets::generation_of(addition->key.key_id) == site::MacSecrets::generation_of(next_id);
   };
   const auto has_skipped = [&](const site::ChangePtr& change) {
     return change->by.issued >= restored && std::ranges::any_of(change->actions, is_its_key);
@@ -150,7 +151,7 @@ void next_key_into(changes::Draft& draft, const site::Site& site, const grid::St
   int key_id = keys.empty() ? 1 : keys.back().key_id + 1;
   const grid::Signing kind = kind_of_key(site, station);
   if (kind == grid::Signing::mac) key_id = std::max(key_id, estimators.first_key_id_of_newest());
-  key_id += key_ids_to_skip(site, station.id);
+  key_id += key_ids_to_skip(site, station.id, key_id);
   if (key_id > 0xFFFF) throw Error("station {} has used all its key ids", station.id);
   const auto secret = site::make_station_secret(station.id, kind, static_cast<std::uint16_t>(key_id),
                                                 estimators, trust::random_secret());
