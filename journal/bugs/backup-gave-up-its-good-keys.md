@@ -11,3 +11,5 @@
 **Tests.** `test_a_backup_keeps_its_good_keys_and_restores_beside_stray_files`.
 
 **Cost.** Each run loads the site once more, and checks a signature for each certificate.
+
+**A gap that a model found on testing the fix.** A retired `authority.key` passed the inspection, as former authorities counted, and replaced the good one. The key must now be the newest trusted authority's, and `authority.crt` mustn't go back behind the earlier backup's. `test_an_earlier_authority_replaces_nothing_in_a_backup` shows both.

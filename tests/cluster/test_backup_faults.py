@@ -308,3 +308,23 @@ def test_a_backup_on_a_full_disk_can_be_pruned(make_cluster, tmp_path, request, 
     assert "No space left" in cluster.run("backup", disk / "backup", check=False).stderr
     assert "disk is full" in cluster.run("backup", disk / "backup", "--prune").stderr
     assert verify(disk / "backup").returncode == 0
+
+
+def test_an_earlier_authority_replaces_nothing_in_a_backup(idle_cluster, tmp_path):
+    cluster, backup = idle_cluster, tmp_path / "backup"
+    wait_caught_up(cluster)
+
+    def authority_in(folder):
+        return {name: (folder / name).read_bytes()
+                for name in ("credentials/authority.key", "credentials/authority.crt")}
+
+    old = authority_in(cluster.folder)
+    cluster.run("authority renew")
+    new = authority_in(cluster.folder)
+    cluster.run("backup", backup)
+    for name, content in old.items():
+        (cluster.folder / name).write_bytes(content)
+        done = cluster.run("backup", backup, check=False)
+        assert done.returncode == 3 and f"the site's {name} is" in done.stderr
+    meridian("restore", backup, tmp_path / "restored")
+    assert authority_in(tmp_path / "restored") == new

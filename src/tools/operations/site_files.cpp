@@ -100,21 +100,30 @@ class Inspection {
   }
 
   void check_certificates(const site::Site& site) {
-    std::string authorities;
-    const auto add_authorities = [&](const std::string& pem) {
+    std::string known, trusted;  // Each has its newest authority last.
+    for (const char* name : {site::former_authorities_name, site::authority_name}) {
+      std::ignore =
+          passes(earlier_, name, [&](const std::string& pem) { return !known.append(pem).empty(); });
+    }
+    const auto is_readable = [](const std::string& pem) {
       const trust::Verifier readable(pem, "");
-      authorities += pem;
       return true;
     };
-    if (!check(site::authority_name, true, add_authorities)) return;
-    check(site::former_authorities_name, earlier_.contains(site::former_authorities_name), add_authorities);
-    const trust::Verifier verifier(authorities, site::authority_name);
-    const auto signer_of = [&](const std::string& pem) {
+    const auto is_up_to_date = [&](const std::string& pem) {
+      trusted = pem;
+      return is_readable(pem) && (known.ends_with(pem) || known.find(pem) == std::string::npos);
+    };
+    if (!check(site::authority_name, true, is_up_to_date)) return;
+    check(site::former_authorities_name, earlier_.contains(site::former_authorities_name), is_readable);
+    const trust::Verifier any(trusted, site::authority_name);
+    const trust::Verifier newest(trusted.substr(trusted.rfind("-----BEGIN")), site::authority_name);
+    const auto signer_of = [](const trust::Verifier& verifier, const std::string& pem) {
       const trust::Holder holder(pem, "");
       return verifier.signer_of({}, holder.certificate_der(), holder.sign({}));
     };
     check(site::authority_key_name, true, [&](const std::string& pem) {
-      return signer_of(trust::Holder(pem, "").issue(Role::viewer, "trial", "", wall_clock()).pem).has_value();
+      return signer_of(newest, trust::Holder(pem, "").issue(Role::viewer, "trial", "", wall_clock()).pem)
+          .has_value();
     });
 
     std::set<std::string> holders;
@@ -125,7 +134,7 @@ class Inspection {
       const bool has_bundle = files_.contains(fs::path("bundles/users") / holder / site::default_user_name);
       check(fs::path(site.credential_of(holder).holder_file).lexically_relative(site.folder),
             has_bundle || at_work.contains(holder), [&](const std::string& pem) {
-              const auto signer = signer_of(pem);
+              const auto signer = signer_of(any, pem);
               return signer && holder_name(signer->identity) == holder;
             });
     }
