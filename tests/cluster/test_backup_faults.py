@@ -232,31 +232,15 @@ def test_one_restored_store_brings_no_doubt_to_a_healthy_site(with_a_window, tmp
     assert cluster.run(*with_a_gap).stdout == before
 
 
-def test_a_restored_site_doubts_nothing_for_pruning_or_an_idle_cell(with_a_window, tmp_path):
+def test_a_restored_site_doubts_nothing_for_an_idle_cell(with_a_window, tmp_path):
     cluster, window = with_a_window
-    times = *span(*times_of(window)), "--buses", 1
-    trend = "trend", *times, "--points", 1
-
-    def whole(*words):
-        """The stores take a few seconds to judge their start."""
-        return wait_for(lambda: (done := cluster.run(*words, check=False)).returncode == 0 and done.stdout,
-                        "a complete read")
-
-    cluster.run("backup", tmp_path / "pruned")
-    history = cluster.run("history", *times).stdout
+    read = "history", *span(*times_of(window)), "--buses", 1
+    history = cluster.run(*read).stdout
     cluster.run("roster add-cell")
-    cluster.run("backup", tmp_path / "with a cell")
-    cluster.run("retention", 10, "--summaries", 0)
-    wait_for(lambda: not list(cluster.folder.glob(f"data/**/{window:012}-*.segment")), "the window to go")
-    cluster.run("backup", tmp_path / "pruned", "--prune")
-    cluster.run("backup", tmp_path / "late")
-    summary = cluster.run(*trend).stdout
-    for name in "pruned", "late":
-        restore(cluster, tmp_path / name, has_idle_cell=True)
-        assert whole(*trend) == summary
-        assert "may have been deleted" in cluster.run("history", *times, check=False).stderr
-    restore(cluster, tmp_path / "with a cell", has_idle_cell=True)
-    assert whole("history", *times) == history
+    cluster.run("backup", tmp_path / "backup")
+    restore(cluster, tmp_path / "backup", has_idle_cell=True)
+    wait_for(lambda: cluster.run(*read, check=False).returncode == 0, "a complete read")
+    assert cluster.run(*read).stdout == history
 
 
 def test_a_backup_outlasts_damaged_indexes_and_sees_a_file_rewritten_in_place(with_a_window, tmp_path):

@@ -103,7 +103,7 @@ def test_a_real_site_takes_a_viewers_bundle_only_with_a_token(make_cluster, monk
 
 
 def test_a_restored_site_gets_the_positions_that_its_backup_lacks(make_cluster, tmp_path):
-    cluster = make_cluster()
+    cluster = make_cluster("--buses", 100, "--rate", 10)
     up = cluster.up()
     cluster.simulate()
     cluster.wait_ready()

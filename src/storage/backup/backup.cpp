@@ -226,8 +226,6 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
         "the stores have lost all that this backup has, so it stays as it was: restore from it, or back up "
         "into a new folder");
   }
-  // The side files, which are copied next, will say that these were deleted, so they need no receipts.
-  const WindowSet long_gone = sources.ask_what_is_deleted().expired_at_three;
   for (const NodeId store : site->nodes_with(Role::store))
     after.stores.push_back(copy_side_files(sources, *site->find_node(store), folder, options));
   after.logbook = merge_logbooks(after.stores, folder, options);
@@ -253,7 +251,6 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   const WindowSet expired = sources.ask_what_is_deleted().expired;
   settled = settled.without(expired);
   settled.add(WindowSet(before.settled).shared_with(expired).without(pruned.expired));
-  settled.add(long_gone);
   after.settled = settled.without(copier.unsettled()).without(copier.unfinished().without(expired)).spans();
   WindowSet open_to_backfill = WindowSet(before.open_to_backfill).shared_with(expired);
   open_to_backfill.add({archive::window_of(site->slot_at(now - store::Admission::backfill_max)), present});

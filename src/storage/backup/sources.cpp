@@ -48,17 +48,8 @@ std::map<NodeId, Bytes> Sources::exchange(const std::map<NodeId, Bytes>& request
 
 Deleted Sources::ask_what_is_deleted() {
   Deleted deleted;
-  const auto outlines = ask_all<archive::Outline>(archive::AskOutline{});
-  for (const auto& [store, outline] : outlines) deleted.expired.add(archive::WindowSet(outline.expired));
-  deleted.expired_at_three = deleted.expired;
-  for (const site::Shard& shard : site_->shards) {
-    std::vector<archive::WindowSet> by_store;
-    for (const auto& [store, outline] : outlines) {
-      if (archive::is_member(shard, store)) by_store.emplace_back(outline.expired);
-    }
-    deleted.expired_at_three =
-        deleted.expired_at_three.shared_with(archive::WindowSet::in_at_least(archive::copies, by_store));
-  }
+  for (const auto& [store, outline] : ask_all<archive::Outline>(archive::AskOutline{}))
+    deleted.expired.add(archive::WindowSet(outline.expired));
   deleted.blocks = {deleted.expired, deleted.expired};
   for (const auto& [store, reply] : ask_all<store::SideFiles>(store::ListSideFiles{})) {
     for (const store::Kind kind : store::kinds)

@@ -11,8 +11,7 @@ namespace meridian::backup {
 
 // What retention has taken from the stores.
 struct Deleted {
-  archive::WindowSet expired;           // Every kind of block.
-  archive::WindowSet expired_at_three;  // Stores of every shard, so that every read learns of it.
+  archive::WindowSet expired;  // Every kind of block.
   store::ByKind<archive::WindowSet> blocks;
   archive::WindowSet summaries;
 };
