@@ -42,12 +42,19 @@ def events(cluster, *options):
 
 
 def needless_gaps(cluster, since, feed):
-    """The spans that are called unwatched, though no skip in `feed` accounts for both their ends."""
+    """The spans that are called unwatched, though skips in `feed` don't account for all of them."""
+    reach = timedelta(seconds=1.3)
     skips = [datetime.fromisoformat(one["time"]) for one in feed.records() if one["type"] == "skipped"]
-    gaps = re.findall(r"no record.* from (\S+) to (\S+Z)", cluster.run("events", "--from", since).stderr)
-    return [gap for gap in gaps if not all(
-        any(abs(datetime.fromisoformat(edge) - skip) < timedelta(seconds=1.3) for skip in skips)
-        for edge in gap)]
+
+    def is_explained(start, end):
+        near = [skip for skip in skips if start - reach < skip < end + reach]
+        times = sorted([start, end, *near])
+        return near and all(later - earlier < reach for earlier, later in zip(times, times[1:]))
+
+    told = cluster.run("events", "--from", since).stderr
+    gaps = re.findall(r"no record.* from (\S+) to (\S+Z)", told)
+    return "earlier spans" in told or [gap for gap in gaps
+                                       if not is_explained(*map(datetime.fromisoformat, gap))]
 
 
 def set_limit(cluster, name, high=0.5):

@@ -242,6 +242,7 @@ TEST(Concentrator, AForgerWithAConcentratorsSecretGetsNothingUsedAndKeepsNoMacFr
   region.world.run_for(3s);
   const auto& copies = region.estimator().copies[{1, slot}];
   ASSERT_FALSE(copies.empty());
+  EXPECT_EQ(std::ranges::count(copies, genuine, &NotingEstimator::Copy::frame), 1);
   const frames::Verifier estimators(region.site, site::estimators_secret(*region.site));
   for (const NotingEstimator::Copy& copy : copies) {
     const wire::FrameRecord record{1, slot, station.configuration->tag, 0, copy.frame, copy.proof};

@@ -1,11 +1,13 @@
 """Forged, dead and dark buses raise no false alarm, and keep none open."""
 
+import json
 import time
 from dataclasses import replace
 
 from asking import await_watching, events, running, set_limits
-from circuit import LINE, Circuit, estimate, polar, tripped
+from circuit import LINE, Circuit, estimate, iso, polar, tripped
 from harness import read_rows, wait_for
+from http_client import Api
 from lab import bus_of, following, promise, soon
 
 LOW = {"name": "Low", "kind": "voltage", "low": 0.96, "delay_s": 0}
@@ -64,3 +66,27 @@ def test_a_dark_bus_that_had_recovered_keeps_no_alarm_open_after_a_restart(lab):
     site.become(grid)
     promise(soon(lambda: all("ended" in one for one in events(site, limit="Low")), 10),
             "no bus is known to be outside, and the alarm is open")
+
+
+def test_a_short_circuit_is_told_though_the_first_gateway_pauses(lab):
+    grid = ring(signed=(3,))
+    site = running(lab, grid, rate=30, wait_ms=80, deadline_ms=250)
+    await_watching(site)
+
+    def is_missed(pauses):
+        following(site.feed, 4)
+        start, before = time.time(), len(events(site, kind="fault"))
+        if pauses:
+            site.pause("gateway-1")
+        time.sleep(0.1)
+        site.become(replace(grid, loads=grid.loads | {3: 500 + 5000j}))
+        time.sleep(0.13)
+        site.become(grid)
+        time.sleep(0.4)
+        site.resume("gateway-1")
+        span = {"from": iso(start), "to": iso(time.time())}
+        told = soon(lambda: len(events(site, kind="fault")) > before, 12)
+        return not told and not json.load(Api(site).open("events", **span))["unwatched"]
+
+    assert not is_missed(pauses=False)
+    promise(not any(is_missed(pauses=True) for _ in range(4)), "it is untold, and its span is called watched")
