@@ -2,10 +2,9 @@
 
 from dataclasses import replace
 
-from asking import events
 from circuit import LINE, Circuit, estimate, polar, tripped
-from harness import read_rows, wait_for
-from lab import promise, soon
+from harness import read_rows
+from lab import promise
 
 
 def ring(**more):
