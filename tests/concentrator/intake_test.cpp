@@ -236,6 +236,7 @@ std::pair<Slot, Bytes> forge_with_a_concentrators_secret(Region& region) {
     station.sender.submit(region.world.now(), 0, forged,
                           frames::Prover(stolen).prove(*station.configuration, forged));
   }
+  region.world.run_for(5ms);  // Or the genuine datagram may overtake the forgeries.
   const Bytes genuine = station.frame_of(slot);
   station.sender.submit(region.world.now(), slot, genuine,
                         station.prover.prove(*station.configuration, genuine));
