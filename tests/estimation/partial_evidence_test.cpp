@@ -96,6 +96,20 @@ TEST_P(PartialEvidence, AClosedBitOutweighsAGuessedTrip) {
   EXPECT_NE(state.buses[1].dead, is_mended());
 }
 
+TEST_P(PartialEvidence, AnIdleLineTiesDownNoBusBehindATapChanger) {
+  testing::Sketch sketch({1.04, 1.04 - 0.3 * impedance_pu, 1.01 - 0.3 * impedance_pu});
+  sketch.station();
+  sketch.voltage(0);
+  sketch.current(0, tap_changer(sketch, 0, 1));
+  sketch.station();
+  sketch.voltage(2);
+  const grid::BranchIndex open = sketch.line(1, 2);
+  sketch.current(2, open);
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  const BusState bus = StateEstimator(model, options()).estimate(sketch.read(*model, {}, open)).buses[1];
+  EXPECT_EQ(std::abs(bus.voltage_pu - sketch.voltages_pu[1]) < 5 * bus.sigma_pu, is_mended());
+}
+
 TEST_P(PartialEvidence, ACurrentProvesOnlyItsOwnEndJoined) {
   for (const grid::BusIndex metered : {0, 1}) {
     testing::Sketch sketch({1, 1.0 + impedance_pu});

@@ -5,6 +5,7 @@
 
 #include "estimation/full/error_sizes.hpp"
 #include "estimation/limits.hpp"
+#include "estimation/status/unseen_trips.hpp"
 #include "estimation/topology/branch_states.hpp"
 
 namespace meridian::estimation {
@@ -154,7 +155,12 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
   static_assert(BusInjections::listed_excess_pu < quarrel_excess_min_pu);
   constexpr std::size_t pieces = 4;
   std::array<std::vector<Quarrel>, pieces> seeds;
-  team.run(pieces, [&](std::size_t piece) {
+  std::vector<Quarrel> unseen;
+  team.run(pieces + (layout.revision >= Revision::v0_5 ? 1 : 0), [&](std::size_t piece) {
+    if (piece == pieces) {
+      unseen = shifts_by_unseen_trips(layout, solved, ties, selection);
+      return;
+    }
     const auto own = [&](std::span<const std::int32_t> all) {
       return all.first(all.size() * (piece + 1) / pieces).subspan(all.size() * piece / pieces);
     };
@@ -179,6 +185,8 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
         reach(neighbour, shift_pu, over_a_reading[bus] != 0);
     }
   }
+  for (const Quarrel& one : unseen)
+    shifts_pu[one.bus] = std::max(shifts_pu[one.bus], std::min(one.shift_pu, weak_shift_max_pu));
 
   std::vector<Quarrel> quarrels;
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
