@@ -110,7 +110,7 @@ paths:
         default: {$ref: "#/components/responses/error"}
   /incidents:
     get:
-      summary: The incidents that are going on, and those that this gateway has seen end, newest first and at most 200
+      summary: The incidents that are going on, and those that have ended, newest first and at most 200
       responses:
         "200":
           description: The incidents.

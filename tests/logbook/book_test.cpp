@@ -14,6 +14,20 @@ Entry event_at(int second, bool is_final = true) {
           "text"};
 }
 
+TEST(Book, IncidentsCrowdOutOnlyOlderIncidents) {
+  Book book(80'000);
+  const auto incident_at = [](int second) {
+    return Entry{Topic::incident, std::to_string(second), {}, {}, false, Instant{1s * second}};
+  };
+  book.merge(event_at(1));
+  for (int second = 1000; second < 2000; ++second) EXPECT_TRUE(book.merge(incident_at(second)));
+  EXPECT_LT(book.bytes(), 10'500U);
+  EXPECT_TRUE(book.find(event_at(1).key()));
+  EXPECT_FALSE(book.merge(incident_at(1000)));
+  for (int second = 2; second < 1000; ++second) book.merge(event_at(second));
+  EXPECT_TRUE(book.find(incident_at(1990).key()));
+}
+
 TEST(Book, KeepsTheSameVersionInAnyOrder) {
   std::array<Entry, 5> versions{event_at(1, false), event_at(1, false), event_at(1), event_at(1),
                                 event_at(1)};

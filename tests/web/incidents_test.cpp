@@ -422,6 +422,20 @@ TEST_F(IncidentsTest, WithANewDiskAGatewayListsWhatAnotherHas) {
   EXPECT_EQ(list()[1], before[1]);
 }
 
+TEST_F(IncidentsTest, ALargeOneIsWholeAgainFromItsPartsInTheLogbook) {
+  Findings many(9000, stations_with(Reason::no_frame, {1}).front());
+  for (StationId id = 0; auto& finding : many) finding.station = ++id;
+  play(11s);
+  play(500ms, many);
+  play(6s);
+  const Json before = list();
+  const std::vector<Incidents::Part> parts = std::exchange(incidents, {}).stored_parts();
+  ASSERT_EQ(parts.size(), 3U);
+  play(1s);
+  incidents.adopt_parts(std::vector<ByteView>{parts[2].bytes, parts[0].bytes, parts[1].bytes});
+  EXPECT_EQ(list(), before);
+}
+
 TEST_F(IncidentsTest, AGatewayTakesFromAnotherOnlyWhatItWasNotWatching) {
   const auto trouble_at = [&](StationId station) {
     play(11s);

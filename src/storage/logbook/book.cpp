@@ -14,7 +14,12 @@ bool Book::merge(const Entry& entry) {
     return true;
   }
   if (old != nullptr && !entry.supersedes(*old)) return false;
+  // A writer may offer one again that has gone for its age.
+  if (entry.topic == Topic::incident && old == nullptr && !incidents_.empty() &&
+      entry.updated <= incidents_.begin()->first && incident_bytes_ + entry.bytes() > bytes_max_ / 8)
+    return false;
   insert(entry);
+  while (incident_bytes_ > bytes_max_ / 8) erase(incidents_.begin()->second);
   if (bytes_ > bytes_max_) make_room();
   return true;
 }
@@ -46,12 +51,16 @@ void Book::insert(const Entry& entry) {
   places_[entry.key()] = ++last_place_;
   entries_[last_place_] = entry;
   bytes_ += entry.bytes();
+  if (entry.topic != Topic::incident) return;
+  incidents_.emplace(entry.updated, last_place_);
+  incident_bytes_ += entry.bytes();
 }
 
 void Book::erase(std::uint64_t place) {
   const auto node = entries_.extract(place);
   places_.erase(node.mapped().key());
   bytes_ -= node.mapped().bytes();
+  if (incidents_.erase({node.mapped().updated, place}) > 0) incident_bytes_ -= node.mapped().bytes();
 }
 
 // Forged readings can raise any number of events, but none that is precious.
@@ -63,7 +72,7 @@ void Book::make_room() {
   if (bytes_ <= bytes_max_ / 100 * 99) return;
   std::vector<std::tuple<bool, Instant, std::uint64_t>> order;
   for (const auto& [place, entry] : entries_) {
-    if (entry.until != Instant::max() && entry.topic != Topic::dropped)
+    if (entry.until != Instant::max() && entry.topic != Topic::dropped && entry.topic != Topic::incident)
       order.emplace_back(entry.is_precious, entry.until, place);
   }
   std::ranges::sort(order);

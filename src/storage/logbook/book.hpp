@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "logbook/messages.hpp"
 
@@ -12,6 +13,7 @@ class Book {
   explicit Book(std::size_t bytes_max = 64 << 20) : bytes_max_(bytes_max) {}
 
   // False if it is no news. A book that is full drops its oldest finished entries, and notes that.
+  // Incidents have an eighth of it, and past that the oldest of them go.
   bool merge(const Entry& entry);
   void forget_through(std::uint64_t place);
 
@@ -29,10 +31,11 @@ class Book {
   void erase(std::uint64_t place);
   void make_room();
 
-  std::size_t bytes_max_, bytes_ = 0;
+  std::size_t bytes_max_, bytes_ = 0, incident_bytes_ = 0;
   std::uint64_t last_place_ = 0;
   std::map<std::uint64_t, Entry> entries_;
   std::map<Entry::Key, std::uint64_t> places_;
+  std::set<std::pair<Instant, std::uint64_t>> incidents_;  // Their places, oldest first.
 };
 
 }  // namespace meridian::logbook

@@ -44,7 +44,8 @@ void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
       volume_ == Volume::switching
           ? topic == Topic::reports && (role == Role::gateway || role >= Role::operator_)
       : role == Role::gateway
-          ? topic == Topic::event || topic == Topic::watch || topic == Topic::duty || topic == Topic::dropped
+          ? topic == Topic::event || topic == Topic::watch || topic == Topic::duty ||
+                topic == Topic::dropped || topic == Topic::incident
           : topic == Topic::limits && role >= Role::operator_ && !site_->allows(site::Release::v0_5);
   if (!may || put.entry.bytes() > Entry::bytes_max)
     throw Malformed("a {} may not write that in the logbook", to_string(role));

@@ -11,11 +11,12 @@ namespace meridian::logbook {
 // These numbers are stored: append only.
 enum class Topic : std::uint8_t {
   event,
-  watch,    // A span in which a gateway looked for events in the whole grid.
-  limits,   // alarms.csv.
-  dropped,  // Entries up to its end may have gone for lack of room, or with three disks.
-  duty,     // As `watch`, but of any part of the grid.
-  reports,  // SCADA's: see reports.hpp.
+  watch,     // A span in which a gateway looked for events in the whole grid.
+  limits,    // alarms.csv.
+  dropped,   // Entries up to its end may have gone for lack of room, or with three disks.
+  duty,      // As `watch`, but of any part of the grid.
+  reports,   // SCADA's: see reports.hpp.
+  incident,  // As one gateway has it. From release 0.5 on.
 };
 
 struct Entry {
@@ -46,5 +47,9 @@ struct Span {
 
   [[nodiscard]] bool touches(const Entry& entry) const { return entry.from < until && entry.until >= from; }
 };
+
+// Incidents are read by their count, whatever their age. So they are all filed at the first instant, where
+// readers of events don't get them. Their `updated` tells their age.
+constexpr Span incidents_span{Instant{}, Instant{} + 1us};
 
 }  // namespace meridian::logbook

@@ -6,10 +6,27 @@
 namespace meridian::web {
 
 void Incidents::adopt(ByteView bytes) {
-  const Bytes before = stored();
   Incidents theirs;
   theirs.restore(bytes);
-  for (const Incident& incident : theirs.incidents_) adopt(incident);
+  adopt_all(theirs.incidents_);
+}
+
+void Incidents::adopt_parts(std::span<const ByteView> parts) {
+  Incidents theirs;
+  for (const ByteView part : parts) theirs.restore(part);
+  std::map<std::tuple<Kind, Instant, Instant, Instant>, Incident*> wholes;
+  theirs.incidents_.remove_if([&](Incident& part) {
+    const auto [whole, is_first] =
+        wholes.try_emplace({part.kind, part.start, part.last_grown, part.last_seen}, &part);
+    if (!is_first) whole->second->troubles.merge(part.troubles);
+    return !is_first;
+  });
+  adopt_all(theirs.incidents_);
+}
+
+void Incidents::adopt_all(const std::list<Incident>& theirs) {
+  const Bytes before = stored();
+  for (const Incident& incident : theirs) adopt(incident);
   incidents_.sort([](const Incident& one, const Incident& other) { return one.start > other.start; });
   if (stored() != before) ++revision_;
 }

@@ -12,6 +12,7 @@
 #include "web/event_board.hpp"
 #include "web/incident_borrower.hpp"
 #include "web/incident_file.hpp"
+#include "web/incident_log.hpp"
 #include "web/live_streams.hpp"
 #include "web/onsets.hpp"
 #include "web/pages.hpp"
@@ -59,6 +60,7 @@ class Frontend final : public node::Frontend {
         door_(std::move(door)),
         incident_file_(loop, incidents_, site_->data_folder(self)),
         borrower_(loop, incidents_, name_, tls_),
+        incident_log_(loop, incidents_, name_, tls_),
         onsets_(loop, incidents_, site_->credential_of(name_)),
         models_(loop, site_->credential_of(name_), 1, Precedence::low),
         statuses_(loop, site_->credential_of(name_), 1),
@@ -395,6 +397,7 @@ class Frontend final : public node::Frontend {
     if (const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot))
       incidents_.observe(estimate, model, slow_stations_.carried());
     borrower_.poll(site_);
+    incident_log_.poll(site_, borrower_.lacks_until());
     onsets_.poll(site_);
     incident_file_.poll();
   }
@@ -413,6 +416,7 @@ class Frontend final : public node::Frontend {
   Incidents incidents_;
   IncidentFile incident_file_;
   IncidentBorrower borrower_;
+  IncidentLog incident_log_;
   OnsetFinder onsets_;
   Instant last_sampled_;
   net::SharedText incidents_text_;

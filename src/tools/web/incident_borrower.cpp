@@ -14,12 +14,14 @@ constexpr Duration answer_time_max = 30s;
 
 }  // namespace
 
+Duration IncidentBorrower::lacks_until() const { return missed_at_ + time_to_end; }
+
 void IncidentBorrower::poll(const site::SitePtr& site) {
   if (std::exchange(watched_since_, incidents_.watched_since()) != watched_since_) note_missed();
   for (const site::NodeSpec& node : site->nodes) {
     if (node.role != Role::gateway || node.relay || node.group != 0 || node.name == self_) continue;
     Question& question = questions_[node.name];
-    if (question.answered_at < missed_at_ + time_to_end && net::steady_clock() >= question.next_try)
+    if (question.answered_at < lacks_until() && net::steady_clock() >= question.next_try)
       ask(site, node, question);
   }
 }

@@ -13,6 +13,8 @@ class IncidentBorrower {
       : loop_(loop), incidents_(incidents), self_(std::move(self)), tls_(std::move(tls)) {}
 
   void note_missed() { missed_at_ = net::steady_clock(); }
+  // On the steady clock: when the others will have saved all that it has missed.
+  [[nodiscard]] Duration lacks_until() const;
   void poll(const site::SitePtr& site);
 
  private:

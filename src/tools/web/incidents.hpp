@@ -57,6 +57,14 @@ class Incidents {
   void restore(ByteView bytes);  // Throws Malformed.
   // The same for what another gateway has stored, of which it takes what this one has missed.
   void adopt(ByteView bytes);
+  // The same two for the logbook, which has each incident by itself, and a large one in several parts.
+  struct Part {
+    std::string name;
+    Instant last_seen;
+    Bytes bytes;
+  };
+  [[nodiscard]] std::vector<Part> stored_parts() const;
+  void adopt_parts(std::span<const ByteView> parts);
   // Since when estimates have come with no pause that would end an incident.
   [[nodiscard]] Instant watched_since() const { return watched_since_; }
   // Rises when an incident begins, grows, ends, turns into an attack or is dated.
@@ -126,6 +134,7 @@ class Incidents {
   Incident& incident_for(const Trouble& trouble, Instant start, Instant now);
   Incident* home_of(const Trouble& trouble, const Member& theirs);  // Null if this gateway missed it.
   void adopt(const Incident& theirs);
+  void adopt_all(const std::list<Incident>& theirs);
   void settle(Instant now);
   static void note_seen(const Trouble& trouble, const Track& track);
   void look_for_attacks();

@@ -39,21 +39,47 @@ struct Envelope {
   MERIDIAN_FIELDS(format, checksum, incidents)
 };
 
+StoredIncident stored_form_of(const auto& incident) {
+  StoredIncident stored{incident.kind, incident.start, incident.last_grown, incident.last_seen,
+                        incident.attack};
+  for (const auto& [trouble, member] : incident.troubles) {
+    stored.members.push_back(
+        {trouble.kind, trouble.station, trouble.other, member.area, member.began, member.last_seen});
+  }
+  for (const auto& [reason, mentions] : incident.reasons) stored.reasons.push_back({reason, mentions.count});
+  return stored;
+}
+
+Bytes sealed(const std::vector<StoredIncident>& incidents) {
+  const Bytes content = encode(incidents);
+  return encode(Envelope{.checksum = sha256(content), .incidents = content});
+}
+
 }  // namespace
 
 Bytes Incidents::stored() const {
   std::vector<StoredIncident> all;
+  all.reserve(incidents_.size());
+  for (const Incident& one : incidents_) all.push_back(stored_form_of(one));
+  return sealed(all);
+}
+
+std::vector<Incidents::Part> Incidents::stored_parts() const {
+  constexpr std::size_t members_max = 4000;  // They fit in an entry of the logbook, even with long names.
+  std::vector<Part> parts;
+  std::map<std::pair<Kind, Instant>, int> counts;  // Two incidents may share a start, too.
   for (const Incident& one : incidents_) {
-    StoredIncident& stored =
-        all.emplace_back(StoredIncident{one.kind, one.start, one.last_grown, one.last_seen, one.attack});
-    for (const auto& [trouble, member] : one.troubles) {
-      stored.members.push_back(
-          {trouble.kind, trouble.station, trouble.other, member.area, member.began, member.last_seen});
+    StoredIncident part = stored_form_of(one);
+    const std::vector<StoredMember> members = std::exchange(part.members, {});
+    for (std::span rest(members); !rest.empty(); rest = rest.subspan(part.members.size())) {
+      const std::span some = rest.first(std::min(rest.size(), members_max));
+      part.members.assign(some.begin(), some.end());
+      parts.push_back({fmt::format("{} {} {}", format_time(one.start), static_cast<int>(one.kind),
+                                   ++counts[{one.kind, one.start}]),
+                       one.last_seen, sealed({part})});
     }
-    for (const auto& [reason, mentions] : one.reasons) stored.reasons.push_back({reason, mentions.count});
   }
-  const Bytes content = encode(all);
-  return encode(Envelope{.checksum = sha256(content), .incidents = content});
+  return parts;
 }
 
 void Incidents::restore(ByteView bytes) {

@@ -1,9 +1,11 @@
-"""A gateway's file of incidents."""
+"""Where incidents are kept: a gateway's file, and the logbook."""
+
+import time
 
 from asking import running
 from circuit import chain
 from harness import end, wait_for
-from http_client import Api
+from http_client import Api, operator_token
 from lab import promise, soon
 
 
@@ -32,3 +34,40 @@ def test_a_gateway_keeps_the_incidents_that_it_could_not_read_at_its_start(lab):
     site.start("gateway-1")
     assert lists(4)
     promise(soon(lambda: lists(1), 5), "the earlier incident is gone")
+
+
+def test_incidents_outlast_the_gateways_disks(lab):
+    site = running(lab, apart=[1])
+    site.meters[1].silent = True
+    wait_for(lambda: Api(site).get("incidents"), "an incident")
+    site.meters[1].silent = False
+    wait_for(lambda: not any(one["open"] for one in Api(site).get("incidents")), "its end")
+    time.sleep(3)
+    site.wipe(*site.role("gateway"))
+    site.start(*site.role("gateway"))
+    promise(soon(lambda: any(one["stations"] == [1] for one in Api(site).get("incidents")), 5), "it is gone")
+
+
+def test_incidents_and_their_acknowledgements_outlast_two_stores_disks_as_well(lab):
+    site = running(lab, chain(4), apart=[1, 4])
+    time.sleep(11)  # Troubles in a watch's first seconds are dated by a search.
+    site.meters[1].silent = True
+    wait_for(lambda: Api(site).get("incidents"), "an incident")
+    site.meters[1].silent = False
+    wait_for(lambda: not any(one["open"] for one in Api(site).get("incidents")), "its end")
+    site.meters[4].silent = True
+    wait_for(lambda: any(one["open"] for one in Api(site).get("incidents")), "another")
+
+    def listed():
+        return [(one["stations"], one["open"], one.get("acknowledged", {}).get("note"))
+                for one in Api(site).get("incidents") if one["stations"] in ([1], [4])]
+
+    api = Api(site, token=operator_token(site))
+    ended = next(one for one in api.get("incidents") if one["stations"] == [1])
+    assert api.change(action="acknowledge", incident=ended["id"], note="seen").status == 200
+    time.sleep(3)
+    lost = *site.role("gateway"), "store-1", "store-2"
+    site.wipe(*lost)
+    site.start(*lost)
+    expected = [([4], True, None), ([1], False, "seen")]
+    promise(soon(lambda: listed() == expected, 30), listed())
