@@ -104,7 +104,7 @@ def is_right(event: Row, truth: Row, branches: Any) -> bool:
     if kind == "ringdown":
         return abs(float(event["hz"]) - 0.647) < 0.01 and abs(float(event["damping"] or 0) - 0.034) < 0.01
     if kind == "oscillation":
-        is_there |= event["bus"] in map(str, truth.get("ends", []))
+        is_there = event["buses"].partition(" ")[0] in map(str, truth.get("ends", [truth["bus"]]))
         return bool(is_there and delay <= 30 and abs(float(event["hz"]) - truth["hz"]) <= 0.01)
     if kind == "island":
         return bool(delay <= 1 and len(buses & set(truth["buses"])) >= 0.8 * len(buses | set(truth["buses"])))

@@ -138,6 +138,26 @@ TEST(Trips, LastUntilTheBranchIsSeenClosed) {
   EXPECT_NEAR(seconds_at(only(events).ended.value()), 9, 0.1);
 }
 
+TEST(Trips, OneThatNoEstimateDoubtsShowsByItsEndsInjectionsUntilTheyStepBack) {
+  const auto told_if = [](double sent_pu, double seconds) {
+    return events_in(seconds, [=](Moment& moment) {
+      for (const int channel : {7, 11})
+        moment.findings.push_back({estimation::Subject::channel, channel, estimation::Verdict::missing,
+                                   estimation::Reason::channel_not_in_frame});
+      if (moment.time_s < 4 || moment.time_s >= 12) return;
+      moment.injections_pu[2] += sent_pu;
+      moment.injections_pu[3] -= sent_pu;
+    });
+  };
+  // With 12 pu between its ends, the branch seems to carry just that.
+  const Event open = only(told_if(12, 11));
+  EXPECT_EQ(open.branch, "30-40/1");
+  EXPECT_NEAR(open.mw, 200, 2);
+  EXPECT_FALSE(open.ended);
+  EXPECT_NEAR(seconds_at(only(told_if(12, 15)).ended.value()), 12, 0.1);
+  EXPECT_EQ(std::ranges::count(told_if(2, 11), Kind::line_trip, &Event::kind), 0);
+}
+
 TEST(Trips, SilenceEndsNone) {
   const auto told_in = [](double seconds) {
     return only(events_in(

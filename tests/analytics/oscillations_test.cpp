@@ -1,7 +1,6 @@
 #include <set>
 
 #include "analytics/ring.hpp"
-#include "support/known.hpp"
 
 namespace meridian::analytics {
 namespace {
@@ -29,9 +28,8 @@ Event told_despite_gaps(double hz, int rate) {
       "kind\n", rate));
 }
 
-TEST(Oscillations, DISABLED_AFastOneHasItsSizeDespiteGaps) {
+TEST(Oscillations, AFastOneHasItsSizeDespiteGaps) {
   const Event event = told_despite_gaps(2.9, 25);
-  PROMISE();
   EXPECT_NEAR(event.mw, 100, 12);
 }
 
@@ -187,6 +185,22 @@ TEST(Oscillations, ALoadThatDrivesOneIsToldFromADarkPlantBesideIt) {
         "kind\n", 15));
     EXPECT_EQ(event.bus, 10 * (source + 1));
   }
+}
+
+TEST(Oscillations, NoBusIsGivenIfTheStationsCannotTellItFromOthers) {
+  const Event event = only(events_in(
+      20,
+      [](Moment& moment) {
+        oscillate(moment, 0.8, 0);
+        moment.injections_pu[3] += (moment.injections_pu[2] - 4) / 2;
+        moment.injections_pu[2] = (moment.injections_pu[2] + 4) / 2;
+        moment.statuses[2] = moment.statuses[3] = unobservable;
+      },
+      "kind\n", 15));
+  EXPECT_FALSE(event.bus) << event.text;
+  std::set<BusNumber> listed;
+  for (const Source& source : event.sources) listed.insert(source.bus);
+  EXPECT_TRUE(listed.contains(30) && listed.size() > 1) << ::testing::PrintToString(listed);
 }
 
 TEST(Oscillations, BothEndsOfALinkThatDrivesOneAreItsSourcesAndItsEdgesAreNoLosses) {

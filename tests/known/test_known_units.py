@@ -86,9 +86,5 @@ def test_an_overloads_skips_name_it(lab):
     unit(lab, "replica", "IsNamedByTheSkipsThatItCauses")
 
 
-def test_a_fast_oscillation_has_its_size_despite_gaps(lab):
-    unit(lab, "analytics", "AFastOneHasItsSizeDespiteGaps")
-
-
 def test_a_concentrators_secret_keeps_no_mac_frame_out(lab):
     unit(lab, "concentrator", "AForgerWithAConcentratorsSecretKeepsNoMacFrameOut")

@@ -43,11 +43,11 @@ export function eventCallouts(grid: Grid, board?: EventBoard): Callout[] {
   const open = board?.events.filter(
     ({ ended, kind, severity }) => !ended && kind !== "line trip" && severity !== "info",
   );
-  return (open ?? []).slice(0, calloutsMax).map(({ kind, bus, buses, hz, shape }) =>
+  return (open ?? []).slice(0, calloutsMax).map(({ kind, bus, buses, hz, shape, sources }) =>
     shape
       ? {
-          text: `${hz?.toFixed(2)} Hz${bus === undefined ? "" : ", likeliest source"}`,
-          buses: rowsOf(bus === undefined ? buses : [bus]),
+          text: `${hz?.toFixed(2)} Hz${bus !== undefined ? ", likeliest source" : sources ? ", source near here" : ""}`,
+          buses: rowsOf(sources ? [sources[0].bus] : buses),
           swings: shape.flatMap((swing) =>
             rowsOf([swing.bus]).map((row) => ({
               bus: row,

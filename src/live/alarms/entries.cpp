@@ -77,7 +77,7 @@ logbook::Entry entry_of(const Event& event) {
           event.ended.has_value(),
           event.updated,
           event.evidence == analytics::Evidence::confirmed,
-          event.kind == analytics::Kind::limit ? text_of(event, event.progress) : text_of(event)};
+          text_of(event, event.progress, event.addenda)};
 }
 
 std::optional<Event> event_in(const logbook::Entry& entry) {
@@ -86,6 +86,7 @@ std::optional<Event> event_in(const logbook::Entry& entry) {
     Reader reader(as_bytes(entry.body));
     auto event = reader.read<Event>();
     if (!reader.done()) reader(event.progress);
+    if (!reader.done()) reader(event.addenda);
     return is_understood(event) ? std::optional(std::move(event)) : std::nullopt;
   } catch (const Malformed&) {
     return std::nullopt;
@@ -131,7 +132,8 @@ Found find_events(const logbook::Mirror& mirror, const Search& search, Instant n
     std::optional<Event> event = event_in(entry);
     if (!event || !kinds[static_cast<int>(event->kind)]) continue;
     const auto concerns = [&](analytics::BusNumber bus) {
-      return event->bus == bus || std::ranges::binary_search(event->buses, bus);
+      return event->bus == bus || std::ranges::binary_search(event->buses, bus) ||
+             std::ranges::count(event->sources, bus, &analytics::Source::bus) > 0;
     };
     if (search.buses.empty() || std::ranges::any_of(search.buses, concerns))
       found.events.push_back(std::move(*event));

@@ -41,6 +41,7 @@ json describe(const Event& event, const site::Site& site) {
   if (!event.branch.empty()) record["branch"] = event.branch;
   if (!event.limit.empty()) record["limit"] = event.limit;
   for (const auto& [name, value, places] : {std::tuple("mw", event.mw, 1),
+                                            {"mw_error", event.addenda.mw_error, 1},
                                             {"hz", event.hz, 4},
                                             {"damping", event.damping, 4},
                                             {"value", event.value, 4}}) {

@@ -38,10 +38,11 @@ struct Detectors::Parts {
     losses.follow_frequency(history, bulletin);
     if (const StepWindow window(history); window.is_filled()) {
       const FlowChanges changes(*equipment, window);
-      trips.search_unseen(changes, word);
+      trips.search_undoubted(changes, word, losses, bulletin);
       losses.search(history, changes,
                     table.loss_least_mw.value_or(std::clamp(equipment->load_mw / 100, 10.0, 100.0)),
                     bulletin);
+      trips.search_doubted(changes, word, losses);
     }
   }
 

@@ -205,11 +205,18 @@ void find_sources(const Equipment& equipment, const Tick& now, const GridTones& 
   if (std::ranges::max(drives) == 0)
     drives = cleanest_swing(balances, drive == Drive::steady ? steady_energy_sigmas : clean_energy_sigmas);
   const float total = std::reduce(drives.begin(), drives.end());
+  std::vector<BusIndex> rivals;
   while (motion.sources.size() < sources_max && std::ranges::max(drives) > 0) {
     const auto place = static_cast<BusIndex>(std::ranges::max_element(drives) - drives.begin());
     const SourcePlace found = place_source(equipment, tones, places, place, balances.swing.values[place]);
     motion.sources.push_back({equipment.number_of(equipment.host_of(found.bus)),
                               std::exchange(drives[place], 0) / total, found.has_rivals});
+    rivals.insert(rivals.end(), found.rivals.begin(), found.rivals.end());
+  }
+  for (const BusIndex rival : rivals) {
+    const BusNumber bus = equipment.number_of(equipment.host_of(rival));
+    if (motion.sources.size() < sources_max && std::ranges::count(motion.sources, bus, &Source::bus) == 0)
+      motion.sources.push_back({bus, 0, true});
   }
 }
 

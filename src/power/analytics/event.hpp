@@ -80,6 +80,13 @@ struct Event {
     std::uint64_t edition = 0;    // Of the AlarmTable that it was told under.
     MERIDIAN_FIELDS(back, edition)
   } progress;
+
+  // These are stored after that.
+  struct Addenda {
+    double mw_error = no_value;  // How far a loss's size may be off.
+    bool seems_closed = false;   // The estimates have the tripped branch in service, and don't doubt it.
+    MERIDIAN_FIELDS(mw_error, seems_closed)
+  } addenda;
 };
 
 constexpr double one_oscillation_within_hz = 0.03;

@@ -10,9 +10,10 @@ std::string event_table(std::vector<Event> events) {
   using tables::Fixed;
   std::ranges::sort(events, {}, [](const Event& event) { return std::tie(event.began, event.id); });
   std::string text;
-  tables::CsvWriter table(tables::CsvWriter::append_to(text),
-                          {"time", "raised", "kind", "bus", "branch", "mw", "hz", "damping", "status",
-                           "ended", "severity", "limit", "value", "input", "buses", "id", "text"});
+  tables::CsvWriter table(
+      tables::CsvWriter::append_to(text),
+      {"time", "raised", "kind", "bus", "branch", "mw", "hz", "damping", "status", "ended", "severity",
+       "limit", "value", "input", "buses", "id", "text", "mw_error"});
   for (const Event& event : events) {
     std::vector<BusNumber> buses = event.kind == Kind::oscillation ? std::vector<BusNumber>{} : event.buses;
     for (const Source& source : event.sources) buses.push_back(source.bus);
@@ -20,7 +21,8 @@ std::string event_table(std::vector<Event> events) {
               event.branch, Fixed{event.mw, 1}, Fixed{event.hz, 4}, Fixed{event.damping, 4},
               to_string(event.evidence), event.ended ? format_time(*event.ended) : "",
               to_string(event.severity), event.limit, Fixed{event.value, 4}, to_string(event.input),
-              fmt::format("{}", fmt::join(buses, " ")), event.id, event.text);
+              fmt::format("{}", fmt::join(buses, " ")), event.id, event.text,
+              Fixed{event.addenda.mw_error, 1});
   }
   table.finish();
   return text;

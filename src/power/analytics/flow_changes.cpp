@@ -8,7 +8,29 @@ FlowChanges::FlowChanges(const Equipment& equipment, const StepWindow& window)
       from_(changes_of(&Tick::p_from_pu)),
       to_(changes_of(&Tick::p_to_pu)),
       places_(equipment, [this](BranchIndex branch) { return !std::isnan(from_[branch]); }),
-      by_place_(places_.net([this](const grid::BranchEnd& end) { return at(end); })) {}
+      by_place_(places_.net([this](const grid::BranchEnd& end) { return at(end); })) {
+  for (BranchIndex index = 0; index < equipment.branch_count(); ++index) {
+    const bool was_closed = window.before.front().state_of(index) == branch_flag::closed;
+    if (!is_always(window.after, index, was_closed ? branch_flag::doubted : branch_flag::closed)) continue;
+    const float carried =
+        median(flow_into(std::array{grid::BranchEnd{index}}, was_closed ? window.before : window.after));
+    if (!std::isnan(carried)) upset_.emplace_back(std::abs(carried), index);
+  }
+  std::ranges::sort(upset_, std::greater());
+}
+
+float FlowChanges::leap_rad(BusIndex bus, BusIndex other, const Tick& onset) const {
+  float reference = NAN;
+  Series before, after;
+  for (const Tick& tick : window_.all) {
+    const Slot past = tick.index - onset.index;
+    if (past == 0 || std::abs(past) > 3) continue;
+    const float apart = tick.live_angle_rad(bus) - tick.live_angle_rad(other);
+    if (std::isnan(reference)) reference = apart;
+    (past < 0 ? before : after).push_back(wrapped(apart - reference));
+  }
+  return median(after) - median(before);
+}
 
 Column FlowChanges::changes_of(Column Tick::* column) const {
   Column changes = mean_of(window_.after, column);
@@ -47,6 +69,10 @@ FlowChanges::Witnesses FlowChanges::witnesses(const std::vector<BusIndex>& buses
     }
   }
   return found;
+}
+
+bool is_always(Ticks ticks, BranchIndex branch, std::uint8_t state) {
+  return std::ranges::all_of(ticks, [&](const Tick& tick) { return tick.state_of(branch) == state; });
 }
 
 Series flow_into(std::span<const grid::BranchEnd> ends, Ticks ticks) {

@@ -22,6 +22,10 @@ class FlowChanges {
   [[nodiscard]] float of_place(BusIndex bus) const { return by_place_[places_.of(bus)]; }
   [[nodiscard]] bool is_read(BranchIndex branch) const;
   [[nodiscard]] bool has_opened(BranchIndex branch) const;
+  // The branches that have come into doubt, or have closed, with their flow while closed. The largest first.
+  [[nodiscard]] const std::vector<std::pair<float, BranchIndex>>& upset() const { return upset_; }
+  // By how much one bus's angle leapt ahead of another's at that tick. NaN if either is dark.
+  [[nodiscard]] float leap_rad(BusIndex bus, BusIndex other, const Tick& onset) const;
 
   // The flow on a branch with no meter comes from the voltages at its ends, and steps whenever other readings
   // begin to give those. Only a real step also shows in a current nearby that is read all the while.
@@ -39,8 +43,10 @@ class FlowChanges {
   Column from_, to_;
   Places places_;
   Column by_place_;
+  std::vector<std::pair<float, BranchIndex>> upset_;
 };
 
+bool is_always(Ticks ticks, BranchIndex branch, std::uint8_t state);
 Series flow_into(std::span<const grid::BranchEnd> ends, Ticks ticks);
 
 }  // namespace meridian::analytics

@@ -38,6 +38,7 @@ void History::adopt(EquipmentPtr next) {
       reorder(*column, buses, INFINITY);
     for (Column* column : {&tick.p_from_pu, &tick.q_from_pu, &tick.p_to_pu}) reorder(*column, branches, NAN);
     reorder(tick.voltage_pu, buses, {NAN, NAN});
+    for (Tick::Flows& flows : tick.instants) reorder(flows.from_pu, branches, {NAN, NAN});
     reorder(tick.bus_flags, buses, {});
     reorder(tick.branch_flags, branches, {});
   }
@@ -53,6 +54,7 @@ void History::add(Tick tick) {
       *column = Column();
     old.voltage_pu = std::vector<std::complex<float>>();
     old.bus_flags = std::vector<std::uint8_t>();
+    old.instants.clear();
     old.sections = std::vector<wire::BusSection>();
   }
   ticks_.push_back(std::move(tick));

@@ -8,6 +8,11 @@ constexpr Duration same_instant = 600ms;
 constexpr double leap_turn_rad = to_radians(0.5);
 constexpr double alarming_loss_mw = 300;
 constexpr Slot recurs_within_ticks = 10L * tick_rate.per_second;
+// An edge of the slowest oscillation is undone sooner.
+constexpr Slot held_ticks = 7L * tick_rate.per_second;
+constexpr double whole_share = 0.85;
+// Of a loss's size. The figures behind these are in journal/bugs/events-too-sure.md.
+constexpr double error_share = 0.05, machine_error_share = 0.5;
 constexpr double swinging_apart_hz = 0.2, slipping_hz = 1;
 constexpr std::size_t candidates_max = 200;  // In one tick, largest first.
 
@@ -95,6 +100,7 @@ double load_relief_pu(const FlowChanges& changes, const std::vector<BusIndex>& p
 struct Loss {
   BusIndex bus = 0;
   double size_pu = 0;
+  double share = 0;  // Of what the bus made or used.
 };
 
 // The bus of the place whose generation or load fits the step best, if any can have lost so much.
@@ -104,7 +110,7 @@ std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep&
   const bool is_generation = found.step.size < 0;
   // A machine gives or takes a little at any switching nearby, and much if it is left in an island.
   const double share_least =
-      interrupted_pu(changes, found.place.front()) > std::abs(found.step.size) / 2 ? 0.85 : 0.15;
+      interrupted_pu(changes, found.place.front()) > std::abs(found.step.size) / 2 ? whole_share : 0.15;
   const double size_pu = std::abs(found.step.size) +
                          (is_generation ? 1 : -1) * std::max(load_relief_pu(changes, found.place), 0.0);
   std::optional<Loss> best;
@@ -124,7 +130,7 @@ std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep&
         (median(flow_into(equipment.topology.ends_at(bus), window.after)) - injected_pu) / found.step.size;
     // An estimate can't tell an idle spur from an open one, so a bus that lost all it had may go dark.
     const double misfit = std::abs(std::log(share)) - (was_seen ? 1 : 0) - (own > 0.8F ? 2 : 0);
-    if (misfit < std::exchange(misfit_least, std::min(misfit, misfit_least))) best = {bus, size_pu};
+    if (misfit < std::exchange(misfit_least, std::min(misfit, misfit_least))) best = {bus, size_pu, share};
   }
   return best;
 }
@@ -151,20 +157,71 @@ bool is_losing_step(const History& history, const FlowChanges& changes, const In
           frequency_spread_hz(history, changes.window().after, bus) > slipping_hz);
 }
 
-// A large oscillation can have edges as sharp as a loss's. But it has often been at the new level before.
-bool is_recurring(const History& history, const FlowChanges& changes, const InjectionStep& found) {
-  const std::vector<grid::BranchEnd> ends = changes.places().ends_leaving(found.place);
-  const auto injected_in = [&](const Tick& tick) {  // Old ticks have only the from ends' flows.
+// A lost injection turns its own bus further than any other. A machine that only answers a switching
+// holds its angle, while those on either side of the switch leap. One that is cut off is lost all the same.
+bool answers_a_switching(const FlowChanges& changes, const InjectionStep& found, const Loss& loss) {
+  if (found.step.size < 0 && loss.share > whole_share) return false;
+  float ahead_most = 0, behind_most = 0;
+  for (const auto& [carried, index] : changes.upset()) {
+    if (carried < std::abs(found.step.size) / 2) break;
+    const Places& places = changes.places();
+    for (const grid::BranchEnd& end :
+         places.ends_leaving(places.buses_of(places.of(changes.equipment().network.branches[index].from)))) {
+      const float ahead =
+          std::copysign(1.0F, found.step.size) * changes.leap_rad(loss.bus, end.far_bus, *found.step.onset);
+      ahead_most = std::fmax(ahead_most, ahead);
+      behind_most = std::fmax(behind_most, -ahead);
+    }
+  }
+  return behind_most > std::max<double>(ahead_most / 2, leap_turn_rad / 2);
+}
+
+// What some buses inject, less the losses of some of their branches. Old ticks have only the from ends'
+// flows.
+Series rough_injection(const Equipment& equipment, std::span<const BusNumber> buses, Ticks ticks) {
+  std::vector<grid::BranchEnd> ends;
+  for (const BusNumber number : buses) {
+    const BusIndex bus = equipment.topology.find_bus(number);
+    if (bus < 0) continue;
+    for (const grid::BranchEnd& end : equipment.topology.ends_at(bus)) {
+      if (!std::ranges::binary_search(buses, equipment.number_of(end.far_bus))) ends.push_back(end);
+    }
+  }
+  return series_of(ticks, [&](const Tick& tick) {
     float sum = 0;
     for (const grid::BranchEnd& end : ends)
       sum += (end.end == grid::End::from ? 1.0F : -1.0F) * tick.p_from_pu[end.branch];
     return sum;
-  };
-  const float before = median(series_of(changes.window().before, injected_in));
-  return std::ranges::count_if(history.aged(recurs_within_ticks, 2 * StepWindow::middle_age),
-                               [&](const Tick& tick) {
-                                 return (injected_in(tick) - before) / found.step.size > 0.7F;
-                               }) > tick_rate.per_second;
+  });
+}
+
+// For how many seconds a series is most of the way from one level to another, or beyond.
+double seconds_past(const Series& series, float from, float size) {
+  return static_cast<double>(
+             std::ranges::count_if(series, [&](float value) { return (value - from) / size > 0.7F; })) /
+         tick_rate.per_second;
+}
+
+// A machine in the place that runs on hides what it takes up. Nor is it known how loads follow the voltage.
+double error_of(const FlowChanges& changes, const InjectionStep& found, const Loss& loss) {
+  const Equipment& equipment = changes.equipment();
+  float stray_pu = 0;
+  for (const float injected : flow_into(changes.places().ends_leaving(found.place), changes.window().after))
+    stray_pu = std::fmax(stray_pu, std::abs(injected - found.step.before - found.step.size));
+  const bool has_stopped = found.step.size < 0 && loss.share > whole_share;
+  const bool has_machine = std::ranges::any_of(found.place, [&](BusIndex bus) {
+    return equipment.has_generator[bus] && (bus != loss.bus || !has_stopped);
+  });
+  double error_pu = (has_machine ? machine_error_share : error_share) * loss.size_pu + stray_pu +
+                    std::abs(loss.size_pu - std::abs(found.step.size));
+  // Several can hide nearly all of it, so a larger place may have lost the most that any of its buses has.
+  if (!has_machine || found.place.size() <= 2) return error_pu;
+  for (const BusIndex bus : found.place) {
+    const double most_pu =
+        found.step.size < 0 ? equipment.capacity_pu[bus] : equipment.network.buses[bus].load_pu.real();
+    error_pu = std::max(error_pu, (1 + error_share) * most_pu - loss.size_pu);
+  }
+  return error_pu;
 }
 
 FlowChanges::Witnesses witnesses_of_loss(const FlowChanges& changes, const InjectionStep& found) {
@@ -183,6 +240,8 @@ void describe_loss(Event& event) {
   event.text =
       fmt::format("{:.0f} MW of {} was lost {} bus {}.", event.mw, is_generation ? "generation" : "load",
                   event.buses.size() > 2 ? "at or near" : "at", *event.bus);
+  if (!std::isnan(event.addenda.mw_error))
+    event.text += fmt::format(" That may be {:.0f} MW off.", event.addenda.mw_error);
   if (!std::isnan(event.hz))
     event.text +=
         fmt::format(" The {} frequency was {:.3f} Hz.", is_generation ? "lowest" : "highest", event.hz);
@@ -204,20 +263,25 @@ void LossDetector::search(const History& history, const FlowChanges& changes, do
     const bool is_answer = std::ranges::any_of(steps, [&](const InjectionStep& other) {
       return other.step.size / found.step.size < -1 && abs(other.step.onset->first - began) < same_instant;
     });
-    const bool is_told = std::ranges::any_of(open_, [&](const Event& told) {
+    const bool is_told = std::ranges::any_of(open_, [&](const Watched& one) {
+      const Event& told = one.event;
       return abs(told.began - began) < same_instant &&
              (told.kind == kind ? std::ranges::find_first_of(buses, told.buses) != buses.end()
                                 : told.mw > std::abs(found.step.size) * base_mva);
     });
-    if (is_answer || is_told) continue;
+    const bool is_explained = std::ranges::any_of(explained_, [&](const auto& one) {
+      return abs(one.first - began) < same_instant &&
+             std::ranges::find_first_of(buses, one.second) != buses.end();
+    });
+    if (is_answer || is_told || is_explained) continue;
     const std::optional<Loss> loss = locate_loss(changes, found);
     const FlowChanges::Witnesses witnesses = witnesses_of_loss(changes, found);
     if (!loss || !witnesses.any || is_losing_step(history, changes, found, loss->bus) ||
-        is_recurring(history, changes, found))
+        answers_a_switching(changes, found, *loss))
       continue;
     const BusIndex host = equipment.host_of(loss->bus);
     const double mw = loss->size_pu * base_mva;
-    Event& event = open_.emplace_back(Event{
+    Event event{
         .kind = kind,
         .began = began,
         .severity = mw >= alarming_loss_mw ? Severity::alarm : Severity::warning,
@@ -225,16 +289,23 @@ void LossDetector::search(const History& history, const FlowChanges& changes, do
         .bus = equipment.number_of(host),
         .branch = host != loss->bus ? equipment.name_of(equipment.topology.ends_at(loss->bus)[0].branch) : "",
         .mw = mw,
-        .buses = buses});
+        .buses = buses,
+        .addenda = {.mw_error = error_of(changes, found, *loss) * base_mva}};
     describe_loss(event);
-    bulletin.tell(event);
+    // A large oscillation can have edges as sharp as a loss's. So a step back to a recent level has to last.
+    const float before_pu = median(rough_injection(equipment, buses, changes.window().before));
+    const Ticks earlier = history.aged(recurs_within_ticks, 2 * StepWindow::middle_age);
+    if (seconds_past(rough_injection(equipment, buses, earlier), before_pu, found.step.size) <= 1)
+      bulletin.tell(event);
+    open_.push_back({std::move(event), before_pu, found.step.size});
   }
 }
 
 void LossDetector::follow_frequency(const History& history, Bulletin& bulletin) {
   const Equipment& equipment = history.equipment();
   const Instant now = history.newest().first;
-  for (Event& event : open_) {
+  std::erase_if(explained_, [&](const auto& one) { return now - one.first > nadir_within; });
+  for (auto& [event, before_pu, size_pu] : open_) {
     Series offsets_hz;
     if (const BusIndex place = equipment.topology.find_bus(*event.bus); place >= 0) {
       for (const BusIndex bus : equipment.around({place}, 6))
@@ -243,18 +314,35 @@ void LossDetector::follow_frequency(const History& history, Bulletin& bulletin) 
     }
     const double hz = equipment.network.nominal_hz + median(offsets_hz);
     event.hz = event.kind == Kind::generation_loss ? std::fmin(event.hz, hz) : std::fmax(event.hz, hz);
+    if (event.id.empty()) {
+      const Slot age = history.newest().index - tick_of(event.began);
+      if (age < held_ticks) continue;
+      const Series since = rough_injection(equipment, event.buses, history.aged(age));
+      if (seconds_past(since, before_pu + size_pu, -size_pu) > 0.3 ||
+          2 * seconds_past(since, before_pu, size_pu) * tick_rate.per_second < held_ticks) {
+        event.ended = now;
+        continue;
+      }
+    }
     if (now - event.began >= nadir_within) event.ended = now;
     if (!event.ended && now - event.updated < 1s) continue;
     const std::string told = event.text;
     describe_loss(event);
-    if (event.ended || event.text != told) bulletin.tell(event);
+    if (event.ended || event.id.empty() || event.text != told) bulletin.tell(event);
   }
-  std::erase_if(open_, [](const Event& event) { return event.ended.has_value(); });
+  std::erase_if(open_, [](const Watched& one) { return one.event.ended.has_value(); });
 }
 
 void LossDetector::adopt(const Event& event) {
-  std::erase_if(open_, [&](const Event& own) { return is_same(own, event); });
-  if (!event.ended) open_.push_back(event);
+  std::erase_if(open_, [&](const Watched& own) { return is_same(own.event, event); });
+  if (!event.ended) open_.push_back({event});
+}
+
+bool LossDetector::has_found(Instant began, std::span<const BusNumber> among) const {
+  return std::ranges::any_of(open_, [&](const Watched& one) {
+    return abs(one.event.began - began) < same_instant &&
+           std::ranges::find_first_of(among, one.event.buses) != among.end();
+  });
 }
 
 }  // namespace meridian::analytics

@@ -10,9 +10,20 @@ class LossDetector {
   void search(const History& history, const FlowChanges& changes, double least_mw, Bulletin& bulletin);
   void follow_frequency(const History& history, Bulletin& bulletin);
   void adopt(const Event& event);  // As Detectors::adopt.
+  // The steps at these buses are no losses.
+  void explain(Instant began, std::vector<BusNumber> buses) {
+    explained_.emplace_back(began, std::move(buses));
+  }
+  [[nodiscard]] bool has_found(Instant began, std::span<const BusNumber> among) const;
 
  private:
-  std::vector<Event> open_;
+  struct Watched {
+    Event event;                       // It has no id while it may be an edge of an oscillation.
+    float before_pu = 0, size_pu = 0;  // Of the step, by the flows that old ticks keep.
+  };
+
+  std::vector<Watched> open_;
+  std::vector<std::pair<Instant, std::vector<BusNumber>>> explained_;
 };
 
 }  // namespace meridian::analytics

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "analytics/fast_swing.hpp"
 #include "analytics/gap_echo.hpp"
 #include "analytics/steady_tone.hpp"
 
@@ -11,8 +12,9 @@ namespace {
 constexpr std::ptrdiff_t sample_count = History::ticks_max;
 constexpr double samples_per_second = tick_rate.per_second;
 constexpr double bin_hz = samples_per_second / sample_count;
-constexpr double lowest_hz = 0.097, highest_hz = 5.1;
+constexpr double lowest_hz = 0.097;
 constexpr std::ptrdiff_t samples_least = 5L * tick_rate.per_second;
+constexpr double gain_least = 0.4;  // Where less is left of a swing, noise would be blown up too.
 constexpr std::size_t peaks_max = 4, signals_fitted = 5;
 
 // By row: how far its values lie from the straight line that fits them, as a root mean square. It reads each
@@ -131,11 +133,36 @@ struct Flows {
     return samples;
   }
 
+  [[nodiscard]] bool is_read_in(const Tick& tick, std::size_t row) const {
+    const BranchIndex branch = names[row].first;
+    return !std::isnan(tick.p_from_pu[branch]) && !tick.has(branch, branch_flag::unread);
+  }
+
+  // What the ticks' means and the lines between them leave of a sinusoid, in the samples from `onset` on.
+  [[nodiscard]] double gain(std::size_t row, double hz, std::ptrdiff_t onset) const {
+    const double rad = 2 * std::numbers::pi * hz / samples_per_second;
+    Series cosines(ticks.size(), NAN), sines = cosines;
+    for (std::size_t at = 0; at < ticks.size(); ++at) {
+      const Tick& tick = ticks[at];
+      if (!is_read_in(tick, row)) continue;
+      const int count = tick.estimates;
+      const double half_step_rad =
+          2 * std::numbers::pi * hz * to_seconds(tick.middle - tick.first) / (count - 1);
+      const double left = count > 1 ? std::sin(count * half_step_rad) / (count * std::sin(half_step_rad)) : 1;
+      cosines[at] = static_cast<float>(left * std::cos(rad * places[at]));
+      sines[at] = static_cast<float>(left * std::sin(rad * places[at]));
+    }
+    const Samples real = resampled(cosines), imaginary = resampled(sines);
+    Complex sum;
+    for (std::ptrdiff_t at = onset; at < std::ssize(real); ++at)
+      sum += Complex(real[at], imaginary[at]) * std::polar(1.0, -rad * static_cast<double>(at));
+    return std::max(std::abs(sum) / static_cast<double>(sample_count - onset), gain_least);
+  }
+
   [[nodiscard]] bool is_echo(std::size_t row, double hz) const {
     std::vector<bool> is_read(sample_count - first);
-    const BranchIndex branch = names[row].first;
     for (const Tick& tick : ticks) {
-      if (std::isnan(tick.p_from_pu[branch]) || tick.has(branch, branch_flag::unread)) continue;
+      if (!is_read_in(tick, row)) continue;
       is_read[std::max<Slot>(0, std::ssize(is_read) - 1 - (ticks.back().index - tick.index))] = true;
     }
     return is_echo_of_gaps(std::span(levelled[row]).subspan(first), is_read, hz / samples_per_second);
@@ -160,15 +187,9 @@ std::ptrdiff_t onset_in(const Samples& samples, std::ptrdiff_t first, double hz)
   return std::ranges::find_if(motion, [&](float one) { return one >= 0.2F * most; }) - motion.begin();
 }
 
-// What a tick's mean leaves of a sinusoid.
-double gain_of_tick(double hz, int estimates) {
-  const double half_turn = std::numbers::pi * hz / samples_per_second;
-  return std::sin(half_turn) / (estimates * std::sin(half_turn / estimates));
-}
-
 Oscillation as_oscillation(const History& history, const Flows& flows, std::size_t row, const Mode& mode,
                            std::ptrdiff_t onset) {
-  const double gain = gain_of_tick(mode.hz, history.newest().estimates);
+  const double gain = flows.gain(row, mode.hz, onset);
   const auto [branch, is_reactive] = flows.names[row];
   return {branch,
           is_reactive,
@@ -201,7 +222,7 @@ std::optional<Oscillation> measure(const History& history, const Flows& flows,
   // Two waves that nearly cancel can each be larger than the signal.
   const auto [least, most] = std::ranges::minmax(signals.front());
   const double amplitude = std::max(mode.first_amplitude, mode.last_amplitude);
-  if (mode.hz < lowest_hz || mode.hz > highest_hz || mode.rms < 1.5 * fit.residual_rms ||
+  if (mode.hz < lowest_hz || mode.hz > traced_highest_hz || mode.rms < 1.5 * fit.residual_rms ||
       amplitude > most - least)
     return std::nullopt;
   return as_oscillation(history, flows, rows.front(), mode, onset);
@@ -209,7 +230,7 @@ std::optional<Oscillation> measure(const History& history, const Flows& flows,
 
 // By bin: the rows that peak there.
 using Peaks = std::vector<std::vector<std::size_t>>;
-constexpr std::size_t bin_count = static_cast<std::size_t>(highest_hz / bin_hz) + 2;
+constexpr std::size_t bin_count = static_cast<std::size_t>(traced_highest_hz / bin_hz) + 2;
 
 // The few bins with the highest scores, no two side by side. It leaves each bin its best rows, in order.
 std::vector<std::size_t> best_bins(Peaks& peaks, const auto& score_of) {
@@ -280,13 +301,25 @@ std::vector<Oscillation> find_steady(const History& history, const Flows& flows,
     for (const std::size_t row : largest[bin]) {
       const auto tone = find_steady_tone(std::span(flows.signals[row]).subspan(flows.first),
                                          samples_per_second, static_cast<double>(bin) * bin_hz, bin_hz);
-      if (!tone || tone->mode.hz < lowest_hz || tone->mode.hz > highest_hz) continue;
+      if (!tone || tone->mode.hz < lowest_hz || tone->mode.hz > traced_highest_hz) continue;
       const Oscillation one = as_oscillation(history, flows, row, tone->mode, flows.first + tone->onset);
       if (one.amplitude_pu >= amplitude_least_pu && !flows.is_echo(row, one.hz)) found.push_back(one);
       break;
     }
   }
   return found;
+}
+
+void correct_if_fast(const History& history, Oscillation& one) {
+  one.seeming_hz = one.hz;
+  const auto fast = find_fast_swing(history, one.branch, one.is_reactive, one.hz,
+                                    std::max(one.last_amplitude_pu, one.amplitude_pu / 4));
+  if (!fast) return;
+  one.hz = fast->hz;
+  // It decays as fast as it seemed to, in more cycles.
+  one.damping *= one.seeming_hz / one.hz;
+  one.damping_error *= one.seeming_hz / one.hz;
+  one.amplitude_pu = one.last_amplitude_pu = fast->amplitude_pu;
 }
 
 }  // namespace
@@ -304,6 +337,7 @@ std::vector<Oscillation> find_oscillations(const History& history, double amplit
       kept = steady;
     kept.is_steady = std::abs(kept.damping - steady.damping) <= 0.01;
   }
+  for (Oscillation& one : found) correct_if_fast(history, one);
   return found;
 }
 

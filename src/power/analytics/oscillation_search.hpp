@@ -5,6 +5,8 @@
 
 namespace meridian::analytics {
 
+constexpr double traced_highest_hz = 5.1;  // Ticks show nothing of a faster swing's shape or source.
+
 // An oscillation, as the branch shows it that carries most of it.
 struct Oscillation {
   BranchIndex branch = 0;
@@ -16,6 +18,7 @@ struct Oscillation {
   Instant began;           // Or when the history does.
   Ticks ticks;             // Over which it was measured.
   bool is_steady = false;  // It has kept its size and phase all that while.
+  double seeming_hz = 0;   // In the ticks' means. It differs from `hz` if that is too fast for them.
 
   // Natural swings that seemed undamped had errors from 0.005 up: journal/oscillation-evidence.md.
   [[nodiscard]] bool shows_damping() const { return damping_error < std::max(0.003, std::abs(damping) / 4); }

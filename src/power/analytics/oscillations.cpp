@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "analytics/energy_flow.hpp"
-#include "analytics/oscillation_search.hpp"
 
 namespace meridian::analytics {
 namespace {
@@ -44,7 +43,7 @@ std::optional<Instant> calm_since(const History& history, const Event& event) {
   const std::optional<grid::BranchEnd> end = equipment.find_end(event.buses.front(), event.branch);
   const Slot length = std::lround(tick_rate.per_second * std::max(2.0, std::ceil(2 * event.hz)) / event.hz);
   const Ticks ticks = history.aged(length);
-  if (!end) return std::nullopt;
+  if (!end || event.hz > traced_highest_hz) return std::nullopt;
   const double rad = 2 * std::numbers::pi * event.hz / tick_rate.per_second;
   for (Column Tick::* column : {&Tick::p_from_pu, &Tick::q_from_pu}) {
     Complex sum;
@@ -67,7 +66,9 @@ void describe_oscillation(const History& history, const Oscillation& found, Even
   const Drive drive = found.is_steady || (is_measured && found.damping < driven_damping) ? Drive::steady
                       : is_measured                                                      ? Drive::none
                                                                                          : Drive::unknown;
-  Motion motion = trace_motion(equipment, found.ticks, found.hz, drive);
+  const bool is_traced = found.hz <= traced_highest_hz;
+  Motion motion = trace_motion(equipment, found.ticks, found.seeming_hz, is_traced ? drive : Drive::none);
+  if (!is_traced) motion.shape.clear();
   // A natural swing can be steady by chance, but then it has no source.
   event.damping = is_measured || (found.is_steady && !motion.sources.empty()) ? found.damping : no_value;
   const bool is_alarming = event.damping < alarming_damping || !motion.sources.empty();
@@ -78,11 +79,13 @@ void describe_oscillation(const History& history, const Oscillation& found, Even
   // A source that has shown stands until another does.
   if (!motion.sources.empty()) {
     event.sources = std::move(motion.sources);
-    event.bus = event.sources.front().bus;
+    const Source& first = event.sources.front();
+    event.bus = first.has_rivals ? std::nullopt : std::optional(first.bus);
   }
   event.branch = equipment.name_of(found.branch);
   event.buses = {equipment.number_of(seen_at)};
-  event.mw = 2 * found.amplitude_pu * equipment.network.base_mva;
+  // A fast one's size is of its last seconds alone.
+  event.mw = std::fmax(2 * found.amplitude_pu * equipment.network.base_mva, is_traced ? 0 : event.mw);
   event.shape = std::move(motion.shape);
   event.hz = found.hz;
   const bool has_damping = !std::isnan(event.damping);
@@ -94,8 +97,9 @@ void describe_oscillation(const History& history, const Oscillation& found, Even
     event.text += fmt::format(" The damping's standard error is {:.1f} points.",
                               std::ceil(1000 * found.damping_error) / 10);
   if (!event.sources.empty()) {
-    event.text += fmt::format(" Its likeliest source is {} bus {}.",
-                              event.sources.front().has_rivals ? "at or near" : "at", *event.bus);
+    event.text +=
+        fmt::format(" Its likeliest source is {} bus {}.",
+                    event.sources.front().has_rivals ? "at or near" : "at", event.sources.front().bus);
   } else if (!has_damping) {
     event.text += " The readings show neither its damping nor a source, so it may be a natural swing.";
   } else if (drive == Drive::steady) {
@@ -111,10 +115,26 @@ bool is_harmonic(double hz, double of_hz) {
 // Two plants may swing at frequencies that happen to be in such a ratio.
 bool may_be_one(const Event& fundamental, const Event& harmonic) {
   return harmonic.sources.empty() || harmonic.mw < fundamental.mw / 2 ||
-         std::ranges::count(harmonic.sources, fundamental.bus.value_or(-1), &Source::bus) > 0;
+         (!fundamental.sources.empty() &&
+          std::ranges::count(harmonic.sources, fundamental.sources.front().bus, &Source::bus) > 0);
 }
 
 }  // namespace
+
+// A fast swing's image stays in the history after the single estimates that gave it away have left. A swing
+// that is slow enough to be traced is found without its images.
+std::vector<Oscillation> OscillationDetector::without_images(std::vector<Oscillation> found, Instant now) {
+  std::erase_if(images_, [&](const auto& image) { return now - image.first > history_span; });
+  std::erase_if(found, [&](const Oscillation& one) {
+    if (one.seeming_hz == one.hz)
+      return std::ranges::any_of(images_, [&](const auto& image) {
+        return std::abs(image.second - one.hz) < one_oscillation_within_hz;
+      });
+    images_.emplace_back(now, one.seeming_hz);
+    return one.hz <= traced_highest_hz;
+  });
+  return found;
+}
 
 OscillationDetector::Watched* OscillationDetector::fundamental_of(double hz) {
   const auto found = std::ranges::find_if(
@@ -156,7 +176,7 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Team&
   const double least_pu = least_mw / 2 / equipment.network.base_mva;
 
   // One that has been told lasts until it is down to half the threshold, or has all but died away.
-  for (const Oscillation& found : find_oscillations(history, least_pu / 2, team)) {
+  for (const Oscillation& found : without_images(find_oscillations(history, least_pu / 2, team), now)) {
     if (const Watched* fundamental = fundamental_of(found.hz);
         fundamental != nullptr && std::ranges::any_of(fundamental->harmonics_hz, [&](double hz) {
           return std::abs(hz - found.hz) < one_oscillation_within_hz;

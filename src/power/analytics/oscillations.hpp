@@ -1,7 +1,6 @@
 #pragma once
 
-#include "analytics/history.hpp"
-#include "base/team.hpp"
+#include "analytics/oscillation_search.hpp"
 
 namespace meridian::analytics {
 
@@ -22,12 +21,14 @@ class OscillationDetector {
     std::vector<double> harmonics_hz;
   };
 
+  std::vector<Oscillation> without_images(std::vector<Oscillation> found, Instant now);
   [[nodiscard]] Watched* fundamental_of(double hz);
   void tell(Watched& one, Bulletin& bulletin);
 
   Slot looked_at_second_ = 0;
   Instant last_end_;  // The history may reach back into an event that has ended.
   std::vector<Watched> watched_;
+  std::vector<std::pair<Instant, double>> images_;  // When a fast swing seemed to have which frequency.
 };
 
 }  // namespace meridian::analytics

@@ -78,9 +78,13 @@ SourcePlace place_source(const Equipment& equipment, const GridTones& tones, con
   const auto best = std::ranges::min(misfits, {}, [&](const auto& one) {
     return one.first + (equipment.has_generator[one.second] ? 0 : load_handicap);
   });
-  return {best.second, std::ranges::count_if(misfits, [&](const auto& one) {
-                         return one.first < best.first + rival_within;
-                       }) > 1};
+  std::ranges::sort(misfits);
+  std::vector<BusIndex> rivals;
+  for (const auto& [misfit, bus] : misfits) {
+    if (misfit < best.first + rival_within && equipment.host_of(bus) != equipment.host_of(best.second))
+      rivals.push_back(bus);
+  }
+  return {best.second, !rivals.empty(), rivals};
 }
 
 }  // namespace meridian::analytics

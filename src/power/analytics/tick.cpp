@@ -28,6 +28,7 @@ void TickBuilder::add(Instant time, CellId cell, const estimation::State& state,
     ++tick_.estimates;
     offsets_ += time - tick_.first;
     tick_.sections.clear();
+    tick_.instants.push_back({time, std::vector(tick_.p_from_pu.size(), std::complex(NAN, NAN))});
   }
   add_buses(cell, state);
   read_findings(cell, state);
@@ -138,6 +139,7 @@ void TickBuilder::add_flows(CellId cell, const estimation::State& state) {
   MERIDIAN_CHECK(state.inner_voltages_pu.empty() ||
                  state.inner_voltages_pu.size() == own.tap_changers.size());
   std::size_t changer = 0;
+  std::vector<std::complex<float>>& instant_pu = tick_.instants.back().from_pu;
   for (const Equipment::Line& line : own.lines) {
     const BranchIndex index = line.branch;
     const bool has_tap = changer < state.inner_voltages_pu.size() && own.tap_changers[changer] == index;
@@ -151,12 +153,14 @@ void TickBuilder::add_flows(CellId cell, const estimation::State& state) {
     tick_.branch_flags[index] |= flags;
     if ((flags & branch_flag::open) != 0 || outer == 0.0 || to == 0.0) {
       ++flow_counts_[index];
+      instant_pu[index] = 0;
       continue;
     }
     const grid::BranchAdmittance& y = line.y;
     const Complex power = from * std::conj(y.ff * from + y.ft * to);
     if ((flags & branch_flag::doubted) != 0 || std::isnan(power.real())) continue;
     ++flow_counts_[index];
+    instant_pu[index] = std::complex<float>(power);
     tick_.p_from_pu[index] += static_cast<float>(power.real());
     tick_.q_from_pu[index] += static_cast<float>(power.imag());
     tick_.p_to_pu[index] += static_cast<float>((to * std::conj(y.tf * from + y.tt * to)).real());

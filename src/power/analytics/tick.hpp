@@ -54,6 +54,13 @@ struct Tick {
   Column p_from_pu, q_from_pu, p_to_pu;
   std::vector<std::uint8_t> branch_flags;
 
+  // The power into each branch's from end in each single estimate, which shows what is too fast for the mean.
+  struct Flows {
+    Instant time;
+    std::vector<std::complex<float>> from_pu;
+  };
+  std::vector<Flows> instants;
+
   [[nodiscard]] float p_pu(const grid::BranchEnd& end) const {
     return (end.end == grid::End::from ? p_from_pu : p_to_pu)[end.branch];
   }

@@ -8,10 +8,7 @@ namespace {
 constexpr Slot open_ticks_least = 4;
 constexpr float carrying_pu = 0.05F;  // A signed meter on an idle line reads the same, open or closed.
 constexpr float loaded_pu = 0.3F;
-
-bool is_always(Ticks ticks, BranchIndex branch, std::uint8_t state) {
-  return std::ranges::all_of(ticks, [&](const Tick& tick) { return tick.state_of(branch) == state; });
-}
+constexpr float transfer_within = 0.2F;  // Loads and machines at its ends give way a little.
 
 int count_ends_near(const Equipment& equipment, BranchIndex index, const auto& counts) {
   const grid::Branch& branch = equipment.network.branches[index];
@@ -33,6 +30,35 @@ bool can_trip(const Equipment& equipment, const SwitchingWord& word, BranchIndex
   return branch.in_service && !grid::is_feeder(branch) && !word.is_ordered_open(index);
 }
 
+// Its ends have leapt so far apart that, closed, it would carry more than the branches around it bring.
+bool has_parted(const FlowChanges& changes, BranchIndex index, const Tick& onset) {
+  const grid::Branch& branch = changes.equipment().network.branches[index];
+  const float carried = median(flow_into(std::array{grid::BranchEnd{index}}, changes.window().before));
+  const double more_pu = changes.leap_rad(branch.from, branch.to, onset) *
+                         -(1.0 / branch.impedance_pu).imag() * std::copysign(1.0F, carried);
+  if (!(more_pu > std::abs(carried) / 2)) return false;
+  const Places& places = changes.places();
+  float brought_pu = 0, taken_pu = 0;
+  for (const grid::BranchEnd& end : places.ends_leaving(places.buses_of(places.of(branch.from))))
+    (changes.at(end) < 0 ? brought_pu : taken_pu) += std::abs(changes.at(end));
+  return more_pu > 1.5 * std::max(brought_pu, taken_pu);
+}
+
+// When the branch's ends seemed to begin sending that much over it, if they did.
+const Tick* onset_of_transfer(const FlowChanges& changes, const grid::Branch& branch, float sent_pu) {
+  const Places& places = changes.places();
+  const Tick* onset = nullptr;
+  for (const auto& [bus, size] : {std::pair(branch.from, sent_pu), {branch.to, -sent_pu}}) {
+    if (!(std::abs(changes.of_place(bus) / size - 1) < transfer_within)) return nullptr;
+    const auto step =
+        find_step(changes.window(),
+                  flow_into(places.ends_leaving(places.buses_of(places.of(bus))), changes.window().all));
+    if (!step || step->onset->index > changes.window().middle) return nullptr;
+    onset = step->onset;
+  }
+  return onset;
+}
+
 }  // namespace
 
 // An estimate also takes a branch for closed when the readings that spoke against that have stopped.
@@ -49,8 +75,11 @@ void TripDetector::judge(const History& history, const SwitchingWord& word, Trip
   if (std::ranges::none_of(second, [&](const Tick& tick) { return tick.has(index, branch_flag::closed); }))
     trip.event.input = Input::good;
   if (!is_always(second, index, branch_flag::closed)) return;
-  const int needed = trip.read_before.value_or(
-      count_ends_near(equipment, index, [&](BranchIndex near) -> bool { return equipment.has_meter[near]; }));
+  const int needed =
+      trip.event.addenda.seems_closed
+          ? std::numeric_limits<int>::max()
+          : trip.read_before.value_or(count_ends_near(
+                equipment, index, [&](BranchIndex near) -> bool { return equipment.has_meter[near]; }));
   const auto shows_it = [&](const Tick& tick) {
     return !tick.has(index, branch_flag::unread) || count_read_near(equipment, tick, index) >= needed;
   };
@@ -97,26 +126,26 @@ void TripDetector::on_tick(const History& history, const SwitchingWord& word, Bu
   }
 }
 
-void TripDetector::search_unseen(const FlowChanges& changes, const SwitchingWord& word) {
+void TripDetector::search_doubted(const FlowChanges& changes, const SwitchingWord& word,
+                                  const LossDetector& losses) {
   const Equipment& equipment = changes.equipment();
   const StepWindow& window = changes.window();
-  std::vector<std::pair<float, BranchIndex>> doubted;
-  for (BranchIndex index = 0; index < equipment.branch_count(); ++index) {
-    if (!is_always(window.after, index, branch_flag::doubted) ||
-        !is_always(window.before, index, branch_flag::closed))
-      continue;
-    const float carried =
-        std::abs(median(series_of(window.before, [&](const Tick& tick) { return tick.p_from_pu[index]; })));
-    if (carried > loaded_pu && can_trip(equipment, word, index)) doubted.emplace_back(carried, index);
-  }
-  std::ranges::sort(doubted, std::greater());
+  const auto onset_of = [&](BranchIndex index) -> const Tick& {
+    return *std::ranges::find_if(
+        window.all, [&](const Tick& tick) { return tick.state_of(index) != branch_flag::closed; });
+  };
+  std::vector<std::pair<float, BranchIndex>> doubted = changes.upset();
+  std::erase_if(doubted, [&](const auto& one) {
+    return one.first <= loaded_pu || !is_always(window.before, one.second, branch_flag::closed) ||
+           !can_trip(equipment, word, one.second);
+  });
+  std::ranges::stable_partition(
+      doubted, [&](const auto& one) { return has_parted(changes, one.second, onset_of(one.second)); });
   for (const auto& entry : doubted) {
     const auto [carried, index] = entry;
     const BusIndex place = changes.places().of(equipment.network.branches[index].from);
-    const Tick& onset = *std::ranges::find_if(
-        window.all, [&](const Tick& tick) { return tick.state_of(entry.second) != branch_flag::closed; });
-    // If what the place injects has changed as much, a plant or a load was lost.
-    if (onset.index > window.middle || std::abs(changes.of_place(place)) > carried / 2) continue;
+    const Tick& onset = onset_of(index);
+    if (onset.index > window.middle) continue;
     const std::vector<BusIndex> buses = changes.places().buses_of(place);
     const std::vector<BusNumber> near = equipment.numbers_of(equipment.around(buses, 2));
     const bool is_explained = std::ranges::any_of(open_, [&](const auto& told) {
@@ -129,9 +158,12 @@ void TripDetector::search_unseen(const FlowChanges& changes, const SwitchingWord
     });
     if (is_explained || has_split || open_.contains(equipment.name_of(index))) continue;
     const FlowChanges::Witnesses witnesses = changes.witnesses(buses, onset, carried / 4);
-    const bool is_near_a_loss = std::ranges::any_of(equipment.around(buses, 2), [&](BusIndex bus) {
-      return std::abs(changes.of_place(bus)) > entry.first / 2;
-    });
+    // If an injection has changed as much, a plant or a load was lost, unless a machine only answers.
+    const bool is_near_a_loss = has_parted(changes, index, onset)
+                                    ? losses.has_found(onset.first, near)
+                                    : std::ranges::any_of(equipment.around(buses, 2), [&](BusIndex bus) {
+                                        return std::abs(changes.of_place(bus)) > entry.first / 2;
+                                      });
     if (!witnesses.any || is_near_a_loss) continue;
     note(equipment, window.before.back(), index,
          {.began = onset.first,
@@ -140,6 +172,48 @@ void TripDetector::search_unseen(const FlowChanges& changes, const SwitchingWord
           .buses = equipment.numbers_of(buses)},
          equipment.network.equipment ? "or a branch or bus coupler near it opened"
                                      : "or a branch near it opened");
+  }
+}
+
+void TripDetector::search_undoubted(const FlowChanges& changes, const SwitchingWord& word,
+                                    LossDetector& losses, Bulletin& bulletin) {
+  const Equipment& equipment = changes.equipment();
+  const StepWindow& window = changes.window();
+  for (BranchIndex index = 0; index < equipment.branch_count(); ++index) {
+    if (!(std::abs(changes.at({index})) > carrying_pu) || changes.is_read(index) ||
+        !is_always(window.before, index, branch_flag::closed) ||
+        !is_always(window.after, index, branch_flag::closed) || !can_trip(equipment, word, index))
+      continue;
+    const grid::Branch& branch = equipment.network.branches[index];
+    const std::array from_end{grid::BranchEnd{index}};
+    const float before = median(flow_into(from_end, window.before)),
+                after = median(flow_into(from_end, window.after));
+    // Its ends are further apart while it is open.
+    const bool opens = std::abs(after) > std::abs(before);
+    const float carried = std::abs(opens ? before : after);
+    if (!(before * after > 0) || (opens && carried <= loaded_pu)) continue;
+    const Tick* onset = onset_of_transfer(changes, branch, opens ? after : -before);
+    if (onset == nullptr) continue;
+    const std::vector<BusIndex> ends{branch.from, branch.to};
+    const FlowChanges::Witnesses witnesses = changes.witnesses(ends, *onset, carried / 4);
+    if (!witnesses.any) continue;
+    losses.explain(onset->first, equipment.numbers_of(ends));
+    const auto known = open_.find(equipment.name_of(index));
+    if (opens && known == open_.end()) {
+      note(equipment, window.before.back(), index,
+           {.began = onset->first,
+            .evidence = weigh_evidence(witnesses.any_signed, equipment, window.after, ends),
+            .mw = carried * equipment.network.base_mva,
+            .buses = equipment.numbers_of(ends),
+            .addenda = {.seems_closed = true}},
+           "opened, to judge by the flows around it");
+    } else if (!opens && known != open_.end() && known->second.event.addenda.seems_closed) {
+      Event& event = known->second.event;
+      event.ended = onset->first;
+      event.input = Input::good;
+      if (!event.id.empty()) bulletin.tell(event);
+      open_.erase(known);
+    }
   }
 }
 

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "analytics/flow_changes.hpp"
 #include "analytics/islands.hpp"
+#include "analytics/losses.hpp"
 #include "analytics/switching_word.hpp"
 
 namespace meridian::analytics {
@@ -15,7 +15,11 @@ class TripDetector {
  public:
   void on_tick(const History& history, const SwitchingWord& word, Bulletin& bulletin);
   // Finds those that the estimates only doubt, by how their flow has gone another way.
-  void search_unseen(const FlowChanges& changes, const SwitchingWord& word);
+  void search_doubted(const FlowChanges& changes, const SwitchingWord& word, const LossDetector& losses);
+  // And those with no meter that they don't even doubt, which it also ends. The flow that the model still
+  // gives such a branch seems to be made at one end and used at the other.
+  void search_undoubted(const FlowChanges& changes, const SwitchingWord& word, LossDetector& losses,
+                        Bulletin& bulletin);
   // Tells of those that the two have found. One at an island's border waits, and is told if it outlasts the
   // island.
   void tell_new(IslandDetector& islands, Bulletin& bulletin);

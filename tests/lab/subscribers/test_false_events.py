@@ -1,9 +1,10 @@
-"""Forged, dead and dark buses raise no false alarm, and keep none open."""
+"""Events are told as they happened. Forged, dead and dark buses raise none, and keep none open."""
 
 import json
 import time
 from dataclasses import replace
 
+import pytest
 from asking import await_watching, events, running, set_limits
 from circuit import LINE, Circuit, estimate, iso, polar, tripped
 from harness import read_rows, wait_for
@@ -90,3 +91,71 @@ def test_a_short_circuit_is_told_though_the_first_gateway_pauses(lab):
 
     assert not is_missed(pauses=False)
     promise(not any(is_missed(pauses=True) for _ in range(4)), "it is untold, and its span is called watched")
+
+
+def test_a_units_second_trip_is_told(lab):
+    grid = ring(signed=(5,))
+    on, off = grid.snapshot(), replace(grid, plants={1: 1.03}).snapshot()
+    told = told_of(lab, grid, [on] * 600 + [off] * 600 + [on] * 360 + [off] * 600, "generation loss")
+    assert told
+    promise(len(told) == 2, texts(told))
+
+
+def test_the_trip_of_an_unmetered_branch_is_told(lab):
+    grid = ring(signed=(2,))
+    grid = replace(grid, meters=grid.meters | {1: [8], 2: [3]}, loads=grid.loads | {2: 0j})
+    told = told_of(lab, grid, [grid.snapshot()] * 600 + [tripped(grid, (1, 2)).snapshot()] * 600)
+    promise(any(one["branch"] == "1-2/1" for one in told), texts(told))
+
+
+def test_an_unseen_split_is_not_told_as_a_loss(lab):
+    grid = Circuit({(bus, bus + 1): LINE for bus in range(1, 6)}, {2: 30 + 5j, 3: 30 + 5j, 4: 200 + 20j},
+                   {1: polar(1.03, 5), 6: 1.03}, {1: [2], 2: [1, 3], 5: [4, 6], 6: [5]}, signed=(2, 5))
+    apart = [turned(tripped(grid, (3, 4)).snapshot(), -0.06 * frame, [5, 6]) for frame in range(600)]
+    told = told_of(lab, grid, [grid.snapshot()] * 600 + apart, "generation loss", "load loss")
+    promise(not [one for one in told if one["status"] == "confirmed"], texts(told))
+
+
+def test_a_fast_oscillation_is_not_told_at_a_false_frequency(lab):
+    grid = ring(signed=(1, 5))
+    swing = [replace(grid, plants={1: 1.03, 5: polar(1.03, degrees)}).snapshot()
+             for frame in range(60) for degrees in [4 * polar(1, 360 * 13 * frame / 60).imag]]
+    told = told_of(lab, grid, [grid.snapshot()] * 300 + swing * 40, "oscillation")
+    promise(all(abs(float(one["hz"]) - 13) < 0.2 for one in told), texts(told))
+
+
+def swinging(grid, hz, seconds):
+    angles = (8 * polar(1, 360 * hz * frame / 60).imag for frame in range(60 * seconds))
+    return [replace(grid, plants={1: 1.03, 5: polar(1.03, degrees)}).snapshot() for degrees in angles]
+
+
+@pytest.mark.parametrize("hz", [10.7, 13.37, 18.2, 26.5])
+def test_a_fast_oscillation_has_its_own_frequency_and_leaves_no_slow_one_when_it_stops(lab, hz):
+    grid = ring(signed=(1, 5))
+    calm = [grid.snapshot()]
+    [told] = told_of(lab, grid, calm * 300 + swinging(grid, hz, 25) + calm * 1800, "oscillation")
+    assert float(told["hz"]) == pytest.approx(hz, abs=0.01) and told["ended"]
+    assert float(told["mw"]) == pytest.approx(243, rel=0.1)
+
+
+def test_a_plants_answer_to_an_unseen_trip_and_reclosing_is_no_loss(lab):
+    grid = ring(signed=(2,))
+    grid = replace(grid, meters=grid.meters | {2: [1], 3: [4]}, loads=grid.loads | {3: 150 + 9j})
+    closed, opened = [grid.snapshot()] * 300, [tripped(grid, (2, 3)).snapshot()] * 600
+    [told] = told_of(lab, grid, closed + opened + closed)
+    assert (told["kind"], told["branch"]) == ("line trip", "2-3/1")
+    assert [told[when][17:21] for when in ("time", "ended")] == ["05.0", "16.0"]  # Seen closed for 1 s.
+
+
+def test_a_load_that_moves_to_the_next_bus_is_no_trip_of_the_branch_between(lab):
+    grid = ring(signed=(2,))
+    grid = replace(grid, meters=grid.meters | {2: [1], 3: [4]}, loads=grid.loads | {3: 150 + 9j})
+    moved = replace(grid, loads=grid.loads | {2: 1 + 0j, 3: 209 + 18j})
+    assert not told_of(lab, grid, [grid.snapshot()] * 300 + [moved.snapshot()] * 300, "line trip")
+
+
+def test_the_size_of_a_loss_is_within_its_stated_error(lab):
+    grid = ring(signed=(5,))
+    after = replace(grid, loads=grid.loads | {3: 0j})
+    [told] = told_of(lab, grid, [grid.snapshot()] * 300 + [after.snapshot()] * 300, "load loss")
+    assert abs(float(told["mw"]) - 60 * abs(grid.voltage[3]) ** 2) <= float(told["mw_error"]) < 6
