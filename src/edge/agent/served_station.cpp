@@ -200,7 +200,7 @@ Instant ServedStation::present() const {
 
 void ServedStation::submit_data(const frames::StationConfiguration& configuration, ByteView frame,
                                 const devices::Arrival& arrival) {
-  const auto placement = frames::place(configuration, frame, site_->settings.rate);
+  const auto placement = frames::place_frame_or_sighting(configuration, frame, site_->settings.rate);
   const Slot slot = placement ? placement->slot : 0;
   if (placement) devices_epoch_ = site_->settings.rate.time_of(slot) - arrival.at;
   submit(configuration, slot, frame, warrant_.prover.prove_next(configuration, frame, last_link_), arrival,

@@ -13,6 +13,7 @@ enum class Fit : std::uint8_t {
   second,  // The frame has gone on under the one before, and was made under either.
   unsure,  // It is the only known one that the frame fits, but the device gave a sign of another.
   guess,   // The same, and this reader leaves before the device's next configuration.
+  none,    // It has the size of no known one, so only its bytes can be kept.
 };
 
 // How a data frame came from its device.

@@ -185,7 +185,8 @@ Session::Handlers DeviceReader::session_handlers() {
             if (handlers_.on_sighting)
               handlers_.on_sighting(sighting, pauses_.date({false, sighting.at}, sighting.pmus.front().time));
           },
-      .is_ours_alone = address_.group.empty()};
+      .is_ours_alone = address_.group.empty(),
+      .takes_misfits = handlers_.takes_misfits};
   if (address_.transport != Transport::push) handlers.send = [this](ByteView command) { send(command); };
   return handlers;
 }

@@ -25,12 +25,13 @@ class DeviceReader final : public Source {
   // None of them may destroy the reader.
   struct Handlers {
     std::function<void(const c37118::Configuration&)> on_configuration;
-    // Only frames that fit the last configuration.
+    // Only frames that fit the last configuration, unless it `takes_misfits`.
     OnData on_data;
     // In words. Not repeated while the cause stays the same.
     std::function<void(const std::string& cause)> on_trouble;
     // May be empty. The arrival is that of its configuration.
     std::function<void(const StreamSighting&, const Arrival&)> on_sighting;
+    bool takes_misfits = false;
   };
 
   // The address has a stream id, and for push:// a data port.

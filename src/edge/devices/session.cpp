@@ -100,7 +100,7 @@ void Session::give_up_held() {
   sightings_.flush();
   const std::vector<KeptFrame> frames = held_.take();
   hand_on_those_that_fit(frames, Fit::guess);
-  report_dropped(frames, 0);
+  give_up_misfits(frames, 0);
 }
 
 void Session::offer_stranded_frames(Duration now) {
@@ -187,7 +187,7 @@ void Session::take_up(Duration now, const c37118::Configuration& next) {
   if (const std::size_t count = undated.size() + doubted.size(); both_fit && count > 0)
     handlers_.on_trouble(fmt::format(
         "nothing shows when its configuration changed, so {} of its frames are archived under both", count));
-  report_dropped(doubted, bytes_before);
+  give_up_misfits(doubted, bytes_before);
   release(now, std::span(held).subspan(doubted.size()));
 }
 
@@ -272,11 +272,19 @@ void Session::hand_on_those_that_fit(std::span<const KeptFrame> frames, Fit fit)
 }
 
 // Those that fit neither the present configuration nor the other.
-void Session::report_dropped(std::span<const KeptFrame> frames, std::size_t other_frame_bytes) {
-  const std::size_t dropped =
-      std::exchange(overflowed_, 0) + std::ranges::count_if(frames, [&](const KeptFrame& kept) {
-        return kept.frame.size() != data_frame_bytes_ && kept.frame.size() != other_frame_bytes;
-      });
+void Session::give_up_misfits(std::span<const KeptFrame> frames, std::size_t other_frame_bytes) {
+  std::size_t dropped = std::exchange(overflowed_, 0), undecodable = 0;
+  for (const auto& [frame, arrival] : frames) {
+    if (frame.size() == data_frame_bytes_ || frame.size() == other_frame_bytes) continue;
+    const bool is_kept =
+        handlers_.takes_misfits && configuration_ && frame.size() <= frames::data_frame_bytes_max;
+    ++(is_kept ? undecodable : dropped);
+    if (is_kept)
+      handlers_.on_data(*c37118::read_header(frame), frame,
+                        {false, arrival.at, arrival.doubt, true, Fit::none});
+  }
+  if (undecodable > 0)
+    handlers_.on_trouble("some of its frames fit no configuration, and are archived as undecodable");
   if (dropped > 0)
     handlers_.on_trouble(
         fmt::format("{} of its frames are dropped, as their configuration never came", dropped));

@@ -20,6 +20,7 @@ class Session {
     OnSighting on_sighting;  // May be empty.
     // No other reader gets this stream's data, so it may be stopped for a moment.
     bool is_ours_alone = false;
+    bool takes_misfits = false;  // Whether `on_data` gets frames with Fit::none.
   };
 
   // What a session of another process needs in order to go on from this one.
@@ -87,7 +88,7 @@ class Session {
   void release(Duration now, std::span<const KeptFrame> frames);
   void hand_on(Duration now, const c37118::Header& header, ByteView frame, const Arrival& arrival);
   void hand_on_those_that_fit(std::span<const KeptFrame> frames, Fit fit) const;
-  void report_dropped(std::span<const KeptFrame> frames, std::size_t other_frame_bytes);
+  void give_up_misfits(std::span<const KeptFrame> frames, std::size_t other_frame_bytes);
   [[nodiscard]] std::size_t bytes_to_keep(std::size_t frame_bytes) const;
   [[nodiscard]] Duration period() const;
   [[nodiscard]] Duration silence_allowed(Duration least) const { return least + 2 * period(); }

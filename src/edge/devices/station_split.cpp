@@ -72,8 +72,11 @@ void StationSplit::split(const c37118::Header& header, ByteView frame, const Arr
       part.doubtful = frames::with_doubt(*part.configuration, doubt);
     if (!part.untouched) {
       c37118::begin_frame(frame_, {c37118::FrameType::data, part.configuration->station, header.stamp});
-      Writer(frame_).raw(c37118::body_of(frame).subspan(
-          part.offset, part.configuration->shape.bytes - c37118::frame_bytes_min));
+      const ByteView body = c37118::body_of(frame);
+      Writer(frame_).raw(
+          arrival.fit == Fit::none
+              ? body
+              : body.subspan(part.offset, part.configuration->shape.bytes - c37118::frame_bytes_min));
       c37118::finish_frame(frame_);
     }
     on_frame(marked                 ? part.doubtful
@@ -83,6 +86,7 @@ void StationSplit::split(const c37118::Header& header, ByteView frame, const Arr
   };
   const Fit fit = arrival.fit;
   for (Part& part : parts_) {
+    if (fit == Fit::none) return pass(part, frames::Doubt::guess);
     const bool is_guess = fit == Fit::guess || (fit == Fit::second && part.is_new) ||
                           (fit == Fit::unsure && !relies_on_sightings_);
     pass(part, is_guess ? frames::Doubt::guess : frames::Doubt::none);

@@ -28,9 +28,9 @@ class StationSplit {
   // The station that has been given a PMU by that old rule.
   [[nodiscard]] const std::optional<WantedStation>& unnamed_pmu() const { return unnamed_pmu_; }
   [[nodiscard]] bool has(StationId station) const;
-  // `frame` has the size that the configuration gives. The view passed on lasts only for the call.
-  // A frame's second copy shows a doubt only for a station that both configurations have. Any other gets a
-  // copy whose configuration says so, as does a guess.
+  // A frame that fits no configuration goes whole to the first station. The view passed on lasts only for the
+  // call. A frame's second copy shows a doubt only for a station that both configurations have. Any other
+  // gets a copy whose configuration says so, as does a guess.
   void split(const c37118::Header& header, ByteView frame, const Arrival& arrival, const OnFrame& on_frame);
   // Sightings always go under the configurations that say that their reader records them.
   void split(const StreamSighting& sighting, const OnFrame& on_frame) const;

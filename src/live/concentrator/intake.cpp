@@ -33,6 +33,7 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, CellFeeds& feed,
     : host_(host),
       settings_(site->settings),
       upgraded_from_(site::first_slot_under(*site, site::Release::v0_4)),
+      is_of_release_0_5_(site->allows(site::Release::v0_5)),
       feed_(feed),
       find_(std::move(find)),
       find_plain_(std::move(find_plain)),
@@ -55,6 +56,7 @@ void Intake::open_spool(std::uint32_t boot) {
 
 void Intake::on_site(Instant now, const site::SitePtr& site) {
   upgraded_from_ = site::first_slot_under(*site, site::Release::v0_4);
+  is_of_release_0_5_ = site->allows(site::Release::v0_5);
   rivals_.on_site(site);
   replicator().on_site(now, site);
 }
@@ -102,7 +104,9 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   } else {
     return saver_.refuse(station, origin);
   }
-  if (!placement) {
+  // Earlier releases would count a misfit as forged, and couldn't take it out of a spool.
+  const bool is_misfit = !frames::is_sighting(frame) && frame.size() != configuration->shape.bytes;
+  if (!placement || (is_misfit && !is_of_release_0_5_)) {
     if (live) station.note_trouble(Reason::undecodable_frame, settings_.rate.at_or_before(now));
     return saver_.refuse(station, origin);
   }

@@ -34,4 +34,13 @@ std::optional<Placement> place_sighting(ByteView frame, SlotRate rate) {
   return Placement{.slot = rate.at_or_before(sighting->time + off_grid_max), .on_grid = true};
 }
 
+std::optional<Placement> place_frame_or_sighting(const StationConfiguration& configuration, ByteView frame,
+                                                 SlotRate rate) {
+  if (is_sighting(frame)) return place_sighting(frame, rate);
+  FrameShape shape = configuration.shape;
+  if (configuration.doubt == Doubt::guess && frame.size() <= data_frame_bytes_max)
+    shape.bytes = static_cast<std::uint16_t>(frame.size());
+  return place(shape, frame, rate);
+}
+
 }  // namespace meridian::frames

@@ -54,9 +54,8 @@ inline bool is_sighting(ByteView frame) {
 // As `place` does for a data frame.
 std::optional<Placement> place_sighting(ByteView frame, SlotRate rate);
 
-inline std::optional<Placement> place_frame_or_sighting(const StationConfiguration& configuration,
-                                                        ByteView frame, SlotRate rate) {
-  return is_sighting(frame) ? place_sighting(frame, rate) : place(configuration, frame, rate);
-}
+// All that the archive takes: those two, and under a guessed configuration a data frame of any size.
+std::optional<Placement> place_frame_or_sighting(const StationConfiguration& configuration, ByteView frame,
+                                                 SlotRate rate);
 
 }  // namespace meridian::frames

@@ -392,7 +392,8 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
               [this, &stream](const devices::StreamSighting& sighting, const devices::Arrival& arrival) {
                 stream.sighting = {sighting, arrival};
                 save_sighting(stream);
-              }});
+              },
+          .takes_misfits = true});
   stream.relies_on_sightings = is_upgraded_;
   devices::DeviceReader& reader = *stream.c37118_reader();
   reader.set_sightings_saved(is_upgraded_);

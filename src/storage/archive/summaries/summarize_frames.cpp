@@ -135,7 +135,6 @@ class BlockSummaries final : public Part {
 
   void count_arrival(const StationSlot& slot) {
     Arrivals& arrivals = parts_.back().frames.arrivals;
-    const std::uint64_t refused_before = arrivals.bad_signatures + arrivals.undecodable;
     std::uint16_t delay_ms = std::numeric_limits<std::uint16_t>::max();
     int data_rate = 0;
     bool is_usable = false;
@@ -148,7 +147,12 @@ class BlockSummaries final : public Part {
       data_rate = frame.decoder->configuration().shape.data_rate;
       delay_ms = std::min(delay_ms, frame.timing.delay_ms);
     }
-    arrivals.forged += arrivals.bad_signatures + arrivals.undecodable > refused_before ? 1 : 0;
+    // Not one whose own reader says that it may not fit.
+    const auto is_forged = [](const CheckedFrame& frame) {
+      return frame.judgement == Judgement::bad_signature ||
+             (frame.judgement == Judgement::undecodable && frame.doubt != frames::Doubt::guess);
+    };
+    arrivals.forged += std::ranges::any_of(slot.frames, is_forged) ? 1 : 0;
     const int copies = slot.frames.front().copies;
     if (copies == 0) return;
     ++arrivals.present;

@@ -1,0 +1,34 @@
+"""Frames that no estimate can use are archived all the same."""
+
+from asking import running
+from devices.test_devices import promise_archived
+from harness import wait_for
+from lab import let_pass, promise, rows_of, soon
+
+
+def test_frames_that_fit_no_configuration_are_archived(lab):
+    site = running(lab, apart=[1])
+    meter, usual = site.meters[1], site.meters[1].measure
+    meter.measure = lambda number: meter._frame(usual(number)[1], number, usual(number)[14:-2] + bytes(2))
+    span = let_pass(1)
+    meter.measure = usual
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "later frames")
+    promise(soon(lambda: rows_of(site.query("export", *span, "--stations", 1, "--format", "frames")), 4),
+            "their bytes are dropped")
+
+
+def test_a_shared_streams_and_an_agents_misfits_are_archived_and_called_no_forgeries(lab):
+    site = running(lab, by_agent=[1])
+    for meter in site.meters[1], site.meters[2]:
+        meter.measure = lambda number, meter=meter, usual=meter.measure: meter._frame(
+            usual(number)[1], number, usual(number)[14:-4])
+    span = let_pass(1)
+    del site.meters[1].measure, site.meters[2].measure
+
+    def count():
+        rows = rows_of(site.query("export", *span, "--format", "frames"))
+        return sum(row["judgement"] == "undecodable" for row in rows)
+
+    promise(soon(lambda: count() == 2 * site.rate, 20), f"the archive has {count()}")
+    rows = rows_of(site.query("completeness", *span))
+    assert {(row["present"], row["forged"]) for row in rows} == {("0", "0")}
