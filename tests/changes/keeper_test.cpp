@@ -254,6 +254,37 @@ TEST(Keeper, ANodeThatHasJustBeenCutOffTakesNothingFromTheRevoked) {
   for (const site::NodeSpec& node : cluster.site->nodes) EXPECT_FALSE(has(cluster.seen[node.name].site, ban));
 }
 
+TEST(Keeper, TwoNodesThatAreCutOffTogetherServeOnlyAdministratorsInTheEnd) {
+  Cluster cluster;
+  world::SimulatedHost& viewer = cluster.world.add({Role::viewer, 2}, [&](auto&) {
+    return std::make_unique<Recorder>(cluster.seen["viewer"], cluster.site);
+  });
+  viewer.start();
+  const auto is_served = [&](world::SimulatedHost& user, const std::string& node) {
+    user.dial(cluster[node].peer());
+    cluster.world.run_for(50ms);
+    cluster.seen[node].messages.clear();
+    user.post([&](Instant) { user.send(cluster[node].peer(), ByteView(Bytes{0x60})); });
+    cluster.world.run_for(50ms);
+    return !cluster.seen[node].messages.empty();
+  };
+  for (const site::NodeSpec& node : cluster.site->nodes) {
+    if (node.name == "store-4" || node.name == "store-5") continue;
+    for (const char* inside : {"store-4", "store-5"}) {
+      cluster.world.cut(cluster[inside], cluster[node.name]);
+      cluster.world.cut(cluster[node.name], cluster[inside]);
+    }
+  }
+  cluster.world.run_for(5s);
+  EXPECT_TRUE(is_served(viewer, "store-5"));
+  cluster.world.run_for(10s);
+  EXPECT_TRUE(cluster.seen["viewer"].links.empty());
+  EXPECT_FALSE(is_served(viewer, "store-4"));
+  EXPECT_TRUE(is_served(cluster["user"], "store-4"));
+  for (const char* outside : {"store-1", "concentrator-1"})
+    EXPECT_TRUE(is_served(viewer, outside)) << outside;
+}
+
 TEST(Keeper, JudgesTheUserForWhomAGatewaySigns) {
   Cluster cluster;
   const auto administer = [&](const site::Action& action) {

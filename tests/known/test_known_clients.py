@@ -1,12 +1,10 @@
-"""Open bugs that mislead a subscriber, or serve one that has been removed."""
+"""Open bugs that mislead a subscriber."""
 
-import shutil
 import time
 
 from asking import running
-from circuit import LINE, Circuit, iso, polar
-from harness import meridian, wait_for
-from lab import USUAL_TIMES, let_pass, promise, rows_of, soon
+from circuit import LINE, Circuit, polar
+from lab import USUAL_TIMES, promise
 from meridian import Estimate, Site, Subscription
 
 
@@ -30,24 +28,3 @@ def test_python_can_work_out_the_flow_on_a_very_short_branch(lab):
             near, far = (polar(record.vm[row], record.va[row]) for row in (1, 2))
             mva = 100 * abs(near * (near - far) / 1e-5j)
             promise(not abs(mva - truth) > 1, f"{truth:.1f} MVA come out as {mva:.1f}")
-
-
-def test_two_nodes_that_are_cut_off_together_stop_serving_a_removed_user(lab):
-    site, pair = running(lab), ["store-1", "store-2"]
-    site.run("user add", "ana", "--role", "viewer")
-    bundle = shutil.copytree(site.folder / "bundles/users/ana", lab.folder / "ana")
-    start, end = wait_for(lambda: not site.lacking(1, *(span := let_pass(1))) and span, "a saved second")
-
-    def is_served():
-        return rows_of(meridian("export", bundle, "--from", iso(start), "--to", iso(end), check=False))
-
-    assert is_served()
-    site.cut(pair, [*site.nodes.keys() - {*pair}])
-    for store in pair:
-        site.pause(store)  # So that the command doesn't tell them itself.
-    time.sleep(4)
-    site.run("user remove", "ana")
-    for store in pair:
-        site.resume(store)
-    time.sleep(15)
-    promise(not soon(is_served, 20), "the user still gets frames")

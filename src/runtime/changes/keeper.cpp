@@ -256,9 +256,9 @@ class Keeper final : public node::Node {
   // A gateway may be cut off along with its machine or its zone. Any link will do for the others, so that the
   // archive can be read from two stores that are left.
   void note_links() {
-    cut_off_.note_in_touch(self_.role == Role::gateway
-                               ? includes_a_holder(*site_, self_, exchange_.compared())
-                               : !exchange_.compared().empty() || !exchange_.blank_peers().empty());
+    const bool hears_a_holder = includes_a_holder(*site_, self_, exchange_.compared());
+    const bool hears_any = !exchange_.compared().empty() || !exchange_.blank_peers().empty();
+    cut_off_.note_in_touch(self_.role == Role::gateway ? hears_a_holder : hears_any, hears_a_holder);
   }
 
   // Whether a user's request is for data. A gateway's subscribers must still get their skips.

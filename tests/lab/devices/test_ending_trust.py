@@ -8,9 +8,10 @@ import time
 from contextlib import suppress
 
 from asking import running
+from circuit import iso
 from devices.test_publishers import archived_second, publisher
-from harness import wait_for, write_rows
-from lab import fake_time, let_pass, promise, shell, soon
+from harness import meridian, wait_for, write_rows
+from lab import fake_time, let_pass, promise, rows_of, shell, soon
 from sttp_client import Subscriber
 from test_sttp import free_port, make_certificate, tls_as
 
@@ -91,3 +92,24 @@ def test_a_users_link_ends_when_its_certificate_expires(lab):
     with tls.wrap_socket(socket.create_connection((store["host"], store["link_port"]))) as link:
         assert not ends_within(2)
         promise(ends_within(15), "it stays open")
+
+
+def test_two_nodes_that_are_cut_off_together_stop_serving_a_removed_user(lab):
+    site, pair = running(lab), ["store-1", "store-2"]
+    site.run("user add", "ana", "--role", "viewer")
+    bundle = shutil.copytree(site.folder / "bundles/users/ana", lab.folder / "ana")
+    start, end = wait_for(lambda: not site.lacking(1, *(span := let_pass(1))) and span, "a saved second")
+
+    def is_served():
+        return rows_of(meridian("export", bundle, "--from", iso(start), "--to", iso(end), check=False))
+
+    assert is_served()
+    site.cut(pair, [*site.nodes.keys() - {*pair}])
+    for store in pair:
+        site.pause(store)  # So that the command doesn't tell them itself.
+    time.sleep(4)
+    site.run("user remove", "ana")
+    for store in pair:
+        site.resume(store)
+    time.sleep(15)
+    promise(not soon(is_served, 20), "the user still gets frames")
