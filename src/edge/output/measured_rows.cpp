@@ -21,6 +21,7 @@ MeasuredRows::MeasuredRows(net::Loop& loop, const site::SitePtr& site, const std
       follower_(loop, site, [this] { return links_.reached(); }),
       links_(loop, std::make_shared<net::Tls>(site::user_credential(*site)), stations,
              [this](std::span<const TapLinks::Tapped> batch) { take_in(batch); }),
+      learning_until_(net::steady_clock() + learning_time + wait),
       tending_timer_(loop, [this] { tend(); }),
       send_timer_(loop, [this] { send_ready(); }) {
   tend();

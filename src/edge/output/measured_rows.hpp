@@ -20,7 +20,7 @@ class MeasuredRows {
                int frames_per_second, Duration wait, OnRow on_row);
 
   [[nodiscard]] const site::SitePtr& site() const { return follower_.site(); }
-  [[nodiscard]] bool is_learning() const { return net::steady_clock() - started_ <= learning_time; }
+  [[nodiscard]] bool is_learning() const { return net::steady_clock() <= learning_until_; }
 
  private:
   bool is_catching_up();
@@ -32,7 +32,7 @@ class MeasuredRows {
   Aligner aligner_;
   SiteFollower follower_;
   TapLinks links_;
-  Duration started_ = net::steady_clock();
+  Duration learning_until_;  // The first rows lack stations, and take the whole wait.
   std::optional<Duration> send_due_;
   Duration caught_up_at_{};
   std::int64_t tendings_ = 0;
