@@ -105,6 +105,8 @@ class Concentrator final : public node::Node {
       intake_.taps().on_request(from, decode<wire::TapRequest>(message));
     } else if (from.role == Role::store && kind_of(message) == wire::StoreAudited::kind) {
       witness_.on_answer(static_cast<NodeId>(from.id), decode<wire::StoreAudited>(message));
+    } else if (from.role == Role::store && kind_of(message) == wire::StandInWaits::kind) {
+      if (devices_) devices_->note_waiting_stand_ins(decode<wire::StandInWaits>(message));
     } else if (from.role == Role::store) {
       intake_.replicator().on_message(now, from, message);
     }
@@ -365,10 +367,7 @@ class Concentrator final : public node::Node {
     const Slot current = rate().at_or_before(now);
     if (is_roster_stale(current) || doubts_clock() != doubted_clock_) read_roster(now);
     for (const auto& station : stations_) prefetch_object(*station);
-    if (devices_)
-      devices_->tick(now, feed_.reaches_a_cell(now),
-                     feed_.replicas_reached(now) == 0 && !intake_.replicator().can_save(),
-                     intake_.saver().is_spool_behind());
+    if (devices_) tend_devices(now);
     if (interval_ % intervals_a_loss_report == 0) report_losses();
     intake_.taps().tick();
     witness_.tick();
@@ -402,6 +401,17 @@ class Concentrator final : public node::Node {
     spool_bytes_ = static_cast<double>(intake_.saver().spool_bytes());
     feed_.set_stations(heard);
     feed_.tell_lead(std::move(leads));
+  }
+
+  void tend_devices(Instant now) {
+    const PlainDevices::Reach reach{feed_.reaches_a_cell(now), intake_.replicator().can_save(),
+                                    feed_.replicas_reached(now) > 0};
+    devices_->tick(now, reach, intake_.saver().is_spool_behind());
+    const std::optional<wire::StandInWaits> word = devices_->take_word_for_stores(reach);
+    if (!word) return;
+    for (const site::NodeSpec& node : site_->nodes) {
+      if (node.role == Role::store) host_.send({Role::store, node.id}, *word);
+    }
   }
 
   void report_losses() {

@@ -16,6 +16,7 @@
 #include "store/retention/event_spans.hpp"
 #include "store/summaries/summary_service.hpp"
 #include "store/write/intake.hpp"
+#include "store/write/waiting_stand_ins.hpp"
 #include "store/write/writers.hpp"
 #include "wire/pressure.hpp"
 
@@ -108,6 +109,10 @@ class Store final : public node::Node {
       case wire::StoreAudit::kind:
         if (from.role == Role::concentrator)
           return intake_.on_audit(now, from, decode<wire::StoreAudit>(message));
+        break;
+      case wire::StandInWaits::kind:
+        if (from.role == Role::concentrator)
+          return stand_ins_.on_message(from, decode<wire::StandInWaits>(message));
         break;
       case archive::NewRound::kind:
         if (Writers::includes(from)) return writers_.on_round(from, decode<archive::NewRound>(message).round);
@@ -460,6 +465,7 @@ class Store final : public node::Node {
   Keeper keeper_;
   Intake intake_;
   Writers writers_;
+  WaitingStandIns stand_ins_{host_};
   Origins origins_;
   LossTeller loss_teller_;
   Coverage coverage_;

@@ -32,3 +32,18 @@ def test_a_shared_streams_and_an_agents_misfits_are_archived_and_called_no_forge
     promise(soon(lambda: count() == 2 * site.rate, 20), f"the archive has {count()}")
     rows = rows_of(site.query("completeness", *span))
     assert {(row["present"], row["forged"]) for row in rows} == {("0", "0")}
+
+
+def test_a_device_with_one_path_loses_no_frame_to_an_outage_of_the_estimators(lab):
+    site = running(lab, paths=1)
+    site.kill(*site.role("estimator"))
+    promise_archived(site, 1, *let_pass(6), patience_s=15)
+
+
+def test_a_concentrator_that_alone_has_lost_the_estimators_lets_go_of_its_device(lab):
+    site = running(lab, paths=1)
+    site.meters[1].clients_max = 1
+    wait_for(lambda: not any(site.says("stations", f"concentrator-{n}") for n in (2, 3)), "one reader")
+    site.cut(["concentrator-1"], site.role("estimator"))
+    promise(soon(lambda: any(site.says("stations", f"concentrator-{n}") for n in (2, 3)), 30),
+            "no stand-in gets the device")

@@ -63,6 +63,7 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
   site_folder_ = site.folder;
   nominal_hz_ = static_cast<int>(site.models.front().model->network.nominal_hz);
   is_upgraded_ = site.allows(site::Release::v0_4);
+  stores_tell_of_stand_ins_ = site.allows(site::Release::v0_5);
   earliest_ = earliest < latest ? std::optional(rate_.time_of(earliest)) : std::nullopt;
   const site::NodeSpec* self = site.find_node(self_);
   const auto versions = site.models.between(earliest - rate_.slots_in(linger), latest + rate_.slots_in(lead));
@@ -235,7 +236,7 @@ bool PlainDevices::may_owe_frames(const Stream& stream) {
          net::steady_clock() - stream.dropped->first < patience;
 }
 
-void PlainDevices::tick(Instant now, bool reaches_estimators, bool cut_off, bool is_spool_behind) {
+void PlainDevices::tick(Instant now, Reach reach, bool is_spool_behind) {
   if (is_stopping_) return;
   ticked_at_ = now;
   release();
@@ -246,7 +247,7 @@ void PlainDevices::tick(Instant now, bool reaches_estimators, bool cut_off, bool
   for (auto& [name, stream] : streams_) {
     if (stream.dropped) continue;
     update_subscription(stream);
-    review_tenure(name, stream, reaches_estimators, cut_off);
+    review_tenure(name, stream, reach);
     if (stream.tenure.yields()) continue;
     const int place = stream.tenure.gives_way() ? stream.rank : stream.place;
     const bool wanted = !stream.hands_over && (place == 0 || is_asked_for(stream));
@@ -262,7 +263,7 @@ void PlainDevices::tick(Instant now, bool reaches_estimators, bool cut_off, bool
     if (now - *stream.wish_changed_at < patience) continue;
     if (!wanted && !std::exchange(stream.was_asked_last, true)) stream.reader->confirm();
     // Its successor couldn't read the device yet either, and would never get the frames that are held here.
-    const bool must_finish = !wanted && reaches_estimators && stream.reader->frames_held() > 0;
+    const bool must_finish = !wanted && reach.estimators && stream.reader->frames_held() > 0;
     if (!wanted && stream.reader->awaits_an_answer() &&
         now - *stream.wish_changed_at <
             patience + (must_finish ? configuration_wait_max : last_answer_patience))
@@ -271,6 +272,29 @@ void PlainDevices::tick(Instant now, bool reaches_estimators, bool cut_off, bool
   }
   memories_.tick(is_spool_behind || !released_.empty());
   arm_watchdog();
+}
+
+std::optional<wire::StandInWaits> PlainDevices::take_word_for_stores(Reach reach) {
+  if (!stores_tell_of_stand_ins_ || net::steady_clock() < next_word_for_stores_) return std::nullopt;
+  next_word_for_stores_ = net::steady_clock() + wire::StandInWaits::interval;
+  wire::StandInWaits waits;
+  for (const auto& [name, stream] : streams_) {
+    if (!stream.may_shut_others_out || !stream.reader) continue;
+    if (!reach.estimators) return waits;
+    if (stream.reader->is_connected()) continue;
+    for (const devices::WantedStation& wanted : stream.stations) waits.stations.push_back(wanted.station);
+  }
+  return waits.stations.empty() ? std::nullopt : std::optional(waits);
+}
+
+void PlainDevices::note_waiting_stand_ins(const wire::StandInWaits& waits) {
+  const auto is_awaited = [&](const devices::WantedStation& wanted) {
+    return std::ranges::binary_search(waits.stations, wanted.station);
+  };
+  for (auto& [name, stream] : streams_) {
+    if (std::ranges::any_of(stream.stations, is_awaited))
+      stream.stand_in_waits_until = net::steady_clock() + 2 * wire::StandInWaits::interval;
+  }
 }
 
 void PlainDevices::on_stop() {
@@ -295,10 +319,11 @@ void PlainDevices::confirm_all() {
   devices::await_last_answers(loop_, [&] { return std::ranges::none_of(streams_, awaits_an_answer); });
 }
 
-void PlainDevices::review_tenure(const std::string& name, Stream& stream, bool reaches_estimators,
-                                 bool cut_off) {
+void PlainDevices::review_tenure(const std::string& name, Stream& stream, Reach reach) {
   const Duration steady = net::steady_clock();
   devices::DeviceReader* reader = stream.c37118_reader();  // A publisher serves any number.
+  const bool may_be_awaited =
+      !reach.stores || !stores_tell_of_stand_ins_ || steady < stream.stand_in_waits_until;
   const Tenure::Step step =
       stream.tenure.review(steady, {.is_read = reader != nullptr,
                                     .is_connected = reader && reader->is_connected(),
@@ -306,8 +331,9 @@ void PlainDevices::review_tenure(const std::string& name, Stream& stream, bool r
                                     .is_first = stream.rank == 0,
                                     .is_only_path = stream.may_shut_others_out,
                                     .is_redirected = stream.address.transport == devices::Transport::udp,
-                                    .reaches_estimators = reaches_estimators,
-                                    .is_cut_off = cut_off});
+                                    .reaches_estimators = reach.estimators,
+                                    .is_cut_off = !reach.any_estimator && !reach.stores,
+                                    .may_be_awaited = may_be_awaited});
   if (step == Tenure::Step::yield || step == Tenure::Step::give_way) {
     log::warn("device {}: {}", name,
               step == Tenure::Step::yield
@@ -316,7 +342,7 @@ void PlainDevices::review_tenure(const std::string& name, Stream& stream, bool r
     stop_reading(name, stream);
     reader = nullptr;
   }
-  if (!reader || reaches_estimators) stream.steps_aside_by.reset();
+  if (!reader || reach.estimators) stream.steps_aside_by.reset();
   if (!reader) return;
   reader->dial_often(stream.may_shut_others_out);
   if (step == Tenure::Step::step_aside) {

@@ -10,6 +10,7 @@
 #include "devices/sttp/sttp_reader.hpp"
 #include "devices/watchdog.hpp"
 #include "node/node.hpp"
+#include "wire/stand_in_waits.hpp"
 
 namespace meridian::concentrator {
 
@@ -36,8 +37,14 @@ class PlainDevices {
   // The present lies between these two, which differ only while the clock is in doubt.
   void set_roster(const site::Site& site, Slot earliest, Slot latest);
   StandInVotes& votes() { return votes_; }
-  // Every 50 ms or so. `cut_off` if it reaches no estimator, and too few stores.
-  void tick(Instant now, bool reaches_estimators, bool cut_off, bool is_spool_behind);
+  struct Reach {
+    bool estimators = false, stores = false;  // Enough of them.
+    bool any_estimator = false;
+  };
+  // Every 50 ms or so.
+  void tick(Instant now, Reach reach, bool is_spool_behind);
+  std::optional<wire::StandInWaits> take_word_for_stores(Reach reach);
+  void note_waiting_stand_ins(const wire::StandInWaits& waits);
   void on_stop();                        // As in Node. It runs the loop for a moment more.
   void finish() { memories_.finish(); }  // After that, when the spool has been written. It blocks.
 
@@ -66,6 +73,7 @@ class PlainDevices {
     int place = 0;  // How far past the first `paths` this concentrator is on their lists: 0 if among them.
     int rank = 0;   // How many come before it on those lists.
     Tenure tenure;
+    Duration stand_in_waits_until{};
     std::optional<Duration> steps_aside_by;  // It waits for a last configuration first.
     // No model has it any more: since when by the steady clock, and the last stamp that one had.
     std::optional<std::pair<Duration, Instant>> dropped;
@@ -115,7 +123,7 @@ class PlainDevices {
   void stop_reading(const std::string& name, Stream& stream);
   static void bind_stations(const std::string& name, Stream& stream);
   void release();
-  void review_tenure(const std::string& name, Stream& stream, bool reaches_estimators, bool cut_off);
+  void review_tenure(const std::string& name, Stream& stream, Reach reach);
   [[nodiscard]] static bool may_owe_frames(const Stream& stream);
   void arm_watchdog();
   void confirm_all();
@@ -129,6 +137,8 @@ class PlainDevices {
   int nominal_hz_ = 60;
   Instant ticked_at_;
   bool is_upgraded_ = false;  // To release 0.4.
+  bool stores_tell_of_stand_ins_ = false;
+  Duration next_word_for_stores_{};
   bool is_stopping_ = false;
   std::optional<Instant> earliest_;  // While the clock is in doubt.
   OnFrame on_frame_;

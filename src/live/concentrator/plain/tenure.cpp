@@ -55,9 +55,10 @@ void Tenure::count_losses(Duration now, const View& view) {
 }
 
 // Stores that are away are no reason. The estimators ask for no stand-in while they get the frames, and the
-// spool keeps those, so hanging up could only lose some.
+// spool keeps those, so hanging up could only lose some. Nor are estimators that no stand-in reaches either.
 bool Tenure::must_step_aside(Duration now, const View& view) {
-  if (view.reaches_estimators || !view.is_only_path || now - connected_at_ > return_time_max)
+  if (view.reaches_estimators || !view.is_only_path ||
+      now - connected_at_ > return_time_max)
     useless_since_.reset();
   if (!view.is_connected) return false;
   connected_at_ = now;
@@ -65,7 +66,7 @@ bool Tenure::must_step_aside(Duration now, const View& view) {
     useless_since_ = now;
     patience_ = patience_least;
   }
-  if (now - *useless_since_ < patience_) return false;
+  if (now - *useless_since_ < patience_ || !view.may_be_awaited) return false;
   useless_since_ = now;
   patience_ = std::min(retry_growth * patience_, retry_max);
   return true;

@@ -20,6 +20,7 @@ class Tenure {
     bool is_redirected = false;
     bool reaches_estimators = true;
     bool is_cut_off = false;  // It reaches no estimator, and too few stores.
+    bool may_be_awaited = true;  // Unless the stores would tell of a stand-in that waits, and don't.
   };
 
   enum class Step : std::uint8_t {
