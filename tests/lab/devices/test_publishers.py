@@ -3,9 +3,11 @@
 import time
 from dataclasses import replace
 
-from circuit import chain
+import pytest
+from circuit import chain, iso
+from devices.test_devices import promise_archived
 from harness import wait_for
-from lab import let_pass, next_second, promise, rows_of, soon
+from lab import edit_rows, let_pass, next_second, promise, rows_of, soon
 from sttp_source import Source, element, guid
 
 
@@ -15,8 +17,8 @@ def publisher(lab, **options):
     return source
 
 
-def reading(lab, source, **more):
-    site = lab.wired(addresses={station: source.address(station) for station in (1, 2)}, **more)
+def reading(lab, source, *options, **more):
+    site = lab.wired(None, *options, addresses={one: source.address(one) for one in (1, 2)}, **more)
     site.start(*site.nodes)
     site.wait_ready()
     return site
@@ -36,6 +38,23 @@ def test_a_drain_waits_for_the_successors_first_frame(lab):
     time.sleep(6)
     lost = site.lacking(1, start, archived_second(site, 1)[1])
     promise(lost <= 2, f"{lost} frames are lost")
+
+
+@pytest.mark.parametrize("notice_s", [None, 15])
+def test_a_new_model_loses_no_frame_to_a_slow_publisher(lab, notice_s):
+    """At once, it changes the reader. With notice, it changes the publisher."""
+    source = publisher(lab)
+    site = reading(lab, source, "--concentrators", 6, paths=1)
+    archived_second(site, 1)
+    source = publisher(lab) if notice_s else source
+    source.metadata_s = 10
+    edit = {"address": source.address(1), "concentrators": "concentrator-4 concentrator-5 concentrator-6"}
+    site.stage("moved", lambda model: edit_rows(model / "stations.csv", lambda row: {
+        "1": edit, "2": edit | {"address": source.address(2)}}.get(row["station"], {})))
+    start = next_second()
+    site.run("model activate", "moved", "--at", iso(start + notice_s) if notice_s else "now")
+    time.sleep(17)
+    promise_archived(site, 1, start, archived_second(site, 1)[1])
 
 
 def promise_no_conflicts(site):

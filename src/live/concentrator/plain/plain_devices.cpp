@@ -16,7 +16,7 @@ constexpr Duration hand_over_time = 2s;
 constexpr Duration successor_wait_max = 45s;
 constexpr Duration last_answer_patience = 1s;
 // Stores take a removed station's frames for a little longer than this.
-constexpr Duration sighted_after_removal = 20s;
+constexpr Duration read_after_removal = 20s;
 constexpr std::ptrdiff_t old_bindings_max = 8;
 constexpr Duration device_stamp_age_max = wire::feed_late_max + 1s;
 // Twice as long as the other nodes wait before they give this one up.
@@ -27,6 +27,10 @@ constexpr int released_in_turn_max = 2000;  // So that live frames wait a millis
 
 bool is_over_tcp(const devices::DeviceAddress& address) {
   return address.transport == devices::Transport::tcp || address.transport == devices::Transport::tcp_udp;
+}
+
+Duration lead_for(const devices::DeviceAddress& address) {
+  return address.transport == devices::Transport::sttp ? PlainDevices::publishers_lead : PlainDevices::lead;
 }
 
 // In the site's first model, which is the same on all its machines, for ever.
@@ -66,7 +70,7 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
   stores_tell_of_stand_ins_ = site.allows(site::Release::v0_5);
   earliest_ = earliest < latest ? std::optional(rate_.time_of(earliest)) : std::nullopt;
   const site::NodeSpec* self = site.find_node(self_);
-  const auto versions = site.models.between(earliest - rate_.slots_in(linger), latest + rate_.slots_in(lead));
+  const auto versions = site.models.between(earliest - rate_.slots_in(linger), latest + rate_.slots_in(publishers_lead));
   bad_addresses_.clear();
   cells_.clear();
   for (auto& [name, stream] : streams_) stream.stations.clear();
@@ -75,10 +79,12 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
       if (self == nullptr || station.address.empty() ||
           std::ranges::count(station.concentrators, self->name) == 0)
         continue;
+      std::optional<devices::DeviceAddress> address = address_of(station, *self, true);
+      if (!address || version.from_slot > latest + rate_.slots_in(lead_for(*address))) continue;
       const grid::Station* today = site.models.station_from(station.id, earliest);
       const std::vector<CellId>& cells = (today != nullptr ? *today : station).cells;
       cells_[station.id] = cells.empty() ? std::vector<CellId>{1} : cells;
-      add_to_stream(site, *self, station);
+      add_to_stream(site, *self, station, *std::move(address));
     }
   }
   for (auto& [name, stream] : streams_) {
@@ -94,7 +100,7 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
 // A frame may be held up or held for minutes, so bindings outlast their models.
 void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& self, Slot earliest,
                                 Slot latest) {
-  const auto versions = site.models.between(0, latest + rate_.slots_in(lead));
+  const auto versions = site.models.between(0, latest + rate_.slots_in(publishers_lead));
   std::set<StationId> ours;
   for (const site::ModelVersion& version : versions) {
     for (const grid::Station& station : version.model->stations) {
@@ -124,6 +130,8 @@ void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& se
   }
   for (auto& [name, stream] : streams_) {
     std::vector<Binding>& next = bindings[name];
+    while (next.size() > 1 && next.back().from_slot > latest + rate_.slots_in(lead_for(stream.address)))
+      next.pop_back();
     next.erase(std::ranges::unique(next, {}, &Binding::stations).begin(), next.end());
     next.front().from_slot = 0;
     for (std::size_t index = 0; index + 1 < next.size(); ++index)
@@ -158,9 +166,7 @@ std::optional<devices::DeviceAddress> PlainDevices::address_of(const grid::Stati
 }
 
 void PlainDevices::add_to_stream(const site::Site& site, const site::NodeSpec& self,
-                                 const grid::Station& station) {
-  std::optional<devices::DeviceAddress> address = address_of(station, self, true);
-  if (!address) return;
+                                 const grid::Station& station, devices::DeviceAddress address) {
   int better = 0;
   for (const std::string& concentrator : station.concentrators) {
     const site::NodeSpec* node = site.find_node(concentrator);
@@ -168,16 +174,16 @@ void PlainDevices::add_to_stream(const site::Site& site, const site::NodeSpec& s
     if (node != nullptr && !node->banned && !node->draining) ++better;
   }
   // A device that sends unasked chooses for itself, and listening costs nothing.
-  const bool pushes = address->transport == devices::Transport::push;
+  const bool pushes = address.transport == devices::Transport::push;
   const int place = pushes ? 0 : std::max(better - station.paths + 1, 0);
-  Stream& stream = streams_[devices::name_of_stream(*address)];
+  Stream& stream = streams_[devices::name_of_stream(address)];
   stream.rank = stream.stations.empty() ? better : std::min(stream.rank, better);
   stream.place = stream.stations.empty() ? place : std::min(stream.place, place);
   stream.hands_over = (self.draining || self.banned) && !pushes;
-  stream.may_shut_others_out = station.paths == 1 && is_over_tcp(*address);
+  stream.may_shut_others_out = station.paths == 1 && is_over_tcp(address);
   if (std::ranges::count(stream.stations, station.id, &devices::WantedStation::station) == 0)
-    stream.stations.push_back({station.id, address->pmu_id, address->acronym});
-  stream.address = std::move(*address);
+    stream.stations.push_back({station.id, address.pmu_id, address.acronym});
+  stream.address = std::move(address);
 }
 
 bool PlainDevices::is_asked_for(const Stream& stream) const {
@@ -227,6 +233,10 @@ void PlainDevices::release() {
 // configuration. Its device may be wanted elsewhere, so only one that pushes is awaited for long.
 bool PlainDevices::may_owe_frames(const Stream& stream) {
   if (!stream.reader) return false;
+  // Its stations have gone to other concentrators, which may have had little notice.
+  if (stream.sttp_reader() != nullptr && !stream.bindings.back().stations.empty() &&
+      net::steady_clock() - stream.dropped->first < read_after_removal)
+    return true;
   if (stream.reader->awaits_an_answer() && net::steady_clock() - stream.dropped->first < last_answer_patience)
     return true;
   const bool holds_frames = stream.reader->frames_held() > 0;
@@ -466,7 +476,7 @@ void PlainDevices::save_sighting(Stream& stream) {
   for (auto binding = stream.bindings.begin(); binding != stream.bindings.end(); ++binding) {
     binding->split->rely_on_sightings();
     const auto next = std::next(binding);
-    if (binding->is_past && rate_.time_of(next->from_slot) < ticked_at_ - sighted_after_removal) continue;
+    if (binding->is_past && rate_.time_of(next->from_slot) < ticked_at_ - read_after_removal) continue;
     binding->split->split(stream.sighting->first,
                           [&](const frames::ConfigurationPtr& configuration, ByteView own) {
                             on_frame_(configuration, own, stream.sighting->second);

@@ -33,6 +33,7 @@ class PlainDevices {
   // dialled, until `linger` after or the frames on their way have come. Each frame goes by the model of
   // its own stamp.
   static constexpr Duration lead = 5s;
+  static constexpr Duration publishers_lead = 45s;  // One serves any number, but may take long over each.
   static constexpr Duration linger = 2s;
   // The present lies between these two, which differ only while the clock is in doubt.
   void set_roster(const site::Site& site, Slot earliest, Slot latest);
@@ -110,7 +111,7 @@ class PlainDevices {
   std::optional<devices::DeviceAddress> address_of(const grid::Station& station, const site::NodeSpec& self,
                                                    bool complains);
   void bind_streams(const site::Site& site, const site::NodeSpec& self, Slot earliest, Slot latest);
-  void add_to_stream(const site::Site& site, const site::NodeSpec& self, const grid::Station& station);
+  void add_to_stream(const site::Site& site, const site::NodeSpec& self, const grid::Station& station, devices::DeviceAddress address);
   const Binding& binding_for(Stream& stream, Instant stamp, const devices::Arrival& arrival);
   void on_data(Stream& stream, const c37118::Header& header, ByteView frame, const devices::Arrival& arrival);
   void save_sighting(Stream& stream);
