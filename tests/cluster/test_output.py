@@ -97,7 +97,9 @@ def test_tshark_reads_chosen_buses_and_sees_what_is_invalid(cluster, tmp_path):
                     state["vm"] * kv[bus] * 1e3 / math.sqrt(3), rel=1e-6
                 ), json.dumps(state)
                 assert math.remainder(degrees - state["va"], 360) == pytest.approx(0, abs=0.001)
-                with_frequency += "nan" not in block
+                rest, bound = block.split("BOUND PU")
+                assert ("nan" not in bound) == (state["status"] == "anchored"), block
+                with_frequency += "nan" not in rest
                 compared += 1
     assert compared >= 10 and refused >= 30
     assert with_frequency > 0.8 * compared  # An area whose stations are all late has none.
