@@ -35,6 +35,9 @@ class Subscriber:
             payload = self.stream.read(size)
             if response == FAILED:
                 raise ValueError(payload.decode())
+            if response == INDEX:
+                entries = struct.iter_unpack(">I16sI8sQ", payload[25:-4])
+                self.index = {number: self.tags[signal] for number, signal, *_ in entries}
             if response == wanted:
                 return payload
         raise ConnectionError("the publisher hung up")
@@ -42,8 +45,7 @@ class Subscriber:
     def subscribe(self, expression):
         settings = f"filterExpression={{{expression}}}".encode()
         self.send(SUBSCRIBE, struct.pack(">BI", 2, len(settings)) + settings)
-        entries = struct.iter_unpack(">I16sI8sQ", self.wait_for(INDEX)[25:-4])
-        self.index = {number: self.tags[signal] for number, signal, *_ in entries}
+        self.wait_for(INDEX)
 
     def read(self, packets):
         """Gives {(slot, tag): (value, flags)}."""

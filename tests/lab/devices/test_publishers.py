@@ -8,7 +8,9 @@ from circuit import chain, iso
 from devices.test_devices import promise_archived
 from harness import wait_for
 from lab import edit_rows, let_pass, next_second, promise, rows_of, soon
+from sttp_client import Subscriber
 from sttp_source import Source, element, guid
+from test_sttp import start_stream
 
 
 def publisher(lab, **options):
@@ -116,6 +118,25 @@ def test_an_announced_edit_of_an_sttp_device_is_not_misread_without_a_remark(lab
 
     time.sleep(11)
     promise(not (count := soon(misread, 10)), f"{count} frames give the other line's current")
+
+
+def test_an_edited_sttp_device_is_not_misread_live_and_its_neighbours_go_on(lab):
+    source = publisher(lab)
+    source.become(replace(chain(3), plants={1: 1.03}))
+    site = reading(lab, source)
+    archived_second(site, 2)
+    subscriber = Subscriber(start_stream(site, "--protocol", "sttp", "--stations", "1,2", "--port", 0,
+                                         "--wait-ms", 1000)[1])
+    subscriber.subscribe("FILTER ActiveMeasurements WHERE True")
+    source.metadata_s = 4
+    source.become(replace(source.circuit, meters={1: [2], 2: [3, 1], 3: [2]}))
+    start, true, values = 60 * next_second(), source.signals[2, "PM3"][1], {}
+    while not any(slot > start and tag == "STATION_2-I1:MAG" for slot, tag in values):
+        values |= subscriber.read(1)
+        assert time.time() < start / 60 + 40, "the station doesn't come back"
+    assert not {slot - start: value for (slot, tag), (value, _) in values.items()
+                if tag == "STATION_2-I1:MAG" and value != pytest.approx(true, rel=0.1)}
+    assert any(start < slot < start + 120 for slot, tag in values if tag == "STATION_1:FREQ")
 
 
 def signals_of(site, span):

@@ -101,6 +101,27 @@ FrameBuilder::FrameBuilder(const sttp::Device& device, const WantedStation& want
   meanings_ = std::make_shared<const Meanings>(std::move(meanings));
   progress_.resize(signals_.size());
   expected_.resize(signals_.size());
+  steps_ = StepDetector(configuration_->parsed);
+  last_numbers_.resize(pmu.analogs.size() + pmu.digitals.size(), NAN);
+}
+
+void FrameBuilder::note_metadata(bool is_outdated) {
+  is_metadata_outdated_ = is_outdated;
+  may_be_edited_ &= is_outdated;
+}
+
+// Of the frame that has just been made from it.
+bool FrameBuilder::has_jumped(const Draft& draft) {
+  constexpr float analog_jump_least = 0.1F;  // Of its size.
+  bool jumped = steps_.take(frame_) != Step::none;
+  const auto values = std::span(draft.values).last(last_numbers_.size());
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    if (!values[index] || std::isnan(values[index]->number)) continue;
+    const float last = std::exchange(last_numbers_[index], values[index]->number);
+    const bool is_analog = index < configuration_->pmu().analogs.size();
+    jumped |= std::abs(last_numbers_[index] - last) > (is_analog ? analog_jump_least * std::abs(last) : 0);
+  }
+  return jumped;
 }
 
 void FrameBuilder::expect(std::vector<bool> places) {
@@ -261,8 +282,9 @@ void FrameBuilder::send(Draft& draft, bool archive_only, const OnFrame& on_frame
     if (const auto bits = word_of(word)) put(frame_, *bits);
   }
   c37118::finish_frame(frame_);
+  if (!archive_only && has_jumped(draft)) may_be_edited_ |= is_metadata_outdated_;
   on_frame(configuration_with(words), time, frame_,
-           {.live = !archive_only, .at = draft.begun, .may_be_misread = archive_only});
+           {.live = !archive_only, .at = draft.begun, .may_be_misread = archive_only || may_be_edited_});
 }
 
 }  // namespace meridian::devices

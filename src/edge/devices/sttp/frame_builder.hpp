@@ -3,6 +3,7 @@
 #include <map>
 
 #include "devices/source.hpp"
+#include "devices/step_detector.hpp"
 #include "sttp/metadata.hpp"
 
 namespace meridian::devices {
@@ -32,6 +33,10 @@ class FrameBuilder {
   void expect(std::vector<bool> places);
   // Hands on all that the builder of the device's former metadata has, so that a change loses no value.
   void succeed(FrameBuilder& former, const OnFrame& on_frame);
+
+  // While the publisher has announced a change, and its metadata is still to come. That doesn't say whose
+  // change it is. So this device's frames are only for the archive from the first in which a value jumps.
+  void note_metadata(bool is_outdated);
 
   // `now` is any time that never steps.
   void add(Duration now, std::size_t place, const sttp::Value& value, const OnFrame& on_frame);
@@ -66,6 +71,7 @@ class FrameBuilder {
   void close(Drafts::iterator draft, const OnFrame& on_frame);
   void forget(Drafts::iterator part, const OnFrame& on_frame);
   void send(Draft& draft, bool archive_only, const OnFrame& on_frame);
+  bool has_jumped(const Draft& draft);
   const frames::ConfigurationPtr& configuration_with(std::span<const std::optional<sttp::Value>> words);
 
   frames::ConfigurationPtr configuration_;
@@ -82,6 +88,9 @@ class FrameBuilder {
   sttp::Ticks newest_ = 0;  // Of the one that was begun last.
   std::uint64_t serial_ = 0;
   Bytes frame_;
+  StepDetector steps_;
+  std::vector<float> last_numbers_;  // Of the analog values and digital words.
+  bool is_metadata_outdated_ = false, may_be_edited_ = false;
 };
 
 }  // namespace meridian::devices

@@ -116,7 +116,10 @@ void StationFrames::add_packet(Duration now, const sttp::SignalIndexPtr& index,
   std::vector<Builders::value_type*> touched;
   for (const sttp::Value& value : values) {
     for (const auto& [station, place] : routes_[value.signal]) {
-      if (touched.empty() || touched.back() != station) touched.push_back(station);
+      if (touched.empty() || touched.back() != station) {
+        touched.push_back(station);
+        station->second.note_metadata(is_metadata_outdated_);
+      }
       station->second.add(now, place, value, passing_on(*station));
     }
   }
