@@ -8,7 +8,7 @@
 
 **Fix.** Two short gaps between stamps, after one that fitted the rate, are a sign of a change, and the frames are held. One gap alone may be a clock that is set.
 
-**What is left.** The first early frame has gone on by then, and puts one timestamp in conflict.
+That left the first early frame, which had gone on by then and put one timestamp in conflict. It now waits for the next frame or configuration, so a clock that is set delays one frame by a period.
 
 **Tests.** `FramesThatBeginToComeFasterWaitForTheirConfiguration` in `tests/devices/session_test.cpp`.
 

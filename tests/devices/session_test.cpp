@@ -308,7 +308,7 @@ TEST_F(SessionTest, FramesThatBeginToComeFasterWaitForTheirConfiguration) {
   receive_every(100ms, 5);
   EXPECT_EQ(session->frames_held(), 0U);
   receive_every(20ms, 10);
-  EXPECT_EQ(session->frames_held(), 9U);
+  EXPECT_EQ(session->frames_held(), 10U);
   stream.data_rate = 50;
   receive_configuration();
   receive_every(20ms, 4);

@@ -23,7 +23,9 @@ Sign ChangeSigns::take(const c37118::Header& header, ByteView frame) {
   // or after. So either edge is a reason to ask. One that can't be asked must be waited for, unless it has
   // sent the new configuration already.
   const bool is_announced = can_ask_ ? edges.rise || edges.fall : edges.fall && !edges.is_explained;
-  if (is_announced || step == Step::exchange || has_quickened(header)) return Sign::change;
+  if (is_announced || step == Step::exchange) return Sign::change;
+  if (const Sign of_stamp = take_stamp(header); of_stamp != Sign::none)
+    return step == Step::jump ? Sign::change : of_stamp;
   return step == Step::jump ? Sign::jump : Sign::none;
 }
 
@@ -34,15 +36,27 @@ void ChangeSigns::skip(ByteView frame) {
 
 // Under the old rate, its frames would crowd the site's timestamps and put the good ones in conflict. One
 // short gap may be a clock that is set, and a device that never keeps its stated rate gives no sign at all.
-bool ChangeSigns::has_quickened(const c37118::Header& header) {
-  const Instant stamp = c37118::time_of(header.stamp, time_base_);
-  const double periods = to_seconds(stamp - std::exchange(last_stamp_, stamp)) * frames_per_second_;
-  const double slack = 0.05 + to_seconds(1ms) * frames_per_second_;  // Stamps may be cut to that.
-  if (std::abs(periods - 1) <= slack) short_gaps_ = 0;
-  if (periods <= 0 || periods >= 1 - slack || !short_gaps_ || ++*short_gaps_ < 2) return false;
+Sign ChangeSigns::take_stamp(const c37118::Header& header) {
+  if (std::abs(periods_until(header) - 1) <= slack_periods()) short_gaps_ = 0;
+  const bool is_short = comes_too_soon(header);
+  last_stamp_ = c37118::time_of(header.stamp, time_base_);
+  if (!is_short || !short_gaps_) return Sign::none;
+  if (++*short_gaps_ < 2) return Sign::haste;
   short_gaps_.reset();
-  return true;
+  return Sign::change;
 }
+
+bool ChangeSigns::comes_too_soon(const c37118::Header& header) const {
+  const double periods = periods_until(header);
+  return periods > 0 && periods < 1 - slack_periods();
+}
+
+double ChangeSigns::periods_until(const c37118::Header& header) const {
+  return to_seconds(c37118::time_of(header.stamp, time_base_) - last_stamp_) * frames_per_second_;
+}
+
+// Stamps may be cut to whole milliseconds.
+double ChangeSigns::slack_periods() const { return 0.05 + to_seconds(1ms) * frames_per_second_; }
 
 std::size_t frames_before_the_last_sign(const c37118::Configuration& next, std::span<const KeptFrame> held,
                                         bool jumps_count) {

@@ -11,6 +11,7 @@ namespace meridian::devices {
 enum class Sign : std::uint8_t {
   none,
   jump,  // It may as well be the grid's.
+  haste,  // The frame came too soon. The next shows whether the rate has risen, or the clock was set.
   change,
 };
 
@@ -27,9 +28,13 @@ class ChangeSigns {
   // For a held frame of the adopted size, whose signs a configuration has answered already.
   void skip(ByteView frame);
   [[nodiscard]] bool is_announcing() const { return announcements_.count() > 0; }
+  // After the frame that was taken last.
+  [[nodiscard]] bool comes_too_soon(const c37118::Header& header) const;
 
  private:
-  bool has_quickened(const c37118::Header& header);
+  [[nodiscard]] double periods_until(const c37118::Header& header) const;
+  [[nodiscard]] double slack_periods() const;
+  Sign take_stamp(const c37118::Header& header);
 
   bool can_ask_;
   std::size_t frame_bytes_ = 0;

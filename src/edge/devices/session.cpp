@@ -209,7 +209,8 @@ void Session::on_data(Duration now, const c37118::Header& header, ByteView frame
     take_up(now, std::exchange(early_, {}).value());
   const bool fits = frame.size() == data_frame_bytes_;
   if (!fits || now - conversation_.asked_at() > jump_patience) let_jump_pass(now);
-  if (hold_ == Sign::none) {
+  if (hold_ == Sign::haste && !signs_.comes_too_soon(header)) release(now, held_.take());
+  if (hold_ == Sign::none || hold_ == Sign::haste) {
     const Sign sign = signs_.take(header, frame);
     // To hold every jump, or any until a device next describes itself unasked, would hide real events.
     const bool passes =
