@@ -94,6 +94,25 @@ TEST_F(DiskSpoolTest, DamageToAConfigurationCostsOneFrame) {
   EXPECT_EQ(unreadable().size(), 1U);
 }
 
+TEST_F(DiskSpoolTest, DamageToEveryCopyOfAConfigurationCostsOnlyTheDamagedFrames) {
+  append(3000, 1);
+  append(1100, 2);
+  segment(0)->write_at(0, Bytes(512, 0xA5));
+  reopen();
+  EXPECT_LE(unreadable().size(), 4U);
+}
+
+TEST_F(DiskSpoolTest, FramesWhoseConfigurationIsLostWaitForTheDevice) {
+  append(500, 1);
+  segment(0)->write_at(0, Bytes(512, 0xA5));
+  reopen();
+  EXPECT_EQ(spool->read(100), nullptr);
+  EXPECT_TRUE(spool->is_out_of_reach(100));
+  reopen();
+  append(1, 1);
+  EXPECT_LE(unreadable().size(), 4U);
+}
+
 TEST_F(DiskSpoolTest, ASegmentThatAPowerCutLeftEmptyIsReused) {
   append(1030, 1);
   segment(1)->truncate(3);

@@ -216,6 +216,29 @@ TEST(PlainFrames, DamageToALengthOrAConfigurationCostsOneFrame) {
   }
 }
 
+TEST(PlainFrames, DamageToEveryCopyOfAConfigurationCostsOnlyTheDamagedFrames) {
+  for (const bool is_edited : {false, true}) {
+    PlainSite site(1);
+    site.stop_stores();
+    site.region.world.run_for(100ms);
+    const std::vector<Slot> slots = site.stream(0s, 1s);
+    site.host().shut_down();
+    Disk& disk = site.host().disk();
+    const auto file = disk.open(disk.list().at(0));
+    file->write_at(0, Bytes(file->size() / 2, 0xA5));
+    site.host().start();
+    site.start_stores();
+    site.region.world.run_for(5s);
+    c37118::Configuration stream = sample_stream(1);
+    stream.pmus[0].phasors[0].scale *= is_edited ? 2 : 1;
+    site.configurations[0] = configuration_of(stream);
+    site.stream(0s, 100ms);
+    EXPECT_TRUE(site.drain(is_edited ? 4min : 5s));
+    for (const Slot slot : std::span(slots).last(slots.size() / 2 - 1))
+      ASSERT_TRUE(site.last_offered.contains(slot)) << is_edited;
+  }
+}
+
 TEST(PlainFrames, ThoseThatRelease03LeftWaitingAreSaved) {
   PlainSite site(1);
   const frames::StationConfiguration& configuration = *site.configurations[0];

@@ -122,6 +122,21 @@ std::optional<DiskSpool::Frames> DiskSpool::load_segment(Sequence first) {
   return frames;
 }
 
+// Every copy of one may be damaged, and the segments on either side or the device may have the same. False
+// while the device is still to be heard.
+bool DiskSpool::look_for_configurations(Sequence first, const Frames& frames) {
+  const auto has_all = [&] {
+    return std::ranges::all_of(
+        frames, [this](const auto& frame) { return !frame || configurations_.contains(frame->config); });
+  };
+  if (has_all()) return true;
+  const auto segment = segments_.find(first);
+  if (segment != segments_.begin()) load_segment(std::prev(segment)->first);
+  if (std::next(segment) != segments_.end()) load_segment(std::next(segment)->first);
+  segment->second.out_of_reach = !has_heard_device_ && !has_all();
+  return !segment->second.out_of_reach;
+}
+
 void DiskSpool::begin_segment() {
   if (!open_frames_.empty())
     loaded_.emplace_front(segments_.rbegin()->first, std::exchange(open_frames_, {}));
@@ -162,7 +177,7 @@ const SpooledFrame* DiskSpool::read(Sequence sequence) {
     auto loaded = std::ranges::find(loaded_, first, &decltype(loaded_)::value_type::first);
     if (loaded == loaded_.end()) {
       std::optional<Frames> content = load_segment(first);
-      if (!content) return nullptr;
+      if (!content || !look_for_configurations(first, *content)) return nullptr;
       loaded_.resize(std::min(loaded_.size(), loaded_segments_max - 1));
       loaded = loaded_.emplace(loaded_.begin(), first, std::move(*content));
     }
@@ -245,6 +260,7 @@ void DiskSpool::add_configuration(wire::ConfigTag tag, ByteView frame) {
                                         [&](const auto& old) { return old && old->config == entry.first; });
            });
   });
+  has_heard_device_ = true;
   configurations_[tag].assign(frame.begin(), frame.end());
 }
 

@@ -56,6 +56,7 @@ class DiskSpool final : public station::Spool {
   [[nodiscard]] wire::Sequence empty_span(Segments::const_iterator segment) const;
   void empty_if_released(Segments::iterator segment);
   std::optional<Frames> load_segment(wire::Sequence first);
+  bool look_for_configurations(wire::Sequence first, const Frames& frames);
   void begin_segment();
   void write(const station::SpooledFrame& frame);
 
@@ -67,6 +68,7 @@ class DiskSpool final : public station::Spool {
   std::uint64_t bytes_ = 0;
   wire::Sequence emptied_ = 0;  // The frames that empty segments stand for.
   std::map<wire::ConfigTag, Bytes> configurations_;
+  bool has_heard_device_ = false;
   std::deque<std::pair<wire::Sequence, Frames>> loaded_;  // A few older segments, the latest loaded first.
 
   Frames open_frames_;  // Of the last segment, if this process began it.

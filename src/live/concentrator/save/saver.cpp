@@ -103,6 +103,7 @@ void Saver::save_plain(Instant now, const Judged& frame, Urgency urgency) {
                                 {frame.origin, live ? std::optional(now) : std::nullopt, frame.lead})
                     : std::nullopt;
   if (ticket) {
+    spool_->note_configuration(frame.configuration);
     tickets_[*ticket].copy = &copies_.emplace_back(Copy{ticket,
                                                         host_.steady_time(),
                                                         frame.configuration,

@@ -4,6 +4,7 @@
 
 #include "base/log.hpp"
 #include "concentrator/save/try_on_disk.hpp"
+#include "frames/sighting.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -25,6 +26,10 @@ constexpr std::size_t disk_bytes_max = std::size_t{4} << 30;
 // passes count too, as a page of a long backlog has few turns.
 constexpr Duration refused_for_max = 15min;
 constexpr int refused_passes_max = 100;
+
+constexpr std::size_t known_configurations_max = 8;  // Of each station.
+// By then the other files have been read, and a device that pushes has described itself.
+constexpr Duration configuration_patience = 3min;
 
 std::string prefix_of(int format) { return fmt::format("waiting-{}-", format); }
 
@@ -138,6 +143,7 @@ bool Spool::put_back(Place place) {
 void Spool::close_page() {
   Page& page = *std::exchange(open_, nullptr);
   page.stations = stations_in(page.configurations);
+  for (const auto& [key, configuration] : page.configurations) learn(configuration.parsed);
   page.content->shrink_to_fit();
   spare_memory(page);
 }
@@ -157,7 +163,10 @@ void Spool::offer(const Taker& taker) {
     Page& page = *pass_->page;
     ByteView rest = ByteView(*page.content).subspan(pass_->offset);
     const SpoolRecord record = take_spool_record(rest, page.format, page.configurations);
-    if (page.waits[pass_->index]) {
+    const bool is_readable =
+        !page.lacks_configurations_since ||
+        (record.configuration && frames::place_frame_or_sighting(*record.configuration, record.frame, {}));
+    if (page.waits[pass_->index] && is_readable) {
       const Place place{&page, pass_->index};
       ++page.taken;
       const Answer answer = taker.take(record, place);
@@ -188,6 +197,7 @@ bool Spool::begin_pass(const Taker& taker) {
     } else {
       pass_ = {page};
       if (&*page == open_) close_page();
+      supply_configurations(*page);
       return true;
     }
   }
@@ -243,6 +253,38 @@ void Spool::adopt(Page& page, SpoolFile file) {
   memory_bytes_ += file.content.size();
   page.content = std::move(file.content);
   page.configurations = std::move(file.configurations);
+  for (const auto& [key, configuration] : page.configurations) {
+    if (configuration.parsed) learn(configuration.parsed);
+  }
+}
+
+void Spool::learn(const frames::ConfigurationPtr& configuration) {
+  std::vector<frames::ConfigurationPtr>& known = known_[configuration->station];
+  std::erase_if(known, [&](const auto& other) { return other->tag == configuration->tag; });
+  if (known.size() == known_configurations_max) known.erase(known.begin());
+  known.push_back(configuration);
+}
+
+// For a file in which every copy of one is damaged. If it turns up nowhere, the frames' bytes are saved under
+// a guess.
+void Spool::supply_configurations(Page& page) {
+  const Duration steady = host_.steady_time();
+  for (auto& [key, configuration] : page.configurations) {
+    if (configuration.parsed) continue;
+    if (!page.lacks_configurations_since) {
+      log::warn("the file '{}' is damaged, and frames of station {} wait for their configuration", page.name,
+                key.first);
+      page.lacks_configurations_since = steady;
+      lacks_configurations_ = true;
+    }
+    const std::vector<frames::ConfigurationPtr>& known = known_[key.first];
+    if (const auto same = std::ranges::find(known, key.second, &frames::StationConfiguration::tag);
+        same != known.end()) {
+      configuration.parsed = *same;
+    } else if (!known.empty() && steady - *page.lacks_configurations_since > configuration_patience) {
+      configuration.parsed = frames::with_doubt(*known.back(), frames::Doubt::guess);
+    }
+  }
 }
 
 void Spool::tick() {

@@ -37,6 +37,10 @@ class Spool {
   [[nodiscard]] bool is_over_half_full() const;
   void add(const SpoolRecord& record);
   Place add_taken(const SpoolRecord& record);
+  // For each frame that goes straight to the stores. A damaged file may lack its configuration.
+  void note_configuration(const frames::ConfigurationPtr& configuration) {
+    if (lacks_configurations_) learn(configuration);
+  }
   void settle(Place place);
   // The stores refused it for now. False if it is given up: they have for long, and its room is needed.
   [[nodiscard]] bool put_back(Place place);
@@ -68,6 +72,7 @@ class Spool {
     // Since one of its frames was last settled.
     std::optional<Duration> refused_since;
     int passes = 0;
+    std::optional<Duration> lacks_configurations_since;
 
     [[nodiscard]] bool is_settled() const { return is_counted && waiting + taken == 0; }
     [[nodiscard]] bool is_unwritten() const {
@@ -86,6 +91,8 @@ class Spool {
   void end_pass();
   void load(Page& page);
   void adopt(Page& page, SpoolFile file);
+  void learn(const frames::ConfigurationPtr& configuration);
+  void supply_configurations(Page& page);
   void forget_content(Page& page);
   void spare_memory(Page& page);
   std::vector<Chunk> unwritten_chunks(std::size_t bytes_max);
@@ -98,6 +105,9 @@ class Spool {
   Pages pages_;                                  // In the order of their turns.
   Page* open_ = nullptr;
   std::optional<Pass> pass_;
+  // Each station's last few, from any page or from its device. The latest is last.
+  std::map<StationId, std::vector<frames::ConfigurationPtr>> known_;
+  bool lacks_configurations_ = false;  // Some page has, since the start.
   std::set<std::string> unsynced_;
   std::size_t memory_bytes_ = 0, disk_bytes_ = 0, disk_room_ = SIZE_MAX;
   bool is_writing_ = false, is_syncing_ = false, is_loading_ = false;

@@ -43,22 +43,17 @@ void write_spool_record(Bytes& out, const SpoolRecord& record, SpoolConfiguratio
 
 SpoolFile read_spool_file(ByteView bytes, int format) {
   SpoolFile file;
-  std::vector<std::pair<SpoolConfigurations::key_type, ByteView>> sound;
+  file.content.reserve(bytes.size());
   for (const ByteView record : agent::read_hashed_records(bytes).bodies) {
     try {
       const Body body = decode_body(record, format);
-      if (!body.configuration.empty() && !file.configurations.contains(body.key))
-        file.configurations.emplace(
-            body.key, SpoolConfiguration{frames::parse_configuration(body.key.first, body.configuration)});
-      sound.emplace_back(body.key, record);
+      frames::ConfigurationPtr& known = file.configurations[body.key].parsed;
+      if (!body.configuration.empty() && !known)
+        known = frames::parse_configuration(body.key.first, body.configuration);
+      agent::write_hashed_record(file.content, record);
+      ++file.records;
     } catch (const Malformed&) {  // NOLINT(bugprone-empty-catch): it counts among the bytes lost.
     }
-  }
-  file.content.reserve(bytes.size());
-  for (const auto& [key, record] : sound) {
-    if (!file.configurations.contains(key)) continue;
-    agent::write_hashed_record(file.content, record);
-    ++file.records;
   }
   file.bytes_lost = bytes.size() - file.content.size();
   return file;

@@ -38,7 +38,7 @@ struct SpoolRecord {
 
 // Those of one file. Each is written with its first frame there, and with two more in case of damage.
 struct SpoolConfiguration {
-  frames::ConfigurationPtr parsed;
+  frames::ConfigurationPtr parsed;  // Null if all those are damaged.
   std::size_t frames_written = 0;
 };
 using SpoolConfigurations = std::map<std::pair<StationId, wire::ConfigTag>, SpoolConfiguration>;
