@@ -300,12 +300,30 @@ TEST(PlainFrames, ThoseThatStoresRefuseForLongAreKeptWhileThereIsRoom) {
   EXPECT_EQ(site.count("saved"), 6);
 }
 
-TEST(PlainFrames, ThoseThatNoStoreWillEverTakeAreGivenUpAndCountedOnAFullDisk) {
+TEST(PlainFrames, ThoseThatAreRefusedForLongOnAFullDiskStayWhileMemoryHasRoom) {
   PlainSite site(1);
   set_banned(site, true);
   site.host().disk().full = true;
   site.stream(0s, 100ms);
-  EXPECT_TRUE(site.drain(16min));
+  site.region.world.run_for(16min);
+  set_banned(site, false);
+  EXPECT_TRUE(site.drain());
+  EXPECT_EQ(site.count("saved"), 6);
+}
+
+TEST(PlainFrames, ThoseThatNoStoreWillEverTakeAreGivenUpAndCountedWhenAllRoomIsShort) {
+  PlainSite site(2);
+  set_banned(site, true);
+  site.host().disk().full = true;
+  site.stream(0s, 100ms);
+  site.region.world.run_for(14min + 50s);
+  const Bytes ballast(frames::data_frame_bytes_max);
+  concentrator::Station other(2, rate);
+  for (int count = 0; count < 3200; ++count) {
+    other.top_up(0);
+    site.saver().keep(other, {site.configurations[1], ballast, concentrator::Filing{rate.at_or_before(site.region.world.now()) - count}});
+  }
+  site.region.world.run_for(30s);
   EXPECT_EQ(site.saver().take_losses()[1], 6);
 }
 
