@@ -27,6 +27,7 @@ struct Saved {
 // The file's frames are among the logged ones, or came after them.
 void add_to(devices::Session::Memory& logged, devices::Session::Memory saved) {
   if (logged.held.empty()) return void(logged = std::move(saved));
+  if (logged.configuration.empty()) logged.configuration = std::move(saved.configuration);
   logged.needs_pmu_ids |= saved.needs_pmu_ids;
   std::set<std::string_view> known;
   for (const devices::KeptFrame& kept : logged.held) known.insert(as_text(kept.frame));

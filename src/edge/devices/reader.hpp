@@ -75,6 +75,10 @@ class DeviceReader final : public Source {
   void give_up_held() override { session_.give_up_held(); }
   [[nodiscard]] bool awaits_an_answer() const override { return in_session_ && session_.awaits_an_answer(); }
 
+  // Of its open TCP connection, or -1. A signal's handler may ask.
+  [[nodiscard]] int descriptor() const {
+    return stream_ && stream_->stream().is_open() ? stream_->stream().socket().descriptor() : -1;
+  }
   // Whether no frame is half read, and no sighting untold.
   [[nodiscard]] bool is_at_rest() const;
   // Stops reading for good, unknown to the device. Not from a handler.

@@ -1,9 +1,13 @@
 """Frames that no estimate can use are archived all the same."""
 
+import signal
+import time
+
 from asking import running
 from devices.test_devices import promise_archived
+from devices.test_readers import remarks
 from harness import wait_for
-from lab import let_pass, promise, rows_of, soon
+from lab import let_pass, next_second, promise, rows_of, soon
 
 
 def test_frames_that_fit_no_configuration_are_archived(lab):
@@ -47,3 +51,17 @@ def test_a_concentrator_that_alone_has_lost_the_estimators_lets_go_of_its_device
     site.cut(["concentrator-1"], site.role("estimator"))
     promise(soon(lambda: any(site.says("stations", f"concentrator-{n}") for n in (2, 3)), 30),
             "no stand-in gets the device")
+
+
+def test_a_device_with_one_path_loses_no_frame_that_it_sent_to_a_hung_concentrator(lab):
+    site = running(lab, paths=1)
+    site.meters[1].clients_max = 1
+    wait_for(lambda: not any(site.says("stations", f"concentrator-{n}") for n in (2, 3)), "one reader")
+    start = next_second() + 1
+    time.sleep(0.8)
+    site.pause("concentrator-1")
+    assert site.running["concentrator-1"].wait(20) == -signal.SIGKILL
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "a stand-in")
+    site.start("concentrator-1")
+    promise_archived(site, 1, start, start + 1, patience_s=20)
+    assert soon(lambda: set(remarks(site, 1, (start, start + 1))) == {""}, 10)

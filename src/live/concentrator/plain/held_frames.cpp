@@ -3,6 +3,7 @@
 #include "agent/boot_clock.hpp"
 #include "agent/session_file.hpp"
 #include "base/log.hpp"
+#include "concentrator/plain/unread_frames.hpp"
 #include "concentrator/save/try_on_disk.hpp"
 
 namespace meridian::concentrator {
@@ -21,20 +22,36 @@ HeldFrames::HeldFrames(node::Host& host)
       boot_(agent::read_boot_clock().boot),
       saving_(*host.loop(), wall_clock, "held", 1, Precedence::ordinary) {
   try {
-    for (HeldChunk& chunk : log_.read()) {
-      Stream& stream = streams_[chunk.stream];
-      if (stream.logged.empty()) {
-        stream.logged.push_back({chunk.number});
-        stream.left.configuration = std::move(chunk.memory.configuration);
-      }
-      stream.left.needs_pmu_ids |= chunk.memory.needs_pmu_ids;
-      if (chunk.boot != boot_) agent::date_before_boot(chunk.memory.held);
-      std::ranges::move(chunk.memory.held, std::back_inserter(stream.left.held));
-    }
+    for (HeldChunk& chunk : log_.read()) add_left(std::move(chunk));
   } catch (const DiskError& error) {
     log::warn("the frames that it held can't be looked for: {}", error.what());
   }
   next_number_ = log_.next_number();
+  if (const std::string failure = try_on_disk([this] { log_unread_frames(); }); !failure.empty())
+    log::warn("the frames that it left unread as it hung can't be saved: {}", failure);
+}
+
+void HeldFrames::add_left(HeldChunk chunk) {
+  Stream& stream = streams_[chunk.stream];
+  if (stream.logged.empty()) {
+    stream.logged.push_back({chunk.number});
+    stream.left.configuration = std::move(chunk.memory.configuration);
+  }
+  stream.left.needs_pmu_ids |= chunk.memory.needs_pmu_ids;
+  if (chunk.boot != boot_) agent::date_before_boot(chunk.memory.held);
+  std::ranges::move(chunk.memory.held, std::back_inserter(stream.left.held));
+}
+
+void HeldFrames::log_unread_frames() {
+  const std::optional<Bytes> content = host_.disk().read_whole(unread_file);
+  if (!content) return;
+  std::vector<HeldChunk> chunks = read_unread_frames(*content);
+  for (HeldChunk& chunk : chunks) {
+    chunk.number = next_number_++;
+    add_left(chunk);
+  }
+  log_.append(std::move(chunks), needs());
+  host_.disk().remove(unread_file);
 }
 
 // Those of an earlier reader are needed until all that this one holds has been saved anew.

@@ -39,6 +39,8 @@ class HeldFrames {
     [[nodiscard]] bool holds(const Logged& chunk) const;
   };
 
+  void add_left(HeldChunk chunk);
+  void log_unread_frames();
   void save();
   [[nodiscard]] std::vector<HeldNeed> needs() const;
 

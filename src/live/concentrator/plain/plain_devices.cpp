@@ -1,5 +1,7 @@
 #include "concentrator/plain/plain_devices.hpp"
 
+#include <unistd.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/log.hpp"
@@ -71,6 +73,7 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
   earliest_ = earliest < latest ? std::optional(rate_.time_of(earliest)) : std::nullopt;
   const site::NodeSpec* self = site.find_node(self_);
   const auto versions = site.models.between(earliest - rate_.slots_in(linger), latest + rate_.slots_in(publishers_lead));
+  if (self != nullptr && !unread_) unread_.emplace(site.data_folder(*self), freeze_max + 1s);
   bad_addresses_.clear();
   cells_.clear();
   for (auto& [name, stream] : streams_) stream.stations.clear();
@@ -373,9 +376,21 @@ void PlainDevices::arm_watchdog() {
   });
   if (!needed) return watchdog_.reset();
   if (watchdog_) return;
-  watchdog_.emplace(loop_, freeze_max);
+  watchdog_.emplace(loop_, freeze_max, [this] { leave_unread_frames(); });
   log::info("holds a device's only connection, so it will be killed if it freezes for {} s",
             to_seconds(freeze_max));
+}
+
+// In a signal's handler. The devices are let go first, as the disk may hang too.
+void PlainDevices::leave_unread_frames() {
+  for (const auto& [name, stream] : streams_) {
+    if (const auto* reader = stream.c37118_reader())
+      unread_->add(name, stream.address.stream_id.value_or(0), reader->descriptor());
+  }
+  for (const auto& [name, stream] : streams_) {
+    if (const auto* reader = stream.c37118_reader()) close(reader->descriptor());
+  }
+  unread_->write();
 }
 
 // Every value says which signal it is, so nothing is held, sighted or remembered.

@@ -5,6 +5,7 @@
 #include "concentrator/plain/device_memories.hpp"
 #include "concentrator/plain/stand_in_votes.hpp"
 #include "concentrator/plain/tenure.hpp"
+#include "concentrator/plain/unread_frames.hpp"
 #include "devices/reader.hpp"
 #include "devices/station_split.hpp"
 #include "devices/sttp/sttp_reader.hpp"
@@ -127,6 +128,7 @@ class PlainDevices {
   void review_tenure(const std::string& name, Stream& stream, Reach reach);
   [[nodiscard]] static bool may_owe_frames(const Stream& stream);
   void arm_watchdog();
+  void leave_unread_frames();
   void confirm_all();
   [[nodiscard]] bool awaits_successor(const Stream& stream) const;
   [[nodiscard]] bool is_asked_for(const Stream& stream) const;
@@ -154,6 +156,7 @@ class PlainDevices {
   std::map<StationId, std::string> bad_addresses_;
   std::map<StationId, std::vector<CellId>> cells_;  // Those that use each device.
   StandInVotes votes_;
+  std::optional<UnreadWriter> unread_;
   std::optional<devices::Watchdog> watchdog_;
 };
 
