@@ -28,6 +28,7 @@ struct Hub::Connection {
   net::Endpoint remote{};
   bool shares = false;   // An answer has come in a shared packet since the last probe.
   bool dialling = true;  // Or waiting to.
+  Instant steady_zero = wall_clock() - net::steady_clock();  // As it began.
 
   void begin() { owner.connect(*this); }
   void note_progress() const { owner.sender_->on_dial_queued(concentrator); }
@@ -147,6 +148,13 @@ void NetLinks::tick(Instant now) {
     const auto version = tls_->version();
     if (std::exchange(credential_version_, version) != version)
       sender_->renew_connections(renewal_spread(*hub_.site_));
+    // By both clocks, so that a step of this machine's doesn't cut its stations off.
+    const auto expired = std::ranges::find_if(connections_, [&](const auto& connection) {
+      return connection->seal && connection->stream->is_open() &&
+             net::has_expired(connection->stream->session(),
+                              std::min(now, connection->steady_zero + net::steady_clock()));
+    });
+    if (expired != connections_.end()) on_close((*expired)->concentrator, "its certificate has expired");
   }
   sender_->on_tick(now);
 }

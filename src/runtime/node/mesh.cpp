@@ -504,12 +504,12 @@ void Mesh::tick() {
     close_links_no_longer_admitted();
   for (auto& [id, link] : links_) {
     if (!link.stream->is_open()) continue;
-    if (is_user(link.peer.role)) {
-      // By both clocks, so that neither alone can cut a user off.
-      if (net::has_expired(link.stream->session(), std::min(now(), wall_clock())))
-        link.close("its certificate has expired");
+    // By every clock, so that no step of the machines' clocks can cut the site apart.
+    if (net::has_expired(link.stream->session(), std::min({now(), wall_clock(), link.steady_zero + steady}))) {
+      link.close("its certificate has expired");
       continue;
     }
+    if (is_user(link.peer.role)) continue;
     if (paused) link.last_heard = steady;
     const bool to_node = is_node(link.peer.role);
     if (!to_node && steady - link.last_heard > station_silence_max) link.close("silent for too long");

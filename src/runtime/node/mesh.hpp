@@ -75,6 +75,7 @@ class Mesh {
     std::optional<net::SharingSocket::Remote> datagram_source;
     std::optional<net::DatagramSeal> seal;
     std::unique_ptr<net::Stream> stream;
+    Instant steady_zero = wall_clock() - net::steady_clock();  // As it began.
 
     template <class AnyBytes>
     void send(const AnyBytes& message) {

@@ -7,6 +7,7 @@ import ssl
 import time
 from contextlib import suppress
 
+import pytest
 from asking import running
 from circuit import iso
 from devices.test_publishers import archived_second, publisher
@@ -70,13 +71,39 @@ def test_a_partner_whose_certificate_expires_is_read_no_more(lab):
     promise("expired" in (site.logs / "concentrator-1.log").read_text(), "the log doesn't say why")
 
 
+def make_brief_certificate(lab, site, role, name, seconds):
+    """Writes brief.crt, and returns the files of its key and its authority."""
+    holder, authority = (site.folder / "credentials" / file for file in (f"{name}.pem", "authority.crt"))
+    name = name.removeprefix("station-")
+    shell(f"openssl req -new -key {holder} -subj /OU={role}/CN={name} -days 1 -out brief.crt "
+          f"-CA {authority} -CAkey {authority.with_suffix('.key')}", cwd=lab.folder,
+          env=os.environ | fake_time() | {"FAKETIME": str(seconds - 86400)})
+    return holder, authority
+
+
+@pytest.mark.parametrize("role", ["station", "concentrator"])
+def test_a_stations_or_nodes_links_end_when_its_certificate_expires(lab, role):
+    site = running(lab, by_agent=[1])
+    site.agents[1].kill()
+    site.kill("concentrator-1")
+    holder, _ = make_brief_certificate(lab, site, role, f"{role}-1", 20)
+    holder.write_text((lab.folder / "brief.crt").read_text() + holder.read_text())
+    site.start("concentrator-1")
+    site.spawn("agent", 1, site.meters[1].address)
+
+    def is_heard():
+        if role == "station":
+            return 1 in site.report("concentrator-2")["station_ids"]
+        return not {1, 2} & {*site.report("concentrator-3")["station_ids"]}
+
+    wait_for(is_heard, "its links")
+    promise(soon(lambda: not is_heard(), 35), "they stay open")
+
+
 def test_a_users_link_ends_when_its_certificate_expires(lab):
     site = lab.wired()
     site.start(*site.nodes)
-    viewer, authority = (site.folder / "credentials" / name for name in ("viewer.pem", "authority.crt"))
-    shell(f"openssl req -new -key {viewer} -subj /OU=viewer/CN=viewer -days 1 -out brief.crt "
-          f"-CA {authority} -CAkey {authority.with_suffix('.key')}", cwd=lab.folder,
-          env=os.environ | fake_time() | {"FAKETIME": str(10 - 86400)})
+    viewer, authority = make_brief_certificate(lab, site, "viewer", "viewer", 10)
     tls = ssl.create_default_context(cafile=authority)
     tls.check_hostname = False
     tls.load_cert_chain(lab.folder / "brief.crt", viewer)
