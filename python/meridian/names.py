@@ -2,18 +2,42 @@
 
 from __future__ import annotations
 
+import ctypes
 import socket
 import threading
 import time
 
 FRESH_ANSWER_PATIENCE_S = 0.2
+_CLASS_INTERNET, _TYPE_ADDRESS = 1, 1
+_HOST_NOT_FOUND, _NO_DATA = 1, 4
+
+
+class _DirectQuestion:
+    """The resolver's "no such name" may be an outage, so only the name server's own denial counts."""
+
+    def __init__(self, host: str) -> None:
+        self.is_denied = False
+        self.thread = threading.Thread(target=self._ask, args=(host,), daemon=True)
+        self.thread.start()
+
+    def _ask(self, host: str) -> None:
+        try:
+            c_library = ctypes.CDLL(None)
+            search, place_of_error = c_library["res_search"], c_library["__h_errno_location"]
+        except (AttributeError, TypeError):  # Only Linux has them.
+            return
+        place_of_error.restype = ctypes.POINTER(ctypes.c_int)
+        answer = ctypes.create_string_buffer(512)
+        size = search(host.encode("idna"), _CLASS_INTERNET, _TYPE_ADDRESS, answer, len(answer))
+        self.is_denied = size < 0 and place_of_error()[0] in (_HOST_NOT_FOUND, _NO_DATA)
 
 
 class _Question:
     """The system's resolver blocks and can't be cancelled, so it gets a thread that nobody waits for."""
 
-    def __init__(self, host: str, known: str | None) -> None:
-        self.address = known
+    def __init__(self, host: str, before: _Question | None) -> None:
+        self.address: str | None = before.address if before else None
+        self.direct: _DirectQuestion | None = before.direct if before else None
         self.failure: OSError | None = None
         self.thread = threading.Thread(target=self._ask, args=(host,), daemon=True)
         self.thread.start()
@@ -21,16 +45,21 @@ class _Question:
     def _ask(self, host: str) -> None:
         try:
             self.address = socket.gethostbyname(host)
+            self.direct = None
         except (OSError, UnicodeError) as error:
-            # The known address stays: "no such name" may be all that the resolver tells of an outage.
             self.failure = OSError(f"can't look up {host}: {error}")
+            is_asking = self.direct and self.direct.thread.is_alive()
+            if self.direct and self.direct.is_denied:
+                self.address = None
+            elif self.address and not is_asking:
+                self.direct = _DirectQuestion(host)
 
 
 _latest: dict[str, _Question] = {}
 
 
 class Lookup:
-    """If the look-up is slow or fails, the name's last known address is used."""
+    """If the look-up is slow or fails, the last known address is used, until a name server denies it."""
 
     def __init__(self, host: str) -> None:
         self._host = host
@@ -41,7 +70,7 @@ class Lookup:
         except OSError:
             before = _latest.get(host)
             if before is None or not before.thread.is_alive():
-                _latest[host] = _Question(host, before.address if before else None)
+                _latest[host] = _Question(host, before)
             self._question = _latest[host]
 
     def address(self) -> str | None:

@@ -131,10 +131,13 @@ def test_inside_deleted(hosts, make_site, make_device):  # noqa: F811
     cluster = make_site({1: {"address": device.address.replace("127.0.0.1", "listed.test")}})
     cluster.up()
     wait_for(lambda: cluster.report("concentrator-1")["stations"] == 1, "the device to be read")
+    assert Lookup("listed.test").wait(PATIENCE_S) == "127.0.0.1"
 
     hosts.write_text("127.0.0.1 localhost\n")
     wait_for(lambda: "can't look up" in str(cluster.report("concentrator-1")) or device.hang_up(),
              "the address to be forgotten")
+    with pytest.raises(OSError, match="can't look up"):
+        wait_for(lambda: not Lookup("listed.test").wait(PATIENCE_S), "Python to forget it too")
 
 
 @inside
