@@ -241,6 +241,52 @@ TEST(DeviceClock, ABacklogIsNotBlamedForAMachineThatNeverHeardTheTime) {
   trial.expect_kept_and_not_blamed();
 }
 
+TEST(DeviceClock, ABacklogIsOnlyPresumedRightByAMachineThatNeverHeardTheTime) {
+  Trial trial(true);
+  TestStation& station = trial.station(1);
+  trial.cut_uplink();
+  ++station.boot;
+  station.machines_error = -3600s;
+  trial.run_with_clock(-3600s, 15s);
+  ++station.boot;
+  station.machines_error = 0s;
+  trial.world.mend_all();
+  trial.run_with_clock(0s, 10s);
+  trial.expect_all_acknowledged(1);
+  EXPECT_EQ(trial.judged[TimeQuality::presumed].size(), trial.wrong.size());
+  EXPECT_TRUE(trial.judged[TimeQuality::presumed] == trial.wrong);
+}
+
+TEST(DeviceClock, ResentFramesWithNoTimingAreOnlyPresumedRightUnlessTheyFitTheLiveOnes) {
+  for (const Duration error : {1s, 18s, -3600s}) {
+    SCOPED_TRACE(to_seconds(error));
+    Trial trial(false);
+    trial.cut_uplink();
+    trial.run_with_clock(0s, 15s);
+    trial.run_with_clock(error, 5s);
+    trial.run_with_clock(0s, 20s);
+    trial.world.mend_all();
+    trial.run_with_clock(0s, 20s);
+    trial.expect_all_acknowledged(1);
+    EXPECT_TRUE(trial.judged[TimeQuality::presumed] == trial.wrong);
+  }
+}
+
+TEST(DeviceClock, ALeapSecondDuringAnOutageBlamesNoClock) {
+  using namespace std::chrono;  // NOLINT(google-build-using-namespace)
+  const Instant midnight{sys_days{2027y / July / 1}.time_since_epoch()};
+  const auto quality_at = [](Instant now) {
+    return concentrator::judge_time(
+               {.delay = 60s,
+                .age = {.least = 61s, .most = 61s},
+                .may_span_a_leap_second = concentrator::may_have_a_leap_second(now - 60s, now)},
+               {.is_confirmed = true, .is_sure = true, .is_proven = true, .is_exact = true}, 80ms)
+        .timing.quality;
+  };
+  EXPECT_EQ(quality_at(midnight + 30s), TimeQuality::presumed);
+  EXPECT_EQ(quality_at(midnight + 24h + 30s), TimeQuality::wrong);
+}
+
 TEST(DeviceClock, LostDatagramsDoNotComeLikeAClockThatIsSecondsBehind) {
   for (const bool both_ways : {false, true}) {
     SCOPED_TRACE(both_ways);

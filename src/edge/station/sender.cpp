@@ -56,7 +56,8 @@ Birth corrected(Birth birth, Instant stamp, const ToldTime& told) {
   return birth;
 }
 
-wire::LinkTiming timing_of(const Birth& birth, Instant now, ClockReading clock) {
+// `was_told` the time, in the boot of its birth.
+wire::LinkTiming timing_of(const Birth& birth, bool was_told, Instant now, ClockReading clock) {
   constexpr std::int64_t ms_max = std::numeric_limits<std::uint32_t>::max();
   // After a boot, or on another machine, nothing is known of a frame's age but for a disputed one's.
   const bool same_boot = birth.latest.boot == clock.boot;
@@ -64,7 +65,7 @@ wire::LinkTiming timing_of(const Birth& birth, Instant now, ClockReading clock) 
                        : birth.disputed ? now - *birth.disputed
                                         : 0us;
   const bool bounded = (same_boot || birth.disputed) && age / 1ms < ms_max;
-  const std::uint32_t doubt_ms = !bounded     ? ms_max
+  const std::uint32_t doubt_ms = !bounded     ? (was_told ? ms_max : wire::link_age_unchecked)
                                  : !same_boot ? wire::link_age_by_time_of_day
                                  : birth.doubt_ms == wire::link_age_by_time_of_day ? 0
                                                                                    : birth.doubt_ms;
@@ -366,7 +367,7 @@ class Sender::State final : Paths::Owner {
       const ToldTime* told = told_in(clock.boot);
       const ToldTime* then = birth->latest.boot != clock.boot ? told_in(birth->latest.boot) : nullptr;
       const std::optional<Instant> stamp = then != nullptr ? stamp_of(frame) : std::nullopt;
-      const wire::LinkTiming timing = timing_of(stamp ? corrected(*birth, *stamp, *then) : *birth,
+      const wire::LinkTiming timing = timing_of(stamp ? corrected(*birth, *stamp, *then) : *birth, then != nullptr,
                                                 told != nullptr ? told->time_at(clock.time) : now, clock);
       writer(wire::LinkTimedFrame::kind, wire::LinkTimedFrame{timing, frame});
     } else {

@@ -20,10 +20,8 @@ node::Metric& arrivals(node::Host& host, const char* how) {
 }
 
 // A negative rate is in seconds a frame.
-Duration period_of(frames::FrameShape shape) {
-  return shape.data_rate > 0   ? Duration(1s) / shape.data_rate
-         : shape.data_rate < 0 ? -shape.data_rate * 1s
-                               : 24h;
+double frames_per_second(frames::FrameShape shape) {
+  return shape.data_rate > 0 ? shape.data_rate : 1.0 / (shape.data_rate < 0 ? -shape.data_rate : 86'400);
 }
 
 }  // namespace
@@ -84,11 +82,16 @@ Duration Intake::own_wait(Instant now, Duration steady) const {
 
 TimeVerdict Intake::judge(Instant now, Duration steady, const Arrival& arrival) const {
   const std::optional<StationClock>& stations = arrival.station.clock;
-  return judge_time({.delay = now - stamp_of(arrival.placement),
+  const Instant stamp = stamp_of(arrival.placement);
+  TimeVerdict verdict = judge_time({.delay = now - stamp,
                      .age = arrival.age,
                      .usual_lateness = stations ? stations->usual_lateness(now - steady) : 0us,
-                     .can_be_resent = !arrival.origin.is_plain()},
+                     .can_be_resent = !arrival.origin.is_plain(),
+                     .may_span_a_leap_second = !arrival.live && may_have_a_leap_second(stamp, now)},
                     clock_.at(now, steady), settings_.wait);
+  if (verdict.timing.quality == wire::TimeQuality::presumed && (!is_of_release_0_5_ || arrival.placement.slot < upgraded_from_))
+    verdict.timing.quality = wire::TimeQuality::good;
+  return verdict;
 }
 
 void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr& configuration,
@@ -123,12 +126,15 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   // A station sends nothing until it is greeted, so no frame has waited for longer than its link has lasted.
   if (age.most)
     *age.most += std::min(own_wait(now, steady), link != nullptr ? steady - link->began() : Duration::max());
+  const NumberedRuns::Frame numbered{origin.sequence, stamp, frames_per_second(configuration->shape)};
+  if (!age.most) age.is_unchecked = station.runs.is_stray(numbered);
   const Arrival arrival{station, configuration, frame, proof, *placement, age, origin, live};
   const TimeVerdict verdict = judge(now, steady, arrival);
 
   if (live && link != nullptr) {
-    const Duration period = period_of(configuration->shape);
+    const Duration period = from_seconds(1 / numbered.per_second);
     link->pace.note_live(now - stamp, period);
+    station.runs.note_live(numbered, verdict.timing.quality == wire::TimeQuality::good);
     // It will be resent, and is then no longer taken to be new.
     if (!age.told && link->ages.may_be_held_up(steady, origin.sequence, stamp, period, verdict.seems_behind))
       return;

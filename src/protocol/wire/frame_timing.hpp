@@ -5,7 +5,8 @@
 //
 //   up to 0xBFFF      A delay in milliseconds, with no verdict. That says "good" up to `prompt_delay_max`.
 //   0xC000 to 0xDFFF  Good, with a delay.
-//   0xE000 to 0xFFF9  Late, with a delay.
+//   0xE000 to 0xFFF8  Late, with a delay.
+//   0xFFF9            Presumed, from the upgrade to 0.5. Release 0.4 never wrote it, and reads it as late.
 //   0xFFFA to 0xFFFE  The five codes below.
 //   0xFFFF            A delay of 65.5 s or more, with nothing against the frame.
 //
@@ -24,6 +25,7 @@ enum class TimeQuality : std::uint8_t {
   late,         // Its link is slow or its clock is behind. Nothing tells which, and it counts as usable.
   unconfirmed,  // Its stamp disagrees with a clock that nothing has borne out.
   wrong,        // Its stamp disagrees with a clock that stations have borne out.
+  presumed,     // Nothing speaks for its stamp or against it. It counts as usable.
 };
 
 struct FrameTiming {
@@ -32,7 +34,7 @@ struct FrameTiming {
   bool is_moved = false;       // No archive takes its stamp, so its slot is that of about when it was made.
   bool is_early = false;       // It was read before the time of its stamp.
 
-  [[nodiscard]] constexpr bool is_disputed() const { return quality >= TimeQuality::unconfirmed; }
+  [[nodiscard]] constexpr bool is_disputed() const { return quality == TimeQuality::unconfirmed || quality == TimeQuality::wrong; }
 };
 
 constexpr std::uint16_t delay_of_wrong_clock = 0xFFFE;
@@ -40,6 +42,7 @@ constexpr std::uint16_t delay_of_moved_frame = 0xFFFD;
 constexpr std::uint16_t delay_of_unconfirmed_time = 0xFFFC;
 constexpr std::uint16_t delay_of_unconfirmed_move = 0xFFFB;
 constexpr std::uint16_t code_of_early_stamp = 0xFFFA;  // Its delay reads as `delay_of_wrong_clock`.
+constexpr std::uint16_t code_of_presumed_time = 0xFFF9;  // And this one's as `delay_past_measure`.
 constexpr std::uint16_t delay_past_measure = 0xFFFF;
 
 // A frame is late if it was read this long after the site's wait.
@@ -65,6 +68,7 @@ constexpr std::uint16_t delay_in(int steps) {
 // from its delay, so a good frame's wait must not show there.
 constexpr std::uint16_t code_of(FrameTiming timing, bool is_upgraded) {
   using namespace timing_code;
+  if (timing.quality == TimeQuality::presumed) return code_of_presumed_time;
   if (timing.quality == TimeQuality::unconfirmed && is_upgraded)
     return timing.is_moved ? delay_of_unconfirmed_move : delay_of_unconfirmed_time;
   if (timing.is_disputed() && timing.is_early && !timing.is_moved && is_upgraded) return code_of_early_stamp;
@@ -85,6 +89,7 @@ constexpr std::optional<FrameTiming> verdict_in(std::uint16_t code, bool is_upgr
   if (code >= delay_of_unconfirmed_move)
     return {{TimeQuality::unconfirmed, code, code == delay_of_unconfirmed_move}};
   if (code == code_of_early_stamp) return {{TimeQuality::wrong, delay_of_wrong_clock, false, true}};
+  if (code == code_of_presumed_time) return {{TimeQuality::presumed, delay_past_measure}};
   if (code >= first_late) return {{TimeQuality::late, delay_in(code - first_late)}};
   return {{TimeQuality::good, delay_in(code - first_good)}};
 }
@@ -105,6 +110,7 @@ enum class Standing : std::int8_t {
   far_behind,
   waited_long,
   unconfirmed,
+  presumed,
 };
 
 constexpr Standing standing_of(std::uint16_t code) {
@@ -117,6 +123,7 @@ constexpr Standing standing_of(std::uint16_t code) {
     return timing.delay_ms <= late_max_ms ? Standing::waited : Standing::waited_long;
   }
   if (timing.quality == TimeQuality::wrong) return timing.is_early ? Standing::early : Standing::far_behind;
+  if (timing.quality == TimeQuality::presumed) return Standing::presumed;
   return timing.quality == TimeQuality::late ? Standing::late : Standing::unconfirmed;
 }
 

@@ -65,6 +65,8 @@ struct LinkFrame {
 // In place of a doubt: the frame is from before its machine booted, so its age goes by a time of day that may
 // have been wrong. Concentrators of release 0.3 take it for an ordinary doubt.
 constexpr std::uint32_t link_age_by_time_of_day = 1;
+// Likewise: nothing is known of its age, and no concentrator bore out the clock of the boot that read it.
+constexpr std::uint32_t link_age_unchecked = 0xFFFF'FFFE;
 
 // When a frame was made, on a clock of the station's that never steps.
 struct LinkTiming {

@@ -45,7 +45,8 @@ FrameAge AgeGauge::age_of(Duration steady, const wire::LinkTiming& timing) {
           .told = true,
           .archive_only = timing.archive_only,
           .by_proven_time =
-              timing.doubt_ms == wire::link_age_by_time_of_day ? std::optional(false) : std::nullopt};
+              timing.doubt_ms == wire::link_age_by_time_of_day ? std::optional(false) : std::nullopt,
+ .is_unchecked = timing.doubt_ms == wire::link_age_unchecked};
 }
 
 FrameAge AgeGauge::age_of(Duration steady, const wire::LinkFrame& frame) const {

@@ -22,6 +22,7 @@ struct FrameAge {
   bool archive_only = false;  // It may have been made before its configuration held, or after.
   // Only if the age goes by the time of day at which it was read: whether stations had borne that out.
   std::optional<bool> by_proven_time;
+  bool is_unchecked = false;  // Nothing ties its stamp to a clock that could have shown it wrong.
 };
 
 // Finds the ages of one connection's frames. `steady` is this machine's steady clock.

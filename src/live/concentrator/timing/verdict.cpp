@@ -33,6 +33,14 @@ std::uint16_t in_milliseconds(Duration delay) {
 
 }  // namespace
 
+bool may_have_a_leap_second(Instant from, Instant until) {
+  const auto half_year_of = [](Instant time) {
+    const std::chrono::year_month_day date{std::chrono::sys_days{std::chrono::floor<std::chrono::days>(time.time_since_epoch())}};
+    return std::pair(date.year(), date.month() > std::chrono::June);
+  };
+  return half_year_of(from) < half_year_of(until);
+}
+
 TimeVerdict judge_time(const TimeEvidence& frame, const OwnClock& clock, Duration wait) {
   const FrameAge& age = frame.age;
   Duration delay = frame.delay;
@@ -58,13 +66,18 @@ TimeVerdict judge_time(const TimeEvidence& frame, const OwnClock& clock, Duratio
       lateness = kept;
     }
   }
+  bool is_presumed = age.is_unchecked;
+  if (frame.may_span_a_leap_second && !is_off(frame.usual_lateness) && !is_off(lateness + 1s) && !is_late(lateness + 1s)) {
+    lateness += 1s;
+    is_presumed = true;
+  }
   if (!verdict.seems_far && clock.is_slow) lateness = std::max(lateness, 0us);
   verdict.seems_ahead = lateness < -stamp_lead_max;
   // The estimators keep our clock's time, so they have no use for a frame that is far from it.
   verdict.route = verdict.seems_far ? Route::archive : Route::estimates;
 
   if (!is_off(lateness)) {
-    verdict.timing = {is_late(lateness) ? TimeQuality::late : TimeQuality::good,
+    verdict.timing = {is_late(lateness) ? TimeQuality::late : is_presumed ? TimeQuality::presumed : TimeQuality::good,
                       in_milliseconds(is_late(lateness) ? lateness : delay)};
     return verdict;
   }

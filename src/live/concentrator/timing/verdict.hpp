@@ -26,7 +26,11 @@ struct TimeEvidence {
   FrameAge age;
   Duration usual_lateness{};  // Of its station's live frames. See StationClock.
   bool can_be_resent = false;
+  bool may_span_a_leap_second = false;  // Its age would then be a second longer than its delay.
 };
+
+// They are added at the ends of June and December.
+bool may_have_a_leap_second(Instant from, Instant until);
 
 enum class Route : std::uint8_t {
   estimates,  // And the archive.
