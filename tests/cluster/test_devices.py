@@ -145,12 +145,16 @@ def test_a_device_that_takes_one_client_fails_over(make_site: MakeSite, make_dev
 
 
 def test_a_device_of_one_cell_among_several_fails_over(make_site: MakeSite, make_device: MakeDevice) -> None:
-    devices = {id: make_device(id, [id], rate=10, clients_max=1) for id in (1, 40)}
+    devices = {id: make_device(id, [id], rate=10, clients_max=3) for id in (1, 40)}
     cluster = make_site({id: {"address": device.address, "paths": 1} for id, device in devices.items()},
                         "--cells", 2, "--rate", 10)
     cluster.up()
     cluster.wait_ready()
-    wait_for(lambda: cluster.report("concentrator-1")["stations"] == 2, "the first to read both")
+    # A stand-in that starts before the first would rightly keep a device that takes one client.
+    wait_for(lambda: [cluster.report(f"concentrator-{n}")["stations"] for n in (1, 2, 3)] == [2, 0, 0],
+             "the first alone to read both")
+    for device in devices.values():
+        device.clients_max = 1
     cluster.kill("concentrator-1")
     wait_for(lambda: sum(cluster.report(f"concentrator-{n}")["stations"] for n in (2, 3)) == 2, "a stand-in")
     starts = {id: len(device.delivered) for id, device in devices.items()}
