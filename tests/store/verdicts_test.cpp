@@ -66,6 +66,24 @@ TEST(Verdicts, TheSameOneHoldsInEitherOrderThroughALogASealAndTheLossOfTwoStores
   rig.expect_exactly_the_saved();
 }
 
+TEST(Verdicts, ABannedConcentratorsWordAgainstAFrameLapses) {
+  Rig rig;
+  std::map<Slot, std::uint16_t> expected;
+  for (const auto& [lie, truth] : {std::pair{0, 1}, {0, 3}, {4, 5}}) {
+    for (const bool lies_first : {true, false}) {
+      rig.world.run_for(20ms);
+      const Slot slot = rig.slot_now();
+      if (lies_first) save_with_verdict(rig, 1, slot, verdicts[lie]);
+      save_with_verdict(rig, 0, slot, expected[slot] = verdicts[truth]);
+      if (!lies_first) save_with_verdict(rig, 1, slot, verdicts[lie]);
+    }
+  }
+  const auto site = std::make_shared<site::Site>(*rig.site);
+  std::ranges::find(site->nodes, rig.concentrators[1]->self(), &site::NodeSpec::id)->banned = true;
+  rig.site = site;
+  EXPECT_EQ(read_verdicts(rig), expected);
+}
+
 TEST(Verdicts, APathThatOnlyAsksForItsFramesStillBringsTheOneThatHolds) {
   for (const std::size_t better : {0, 1}) {
     Rig rig;

@@ -113,6 +113,10 @@ enum class Standing : std::int8_t {
   presumed,
 };
 
+constexpr bool disputes(Standing standing) {
+  return standing == Standing::early || standing == Standing::far_behind || standing == Standing::unconfirmed;
+}
+
 constexpr Standing standing_of(std::uint16_t code) {
   constexpr int prompt_max_ms = 330;  // No site's wait lets a frame be read later than this, and be good.
   constexpr int late_max_ms = 10'000;

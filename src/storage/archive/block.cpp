@@ -60,11 +60,17 @@ std::optional<wire::Standing> Block::best_standing(const Item& item) const {
   return std::nullopt;
 }
 
-void Block::keep_best_standings() {
+void Block::keep_best_standings(std::span<const NodeId> distrusted) {
+  const auto is_void = [&](const Entry& entry) {
+    return wire::disputes(entry.standing) && std::ranges::count(distrusted, entry.via) > 0;
+  };
   std::size_t kept = 0;
   for (std::size_t index = 0; index < size(); ++index) {
-    if (kept == 0 || compare_contents((*this)[kept - 1], (*this)[index]) != 0)
+    if (kept == 0 || compare_contents((*this)[kept - 1], (*this)[index]) != 0) {
       entries_[kept++] = entries_[index];
+    } else if (is_void(entries_[kept - 1])) {
+      entries_[kept - 1] = entries_[index];
+    }
   }
   entries_.resize(kept);
 }

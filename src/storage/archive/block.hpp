@@ -126,8 +126,9 @@ class Block {
   bool insert(const Item& item);
   // The number of items that were new.
   std::size_t merge(const Block& other);
-  // For readers: leaves one item for each content.
-  void keep_best_standings();
+  // For readers: leaves one item for each content. Another node's goes before one that the `distrusted` have
+  // delivered with a verdict against it.
+  void keep_best_standings(std::span<const NodeId> distrusted);
   void reserve(std::size_t items, std::size_t bytes);
   [[nodiscard]] Block copy_with_room() const;  // A plain copy has none to spare.
   // These start loading what finding one of the last few items will touch, what adding one of this size will,

@@ -84,9 +84,13 @@ Block FetchedBlock::unite() const {
   return block;
 }
 
-Block FetchedBlock::decode() const {
+Block FetchedBlock::decode(const site::Site* site) const {
+  std::vector<NodeId> banned;
+  for (const site::NodeSpec& node : site != nullptr ? std::span(site->nodes) : std::span<const site::NodeSpec>{}) {
+    if (node.banned) banned.push_back(node.id);
+  }
   Block block = unite();
-  block.keep_best_standings();
+  block.keep_best_standings(banned);
   return block;
 }
 
@@ -486,10 +490,10 @@ void ArchiveReader::set_checkpoint(std::function<void()> checkpoint) {
 }
 
 ArchiveReader::OnFetched ArchiveReader::decoding_for(OnBlocks visit) const {
-  return [visit = std::move(visit), threads = threads()](std::vector<FetchedBlock> fetched) {
+  return [visit = std::move(visit), threads = threads(), site = site()](std::vector<FetchedBlock> fetched) {
     std::vector<Block> blocks(fetched.size());
     for_each_index(blocks.size(), threads, [&](std::size_t index, int /*thread*/) {
-      blocks[index] = std::exchange(fetched[index], {}).decode();
+      blocks[index] = std::exchange(fetched[index], {}).decode(site.get());
     });
     visit(blocks);
   };

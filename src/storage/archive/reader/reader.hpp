@@ -54,7 +54,8 @@ struct FetchedBlock {
   std::vector<Bytes> versions;
 
   [[nodiscard]] Block unite() const;   // Every item, as receipts count them.
-  [[nodiscard]] Block decode() const;  // Each frame once, with the verdict on its time that holds.
+  // Each frame once, with the verdict on its time that holds. That takes the site, for its bans.
+  [[nodiscard]] Block decode(const site::Site* site = nullptr) const;
 };
 
 struct Picks;

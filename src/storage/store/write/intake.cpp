@@ -336,7 +336,8 @@ archive::Holding Intake::admit(Instant now, node::Peer from, std::uint64_t id, s
       if (record.slot >= upgraded_from) item.standing = wire::standing_of(record.delay_ms);
       const archive::Block* block = open_.find(key_of(record));
       const auto held = block != nullptr ? block->best_standing(item) : std::nullopt;
-      if (held && *held <= item.standing) {
+      // A verdict against a frame lapses if its concentrator is banned, so the other path's is kept too.
+      if (held && *held <= item.standing && (!wire::disputes(*held) || block->contains(item))) {
         ++duplicates;
         holding.had[index] = *held == wire::Standing::prompt ? 1 : 0;  // As a query would be answered.
         continue;
