@@ -19,7 +19,7 @@ MeasuredRows::MeasuredRows(net::Loop& loop, const site::SitePtr& site, const std
       aligner_(site, stations, site->settings.rate.per_second / frames_per_second,
                wait > 0ms ? wait : site->settings.wait + hop_allowance),
       follower_(loop, site, [this] { return links_.reached(); }),
-      links_(loop, std::make_shared<net::Tls>(site::user_credential(*site)), stations,
+      links_(loop, std::make_shared<net::Tls>(site::user_credential(*site)), stations, wait,
              [this](std::span<const TapLinks::Tapped> batch) { take_in(batch); }),
       learning_until_(net::steady_clock() + learning_time + wait),
       tending_timer_(loop, [this] { tend(); }),

@@ -56,7 +56,7 @@ void TapLinks::tend(const site::Site& site) {
         old != links_.end() && (old->second.credential != credential || old->second.stations != stations))
       outdated_.insert(links_.extract(old));
     Link& link = links_[id];
-    if (link.stream && net::steady_clock() - link.last_heard > silence_max)
+    if (link.stream && net::steady_clock() - link.last_heard > silence_max + wait_)
       hang_up(link, "it is silent, or of a release that doesn't forward");
     if (link.stream) continue;
     link.stations = stations;

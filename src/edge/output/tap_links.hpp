@@ -22,8 +22,9 @@ class TapLinks {
   // A few dozen at once. A station's state has left the cache by its next frame, and so the misses overlap.
   using OnFrames = std::function<void(std::span<const Tapped>)>;
 
-  TapLinks(net::Loop& loop, net::TlsPtr tls, std::vector<StationId> stations, OnFrames on_frames)
-      : loop_(loop), tls_(std::move(tls)), stations_(std::move(stations)), on_frames_(std::move(on_frames)) {}
+  // Frames are of use for `wait`, so a link may stall for that much longer before it is given up.
+  TapLinks(net::Loop& loop, net::TlsPtr tls, std::vector<StationId> stations, Duration wait, OnFrames on_frames)
+      : loop_(loop), tls_(std::move(tls)), stations_(std::move(stations)), wait_(wait), on_frames_(std::move(on_frames)) {}
 
   // Hands on what has been read, which it otherwise does later in the loop's turn.
   void hand_on();
@@ -50,6 +51,7 @@ class TapLinks {
   net::Loop& loop_;
   net::TlsPtr tls_;
   std::vector<StationId> stations_;
+  Duration wait_;
   OnFrames on_frames_;
   std::vector<Tapped> batch_;  // It points into the links, so it goes on before they change.
   std::vector<Link*> batch_links_;
