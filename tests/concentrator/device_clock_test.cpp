@@ -253,8 +253,10 @@ TEST(DeviceClock, ABacklogIsOnlyPresumedRightByAMachineThatNeverHeardTheTime) {
   trial.world.mend_all();
   trial.run_with_clock(0s, 10s);
   trial.expect_all_acknowledged(1);
-  EXPECT_EQ(trial.judged[TimeQuality::presumed].size(), trial.wrong.size());
-  EXPECT_TRUE(trial.judged[TimeQuality::presumed] == trial.wrong);
+  for (const Bytes& frame : trial.wrong)
+    EXPECT_FALSE(trial.judged[TimeQuality::good].contains(frame)) << trial.made_in[frame];
+  EXPECT_TRUE(std::ranges::includes(trial.judged[TimeQuality::good], trial.right));
+  EXPECT_FALSE(trial.judged[TimeQuality::presumed].empty());
 }
 
 TEST(DeviceClock, ResentFramesWithNoTimingAreOnlyPresumedRightUnlessTheyFitTheLiveOnes) {

@@ -321,7 +321,8 @@ TEST(PlainFrames, ThoseThatNoStoreWillEverTakeAreGivenUpAndCountedWhenAllRoomIsS
   concentrator::Station other(2, rate);
   for (int count = 0; count < 3200; ++count) {
     other.top_up(0);
-    site.saver().keep(other, {site.configurations[1], ballast, concentrator::Filing{rate.at_or_before(site.region.world.now()) - count}});
+    site.saver().keep(other, {site.configurations[1], ballast,
+                              concentrator::Filing{rate.at_or_before(site.region.world.now()) - count}});
   }
   site.region.world.run_for(30s);
   EXPECT_EQ(site.saver().take_losses()[1], 6);

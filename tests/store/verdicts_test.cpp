@@ -14,7 +14,8 @@ constexpr std::array verdicts{wire::code_of_early_stamp,
                               wire::code_of({TimeQuality::good, 3000}, true),
                               wire::delay_of_wrong_clock,
                               wire::delay_past_measure,
-                              wire::delay_of_unconfirmed_time, wire::code_of_presumed_time};
+                              wire::delay_of_unconfirmed_time,
+                              wire::code_of_presumed_time};
 
 void save_with_verdict(Rig& rig, int path, Slot slot, std::uint16_t code) {
   SampleFrame frame = rig.station(1).frame(slot);

@@ -10,7 +10,7 @@ namespace meridian::devices {
 // decides whether an archived frame is good.
 enum class Sign : std::uint8_t {
   none,
-  jump,  // It may as well be the grid's.
+  jump,   // It may as well be the grid's.
   haste,  // The frame came too soon. The next shows whether the rate has risen, or the clock was set.
   change,
 };

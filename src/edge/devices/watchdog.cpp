@@ -22,7 +22,7 @@ void say_last_words(int /*signal*/, siginfo_t* cause, void* /*context*/) {
 
 Watchdog::Watchdog(net::Loop& loop, Duration limit, std::function<void()> last_words)
     : limit_(limit), last_words_(std::move(last_words)), loop_timer_(loop, [this] { postpone(); }) {
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_sigaction = say_last_words;
   action.sa_flags = SA_SIGINFO | SA_RESTART;
   sigaction(SIGRTMIN, &action, nullptr);

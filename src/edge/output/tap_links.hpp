@@ -23,8 +23,13 @@ class TapLinks {
   using OnFrames = std::function<void(std::span<const Tapped>)>;
 
   // Frames are of use for `wait`, so a link may stall for that much longer before it is given up.
-  TapLinks(net::Loop& loop, net::TlsPtr tls, std::vector<StationId> stations, Duration wait, OnFrames on_frames)
-      : loop_(loop), tls_(std::move(tls)), stations_(std::move(stations)), wait_(wait), on_frames_(std::move(on_frames)) {}
+  TapLinks(net::Loop& loop, net::TlsPtr tls, std::vector<StationId> stations, Duration wait,
+           OnFrames on_frames)
+      : loop_(loop),
+        tls_(std::move(tls)),
+        stations_(std::move(stations)),
+        wait_(wait),
+        on_frames_(std::move(on_frames)) {}
 
   // Hands on what has been read, which it otherwise does later in the loop's turn.
   void hand_on();

@@ -367,8 +367,9 @@ class Sender::State final : Paths::Owner {
       const ToldTime* told = told_in(clock.boot);
       const ToldTime* then = birth->latest.boot != clock.boot ? told_in(birth->latest.boot) : nullptr;
       const std::optional<Instant> stamp = then != nullptr ? stamp_of(frame) : std::nullopt;
-      const wire::LinkTiming timing = timing_of(stamp ? corrected(*birth, *stamp, *then) : *birth, then != nullptr,
-                                                told != nullptr ? told->time_at(clock.time) : now, clock);
+      const wire::LinkTiming timing =
+          timing_of(stamp ? corrected(*birth, *stamp, *then) : *birth, then != nullptr,
+                    told != nullptr ? told->time_at(clock.time) : now, clock);
       writer(wire::LinkTimedFrame::kind, wire::LinkTimedFrame{timing, frame});
     } else {
       writer(wire::LinkFrame::kind, frame);

@@ -258,7 +258,8 @@ class Concentrator final : public node::Node {
 
   // Whether a model has come near, taken effect or been left behind since the roster was read.
   [[nodiscard]] bool is_roster_stale(Slot current) const {
-    const std::array<Slot, 4> offsets{rate().slots_in(PlainDevices::publishers_lead), rate().slots_in(PlainDevices::lead), 0,
+    const std::array<Slot, 4> offsets{rate().slots_in(PlainDevices::publishers_lead),
+                                      rate().slots_in(PlainDevices::lead), 0,
                                       -rate().slots_in(PlainDevices::linger)};
     return std::ranges::any_of(offsets, [&](Slot offset) {
       return roster_->models.from(roster_read_at_ + offset).size() !=

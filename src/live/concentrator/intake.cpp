@@ -83,13 +83,15 @@ Duration Intake::own_wait(Instant now, Duration steady) const {
 TimeVerdict Intake::judge(Instant now, Duration steady, const Arrival& arrival) const {
   const std::optional<StationClock>& stations = arrival.station.clock;
   const Instant stamp = stamp_of(arrival.placement);
-  TimeVerdict verdict = judge_time({.delay = now - stamp,
-                     .age = arrival.age,
-                     .usual_lateness = stations ? stations->usual_lateness(now - steady) : 0us,
-                     .can_be_resent = !arrival.origin.is_plain(),
-                     .may_span_a_leap_second = !arrival.live && may_have_a_leap_second(stamp, now)},
-                    clock_.at(now, steady), settings_.wait);
-  if (verdict.timing.quality == wire::TimeQuality::presumed && (!is_of_release_0_5_ || arrival.placement.slot < upgraded_from_))
+  TimeVerdict verdict =
+      judge_time({.delay = now - stamp,
+                  .age = arrival.age,
+                  .usual_lateness = stations ? stations->usual_lateness(now - steady) : 0us,
+                  .can_be_resent = !arrival.origin.is_plain(),
+                  .may_span_a_leap_second = !arrival.live && may_have_a_leap_second(stamp, now)},
+                 clock_.at(now, steady), settings_.wait);
+  if (verdict.timing.quality == wire::TimeQuality::presumed &&
+      (!is_of_release_0_5_ || arrival.placement.slot < upgraded_from_))
     verdict.timing.quality = wire::TimeQuality::good;
   return verdict;
 }

@@ -34,14 +34,16 @@ struct FrameTiming {
   bool is_moved = false;       // No archive takes its stamp, so its slot is that of about when it was made.
   bool is_early = false;       // It was read before the time of its stamp.
 
-  [[nodiscard]] constexpr bool is_disputed() const { return quality == TimeQuality::unconfirmed || quality == TimeQuality::wrong; }
+  [[nodiscard]] constexpr bool is_disputed() const {
+    return quality == TimeQuality::unconfirmed || quality == TimeQuality::wrong;
+  }
 };
 
 constexpr std::uint16_t delay_of_wrong_clock = 0xFFFE;
 constexpr std::uint16_t delay_of_moved_frame = 0xFFFD;
 constexpr std::uint16_t delay_of_unconfirmed_time = 0xFFFC;
 constexpr std::uint16_t delay_of_unconfirmed_move = 0xFFFB;
-constexpr std::uint16_t code_of_early_stamp = 0xFFFA;  // Its delay reads as `delay_of_wrong_clock`.
+constexpr std::uint16_t code_of_early_stamp = 0xFFFA;    // Its delay reads as `delay_of_wrong_clock`.
 constexpr std::uint16_t code_of_presumed_time = 0xFFF9;  // And this one's as `delay_past_measure`.
 constexpr std::uint16_t delay_past_measure = 0xFFFF;
 

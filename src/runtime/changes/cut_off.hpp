@@ -38,8 +38,8 @@ class CutOff {
   void forget(node::Peer user) { readers_.erase(user); }
 
  private:
-  static constexpr Duration link_silence = 1s;  // Before the host drops a link.
-  static constexpr Duration patience = 1s;      // After that, for links to be made again.
+  static constexpr Duration link_silence = 1s;     // Before the host drops a link.
+  static constexpr Duration patience = 1s;         // After that, for links to be made again.
   static constexpr Duration outdated_after = 10s;  // A restart of several machines' nodes takes less.
 
   bool has_come(Instant now, std::optional<Duration> time) {

@@ -505,7 +505,8 @@ void Mesh::tick() {
   for (auto& [id, link] : links_) {
     if (!link.stream->is_open()) continue;
     // By every clock, so that no step of the machines' clocks can cut the site apart.
-    if (net::has_expired(link.stream->session(), std::min({now(), wall_clock(), link.steady_zero + steady}))) {
+    if (net::has_expired(link.stream->session(),
+                         std::min({now(), wall_clock(), link.steady_zero + steady}))) {
       link.close("its certificate has expired");
       continue;
     }

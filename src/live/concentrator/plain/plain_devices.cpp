@@ -72,7 +72,8 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
   stores_tell_of_stand_ins_ = site.allows(site::Release::v0_5);
   earliest_ = earliest < latest ? std::optional(rate_.time_of(earliest)) : std::nullopt;
   const site::NodeSpec* self = site.find_node(self_);
-  const auto versions = site.models.between(earliest - rate_.slots_in(linger), latest + rate_.slots_in(publishers_lead));
+  const auto versions =
+      site.models.between(earliest - rate_.slots_in(linger), latest + rate_.slots_in(publishers_lead));
   if (self != nullptr && !unread_) unread_.emplace(site.data_folder(*self), freeze_max + 1s);
   bad_addresses_.clear();
   cells_.clear();

@@ -112,7 +112,8 @@ class PlainDevices {
   std::optional<devices::DeviceAddress> address_of(const grid::Station& station, const site::NodeSpec& self,
                                                    bool complains);
   void bind_streams(const site::Site& site, const site::NodeSpec& self, Slot earliest, Slot latest);
-  void add_to_stream(const site::Site& site, const site::NodeSpec& self, const grid::Station& station, devices::DeviceAddress address);
+  void add_to_stream(const site::Site& site, const site::NodeSpec& self, const grid::Station& station,
+                     devices::DeviceAddress address);
   const Binding& binding_for(Stream& stream, Instant stamp, const devices::Arrival& arrival);
   void on_data(Stream& stream, const c37118::Header& header, ByteView frame, const devices::Arrival& arrival);
   void save_sighting(Stream& stream);

@@ -57,8 +57,7 @@ void Tenure::count_losses(Duration now, const View& view) {
 // Stores that are away are no reason. The estimators ask for no stand-in while they get the frames, and the
 // spool keeps those, so hanging up could only lose some. Nor are estimators that no stand-in reaches either.
 bool Tenure::must_step_aside(Duration now, const View& view) {
-  if (view.reaches_estimators || !view.is_only_path ||
-      now - connected_at_ > return_time_max)
+  if (view.reaches_estimators || !view.is_only_path || now - connected_at_ > return_time_max)
     useless_since_.reset();
   if (!view.is_connected) return false;
   connected_at_ = now;

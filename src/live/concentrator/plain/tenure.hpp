@@ -19,7 +19,7 @@ class Tenure {
     // The device sends datagrams to whoever asked last, so another reader ends the stream without a word.
     bool is_redirected = false;
     bool reaches_estimators = true;
-    bool is_cut_off = false;  // It reaches no estimator, and too few stores.
+    bool is_cut_off = false;     // It reaches no estimator, and too few stores.
     bool may_be_awaited = true;  // Unless the stores would tell of a stand-in that waits, and don't.
   };
 

@@ -23,7 +23,8 @@ struct UnreadHead {
 static_assert(std::has_unique_object_representations_v<UnreadHead>);
 
 std::uint64_t hash_of_head(const std::uint8_t* head, std::size_t name_bytes) {
-  return XXH3_64bits(head + sizeof UnreadHead::hash, sizeof(UnreadHead) - sizeof UnreadHead::hash + name_bytes);
+  return XXH3_64bits(head + sizeof UnreadHead::hash,
+                     sizeof(UnreadHead) - sizeof UnreadHead::hash + name_bytes);
 }
 
 }  // namespace
@@ -66,7 +67,8 @@ std::vector<HeldChunk> read_unread_frames(ByteView content) {
       content = content.subspan(1);
       continue;
     }
-    HeldChunk& chunk = chunks.emplace_back(HeldChunk{std::string(as_text(rest.first(head.name_bytes))), 0, head.boot});
+    HeldChunk& chunk =
+        chunks.emplace_back(HeldChunk{std::string(as_text(rest.first(head.name_bytes))), 0, head.boot});
     rest = rest.subspan(head.name_bytes);
     const ByteView bytes = rest.first(std::min<std::size_t>(head.bytes, rest.size()));
     content = rest.subspan(bytes.size());

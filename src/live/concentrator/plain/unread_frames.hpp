@@ -26,7 +26,8 @@ class UnreadWriter {
   std::filesystem::path file_;
   Duration age_max_;
   std::uint32_t boot_;
-  std::unique_ptr<Room> room_ = std::make_unique_for_overwrite<Room>();  // It takes no memory until it is used.
+  std::unique_ptr<Room> room_ =
+      std::make_unique_for_overwrite<Room>();  // It takes no memory until it is used.
   std::size_t size_ = 0;
 };
 

@@ -133,7 +133,8 @@ bool Spool::put_back(Place place) {
   const Duration steady = host_.steady_time();
   --page.taken;
   page.refused_since = page.refused_since.value_or(steady);
-  if (has_failed_ && !has_room_to_spare() && steady - *page.refused_since >= refused_for_max && page.passes >= refused_passes_max)
+  if (has_failed_ && !has_room_to_spare() && steady - *page.refused_since >= refused_for_max &&
+      page.passes >= refused_passes_max)
     return false;
   page.waits[place.index] = true;
   ++page.waiting;

@@ -46,7 +46,7 @@ FrameAge AgeGauge::age_of(Duration steady, const wire::LinkTiming& timing) {
           .archive_only = timing.archive_only,
           .by_proven_time =
               timing.doubt_ms == wire::link_age_by_time_of_day ? std::optional(false) : std::nullopt,
- .is_unchecked = timing.doubt_ms == wire::link_age_unchecked};
+          .is_unchecked = timing.doubt_ms == wire::link_age_unchecked};
 }
 
 FrameAge AgeGauge::age_of(Duration steady, const wire::LinkFrame& frame) const {

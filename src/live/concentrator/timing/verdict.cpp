@@ -35,7 +35,8 @@ std::uint16_t in_milliseconds(Duration delay) {
 
 bool may_have_a_leap_second(Instant from, Instant until) {
   const auto half_year_of = [](Instant time) {
-    const std::chrono::year_month_day date{std::chrono::sys_days{std::chrono::floor<std::chrono::days>(time.time_since_epoch())}};
+    const std::chrono::year_month_day date{
+        std::chrono::sys_days{std::chrono::floor<std::chrono::days>(time.time_since_epoch())}};
     return std::pair(date.year(), date.month() > std::chrono::June);
   };
   return half_year_of(from) < half_year_of(until);
@@ -67,7 +68,8 @@ TimeVerdict judge_time(const TimeEvidence& frame, const OwnClock& clock, Duratio
     }
   }
   bool is_presumed = age.is_unchecked;
-  if (frame.may_span_a_leap_second && !is_off(frame.usual_lateness) && !is_off(lateness + 1s) && !is_late(lateness + 1s)) {
+  if (frame.may_span_a_leap_second && !is_off(frame.usual_lateness) && !is_off(lateness + 1s) &&
+      !is_late(lateness + 1s)) {
     lateness += 1s;
     is_presumed = true;
   }
@@ -77,7 +79,9 @@ TimeVerdict judge_time(const TimeEvidence& frame, const OwnClock& clock, Duratio
   verdict.route = verdict.seems_far ? Route::archive : Route::estimates;
 
   if (!is_off(lateness)) {
-    verdict.timing = {is_late(lateness) ? TimeQuality::late : is_presumed ? TimeQuality::presumed : TimeQuality::good,
+    verdict.timing = {is_late(lateness) ? TimeQuality::late
+                      : is_presumed     ? TimeQuality::presumed
+                                        : TimeQuality::good,
                       in_milliseconds(is_late(lateness) ? lateness : delay)};
     return verdict;
   }

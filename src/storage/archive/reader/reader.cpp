@@ -86,7 +86,8 @@ Block FetchedBlock::unite() const {
 
 Block FetchedBlock::decode(const site::Site* site) const {
   std::vector<NodeId> banned;
-  for (const site::NodeSpec& node : site != nullptr ? std::span(site->nodes) : std::span<const site::NodeSpec>{}) {
+  for (const site::NodeSpec& node :
+       site != nullptr ? std::span(site->nodes) : std::span<const site::NodeSpec>{}) {
     if (node.banned) banned.push_back(node.id);
   }
   Block block = unite();

@@ -53,7 +53,7 @@ struct FetchedBlock {
   BlockKey key;
   std::vector<Bytes> versions;
 
-  [[nodiscard]] Block unite() const;   // Every item, as receipts count them.
+  [[nodiscard]] Block unite() const;  // Every item, as receipts count them.
   // Each frame once, with the verdict on its time that holds. That takes the site, for its bans.
   [[nodiscard]] Block decode(const site::Site* site = nullptr) const;
 };

@@ -111,7 +111,8 @@ TimeRemark StoredTiming::of(const Block& block, std::size_t index) const {
 
 std::string_view TimeRemark::text() const {
   if (quality == wire::TimeQuality::late && is_guessed) return "steadily late";
-  constexpr std::array<std::string_view, 5> texts{"", "late", "time unconfirmed", "stamp far from now", "time presumed"};
+  constexpr std::array<std::string_view, 5> texts{"", "late", "time unconfirmed", "stamp far from now",
+                                                  "time presumed"};
   return texts.at(static_cast<std::size_t>(quality));
 }
 

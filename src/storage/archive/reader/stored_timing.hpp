@@ -9,7 +9,9 @@ struct TimeRemark : wire::FrameTiming {
   bool is_guessed = false;  // From a run of delays, as the frame was stored with no verdict.
 
   // Formats with no room for words have one mark for all that is usable, but may be of another time.
-  [[nodiscard]] bool is_late() const { return quality == wire::TimeQuality::late || quality == wire::TimeQuality::presumed; }
+  [[nodiscard]] bool is_late() const {
+    return quality == wire::TimeQuality::late || quality == wire::TimeQuality::presumed;
+  }
   [[nodiscard]] std::string_view text() const;  // Empty for a good frame.
 };
 
