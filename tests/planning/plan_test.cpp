@@ -154,10 +154,10 @@ TEST(Report, ItsTablesMakeThePlannedModel) {
 
 TEST(PublicCases, NeedTheKnownFewestStations) {
   SKIP_WITHOUT_OUTSIDE_DATA();
-  for (const auto& [name, without, with, most] : {std::tuple("case14.m", 4U, 3U, 4U),
+  for (const auto& [name, without, with, lit] : {std::tuple("case14.m", 4U, 3U, 3U),
                                                   {"case_ieee30.m", 10, 7, 10},
                                                   {"case57.m", 17, 11, 15},
-                                                  {"case118.m", 32, 28, 33},
+                                                  {"case118.m", 32, 28, 32},
                                                   {"case300.m", 87, 68, 87}}) {
     const grid::Model bare{.network = grid::read_case(testing::outside_data() / "grids" / name)};
     EXPECT_EQ(make_plan(bare, {.station_per_bus = true, .zero_injections = false}).model->stations.size(),
@@ -166,7 +166,7 @@ TEST(PublicCases, NeedTheKnownFewestStations) {
     const Plan plan = make_plan(bare, {.station_per_bus = true});
     EXPECT_EQ(plan.placement.by_pattern, with);
     EXPECT_EQ(plan.placement.least_by_pattern, with);
-    EXPECT_LE(plan.model->stations.size(), most);
+    EXPECT_EQ(plan.model->stations.size(), lit);
     EXPECT_TRUE(plan.dark.empty());
   }
 }

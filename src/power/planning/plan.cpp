@@ -93,9 +93,26 @@ Model add_stations(const Model& existing, Plan& plan) {
 
   Model candidates = existing;
   append_stations(candidates, grid::equip_stations(network, places), first_indices(places.size()));
-  plan.placement =
-      fewest_stations(candidates, first_indices(existing.stations.size()), targets, plan.options.time_limit);
-  plan.dark = light_dark_buses(existing, candidates, plan.placement.added);
+  const auto fewest_of = [&](const Model& model) {
+    return fewest_stations(model, first_indices(existing.stations.size()), targets, plan.options.time_limit);
+  };
+  plan.placement = fewest_of(candidates);
+  std::vector<StationIndex>& added = plan.placement.added;
+  const std::size_t unlit_count = added.size();
+  plan.dark = light_dark_buses(existing, candidates, added);
+  if (added.size() > unlit_count) {
+    // Lighting what zero injections leave dark can take more stations than those saved.
+    Model measured = candidates;
+    for (grid::Bus& bus : measured.network.buses) bus.zero_injection = false;
+    std::vector<StationIndex> direct = fewest_of(measured).added;
+    if (direct.size() < added.size()) {
+      std::vector<BusIndex> dark = light_dark_buses(existing, candidates, direct);
+      if (direct.size() < added.size() && dark.size() <= plan.dark.size()) {
+        added = std::move(direct);
+        plan.dark = std::move(dark);
+      }
+    }
+  }
   Model fleet = existing;
   append_stations(fleet, candidates, plan.placement.added);
   for (const StationIndex former : sort_stations(fleet))

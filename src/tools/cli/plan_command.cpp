@@ -118,7 +118,7 @@ const Command command(
       app.add_flag("--afresh", options->plan.sign_afresh, "Disregard which stations are signed today");
       app.add_flag("--loose-bounds", options->plan.shrink_loose_bounds,
                    "Sign to shrink the loose bounds, not to anchor the backbone");
-      app.add_option("--seconds", options->seconds, "Limit for each of the three searches")
+      app.add_option("--seconds", options->seconds, "Limit for each search")
           ->check(CLI::Range(0.1, 1e6))
           ->capture_default_str();
       app.add_option("--out", options->out, "A folder for the picture and the tables");
