@@ -152,6 +152,7 @@ class Estimate(Record):
     switching_code: bytes = b""  # The state that it was solved with: see docs/reference/estimate-format.md.
     sections: Sequence[Section] = ()
     moved_ends: Sequence[MovedEnd] = ()
+    overdue: bool = False  # A first record that was handed over after its deadline.
 
     @property
     def switching(self) -> str | None:

@@ -9,7 +9,7 @@ import ssl
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -200,6 +200,8 @@ class Subscription:
         if time.monotonic() - self._steered > STEERING_PAUSE_MAX_S or self._raced_until is not None:
             self._steer(time.monotonic() - self._started)
         self._returned = time.monotonic()
+        if isinstance(record, Estimate) and self._latest_s() > record.time.timestamp() + self._site.deadline_s:
+            return replace(record, overdue=True)
         return record
 
     def close(self) -> None:
@@ -230,6 +232,11 @@ class Subscription:
         own = time.time() - steady
         median = sorted([own, *offsets])[len(offsets) // 2]
         return steady + min(max(own, median), median + TRAVEL_MAX_S)
+
+    def _latest_s(self) -> float:
+        """Of two clocks the later: a gateway's seems behind to a subscriber that reads it late."""
+        clocks = sum(one.clock_offset_s is not None for one in self._sources)
+        return max(time.time(), self._now_s()) if clocks < 2 else self._now_s()
 
     def _linked(self) -> list[Source]:
         return [source for source in self._sources if source.link]
@@ -308,6 +315,11 @@ class Subscription:
             case Kind.TIME:
                 self._sample_clock(source, *read.take("<q"))
                 self._settle_protocol(source, 1)
+            case Kind.TIME_UNPROVEN:
+                # Skips of the future can't be taken back, while a feed that begins too early only jumps ahead.
+                if read.take("<q")[0] / 1e6 >= time.time() + FUTURE_MAX_S:
+                    source.clock_offset_s = None
+                    raise ConnectionError("its clock is ahead of this machine's, and no station has borne it out")
             case Kind.OFFER:
                 self._settle_protocol(source, 2)
             case Kind.PLAN:

@@ -66,6 +66,23 @@ TEST_F(ModelConfirmation, SoDoThoseWhoseNewModelIsNotReadyInTime) {
   EXPECT_EQ(count_from(first).older_and_silent, 0);
 }
 
+TEST_F(ModelConfirmation, OneThatSleptThroughAChangeLeavesItsTurnsUntilItHasTheModel) {
+  SimulatedHost& sleeper = *cluster.with(Role::estimator).at(0);
+  for (const Role role : {Role::store, Role::gateway}) {
+    for (const SimulatedHost* other : cluster.with(role)) cluster.world.cut(*other, sleeper);
+  }
+  sleeper.freeze();
+  const Slot first = slot_in(site::notice_least);
+  cluster.change_site(store(0), site::SetTap{first, {1, 2}, 1.0001});
+  cluster.world.run_for(site::notice_least + 200ms);
+  sleeper.thaw();
+  cluster.world.run_for(2s);
+  cluster.world.mend_all();
+  cluster.world.run_for(6s);
+  EXPECT_GT(count_from(first).all, 0);
+  EXPECT_EQ(count_from(first).older + count_from(first).unconfirmed, 0);
+}
+
 TEST_F(ModelConfirmation, NoEstimateSaysSoThroughChangesRestartsAndTwoLostMachines) {
   const auto change_and_wait = [&](double tap) {
     EXPECT_EQ(cluster.commit(store(4), site::SetTap{slot_in(site::notice_least), {1, 2}, tap}),

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <bit>
 #include <regex>
 
 #include "base/log.hpp"
@@ -85,6 +86,43 @@ TEST_F(FollowingScada, NoEstimateIsInDoubtOrGoesBackThroughTwoLostMachines) {
   store(2).kill();
   store(2).start();
   EXPECT_TRUE(fits(watch(), "[nN]*N")) << "a third store restarts, perhaps on an old disk";
+}
+
+TEST(FollowingScadaAt60, ATimestampThatIsTakenOverHasNoLaterReportsThanTheNext) {
+  log::configure("test", log::Level::silent);
+  Cluster cluster{1, {.frames_per_second = 60, .stations = 8, .substations = true}};
+  ASSERT_TRUE(cluster.await_ready(10s));
+  const Slot first = cluster.present();
+  const grid::Network& network = cluster.site->model_at(0)->network;
+  unsigned count = 0;  // In a Gray code no state comes twice.
+  const auto report_for = [&](Duration span) {
+    for (const Instant end = cluster.world.now() + span; cluster.world.now() < end; cluster.world.run_for(50ms)) {
+      const int bit = std::countr_zero(++count);
+      const auto is_open = static_cast<float>((count ^ count >> 1) >> bit & 1);
+      const auto entries =
+          logbook::entries_of({{point_at(network, switching::Kind::branch, bit).id, cluster.world.now(), 1 - is_open}});
+      for (const std::size_t holder : {2, 3, 4})
+        cluster.ask(*cluster.with(Role::store).at(holder), encode(logbook::Put{1, entries.front(), logbook::Volume::switching}));
+    }
+  };
+  const auto replicas = cluster.with(Role::estimator);
+  for (std::size_t round = 0; round < 10; ++round) {
+    for (const std::size_t one : {round, round + 2}) replicas.at(one % 5)->freeze();
+    report_for(400ms);
+    for (const std::size_t one : {round, round + 2}) replicas.at(one % 5)->thaw();
+    report_for(200ms);
+    cluster.world.run_for(3s);
+  }
+  const Slot until = cluster.present();
+  cluster.world.run_for(4s);
+  std::vector<Bytes> states;
+  cluster.reader().read_estimates({first, until}, [&](Slot slot, std::uint32_t version, ByteView bytes) {
+    const Bytes code = wire::decode_without_buses(bytes).switched.code;
+    if (version > 1 || (!states.empty() && states.back() == code)) return;
+    EXPECT_EQ(std::ranges::count(states, code), 0) << "a state came back after " << slot - first << " slots";
+    states.push_back(code);
+  });
+  EXPECT_GT(states.size(), 30U);
 }
 
 TEST_F(FollowingScada, ReportsThatAllStoresLostHoldNoLaterOneBack) {

@@ -243,6 +243,19 @@ Slot Fence::disk_known_from() const {
   return stored_horizon_ + rate_.slots_in(horizon_lead) < heard_horizon_ ? first_floor_ : 0;
 }
 
+// A replica that has settled just before this one has put its floor in the place of every earlier horizon.
+// The site's past then shows only in a second start, or in an older floor.
+Slot Fence::life_known_from() const {
+  bool has_past = heard_horizon_ > 0;
+  for (Seat seat = 0; seat < replica_count && roll_call_; ++seat) {
+    const Life& life = roll_call_->second.lives[seat];
+    const Slot floor = peers_.health(seat).floor;
+    has_past |= (life.horizon > 0 && life.boot >> boot_random_bits > 1) ||
+                (floor > 0 && floor < first_floor_ - rate_.slots_in(horizon_lead));
+  }
+  return has_past ? first_floor_ : 0;
+}
+
 std::optional<Slot> Fence::horizon_on_the_stores() const {
   if (!has_read_the_stores()) return std::nullopt;
   return stalled_lives_.lives[peers_.self()].horizon;

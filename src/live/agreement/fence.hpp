@@ -59,6 +59,8 @@ class Fence {
   [[nodiscard]] Slot unwitnessed_below() const { return unwitnessed_below_; }
   // Once it knows its past: 0 if its disk is that of its previous life's end, and otherwise its first floor.
   [[nodiscard]] Slot disk_known_from() const;
+  // The same, for a disk that is known to be empty: 0 only if the site is new.
+  [[nodiscard]] Slot life_known_from() const;
   // Until enough stores have answered: from there to the floor that this life began with. Otherwise empty.
   [[nodiscard]] std::pair<Slot, Slot> perhaps_voted_on() const;
   // The highest that the stores synced for an earlier life, once enough of them have answered.

@@ -16,13 +16,15 @@ constexpr Slot waiting_least = 256;
 
 }  // namespace
 
-Merger::Merger(SlotRate rate, Duration deadline, const wire::Filter& filter, Handlers handlers)
+Merger::Merger(SlotRate rate, Duration deadline, const wire::Filter& filter, Handlers handlers,
+               std::function<Instant()> clock)
     : rate_(rate),
       deadline_(deadline),
       every_(std::max<Slot>(filter.every, 1)),
       waiting_max_(std::max(waiting_least, rate.slots_in(deadline + backlog_span))),
       corrections_(filter.corrections && handlers.on_correction),
-      handlers_(std::move(handlers)) {}
+      handlers_(std::move(handlers)),
+      clock_(std::move(clock)) {}
 
 void Merger::start_at(Slot slot) {
   if (next_slot_) coming_cells_.clear();
@@ -257,6 +259,7 @@ void Merger::release_first(const std::vector<CellId>& cells, std::vector<CellOut
   last_estimate_ = slot;
   Estimate estimate = joiner_.join(std::move(parts), std::move(skipped));
   estimate.mark = wire::Mark::first;
+  estimate.overdue = clock_() > rate_.time_of(slot) + deadline_;
   if (handlers_.on_estimate) handlers_.on_estimate(estimate);
 }
 

@@ -12,7 +12,8 @@ namespace meridian::client {
 // order, and corrections without repeats.
 class Merger {
  public:
-  Merger(SlotRate rate, Duration deadline, const wire::Filter& filter, Handlers handlers);
+  Merger(SlotRate rate, Duration deadline, const wire::Filter& filter, Handlers handlers,
+         std::function<Instant()> clock = wall_clock);
 
   // The slot whose first record is due; nothing until a gateway has sent one, or start_at() is called.
   [[nodiscard]] std::optional<Slot> next_slot() const { return next_slot_; }
@@ -71,6 +72,7 @@ class Merger {
   std::size_t waiting_max_;  // For each cell.
   bool corrections_;
   Handlers handlers_;
+  std::function<Instant()> clock_;  // Read for each estimate, as a handler may take long.
   Joiner joiner_;
   std::vector<CellId> cells_{1};
   std::map<Digest, std::vector<CellId>> cells_by_model_;

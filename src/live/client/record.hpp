@@ -39,6 +39,7 @@ struct Estimate : wire::Delivery {
   std::vector<CellOutcome> cells;
   SharedBytes record;      // For a relay: one whole cell's bytes, and nothing but the summary is decoded.
   Digest planned_model{};  // How the feed's plans name its model.
+  bool overdue = false;    // A first record that is handed over after its deadline.
 
   [[nodiscard]] CellId first_cell() const { return cells.empty() ? CellId{1} : cells.front().cell; }
 

@@ -65,7 +65,8 @@ class Subscription::Links {
         on_refusal_(handlers.on_refusal),
         on_local_restart_(handlers.on_local_restart),
         roster_(site_, options_.first_gateway),
-        merger_(site_->settings.rate, site_->settings.deadline, options_.filter, std::move(handlers)),
+        merger_(site_->settings.rate, site_->settings.deadline, options_.filter, std::move(handlers),
+                [this] { return clock_.latest(own_clock(), net::steady_clock()); }),
         timer_(loop, [this] { on_timer(); }) {
     if (!options_.cells.empty()) merger_.await_cells({}, options_.cells);  // Until a plan has come.
     // Only a gateway can say which cells have a list of buses.
@@ -202,6 +203,8 @@ class Subscription::Links {
         link.welcomed = true;
         link.on_trial_since = link.last_heard;
         return;
+      case wire::TimeUnproven::kind:
+        return on_unproven_time(link, decode<wire::TimeUnproven>(message).now);
       case wire::Offer::kind:
         return settle_protocol(link, 2);
       case wire::GatewayTime::kind:
@@ -235,6 +238,14 @@ class Subscription::Links {
       default:
         return;  // A later release may say more.
     }
+  }
+
+  // Skips of the future can't be taken back, while a feed that begins too early only jumps ahead.
+  void on_unproven_time(Link& link, Instant its_time) {
+    if (link.channel->is_local() || its_time < own_clock() + future_max) return;
+    clock_.forget(link.gateway.name);
+    give_up(link);
+    advance();
   }
 
   void on_elsewhere(Link& link, const std::vector<CellId>& cells) {

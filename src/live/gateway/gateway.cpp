@@ -302,6 +302,7 @@ class Gateway final : public node::Node {
     if (!is_open()) {
       if (abs(now - rate().time_of(decision.slot)) > holdings_.site->settings.deadline)
         return cells_.at(cell).early.push_back(decision);
+      has_had_decision_ = true;
       open(now, decision.slot);
     }
     Sequencer& sequence = holdings_.sequences.at(cell);
@@ -337,6 +338,7 @@ class Gateway final : public node::Node {
 
   void welcome(Instant now, Outlet& outlet) const {
     outlet.send(make_welcome(holdings_.site->settings, now));
+    if (!has_had_decision_ && !host_.time_is_proven()) outlet.send(wire::TimeUnproven{now});
     for (const SharedBytes& list : gateway_lists()) outlet.send(list);
     outlet.send(wire::Offer{});
   }
@@ -484,6 +486,7 @@ class Gateway final : public node::Node {
       if (!cell.source.is_taken_in() || !is_due(id, slot)) continue;
       (estimate ? estimates_ : skips_) += 1;
       if (!estimate) continue;
+      has_had_decision_ = true;
       cell.last_estimate = rate().time_of(slot);
       age_sum_ += to_seconds(now - *cell.last_estimate);
       for (std::size_t status = 0; status < cell.counts.size(); ++status)
@@ -524,6 +527,7 @@ class Gateway final : public node::Node {
   std::uint32_t announcements_ = 0;
   bool groups_count_ = false;
   bool has_backlog_ = false;
+  bool has_had_decision_ = false;  // Of the present, by its time.
   std::optional<Instant> gathering_since_;
   Instant started_, announced_, reviewed_, sent_all_gathered_;
   std::array<node::Metric*, 5> bus_counts_{};

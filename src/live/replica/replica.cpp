@@ -15,6 +15,7 @@
 #include "replica/solve/store_inquiry.hpp"
 #include "replica/turns/corrections.hpp"
 #include "replica/turns/first_versions.hpp"
+#include "site/history/history.hpp"
 #include "site/history/orders.hpp"
 #include "site/silence.hpp"
 #include "switching/follower.hpp"
@@ -36,6 +37,10 @@ constexpr std::size_t models_reported_max = 8;
 // An estimate has every report of SCADA's that was saved this long before its timestamp, or says that it may
 // not.
 constexpr Duration report_lag_max = 1500ms;
+// After a standstill it leaves its turns to the others until the stores have confirmed its model, and then
+// until the slots that it opened before that are over. If the stores are silent, the others know no more.
+constexpr Duration confirmation_wait_max = 5s;
+constexpr Duration catching_up_margin = 200ms;
 
 int solver_threads(const site::Site& site) {
   if (site.settings.solver_threads > 0) return site.settings.solver_threads;
@@ -146,6 +151,7 @@ class Estimator final : public node::Node {
 
   void on_wake(Instant now) override {
     member_.advance(now);
+    note_standstill();
     first_versions_.plan();
     member_.on_wake();
     if (member_.watch().steady() >= next_tick_at_) tick();
@@ -182,12 +188,30 @@ class Estimator final : public node::Node {
     slots_.erase(slots_.upper_bound(member_.slot_at(2 * wire::feed_early_max)), slots_.end());
     feeds_.on_tick(member_.slot_at(0s));
     keep_models();
-    // Without a solver it would take turns only to lose them.
-    member_.set_concentrators_heard(can_solve() ? feeds_.count_heard() : 0, feeds_.lacks_stations());
+    if (const Slot present = member_.slot_at(0s);
+        is_catching_up() && !is_confirmed(present, *setting_of(in_use_, present)))
+      catching_up_until_ = std::min(host_.steady_time() + catching_up_margin, stood_until_ + confirmation_wait_max);
+    report_fitness();
     report_pressure();
     saver_.on_tick();
     inquiry_.on_tick(member_);
     corrections_.advance_late();
+  }
+
+  void note_standstill() {
+    const Duration steady = host_.steady_time();
+    if (steady - std::exchange(woke_at_, steady) < site::confirmation_life || !in_use_) return;
+    stood_until_ = steady;
+    catching_up_until_ = steady + catching_up_margin;
+    report_fitness();
+  }
+
+  [[nodiscard]] bool is_catching_up() const { return host_.steady_time() < catching_up_until_; }
+
+  // Without a solver it would take turns only to lose them.
+  void report_fitness() {
+    member_.set_concentrators_heard(can_solve() ? feeds_.count_heard() : 0,
+                                    feeds_.lacks_stations() || is_catching_up());
   }
 
   void report_pressure() {
@@ -224,9 +248,15 @@ class Estimator final : public node::Node {
     return slot <= last_confirmed_ && (is_due || !site_->allows(site::Release::v0_4));
   }
 
+  [[nodiscard]] switching::SettingPtr between_decided(switching::SettingPtr own, Slot slot) {
+    const auto planned = follower_.settings_of(*own->model);
+    if (!member_.voter().is_proposed({slot, 1})) own = decided_switching_.held_back(own, slot, planned);
+    return decided_switching_.caught_up(own, slot, planned);
+  }
+
   [[nodiscard]] switching::SettingPtr setting_of(const grid::ModelPtr& model, Slot slot) {
     if (const auto found = changeovers_.find(model->hash); found != changeovers_.end())
-      return decided_switching_.caught_up(found->second.at(slot), slot, follower_.settings_of(*model));
+      return between_decided(found->second.at(slot), slot);
     return std::make_shared<const switching::Setting>(
         switching::Setting{.model = model, .has_all_reports = !follower_.has_seen_reports()});
   }
@@ -314,9 +344,13 @@ class Estimator final : public node::Node {
     bool ours = false;
     const wire::EstimateRecord record = wire::decode_without_buses(*value.record);
     if (key.version == 1) note_model_used(record.model, key.slot);
-    if (decided_switching_.note(record, host_.steady_time())) {
-      for (auto& [slot, open] : std::ranges::subrange(slots_.lower_bound(key.slot), slots_.end()))
-        open.set(decided_switching_.caught_up(open.setting, slot, follower_.settings_of(*open.model)));
+    if (decided_switching_.note(record, host_.steady_time()) &&
+        (record.switched.progress > 0 || follower_.has_seen_reports())) {
+      const Slot oldest = std::min(key.slot, member_.slot_at(-settings_.deadline));
+      for (auto& [slot, open] : std::ranges::subrange(slots_.lower_bound(oldest), slots_.end())) {
+        if (slot >= key.slot || !member_.voter().is_proposed({slot, 1}))
+          open.set(between_decided(open.setting, slot));
+      }
     }
     const auto found = slots_.find(key.slot);
     const bool has_its_model =
@@ -381,6 +415,7 @@ class Estimator final : public node::Node {
   std::map<Digest, Changeover> changeovers_;  // By model.
   OrderedBranches ordered_;
   Duration next_tick_at_{};
+  Duration woke_at_{}, stood_until_{}, catching_up_until_{};  // By Host::steady_time, which counts standstills.
   wire::Pressure reported_ = wire::Pressure::calm;  // To the stores.
   Duration reported_at_{};
   std::vector<Slot> finished_;  // To be dropped at the next tick, away from any loop over the slots.
@@ -423,6 +458,8 @@ nlohmann::json Estimator::status(Instant now) const {
                 : "waiting for three disks to sync its horizon";
   } else if (health.concentrators == 0) {
     state = "voting, but waiting for its concentrators";
+  } else if (!fit && is_catching_up()) {
+    state = "voting, but at the end of the line: it stood still, and may have missed a change of the model";
   } else if (!fit && health.lacks_stations != 0) {
     state = "voting, but at the end of the line: another replica hears stations that it doesn't";
   } else if (!fit) {

@@ -70,6 +70,13 @@ struct GatewayTime {
   MERIDIAN_FIELDS(now)
 };
 
+// Just after the welcome, if no station has borne out that time. Its skips may be of the future.
+struct TimeUnproven {
+  static constexpr std::uint8_t kind = 0xAE;
+  Instant now;
+  MERIDIAN_FIELDS(now)
+};
+
 // The bus of each row in the deliveries that follow.
 struct BusList {
   static constexpr std::uint8_t kind = 0x84;

@@ -50,6 +50,13 @@ struct DatedAccount {
   MERIDIAN_FIELDS(overdue, known_from, as_of)
 };
 
+// Store to estimator, if its account's `known_from` is no later: nothing earlier waits on any estimator.
+struct AccountedUntil {
+  static constexpr std::uint8_t kind = 0xAD;
+  Slot slot = 0;
+  MERIDIAN_FIELDS(slot)
+};
+
 // As ListBlocks for estimates. The reply is an EstimateListing, or Unable.
 struct ListEstimates {
   static constexpr std::uint8_t kind = 0x4A;

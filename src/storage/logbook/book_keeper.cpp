@@ -140,7 +140,7 @@ void BookKeeper::answer() {
     page.volume = volume_;
     page.end.life = life_;
     page.is_caught_up = is_caught_up_;
-    page.reader_time = one->first.role == Role::estimator ? ask.reader_time + (now - since) : Duration{};
+    page.reader_time = one->first.role == Role::estimator && may_vouch() ? ask.reader_time + (now - since) : Duration{};
     ask.after = page.end;
     const bool is_due = (is_caught_up_ && !told_caught_up_.contains(one->first)) ||
                         (is_user(one->first.role) && now - since >= Ask::heartbeat);
@@ -185,6 +185,7 @@ void BookKeeper::take_file(const BookFile& file) {
     book_.merge(entry);
     bytes += entry.bytes();
   }
+  had_sound_file_ = file.is_sound;
   if (file.is_sound) file_bytes_ = bytes;
   saved_place_ = book_.last_place();
   if (shows_only_synced()) synced_ = book_;
@@ -194,8 +195,9 @@ void BookKeeper::take_file(const BookFile& file) {
 }
 
 void BookKeeper::save() {
+  const bool lacks_file = volume_ == Volume::switching && is_caught_up_ && !file_bytes_;
   if (is_busy_ || awaits_file() || host_.steady_time() < retry_at_ ||
-      (saved_place_ == book_.last_place() && unsaved_puts_.empty()))
+      (saved_place_ == book_.last_place() && unsaved_puts_.empty() && !lacks_file))
     return;
   is_busy_ = true;
   for (const auto& [peer, number] : std::exchange(unsaved_puts_, {})) saving_puts_[peer] = number;

@@ -29,7 +29,9 @@ class BookKeeper {
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_ || !is_keeper(); }
   // What it caught up on has been synced too, so another keeper may now go.
   [[nodiscard]] bool has_saved_catch_up() const { return has_saved_catch_up_ || !is_keeper(); }
-  [[nodiscard]] Cursor end_of_synced() const { return {life_, synced_.last_place()}; }
+  [[nodiscard]] Cursor end_of_synced() const {
+    return may_vouch() ? Cursor{life_, synced_.last_place()} : Cursor{};
+  }
   // Null until it has every saved entry.
   [[nodiscard]] const Book* whole_book() const { return is_caught_up_ ? &book_ : nullptr; }
 
@@ -47,6 +49,8 @@ class BookKeeper {
   [[nodiscard]] bool is_keeper() const { return !own_shards().empty(); }
   // Estimators count the stores that show them a report, so none is shown before it is synced.
   [[nodiscard]] bool shows_only_synced() const { return volume_ == Volume::switching; }
+  // An empty file shows that it never had a report. A missing one may have gone with its disk.
+  [[nodiscard]] bool may_vouch() const { return is_caught_up_ || had_sound_file_; }
   [[nodiscard]] bool has_read(const site::Shard& shard);
   // Its file is there, and may hold entries that it has got from nobody else.
   [[nodiscard]] bool awaits_file() const { return is_life_without_file(life_) && !place_when_read_; }
@@ -68,6 +72,7 @@ class BookKeeper {
   // 0 until the file has been tried. Then odd if it was read, and even if it is unusable.
   std::uint64_t life_ = 0;
   bool is_busy_ = false, is_caught_up_ = false, has_saved_catch_up_ = false, knows_losses_ = false;
+  bool had_sound_file_ = false;
   Duration retry_at_{};
 
   std::uint64_t saved_place_ = 0;

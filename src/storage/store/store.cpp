@@ -124,6 +124,10 @@ class Store final : public node::Node {
                     ? decode<archive::DatedAccount>(message)
                     : archive::DatedAccount{decode<archive::Account>(message).overdue, 0, Accounts::undated};
             from.role == Role::estimator && account.overdue.size() <= archive::account_gaps_max) {
+          if (const site::NodeSpec* node = account.known_from > 0 ? site_->find_node(from.id) : nullptr) {
+            const Slot until = keeper_.accounts().accounted_until(node->cell);
+            if (until >= account.known_from) host_.send(from, archive::AccountedUntil{until});
+          }
           keeper_.accounts().linked[static_cast<NodeId>(from.id)] = std::move(account);
           return;
         }

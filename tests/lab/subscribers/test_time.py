@@ -1,11 +1,14 @@
 """The cluster's time, and statements that nothing is missing."""
 
 import time
+from itertools import islice
 
+import pytest
 from asking import line, promise_estimates_lack, report, running, scada_api
 from harness import wait_for
-from http_client import Api
+from http_client import Api, operator_api
 from lab import USUAL_TIMES, estimates, firsts, following, promise, shell, soon, time_of
+from meridian import Estimate, Site, Subscription
 
 
 def test_history_tells_of_estimates_that_went_with_their_estimators_disks(lab):
@@ -25,9 +28,10 @@ def test_history_tells_of_estimates_that_went_with_their_estimators_disks(lab):
     promise(not soon(hides_them, 45), f"it lacks {len(published)} published estimates, and exits with 0")
 
 
-def test_an_estimate_has_the_first_report_or_says_that_it_may_not(lab):
+@pytest.mark.parametrize("api_of", [scada_api, operator_api])
+def test_an_estimate_has_the_first_report_or_says_that_it_may_not(lab, api_of):
     site = running(lab)
-    api, stores = scada_api(site), site.role("store")
+    api, stores = api_of(site), site.role("store")
     site.kill(*stores[3:])
     site.cut(site.role("estimator"), stores)
     time.sleep(4)  # Until those links close, the stores still get through on them.
@@ -93,7 +97,8 @@ def hides(site, published):
     return done.returncode == 0 and not done.stdout
 
 
-def test_an_estimator_with_an_empty_disk_does_not_vouch_for_history(lab):
+@pytest.mark.parametrize("restarts_again", [False, True])
+def test_an_estimator_with_an_empty_disk_does_not_vouch_for_history(lab, restarts_again):
     site = running(lab)
     estimators, stores = site.role("estimator"), site.role("store")[2:]
     site.kill(*stores, *estimators[3:])
@@ -104,6 +109,9 @@ def test_an_estimator_with_an_empty_disk_does_not_vouch_for_history(lab):
     site.wipe(estimators[2])
     site.start(estimators[2])
     wait_for(lambda: site.says("voting", *estimators), "its votes")
+    if restarts_again:
+        site.restart(estimators[2])
+        wait_for(lambda: site.says("voting", *estimators), "its votes again")
     site.kill(*estimators[:2])
     site.start(*stores)
     promise(not soon(lambda: hides(site, published), 15), "history lacks them, and exits with 0")
@@ -127,3 +135,31 @@ def test_history_behind_a_congested_link_is_whole_or_says_so(lab):
         return done.returncode == 0 and [one["time"] for one in published if one["time"] not in done.stdout]
 
     promise(not (times := soon(lacked, 25)), f"history lacks {times}, and exits with 0")
+
+
+def test_a_site_that_starts_with_its_clocks_ahead_and_no_stations_never_goes_back_in_time(lab):
+    site = lab.wired()
+    site.meters[1].silent = True
+    set_ahead = site.give_clocks(*site.nodes)
+    set_ahead(600)
+    site.start(*site.nodes)
+    feed = site.watch()
+    soon(lambda: any(time_of(one) > time.time() + 60 for one in firsts(feed.records())), 30)
+    set_ahead(0)
+    site.meters[1].silent = False
+    feed.next(lambda one: time_of(one) < time.time())
+    times = list(map(time_of, firsts(feed.records())))
+    back = max(earlier - later for earlier, later in zip([0, *times], times))
+    promise(back < 0, f"the feed went back by {back:.1f} s")
+
+
+def test_a_slow_subscriber_gets_no_old_estimate_as_if_it_were_on_time(lab):
+    site = running(lab, **USUAL_TIMES)
+    with Subscription(Site.load(site.folder)) as feed:
+        assert any(type(one) is Estimate and not one.overdue for one in islice(feed, 300))
+        for _ in range(10):
+            record = next(feed)
+            age_s = time.time() - record.time.timestamp()
+            promise(type(record) is not Estimate or record.overdue or age_s < 1,
+                    f"it is {age_s:.1f} s old")
+            time.sleep(0.5)

@@ -99,6 +99,8 @@ bool Saver::on_message(Instant now, node::Peer from, ByteView message) {
   } else if (kind == agreement::DeniedVotes::kind) {
     for (const Key key : inquiry_.on_answer(from, decode<agreement::DeniedVotes>(message)))
       keep_gap({.is_gap = true, .slot = key.slot, .version = key.version, .until = key.slot});
+  } else if (from.role == Role::store && kind == archive::AccountedUntil::kind) {
+    if (decode<archive::AccountedUntil>(message).slot >= known_from_) known_from_ = 0;
   } else if (from.role == Role::store && kind == archive::EstimateListing::kind) {
     inquiry_.on_listing(from, decode<archive::EstimateListing>(message));
   } else {
@@ -265,6 +267,8 @@ void Saver::look_back() {
     spool_.forget_stop();
     add_gap({spool_.unkept_before()});
     earlier_doubt_ = spool_.doubt_before();
+    known_from_ = std::max(member_.fence().disk_known_from(),
+                           spool_.known_from_before().value_or(member_.fence().life_known_from()));
   }
   if (const std::optional<Slot> stalled_below = member_.fence().horizon_on_the_stores()) {
     const archive::SlotRange doubt = std::exchange(earlier_doubt_, {});
@@ -333,6 +337,7 @@ void Saver::note_unkept() {
              std::max(range.until, subject.until)};
   }
   spool_.note_unkept(range, span_in_doubt());
+  spool_.note_known_from(known_from_);
 }
 
 void Saver::give_account() {
@@ -361,7 +366,7 @@ void Saver::give_account() {
     account_dated_ = member_.now();
   const Bytes account =
       site_->allows(site::Release::v0_5)
-          ? encode(archive::DatedAccount{overdue, member_.fence().disk_known_from(), account_dated_})
+          ? encode(archive::DatedAccount{overdue, known_from_, account_dated_})
           : encode(archive::Account{overdue});
   if (std::exchange(account_, account) == account) return;
   for (const node::Peer store : stores_) host_.send(store, ByteView(account_));

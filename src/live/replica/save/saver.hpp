@@ -78,6 +78,7 @@ class Saver {
   std::map<archive::Ticket, Subject> handed_over_;
   archive::Ticket last_ticket_ = 0;
 
+  Slot known_from_ = 0;  // As in archive::DatedAccount.
   bool has_looked_back_ = false;
   archive::SlotRange last_seconds_;   // Of its previous start, if the others can't answer for them.
   archive::SlotRange earlier_doubt_;  // That start's span in doubt, until the stores have answered.

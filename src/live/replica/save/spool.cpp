@@ -13,6 +13,7 @@ constexpr std::uint8_t current_format = 1;
 constexpr std::string_view suffix = ".unsaved";
 const char* const stop_file = "stopped";
 const char* const unkept_file = "unkept";
+const char* const known_from_file = "known-from";
 
 constexpr Duration sheet_span = 1s;
 constexpr Duration sync_delay = 500ms;  // Working stores have taken its last entries by then.
@@ -69,7 +70,9 @@ void for_each_sealed(Disk& disk, const std::string& name, const std::function<vo
 Spool::Spool(node::Host& host, OnLoaded on_loaded)
     : host_(host),
       worker_(host.make_worker("unsaved", 1, node::Priority::normal)),
-      on_loaded_(std::move(on_loaded)) {}
+      on_loaded_(std::move(on_loaded)),
+      unkept_{unkept_file},
+      known_from_{known_from_file} {}
 
 void Spool::start() {
   auto sheets = std::make_shared<std::vector<Sheet>>();
@@ -110,6 +113,7 @@ void Spool::read_marks() {
   struct Found {
     Slot stopped_below = 0;
     archive::SlotRange unkept, doubt;
+    std::optional<Slot> known_from;
     bool is_read = false;
   };
   auto found = std::make_shared<Found>();
@@ -121,6 +125,7 @@ void Spool::read_marks() {
           for_each_sealed(disk, unkept_file, [&](Reader& fields) {
             fields(found->unkept.from, found->unkept.until, found->doubt.from, found->doubt.until);
           });
+          for_each_sealed(disk, known_from_file, [&](Reader& fields) { found->known_from = fields.read<Slot>(); });
           found->is_read = true;
         } catch (const DiskError& error) {
           log::warn("can't tell what the last start left unsaved: {}", error.what());
@@ -132,6 +137,7 @@ void Spool::read_marks() {
         stopped_below_ = found->stopped_below;
         unkept_before_ = found->unkept;
         doubt_before_ = found->doubt;
+        known_from_before_ = found->known_from;
         has_read_marks_ = true;
       });
 }
@@ -151,25 +157,32 @@ void Spool::forget_stop() {
 }
 
 void Spool::note_unkept(archive::SlotRange range, archive::SlotRange doubt) {
-  const std::array ends{range.from, range.until, doubt.from, doubt.until};
-  if (writing_unkept_ || unkept_written_ == ends) return;
-  writing_unkept_ = true;
+  write(unkept_, seal(range.from, range.until, doubt.from, doubt.until));
+}
+
+void Spool::note_known_from(Slot slot) {
+  if (slot != known_from_before_) write(known_from_, seal(slot));
+}
+
+void Spool::write(Mark& mark, const Bytes& content) {
+  if (mark.is_writing || mark.written == content) return;
+  mark.is_writing = true;
   auto is_written = std::make_shared<bool>(false);
   worker_.submit(
-      [&disk = host_.disk(), ends, is_written, is_first = !unkept_written_] {
+      [&disk = host_.disk(), name = mark.name, content, is_written, is_first = mark.written.empty()] {
         try {
-          std::shared_ptr<File> file = disk.open(unkept_file);
-          if (!file) file = disk.create(unkept_file);
-          file->write_at(0, seal(ends[0], ends[1], ends[2], ends[3]));
+          std::shared_ptr<File> file = disk.open(name);
+          if (!file) file = disk.create(name);
+          file->write_at(0, content);
           file->sync();
           if (is_first) disk.sync_names();
           *is_written = true;
         } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the sheets' failure is logged.
         }
       },
-      [this, ends, is_written](Instant) {
-        writing_unkept_ = false;
-        if (*is_written) unkept_written_ = ends;
+      [&mark, content, is_written](Instant) {
+        mark.is_writing = false;
+        if (*is_written) mark.written = content;
       });
 }
 

@@ -72,7 +72,19 @@ class Spool {
   [[nodiscard]] archive::SlotRange unkept_before() const { return unkept_before_; }  // By the last start.
   [[nodiscard]] archive::SlotRange doubt_before() const { return doubt_before_; }
 
+  // Earlier estimates may have waited on a disk that this replica has lost. The next start's ledger no longer
+  // shows that, so it is kept here. Call it again and again, as a write may fail.
+  void note_known_from(Slot slot);
+  // By an earlier start. Nothing if none got that far with this disk.
+  [[nodiscard]] std::optional<Slot> known_from_before() const { return known_from_before_; }
+
  private:
+  // A small file that is written in place.
+  struct Mark {
+    const char* name;
+    Bytes written{};
+    bool is_writing = false;
+  };
   struct Task {
     SheetPtr sheet;  // For the node's thread only.
     std::string name;
@@ -84,6 +96,7 @@ class Spool {
 
   [[nodiscard]] SheetPtr new_sheet(Slot present);
   void read_marks();
+  void write(Mark& mark, const Bytes& content);
   void flush();
   static void perform(Disk& disk, Task& task);
 
@@ -100,8 +113,8 @@ class Spool {
   std::uint64_t free_bytes_ = std::numeric_limits<std::uint64_t>::max();
   Slot stopped_below_ = 0;
   archive::SlotRange unkept_before_, doubt_before_;
-  std::optional<std::array<Slot, 4>> unkept_written_;
-  bool writing_unkept_ = false;
+  std::optional<Slot> known_from_before_;
+  Mark unkept_, known_from_;
   bool has_read_marks_ = false;
   std::optional<Duration> read_marks_again_at_;
   bool loading_ = false;

@@ -9,7 +9,6 @@ namespace meridian::estimator {
 using switching::Setting;
 
 bool DecidedSwitching::note(const wire::EstimateRecord& record, Duration now) {
-  if (record.switched.progress == 0) return false;
   const auto [entry, is_new] = seen_.try_emplace({record.switched.progress, record.model});
   Seen& seen = entry->second;
   if (is_new) seen.code = record.switched.code;
@@ -18,7 +17,10 @@ bool DecidedSwitching::note(const wire::EstimateRecord& record, Duration now) {
       seen.is_confirmed || std::ranges::none_of(record.findings, [](const estimation::Finding& one) {
         return one == estimation::unconfirmed_model;
       });
-  if (!is_new && seen.from_slot <= record.slot) return false;
+  // One that has taken later reports from another still names its own progress.
+  const bool is_later = record.slot > seen.last_slot && seen.code == record.switched.code;
+  if (is_later) seen.last_slot = record.slot;
+  if (!is_new && seen.from_slot <= record.slot) return is_later;
   seen.from_slot = record.slot;
   return true;
 }
@@ -28,27 +30,42 @@ switching::SettingPtr DecidedSwitching::caught_up(switching::SettingPtr own, Slo
   for (auto& [key, seen] : seen_ | std::views::reverse) {
     if (key.first <= own->progress) break;
     if (seen.from_slot > slot || key.second != whole_of(*own->model).hash) continue;
-    if (seen.code == own->state.code()) break;
-    if (seen.own == own) return seen.caught_up;
-
-    std::vector<grid::Position> positions;
-    const auto decided = grid::SwitchingState::from_code(seen.code);
-    std::ranges::remove_copy_if(decided.positions(), std::back_inserter(positions),
-                                &grid::Position::is_signed);
-    std::ranges::copy_if(own->state.positions(), std::back_inserter(positions), &grid::Position::is_signed);
-    // It keeps its own progress: only what a replica has from the stores vouches for an estimate.
-    Setting setting = *own;
-    setting.state = grid::SwitchingState(std::move(positions));
-    setting.has_all_reports &= seen.is_confirmed;
-    const auto same = std::ranges::find(planned, setting.state, &Setting::state);
-    const switching::SettingPtr& like = same != planned.end() ? *same : seen.caught_up;
-    setting.arrangement = like && like->state == setting.state ? like->arrangement
-                          : setting.state.empty()              ? nullptr
-                                                  : grid::arrange(*own->model, setting.state, is_exact_);
-    seen.own = std::move(own);
-    return seen.caught_up = std::make_shared<const Setting>(std::move(setting));
+    return with_reports_of(seen, key.first, std::move(own), planned);
   }
   return own;
+}
+
+switching::SettingPtr DecidedSwitching::held_back(switching::SettingPtr own, Slot slot,
+                                                  std::span<const switching::SettingPtr> planned) {
+  for (auto& [key, seen] : seen_) {
+    if (key.first >= own->progress) break;
+    if (seen.last_slot <= slot || key.second != whole_of(*own->model).hash) continue;
+    return with_reports_of(seen, key.first, std::move(own), planned);
+  }
+  return own;
+}
+
+switching::SettingPtr DecidedSwitching::with_reports_of(Seen& seen, switching::Progress progress, switching::SettingPtr own,
+                                        std::span<const switching::SettingPtr> planned) const {
+  if (seen.own == own) return seen.taken;
+  if (seen.code == own->state.code()) return own;
+
+  std::vector<grid::Position> positions;
+  const auto decided = grid::SwitchingState::from_code(seen.code);
+  std::ranges::remove_copy_if(decided.positions(), std::back_inserter(positions), &grid::Position::is_signed);
+  std::ranges::copy_if(own->state.positions(), std::back_inserter(positions), &grid::Position::is_signed);
+  Setting setting = *own;
+  // Only what a replica has from the stores vouches for an estimate, so its progress never rises here.
+  setting.progress = std::min(own->progress, progress);
+  setting.state = grid::SwitchingState(std::move(positions));
+  setting.has_all_reports &= seen.is_confirmed;
+  const auto same = std::ranges::find(planned, setting.state, &Setting::state);
+  const switching::SettingPtr& like = same != planned.end() ? *same : seen.taken;
+  setting.arrangement = like && like->state == setting.state ? like->arrangement
+                        : setting.state.empty()              ? nullptr
+                                                : grid::arrange(*own->model, setting.state, is_exact_);
+  seen.own = std::move(own);
+  return seen.taken = std::make_shared<const Setting>(std::move(setting));
 }
 
 void DecidedSwitching::forget_before(Slot oldest) {

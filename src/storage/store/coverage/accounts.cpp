@@ -81,11 +81,15 @@ std::map<CellId, archive::CellGaps> Accounts::by_cell(const site::Site& site, Sl
   return cells;
 }
 
-bool Accounts::has_closed(const site::Site& site, Slot until) const {
+Slot Accounts::accounted_until(CellId cell) const {
   const std::scoped_lock lock(mutex_);
+  const auto known = accounted_until_.find(cell);
+  return known != accounted_until_.end() ? known->second : 0;
+}
+
+bool Accounts::has_closed(const site::Site& site, Slot until) const {
   return std::ranges::all_of(site.nodes, [&](const site::NodeSpec& node) {
-    const auto known = accounted_until_.find(node.cell);
-    return node.role != Role::estimator || until <= (known != accounted_until_.end() ? known->second : 0);
+    return node.role != Role::estimator || until <= accounted_until(node.cell);
   });
 }
 

@@ -27,6 +27,7 @@ class Accounts {
   // Only accounts that reach from that slot to the present count.
   [[nodiscard]] std::map<CellId, archive::CellGaps> by_cell(const site::Site& site, Slot from,
                                                             Instant now) const;
+  [[nodiscard]] Slot accounted_until(CellId cell) const;
   // Whether the estimators have said that no earlier estimate waits, so that none can come any more.
   [[nodiscard]] bool has_closed(const site::Site& site, Slot until) const;
 

@@ -1,0 +1,13 @@
+# A slow subscriber got old estimates with no sign
+
+**Found by** a model testing the clients. The manual had called it a limit.
+
+**Cause.** A gateway holds two seconds of records, and the libraries handed them over like any others.
+
+**Fix.** Both set `overdue` on a first record that they hand over after its deadline. With one gateway they go by the later of the two clocks, because a gateway that is read late seems behind.
+
+**Considered.** The name `late`, which already means a first version after a skip. And a key in JSON, which can't be true: the line waits in the reader's pipe after it is written.
+
+**Cost.** None that we could see.
+
+**Tests.** `test_a_slow_subscriber_gets_no_old_estimate_as_if_it_were_on_time`, which was an expected failure.
