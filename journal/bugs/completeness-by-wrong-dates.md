@@ -32,3 +32,7 @@ With its clock 10 minutes ahead, the command had counted 6,020 frames of the fut
 **Tests.** `test_frames_are_due_at_a_gateway_whose_clock_is_behind`, `test_frames_are_due_at_a_relay_whose_clock_is_behind` and `test_completeness_goes_by_the_stores_time_on_a_machine_with_a_wrong_clock`. Each fails without its fix.
 
 **Cost.** One more question to each store, which waits 2 s for one that is frozen.
+
+## `trend` had the same fault
+
+A model testing the stores found that it still went by the asking machine's clock, and so hid a silent station or counted the future as missing. It now takes the same time as `completeness`. The test is `test_a_trend_goes_by_the_stores_time_on_a_machine_with_a_wrong_clock`.

@@ -52,7 +52,7 @@ class Kind(enum.IntEnum):
     TAP_PLAN = 0x9B
     GROUP_GATEWAYS = 0x9C
     ELSEWHERE = 0x9D
-    TIME_UNPROVEN = 0xAE
+    TIME_UNPROVEN = 0xEE
 
 
 class Refused(Exception):

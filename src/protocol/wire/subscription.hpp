@@ -72,7 +72,7 @@ struct GatewayTime {
 
 // Just after the welcome, if no station has borne out that time. Its skips may be of the future.
 struct TimeUnproven {
-  static constexpr std::uint8_t kind = 0xAE;
+  static constexpr std::uint8_t kind = 0xEE;
   Instant now;
   MERIDIAN_FIELDS(now)
 };

@@ -94,6 +94,12 @@ class Keeper final : public node::Node {
     if (self_.role == Role::store) intents_.load();
     const auto bundled = site_->history ? site_->history->changes : std::vector<site::ChangePtr>{};
     site::SitePtr current = site::apply_changes(site_, exchange_.load(bundled, now), now);
+    // A bundle may have revocations under an authority that only the lost site had. Nobody else can check them.
+    if (auto known = current->history->lost_revocations;
+        std::erase_if(known, [this](const site::ChangePtr& one) { return !is_authentic(*one); }) > 0) {
+      std::ranges::copy(current->history->changes, std::back_inserter(known));
+      current = site::apply_changes(current->history->origin, known, now);
+    }
     if (self_.role == Role::store)
       current = site::keep_lengthened_retention(std::move(current), host_.disk());
     if (exchange_.is_blank()) recall_.note_blank_start();

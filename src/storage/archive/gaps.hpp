@@ -52,7 +52,7 @@ struct DatedAccount {
 
 // Store to estimator, if its account's `known_from` is no later: nothing earlier waits on any estimator.
 struct AccountedUntil {
-  static constexpr std::uint8_t kind = 0xAD;
+  static constexpr std::uint8_t kind = 0xEF;
   Slot slot = 0;
   MERIDIAN_FIELDS(slot)
 };

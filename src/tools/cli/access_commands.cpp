@@ -10,7 +10,7 @@ namespace {
 
 struct Options : ChangeOptions {
   std::string name;
-  std::string role = "viewer";
+  std::string role;
   bool token = false;
   std::vector<std::string> holders;
   std::vector<StationId> stations;
@@ -29,10 +29,19 @@ std::string expiry_date(const site::Token& token) {
                                          : format_time(token.expires).substr(0, 10);
 }
 
+std::string role_name(const site::History& history, const site::Token& token) {
+  return history.reporting_tokens.contains(token.digest) ? "scada" : std::string(to_string(token.role));
+}
+
 void add_user(const Options& options) {
   changes::ChangeClient change_client = changes::open_change_client(options.folder);
-  const bool reports = options.role == "scada";
-  const Role role = reports ? Role::viewer : *parse_role(options.role);
+  std::string wanted = options.role;
+  if (const auto history = change_client.site()->history; wanted.empty()) {
+    const bool replaces = options.token && history->tokens.contains(options.name);
+    wanted = replaces ? role_name(*history, history->tokens.at(options.name)) : "viewer";
+  }
+  const bool reports = wanted == "scada";
+  const Role role = reports ? Role::viewer : *parse_role(wanted);
   if (options.token || reports) {
     operations::grant_token(change_client, options.name, role, options.note, print_line, reports);
     fmt::print(stderr, "This is the only time that the token is shown. It expires: {}.\n",
@@ -54,7 +63,7 @@ void list_credentials(const Options& options, bool users_only) {
   }
   for (const auto& [name, grant] : site->history->tokens)
     fmt::print(row, name,
-               site->history->reporting_tokens.contains(grant.digest) ? "scada" : to_string(grant.role),
+               role_name(*site->history, grant),
                "(token)", expiry_date(grant));
 }
 

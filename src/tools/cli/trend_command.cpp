@@ -1,5 +1,6 @@
 #include "archive/reader/trend.hpp"
 #include "cli/archive_options.hpp"
+#include "operations/roster/cluster_watch.hpp"
 #include "tables/csv_writer.hpp"
 
 namespace meridian::cli::trend_command {
@@ -24,9 +25,11 @@ Command::Run define(CLI::App& app) {
   app.add_flag("--unverified")->group("");
 
   return [options] {
-    const SlotRate rate = options->reader().site()->settings.rate;
+    const site::SitePtr site = options->reader().site();
+    const SlotRate rate = site->settings.rate;
+    const Instant now = operations::archive_time(*site, site::user_credential(*site));
     const archive::TrendQuery query{
-        options->query(), {options->buses.begin(), options->buses.end()}, rate.at_or_before(wall_clock())};
+        options->query(), {options->buses.begin(), options->buses.end()}, rate.at_or_before(now)};
     const archive::Trend trend = archive::read_trend(options->reader(), query, options->points);
     tables::CsvWriter table(
         tables::CsvWriter::standard_output(),

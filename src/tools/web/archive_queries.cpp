@@ -141,13 +141,17 @@ void get_readings(const Request& request, Answer& answer) {
   require_complete(may_lack, format->second.first(answer.archive(), query, sink).completeness);
 }
 
+Slot present_slot(const Request& request, Answer& answer) {
+  return request.site->slot_at(request.asked_at ? *request.asked_at : operations::archive_time(*request.site, answer.credential()));
+}
+
 void get_trend(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations", "channels", "buses", "units", "points"});
   const std::vector<std::int32_t> buses =
       request.numbers("buses", 0, std::numeric_limits<std::int32_t>::max());
   const archive::TrendQuery query{unchecked_query_of(request),
                                   {buses.begin(), buses.end()},
-                                  request.site->slot_at(request.asked_at.value_or(wall_clock()))};
+                                  present_slot(request, answer)};
   const std::size_t points = request.number("points", 600, 1, archive::trend_points_max);
   TrendShare share;
   const archive::Trend trend =
@@ -190,10 +194,8 @@ void get_trend(const Request& request, Answer& answer) {
 
 void get_completeness(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations"});
-  const Instant now =
-      request.asked_at ? *request.asked_at : operations::archive_time(*request.site, answer.credential());
   const archive::Query query =
-      archive::due_by(answer.archive(), query_of(request), request.site->slot_at(now));
+      archive::due_by(answer.archive(), query_of(request), present_slot(request, answer));
   const archive::StationReport report = archive::report_stations(answer.archive(), query);
   Json list = Json::array();
   for (const archive::StationRecord& one : report.stations) {

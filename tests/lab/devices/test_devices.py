@@ -133,6 +133,21 @@ def test_a_dismissed_concentrator_that_boots_again_leaves_its_devices_alone(lab,
     promise_archived(site, 1, *let_pass(5), spare=2, patience_s=0)
 
 
+def test_removing_a_concentrator_that_is_restarting_loses_no_waiting_frame(lab):
+    site = lab.wired(apart=[1], paths=1).begin()
+    site.kill(*site.role("store"))
+    start, end = let_pass(2)
+    time.sleep(3)
+    site.kill("concentrator-1")
+    site.start(*site.role("store"))
+    wait_for(lambda: site.says("ready", *site.role("store")), "the stores")
+    removal = site.spawn("roster remove", "concentrator-1")
+    soon(lambda: removal.poll() is not None, 10)
+    site.launch("concentrator-1")
+    promise_archived(site, 1, start, end)
+    assert removal.wait(120) == 0
+
+
 def serve(site, *words):
     """Starts `output` or `forward`. Returns its port."""
     with socket.create_server(("127.0.0.1", 0)) as spare:

@@ -161,6 +161,14 @@ def test_a_gateway_that_is_cut_off_serves_no_removed_user(lab, beside):
     assert {one["type"] for one in later} == {"skipped"}
 
 
+@pytest.mark.parametrize("role", ["scada", "operator"])
+def test_a_replaced_token_keeps_its_role(lab, role):
+    site = lab.wired().begin()
+    site.run("user add", "ems", "--role", role, "--token")
+    site.run("user add", "ems", "--token")
+    assert ["ems", role] in [row.split()[:2] for row in site.run("user list").stdout.splitlines()]
+
+
 def test_a_token_expires_unless_it_is_renewed(lab, monkeypatch):
     site = lab.wired()
     set_ahead = site.give_clocks(*site.nodes)

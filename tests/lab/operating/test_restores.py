@@ -110,6 +110,28 @@ def test_a_lost_revocation_that_turns_up_is_honoured_and_stops_no_node(lab, plac
     assert "board" not in site.run("user list").stdout
 
 
+def test_a_restore_on_the_old_machines_works_after_a_new_authority(lab):
+    site = running(lab)
+    laptop = add_operator(site)
+    back_up(site)
+    site.run("authority renew")
+    site.run("credential renew", "users")
+    wait_for(lambda: site.run("credential retire", check=False).returncode == 0, "the old ones to end")
+    later = shutil.copytree(site.folder / "changes", site.logs / "later")
+    site.kill(*site.nodes)
+    shutil.rmtree(site.folder)
+    meridian("restore", site.logs / "backup", site.folder)
+    own = set((site.folder / "changes").iterdir())
+    shutil.copytree(later, site.folder / "changes", dirs_exist_ok=True)
+    site.start(*site.nodes)
+    wait_for(lambda: all(list(site.folder.glob(f"data/{name}/change-*")) for name in site.nodes), "a start")
+    for file in set((site.folder / "changes").iterdir()) - own:
+        file.unlink()
+    site.wait_ready()
+    site.run("user add", "eve")
+    assert gets_in(laptop)
+
+
 def test_a_restored_folder_voids_nothing_of_a_site_that_runs_on(lab):
     site = running(lab)
     back_up(site)

@@ -160,6 +160,14 @@ def test_a_station_with_a_new_feeder_can_be_added(lab):
     promise(done.returncode == 0, done.stderr)
 
 
+def test_a_station_with_a_new_feeder_can_be_added_at_a_bus_with_limits(lab):
+    site = running(lab, mesh())
+    site.stage("limited", lambda folder: (folder / "limits.csv").write_text("bus,p_min,p_max\n4,-900,-1\n"))
+    site.change_model("model activate", "limited")
+    done = add_station(site, {"channel": "I", "kind": "I", "bus": 4, "equipment": "load"})
+    promise(done.returncode == 0, done.stderr)
+
+
 def test_a_gateway_that_wakes_does_not_date_an_old_report_by_the_present(lab):
     site = running(lab, mesh())
     other, token = scada_api(site, "gateway-2"), site.run("user add", "ems", "--role", "scada").stdout.split()

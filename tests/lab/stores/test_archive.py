@@ -257,6 +257,16 @@ def test_completeness_goes_by_the_stores_time_on_a_machine_with_a_wrong_clock(la
     assert site.rate <= int(row["due"]) <= (time.time() + 1 - start) * site.rate
 
 
+def test_a_trend_goes_by_the_stores_time_on_a_machine_with_a_wrong_clock(lab, monkeypatch):
+    site = lab.wired().begin()
+    site.give_clocks("user")(600)
+    start, end = let_pass(1)
+    for name, value in site.environments["user"].items():
+        monkeypatch.setenv(name, value)
+    missing = [int(row["missing"]) for row in rows_of(site.query("trend", start, end + 3600, "--points", 1))]
+    assert max(missing) <= (time.time() + 1 - start) * site.rate
+
+
 def test_backfill_from_before_the_site_existed_is_due(lab):
     site = lab.wired(apart=[1])
     start_archive(site)

@@ -7,7 +7,7 @@ import pytest
 from asking import line, promise_estimates_lack, report, running, scada_api
 from harness import wait_for
 from http_client import Api, operator_api
-from lab import USUAL_TIMES, estimates, firsts, following, promise, shell, soon, time_of
+from lab import USUAL_TIMES, estimates, firsts, following, let_pass, promise, shell, soon, time_of
 from meridian import Estimate, Site, Subscription
 
 
@@ -115,6 +115,17 @@ def test_an_estimator_with_an_empty_disk_does_not_vouch_for_history(lab, restart
     site.kill(*estimators[:2])
     site.start(*stores)
     promise(not soon(lambda: hides(site, published), 15), "history lacks them, and exits with 0")
+
+
+def test_one_estimators_unreadable_file_puts_no_history_in_doubt(lab):
+    site = running(lab)
+    start, end = let_pass(1)
+    site.kill("estimator-1")
+    (site.folder / f"data/estimator-1/{int(start * site.rate):012}-0.unsaved").mkdir()
+    site.start("estimator-1")
+    wait_for(lambda: site.says("voting", "estimator-1"), "its votes")
+    time.sleep(2)
+    promise(soon(lambda: site.query("history", start, end).returncode == 0, 40), "it stays in doubt")
 
 
 def test_history_behind_a_congested_link_is_whole_or_says_so(lab):

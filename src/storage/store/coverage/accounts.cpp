@@ -47,8 +47,17 @@ void Accounts::on_tick(Instant now, const site::Site& site) {
   if (!links_tested_.passed(now)) return;
   for (const auto& [id, cell] : by_cell(site, 0, now)) {
     if (cell.accounted_by.size() < archive::accounts_needed) continue;
-    Slot until = site.slot_at(now - accounts_lag);
-    for (const archive::Gap& gap : cell.overdue) until = std::min(until, gap.range.from);
+    Slot until = std::numeric_limits<Slot>::max();
+    std::vector<Slot> unbroken;
+    for (const NodeId node : cell.accounted_by) {
+      Slot own = site.slot_at(now - accounts_lag);
+      for (const archive::Gap& gap : linked.at(node).overdue) own = std::min(own, gap.range.from);
+      until = std::min(until, own);
+      if (linked.at(node).known_from <= cell.accounted_until) unbroken.push_back(own);
+    }
+    // Any three will do, just as if the others were down. So a file that one can't read holds nothing up.
+    std::ranges::sort(unbroken, std::greater{});
+    if (unbroken.size() >= archive::accounts_needed) until = unbroken[archive::accounts_needed - 1];
     const std::scoped_lock lock(mutex_);
     accounted_until_[id] = until;
     changed_ = true;
@@ -71,7 +80,8 @@ std::map<CellId, archive::CellGaps> Accounts::by_cell(const site::Site& site, Sl
       continue;
     }
     cell.accounted_by.push_back(node.id);
-    cell.overdue.insert(cell.overdue.end(), account->second.overdue.begin(), account->second.overdue.end());
+    std::ranges::copy_if(account->second.overdue, std::back_inserter(cell.overdue),
+                         [&](const archive::Gap& gap) { return gap.range.until > cell.accounted_until; });
   }
   // What went with one estimator's disk may still wait on an absent one's.
   for (const CellId id : with_absentee) {

@@ -1,6 +1,7 @@
 #include "operations/models/transplant.hpp"
 
 #include "grid/equipment/feeders.hpp"
+#include "grid/injection_ranges.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -42,7 +43,14 @@ void add_feeders_of(grid::Model& model, const grid::Network& other,
     if (channel.node >= std::ssize(model.network.buses))
       channel.node += static_cast<grid::NodeIndex>(feeders.size());
   }
+  const auto first = static_cast<grid::BranchIndex>(model.network.branches.size());
   add_feeders(model.network, feeders);
+  // As in limits.csv, a bus with limits is no zero injection, although its load has moved to a feeder.
+  for (const grid::InjectionLimit& limit : model.limits) {
+    grid::Bus& bus = model.network.buses[limit.bus];
+    bus.zero_injection = bus.zero_injection_confirmed = false;
+  }
+  share_limits_with_feeders(model, first);
 }
 
 void Transplant::move(grid::Channel& row) const {

@@ -1,0 +1,12 @@
+# Four commands dropped something without a word
+
+A model testing the operator's tools found these.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| After a restore on the old machines, every change and `backup` failed with "it gave a forged change". | Our epochs made nodes pass on the lost site's revocations from their bundles. One was signed under an authority that only the lost site had. | A node drops those that it can't check. Such a revocation is therefore not honoured. | `test_a_restore_on_the_old_machines_works_after_a_new_authority` |
+| Replacing a SCADA or operator token made it a viewer's. | The role's default was taken. | A replaced token keeps its role. | `test_a_replaced_token_keeps_its_role` |
+| `station add` with a feeder left a limit behind, or was refused. | Only the tables' reader shared limits with feeders. | Edits do so too. | `test_a_station_with_a_new_feeder_can_be_added_at_a_bus_with_limits` |
+| `roster remove` of a concentrator that was down abandoned its waiting frames. | No answer was taken for "nothing waits". | It says what is at stake and waits 15 s. **That saves only a restarting one's frames.** A refusal would break scripts that remove dead machines. | `test_removing_a_concentrator_that_is_restarting_loses_no_waiting_frame` |
+
+The same tester found that a lost `credential retire` shuts users out after a restore. We left that, since a retired certificate may have leaked, and the manual now says so.
