@@ -200,9 +200,8 @@ class Subscription:
         if time.monotonic() - self._steered > STEERING_PAUSE_MAX_S or self._raced_until is not None:
             self._steer(time.monotonic() - self._started)
         self._returned = time.monotonic()
-        if isinstance(record, Estimate) and self._latest_s() > record.time.timestamp() + self._site.deadline_s:
-            return replace(record, overdue=True)
-        return record
+        is_overdue = self._latest_s() > record.time.timestamp() + self._site.deadline_s
+        return replace(record, overdue=True) if is_overdue and isinstance(record, Estimate) else record
 
     def close(self) -> None:
         for source in self._sources:
@@ -316,10 +315,10 @@ class Subscription:
                 self._sample_clock(source, *read.take("<q"))
                 self._settle_protocol(source, 1)
             case Kind.TIME_UNPROVEN:
-                # Skips of the future can't be taken back, while a feed that begins too early only jumps ahead.
+                # Skips of the future can't be taken back. A feed that begins too early only jumps ahead.
                 if read.take("<q")[0] / 1e6 >= time.time() + FUTURE_MAX_S:
                     source.clock_offset_s = None
-                    raise ConnectionError("its clock is ahead of this machine's, and no station has borne it out")
+                    raise ConnectionError("its clock is ahead of ours, and no station has borne it out")
             case Kind.OFFER:
                 self._settle_protocol(source, 2)
             case Kind.PLAN:

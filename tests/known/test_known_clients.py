@@ -4,7 +4,7 @@ import time
 
 from asking import running
 from circuit import LINE, Circuit, polar
-from lab import USUAL_TIMES, promise
+from lab import promise
 from meridian import Estimate, Site, Subscription
 
 

@@ -155,10 +155,10 @@ TEST(Report, ItsTablesMakeThePlannedModel) {
 TEST(PublicCases, NeedTheKnownFewestStations) {
   SKIP_WITHOUT_OUTSIDE_DATA();
   for (const auto& [name, without, with, lit] : {std::tuple("case14.m", 4U, 3U, 3U),
-                                                  {"case_ieee30.m", 10, 7, 10},
-                                                  {"case57.m", 17, 11, 15},
-                                                  {"case118.m", 32, 28, 32},
-                                                  {"case300.m", 87, 68, 87}}) {
+                                                 {"case_ieee30.m", 10, 7, 10},
+                                                 {"case57.m", 17, 11, 15},
+                                                 {"case118.m", 32, 28, 32},
+                                                 {"case300.m", 87, 68, 87}}) {
     const grid::Model bare{.network = grid::read_case(testing::outside_data() / "grids" / name)};
     EXPECT_EQ(make_plan(bare, {.station_per_bus = true, .zero_injections = false}).model->stations.size(),
               without);

@@ -96,13 +96,15 @@ TEST(FollowingScadaAt60, ATimestampThatIsTakenOverHasNoLaterReportsThanTheNext) 
   const grid::Network& network = cluster.site->model_at(0)->network;
   unsigned count = 0;  // In a Gray code no state comes twice.
   const auto report_for = [&](Duration span) {
-    for (const Instant end = cluster.world.now() + span; cluster.world.now() < end; cluster.world.run_for(50ms)) {
+    for (const Instant end = cluster.world.now() + span; cluster.world.now() < end;
+         cluster.world.run_for(50ms)) {
       const int bit = std::countr_zero(++count);
       const auto is_open = static_cast<float>((count ^ count >> 1) >> bit & 1);
-      const auto entries =
-          logbook::entries_of({{point_at(network, switching::Kind::branch, bit).id, cluster.world.now(), 1 - is_open}});
+      const auto entries = logbook::entries_of(
+          {{point_at(network, switching::Kind::branch, bit).id, cluster.world.now(), 1 - is_open}});
       for (const std::size_t holder : {2, 3, 4})
-        cluster.ask(*cluster.with(Role::store).at(holder), encode(logbook::Put{1, entries.front(), logbook::Volume::switching}));
+        cluster.ask(*cluster.with(Role::store).at(holder),
+                    encode(logbook::Put{1, entries.front(), logbook::Volume::switching}));
     }
   };
   const auto replicas = cluster.with(Role::estimator);

@@ -20,7 +20,8 @@ class GatewayClock {
   [[nodiscard]] Instant now(Instant machine_time, Duration steady) const;
   // The same, but of two clocks the later: a gateway's seems behind to a subscriber that reads it late.
   [[nodiscard]] Instant latest(Instant machine_time, Duration steady) const {
-    return samples_.size() < 2 ? std::max(machine_time, now(machine_time, steady)) : now(machine_time, steady);
+    return samples_.size() < 2 ? std::max(machine_time, now(machine_time, steady))
+                               : now(machine_time, steady);
   }
   // How many of the clocks, this machine's included, haven't reached `time`.
   [[nodiscard]] int count_before(Instant time, Instant machine_time, Duration steady) const;

@@ -190,7 +190,8 @@ class Estimator final : public node::Node {
     keep_models();
     if (const Slot present = member_.slot_at(0s);
         is_catching_up() && !is_confirmed(present, *setting_of(in_use_, present)))
-      catching_up_until_ = std::min(host_.steady_time() + catching_up_margin, stood_until_ + confirmation_wait_max);
+      catching_up_until_ =
+          std::min(host_.steady_time() + catching_up_margin, stood_until_ + confirmation_wait_max);
     report_fitness();
     report_pressure();
     saver_.on_tick();
@@ -415,7 +416,8 @@ class Estimator final : public node::Node {
   std::map<Digest, Changeover> changeovers_;  // By model.
   OrderedBranches ordered_;
   Duration next_tick_at_{};
-  Duration woke_at_{}, stood_until_{}, catching_up_until_{};  // By Host::steady_time, which counts standstills.
+  Duration woke_at_{}, stood_until_{},
+      catching_up_until_{};                         // By Host::steady_time, which counts standstills.
   wire::Pressure reported_ = wire::Pressure::calm;  // To the stores.
   Duration reported_at_{};
   std::vector<Slot> finished_;  // To be dropped at the next tick, away from any loop over the slots.

@@ -94,7 +94,8 @@ class Keeper final : public node::Node {
     if (self_.role == Role::store) intents_.load();
     const auto bundled = site_->history ? site_->history->changes : std::vector<site::ChangePtr>{};
     site::SitePtr current = site::apply_changes(site_, exchange_.load(bundled, now), now);
-    // A bundle may have revocations under an authority that only the lost site had. Nobody else can check them.
+    // A bundle may have revocations under an authority that only the lost site had. Nobody else can check
+    // them.
     if (auto known = current->history->lost_revocations;
         std::erase_if(known, [this](const site::ChangePtr& one) { return !is_authentic(*one); }) > 0) {
       std::ranges::copy(current->history->changes, std::back_inserter(known));

@@ -140,7 +140,8 @@ void BookKeeper::answer() {
     page.volume = volume_;
     page.end.life = life_;
     page.is_caught_up = is_caught_up_;
-    page.reader_time = one->first.role == Role::estimator && may_vouch() ? ask.reader_time + (now - since) : Duration{};
+    page.reader_time =
+        one->first.role == Role::estimator && may_vouch() ? ask.reader_time + (now - since) : Duration{};
     ask.after = page.end;
     const bool is_due = (is_caught_up_ && !told_caught_up_.contains(one->first)) ||
                         (is_user(one->first.role) && now - since >= Ask::heartbeat);

@@ -62,9 +62,7 @@ void list_credentials(const Options& options, bool users_only) {
                format_time(expires).substr(0, 10));
   }
   for (const auto& [name, grant] : site->history->tokens)
-    fmt::print(row, name,
-               role_name(*site->history, grant),
-               "(token)", expiry_date(grant));
+    fmt::print(row, name, role_name(*site->history, grant), "(token)", expiry_date(grant));
 }
 
 void add_revoking(Verbs& verbs, const std::shared_ptr<Options>& options, const char* verb,

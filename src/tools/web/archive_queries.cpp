@@ -142,16 +142,16 @@ void get_readings(const Request& request, Answer& answer) {
 }
 
 Slot present_slot(const Request& request, Answer& answer) {
-  return request.site->slot_at(request.asked_at ? *request.asked_at : operations::archive_time(*request.site, answer.credential()));
+  return request.site->slot_at(
+      request.asked_at ? *request.asked_at : operations::archive_time(*request.site, answer.credential()));
 }
 
 void get_trend(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations", "channels", "buses", "units", "points"});
   const std::vector<std::int32_t> buses =
       request.numbers("buses", 0, std::numeric_limits<std::int32_t>::max());
-  const archive::TrendQuery query{unchecked_query_of(request),
-                                  {buses.begin(), buses.end()},
-                                  present_slot(request, answer)};
+  const archive::TrendQuery query{
+      unchecked_query_of(request), {buses.begin(), buses.end()}, present_slot(request, answer)};
   const std::size_t points = request.number("points", 600, 1, archive::trend_points_max);
   TrendShare share;
   const archive::Trend trend =

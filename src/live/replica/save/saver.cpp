@@ -364,10 +364,9 @@ void Saver::give_account() {
   // With no news, it keeps its date and so isn't sent.
   if (std::exchange(overdue_, overdue) != overdue || abs(member_.now() - account_dated_) >= between_accounts)
     account_dated_ = member_.now();
-  const Bytes account =
-      site_->allows(site::Release::v0_5)
-          ? encode(archive::DatedAccount{overdue, known_from_, account_dated_})
-          : encode(archive::Account{overdue});
+  const Bytes account = site_->allows(site::Release::v0_5)
+                            ? encode(archive::DatedAccount{overdue, known_from_, account_dated_})
+                            : encode(archive::Account{overdue});
   if (std::exchange(account_, account) == account) return;
   for (const node::Peer store : stores_) host_.send(store, ByteView(account_));
 }

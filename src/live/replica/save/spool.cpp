@@ -125,7 +125,8 @@ void Spool::read_marks() {
           for_each_sealed(disk, unkept_file, [&](Reader& fields) {
             fields(found->unkept.from, found->unkept.until, found->doubt.from, found->doubt.until);
           });
-          for_each_sealed(disk, known_from_file, [&](Reader& fields) { found->known_from = fields.read<Slot>(); });
+          for_each_sealed(disk, known_from_file,
+                          [&](Reader& fields) { found->known_from = fields.read<Slot>(); });
           found->is_read = true;
         } catch (const DiskError& error) {
           log::warn("can't tell what the last start left unsaved: {}", error.what());

@@ -45,8 +45,9 @@ switching::SettingPtr DecidedSwitching::held_back(switching::SettingPtr own, Slo
   return own;
 }
 
-switching::SettingPtr DecidedSwitching::with_reports_of(Seen& seen, switching::Progress progress, switching::SettingPtr own,
-                                        std::span<const switching::SettingPtr> planned) const {
+switching::SettingPtr DecidedSwitching::with_reports_of(
+    Seen& seen, switching::Progress progress, switching::SettingPtr own,
+    std::span<const switching::SettingPtr> planned) const {
   if (seen.own == own) return seen.taken;
   if (seen.code == own->state.code()) return own;
 

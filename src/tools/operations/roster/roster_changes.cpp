@@ -127,14 +127,19 @@ void wait_for_plain_frames(changes::ChangeClient& change_client, const site::Nod
 }
 
 // A dead machine must stay removable, but one that is only restarting may hold the last copies of frames.
-void await_return(changes::ChangeClient& change_client, const site::NodeSpec& node, const Progress& progress) {
+void await_return(changes::ChangeClient& change_client, const site::NodeSpec& node,
+                  const Progress& progress) {
   constexpr std::chrono::seconds return_time_max{15};
   const auto is_silent = [&] { return ask(change_client, node).contains("error"); };
   const auto is_plain = [](const grid::Station& station) { return !station.address.empty(); };
   const site::SitePtr site = change_client.site();
-  if (node.banned || std::ranges::none_of(site->model_at(site->slot_at(wall_clock()))->stations, is_plain) || !is_silent()) return;
-  progress(fmt::format("{} doesn't answer. Once it is removed, any frames of plain devices that wait on its disk are lost. "
-                       "It has {} s to come back; interrupt this to give it longer", node.name, return_time_max.count()));
+  if (node.banned || std::ranges::none_of(site->model_at(site->slot_at(wall_clock()))->stations, is_plain) ||
+      !is_silent())
+    return;
+  progress(fmt::format(
+      "{} doesn't answer. Once it is removed, any frames of plain devices that wait on its disk are lost. "
+      "It has {} s to come back; interrupt this to give it longer",
+      node.name, return_time_max.count()));
   const auto end = std::chrono::steady_clock::now() + return_time_max;
   while (std::chrono::steady_clock::now() < end && is_silent()) std::this_thread::sleep_for(250ms);
 }
