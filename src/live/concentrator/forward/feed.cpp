@@ -69,8 +69,12 @@ void Feed::add_recent(Instant now, Replica& replica, const wire::FeedWanted& bef
 void Feed::on_recall(NodeId estimator, wire::FeedRecall recall) {
   check_plausible(recall.slot);
   const auto found = replicas_.find(estimator);
+  if (found == replicas_.end()) return;
+  // It had that turn while it wasn't linked, and frames of that slot may still come.
+  Slot& wanted_through = found->second.wanted_through[recall.slot % wire::feed_turns];
+  wanted_through = std::max(wanted_through, recall.slot);
   const RecentSlot& recent = recent_[recall.slot % recent_.size()];
-  if (found != replicas_.end() && recent.slot == recall.slot) owe(found->second.late, recent, 0);
+  if (recent.slot == recall.slot) owe(found->second.late, recent, 0);
 }
 
 void Feed::owe(Tails& tails, const RecentSlot& recent, std::size_t offset) {
