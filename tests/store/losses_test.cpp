@@ -1138,7 +1138,8 @@ TEST(Losses, ANewDiskSaysThatItHasCaughtUpOnlyOnceThatWouldOutlastAPowerCut) {
   SimulatedHost* store = rig.stores[0];
   ASSERT_TRUE(rig.world.run_until([&] { return Rig::status(store)["caught_up"] == true; }, 10s));
   store->cut_power();
-  for (const store::ShardStatement& shard : store::load_coverage(store->disk(), *rig.site).statement.shards)
+  for (const store::ShardStatement& shard :
+       store::load_coverage(store->disk(), *rig.site, store->self(), true).statement.shards)
     EXPECT_TRUE(shard.was_sure);
 }
 

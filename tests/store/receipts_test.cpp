@@ -90,6 +90,38 @@ TEST(Receipts, NameTheFramesOfSegmentsThatAreGoneFromEveryStore) {
   EXPECT_TRUE(rig.doubts({slot + 3, slot + 5}).empty());
 }
 
+TEST(Receipts, ShowWithoutAReadThatSegmentsWentWhileTheStoresWereDown) {
+  ReceiptRig rig;
+  rig.save_for(40s);
+  const archive::Window window = archive::window_of(rig.first_slot) + 1;
+  std::map<std::pair<SimulatedHost*, std::string>, Bytes> removed;
+  for (SimulatedHost* store : rig.stores) {
+    store->shut_down();
+    for (const std::string& name : Rig::segments_of(store)) {
+      if (store::SegmentId::parse(name).value_or(store::SegmentId{}).window != window) continue;
+      removed[{store, name}] = store->disk().read_whole(name).value_or(Bytes{});
+      store->disk().remove(name);
+    }
+  }
+  const auto expect_lost = [&](int windows) {
+    rig.start_all();
+    rig.world.run_for(15s);
+    for (const SimulatedHost* store : rig.stores) {  // Each is among the first three of some shard.
+      EXPECT_EQ(Rig::status(store)["lost_windows"], windows);
+      EXPECT_EQ(Rig::status(store)["three_copies"], windows == 0);
+    }
+  };
+  expect_lost(1);
+
+  // The last two see that they are back without a restart of their own.
+  for (SimulatedHost* store : std::span(rig.stores).first(3)) store->shut_down();
+  for (const auto& [place, content] : removed) {
+    if (!place.first->running()) place.first->disk().replace_whole(place.second, content);
+  }
+  expect_lost(0);
+  rig.expect_exactly_the_saved();
+}
+
 TEST(Receipts, LeaveNoDoubtAfterAStopOrAPowerCutOfTheWholeSite) {
   for (const auto stop : {&SimulatedHost::shut_down, &SimulatedHost::kill, &SimulatedHost::cut_power}) {
     ReceiptRig rig;

@@ -1,1 +1,1 @@
-meridian_library(gateway meridian_agreement meridian_client meridian_wire meridian_node)
+meridian_library(gateway meridian_agreement meridian_archive meridian_client meridian_wire meridian_node)

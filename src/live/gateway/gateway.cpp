@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "archive/receipts/trail_keeper.hpp"
 #include "base/log.hpp"
 #include "gateway/admissions.hpp"
 #include "gateway/incident_lender.hpp"
@@ -84,6 +85,7 @@ class Gateway final : public node::Node {
 
   void on_link_down(Instant now, node::Peer peer) override {
     if (agreement::Learner* learner = learner_of(peer)) learner->on_link_down(now, peer);
+    if (peer.role == Role::store) trails_.on_link_down(static_cast<NodeId>(peer.id));
     subscribers_.erase(peer);
     admissions_.remove(peer);
   }
@@ -94,6 +96,8 @@ class Gateway final : public node::Node {
       if (learner == nullptr) throw Malformed("only an estimator may speak of decisions");
       return learner->on_message(now, from, message);
     }
+    if (from.role == Role::store && kind_of(message) == archive::Trails::kind)
+      return trails_.on_trails(now, static_cast<NodeId>(from.id), decode<archive::Trails>(message));
     if (!is_user(from.role) || !is_open()) throw Malformed("only a user may subscribe, once welcomed");
     const auto found = subscribers_.find(from);
     if (found == subscribers_.end()) return;
@@ -116,6 +120,7 @@ class Gateway final : public node::Node {
     serve(now);
     send_gathered(now);
     admit(now);
+    trails_.on_wake(now);
     if (cells_.begin()->second.source.learner() == nullptr &&
         abs(now - reviewed_) >= announcement_interval / 2)
       review_intake(now);
@@ -512,6 +517,7 @@ class Gateway final : public node::Node {
   }
 
   node::Host& host_;
+  archive::TrailKeeper trails_{host_};
   std::shared_ptr<net::LocalDoor> door_;
   std::uint32_t local_links_ = 0;
   Holdings holdings_;

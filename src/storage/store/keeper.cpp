@@ -17,6 +17,7 @@ constexpr Duration between_clock_savings_max = 10s;
 constexpr Duration between_catalogue_savings = 30s;
 constexpr Duration between_comparisons_savings = 10s;
 constexpr Duration between_accounts_savings = 1s;
+constexpr Duration between_folder_listings = 5s;
 constexpr Duration between_second_looks = 30s;          // At damage, and at the record of the layout.
 constexpr std::size_t loose_segments_max = 10'000;      // About a day's.
 constexpr std::uint64_t kept_from_repair_divisor = 10;  // Of all the space that the store can have.
@@ -347,6 +348,7 @@ void Keeper::clean(Instant now) {
       std::max(retention_.horizons().frames, retention_.horizons().estimates),
       [this, site = site_, clock, files, awaited,
        looks_again = is_due(next_second_look_, between_second_looks),
+       lists_folder = is_due(next_folder_listing_, between_folder_listings),
        saves_catalogue = is_due(next_catalogue_saving_, between_catalogue_savings),
        saves_comparisons = is_due(next_comparisons_saving_, between_comparisons_savings),
        saves_accounts = is_due(next_accounts_saving_, between_accounts_savings),
@@ -356,6 +358,7 @@ void Keeper::clean(Instant now) {
         reserve_.adjust(disk, segment_store_.typical_window_bytes(),
                         [this] { return retention_.has_overdue(segment_store_); });
         retention_.expire(segment_store_, until, awaited);
+        if (lists_folder) segment_store_.look_for_missing_segments();
         try {
           segment_store_.save_damage();
           if (clock) unless_unusable([&] { RetentionClock::save(disk, *clock); });

@@ -149,6 +149,7 @@ class Keeper {
   archive::Deadline next_clock_saving_;
   archive::Deadline next_catalogue_saving_;
   archive::Deadline next_second_look_;
+  archive::Deadline next_folder_listing_;
   archive::Deadline next_comparisons_saving_;
   archive::Deadline next_accounts_saving_;
   std::uint64_t accounted_log_salt_ = 0;

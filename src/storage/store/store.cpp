@@ -12,6 +12,7 @@
 #include "store/far_links.hpp"
 #include "store/read/side_files.hpp"
 #include "store/receipts/auditor.hpp"
+#include "store/receipts/inventory.hpp"
 #include "store/repair/repair.hpp"
 #include "store/retention/event_spans.hpp"
 #include "store/summaries/summary_service.hpp"
@@ -215,7 +216,7 @@ class Store final : public node::Node {
         coverage_.on_statement(static_cast<NodeId>(from.id), decode<Statement>(message));
         return note_old_disks();
       case archive::Trails::kind:
-        if (from_store || from.role == Role::estimator)
+        if (from_store || from.role == Role::estimator || from.role == Role::gateway)
           return coverage_.on_trails(from, decode<archive::Trails>(message));
         break;
       case archive::AskCounts::kind:
@@ -270,6 +271,7 @@ class Store final : public node::Node {
       surplus_.on_tick(now);
       reads_.on_tick(now);
       if (keeper_.is_open()) auditor_.on_tick(now);
+      if (keeper_.is_open()) inventory_.on_tick(now);
       // Readers have their own rule for what a restore may lack.
       if (const Statement& own = coverage_.statements().own(); site_->allows(site::Release::v0_5))
         summaries_.on_wipe(WindowSet(WindowSpan{0, own.wiped_until}).without(WindowSet(own.restored)));
@@ -307,7 +309,7 @@ class Store final : public node::Node {
                           {"summaries_done", summaries_.is_done()},
                           {"summary_bytes", summaries_.bytes()},
                           {"damaged_blocks", segment_store_.damage_standing()},
-                          {"lost_windows", segment_store_.lost_windows()},
+                          {"lost_windows", count_lost_windows()},
                           {"rate", site_->settings.rate.per_second},
                           {"retention_s", to_seconds(site_->settings.retention)},
                           {"lasting_differences", repair_.lasting_differences()},
@@ -381,13 +383,20 @@ class Store final : public node::Node {
       return std::nullopt;
     return last->until;
   }
+  [[nodiscard]] std::size_t count_lost_windows() const {
+    std::size_t count = segment_store_.lost_windows();
+    for (const auto [from, until] : inventory_.vanished().spans())
+      count += until - from - segment_store_.losses().windows(from, until).size();
+    return count;
+  }
   // An operator goes on to the next disk at this word, which must not then make a third.
   [[nodiscard]] bool has_caught_up() const {
     return repair_.is_caught_up() && origins_.has_saved_catch_up() && coverage_.is_ready();
   }
   // Or at this one. Until it has caught up, its disk counts as lost even if it has every frame.
   [[nodiscard]] bool has_three_copies() const {
-    return has_caught_up() && has_saved_other_records() && repair_.has_three_copies() && !wiped_until();
+    return has_caught_up() && has_saved_other_records() && repair_.has_three_copies() && !wiped_until() &&
+           inventory_.vanished().empty();
   }
 
   // A roster change lets a store go on the others' word, which must cover events and SCADA's reports too.
@@ -409,8 +418,9 @@ class Store final : public node::Node {
     return true;
   }
 
-  std::array<Exchange*, 4> exchanges() {
-    return {&repair_.exchange(), &repair_.lookout(), &surplus_.exchange(), &auditor_.exchange()};
+  std::array<Exchange*, 5> exchanges() {
+    return {&repair_.exchange(), &repair_.lookout(), &surplus_.exchange(), &auditor_.exchange(),
+            &inventory_.exchange()};
   }
 
   template <class Value>
@@ -475,12 +485,14 @@ class Store final : public node::Node {
   Coverage coverage_;
   ReadService reads_;
   Auditor auditor_;
+  Inventory inventory_{host_, site_, segment_store_, keeper_.retention(), reads_, coverage_};
   Surplus surplus_;
   Repair repair_;
   agreement::SpareLedgers ledgers_;
   logbook::BookKeeper logbook_{host_, site_}, switching_{host_, site_, logbook::Volume::switching};
   Summaries summaries_{host_, site_, segment_store_, keeper_, std::bind_front(&Store::send_errand, this)};
-  SummaryService summary_service_{host_, summaries_, segment_store_, open_, reads_, coverage_, standing_};
+  SummaryService summary_service_{host_,  summaries_, segment_store_, open_,
+                                  reads_, coverage_,  inventory_,     standing_};
   SummaryService::Askers own_askers_;
   EventSpans event_spans_{host_, site_, keeper_.retention()};
   archive::Deadline next_tick_;

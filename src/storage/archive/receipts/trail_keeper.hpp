@@ -7,8 +7,8 @@
 
 namespace meridian::archive {
 
-// An estimator's memory of the stores' trails. If all the stores stop, nobody else knows how far they had
-// come.
+// An estimator's or a gateway's memory of the stores' trails. If all the stores stop, nobody else knows how
+// far they had come.
 class TrailKeeper {
  public:
   explicit TrailKeeper(node::Host& host);

@@ -38,8 +38,8 @@ struct Trail {
   void add(const Trail& other);
 };
 
-// Between stores and estimators, only from release 0.4. An estimator answers the first on each link with all
-// that it knows.
+// Between stores and estimators, only from release 0.4, and from 0.5 gateways too. An estimator answers the
+// first on each link with all that it knows.
 struct Trails {
   static constexpr std::uint8_t kind = 0x50;
   std::vector<Trail> all;

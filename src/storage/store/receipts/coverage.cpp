@@ -43,8 +43,8 @@ void Coverage::load() {
   next_saving_ = host_.steady_time() + between_loadings;
   run_job(
       worker_,
-      [&disk = host_.disk(), site = site_, must_read = !others_have_read_theirs()] {
-        return load_coverage(disk, *site, must_read);
+      [&disk = host_.disk(), site = site_, self = host_.self(), must_read = !others_have_read_theirs()] {
+        return load_coverage(disk, *site, self, must_read);
       },
       [this](Instant now, Result<CoverageFile>& result) {
         is_busy_ = false;
@@ -112,9 +112,7 @@ void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> stan
   const auto is_judged = [this](std::size_t shard) { return statements_.doubts_of(shard).has_value(); };
   const std::vector<std::size_t> unsure = unsure_shards();
   has_saved_as_sure_ &= unsure.empty();
-  if (unsure.empty() &&
-      std::ranges::all_of(site::fellows_of(*site_, host_.self(), Role::estimator),
-                          [this](NodeId estimator) { return estimators_heard_.contains(estimator); })) {
+  if (unsure.empty() && has_heard_all_witnesses()) {
     for (ShardStatement& shard : own.shards) shard.at_risk.clear();
     own.risked_at = {};
   }
@@ -122,6 +120,17 @@ void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> stan
               (is_ready_ || !is_in_use() || has_saved_as_sure_ ||
                (!unsure.empty() && !expects_to_judge_soon() && std::ranges::none_of(unsure, is_judged)));
   if (is_in_use() && steady >= next_saving_ && !std::exchange(is_busy_, true)) save();
+}
+
+// Nothing waits for a gateway. It only bears witness if the estimators have lost their disks too.
+bool Coverage::has_heard_all_witnesses() const {
+  const auto is_awaited = [this](const site::NodeSpec& node) {
+    return node.role == Role::gateway && !gateways_heard_.contains(node.id);
+  };
+  return std::ranges::all_of(site::fellows_of(*site_, host_.self(), Role::estimator),
+                             [this](NodeId estimator) { return estimators_heard_.contains(estimator); }) &&
+         (host_.steady_time() >= last_new_estimator_ + unheard_max ||
+          std::ranges::none_of(site_->nodes, is_awaited));
 }
 
 void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
@@ -268,13 +277,16 @@ void Coverage::save() {
   const archive::Trails step = next_step();
   run_job(
       worker_,
-      [&disk = host_.disk(), file = file_with(step, is_heard ? Vouching::estimators : Vouching::nothing)] {
+      [&disk = host_.disk(), file = file_with(step, is_heard ? Vouching::estimators : Vouching::nothing),
+       site = site_, self = host_.self(), is_first = !has_saved_] {
         save_coverage(disk, file);
+        if (is_first) mark_as_run(*site, self);
         return true;
       },
       [this, step, is_sure = unsure_shards().empty()](Instant, const Result<bool>& saved) {
         is_busy_ = false;
         has_saved_as_sure_ = is_sure;
+        has_saved_ |= saved.value.has_value();
         if (saved.value) statements_.own().trails.add(step);
         for (const node::Peer peer : linked_) tell(peer);
       });
@@ -289,7 +301,7 @@ void Coverage::on_stop() {
 }
 
 void Coverage::on_link_up(node::Peer peer) {
-  if (peer.role != Role::store && peer.role != Role::estimator) return;
+  if (peer.role != Role::store && peer.role != Role::estimator && peer.role != Role::gateway) return;
   linked_.insert(peer);
   tell(peer);
 }
@@ -301,7 +313,7 @@ void Coverage::on_link_down(node::Peer peer) {
 }
 
 void Coverage::tell(node::Peer peer) {
-  if (!is_in_use()) return;
+  if (!is_in_use() || (peer.role == Role::gateway && !site_->allows(site::Release::v0_5))) return;
   const Statement& own = statements_.own();
   archive::Trail trail = own.trails.of(host_.self());
   trail.store = host_.self();
@@ -321,6 +333,11 @@ void Coverage::on_statement(NodeId store, Statement statement) {
 }
 
 void Coverage::on_trails(node::Peer from, const archive::Trails& trails) {
+  if (from.role == Role::gateway) {  // It may know the stores of other groups too.
+    gateways_heard_.insert(static_cast<NodeId>(from.id));
+    if (const archive::Trail& own = trails.of(host_.self()); !own.runs.empty()) hear(archive::Trails{{own}});
+    return;
+  }
   hear(trails);
   if (from.role != Role::estimator) return;
   estimators_listening_.insert(static_cast<NodeId>(from.id));
@@ -382,7 +399,7 @@ void Coverage::on_writes(Instant now, const WindowSet& windows, std::uint64_t lo
   if (news.all.front().late.empty()) return;
   hear(news);
   for (const node::Peer peer : linked_) {
-    if (is_in_use()) host_.send(peer, news);
+    if (is_in_use() && peer.role != Role::gateway) host_.send(peer, news);
   }
 }
 

@@ -9,7 +9,7 @@
 namespace meridian::store {
 
 // Keeps a store's Statement: up to date, on its disk, and told to the other stores. It tells the estimators
-// the store's trail. Until the site allows release 0.4 it writes and sends nothing.
+// and gateways the store's trail. Until the site allows release 0.4 it writes and sends nothing.
 class Coverage {
  public:
   Coverage(node::Host& host, const site::SitePtr& site, std::function<WindowSet()> recorded_losses);
@@ -68,6 +68,7 @@ class Coverage {
   [[nodiscard]] std::vector<std::size_t> unsure_shards() const;
   [[nodiscard]] bool are_three(const std::set<NodeId>& nodes) const;
   [[nodiscard]] bool is_cut_off() const;
+  [[nodiscard]] bool has_heard_all_witnesses() const;
   [[nodiscard]] bool have_three_run_throughout(std::size_t shard) const;
   void hear(const archive::Trails& trails);
   void hear(const Statement& statement);
@@ -84,7 +85,8 @@ class Coverage {
   Statements statements_;
   WindowSet receipts_;
   WindowSet reopened_;
-  std::set<node::Peer> linked_;  // Stores and estimators.
+  std::set<node::Peer> linked_;  // Stores, estimators and gateways.
+  std::set<NodeId> gateways_heard_;
   std::set<NodeId> estimators_heard_;
   std::set<NodeId> estimators_listening_;  // Those of them that still have that link.
   archive::Trails trails_at_start_;
@@ -103,6 +105,7 @@ class Coverage {
   bool is_loaded_ = false;
   bool is_open_ = false;
   bool is_busy_ = false;
+  bool has_saved_ = false;
   bool has_saved_as_sure_ = false;  // Or has tried to.
   bool is_ready_ = false;
 };

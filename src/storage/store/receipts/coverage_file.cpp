@@ -1,6 +1,7 @@
 #include "store/receipts/coverage_file.hpp"
 
 #include "archive/record_file.hpp"
+#include "base/log.hpp"
 #include "site/folder.hpp"
 #include "store/receipts/receipt_files.hpp"
 
@@ -23,20 +24,37 @@ void allow_for_a_slow_copy(Disk& disk, CoverageFile& file) {
   reopen(file.statement, file.statement.trails.news_for({}));
 }
 
+std::string marker_of_store(NodeId store) { return fmt::format("node-{}.has_run", store); }
+
+bool has_marker(const site::Site& site, const std::string& name) {
+  std::error_code error;
+  const bool exists = !site.folder.empty() && std::filesystem::exists(site.folder / name, error);
+  if (error) throw DiskError("{}: can't list: {}", site.folder.string(), error.message());
+  return exists;
+}
+
 }  // namespace
 
-CoverageFile load_coverage(Disk& disk, const site::Site& site, bool must_read) {
+void mark_as_run(const site::Site& site, NodeId store) {
+  try {
+    if (!site.folder.empty() && !has_marker(site, marker_of_store(store)))
+      open_disk(site.folder)->replace_whole(marker_of_store(store), {});
+  } catch (const DiskError& error) {
+    log::warn("can't note in the site's folder that this store has run: {}", error.what());
+  }
+}
+
+CoverageFile load_coverage(Disk& disk, const site::Site& site, NodeId self, bool must_read) {
   const std::size_t shards = site.shards.size();
   auto [file, is_damaged, read_failure] =
       archive::read_record_file<CoverageFile>(disk, coverage_file, coverage_format);
   if (must_read && !read_failure.empty()) throw DiskError("{}", read_failure);
   if (!file || file->statement.shards.size() != shards) {
-    // A restored site whose stores are started without their data mustn't pass for a new one.
-    std::error_code error;
-    const bool has_a_past =
-        !site.folder.empty() && std::filesystem::exists(site.folder / site::restored_name, error);
-    if (error) throw DiskError("{}: can't list: {}", site.folder.string(), error.message());
-    return {{.is_intact = !is_damaged && !has_a_past, .shards = std::vector<ShardStatement>(shards)}};
+    // A site whose stores are started without their data mustn't pass for a new one.
+    const bool is_emptied = !is_damaged && has_marker(site, marker_of_store(self));
+    return {{.is_intact = !is_damaged && !is_emptied && !has_marker(site, site::restored_name),
+             .shards = std::vector<ShardStatement>(shards),
+             .is_known_old = is_emptied}};
   }
   const bool is_a_copy = disk.open(coverage_file)->identity() != file->identity;
   file->statement.is_intact &=

@@ -14,7 +14,7 @@ class Exchange {
   using Then = std::function<void(Instant now, std::vector<Bytes> replies)>;
 
   // A store has one for each. They share its links, so each numbers its requests in a range of its own.
-  enum class Use : std::uint8_t { repair, lookout, surplus, audit };
+  enum class Use : std::uint8_t { repair, lookout, surplus, audit, inventory };
 
   Exchange(node::Host& host, ReadService& own_reads, Use use)
       : host_(host), own_reads_(own_reads), last_id_(static_cast<std::uint64_t>(use) << 56) {}

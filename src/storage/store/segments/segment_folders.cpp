@@ -146,6 +146,14 @@ void SegmentFolders::remove_folder(Window page) {
   folders_.erase(page);
 }
 
+std::set<SegmentId> SegmentFolders::find_missing() {
+  std::set<SegmentId> missing = loose_;
+  for (const std::string& name : disk_.list()) {
+    if (const auto id = SegmentId::parse(name)) missing.erase(*id);
+  }
+  return missing;
+}
+
 // A rename is atomic, and a segment is found in either place, so this may be cut short anywhere.
 void SegmentFolders::file_oldest_page() {
   const Window page = archive::page_start(loose_.begin()->window);

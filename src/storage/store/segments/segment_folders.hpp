@@ -33,6 +33,7 @@ class SegmentFolders {
   void remove_folder(Window page);  // Once it is empty.
 
   [[nodiscard]] std::size_t loose_count() const { return loose_.size(); }
+  std::set<SegmentId> find_missing();  // Of those that should be in the store's own folder.
   void file_oldest_page();
 
  private:

@@ -103,6 +103,7 @@ class SegmentStore {
   // read after all: blocks that met a passing error, and all those of a bad index if they are sound.
   std::vector<SegmentId> take_segments_to_salvage(bool again);
   void salvage(SegmentId id);
+  void look_for_missing_segments();  // Among those that aren't filed yet. They count as damaged.
   // Removes those of the blocks that haven't changed, and returns their size. Nothing if it is no longer
   // permitted, or the window has damage.
   std::optional<std::uint64_t> drop(Window window, std::span<const archive::BlockInfo> surplus,
@@ -126,6 +127,7 @@ class SegmentStore {
   // What the summary of a window with these blocks is. They are by stream.
   [[nodiscard]] ShardPrints prints_of(Window window, std::span<const archive::BlockInfo> blocks) const;
   Losses& losses() { return losses_; }
+  [[nodiscard]] const Losses& losses() const { return losses_; }
   [[nodiscard]] std::size_t lost_windows() const;  // That retention hasn't deleted.
   [[nodiscard]] WindowSet damaged_windows() const;
   ExpiredWindows& expired() { return expired_; }

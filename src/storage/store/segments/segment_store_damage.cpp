@@ -52,6 +52,12 @@ void SegmentStore::note_damage(Window window, std::uint32_t generation,
   catalogue_.note_change(window);
 }
 
+void SegmentStore::look_for_missing_segments() {
+  const std::scoped_lock lock(mutex_);
+  for (const SegmentId id : catalogue_.folders().find_missing())
+    note_damage(id.window, id.generation, std::nullopt);
+}
+
 void SegmentStore::note_made_good(Window window, Shelved& shelved) {
   const bool is_as_before = shelved.is_damaged() && std::ranges::equal(shelved.summary_before_damage,
                                                                        summary_of(window, shelved), is_back);

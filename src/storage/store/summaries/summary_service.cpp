@@ -24,7 +24,7 @@ void require_sensible(bool is_sensible) {
 
 SummaryService::SummaryService(node::Host& host, Summaries& summaries, const SegmentStore& segment_store,
                                const OpenBlocks& open, ReadService& reads, const Coverage& coverage,
-                               const Standing& standing)
+                               const Inventory& inventory, const Standing& standing)
     : summaries_(summaries),
       files_(summaries.files()),
       holdings_(summaries.holdings()),
@@ -32,6 +32,7 @@ SummaryService::SummaryService(node::Host& host, Summaries& summaries, const Seg
       open_(open),
       reads_(reads),
       coverage_(coverage),
+      inventory_(inventory),
       standing_(standing),
       worker_(host.make_worker("trend", 2, node::Priority::normal)),
       bulk_worker_(host.make_worker("report", 2, node::Priority::background)) {}
@@ -76,6 +77,7 @@ SummaryService::Job SummaryService::states(const archive::AskSummaryStates& requ
   archive::SummaryStates states{request.id};
   const WindowSet asked(request.spans);
   WindowSet doubted = reads_.lost_windows();
+  doubted.add(inventory_.vanished());
   for (const archive::ShardCoverage& shard : coverage_.of_shards({0, archive::window_end}, false, false)) {
     states.vouches.push_back(shard.is_judged && standing_[states.vouches.size()].caught_up ? 1 : 0);
     doubted.add(WindowSet(shard.doubted));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/read/read_service.hpp"
+#include "store/receipts/inventory.hpp"
 #include "store/summaries/summaries.hpp"
 
 namespace meridian::store {
@@ -15,7 +15,7 @@ class SummaryService {
 
   SummaryService(node::Host& host, Summaries& summaries, const SegmentStore& segment_store,
                  const OpenBlocks& open, ReadService& reads, const Coverage& coverage,
-                 const Standing& standing);
+                 const Inventory& inventory, const Standing& standing);
 
   // As ReadService::serve.
   void serve(Instant now, Askers& askers, ByteView request, ReadService::Reply reply);
@@ -34,6 +34,7 @@ class SummaryService {
   const OpenBlocks& open_;
   ReadService& reads_;
   const Coverage& coverage_;
+  const Inventory& inventory_;
   const Standing& standing_;
   node::Worker& worker_;
   node::Worker& bulk_worker_;

@@ -1,0 +1,48 @@
+"""What is gone from every store is still known to have been there."""
+
+import re
+import time
+
+import pytest
+from asking import running
+from harness import wait_for
+from lab import promise, rows_of, soon
+from shelves import RATE, blocks, saved_span, sealed_window
+
+
+def test_an_archive_whose_disks_were_all_emptied_does_not_read_as_complete(lab):
+    site = running(lab)
+    span, emptied = saved_span(site), site.role("store", "estimator")
+    time.sleep(10)
+    site.wipe(*emptied)
+    site.start(*emptied)
+    promise(not soon(lambda: (done := site.query("export", *span)).returncode == 0 and not rows_of(done), 40),
+            "a saved second is gone, and `export` exits with 0")
+
+
+@pytest.mark.parametrize("witness", ["gateways", "folder"])
+def test_one_kind_of_witness_shows_that_an_emptied_archive_had_a_past(lab, witness):
+    site = running(lab)
+    span = saved_span(site)
+    time.sleep(4)
+    if witness == "folder":
+        site.wipe(*(emptied := list(site.nodes)))
+    else:
+        site.wipe(*(emptied := site.role("store", "estimator")))
+        for marker in site.folder.glob("*.has_run"):
+            marker.unlink()
+    site.start(*emptied)
+    saved_span(site)
+    promise(soon(lambda: site.says("lost_with_disks_until", *site.role("store")), 30), "no loss is known")
+    assert site.query("export", *span).returncode == site.query("history", *span).returncode == 3
+    wait_for(lambda: site.query("export", *saved_span(site)).returncode == 0, "new frames to read as whole")
+
+
+def test_doctor_tells_of_segments_that_vanished_from_all_their_stores(lab):
+    site = running(lab, rate=RATE)
+    window, _ = sealed_window(site)
+    for files in blocks(site, window, 1).values():
+        for file in files:
+            file.unlink()
+    promise(soon(lambda: not re.search(r"ok +archive", site.run("doctor", check=False).stdout), 10),
+            "it calls the archive sound")
