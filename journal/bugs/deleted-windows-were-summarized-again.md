@@ -8,8 +8,8 @@
 
 **Fix.** A sound summary of a deleted window is made again only if three stores hold more than it has. Otherwise the maker waits for the others to vouch. It doesn't read a cell's estimates for a time at which no model had that cell and no store has any.
 
-**What failed.** The new cell is right now, but the returning store is not. The tester's case still shows the bug, and so does a simulated store that wakes from a long pause and reaches only two others. Perhaps repair copies its leftovers to two others, so that three hold more. That wasn't traced.
+**What failed.** That alone didn't help the returning store. Its leftovers made the others think that the window still awaited its summary, so repair copied them to two stores that had deleted it. Three then held more than the summary named. Now a store that has deleted a window doesn't take it for waiting again.
 
-**Tests.** Neither part has a test in the repository. One on real processes took too long.
+**Tests.** `Summaries.AreNotSpoiltByAStoreThatWakesAfterTheirFramesAreDeleted`. The new cell has none in the repository.
 
 **Cost.** The returning store keeps its leftovers until three others vouch.

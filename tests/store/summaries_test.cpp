@@ -276,6 +276,34 @@ TEST_F(Summaries, DoNotHideWhatWentWithThreeDisks) {
   EXPECT_TRUE(is_current(of_station_3));
 }
 
+TEST_F(Summaries, AreNotSpoiltByAStoreThatWakesAfterTheirFramesAreDeleted) {
+  keep(15s, {}, 0s);
+  await_summaries();
+  const auto member = [&](int place) {
+    return *std::ranges::find(rig.stores, rig.site->shards[of_station_3.number].stores[place],
+                              &SimulatedHost::self);
+  };
+  const archive::Window window = window_of(rig.slot_now()) + 1;
+  while (rig.slot_now() < first_slot_of(window) + 150) rig.flow(1s, 30);
+  member(0)->freeze();
+  rig.flow(50s, 30);
+  const auto doubts = [&] {
+    archive::ArchiveReader reader = rig.reader();
+    return archive::report_stations(reader, {{first_slot_of(window), first_slot_of(window + 1)}, {3}})
+        .completeness.doubts;
+  };
+  ASSERT_EQ(doubts(), std::set<std::string>{});
+  for (const int place : {3, 4}) {
+    rig.world.cut(*member(0), *member(place));
+    rig.world.cut(*member(place), *member(0));
+  }
+  member(0)->thaw();
+  rig.flow(20s, 30);
+  rig.world.mend_all();
+  rig.flow(30s, 30);
+  EXPECT_EQ(doubts(), std::set<std::string>{});
+}
+
 TEST_F(Summaries, ComeToAnOlderArchiveAtEveryWidthAndCoverItsOutages) {
   rig.shelve_past(3, 1100);
   renew_accounts(rig);

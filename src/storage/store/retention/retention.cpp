@@ -144,7 +144,9 @@ void Retention::release(SegmentStore& segment_store, Kind kind, const Awaited& a
   const std::optional<Window> first_waiting = first_stored(segment_store, waiting);
   const WindowSet passed = past.without(waiting).without(untested);
   // That this store has nothing of a window says nothing of the others, whose copies it must still repair.
-  WindowSet elsewhere = passed.shared_with(awaited.unsummarized[kind]).without(thinned(segment_store, kind));
+  // But what is left elsewhere of a window that it has deleted is not copied back: on three stores, that
+  // would pass for saved items which the summary lacks.
+  WindowSet elsewhere = passed.shared_with(awaited.unsummarized[kind]).without(segment_store.deleted(kind));
   for (const auto [from, until] : elsewhere.spans()) {
     for (const Window window : segment_store.windows(from, until, SIZE_MAX))
       elsewhere.remove({window, window + 1});
