@@ -503,6 +503,7 @@ TEST_F(Queries, OnlyAStationsOwnSightingsJudgeItsFrames) {
   // Each sighting is several windows from the frames.
   const auto at = [&](int step) { return first + (step - 8) * 1200; };
   for (const int step : {1, 3, 5}) offer(at(step), {});
+  offer(at(0) - 600, {});
   offer(at(0), 0);
   offer(at(2), 0);
   offer(at(3) + 1, 0, true);
@@ -517,6 +518,14 @@ TEST_F(Queries, OnlyAStationsOwnSightingsJudgeItsFrames) {
     ASSERT_EQ(rows.size(), 2U);
     EXPECT_EQ(rows[1].back(), remark);
     EXPECT_EQ(result.tally.undecodable + result.tally.bad_signatures, 0U);
+  }
+
+  // Trends use a frame that merely lacks a sighting, but not one between two counted changes.
+  archive::ArchiveReader reader = rig.reader();
+  for (const auto& [slot, used] : {std::pair(at(0) - 600, 1U), {at(1), 1U}, {at(3), 0U}}) {
+    const archive::Trend trend = archive::read_trend(reader, {{{slot, slot + 5}, {}, {"V1"}}}, 1);
+    EXPECT_EQ(trend.series[0].points[0].count, used);
+    EXPECT_EQ(trend.series[0].points[0].left_out, 1 - used);
   }
 }
 

@@ -66,8 +66,8 @@ bool may_just_have_moved(std::span<const Seen> seen) {
 }
 
 // `seen` is in order of time.
-Confirmation judge_at(Instant time, std::span<const Seen> seen, const StationConfiguration& configuration,
-                      Instant now) {
+ConfigurationVerdict judge_at(Instant time, std::span<const Seen> seen,
+                              const StationConfiguration& configuration, Instant now) {
   using enum Confirmation;
   const auto next =
       std::ranges::upper_bound(seen, time, {}, [](const Seen& one) { return one.sighting.time; });
@@ -75,22 +75,22 @@ Confirmation judge_at(Instant time, std::span<const Seen> seen, const StationCon
   const bool has_before = !earlier.empty() && time - earlier.back().sighting.time < sightings_apart_max;
   const bool has_after = next != seen.end() && next->sighting.time - time <= sightings_apart_max;
   if ((has_before && !agrees(earlier.back(), configuration)) || (has_after && !agrees(*next, configuration)))
-    return contradicted;
-  if (!has_before) return unconfirmed;
+    return {contradicted};
+  if (!has_before) return {unconfirmed, has_after && next->sighting.announces};
   const Sighting& from = earlier.back().sighting;
-  if (has_after && has_moved(from, next->sighting)) return contradicted;
+  if (has_after && has_moved(from, next->sighting)) return {contradicted};
   // A reader that missed a configuration may have cut the frames that it held by a later one.
   const auto is_cut_as = [&](const Sighting& one) {
     return cut_of(one.offset, one.stream_frame_bytes) == configuration.cut;
   };
   if (!is_cut_as(from) && !(has_after && is_cut_as(next->sighting)))
-    return has_after ? contradicted : unconfirmed;
-  if (!is_in_force(earlier, configuration) || may_just_have_moved(earlier)) return unconfirmed;
+    return {has_after ? contradicted : unconfirmed, !has_after};
+  if (!is_in_force(earlier, configuration) || may_just_have_moved(earlier)) return {unconfirmed, true};
   if (!has_after)
-    return now - from.time > sightings_apart_max + sighting_saved_within ? unconfirmed : provisional;
+    return {now - from.time > sightings_apart_max + sighting_saved_within ? unconfirmed : provisional};
   const Sighting& until = next->sighting;
-  return may_hide_a_change(from, until) || until.time - from.time > sightings_apart_max ? unconfirmed
-                                                                                        : confirmed;
+  if (may_hide_a_change(from, until)) return {unconfirmed, true};
+  return {until.time - from.time > sightings_apart_max ? unconfirmed : confirmed};
 }
 
 }  // namespace
@@ -113,9 +113,9 @@ Brackets::Brackets(const StationConfiguration& configuration, std::vector<Seen> 
 }
 
 // A sighting has the stamp of the frame after it, which may be off that frame's due time.
-Confirmation Brackets::at(Instant time) const {
+ConfigurationVerdict Brackets::verdict_at(Instant time) const {
   const auto next = verdicts_.upper_bound(time + off_grid_max);
-  return next == verdicts_.begin() ? Confirmation::unconfirmed : std::prev(next)->second;
+  return next == verdicts_.begin() ? ConfigurationVerdict{} : std::prev(next)->second;
 }
 
 bool Brackets::settles(Instant from, Instant until) const {

@@ -17,6 +17,12 @@ enum class Confirmation : std::uint8_t {
   not_judged,  // Its station makes its own frames, or its reader records no sightings.
 };
 
+struct ConfigurationVerdict {
+  Confirmation confirmation = Confirmation::unconfirmed;
+  // It is unconfirmed not just for want of a sighting: a change count, a bit 10 or a move points to an edit.
+  bool is_near_an_edit = false;
+};
+
 struct Seen {
   Sighting sighting;
   ConfigurationPtr configuration;
@@ -35,13 +41,14 @@ class Brackets {
   // `seen` may be in any order. `now` is when they were fetched.
   Brackets(const StationConfiguration& configuration, std::vector<Seen> seen, Instant now);
 
-  [[nodiscard]] Confirmation at(Instant time) const;
+  [[nodiscard]] ConfigurationVerdict verdict_at(Instant time) const;
+  [[nodiscard]] Confirmation at(Instant time) const { return verdict_at(time).confirmation; }
   // Whether sightings further away could change nothing between these times.
   [[nodiscard]] bool settles(Instant from, Instant until) const;
 
  private:
-  std::vector<Sighting> sightings_;           // By time.
-  std::map<Instant, Confirmation> verdicts_;  // From that time on.
+  std::vector<Sighting> sightings_;                   // By time.
+  std::map<Instant, ConfigurationVerdict> verdicts_;  // From that time on.
 };
 
 }  // namespace meridian::frames

@@ -56,6 +56,11 @@ void require_complete(bool may_lack, const archive::Completeness& completeness) 
   throw HttpError(503, "this may be incomplete: " + *completeness.doubts.begin());
 }
 
+Json provisional_from(const archive::QueryResult& result) {
+  const Instant from = result.tally.provisional_from;
+  return from == Instant::max() ? Json() : Json(format_time(from));
+}
+
 // A trend is in memory until its client has read it. The large ones share what one of the largest takes.
 class TrendShare {
  public:
@@ -161,6 +166,7 @@ void get_trend(const Request& request, Answer& answer) {
   const auto write = [&](std::string_view text) { answer.write("application/json", text); };
   std::string head = to_text({{"from", format_time(rate.time_of(trend.from_slot))},
                               {"step_s", static_cast<double>(trend.slots_per_point) / rate.per_second},
+                              {"provisional_from", provisional_from(trend)},
                               {"doubts", trend.completeness.doubts}});
   head.pop_back();
   write(head + R"(,"series":[)");
@@ -209,7 +215,9 @@ void get_completeness(const Request& request, Answer& answer) {
                     {"delay_median_ms", one.delay_median_ms},
                     {"delay_p99_ms", one.delay_p99_ms}});
   }
-  answer.write({{"stations", std::move(list)}, {"doubts", report.completeness.doubts}});
+  answer.write({{"stations", std::move(list)},
+                {"provisional_from", provisional_from(report)},
+                {"doubts", report.completeness.doubts}});
 }
 
 }  // namespace meridian::web

@@ -51,15 +51,17 @@ Rendering::Rendering(const Request& request)
                        : request.has("time") ? request.time("time")
                                              : wall_clock();
   adopt(request.site->model_at(rate_.nearest(time)));
-  // A bus may have been added within the span.
-  const auto has_all = [this](const grid::Model& model) {
+  // One bus may have been added within the span, and another removed.
+  wire::Filter unmet = filter_;
+  unmet.buses.insert(unmet.buses.end(), angle_buses_.begin(), angle_buses_.end());
+  const auto has_the_rest = [&](const grid::Model& model) {
     const grid::Topology topology(model.network);
-    return gateway::select_buses(filter_, model, cells_).unknown.empty() &&
-           std::ranges::all_of(angle_buses_, [&](std::int32_t bus) { return topology.find_bus(bus) >= 0; });
+    std::erase_if(unmet.buses, [&](std::int32_t bus) { return topology.find_bus(bus) >= 0; });
+    return gateway::select_buses(unmet, model, cells_).unknown.empty();
   };
   if ((!selection_.unknown.empty() || std::ranges::count(angle_rows_, -1) > 0) && request.has("to") &&
       request.site->any_model_between(rate_.nearest(time), rate_.nearest(std::max(time, request.time("to"))),
-                                      has_all))
+                                      has_the_rest))
     return;
   if (!selection_.unknown.empty()) throw Error("{}", selection_.unknown);
   for (std::size_t i = 0; i < angle_rows_.size(); ++i) {

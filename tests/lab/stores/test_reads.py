@@ -1,5 +1,7 @@
 """Fixed bugs that made a read of the archive mislead."""
 
+import json
+import struct
 import time
 from datetime import UTC, datetime
 
@@ -59,6 +61,15 @@ def test_measured_power_does_not_come_from_a_dead_voltage_sensor(lab):
     promise(not (frame["mw", "1/I2"] < 70).any(), f"80 MW are given as {frame['mw', '1/I2'].mean()}")
 
 
+def test_measured_power_has_no_value_if_the_only_voltage_sensor_is_dead(lab):
+    site = running(lab, Circuit({(1, 2): LINE}, {2: 80 + 10j}, {1: 1.0}))
+    site.meters[1].forge = lambda station, read: read | {name: 0j for name in read if name[0] == "V"}
+    span = [datetime.fromtimestamp(edge, UTC) for edge in saved_span(site)]
+    archive = Archive(Site.load(site.folder))
+    power = archive.readings_frame(*span, [1], quantities=["mw"], allow_incomplete=True)["mw", "1/I2"]
+    promise(len(power) == site.rate and power.isna().all(), f"80 MW are given as {power.mean()}")
+
+
 def test_history_takes_a_buses_old_and_new_numbers_together(lab):
     def grid(last):
         return Circuit({(1, 2): LINE, (2, last): LINE}, {2: 50 + 9j, last: 50 + 9j}, {1: 1.03}, {1: [2]})
@@ -67,8 +78,12 @@ def test_history_takes_a_buses_old_and_new_numbers_together(lab):
     start = saved_span(site)[0]
     site.stage("next", lambda folder: (folder / "grid.m").write_text(grid(30).case()))
     site.change_model("model activate", "next")
-    done = site.query("history", start, saved_span(site)[1], "--buses", "3,30")
+    done = site.query("history", start, end := saved_span(site)[1], "--buses", "3,30")
     promise("has no bus" not in done.stderr, done.stderr)
+    api, span = Api(site), {"from": iso(start), "to": iso(end), "allow_incomplete": "true"}
+    text = api.open("estimates", buses="3,30", **span).read().decode()
+    promise('"bus":3,' in text and '"bus":30,' in text, text[:80])
+    assert api.open("estimates", buses="3,31", **span).status == 400
 
 
 def test_http_tells_that_frames_are_provisional(lab):
@@ -79,3 +94,12 @@ def test_http_tells_that_frames_are_provisional(lab):
     wait_for(lambda: "provisional" in site.query("export", start, end, "--stations", 1).stderr, "the warning")
     answer = api.open("readings", stations=1, **{"from": iso(start), "to": iso(end)})
     promise("provisional" in (str(answer.headers) + answer.read().decode()).lower(), "only `export` says so")
+
+    def ask(path, **more):
+        return api.open(path, stations=1, **{"from": iso(start), "to": iso(end)}, **more).read()
+
+    promise(b"provisional" in ask("readings", format="c37118"), "the raw frames have no remark")
+    qualities = struct.pack("<I", site.rate) + bytes([32] * site.rate)
+    promise(qualities in ask("readings", format="binary"), "the binary table has no mark")
+    for path in "trend", "completeness":
+        assert datetime.fromisoformat(json.loads(ask(path))["provisional_from"]).timestamp() == start

@@ -19,15 +19,18 @@ using Announced = std::map<std::uint16_t, wire::ConfigTag>;
 
 class OriginalFrames final : public Part {
  public:
-  OriginalFrames(const Sink& sink, Announced& announced) : sink_(sink), announced_(announced) {}
+  OriginalFrames(const Query& query, const Sink& sink, Announced& announced)
+      : query_(query), sink_(sink), announced_(announced) {}
 
   void add(const StationSlot& slot) override {
     for (const CheckedFrame& frame : slot.frames) {
       // A frame's own status speaks for itself.
       const bool has_remark = frame.copies > 1 || frame.timing.quality != wire::TimeQuality::good ||
-                              frame.has_unknown_configuration() || frame.is_unconfirmed();
+                              frame.has_unknown_configuration() || frame.is_unconfirmed() ||
+                              (query_.remarks_provisional && frame.is_provisional());
       if (frame.is_reading())
-        frames_.emplace_back(&slot.block, frame.item, has_remark ? frame.quality() : "");
+        frames_.emplace_back(&slot.block, frame.item,
+                             has_remark ? frame.quality(query_.remarks_provisional) : "");
     }
   }
 
@@ -49,6 +52,7 @@ class OriginalFrames final : public Part {
   }
 
  private:
+  const Query& query_;
   const Sink& sink_;
   Announced& announced_;
   std::vector<std::tuple<const Block*, Item, std::string>> frames_;
@@ -67,7 +71,8 @@ struct BinaryTable {
       values;  // For each row: real and imaginary part of each channel, frequency, its rate of change.
   MERIDIAN_FIELDS(station, channels, times, statuses, qualities, values)
 
-  static constexpr std::uint8_t conflict = 1, unverified = 2, unusable = 4, late = 8, unconfirmed = 16;
+  static constexpr std::uint8_t conflict = 1, unverified = 2, unusable = 4, late = 8, unconfirmed = 16,
+                                provisional = 32;
 };
 
 class BinaryTables final : public Part {
@@ -81,11 +86,12 @@ class BinaryTables final : public Part {
       if (!frame.is_reading() || chosen_.empty()) continue;
       table.times.push_back(frame.time);
       table.statuses.push_back(frame.decoded.status);
-      table.qualities.push_back((frame.copies > 1 ? BinaryTable::conflict : 0) |
-                                (frame.judgement == Judgement::unverified ? BinaryTable::unverified : 0) |
-                                (frame.objection() ? BinaryTable::unusable : 0) |
-                                (frame.timing.is_late() ? BinaryTable::late : 0) |
-                                (frame.is_unconfirmed() ? BinaryTable::unconfirmed : 0));
+      table.qualities.push_back(
+          (frame.copies > 1 ? BinaryTable::conflict : 0) |
+          (frame.judgement == Judgement::unverified ? BinaryTable::unverified : 0) |
+          (frame.objection() ? BinaryTable::unusable : 0) | (frame.timing.is_late() ? BinaryTable::late : 0) |
+          (frame.is_unconfirmed() ? BinaryTable::unconfirmed : 0) |
+          (query_.remarks_provisional && frame.is_provisional() ? BinaryTable::provisional : 0));
       for (const std::size_t channel : chosen_) {
         table.values.push_back(static_cast<float>(frame.values_pu[channel].real()));
         table.values.push_back(static_cast<float>(frame.values_pu[channel].imag()));
@@ -186,7 +192,7 @@ QueryResult export_frame_list(ArchiveReader& reader, const Query& query, const S
 QueryResult export_c37118(ArchiveReader& reader, const Query& query, const Sink& sink) {
   Announced announced;
   return scan(reader, query, ScanOrder::by_time,
-              [&] { return std::make_unique<OriginalFrames>(sink, announced); });
+              [&] { return std::make_unique<OriginalFrames>(query, sink, announced); });
 }
 
 QueryResult export_binary(ArchiveReader& reader, const Query& query, const Sink& sink) {

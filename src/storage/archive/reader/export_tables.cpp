@@ -9,6 +9,8 @@ constexpr std::array<std::string_view, 6> measured_names{"magnitude", "angle", "
                                                          "mvar",      "hz",    "hz_per_s"};
 constexpr std::array<std::string_view, 6> measured_units{"", "degrees", "MW", "Mvar", "Hz", "Hz/s"};
 constexpr double voltages_agree_within_pu = 0.1;  // One blown fuse takes a third off.
+constexpr double dead_sensor_max_pu = 0.05;       // With what its neighbours induce.
+constexpr double idle_current_max_pu = 0.01;
 
 // The columns of one station under one model.
 class StationColumns {
@@ -73,12 +75,16 @@ class StationColumns {
   }
 
   // The first, unless another is much nearer to nominal: a sensor may be dead, or on a bar that is switched
-  // off.
+  // off. No value if all read nothing while the current flows, as its own bar must then be live.
   [[nodiscard]] Complex voltage_of(const Source& source, const CheckedFrame& frame) const {
     Complex voltage{no_value, no_value};
     double deviation_pu = std::numeric_limits<double>::infinity();
+    const auto size_pu = [&](std::size_t at) {
+      return std::sqrt(std::norm(frame.values_pu[at])) / bases_[at];
+    };
     for (const std::size_t at : source.voltages) {
-      const double own_pu = std::abs(std::sqrt(std::norm(frame.values_pu[at])) / bases_[at] - 1);
+      if (size_pu(at) < dead_sensor_max_pu && size_pu(source.channel) > idle_current_max_pu) continue;
+      const double own_pu = std::abs(size_pu(at) - 1);
       if (own_pu + voltages_agree_within_pu < deviation_pu) {
         voltage = frame.values_pu[at];
         deviation_pu = own_pu;

@@ -86,7 +86,7 @@ std::string CheckedFrame::quality(bool tells_provisional) const {
             : estimation::to_string(*reason));
   if (timing.is_late()) add(timing.text());
   if (is_unconfirmed()) add("configuration unconfirmed");
-  if (tells_provisional && confirmation == frames::Confirmation::provisional) add("provisional");
+  if (tells_provisional && is_provisional()) add("provisional");
   return text;
 }
 
@@ -135,13 +135,13 @@ const frames::Decoder* FrameChecker::find_decoder(const Block& block, const wire
   return prepared.decoder ? &*prepared.decoder : nullptr;
 }
 
-frames::Confirmation FrameChecker::confirm(const Block& block, const CheckedFrame& frame) {
+frames::ConfigurationVerdict FrameChecker::confirm(const Block& block, const CheckedFrame& frame) {
   const frames::StationConfiguration& configuration = frame.decoder->configuration();
-  if (!configuration.sighted_stream || !confirmations_) return frames::Confirmation::not_judged;
+  if (!configuration.sighted_stream || !confirmations_) return {frames::Confirmation::not_judged};
   const auto [window, stream] = block.key();
   auto& known = prepared_.at({stream, frame.item.tag}).brackets;
   if (!known || known->first != window) known.emplace(window, confirmations_->around(window, configuration));
-  return known->second.at(frame.time);
+  return known->second.verdict_at(frame.time);
 }
 
 Duration FrameChecker::past_slot_of(const wire::FrameRecord& record, const frames::Decoder* decoder) const {
@@ -215,7 +215,9 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
       return earlier.is_reading() && says_the_same(earlier, frame);
     };
     if (!frame.is_reading()) continue;
-    frame.confirmation = confirm(block, frame);
+    const frames::ConfigurationVerdict verdict = confirm(block, frame);
+    frame.confirmation = verdict.confirmation;
+    frame.is_near_an_edit = verdict.is_near_an_edit;
     if (const auto same = std::find_if(frames_.begin(), frames_.end() - 1, repeats); &*same != &frame) {
       // As the estimators do, so that the values don't depend on which copy came first.
       if (decoder->configuration().pmu().is_from_cfg3 && !same->decoder->configuration().pmu().is_from_cfg3) {
@@ -224,6 +226,7 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
       }
       frame.judgement = Judgement::repeat;
       same->confirmation = std::min(same->confirmation, frame.confirmation);
+      same->is_near_an_edit &= frame.is_near_an_edit;
       same->doubt = doubt_of_both(same->doubt, frame.doubt);
     } else {
       frame.copy = ++copies;

@@ -36,6 +36,7 @@ struct CheckedFrame {
   TimeRemark timing;
   frames::Doubt doubt{};  // Of its configuration, by all the copies that say the same.
   frames::Confirmation confirmation = frames::Confirmation::not_judged;  // Likewise.
+  bool is_near_an_edit = false;  // As in frames::ConfigurationVerdict.
 
   [[nodiscard]] bool is_reading() const { return judgement < Judgement::bad_signature; }
   [[nodiscard]] bool has_unknown_configuration() const {
@@ -44,6 +45,7 @@ struct CheckedFrame {
   [[nodiscard]] bool is_unconfirmed() const {
     return confirmation == frames::Confirmation::unconfirmed && !objection();
   }
+  [[nodiscard]] bool is_provisional() const { return confirmation == frames::Confirmation::provisional; }
   // Why its values shouldn't be used: the frame's own word, or that of the concentrator that saw it come.
   [[nodiscard]] std::optional<estimation::Reason> objection() const {
     if (decoded.unusable) return decoded.unusable;
@@ -96,7 +98,7 @@ class FrameChecker {
   const frames::Decoder* find_decoder(const Block& block, const wire::FrameRecord& record,
                                       const grid::ModelPtr& model);
 
-  frames::Confirmation confirm(const Block& block, const CheckedFrame& frame);
+  frames::ConfigurationVerdict confirm(const Block& block, const CheckedFrame& frame);
 
   [[nodiscard]] Duration past_slot_of(const wire::FrameRecord& record, const frames::Decoder* decoder) const;
 

@@ -61,7 +61,9 @@ class BlockSummaries final : public Part {
     count_arrival(slot);
     for (const CheckedFrame& frame : slot.frames) {
       if (frame.copy != 1) continue;
-      if (frame.copies > 1 || frame.objection() || frame.judgement == Judgement::unverified) {
+      // A figure can't carry a frame's remark, and one misread frame can be its maximum.
+      if (frame.copies > 1 || frame.objection() || frame.is_near_an_edit ||
+          frame.judgement == Judgement::unverified) {
         for (SignalSums& signal : parts_.back().values.signals) ++signal.sums.left_out;
         continue;
       }
