@@ -10,9 +10,9 @@
 
 Concentrators are no witnesses, since a compromised one could then put a lasting doubt on every outage.
 
-**What failed.** At first a store kept its start open to judgement for 30 s while a gateway was unheard. In an existing test that widened a later doubt to a sound window. It is now 10 s.
+**What failed.** At first a store kept its start open to judgement for 30 s while a gateway was unheard. In an existing test that widened a later doubt to a sound window. It is now 10 s. Sending gateways every mark broke the budget of messages in calm, so they get one for each start.
 
-**Cost.** Each store sends each gateway a small message every 2 s, and a gateway syncs a small file once a second. To begin an archive afresh now takes two more steps.
+**Cost.** A gateway keeps a small file. To begin an archive afresh now takes two more steps.
 
 **What stays.** If every machine is reinstalled from bundles, nothing that ran is left to tell.
 

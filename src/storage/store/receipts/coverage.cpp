@@ -308,16 +308,20 @@ void Coverage::on_link_up(node::Peer peer) {
 
 void Coverage::on_link_down(node::Peer peer) {
   linked_.erase(peer);
+  told_gateways_.erase(peer);
   if (peer.role == Role::store && peer.id != host_.self()) statements_.forget(static_cast<NodeId>(peer.id));
   if (peer.role == Role::estimator) estimators_listening_.erase(static_cast<NodeId>(peer.id));
 }
 
 void Coverage::tell(node::Peer peer) {
-  if (!is_in_use() || (peer.role == Role::gateway && !site_->allows(site::Release::v0_5))) return;
+  if (!is_in_use() || told_gateways_.contains(peer) ||
+      (peer.role == Role::gateway && !site_->allows(site::Release::v0_5)))
+    return;
   const Statement& own = statements_.own();
   archive::Trail trail = own.trails.of(host_.self());
   trail.store = host_.self();
   peer.role == Role::store ? host_.send(peer, own) : host_.send(peer, archive::Trails{{trail}});
+  if (peer.role == Role::gateway && has_saved_) told_gateways_.insert(peer);
 }
 
 void Coverage::tell_stores() {

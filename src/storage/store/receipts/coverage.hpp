@@ -85,7 +85,8 @@ class Coverage {
   Statements statements_;
   WindowSet receipts_;
   WindowSet reopened_;
-  std::set<node::Peer> linked_;  // Stores, estimators and gateways.
+  std::set<node::Peer> linked_;         // Stores, estimators and gateways.
+  std::set<node::Peer> told_gateways_;  // One mark of each run is enough for them.
   std::set<NodeId> gateways_heard_;
   std::set<NodeId> estimators_heard_;
   std::set<NodeId> estimators_listening_;  // Those of them that still have that link.
