@@ -304,6 +304,34 @@ TEST_F(Summaries, AreNotSpoiltByAStoreThatWakesAfterTheirFramesAreDeleted) {
   EXPECT_EQ(doubts(), std::set<std::string>{});
 }
 
+TEST_F(Summaries, AreNotSpoiltByAnEstimateThatComesAgainAfterItsDeletion) {
+  const std::string before = answers();
+  keep(1h, 15s, 0s);
+  rig.flow(40s, 60);
+  ASSERT_EQ(frames_and_estimates(), std::pair(count, -1));
+  add_estimate(past.from + every, 1, 1, estimation::BusStatus::checked);
+  ASSERT_TRUE(rig.wait_all_saved());
+  rig.flow(40s, 60);
+  EXPECT_EQ(trend().completeness.doubts, std::set<std::string>{});
+  EXPECT_EQ(answers(), before);
+  rig.reader().read_estimates(past, [](auto...) { ADD_FAILURE() << "the repeat isn't deleted"; });
+}
+
+TEST_F(Summaries, OfOneDeletedKindOutlastThreeDisks) {
+  keep(15s, 1h, 0s);
+  rig.flow(40s, 60);
+  ASSERT_EQ(frames_and_estimates(), std::pair(-1, count));
+  for (SimulatedHost* store : std::span(rig.stores).first(3)) Rig::destroy(store);
+  for (SimulatedHost* store : std::span(rig.stores).first(3)) store->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  renew_accounts(rig);
+  rig.flow(40s, 60);
+  archive::ArchiveReader reader = rig.reader();
+  const archive::StationReport report = archive::report_stations(reader, {past, {3}});
+  EXPECT_EQ(report.completeness.doubts, std::set<std::string>{});
+  EXPECT_EQ(report.stations.at(0).present, count + 1);
+}
+
 TEST_F(Summaries, ComeToAnOlderArchiveAtEveryWidthAndCoverItsOutages) {
   rig.shelve_past(3, 1100);
   renew_accounts(rig);

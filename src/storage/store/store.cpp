@@ -247,6 +247,7 @@ class Store final : public node::Node {
       origins_.on_tick(now, keeper_.is_open() && repair_.is_caught_up());
       open_coverage();
       coverage_.on_damage(segment_store_.damaged_windows());
+      coverage_.on_expired(segment_store_.expired().windows());
       coverage_.on_tick(now, standing_, keeper_.retention().unkept());
       if (!origins_.is_loaded() || !coverage_.is_loaded()) return host_.wake_by(now + Keeper::tick);
       next_tick_ = {now, Keeper::tick};

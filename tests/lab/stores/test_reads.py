@@ -1,13 +1,14 @@
 """Fixed bugs that made a read of the archive mislead."""
 
 import json
+import shutil
 import struct
 import time
 from datetime import UTC, datetime
 
 from asking import running
 from circuit import LINE, Circuit, iso
-from harness import read_rows, wait_for, write_rows
+from harness import ROOT, meridian, read_rows, wait_for, write_rows
 from http_client import Api
 from lab import let_pass, promise, rows_of, soon
 from meridian import Archive, Site
@@ -103,3 +104,21 @@ def test_http_tells_that_frames_are_provisional(lab):
     promise(qualities in ask("readings", format="binary"), "the binary table has no mark")
     for path in "trend", "completeness":
         assert datetime.fromisoformat(json.loads(ask(path))["provisional_from"]).timestamp() == start
+
+
+def test_a_restored_site_trusts_the_summaries_of_what_was_deleted_before_its_backup(lab):
+    site = lab.simulated("--grid", ROOT / "examples/five-buses/grid.raw", rate=RATE).begin()
+    _, span = sealed_window(site)
+    site.run("retention", 5, "--summaries", 0)
+    wait_for(lambda: not site.history(*span) and not rows_of(site.query("export", *span)), "the deletion")
+    wait_for(lambda: site.run("backup", site.logs / "backup", check=False).returncode == 0, "a backup")
+    before = site.query("trend", *span, "--buses", 1)
+    assert before.returncode == 0 and int(rows_of(before)[0]["count"]) > 0
+    site.kill(*site.nodes)
+    shutil.rmtree(site.folder)
+    meridian("restore", site.logs / "backup", site.folder)
+    site.start(*site.nodes)
+    wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
+    promise(soon(lambda: site.query("trend", *span, "--buses", 1).returncode == 0, 20), "it is doubted")
+    assert site.query("trend", *span, "--buses", 1).stdout == before.stdout
+    assert "may have been deleted" in site.query("export", *span).stderr

@@ -90,6 +90,11 @@ void Coverage::on_damage(const WindowSet& windows) {
   if (std::exchange(statements_.own().damaged, windows.spans()) != windows.spans()) tell_stores();
 }
 
+// A backup copies the stores' lists before the summaries, so it has the last summary of all that they name.
+void Coverage::on_expired(WindowSet windows) {
+  if (statements_.own().is_restored) statements_.spare(std::move(windows));
+}
+
 void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> standing,
                        const WindowSet& unkept) {
   const Duration steady = host_.steady_time();

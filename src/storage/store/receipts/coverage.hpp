@@ -33,6 +33,7 @@ class Coverage {
   void on_any_write() { last_write_ = host_.steady_time(); }
   void on_wipe(archive::Window until);       // As Statement::wiped_until.
   void on_damage(const WindowSet& windows);  // All that have any now.
+  void on_expired(WindowSet windows);        // Likewise.
   // Once the store has accepted its folder. It writes nothing before.
   void on_open(bool has_lost_records);
 

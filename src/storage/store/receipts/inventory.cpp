@@ -34,11 +34,13 @@ WindowSet Inventory::may_be_deleted(Kind kind) const {
   return windows;
 }
 
+WindowSet Inventory::vanished(Kind kind) const {
+  return vanished_[kind].empty() ? WindowSet{} : vanished_[kind].without(may_be_deleted(kind));
+}
+
 WindowSet Inventory::vanished() const {
-  WindowSet windows;
-  for (const Kind kind : kinds) {
-    if (!vanished_[kind].empty()) windows.add(vanished_[kind].without(may_be_deleted(kind)));
-  }
+  WindowSet windows = vanished(Kind::frames);
+  windows.add(vanished(Kind::estimates));
   return windows;
 }
 

@@ -13,6 +13,7 @@ class Inventory {
             const Retention& retention, ReadService& own_reads, const Coverage& coverage);
 
   void on_tick(Instant now);
+  [[nodiscard]] WindowSet vanished(Kind kind) const;
   [[nodiscard]] WindowSet vanished() const;
   Exchange& exchange() { return exchange_; }
 

@@ -125,7 +125,7 @@ std::optional<WindowSet> Statements::doubts_of(std::size_t shard) const {
   archive::MachineCount lost(*site_);
   archive::MachineCount perhaps_lost(*site_);
   bool are_all_known = true;
-  WindowSet owed_by_all(own().shards[shard].owed);
+  WindowSet owed_by_all = WindowSet(own().shards[shard].owed).without(spared_);
   archive::Window until = 0;
   std::vector<WindowSet> damaged;
   for (const NodeId store : archive::witnesses_of(site_->shards[shard], witness_of)) {

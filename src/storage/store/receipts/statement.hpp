@@ -65,6 +65,9 @@ class Statements {
   void set(NodeId store, Statement statement);
   void forget(NodeId store) { all_.erase(store); }
 
+  // Retention had deleted these before the disks were lost. They stay owed, so reads of them say so.
+  void spare(WindowSet windows) { spared_ = std::move(windows); }
+
   // With those that a present loss of disks adds. Nothing while too few have been heard to tell.
   [[nodiscard]] std::optional<WindowSet> doubts_of(std::size_t shard) const;
   // The windows that this store owes, and whose receipts it can take from that one.
@@ -95,6 +98,7 @@ class Statements {
   const site::SitePtr& site_;
   NodeId self_;
   std::map<NodeId, Statement> all_;
+  WindowSet spared_;
   // All that each has told of in this run. One that is killed can forget damage that a catch-up has met.
   std::map<NodeId, WindowSet> damage_told_;
 };

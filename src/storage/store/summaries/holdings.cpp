@@ -40,6 +40,18 @@ bool SummarySite::predates_a_wipe(const SummaryLabel& label) const {
          !label.was_made_from(std::array{print_of_wipe()});
 }
 
+void Holdings::on_deleted_elsewhere(Kind kind, const WindowSet& windows) {
+  const std::scoped_lock lock(mutex_);
+  deleted_elsewhere_[kind].add(windows);
+}
+
+WindowSet Holdings::deleted_anywhere(Kind kind) {
+  WindowSet windows = segment_store_.deleted(kind);
+  const std::scoped_lock lock(mutex_);
+  windows.add(deleted_elsewhere_[kind]);
+  return windows;
+}
+
 std::optional<Holdings::Prints> Holdings::prints_of(const site::Site& site, Family family, Window window,
                                                     Window& reads_left) {
   const ShardPrints summary = segment_store_.summarize(window).shards;
@@ -116,9 +128,8 @@ std::uint64_t Holdings::print_of_page(const SummarySite& site, FamilyPage key, c
   for (Window page = archive::page_start(reach.from); page < reach.until; page += archive::page_windows)
     Writer{all}(segment_store_.summarize_page(page));
   if (site.wiped.overlaps(key.span()))
-    Writer{all}(
-        site.print_of_wipe(),
-        segment_store_.deleted(kind_of_family(key.family)).shared_with(WindowSet(key.span())).spans());
+    Writer{all}(site.print_of_wipe(),
+                deleted_anywhere(kind_of_family(key.family)).shared_with(WindowSet(key.span())).spans());
   return checksum(all) | 1;
 }
 
@@ -128,7 +139,7 @@ std::optional<WindowSet> Holdings::outdated_in(const SummarySite& site, Family f
   const Window first = index.labels.front().window;
   const auto held = sources_of(site, family, {first, index.labels.back().window + 1}, reads_left);
   if (held.empty()) return std::nullopt;
-  const WindowSet deleted = segment_store_.deleted(kind_of_family(family));
+  const WindowSet deleted = deleted_anywhere(kind_of_family(family));
   WindowSet outdated;
   for (const SummaryLabel& label : index.labels) {
     const Window window = label.window;

@@ -43,6 +43,9 @@ class Holdings {
 
   static constexpr Window unlimited = archive::window_end;
 
+  // A new disk has no record of what was deleted from windows that keep their other kind.
+  void on_deleted_elsewhere(Kind kind, const WindowSet& windows);
+
   // For each window.
   std::vector<archive::SummarySources> sources(const SummarySite& site, Family family, WindowSpan span,
                                                bool with_stations);
@@ -60,6 +63,7 @@ class Holdings {
     std::map<Family, Prints> families;
   };
 
+  WindowSet deleted_anywhere(Kind kind);
   // These give nothing once `reads_left` is used up.
   std::optional<Prints> prints_of(const site::Site& site, Family family, Window window, Window& reads_left);
   std::vector<archive::SummarySources> sources_of(const SummarySite& site, Family family, WindowSpan span,
@@ -71,6 +75,7 @@ class Holdings {
   SegmentStore& segment_store_;
   SummaryFiles& files_;
   std::mutex mutex_;
+  ByKind<WindowSet> deleted_elsewhere_;
   std::map<Window, OfWindow> known_;
   std::deque<Window> known_order_;
 };

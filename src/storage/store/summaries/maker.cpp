@@ -71,9 +71,13 @@ bool SummaryMaker::is_judged_alike(const SummaryLabel* label, const Held& held) 
           label->was_made_from(site_.prints_for(family_, label->window, label->has_refusals)));
 }
 
-bool SummaryMaker::is_current(Window window) const {
-  const auto page = currency_.pages.find(archive::page_start(window));
-  return page != currency_.pages.end() && page->second.current.contains(window);
+// Whether the summary of a deleted window has all that was ever saved, whatever a store may hold now. Three
+// stores can vouch for that. A complete read of estimates had all that were published, so any that an
+// estimator offers later are repeats.
+bool SummaryMaker::is_final(const SummaryLabel& label) const {
+  const auto page = currency_.pages.find(archive::page_start(label.window));
+  return (family_.is_of_estimates() && !label.is_doubted) ||
+         (page != currency_.pages.end() && page->second.current.contains(label.window));
 }
 
 // A summary that is made from a deleted window is doubted for good. While fewer than three stores hold more
@@ -81,7 +85,7 @@ bool SummaryMaker::is_current(Window window) const {
 bool SummaryMaker::awaits_vouchers(const SummaryLabel* label, const Held& held) const {
   const auto is_more = [&](const auto& blocks) { return !label->was_made_from(blocks); };
   return label != nullptr && !label->is_doubted && currency_.expired.contains(label->window) &&
-         !is_current(label->window) &&
+         !is_final(*label) &&
          std::cmp_less(std::ranges::count_if(held.blocks_by_store, is_more), archive::copies);
 }
 
@@ -126,8 +130,8 @@ bool SummaryMaker::make(WindowSpan span) {
     if (!is_expired && earlier != nullptr && completeness.doubts.contains(Completeness::deleted))
       return false;
     const bool is_misjudged = is_expired && earlier != nullptr && site_.judges_otherwise(family_, *earlier);
-    // Three stores vouch for it, so what another has left of it was never saved, and may go too.
-    if (is_expired && earlier != nullptr && is_current(window)) {
+    // Once it names what is left of the window, that may go too.
+    if (is_expired && earlier != nullptr && is_final(*earlier)) {
       made.push_back(label(window, before[window], held, earlier->is_doubted || is_misjudged));
       continue;
     }

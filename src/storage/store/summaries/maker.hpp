@@ -32,7 +32,7 @@ class SummaryMaker {
 
   std::map<Window, Held> ask_holdings(WindowSpan span, bool with_stations);
   [[nodiscard]] bool is_judged_alike(const SummaryLabel* label, const Held& held) const;
-  [[nodiscard]] bool is_current(Window window) const;
+  [[nodiscard]] bool is_final(const SummaryLabel& label) const;
   [[nodiscard]] bool awaits_vouchers(const SummaryLabel* label, const Held& held) const;
   bool make(WindowSpan span);
   Read read(WindowSpan span, const std::map<Window, Held>& holdings,

@@ -55,6 +55,7 @@ void SummaryRound::run() {
   if (windows.empty() && progress_.has_all) return;
   currency_ = archive::judge_summaries(reader_, setting_.site->basis, family_, windows, ample);
   if (!currency_.states.contains(setting_.self)) return;
+  holdings_.on_deleted_elsewhere(kind_of_family(family_), currency_.expired);
   progress_.is_maker = is_maker();
 
   for (const Window page : newest) tend(page);

@@ -77,7 +77,7 @@ SummaryService::Job SummaryService::states(const archive::AskSummaryStates& requ
   archive::SummaryStates states{request.id};
   const WindowSet asked(request.spans);
   WindowSet doubted = reads_.lost_windows();
-  doubted.add(inventory_.vanished());
+  doubted.add(inventory_.vanished(kind_of_family(request.family)));
   for (const archive::ShardCoverage& shard : coverage_.of_shards({0, archive::window_end}, false, false)) {
     states.vouches.push_back(shard.is_judged && standing_[states.vouches.size()].caught_up ? 1 : 0);
     doubted.add(WindowSet(shard.doubted));
