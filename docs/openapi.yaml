@@ -47,6 +47,10 @@ paths:
         - $ref: "#/components/parameters/flows"
         - $ref: "#/components/parameters/angles"
         - $ref: "#/components/parameters/format"
+        - name: from
+          in: query
+          description: The timestamp at which a broken stream resumes. One that is over 60 s from the present is refused.
+          schema: {type: string}
         - name: corrections
           in: query
           description: Also later and late versions from the stream's first timestamp on, and a record of type missed_corrections for those that the gateway missed. The stream ends if the client is too slow to take one.
