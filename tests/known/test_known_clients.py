@@ -1,6 +1,5 @@
 """Open bugs that mislead a subscriber."""
 
-import time
 
 from asking import running
 from circuit import LINE, Circuit, polar

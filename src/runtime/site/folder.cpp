@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <sstream>
 
 #include "base/disk.hpp"
 #include "base/log.hpp"
@@ -151,11 +152,20 @@ std::string read_marker(const fs::path& file) {
   return text.substr(0, text.find_first_of("\r\n"));
 }
 
+std::string restore_times(const Site& site) {
+  if (const Change* epoch = site.history ? site.history->epoch.get() : nullptr) {
+    return fmt::format("{}\n{}\n", format_time(epoch->all<BeginEpoch>().front().backed_up),
+                       format_time(epoch->by.issued));
+  }
+  const std::filesystem::path marker = site.folder / restored_name;
+  return !site.folder.empty() && std::filesystem::exists(marker) ? read_file(marker) : "";
+}
+
 std::optional<Instant> restored_at(const Site& site) {
-  std::ifstream marker(site.folder / restored_name);
-  if (site.folder.empty() || !marker) return std::nullopt;
+  std::istringstream times(restore_times(site));
   std::string backed_up, restored;
-  marker >> backed_up >> restored;
+  if (!(times >> backed_up)) return std::nullopt;
+  times >> restored;
   return parse_time(restored).value_or(Instant{});
 }
 

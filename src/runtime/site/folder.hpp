@@ -46,6 +46,11 @@ constexpr const char* data_folder_variable = "MERIDIAN_DATA_FOLDER";
 // The first line of a small file, or nothing if there is no such file.
 std::string read_marker(const std::filesystem::path& file);
 
+// The times of the backup and of the last restore, a line each. Empty if there was none. The epoch tells them
+// in every folder of the site. Release 0.4 began none, and left only a file in the restored folder. It
+// blocks.
+std::string restore_times(const Site& site);
+
 // When the site was last restored from a backup, if it ever was. It blocks.
 std::optional<Instant> restored_at(const Site& site);
 

@@ -181,10 +181,8 @@ FileCopy merge_logbooks(std::vector<StoreCopy>& stores, BackupFolder& folder, co
 // So a backup follows a site through a restore only if that was from its own last run.
 std::string require_same_copy(const site::Site& site, const BackupFolder& folder) {
   const Manifest& before = folder.manifest();
-  const fs::path marker = site.folder / site::restored_name;
-  std::string restored = fs::exists(marker) ? read_file(marker) : "";
-  if (before.run > 0 && restored != before.restored &&
-      site::read_marker(marker) != format_time(before.taken)) {
+  std::string restored = site::restore_times(site);
+  if (before.run > 0 && restored != before.restored && !restored.starts_with(format_time(before.taken))) {
     throw Error(
         "{} was last brought up to date by another copy of this site. Make sure that only one of the "
         "original "

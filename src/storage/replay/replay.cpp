@@ -225,6 +225,12 @@ class PublishedSwitching {
     return grid::SwitchingState(std::move(positions));
   }
 
+  // As of the last call.
+  [[nodiscard]] bool has_every_cell_since(Slot slot, const grid::Model& model) const {
+    return std::ranges::count_if(latest_, [&](const auto& one) { return one.second.slot >= slot; }) >=
+           model.cells.count();
+  }
+
  private:
   struct Used {
     Slot slot = 0;
@@ -514,7 +520,7 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
 
 archive::Completeness estimate_afresh(archive::ArchiveReader& estimates, archive::ArchiveReader& frames,
                                       archive::SlotRange range, const grid::ModelPtr& model,
-                                      double model_error, const OnState& on_state) {
+                                      double model_error, const OnState& on_state, bool has_reports) {
   Gatherer gatherer(frames);
   // Where the span begins, the published estimates knew which silent branches were open.
   std::vector<wire::EstimateRecord> earlier;
@@ -532,7 +538,9 @@ archive::Completeness estimate_afresh(archive::ArchiveReader& estimates, archive
     solver.emplace(next, estimation::EstimatorOptions{model_error}).adopt_switched_branches(switched);
     return *solver;
   };
-  return frames.read_frames(range, {}, [&](std::span<const Block> batch) {
+  constexpr Duration report_lag_max = 1500ms;  // As for a live estimate.
+  bool lacks_reports = false;
+  archive::Completeness completeness = frames.read_frames(range, {}, [&](std::span<const Block> batch) {
     while (!batch.empty()) {
       const std::span<const Block> blocks = archive::take_window(batch);
       const archive::Window window = blocks.front().key().window;
@@ -550,10 +558,16 @@ archive::Completeness estimate_afresh(archive::ArchiveReader& estimates, archive
           if (!job.has_frames) continue;
           solver_of(job.model).follow(switching.at(*frames.site(), job.slot, *job.model));
           on_state(*job.model, job.input->readings.time, solver->estimate(job.input->readings));
+          lacks_reports |= !switching.has_every_cell_since(
+              job.slot - frames.site()->settings.rate.slots_in(report_lag_max), *job.model);
         }
       }
     }
   });
+  if (has_reports && lacks_reports && !model)
+    completeness.doubts.emplace(
+        "the archive has no estimates of some of this span, so SCADA's switching of then is unknown");
+  return completeness;
 }
 
 }  // namespace meridian::replay

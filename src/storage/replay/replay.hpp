@@ -44,11 +44,12 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
                               const std::set<CellId>& cells = {}, std::optional<double> model_error = {});
 
 // Estimates each slot that has frames, from all that the archive holds now. A null `model` means the one of
-// each slot's time. Of `estimates` it reads only those just before the span, for their switched branches.
+// each slot's time. SCADA's past reports are known only from the published `estimates`, so on a site that
+// `has_reports`, a slot with none of those is in doubt.
 using OnState =
     std::function<void(const grid::Model& model, Instant time, const estimation::JoinedState& joined)>;
 archive::Completeness estimate_afresh(archive::ArchiveReader& estimates, archive::ArchiveReader& frames,
                                       archive::SlotRange range, const grid::ModelPtr& model,
-                                      double model_error, const OnState& on_state);
+                                      double model_error, const OnState& on_state, bool has_reports = false);
 
 }  // namespace meridian::replay

@@ -135,7 +135,8 @@ const Command credential("credential", "List, renew and revoke certificates", []
   options->add_site_and_note(retiring);
   retiring.add_option("HOLDERS", options->holders, "As for renew; all of them if none is named");
   options->add_wait(retiring);
-  retiring.add_flag("--force", options->force, "Even a station's that is in use, or whose station is silent");
+  retiring.add_flag("--force", options->force,
+                    "Even a station's that is in use, or one whose station or node is silent");
   add_revoking(verbs, options, "revoke", "Names such as store-2, station-17 or admin, or serial numbers",
                operations::revoke);
   return verbs.chosen();

@@ -4,6 +4,7 @@
 #include "estimation/files/state_tables.hpp"
 #include "grid/case_file.hpp"
 #include "grid/model_tables.hpp"
+#include "logbook/mirror.hpp"
 #include "replay/replay.hpp"
 
 namespace meridian::cli::replay_command {
@@ -57,6 +58,18 @@ int confirm(Options& options) {
   return exit_code == 0 && (total == 0 || agreeing < total) ? 1 : exit_code;
 }
 
+bool may_have_reports(const site::SitePtr& site) {
+  if (!site->allows(site::Release::v0_4)) return false;
+  const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
+  for (std::size_t shard = 0; shard < site->shards.size(); ++shard) {
+    net::Loop loop;
+    logbook::Mirror mirror(loop, site, tls, {}, nullptr, logbook::Volume::switching, shard);
+    mirror.run_until(10s, [&] { return mirror.is_settled(); });
+    if (!mirror.has_heard() || !mirror.book().by_place().empty()) return true;
+  }
+  return false;
+}
+
 int estimate_afresh(Options& options) {
   const archive::SlotRange range = options.query().range;
   const grid::ModelPtr model =
@@ -71,7 +84,8 @@ int estimate_afresh(Options& options) {
       [&](const grid::Model& used, Instant time, const estimation::JoinedState& joined) {
         tables.write(used, time, joined.state, joined.cells);
         ++count;
-      });
+      },
+      may_have_reports(site));
   const int exit_code = report(completeness);
   if (count == 0) throw Error("the archive has no frames in that span");
   tables.finish();

@@ -387,7 +387,7 @@ class Doctor {
 // The old nodes' credentials are revoked here, but they don't know it.
 std::set<std::string> find_old_site(const site::Site& site,
                                     std::span<const trust::CertificateFacts> in_force) {
-  if (!std::filesystem::exists(site.folder / site::restored_name)) return {};
+  if (!site::restored_at(site)) return {};
   std::vector<site::NodeSpec> former = site.history->origin->nodes;
   for (const site::ChangePtr& change : site.history->changes) {
     for (const site::Action& action : change->actions) {

@@ -169,6 +169,16 @@ def test_a_replaced_token_keeps_its_role(lab, role):
     assert ["ems", role] in [row.split()[:2] for row in site.run("user list").stdout.splitlines()]
 
 
+def test_a_node_that_is_down_keeps_its_old_certificate(lab):
+    site = lab.wired().begin()
+    site.kill("gateway-2")
+    site.run("credential renew", "gateway-2")
+    assert "gateway-2" in site.run("credential retire", check=False).stderr
+    assert site.run("credential list").stdout.count("gateway-2") == 2
+    site.run("credential retire", "--force")
+    assert site.run("credential list").stdout.count("gateway-2") == 1
+
+
 def test_a_token_expires_unless_it_is_renewed(lab, monkeypatch):
     site = lab.wired()
     set_ahead = site.give_clocks(*site.nodes)

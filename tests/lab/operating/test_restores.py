@@ -1,6 +1,7 @@
 """Whatever a lost site made after its backup is foreign to the restored one."""
 
 import json
+import re
 import shutil
 import time
 
@@ -130,6 +131,20 @@ def test_a_restore_on_the_old_machines_works_after_a_new_authority(lab):
     site.wait_ready()
     site.run("user add", "eve")
     assert gets_in(laptop)
+
+
+def test_the_surviving_folder_knows_of_the_restore(lab):
+    site = lab.simulated("--signed-share", 1).begin()
+    back_up(site)
+    site.run("key rotate", 1)
+    lost = re.findall(r"add key \d+ of", site.run("audit").stdout)
+    first = shutil.copytree(site.folder, site.logs / "first", ignore=shutil.ignore_patterns("data"))
+    site.kill(*site.nodes)
+    shutil.rmtree(site.folder)
+    meridian("restore", site.logs / "backup", site.folder)
+    site.start(*site.nodes)
+    wait_for(lambda: meridian("key", "rotate", first, 1, check=False).returncode == 0, "a new key")
+    assert lost[-1] not in site.run("audit").stdout
 
 
 def test_a_restored_folder_voids_nothing_of_a_site_that_runs_on(lab):

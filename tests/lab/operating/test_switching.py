@@ -13,7 +13,7 @@ from asking import await_estimate, flow_of, line, live, open_points, report, run
 from circuit import chain, edit_branches
 from harness import read_rows, wait_for, write_rows
 from http_client import Api
-from lab import edit_rows, promise, soon, time_of
+from lab import edit_rows, let_pass, promise, soon, time_of
 from link import Link
 from substations import Substations, mesh
 from test_scada import Server
@@ -166,6 +166,17 @@ def test_a_station_with_a_new_feeder_can_be_added_at_a_bus_with_limits(lab):
     site.change_model("model activate", "limited")
     done = add_station(site, {"channel": "I", "kind": "I", "bus": 4, "equipment": "load"})
     promise(done.returncode == 0, done.stderr)
+
+
+def test_replay_says_that_it_lacks_scadas_switching(lab):
+    site = running(lab, mesh())
+    report(scada_api(site), line(4, 5, True))
+    published = let_pass(1)
+    wait_for(lambda: site.query("replay", *published, "--out", site.logs / "a").returncode == 0, "no doubt")
+    site.kill(*site.role("estimator"))
+    unpublished = let_pass(4)
+    promise(soon(lambda: "SCADA" in site.query("replay", *unpublished, "--out", site.logs / "b").stderr, 10),
+            "it doesn't say so")
 
 
 def test_a_gateway_that_wakes_does_not_date_an_old_report_by_the_present(lab):

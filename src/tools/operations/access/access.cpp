@@ -326,8 +326,16 @@ std::size_t retire_certificates(changes::ChangeClient& change_client, const std:
     renewals.push_back({identity, serial});
   }
   refresh_bundles(*change_client.site());  // The command that renewed them may have been interrupted.
-  const std::vector<Renewal> lagging =
+  std::vector<Renewal> lagging =
       wait_for_stations ? take_lagging(change_client, renewals, *wait_for_stations) : std::vector<Renewal>{};
+  // A node that is down may not have its new bundle yet.
+  std::erase_if(renewals, [&](const Renewal& one) {
+    const bool is_down =
+        wait_for_stations && is_node(one.old.role) &&
+        ask(change_client, node_named(*change_client.site(), one.old.name)).contains("error");
+    if (is_down) lagging.push_back(one);
+    return is_down;
+  });
   changes::Draft others{.note = note};
   for (const Renewal& renewal : renewals) {
     if (!is_node(renewal.old.role)) others.actions.emplace_back(site::RevokeCertificate{renewal.old});
@@ -340,7 +348,8 @@ std::size_t retire_certificates(changes::ChangeClient& change_client, const std:
   }
   if (!lagging.empty()) {
     throw Error(
-        "retired {}, but kept those of {} stations, {} among them, that aren't seen to use only a new one: "
+        "retired {}, but kept those of {} stations or nodes, {} among them, that aren't seen to use only a "
+        "new one: "
         "copy their bundles over, or use --force",
         renewals.size(), lagging.size(), lagging.front().old.name);
   }

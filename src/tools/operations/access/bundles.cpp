@@ -91,10 +91,11 @@ fs::path bundle_credentials(const site::Site& site, const fs::path& name, std::s
 fs::path make_bundle(const site::Site& site, const fs::path& name, const std::set<fs::path>& secrets) {
   const auto lock = lock_bundles(site);
   fs::path bundle = bundle_credentials(site, name, secrets);
-  for (const char* file :
-       {site::config_name, site::gateways_name, site::retention_record_name, site::restored_name}) {
+  for (const char* file : {site::config_name, site::gateways_name, site::retention_record_name}) {
     if (fs::exists(site.folder / file)) update_file(site.folder / file, bundle / file);
   }
+  if (const std::string times = site::restore_times(site); !times.empty())
+    site::replace_file(bundle / site::restored_name, times);
   // These never change, and as links a thousand bundles take the room of one.
   for (const char* file : site::unchanging_names) {
     if (fs::exists(site.folder / file) && !fs::exists(bundle / file))
