@@ -69,3 +69,32 @@ tests:
       - expr: count by (node) (ALERTS{alertname="SummariesBehind", alertstate="firing"})
         eval_time: 245m
         exp_samples: [{labels: '{node="store-2"}', value: 1}]
+  - name: healthy for ten minutes, and then the data, the stores and a token need care
+    interval: 30s
+    input_series:
+      - {series: 'meridian_gateway_estimates_total{node="gateway-1"}', values: 0+1800x60}
+      - {series: 'meridian_gateway_age_seconds_total{node="gateway-1"}', values: 0+54x20 1440+360x39}
+      - {series: 'meridian_gateway_buses{node="gateway-1", status="checked"}', values: 96x20 94x39}
+      - {series: 'meridian_gateway_buses{node="gateway-1", status="unobservable"}', values: 4x20 6x39}
+      - {series: 'meridian_site_changes{node="gateway-1"}', values: 7x60}
+      - {series: 'meridian_site_changes{node="store-1"}', values: 7x20 8x39}
+      - {series: 'meridian_token_expiry_timestamp_seconds{node="gateway-1"}', values: 1210500x60}
+      - {series: 'meridian_estimator_unsaved_total{node="estimator-1"}', values: 0x20 1+1x39}
+      - {series: 'meridian_estimator_scada_stale{node="estimator-1"}', values: 0x20 1x39}
+      - {series: 'meridian_store_accepting{node="store-1"}', values: 1x20 0x39}
+      - {series: 'meridian_store_room_bytes{node="store-1"}', values: 9000x20 8900-100x39}
+      - {series: 'meridian_store_damaged_blocks{node="store-1"}', values: 0x20 1x39}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 10m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="StateIsOld"}', value: 1}
+          - {labels: '{alertname="ManyBusesUnobservable"}', value: 1}
+          - {labels: '{alertname="SiteChangesDiffer"}', value: 1}
+          - {labels: '{alertname="TokenExpiring"}', value: 1}
+          - {labels: '{alertname="EstimatesNotSaved"}', value: 1}
+          - {labels: '{alertname="ScadaStale"}', value: 1}
+          - {labels: '{alertname="StoreTakesNoWrites"}', value: 1}
+          - {labels: '{alertname="StoreFillingUp"}', value: 1}
+          - {labels: '{alertname="StoreDamaged"}', value: 1}
