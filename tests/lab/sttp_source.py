@@ -32,10 +32,11 @@ class Source:
     def __init__(self, circuit, rate=10):
         self.rate = self.stated_rate = rate
         self.signals, self.lags = {}, {}
+        self.strays = {}  # Signals that come once more with each frame, stamped so many ms later.
         self.more_metadata, self.metadata_s = "", 0
         self.greets, self.awaits_confirmation = True, True
         self.tls = None
-        self._senders = []
+        self._senders, self._links = [], []
         self.become(circuit)
         self.listener = socket.create_server(("127.0.0.1", 0))
         self._aside(self._accept)
@@ -52,6 +53,11 @@ class Source:
                 size, angle = cmath.polar(value * (VOLTS_A_UNIT if label == "V" else AMPS_A_UNIT))
                 self.signals[station, f"PM{place}"] = f"{label[0]}PHM", size
                 self.signals[station, f"PA{place}"] = f"{label[0]}PHA", math.degrees(angle)
+
+    def hang_up(self):
+        for link in list(self._links):
+            with suppress(OSError):
+                link.shutdown(socket.SHUT_RDWR)
 
     def address(self, station):
         return f"sttp://127.0.0.1:{self.listener.getsockname()[1]}?device=S{station}"
@@ -96,6 +102,7 @@ class Source:
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self.tls:
             link = self.tls.wrap_socket(link, server_side=True)
+        self._links.append(link)
         with link, link.makefile("rb") as stream:
             while size := stream.read(4):
                 command = stream.read(int.from_bytes(size, "big"))[0]
@@ -113,10 +120,13 @@ class Source:
                     self._aside(self._publish, send)
 
     def _packet(self, frame, flags=0):
-        return struct.pack(">BI", COMPACT | flags, len(self.signals)) + b"".join(
-            struct.pack(">xIfQ", number, value,
-                        UNIX_EPOCH_TICKS + (frame - self.lags.get(key, 0)) * 10**7 // self.rate)
-            for number, (key, (_, value)) in enumerate(self.signals.items()))
+        values = [(number, key, value, (frame - self.lags.get(key, 0)) * 10**7 // self.rate)
+                  for number, (key, (_, value)) in enumerate(self.signals.items())]
+        values += [(number, key, value, ticks + self.strays[key] * 10**4)
+                   for number, key, value, ticks in values if key in self.strays]
+        return struct.pack(">BI", COMPACT | flags, len(values)) + b"".join(
+            struct.pack(">xIfQ", number, value, UNIX_EPOCH_TICKS + ticks)
+            for number, _, value, ticks in values)
 
     def _publish(self, send):
         self._senders.append(send)

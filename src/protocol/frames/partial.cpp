@@ -19,6 +19,27 @@ bool are_among(const std::vector<Channel>& channels, const std::vector<Value>& v
   return true;
 }
 
+template <class Channel, class Value>
+bool differ(const std::vector<Channel>& channels, const std::vector<Value>& values,
+            const std::vector<Channel>& other_channels, const std::vector<Value>& other_values) {
+  for (std::size_t index = 0; index < channels.size(); ++index) {
+    const auto same = std::ranges::find(other_channels, channels[index]);
+    if (same != other_channels.end() && std::islessgreater(values[index], other_values[same - other_channels.begin()]))
+      return true;
+  }
+  return false;
+}
+
+// The bits that are the device's own.
+std::uint16_t status_said(const c37118::PmuData& data) {
+  return (data.status & status_of_absent_word) == status_of_absent_word ? data.status & ~status_of_absent_word
+                                                                        : data.status;
+}
+
+bool has_a_phasor(const c37118::PmuData& data) {
+  return std::ranges::any_of(data.phasors, [](Complex value) { return !std::isnan(value.real()); });
+}
+
 }  // namespace
 
 bool is_part_of(const StationConfiguration& of_part, ByteView part, const StationConfiguration& of_whole,
@@ -28,9 +49,7 @@ bool is_part_of(const StationConfiguration& of_part, ByteView part, const Statio
   const c37118::DataFrame lesser = decode_data(of_part.parsed, part),
                           greater = decode_data(of_whole.parsed, whole);
   const c37118::PmuData &some = lesser.pmus.front(), &all = greater.pmus.front();
-  const std::uint16_t said = (some.status & status_of_absent_word) == status_of_absent_word
-                                 ? some.status & ~status_of_absent_word
-                                 : some.status;
+  const std::uint16_t said = status_said(some);
   const auto agree = [](double value, double other) { return std::isnan(value) || value == other; };
   const bool loses_status =
       said == some.status && (all.status & status_of_absent_word) == status_of_absent_word;
@@ -39,6 +58,20 @@ bool is_part_of(const StationConfiguration& of_part, ByteView part, const Statio
          are_among(of_part.pmu().phasors, some.phasors, of_whole.pmu().phasors, all.phasors) &&
          are_among(of_part.pmu().analogs, some.analogs, of_whole.pmu().analogs, all.analogs) &&
          are_among(of_part.pmu().digitals, some.digitals, of_whole.pmu().digitals, all.digitals);
+}
+
+bool is_fragment_beside(const StationConfiguration& of_fragment, ByteView fragment,
+                        const StationConfiguration& of_whole, ByteView whole) {
+  if (!may_be_gathered(of_fragment) || !may_be_gathered(of_whole)) return false;
+  const c37118::DataFrame lesser = decode_data(of_fragment.parsed, fragment),
+                          greater = decode_data(of_whole.parsed, whole);
+  const c37118::PmuData &some = lesser.pmus.front(), &all = greater.pmus.front();
+  if (has_a_phasor(some) || !has_a_phasor(all)) return false;
+  return lesser.stamp != greater.stamp ||
+         ((status_said(some) & ~all.status) == 0 && !std::islessgreater(some.frequency_hz, all.frequency_hz) &&
+          !std::islessgreater(some.rocof_hz_s, all.rocof_hz_s) &&
+          !differ(of_fragment.pmu().analogs, some.analogs, of_whole.pmu().analogs, all.analogs) &&
+          !differ(of_fragment.pmu().digitals, some.digitals, of_whole.pmu().digitals, all.digitals));
 }
 
 }  // namespace meridian::frames

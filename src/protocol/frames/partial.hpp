@@ -14,5 +14,8 @@ constexpr std::uint16_t status_of_absent_word =
 // Whether `whole` says all that `part` does, in other bytes. They are sound data frames of one time.
 bool is_part_of(const StationConfiguration& of_part, ByteView part, const StationConfiguration& of_whole,
                 ByteView whole);
+// Whether `fragment` has no phasor, and contradicts nothing in `whole`, which has one. They are of one slot.
+bool is_fragment_beside(const StationConfiguration& of_fragment, ByteView fragment,
+                        const StationConfiguration& of_whole, ByteView whole);
 
 }  // namespace meridian::frames

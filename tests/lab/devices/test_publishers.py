@@ -7,7 +7,7 @@ import pytest
 from circuit import chain, iso
 from devices.test_devices import promise_archived
 from harness import wait_for
-from lab import edit_rows, let_pass, next_second, promise, rows_of, soon
+from lab import edit_rows, estimates, following, let_pass, next_second, promise, rows_of, soon
 from sttp_client import Subscriber
 from sttp_source import Source, element, guid
 from test_sttp import start_stream
@@ -165,3 +165,37 @@ def test_a_frame_without_its_status_word_is_not_good(lab):
     site = reading(lab, source)
     rows = signals_of(site, archived_second(site, 1))
     promise(all("device error" in row["quality"] for row in rows), {row["quality"] for row in rows})
+
+
+@pytest.mark.parametrize("fault", ["redial", "restart"])
+def test_a_new_connection_puts_no_frame_in_conflict_with_its_lagging_signal(lab, fault):
+    source = publisher(lab)
+    source.signals[1, "AV1"], source.lags[1, "AV1"] = ("ALOG", 5), 70
+    site = reading(lab, source)
+    archived_second(site, 1)
+    span = let_pass(1)
+    if fault == "redial":
+        source.hang_up()
+    else:
+        site.kill(*site.role("concentrator"))
+        site.start(*site.role("concentrator"))
+    time.sleep(8)
+    archived_second(site, 1)
+    rows = signals_of(site, span)
+    assert {row["quality"] for row in rows} == {""}
+    assert fault == "restart" or {float(row["value"] or 0) for row in rows if row["kind"] == "analog"} == {5}
+
+
+@pytest.mark.parametrize("suffix, later_ms", [("AV1", 7), ("FQ", 0), ("PM1", 0)])
+def test_a_stray_value_spoils_no_frame(lab, suffix, later_ms):
+    source = publisher(lab)
+    source.signals[1, "AV1"] = "ALOG", 5
+    source.strays = {(1, suffix): later_ms}
+    site = reading(lab, source)
+    archived_second(site, 1)
+    watch = site.watch("--corrections")
+    watch.next()
+    span = archived_second(site, 1)
+    reasons = {one["reason"] for record in estimates(following(watch, 2)) for one in record["measurements"]}
+    assert not reasons & {"copies differ", "stamp off the frame grid"}
+    assert {row["quality"] for row in signals_of(site, span)} == {""}

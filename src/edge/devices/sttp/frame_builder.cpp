@@ -138,7 +138,9 @@ void FrameBuilder::succeed(FrameBuilder& former, const OnFrame& on_frame) {
 void FrameBuilder::finish_all_but_the_newest(const OnFrame& on_frame) {
   drafts_.erase(newest_);
   while (!drafts_.empty()) close(drafts_.begin(), on_frame);
-  while (!parts_.empty()) forget(parts_.begin(), on_frame);
+  for (auto& [ticks, part] : parts_) {
+    if (part.count > part.count_sent) send(part, true, on_frame);
+  }
 }
 
 // Some of a publisher's adapters cut times to whole milliseconds.
@@ -157,7 +159,7 @@ FrameBuilder::Draft& FrameBuilder::draft_for(Duration now, std::size_t place, st
     }
   }
   if (drafts_.size() == drafts_max) close(drafts_.begin(), on_frame);
-  const bool is_behind = ticks < std::exchange(newest_, ticks);
+  const bool is_behind = ticks <= std::exchange(newest_, ticks);
   return drafts_[ticks] = {++serial_, now, is_behind, Values(signals_.size())};
 }
 
@@ -207,6 +209,17 @@ void FrameBuilder::finish_overdue(Duration now, const OnFrame& on_frame) {
     forget(parts_.begin(), on_frame);
 }
 
+// Whether it has no phasor, although the device is sending them.
+bool FrameBuilder::is_stray(const Draft& draft) const {
+  const auto places = std::views::iota(std::size_t{1}, 1 + 2 * configuration_->pmu().phasors.size());
+  const auto is_coming = [&](std::size_t place) {
+    const Progress& signal = progress_[place];
+    return signal.first != 0 && std::cmp_less_equal(serial_ - signal.heard, configuration_->shape.data_rate);
+  };
+  return std::ranges::none_of(places, [&](std::size_t place) { return draft.values[place].has_value(); }) &&
+         std::ranges::any_of(places, is_coming);
+}
+
 void FrameBuilder::close(Drafts::iterator draft, const OnFrame& on_frame) {
   auto closed = drafts_.extract(draft);
   Draft& part = closed.mapped();
@@ -218,7 +231,7 @@ void FrameBuilder::close(Drafts::iterator draft, const OnFrame& on_frame) {
                                        (progress_[unbegun].first <= part.serial && !part.is_behind)))
     ++unbegun;
   if (unbegun <= 2 * configuration_->pmu().phasors.size()) return;  // Its status, or a phasor.
-  send(part, part.is_behind || unbegun < signals_.size(), on_frame);
+  send(part, part.is_behind || unbegun < signals_.size() || is_stray(part), on_frame);
   parts_.insert(std::move(closed));
   if (parts_.size() > parts_max) forget(parts_.begin(), on_frame);
 }

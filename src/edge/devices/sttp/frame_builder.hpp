@@ -33,6 +33,11 @@ class FrameBuilder {
   void expect(std::vector<bool> places);
   // Hands on all that the builder of the device's former metadata has, so that a change loses no value.
   void succeed(FrameBuilder& former, const OnFrame& on_frame);
+  [[nodiscard]] bool is_like(const FrameBuilder& other) const {
+    return signals_ == other.signals_ && configuration_->hash == other.configuration_->hash;
+  }
+  // From its like on the last connection, so that values that lag still join their frames.
+  void take_parts_of(FrameBuilder& former) { parts_ = std::move(former.parts_); }
 
   // While the publisher has announced a change, and its metadata is still to come. That doesn't say whose
   // change it is. So this device's frames are only for the archive from the first in which a value jumps.
@@ -50,7 +55,7 @@ class FrameBuilder {
   struct Draft {
     std::uint64_t serial = 0;  // From 1, in the order in which they were begun.
     Duration begun{};
-    bool is_behind = false;  // The one that was begun before it has a later stamp.
+    bool is_behind = false;  // The one that was begun before it has no earlier stamp.
     Values values;
     std::size_t count = 0;
     std::size_t count_sent = 0;
@@ -68,6 +73,7 @@ class FrameBuilder {
   Draft& draft_for(Duration now, std::size_t place, sttp::Ticks ticks, const OnFrame& on_frame);
   [[nodiscard]] std::int64_t frames_between(sttp::Ticks from, sttp::Ticks until) const;
   [[nodiscard]] bool awaits(const Drafts::value_type& draft, const Progress& signal) const;
+  [[nodiscard]] bool is_stray(const Draft& draft) const;
   void close(Drafts::iterator draft, const OnFrame& on_frame);
   void forget(Drafts::iterator part, const OnFrame& on_frame);
   void send(Draft& draft, bool archive_only, const OnFrame& on_frame);

@@ -36,13 +36,14 @@ std::vector<sttp::Guid> StationFrames::bind(const sttp::Metadata& metadata,
       std::ranges::remove_copy(builder.signals(), std::back_inserter(ids), sttp::Guid{});
       if (const auto old = before.find(wanted); old != before.end()) {
         FrameBuilder& former = old->second;
-        if (former.signals() == builder.signals() &&
-            former.configuration()->hash == builder.configuration()->hash) {
+        if (former.is_like(builder)) {
           builder = std::move(former);
         } else {
           builder.succeed(former, passing_on(*old));
         }
         before.erase(old);
+      } else if (const auto ended = ended_.find(wanted); ended != ended_.end() && ended->second.is_like(builder)) {
+        builder.take_parts_of(ended->second);
       }
       builders_.emplace(wanted, std::move(builder));
     } catch (const Error& error) {
@@ -50,6 +51,7 @@ std::vector<sttp::Guid> StationFrames::bind(const sttp::Metadata& metadata,
     }
   }
   for (auto& old : before) old.second.finish_all_but_the_newest(passing_on(old));
+  if (!before.empty() || !builders_.empty()) ended_ = std::move(before);
   retract_misread_frames();
   return ids;
 }

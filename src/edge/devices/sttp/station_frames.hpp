@@ -43,7 +43,7 @@ class StationFrames {
 
   int nominal_hz_;
   std::function<void(Frame)> on_frame_;
-  Builders builders_;
+  Builders builders_, ended_;
   std::string trouble_;
   sttp::SignalIndexPtr routed_index_;
   std::vector<std::vector<Route>> routes_;  // By a signal's number. Two stations may read one device.

@@ -40,6 +40,18 @@ void dismiss_parts(std::span<CheckedFrame> checked) {
   }
 }
 
+void dismiss_fragments(std::span<CheckedFrame> checked) {
+  for (CheckedFrame& frame : checked) {
+    const auto has_its_phasors = [&](const CheckedFrame& whole) {
+      return whole.judgement == frame.judgement &&
+             frames::is_fragment_beside(frame.decoder->configuration(), frame.item.body,
+                                        whole.decoder->configuration(), whole.item.body);
+    };
+    if (frame.judgement == Judgement::unsigned_station && std::ranges::any_of(checked, has_its_phasors))
+      frame.judgement = Judgement::fragment;
+  }
+}
+
 // A reader that missed an edit also hands frames on under its outdated configuration. Such a copy is no rival
 // to the same bytes under a confirmed one. Returns how many readings are left.
 int dismiss_misread_copies(std::span<CheckedFrame> checked) {
@@ -70,8 +82,8 @@ frames::ConfigurationPtr parse_stored(const Block& block, wire::ConfigTag tag) {
 }
 
 std::string_view to_string(Judgement judgement) {
-  constexpr std::array<std::string_view, 6> names{"unsigned",      "verified",    "unverified",
-                                                  "bad signature", "undecodable", "repeat"};
+  constexpr std::array<std::string_view, 7> names{"unsigned",      "verified",    "unverified",
+                                                  "bad signature", "undecodable", "repeat", "fragment"};
   return names.at(static_cast<std::size_t>(judgement));
 }
 
@@ -232,7 +244,10 @@ std::span<const CheckedFrame> FrameChecker::check_slot(const Block& block, std::
       frame.copy = ++copies;
     }
   }
-  if (copies > 1 && !keeps_parts_) dismiss_parts(frames_);
+  if (copies > 1 && !keeps_parts_) {
+    dismiss_parts(frames_);
+    dismiss_fragments(frames_);
+  }
   if (copies > 1) copies = dismiss_misread_copies(frames_);
   for (CheckedFrame& frame : frames_) frame.copies = copies;
   return frames_;
