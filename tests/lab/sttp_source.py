@@ -32,6 +32,7 @@ class Source:
     def __init__(self, circuit, rate=10):
         self.rate = self.stated_rate = rate
         self.signals, self.lags = {}, {}
+        self.strides = {}  # Signals that come only with every nth frame.
         self.strays = {}  # Signals that come once more with each frame, stamped so many ms later.
         self.more_metadata, self.metadata_s = "", 0
         self.greets, self.awaits_confirmation = True, True
@@ -121,7 +122,8 @@ class Source:
 
     def _packet(self, frame, flags=0):
         values = [(number, key, value, (frame - self.lags.get(key, 0)) * 10**7 // self.rate)
-                  for number, (key, (_, value)) in enumerate(self.signals.items())]
+                  for number, (key, (_, value)) in enumerate(self.signals.items())
+                  if frame % self.strides.get(key, 1) == 0]
         values += [(number, key, value, ticks + self.strays[key] * 10**4)
                    for number, key, value, ticks in values if key in self.strays]
         return struct.pack(">BI", COMPACT | flags, len(values)) + b"".join(

@@ -8,6 +8,7 @@ namespace {
 namespace status = c37118::status;
 
 constexpr Duration announcement_time = 1s;
+constexpr Duration word_held_for = 10s;
 
 // To CFG-2's 16 bytes. Long names tend to differ at their ends.
 void shorten(std::string& name) {
@@ -89,11 +90,16 @@ bool JoinedStream::adopt(const Aligner::Row& row) {
   for (std::size_t place = 0; place < sources_.size(); ++place) {
     Source& source = sources_[place];
     const frames::ConfigurationPtr& latest = row.frames[place].configuration;
-    if (!latest || (source.configuration && source.configuration->hash == latest->hash)) continue;
+    if (!latest) continue;
+    const bool is_new = !source.configuration || source.configuration->hash != latest->hash;
+    if (is_new) source.words.adopt(latest->pmu().digitals);
+    if (!source.words.forget_before(row.slot - rate_.slots_in(word_held_for)) && !is_new) continue;
     source.configuration = latest;
     source.left_out = false;
     c37118::Pmu& pmu = configuration_.pmus[place];
-    c37118::Pmu other = as_forwarded(latest->pmu(), pmu.id);
+    c37118::Pmu other = latest->pmu();
+    other.digitals = source.words.all();
+    other = as_forwarded(std::move(other), pmu.id);
     if (other.name == pmu.name && reads_like(other, pmu)) continue;
     other.change_count = pmu.change_count + 1;
     std::swap(pmu, other);
@@ -124,7 +130,9 @@ ByteView JoinedStream::frame_for(const Aligner::Row& row) {
       block = std::move(own.pmus.front());
       for (std::size_t i = 0; i < block.analogs.size(); ++i)
         block.analogs[i] = c37118::scaled_analog(frame.configuration->pmu(), i, block.analogs[i]);
-      block.status = frame.status();
+      const std::size_t words_sent = block.digitals.size();
+      block.digitals = sources_[place].words.fill(row.slot, block.digitals);
+      block.status = frame.status() | (block.digitals.size() > words_sent ? status::modified : 0);
       stamp.quality |= own.stamp.quality & ~c37118::clock_quality_mask;
     }
     block.status &= ~status::configuration_changing;

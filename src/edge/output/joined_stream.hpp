@@ -2,6 +2,7 @@
 
 #include "c37118/data.hpp"
 #include "output/aligner.hpp"
+#include "output/digital_words.hpp"
 
 namespace meridian::output {
 
@@ -30,6 +31,7 @@ class JoinedStream {
     frames::ConfigurationPtr configuration;
     bool left_out = false;
     Slot announces_until = 0;
+    DigitalWords words;
   };
 
   SlotRate rate_;

@@ -1,5 +1,7 @@
 #include "frames/partial.hpp"
 
+#include <charconv>
+
 namespace meridian::frames {
 namespace {
 
@@ -41,6 +43,14 @@ bool has_a_phasor(const c37118::PmuData& data) {
 }
 
 }  // namespace
+
+std::optional<int> number_of_gathered(const c37118::DigitalWord& word) {
+  const std::string& name = word.names[0];
+  std::uint16_t number = 0;
+  std::from_chars(name.data() + std::min<std::size_t>(name.size(), 2), name.data() + name.size(), number);
+  if (number == 0 || name != fmt::format("DV{}.0", number)) return std::nullopt;
+  return number;
+}
 
 bool is_part_of(const StationConfiguration& of_part, ByteView part, const StationConfiguration& of_whole,
                 ByteView whole) {

@@ -11,6 +11,10 @@ namespace meridian::frames {
 constexpr std::uint16_t status_of_absent_word =
     c37118::status::invalid | c37118::status::device_error | c37118::status::modified;
 
+// Such a frame leaves out the digital words that have no value, so their bits' names have their numbers.
+// Nothing for any other device's word.
+std::optional<int> number_of_gathered(const c37118::DigitalWord& word);
+
 // Whether `whole` says all that `part` does, in other bytes. They are sound data frames of one time.
 bool is_part_of(const StationConfiguration& of_part, ByteView part, const StationConfiguration& of_whole,
                 ByteView whole);

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
 #include <numeric>
 
 #include "frames/decoder.hpp"
+#include "frames/partial.hpp"
 #include "frames/signal_names.hpp"
 #include "output/sttp/quick_angle.hpp"
 #include "tables/text.hpp"
@@ -20,17 +20,6 @@ std::uint32_t quality_of_frame(std::uint16_t word) {
   if ((word & (bits::invalid | bits::device_error)) != 0) quality |= sttp::quality::bad_data;
   if ((word & bits::placed_by_arrival) != 0) quality |= sttp::quality::suspect_time;
   return quality;
-}
-
-// A frame that was read over STTP leaves out the words that have no value, so a word's place may not be its
-// number. Its bits' names have that.
-int number_of(const c37118::DigitalWord& word, int number_before) {
-  const std::string& name = word.names[0];
-  int number = 0;
-  std::from_chars(name.data() + std::min<std::size_t>(name.size(), 2), name.data() + name.size(), number);
-  return number > number_before && number <= UINT16_MAX && name == fmt::format("DV{}.0", number)
-             ? number
-             : number_before + 1;
 }
 
 // In the order of a data frame.
@@ -54,7 +43,7 @@ void add_signals(const c37118::Pmu& pmu, sttp::Device& device) {
   for (int i = 0; i < std::ssize(pmu.analogs); ++i)
     signals.push_back({analog, i + 1, fmt::format("-{}:ALOG", analogs[i]), analogs[i]});
   for (int number = 0; const c37118::DigitalWord& word : pmu.digitals) {
-    number = number_of(word, number);
+    number = std::max(frames::number_of_gathered(word).value_or(0), number + 1);
     signals.push_back({digital, number, fmt::format("-{}:DIGI", number),
                        tables::printable(fmt::format("From bit 0: {}", fmt::join(word.names, ", ")))});
   }
@@ -80,9 +69,17 @@ void MeasuredSignals::adopt(Station& station, const frames::ConfigurationPtr& co
   const c37118::Pmu& pmu = configuration->pmu();
   sttp::Device device{fmt::format("STATION_{}", station.id), station.name, station.id,
                       std::gcd(frames_per_second_, std::max<int>(configuration->shape.data_rate, 1))};
-  add_signals(pmu, device);
+  c37118::Pmu described = pmu;
+  station.words.adopt(pmu.digitals);
+  described.digitals = station.words.all();
+  add_signals(described, device);
   station.layout = c37118::BlockLayout(pmu);
   station.handles = list_.set(std::move(device));
+  if (!station.handles.empty()) {
+    const std::span of_words = std::span(station.handles).last(described.digitals.size());
+    for (std::size_t i = 0; i < pmu.digitals.size(); ++i) of_words[i] = of_words[station.words.place_of(i)];
+    station.handles.resize(station.handles.size() - of_words.size() + pmu.digitals.size());
+  }
   station.factors.clear();
   for (std::size_t i = 0; i < pmu.phasors.size(); ++i)
     station.factors.push_back(c37118::phasor_factor(pmu, i));

@@ -2,6 +2,7 @@
 
 #include "c37118/data.hpp"
 #include "output/aligner.hpp"
+#include "output/digital_words.hpp"
 #include "output/sttp/signal_list.hpp"
 
 namespace meridian::output {
@@ -25,6 +26,7 @@ class MeasuredSignals {
     c37118::BlockLayout layout{c37118::Pmu{}};
     std::vector<std::uint32_t> handles;  // In the order of the frame.
     std::vector<Complex> factors;        // Of its phasors.
+    DigitalWords words;
   };
 
   void adopt(Station& station, const frames::ConfigurationPtr& configuration);
