@@ -58,7 +58,11 @@ class Concentrator final : public node::Node {
           host_,
           [this](const frames::ConfigurationPtr& configuration, ByteView frame,
                  const devices::Arrival& arrival) { on_device_frame(configuration, frame, arrival); },
-          [this] { return intake_.saver().has_room_to_spare(); });
+          [this] { return intake_.saver().has_room_to_spare(); },
+          [this](StationId id) {
+            const Station* station = find(id);
+            return station != nullptr && station->is_heard(rate().at_or_before(host_.loop_time()));
+          });
       intake_.open_spool(agent::read_boot_clock().boot);
     }
     read_roster(now);

@@ -77,3 +77,11 @@ def test_held_frames_are_archived_though_a_stand_in_keeps_their_device(lab):
     site.start("concentrator-1")
     promise_archived(site, 1, *span, patience_s=20)
     assert "unknown configuration" not in remarks(site, 1, span)
+
+
+def test_a_drained_reader_awaits_no_successor_for_a_pmu_that_its_stream_lacks(lab):
+    site = lab.wired().begin()
+    site.meters[1].stations = [1, 2]
+    wait_for(lambda: site.report("concentrator-1")["stations"] == 2, "the PMU to be gone")
+    site.run("drain", "concentrator-1")
+    wait_for(lambda: not site.says("stations", "concentrator-1"), "it to let go", 25)

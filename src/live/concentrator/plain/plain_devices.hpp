@@ -22,11 +22,12 @@ class PlainDevices {
   using OnFrame = devices::OnStationFrame;
 
   // The host has a loop. `has_room` says whether frames that aren't live can be taken now.
-  PlainDevices(node::Host& host, OnFrame on_frame, std::function<bool()> has_room)
+  PlainDevices(node::Host& host, OnFrame on_frame, std::function<bool()> has_room, std::function<bool(StationId)> is_heard)
       : loop_(*host.loop()),
         self_(host.self()),
         on_frame_(std::move(on_frame)),
         has_room_(std::move(has_room)),
+        is_heard_(std::move(is_heard)),
         ports_(loop_),
         memories_(host) {}
 
@@ -147,6 +148,7 @@ class PlainDevices {
   std::optional<Instant> earliest_;  // While the clock is in doubt.
   OnFrame on_frame_;
   std::function<bool()> has_room_;
+  std::function<bool(StationId)> is_heard_;
   std::deque<Released> released_;
   std::size_t released_bytes_ = 0;
   int released_in_turn_ = 0;  // Stations' frames.
