@@ -12,7 +12,7 @@ from contextlib import suppress
 
 from meter import AMPS_A_UNIT
 from plain_device import VOLTS_A_UNIT
-from sttp_client import DATA, INDEX, METADATA, MODES, SUBSCRIBE, SUCCEEDED, UNIX_EPOCH_TICKS
+from sttp_client import DATA, FAILED, INDEX, METADATA, MODES, SUBSCRIBE, SUCCEEDED, UNIX_EPOCH_TICKS
 
 CONFIRM_INDEX, CHANGED = 0x0A, 0x8A
 COMPACT, SECOND_INDEX = 0x02, 0x10
@@ -36,6 +36,7 @@ class Source:
         self.strays = {}  # Signals that come once more with each frame, stamped so many ms later.
         self.more_metadata, self.metadata_s = "", 0
         self.greets, self.awaits_confirmation = True, True
+        self.refuses_metadata = False
         self.tls = None
         self._senders, self._links = [], []
         self.become(circuit)
@@ -109,6 +110,8 @@ class Source:
                 command = stream.read(int.from_bytes(size, "big"))[0]
                 if command == MODES and self.greets:
                     send(SUCCEEDED, MODES)
+                elif command == METADATA and self.refuses_metadata:
+                    send(FAILED, METADATA, b"the database is busy")
                 elif command == METADATA:
                     time.sleep(self.metadata_s)
                     send(SUCCEEDED, METADATA, self._metadata())

@@ -30,6 +30,10 @@ void SubscriberSession::ask_for_metadata() {
   if (!is_metadata_outdated_) send_command(handlers_.send, Command::refresh_metadata);
 }
 
+void SubscriberSession::repeat_refused_request() {
+  if (std::exchange(was_metadata_refused_, false)) send_command(handlers_.send, Command::refresh_metadata);
+}
+
 void SubscriberSession::subscribe(std::vector<Guid> ids) {
   std::ranges::sort(ids);
   ids.erase(std::ranges::unique(ids).begin(), ids.end());
@@ -59,6 +63,7 @@ void SubscriberSession::receive(ByteView bytes) {
 void SubscriberSession::on_response(Response response, Command answered, Reader payload) {
   switch (response) {
     case Response::failed:
+      if (answered == Command::refresh_metadata && awaits_metadata_ && !subscribed_.empty()) return void(was_metadata_refused_ = true);
       throw Malformed("it refuses: {}", tables::printable(as_text(payload.rest()).substr(0, 300)));
     case Response::succeeded:
       if (answered != Command::refresh_metadata) return;

@@ -25,6 +25,8 @@ class SubscriberSession {
   void receive(ByteView bytes);
   // Replaces the subscription, unless it is to these already.
   void subscribe(std::vector<Guid> ids);
+  // Now and then. A publisher that can't give its metadata just now may well go on sending values.
+  void repeat_refused_request();
   [[nodiscard]] bool awaits_metadata() const { return awaits_metadata_; }
 
  private:
@@ -43,7 +45,7 @@ class SubscriberSession {
   std::array<Channel, 2> channels_;
   BaseTimes base_times_{};
   std::vector<Value> values_;
-  bool awaits_metadata_ = false;
+  bool awaits_metadata_ = false, was_metadata_refused_ = false;
   bool is_metadata_outdated_ = false;  // Even the one that is awaited.
 };
 

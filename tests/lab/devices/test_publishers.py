@@ -199,3 +199,16 @@ def test_a_stray_value_spoils_no_frame(lab, suffix, later_ms):
     reasons = {one["reason"] for record in estimates(following(watch, 2)) for one in record["measurements"]}
     assert not reasons & {"copies differ", "stamp off the frame grid"}
     assert {row["quality"] for row in signals_of(site, span)} == {""}
+
+
+def test_a_failed_refresh_of_the_metadata_loses_no_frame_and_is_tried_again(lab):
+    source = publisher(lab)
+    site = reading(lab, source)
+    archived_second(site, 1)
+    source.refuses_metadata = True
+    source.become(source.circuit)
+    promise_archived(site, 1, *let_pass(2), patience_s=10)
+    source.circuit = replace(source.circuit, meters={1: [], 2: [1, 3], 3: [2]})
+    source.refuses_metadata = False
+    wait_for(lambda: all(row["signal"] != "I2" for row in signals_of(site, archived_second(site, 1))),
+             "the new metadata")

@@ -9,6 +9,7 @@ constexpr Duration bytes_patience = 12s;  // A publisher with nothing to send sa
 constexpr Duration values_patience = 60s;
 constexpr Duration values_missed_after = 3s;
 constexpr Duration first_redial = 100ms;
+constexpr Duration repeat_interval = 2s;
 constexpr int link_doublings_max = 4;
 // A publisher that fails soon after each start is asked for all its metadata ever less often.
 constexpr Duration proven_after = 2s;
@@ -48,6 +49,10 @@ void PublisherLink::tick() {
     } catch (const Error& error) {
       disconnect(error.what());
     }
+  }
+  if (session_ && now >= repeat_at_) {
+    repeat_at_ = now + repeat_interval;
+    session_->repeat_refused_request();
   }
   tell_state();
 }

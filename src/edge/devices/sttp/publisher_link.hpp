@@ -58,7 +58,7 @@ class PublisherLink {
   Duration dialled_at_{}, heard_at_{}, values_at_{};
 
   PauseWatch pauses_{net::steady_clock()};
-  Duration redial_at_{};
+  Duration redial_at_{}, repeat_at_{};
   int failures_ = 0;  // In a row.
   std::string failure_;
 };
