@@ -26,7 +26,8 @@ bool differ(const std::vector<Channel>& channels, const std::vector<Value>& valu
             const std::vector<Channel>& other_channels, const std::vector<Value>& other_values) {
   for (std::size_t index = 0; index < channels.size(); ++index) {
     const auto same = std::ranges::find(other_channels, channels[index]);
-    if (same != other_channels.end() && std::islessgreater(values[index], other_values[same - other_channels.begin()]))
+    if (same != other_channels.end() &&
+        std::islessgreater(values[index], other_values[same - other_channels.begin()]))
       return true;
   }
   return false;
@@ -78,7 +79,8 @@ bool is_fragment_beside(const StationConfiguration& of_fragment, ByteView fragme
   const c37118::PmuData &some = lesser.pmus.front(), &all = greater.pmus.front();
   if (has_a_phasor(some) || !has_a_phasor(all)) return false;
   return lesser.stamp != greater.stamp ||
-         ((status_said(some) & ~all.status) == 0 && !std::islessgreater(some.frequency_hz, all.frequency_hz) &&
+         ((status_said(some) & ~all.status) == 0 &&
+          !std::islessgreater(some.frequency_hz, all.frequency_hz) &&
           !std::islessgreater(some.rocof_hz_s, all.rocof_hz_s) &&
           !differ(of_fragment.pmu().analogs, some.analogs, of_whole.pmu().analogs, all.analogs) &&
           !differ(of_fragment.pmu().digitals, some.digitals, of_whole.pmu().digitals, all.digitals));

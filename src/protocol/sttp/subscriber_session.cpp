@@ -63,7 +63,8 @@ void SubscriberSession::receive(ByteView bytes) {
 void SubscriberSession::on_response(Response response, Command answered, Reader payload) {
   switch (response) {
     case Response::failed:
-      if (answered == Command::refresh_metadata && awaits_metadata_ && !subscribed_.empty()) return void(was_metadata_refused_ = true);
+      if (answered == Command::refresh_metadata && awaits_metadata_ && !subscribed_.empty())
+        return void(was_metadata_refused_ = true);
       throw Malformed("it refuses: {}", tables::printable(as_text(payload.rest()).substr(0, 300)));
     case Response::succeeded:
       if (answered != Command::refresh_metadata) return;

@@ -42,7 +42,8 @@ std::vector<sttp::Guid> StationFrames::bind(const sttp::Metadata& metadata,
           builder.succeed(former, passing_on(*old));
         }
         before.erase(old);
-      } else if (const auto ended = ended_.find(wanted); ended != ended_.end() && ended->second.is_like(builder)) {
+      } else if (const auto ended = ended_.find(wanted);
+                 ended != ended_.end() && ended->second.is_like(builder)) {
         builder.take_parts_of(ended->second);
       }
       builders_.emplace(wanted, std::move(builder));

@@ -215,7 +215,8 @@ bool PlainDevices::awaits_successor(const Stream& stream) const {
       !stream.reader->is_connected())
     return false;
   return std::ranges::any_of(stream.stations, [&](const devices::WantedStation& wanted) {
-    return is_heard_(wanted.station) && votes_.asks_for(wanted.station, cells_.at(wanted.station), false).value_or(false);
+    return is_heard_(wanted.station) &&
+           votes_.asks_for(wanted.station, cells_.at(wanted.station), false).value_or(false);
   });
 }
 

@@ -22,7 +22,8 @@ class PlainDevices {
   using OnFrame = devices::OnStationFrame;
 
   // The host has a loop. `has_room` says whether frames that aren't live can be taken now.
-  PlainDevices(node::Host& host, OnFrame on_frame, std::function<bool()> has_room, std::function<bool(StationId)> is_heard)
+  PlainDevices(node::Host& host, OnFrame on_frame, std::function<bool()> has_room,
+               std::function<bool(StationId)> is_heard)
       : loop_(*host.loop()),
         self_(host.self()),
         on_frame_(std::move(on_frame)),

@@ -82,8 +82,8 @@ frames::ConfigurationPtr parse_stored(const Block& block, wire::ConfigTag tag) {
 }
 
 std::string_view to_string(Judgement judgement) {
-  constexpr std::array<std::string_view, 7> names{"unsigned",      "verified",    "unverified",
-                                                  "bad signature", "undecodable", "repeat", "fragment"};
+  constexpr std::array<std::string_view, 7> names{"unsigned",    "verified", "unverified", "bad signature",
+                                                  "undecodable", "repeat",   "fragment"};
   return names.at(static_cast<std::size_t>(judgement));
 }
 

@@ -18,7 +18,7 @@ enum class Judgement : std::uint8_t {
   bad_signature,
   // Or of a station that the model of its time doesn't have, or moved to a time that has a frame of its own.
   undecodable,
-  repeat,  // Another frame of its time says all that it does.
+  repeat,    // Another frame of its time says all that it does.
   fragment,  // Stray values of an STTP device, beside the frame that has its phasors.
 };
 std::string_view to_string(Judgement judgement);
