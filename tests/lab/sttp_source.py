@@ -33,7 +33,7 @@ class Source:
         self.rate = self.stated_rate = rate
         self.signals, self.lags = {}, {}
         self.strides = {}  # Signals that come only with every nth frame.
-        self.strays = {}  # Signals that come once more with each frame, stamped so many ms later.
+        self.sent_twice = set()
         self.more_metadata, self.metadata_s = "", 0
         self.greets, self.awaits_confirmation = True, True
         self.refuses_metadata = False
@@ -124,11 +124,10 @@ class Source:
                     self._aside(self._publish, send)
 
     def _packet(self, frame, flags=0):
-        values = [(number, key, value, (frame - self.lags.get(key, 0)) * 10**7 // self.rate)
+        values = [(number, key, value, (frame * 10**7 - round(self.lags.get(key, 0) * 10**7)) // self.rate)
                   for number, (key, (_, value)) in enumerate(self.signals.items())
                   if frame % self.strides.get(key, 1) == 0]
-        values += [(number, key, value, ticks + self.strays[key] * 10**4)
-                   for number, key, value, ticks in values if key in self.strays]
+        values += [one for one in values if one[1] in self.sent_twice]
         return struct.pack(">BI", COMPACT | flags, len(values)) + b"".join(
             struct.pack(">xIfQ", number, value, UNIX_EPOCH_TICKS + ticks)
             for number, _, value, ticks in values)

@@ -186,11 +186,13 @@ def test_a_new_connection_puts_no_frame_in_conflict_with_its_lagging_signal(lab,
     assert fault == "restart" or {float(row["value"] or 0) for row in rows if row["kind"] == "analog"} == {5}
 
 
-@pytest.mark.parametrize("suffix, later_ms", [("AV1", 7), ("FQ", 0), ("PM1", 0)])
-def test_a_stray_value_spoils_no_frame(lab, suffix, later_ms):
+@pytest.mark.parametrize("sent_twice", [None, "FQ", "PM1"])
+def test_a_stray_value_spoils_no_frame(lab, sent_twice):
     source = publisher(lab)
-    source.signals[1, "AV1"] = "ALOG", 5
-    source.strays = {(1, suffix): later_ms}
+    if sent_twice:
+        source.sent_twice = {(1, sent_twice)}
+    else:
+        source.signals[1, "AV1"], source.strides[1, "AV1"], source.lags[1, "AV1"] = ("ALOG", 5), 5, -0.07
     site = reading(lab, source)
     archived_second(site, 1)
     watch = site.watch("--corrections")
