@@ -8,6 +8,8 @@
 
 **Fix.** Incomplete frames outlast a redial, so lagging values still join them. A part that repeats a stamp, or has no phasor while phasors are coming, goes only to the archive. Readers call a frame with no phasor a `fragment`, and no rival, if it contradicts nothing in the frame beside it.
 
+With only that, the tester's script still had ten first estimates without the station, as the frame waited for the value that had come apart from it. It no longer does.
+
 **Rejected.** Merging the two in the reader would export bytes that no store has.
 
 **Cost.** A fragment's values are only in `export --format frames`.

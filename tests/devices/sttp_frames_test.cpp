@@ -110,6 +110,20 @@ TEST_F(SttpFrames, ASlowSignalIsAwaitedOnlyWhereItIsDue) {
   EXPECT_EQ(block(180).frequency_hz, 59.5);
 }
 
+TEST(SttpStrays, AFrameDoesNotWaitForAValueThatHasComeWithATimeOfItsOwn) {
+  int live = 0;
+  StationFrames frames(60, [&](const StationFrames::Frame& frame) { live += frame.arrival.live ? 1 : 0; });
+  const std::vector<WantedStation> wanted{{7, {}, "pmu1"}};
+  const auto index =
+      std::make_shared<std::vector<sttp::Guid>>(frames.bind(*testing::sample_metadata(2), wanted));
+  for (int frame = 0; frame < 10; ++frame) {
+    Values values = values_at(frame);
+    values.back().ticks += 7000 * sttp::ticks_a_microsecond;
+    frames.add_packet(0s, index, values);
+    ASSERT_EQ(live, frame);  // The first is from before the whole subscription held.
+  }
+}
+
 TEST_F(SttpFrames, AStampThatComesAgainIsANewFrameThoughTheFirstWasIncomplete) {
   const auto give_three = [&](const Values& values) { give(std::span(values).first(3)); };
   for (int frame = 0; frame < 100; ++frame) give_three(values_at(frame));

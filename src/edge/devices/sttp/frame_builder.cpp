@@ -192,7 +192,10 @@ bool FrameBuilder::awaits(const Drafts::value_type& draft, const Progress& signa
   const bool has_gone_on = ahead < 0 && signal.filled > draft.second.serial;
   const bool lags_too_far = signal.heard - signal.filled > a_second;
   const bool has_stopped = serial_ - signal.heard > (signal.stride > 1 ? signal.stride + 1 : a_second);
-  return !has_gone_on && !lags_too_far && !has_stopped && ahead % signal.stride == 0;
+  const bool has_come_apart =
+      ahead == 0 &&
+      std::chrono::abs(sttp::time_of(signal.ticks) - sttp::time_of(draft.first)) > frames::off_grid_max;
+  return !has_gone_on && !has_come_apart && !lags_too_far && !has_stopped && ahead % signal.stride == 0;
 }
 
 void FrameBuilder::finish_overdue(Duration now, const OnFrame& on_frame) {
