@@ -17,6 +17,8 @@
 
 **Tried.** Letting every plant's bus gain a small load. An attacker then reached only 45 to 47% of the generated grid's loose bounds, where a test asks for half.
 
-**What is left.** A stored model of buses and branches forgets an idle load beside a generator, so that load can't grow. A generator's feeder that is added to its exported grid.m still makes that bus an unconfirmed zero injection.
+A stored model of buses and branches forgets an idle load beside a generator. So every such bus may now have a small load, except a machine's own terminals, whose loose bound has room for its auxiliaries anyway. `test_a_load_of_0_mw_beside_a_small_generator_may_start` fails without that.
+
+**What is left.** A generator's feeder that is added to such a model's exported grid.m still makes that bus an unconfirmed zero injection.
 
 **Tests.** The first five of `tests/lab/estimates/test_equipment.py`, `test_an_injection_that_only_the_sv_file_has_is_read` and `test_a_bus_with_a_battery_is_not_called_dead` fail without the fixes.

@@ -13,3 +13,8 @@
 **Cost.** Such a case gets a new hash when it is read again, and a stored model keeps the old guess until it is exported and staged.
 
 **Tests.** `test_a_tap_beside_a_plant_may_move` and `test_a_generators_feeder_leaves_its_step_up_fixed` fail without the fix. The first version of the former passed without it, since it looked only at a bound that the bus didn't have.
+
+**The guess that was left.** Some machines' step-ups do have tap changers, and a bound still took them as fixed. From revision 0.5 a circle allows the default range at every transformer that the model doesn't state to be fixed, and so does the loose bound of the bus behind it.
+`test_no_bound_takes_a_step_up_as_fixed_unless_that_is_stated` fails without that.
+Where stations measure whole substations, no anchor was lost on four grids. With one bus to a station, anchored buses fell from 219 to 135 of 3,000, and from 827 to 446 on ACTIVSg10k. Rows of `fixed` in ranges.csv bring them back.
+Sigmas still go by the guess.

@@ -46,19 +46,26 @@ class Unmoved : public ::testing::Test {
 };
 
 TEST_F(Unmoved, AStationThatFrozeBeforeTheStartAnchorsOnlyOnceItThaws) {
-  EXPECT_EQ(status_at(0, -50), BusStatus::unchecked);
+  EXPECT_EQ(status_at(0, -50), BusStatus::contested);
   for (int frame = 1; frame < 60; ++frame) EXPECT_GE(status_at(frame, -50), BusStatus::contested);
   EXPECT_EQ(status_at(60, 60), BusStatus::anchored);
 }
 
 TEST_F(Unmoved, ASoundStationAnchorsFromItsSecondReading) {
-  EXPECT_EQ(status_at(0, 0), BusStatus::unchecked);
+  EXPECT_EQ(status_at(0, 0), BusStatus::contested);
   for (int frame = 5; frame < 60; frame += 5) EXPECT_EQ(status_at(frame, frame), BusStatus::anchored);
 }
 
 TEST_F(Unmoved, AChangeAcrossAGapShowsNothing) {
   for (int frame = 0; frame < 30; ++frame) status_at(frame, frame);
-  for (int frame = 200; frame < 205; ++frame) EXPECT_NE(status_at(frame, 100), BusStatus::anchored);
+  for (int frame = 200; frame < 205; ++frame) EXPECT_GE(status_at(frame, 100), BusStatus::contested);
+}
+
+TEST_F(Unmoved, ASolverThatHasSeenNoStationMoveYetContestsNone) {
+  sketch_.station(grid::Signing::ed25519);
+  sketch_.voltage(1);
+  solver_.emplace(model_ = grid::seal(sketch_.draft), EstimatorOptions{});
+  EXPECT_LT(status_at(0, 0), BusStatus::contested);
 }
 
 TEST_F(Unmoved, AnIntegerGivesNoBoundFromItsFirstRepeat) {

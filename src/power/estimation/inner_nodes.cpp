@@ -1,7 +1,6 @@
 #include "estimation/inner_nodes.hpp"
 
 #include <map>
-#include <set>
 
 #include "estimation/limits.hpp"
 
@@ -41,16 +40,14 @@ std::vector<solver::InnerNode> inner_nodes_of(const grid::Model& model, Revision
   for (const grid::Channel& channel : model.channels) {
     if (channel.kind == grid::ChannelKind::voltage && revision >= Revision::v0_5) is_read[channel.bus] = true;
   }
-  std::vector<std::multiset<grid::BusIndex>> speakers(is_read.size());
+  std::vector<int> speakers(is_read.size());
   for (const grid::TapChanger& changer : model.tap_changers) {
     const grid::Branch& branch = model.network.branches[changer.branch];
-    if (is_read[branch.to]) speakers[branch.from].insert(branch.to);
-    if (is_read[branch.from]) speakers[branch.to].insert(branch.from);
+    if (is_read[branch.to]) ++speakers[branch.from];
+    if (is_read[branch.from]) ++speakers[branch.to];
   }
   const auto count_at = [&](grid::BusIndex bus, grid::BusIndex behind) {
-    constexpr std::size_t banks_min = 3;  // Fewer can't pull a bus off its reading by a sigma or two.
-    const std::set banks(speakers[bus].begin(), speakers[bus].end());
-    return is_read[behind] && banks.size() >= banks_min ? static_cast<int>(speakers[bus].size()) : 1;
+    return is_read[behind] ? speakers[bus] : 1;
   };
   std::vector<solver::InnerNode> nodes;
   for (const grid::TapChanger& changer : model.tap_changers) {

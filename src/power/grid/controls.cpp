@@ -15,8 +15,14 @@ Range holding(Range range, double setting) {
   return {std::min(range.least, setting), std::max(range.most, setting)};
 }
 
-// By bus: of low voltage, with no line, and with generators of whose capacity its load takes at most that
-// share.
+bool is_tertiary(const Bus& end, const Bus& other) { return other.is_star() && end.base_kv < machine_kv_max; }
+
+bool is_vector_group(double shift_rad) {
+  return std::abs(std::remainder(shift_rad, to_radians(30))) < to_radians(0.001);
+}
+
+}  // namespace
+
 std::vector<bool> generator_terminals(const Network& network, double load_share_max) {
   std::vector<double> capacities_pu(network.buses.size(), no_value);
   for (const Generator& generator : network.generators) {
@@ -34,14 +40,6 @@ std::vector<bool> generator_terminals(const Network& network, double load_share_
   }
   return terminals;
 }
-
-bool is_tertiary(const Bus& end, const Bus& other) { return other.is_star() && end.base_kv < machine_kv_max; }
-
-bool is_vector_group(double shift_rad) {
-  return std::abs(std::remainder(shift_rad, to_radians(30))) < to_radians(0.001);
-}
-
-}  // namespace
 
 std::vector<TapChanger> find_tap_changers(const Network& network) {
   const std::vector<bool> terminals = generator_terminals(network, 1);

@@ -20,6 +20,10 @@ struct TapChanger {
   double impedance_reach = 0;  // The most that any step changes its impedance, as a share of that.
 };
 
+// By bus: of low voltage, with no line, and with generators of whose capacity its load takes at most that
+// share.
+std::vector<bool> generator_terminals(const Network& network, double load_share_max);
+
 // By increasing branch, in service or not. By default the ratio of every transformer moves, but for
 // generators' step-ups and tertiary windings, and so does a phase shift that no vector group explains.
 std::vector<TapChanger> find_tap_changers(const Network& network);

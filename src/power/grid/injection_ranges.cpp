@@ -5,6 +5,8 @@
 #include <cmath>
 #include <map>
 
+#include "grid/controls.hpp"
+
 namespace meridian::grid {
 namespace {
 
@@ -59,6 +61,9 @@ std::vector<InjectionRange> ranges_of_loads(const Network& network, LoadRule rul
   }
   std::vector<bool> generates(network.buses.size());
   for (const Generator& generator : network.generators) generates[generator.bus] = true;
+  // A model of buses and branches lists no idle load beside a generator, so any such bus may have one. At a
+  // machine's own terminals it is a small share of the rating, and the circle round that range has room.
+  const std::vector<bool> terminals = generator_terminals(network, 1);
   std::vector<InjectionRange> ranges;
   ranges.reserve(network.buses.size());
   for (const Bus& bus : network.buses) {
@@ -66,7 +71,7 @@ std::vector<InjectionRange> ranges_of_loads(const Network& network, LoadRule rul
     const double at_kv_pu = largest_by_kv_pu[bus.base_kv];
     if (bus.load_pu != 0.0) {
       ranges.push_back(range_of_load(bus.load_pu, growth_pu));
-    } else if (bus.zero_injection || (generates[ranges.size()] && !bus.lists_load && largest_pu > 0) ||
+    } else if (bus.zero_injection || (terminals[ranges.size()] && !bus.lists_load && largest_pu > 0) ||
                rule != LoadRule::idle_ones_start) {
       ranges.push_back(range_of_load(bus.load_pu, 0));
     } else if (largest_pu == 0) {

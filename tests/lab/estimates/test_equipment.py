@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 from asking import promise_estimates_lack, running
-from circuit import LINE, Circuit, edit_branches, estimate, is_misleading, polar, tripped
+from circuit import LINE, Circuit, edit_branches, error_of, estimate, is_misleading, polar, tripped
 from harness import meridian, read_rows, write_rows
 from lab import bus_of, following
 from substations import Cgmes, Substations
@@ -94,6 +94,28 @@ def test_a_tap_beside_a_plant_may_move(lab, kv, load):
     behind = grid.voltage[2] / ratio - LINE * ratio * grid.current(2, 3)
     assert states[2]["status"] == "anchored"
     assert not is_misleading(states[3], behind)
+
+
+@pytest.mark.parametrize("is_stated_fixed", [False, True])
+def test_no_bound_takes_a_step_up_as_fixed_unless_that_is_stated(lab, is_stated_fixed):
+    grid = replace(spur(far_load=-60 + 0j), meters={2: [1, 3]}, signed=(2,))
+    tables = with_plant_behind_a_transformer(lab, grid, 13.8)
+    if is_stated_fixed:
+        (lab.folder / "ranges.csv").write_text("bus,to_bus,tap_min,tap_max\n2,3,fixed,\n")
+        tables += "--ranges", lab.folder / "ranges.csv"
+    state = estimate(lab.folder, tables, [grid.snapshot()] * 80)[-1][0][3]
+    ratio = 1 if is_stated_fixed else 0.88
+    behind = grid.voltage[2] / ratio - LINE * ratio * grid.current(2, 3)
+    assert error_of(state, behind) < float(state["bound"] or state["loose_bound"])
+    assert (state["status"] == "anchored") == is_stated_fixed
+
+
+def test_a_load_of_0_mw_beside_a_small_generator_may_start(lab):
+    case = Circuit({(1, 2): 10 * LINE}, {1: 50 + 5j}, {1: 1.03}, {1: [], 2: []}, signed=(1,))
+    text = case.case().replace("];\nmpc.branch", "2 0 0 1 -1 1 100 0 2 0;\n];\nmpc.branch")
+    # The unsigned station hides the load.
+    state = estimate(lab.folder, case.write(lab.folder, case=text), [case.snapshot()] * 20)[-1][0][2]
+    assert error_of(state, replace(case, loads={2: 9 + 3j}).voltage[2]) < float(state["loose_bound"])
 
 
 def test_a_generators_feeder_leaves_its_step_up_fixed(lab):

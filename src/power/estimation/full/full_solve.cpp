@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "estimation/full/error_sizes.hpp"
 #include "estimation/gather.hpp"
 #include "estimation/limits.hpp"
 
@@ -208,6 +209,21 @@ bool FullSolve::blame_plot(const ResidualTest::Suspect& suspect, Selection& sele
   return true;
 }
 
+// A signed current that flag_odd_partners() doubts already, and that fails here too, is a likelier cause than
+// a row that nothing else speaks against. That is so even if its partner's support lowers its score.
+bool FullSolve::blame_odd_currents(const ResidualTest::Suspect& suspect, Selection& selection) const {
+  if (layout_.is_channel(suspect.row) && layout_.meters[suspect.row].is_signed) return false;
+  const int changes = selection.changes();
+  for (const ChannelIndex channel : layout_.channels_touching[layout_.rows->bus_of(suspect.row)]) {
+    if (layout_.meters[channel].is_signed && selection.reason(channel) == Reason::sole_witness &&
+        neighbour_test_.is_odd_current(channel) &&
+        !neighbour_test_.is_near_plot(layout_.meters[channel].seen_bus) &&
+        residual_score(problem_, *solution_, channel) > alarm_score)
+      selection.demote(channel, Standing::disputed, Reason::contradicts_neighbours);
+  }
+  return selection.changes() != changes;
+}
+
 void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu,
                       const SignedSolve& anchor, Selection& selection) {
   // Among many liars, a station that neither fits nor passes is one more, and not a bad sensor or a moved
@@ -217,6 +233,7 @@ void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Comp
     return selection.demote_station(layout_.meters[suspect.row].station, Standing::excluded,
                                     Reason::residual);
   if (blame_plot(suspect, selection)) return;
+  if (layout_.revision >= Revision::v0_5 && blame_odd_currents(suspect, selection)) return;
   if (residual_test_.blame_branch(suspect, values_pu, selection)) return;
   if (blame_taps(suspect, selection)) return;
   if (layout_.is_channel(suspect.row) && layout_.meters[suspect.row].is_signed)

@@ -56,6 +56,7 @@ class FullSolve {
   void expect(const Selection& selection);
   void find_suspects(int round);
   void blame_in_rounds(std::span<const Complex> values_pu, SignedSolve& anchor, Selection& selection);
+  bool blame_odd_currents(const ResidualTest::Suspect& suspect, Selection& selection) const;
   bool blame_plot(const ResidualTest::Suspect& suspect, Selection& selection) const;
   void blame(const ResidualTest::Suspect& suspect, std::span<const Complex> values_pu,
              const SignedSolve& anchor, Selection& selection);

@@ -138,6 +138,16 @@ void name_unmoved(const Layout& layout, std::span<const UnmovedChannel> unmoved,
   }
 }
 
+std::span<const UnmovedChannel> suspects_among(const Layout& layout,
+                                               std::span<const UnmovedChannel> unmoved) {
+  std::ptrdiff_t stations = 0;
+  for (StationIndex last = -1; const UnmovedChannel& one : unmoved)
+    stations += std::exchange(last, layout.owners[one.channel]) != layout.owners[one.channel] ? 1 : 0;
+  const bool are_most =
+      stations > 1 && 2 * stations > std::ranges::count_if(layout.model->stations, &grid::Station::is_signed);
+  return are_most ? unmoved.first(0) : unmoved;
+}
+
 std::vector<UnmovedChannel> unmoved_in(const Layout& layout, std::span<const Finding> findings) {
   std::vector<UnmovedChannel> unmoved;
   for (const Finding& finding : findings) {

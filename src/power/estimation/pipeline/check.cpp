@@ -186,9 +186,10 @@ BusStates::Evidence Check::examine_buses() {
     if (task == 3)
       hidden_splits_.find(*positions_->yards, selection_, intake_.values_pu(), full_solve_.solution());
   });
-  const BusStates::Evidence evidence{
-      full_solve_.problem(), full_solve_.solution(), signed_solve_.state(),  *undisputed,
-      intake_.sole_paths(),  intake_.values_pu(),    injection_test_.named()};
+  const BusStates::Evidence evidence{full_solve_.problem(),   full_solve_.solution(),
+                                     signed_solve_.state(),   *undisputed,
+                                     intake_.sole_paths(),    intake_.values_pu(),
+                                     injection_test_.named(), suspects_among(layout_, remembered_.unmoved)};
   team_.run(layout_.revision >= Revision::v0_3 && model_error_ > 0 ? 2 : 1, [&](int task) {
     if (task == 0) return bus_states_.examine(evidence, selection_, team_);
     quarrels_ = find_quarrels(layout_, analysis_.injections, last_solve(), injections_, ties_, selection_,

@@ -90,7 +90,7 @@ BusStates::BusStates(const Analysis& analysis, const ShownTies& ties, double mod
 void BusStates::mark_flagged(const Evidence& evidence, const Selection& selection, Team& team) {
   keeps_signed_value_.assign(layout_.bus_count, 0);
   std::vector<BusIndex> unfinished;
-  bool any_flagged = false;
+  bool any_flagged = !evidence.unmoved.empty();
   selection.for_each_demoted([&](RowIndex row) {
     const Standing standing = selection.standing(row);
     if (standing != Standing::flagged && standing != Standing::disputed) return;
@@ -122,6 +122,7 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
   }
   Flags unflagged = present;
   selection.for_each_demoted([&](RowIndex row) { unflagged[row] = 0; });
+  for (const UnmovedChannel& one : evidence.unmoved) unflagged[one.channel] = 0;
   // So does a bus of which, without them, only a tap changer's range would be known.
   std::array<solver::FlagsView, 3> known;
   team.run(has_taps ? 3 : 1, [&](int task) {

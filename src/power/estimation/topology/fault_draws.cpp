@@ -22,6 +22,19 @@ grid::InjectionRange widened(const grid::InjectionRange& range, Complex by_pu) {
   return {range.least_pu - by_pu, range.most_pu + by_pu};
 }
 
+// A plant close behind a short circuit feeds most of it, so the metered end of the line sees only a small
+// draw. The plant's bus is then off by up to what that draw seems to move it, which is more on a longer line.
+double harmful_draw_min_pu(const Layout& layout, std::span<const std::int32_t> spurs, BusIndex bus) {
+  double least_pu = fault_current_min_pu;
+  for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
+    const BranchModel& branch = layout.branches[end.branch];
+    const bool is_to_spur = spurs[2 * end.branch] + spurs[2 * end.branch + 1] > 0;
+    if (!branch.transformer && !is_to_spur && layout.revision >= Revision::v0_5)
+      least_pu = std::min(least_pu, checked_shift_max_pu * std::sqrt(branch.series_squared));
+  }
+  return least_pu;
+}
+
 // It is no further than this from the usual, beyond what errors and moved taps account for.
 bool is_within(const Balance::Part& part, const grid::InjectionRange& usual, double gap_pu) {
   const grid::InjectionRange range = widened(usual, part.allowance_pu + Complex{0, part.tap_pu});
@@ -110,11 +123,19 @@ bool FaultDraws::has_stepped(BusIndex bus, const Solved& solved, const Selection
   Memory& memory = seen_[bus] = recall(bus, now.gaps);
   const float gap_s =
       std::max(0.0F, static_cast<float>(to_seconds(time_ - std::exchange(memory.seen, time_))));
-  const double step_min_pu = fault_current_min_pu + 2 * memory.unrest_pu;
+  double least_pu = fault_current_min_pu;
+  // Unlike a swing that sets in, it comes at once.
+  if (const std::complex<float> jump_pu = now.injection_pu - memory.last_pu;
+      jump_pu.real() < -small_flow_pu) {
+    if (const double harmful_pu = harmful_draw_min_pu(layout_, spurs_, bus); std::abs(jump_pu) > harmful_pu)
+      least_pu = harmful_pu;
+  }
+  const double step_min_pu = least_pu + 2 * memory.unrest_pu;
   if (const std::complex<float> miss_pu = now.injection_pu - memory.usual_pu;
       std::norm(miss_pu) <= square(step_min_pu)) {
     const float share = std::min(gap_s / draw_memory_s, 1.0F);
     memory.usual_pu += share * miss_pu;
+    memory.last_pu = now.injection_pu;
     // It would otherwise shrink into the subnormal numbers, which are slow.
     memory.error_pu = std::max(memory.error_pu * (1 - share), 1e-9F);
     memory.unrest_pu +=
@@ -128,7 +149,8 @@ bool FaultDraws::has_stepped(BusIndex bus, const Solved& solved, const Selection
   if (from_seconds(memory.stepped_s) <= fault_length_max + 1ms && (memory.has_usual() || !fits))
     return !fits && !is_put_down_to_trips(bus, solved, selection);
   memory = {
-      now.injection_pu, static_cast<float>(sum.allowance_pu.real()), memory.unrest_pu, now.gaps, 0, time_};
+      now.injection_pu, static_cast<float>(sum.allowance_pu.real()), memory.unrest_pu, now.gaps, 0, time_,
+      now.injection_pu};
   return false;
 }
 

@@ -37,6 +37,7 @@ class FaultDraws {
     std::uint32_t gaps = 0;
     float stepped_s = 0;  // For how long it has been seen away from the usual.
     Instant seen = Instant::min();
+    std::complex<float> last_pu{NAN, NAN};  // When it was last near the usual.
 
     [[nodiscard]] bool has_usual() const { return !std::isnan(usual_pu.real()); }
   };
