@@ -23,8 +23,8 @@ DROPPED_BITS = (0, 0, 20, 20, 21)
 class Columns(NamedTuple):
     status: NDArray[np.uint8]
     dead: NDArray[np.bool_]
-    vm: NDArray[np.float32]
-    va: NDArray[np.float32]
+    vm: NDArray[np.float64]
+    va: NDArray[np.float64]
     sigma: NDArray[np.float32]
     bound: NDArray[np.float32]
     loose_bound: NDArray[np.float32]
@@ -196,7 +196,7 @@ class ChunkDecoder:
             tour[self._entries[buses]], tour[self._exits[buses]] = own, -own
             whole = np.cumsum(tour, dtype=np.uint32)[self._row_entries] + np.uint32(ORIGINS[column])
             if column < 2:
-                value = (whole.view(np.int32) * (UNIT_PU, 360 * 2.0**-32)[column]).astype(np.float32)
+                value = whole.view(np.int32) * (UNIT_PU, 360 * 2.0**-32)[column]
             else:
                 value = (whole << DROPPED_BITS[column]).view(np.float32)
             values.append(np.where(masks[column][self._buses], value, np.float32("nan")))

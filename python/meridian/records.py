@@ -102,8 +102,8 @@ class Cell:
     findings: list[Finding] = field(default_factory=list)  # Its own among the record's.
     # If all its buses were asked for: its own voltages at its tie lines' far ends, which serve only flows.
     far_bus: NDArray[np.int32] = field(default_factory=no_values)
-    far_vm: NDArray[np.float32] = field(default_factory=no_values)
-    far_va: NDArray[np.float32] = field(default_factory=no_values)
+    far_vm: NDArray[np.float64] = field(default_factory=no_values)
+    far_va: NDArray[np.float64] = field(default_factory=no_values)
 
 
 @dataclass(frozen=True, eq=False)
@@ -136,8 +136,8 @@ class Estimate(Record):
     bus: NDArray[np.int32]
     status: NDArray[np.uint8]
     dead: NDArray[np.bool_]
-    vm: NDArray[np.float32]  # Per unit, as are sigma and bound.
-    va: NDArray[np.float32]  # Degrees.
+    vm: NDArray[np.float64]  # Per unit, as are sigma and bound.
+    va: NDArray[np.float64]  # Degrees.
     sigma: NDArray[np.float32]
     bound: NDArray[np.float32]
     loose_bound: NDArray[np.float32] = field(default_factory=no_values)

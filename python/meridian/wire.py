@@ -159,7 +159,7 @@ class Reader:
         return [Island(self._frequency(), self.array("<i4").tolist()) for _ in range(self.count())]
 
     def columns(self, row_count: int, with_loose_bounds: bool) -> Columns:
-        status, vm, va = self.array("u1"), self.array("<f4"), self.array("<f4")
+        status, vm, va = self.array("u1"), self.array("<f4").astype(float), self.array("<f4").astype(float)
         sigma, bound = self._top_halves(), self._top_halves()
         loose_bound = self._top_halves() if with_loose_bounds else np.full(row_count, np.nan, np.float32)
         dead = status >= DEAD_BIT

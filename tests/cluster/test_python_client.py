@@ -75,7 +75,7 @@ def test_it_reads_what_watch_prints_and_keeps_corrections_apart(cluster, tmp_pat
         assert [bus["status"] for bus in theirs["buses"]] == [Status(one).name.lower() for one in ours.status]
         for column in ("vm", "va", "sigma", "bound", "loose_bound"):
             printed = np.array([bus.get(column, np.nan) for bus in theirs["buses"]], np.float32)
-            np.testing.assert_array_equal(getattr(ours, column), printed)
+            np.testing.assert_array_equal(getattr(ours, column).astype(np.float32), printed)
         named = [(one.get("station"), one["verdict"], one["reason"]) for one in theirs["measurements"]]
         assert named == [(one.station, one.verdict, one.reason) for one in ours.findings]
 
@@ -111,7 +111,7 @@ def test_on_a_site_of_cells_every_interface_agrees_and_a_lost_cell_is_skipped_by
     theirs = wait_for(lambda: [r for r in watch.records() if r.get("digest") == whole.digest], "watch")[0]
     assert [one["digest"] for one in theirs["cells"]] == [one.digest for one in whole.cells]
     assert [bus["bus"] for bus in theirs["buses"]] == whole.bus.tolist()
-    np.testing.assert_array_equal(whole.va, np.array([bus["va"] for bus in theirs["buses"]], np.float32))
+    np.testing.assert_array_equal(np.float32(whole.va), np.float32([bus["va"] for bus in theirs["buses"]]))
     of_first = whole.cells[1].far_bus[:1].tolist()
 
     def read_http(query):

@@ -37,6 +37,7 @@ class Replay : public ::testing::Test {
     }
     estimation::State state = estimation::StateEstimator(model, options).estimate(readings);
     state.buses[0].voltage_pu += error_pu;
+    if (false_status) state.buses.back().status = *false_status;
     state.lone_copies = lone_copies;
     Team alone(1);
     const Bytes record = wire::EstimateEncoder(model).encode(
@@ -62,6 +63,7 @@ class Replay : public ::testing::Test {
   }
 
   Rig rig;
+  std::optional<estimation::BusStatus> false_status;
   std::uint8_t format = wire::extended_format;
   estimation::EstimatorOptions options;
   std::vector<estimation::LoneCopies> lone_copies;
@@ -156,6 +158,13 @@ TEST_F(ReplayOfALine, ConfirmsAnEstimateThatIsNotedWithALaterModelError) {
   noted_model_error = options.model_error;
   publish(first - 1001, 1);  // Just before the span.
   EXPECT_EQ(confirm().at(0).outcome, Verdict::confirmed);
+}
+
+TEST_F(ReplayOfALine, NoticesAStatusThatItsFramesDoNotEarn) {
+  archive_frames(first);
+  false_status = estimation::BusStatus::checked;
+  publish(first, 1);
+  EXPECT_EQ(confirm().at(0).outcome, Verdict::differs);
 }
 
 TEST_F(Replay, HoldsAnOlderReleasesEstimateToItsSigmas) {

@@ -4,6 +4,7 @@
 
 #include "alarms/cell_states.hpp"
 #include "alarms/entries.hpp"
+#include "alarms/nominal_frequency.hpp"
 #include "alarms/outbox_file.hpp"
 #include "alarms/reporter.hpp"
 #include "alarms/standby.hpp"
@@ -257,12 +258,13 @@ class Watch::Duty {
     const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot);
     if (!model) return;
     if (!states_ || states_->model()->hash != model->hash) states_.emplace(model);
+    const grid::ModelPtr& fitted = nominal_.fit(model, estimate.frequencies);
     CellId cells = 0;
     states_->for_each(
         estimate,
         [&](CellId cell, const estimation::State& state) {
           ++cells;
-          for (const Event& event : reporter_->add(model, estimate.time, cell, state, estimate.switched)) {
+          for (const Event& event : reporter_->add(fitted, estimate.time, cell, state, estimate.switched)) {
             mirror_.put(entry_of(event));
             metrics_.note(event);
           }
@@ -288,6 +290,7 @@ class Watch::Duty {
   Team team_{static_cast<int>(1 + site_->models.largest().network.buses.size() / buses_per_thread)};
   std::optional<Reporter> reporter_;  // Unless it stands by.
   std::optional<CellStates> states_;
+  NominalFrequency nominal_;
   RunNotes looked_at_{logbook::Topic::duty, watch_.gateway_, 0s},
       watched_{logbook::Topic::watch, watch_.gateway_, warm_up};
   Instant newest_note_, compares_since_;

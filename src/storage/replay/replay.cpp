@@ -255,6 +255,12 @@ bool same_claim(double published, double again, double rounding_pu, double round
          published <= (again + rounding_pu) * (1 + rounding_share) + tolerance;
 }
 
+// An estimator may have claimed less, for want of a second path or a steady current.
+bool claims_no_more(const estimation::BusState& published, const estimation::BusState& again) {
+  return published.status >= again.status && published.dead == again.dead &&
+         !(published.loose_bound_pu < (1 - claim_tolerance) * again.loose_bound_pu);
+}
+
 // Of the tap changers that have a setting in both.
 int count_taps_differing(const wire::EstimateRecord& record, const grid::Model& whole,
                          const estimation::State& again) {
@@ -308,7 +314,8 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
     const auto is_same = [&](const estimation::BusState& other) {
       return !(std::abs(before.voltage_pu - other.voltage_pu) > voltage_tolerance_pu + rounding_pu) &&
              same_claim(before.sigma_pu, other.sigma_pu, rounding_pu, share) &&
-             same_claim(before.bound_pu, other.bound_pu, rounding_pu, share);
+             same_claim(before.bound_pu, other.bound_pu, rounding_pu, share) &&
+             (record.revision < estimation::Revision::v0_5 || claims_no_more(before, other));
     };
     if (!is_same(after)) {
       if (unsteady.empty()) unsteady = recompute(false).buses;

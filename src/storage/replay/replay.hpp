@@ -35,8 +35,8 @@ constexpr double older_release_share = 0.005;
 
 std::string_view to_string(Confirmation::Outcome outcome);
 
-// Solves each published version with its own list of exclusions, and compares every bus's voltage, sigma and
-// bound, and which buses have one. The two readers must be different ones. No cells means all.
+// Solves each published version with its own list of exclusions, and compares every bus's voltage, sigma,
+// bounds and status. The two readers must be different ones. No cells means all.
 // `model_error` is for estimates that were saved without theirs, in place of the site's.
 archive::Completeness confirm(archive::ArchiveReader& estimates, archive::ArchiveReader& frames,
                               archive::SlotRange range,

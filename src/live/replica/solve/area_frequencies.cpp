@@ -161,8 +161,10 @@ std::vector<Voice> AreaFrequencies::hear(const SlotInput& input, const estimatio
   voices.reserve(voltages_.size());
   for (grid::StationIndex station = 0; station < std::ssize(voltages_); ++station) {
     StationFrequency says = input.frequencies[station];
-    const bool is_possible =
-        says.hz >= lowest_hz && says.hz <= highest_of_nominal * model_.network.nominal_hz;
+    // The model's nominal frequency may be wrong, and the station's own right.
+    const double nominal_hz =
+        std::fmax(model_.network.nominal_hz, says.hz - input.readings.stations[station].offset_hz);
+    const bool is_possible = says.hz >= lowest_hz && says.hz <= highest_of_nominal * nominal_hz;
     const auto first = std::ranges::find_if(voltages_[station], is_sound);
     if (!is_possible || first == voltages_[station].end()) continue;
     if (std::abs(says.hz_per_s) > rocof_max_hz_s) says.hz_per_s = no_value;

@@ -1,4 +1,4 @@
-"""Open bugs that miss an alarm, raise a false one, or keep one from its readers."""
+"""Frequencies go by the stations' nominal one, whatever the model says."""
 
 from asking import await_watching, events, set_limits
 from harness import meridian
@@ -13,3 +13,6 @@ def test_a_model_with_the_wrong_nominal_frequency_raises_no_false_alarm(lab):
     set_limits(site, {"name": "Slow", "kind": "frequency", "low": 59, "delay_s": 0})
     false = soon(lambda: events(site, limit="Slow", severity="alarm"), 20)
     promise(not false, f"at 59.7 Hz: {[one['text'] for one in false]}")
+    set_limits(site, {"name": "Low", "kind": "frequency", "low": 59.8, "delay_s": 0})
+    told = soon(lambda: events(site, limit="Low", severity="alarm"), 20)
+    assert told and abs(told[0]["hz"] - 59.7) < 0.05
