@@ -33,7 +33,7 @@ class LeastSquares::Equations {
     int unknowns = static_cast<int>(network_.buses.size());
     if (basis.controls_move) changers_ = model.tap_changers;
     for (const grid::TapChanger& changer : changers_) behind_tap_[changer.branch] = unknowns++;
-    add_taps();
+    add_taps(model.channels);
     const std::vector<double> flows_pu = flows_for(basis, values_pu);
     add_channels(basis, values_pu, flows_pu);
     add_zero_injections(basis, flows_pu);
@@ -140,7 +140,7 @@ class LeastSquares::Equations {
   }
 
   // The stars of one substation count as one end, so that three-winding units in parallel are a bank too.
-  void add_taps() {
+  void add_taps(const std::vector<grid::Channel>& channels) {
     const auto bank_of = [&](const grid::TapChanger& changer) {
       const auto end_at = [&](grid::BusIndex bus) {
         return network_.buses[bus].is_star() ? ~network_.buses[bus].substation : bus;
@@ -150,13 +150,22 @@ class LeastSquares::Equations {
     };
     std::map<std::pair<int, int>, int> in_parallel;
     for (const grid::TapChanger& changer : changers_) ++in_parallel[bank_of(changer)];
+    std::vector<int> has_sensor(network_.buses.size()), leading_to_sensors(has_sensor.size());
+    for (const grid::Channel& channel : channels) has_sensor[channel.bus] |= channel.branch < 0 ? 1 : 0;
+    for (const grid::TapChanger& changer : changers_) {
+      const grid::Branch& branch = network_.branches[changer.branch];
+      leading_to_sensors[branch.from] += has_sensor[branch.to];
+      leading_to_sensors[branch.to] += has_sensor[branch.from];
+    }
     for (const grid::TapChanger& changer : changers_) {
       const grid::Branch& branch = network_.branches[changer.branch];
       const Complex furthest =
           std::polar(std::max(branch.tap / changer.tap.least, changer.tap.most / branch.tap),
                      changer.shift_rad.reach_from(branch.shift_rad));
-      tap_sigmas_[changer.branch] =
-          1.1 * std::abs(furthest - 1.0) / 5 * std::sqrt(in_parallel[bank_of(changer)]);
+      const int in_step =
+          std::max({in_parallel[bank_of(changer)], has_sensor[branch.to] * leading_to_sensors[branch.from],
+                    has_sensor[branch.from] * leading_to_sensors[branch.to]});
+      tap_sigmas_[changer.branch] = 1.1 * std::abs(furthest - 1.0) / 5 * std::sqrt(in_step);
       add_row({{behind_tap_[changer.branch], 1}, {branch.from, -1}}, 0, tap_sigmas_[changer.branch]);
     }
   }

@@ -17,3 +17,4 @@
 Clearing the true voltage was not enough either: four weak rows still pulled its bus 0.014 pu off, and got honest stations flagged. So tap changers at one bus, with sensors behind them, now weigh as one. At first that took three banks, because with two a pair of swapped signed currents got seven other stations named in an existing test.
 
 That threshold hid another fault, and is gone. The swapped currents backed each other, so the honest current at the line's other end scored highest and went out first, and then a zero injection. A signed current that is already in doubt, and fails the same test, now goes out first.
+The benchmark's own solver had never been given that weight, which showed once it applied to more taps.
