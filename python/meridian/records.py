@@ -164,7 +164,8 @@ class Estimate(Record):
         if bus not in self.bus:
             return Bus()
         row = self.row(bus)
-        values = (float(one[row]) for one in (self.vm, self.va, self.sigma, self.bound, self.loose_bound))
+        columns: list[NDArray[Any]] = [self.vm, self.va, self.sigma, self.bound, self.loose_bound]
+        values = (float(one[row]) for one in columns)
         return Bus(Status(self.status[row]), bool(self.dead[row]), *values)
 
     def frequency_at(self, bus: int | None, area: int) -> Frequency | None:

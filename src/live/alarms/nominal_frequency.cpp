@@ -4,15 +4,18 @@
 
 namespace meridian::alarms {
 
-const grid::ModelPtr& NominalFrequency::fit(const grid::ModelPtr& model,
-                                            std::span<const wire::AreaFrequency> areas) {
+grid::ModelPtr NominalFrequency::fit(const grid::ModelPtr& model,
+                                     std::span<const wire::AreaFrequency> areas) {
   using enum estimation::BusStatus;
   constexpr double offset_max_hz = 2;
   // Where any station signs, no unsigned one has a say.
   const auto worst = std::ranges::any_of(model->stations, &grid::Station::is_signed) ? anchored : unchecked;
-  auto heard = areas | std::views::filter([&](const wire::AreaFrequency& area) { return area.status <= worst; });
+  auto heard =
+      areas | std::views::filter([&](const wire::AreaFrequency& area) { return area.status <= worst; });
   for (const double hz : {50, 60}) {
-    const auto is_near = [&](const wire::AreaFrequency& area) { return std::abs(area.hz - hz) < offset_max_hz; };
+    const auto is_near = [&](const wire::AreaFrequency& area) {
+      return std::abs(area.hz - hz) < offset_max_hz;
+    };
     if (!heard.empty() && std::ranges::all_of(heard, is_near)) shown_hz_ = hz;
   }
   if (!shown_hz_ || *shown_hz_ == model->network.nominal_hz) return model;

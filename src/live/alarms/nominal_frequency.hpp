@@ -10,7 +10,7 @@ namespace meridian::alarms {
 class NominalFrequency {
  public:
   // The model, or a copy that has the nominal frequency which the areas last showed.
-  const grid::ModelPtr& fit(const grid::ModelPtr& model, std::span<const wire::AreaFrequency> areas);
+  grid::ModelPtr fit(const grid::ModelPtr& model, std::span<const wire::AreaFrequency> areas);
 
  private:
   std::optional<double> shown_hz_;

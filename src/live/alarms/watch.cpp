@@ -258,7 +258,7 @@ class Watch::Duty {
     const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot);
     if (!model) return;
     if (!states_ || states_->model()->hash != model->hash) states_.emplace(model);
-    const grid::ModelPtr& fitted = nominal_.fit(model, estimate.frequencies);
+    const grid::ModelPtr fitted = nominal_.fit(model, estimate.frequencies);
     CellId cells = 0;
     states_->for_each(
         estimate,
