@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 from circuit import chain, iso
 from devices.test_devices import promise_archived
+from devices.test_readers import remarks
 from harness import wait_for
 from lab import edit_rows, estimates, following, let_pass, next_second, promise, rows_of, soon
 from sttp_client import Subscriber
@@ -214,3 +215,19 @@ def test_a_failed_refresh_of_the_metadata_loses_no_frame_and_is_tried_again(lab)
     source.refuses_metadata = False
     wait_for(lambda: all(row["signal"] != "I2" for row in signals_of(site, archived_second(site, 1))),
              "the new metadata")
+
+
+@pytest.mark.parametrize("is_edited", [True, False])
+def test_frames_that_jump_after_a_notice_are_good_only_once_the_metadata_bears_them_out(lab, is_edited):
+    source = publisher(lab)
+    site = reading(lab, source)
+    archived_second(site, 2)
+    source.metadata_s = 8
+    source.become(replace(chain(3), meters={1: [2], 2: [3, 1] if is_edited else [1, 3], 3: [2]},
+                          plants={1: 1.03}))
+    span = let_pass(1)
+    promise_archived(site, 2, *span)
+    if is_edited:
+        site.kill(*site.role("concentrator"))
+    expected = {"unknown configuration" if is_edited else ""}
+    promise(soon(lambda: set(remarks(site, 2, span)) == expected, 20), remarks(site, 2, span))

@@ -300,7 +300,10 @@ void FrameBuilder::send(Draft& draft, bool archive_only, const OnFrame& on_frame
   c37118::finish_frame(frame_);
   if (!archive_only && has_jumped(draft)) may_be_edited_ |= is_metadata_outdated_;
   on_frame(configuration_with(words), time, frame_,
-           {.live = !archive_only, .at = draft.begun, .may_be_misread = archive_only || may_be_edited_});
+           {.live = !archive_only,
+            .at = draft.begun,
+            .may_be_misread = archive_only || may_be_edited_,
+            .fit = may_be_edited_ ? Fit::guess : Fit::first});
 }
 
 }  // namespace meridian::devices

@@ -60,7 +60,14 @@ std::vector<sttp::Guid> StationFrames::bind(const sttp::Metadata& metadata,
 void StationFrames::note_metadata(bool is_outdated) {
   is_metadata_outdated_ = is_outdated;
   if (is_outdated) return;
+  for (auto& [meanings, kept] : unsure_) {
+    for (Frame& frame : kept) {
+      frame.arrival.live = false;
+      if (frame.arrival.fit == Fit::guess && builders_.contains(frame.wanted)) on_frame_(std::move(frame));
+    }
+  }
   unsure_.clear();
+  guesses_.clear();
   unsure_bytes_ = 0;
 }
 
@@ -86,11 +93,15 @@ FrameBuilder::OnFrame StationFrames::passing_on(const Builders::value_type& stat
   return [this, &station](const frames::ConfigurationPtr& configuration, Instant stamp, ByteView bytes,
                           const Arrival& arrival) {
     Frame frame{station.first, configuration, stamp, {bytes.begin(), bytes.end()}, arrival};
-    if (is_metadata_outdated_ && unsure_bytes_ < unsure_bytes_max) {
+    const bool is_kept = is_metadata_outdated_ && unsure_bytes_ < unsure_bytes_max;
+    if (is_kept) {
       unsure_bytes_ += sizeof frame + bytes.size();
       unsure_[station.second.meanings()].push_back(frame);
-    } else if (is_metadata_outdated_) {
-      frame.configuration = frames::with_doubt(*configuration, frames::Doubt::guess);
+    }
+    if (arrival.fit == Fit::guess || (is_metadata_outdated_ && !is_kept)) {
+      frames::ConfigurationPtr& guess = guesses_[configuration->hash];
+      if (!guess) guess = frames::with_doubt(*configuration, frames::Doubt::guess);
+      frame.configuration = guess;
     }
     on_frame_(std::move(frame));
   };

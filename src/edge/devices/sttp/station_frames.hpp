@@ -27,6 +27,8 @@ class StationFrames {
 
   // While the publisher's metadata is known to be outdated, frames are kept after they have gone on. `bind`
   // retracts those that the new metadata shows to have been misread, even on a later connection.
+  // Those after a jump go on as guesses, as this process may not live to see it, and again once it bears them
+  // out.
   void note_metadata(bool is_outdated);
   void add_packet(Duration now, const sttp::SignalIndexPtr& index, std::span<const sttp::Value> values);
 
@@ -50,6 +52,7 @@ class StationFrames {
   Duration swept_at_{};
   bool is_metadata_outdated_ = false;
   std::map<std::shared_ptr<const FrameBuilder::Meanings>, std::vector<Frame>> unsure_;
+  std::map<Digest, frames::ConfigurationPtr> guesses_;  // By the configuration without that doubt.
   std::size_t unsure_bytes_ = 0;
 };
 
