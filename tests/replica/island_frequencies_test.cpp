@@ -98,5 +98,31 @@ TEST_F(IslandFrequencies, AreNotHiddenByAnotherCellOfTheArea) {
   EXPECT_EQ(at(joined, 7).second, "anchored");
 }
 
+TEST_F(IslandFrequencies, StayWithTheirBusesWhereverTwoCellsDivideTheArea) {
+  for (int bus = 0; bus < size; ++bus) ring.network.buses[bus].cell = bus < size / 2 ? 1 : 2;
+  ring.network.branches.back().in_service = false;
+  const grid::ModelPtr whole = grid::seal(ring);
+  const auto part_of = [&](CellId cell, int cut, float hz) {
+    const grid::ModelPtr model = grid::make_cell_model(whole, cell);
+    SlotInput input = *SlotReadings(model, 6000, {}).snapshot();
+    for (std::size_t station = 0; station < model->stations.size(); ++station)
+      input.frequencies[station] = {model->stations[station].id > cut ? hz : 60, 0};
+    findings.clear();
+    if (const int branch = grid::position_in(model->part->branches, cut - 1); branch >= 0) open(branch);
+    const std::vector<estimation::BusState> buses(model->network.buses.size(),
+                                                  {estimation::BusStatus::checked});
+    auto [areas, islands] = AreaFrequencies(*model).of(input, {buses, findings});
+    const wire::Summary summary{.frequencies = areas, .islands = islands};
+    return client::Estimate{{summary}, {}, client::share({}), client::share({})};
+  };
+  for (int cut = 2; cut < size - 1; ++cut) {
+    for (const float hz : {60.09F, 60.5F}) {
+      const client::Estimate joined = client::Joiner().join({part_of(1, cut, hz), part_of(2, cut, hz)}, {});
+      for (int bus = 1; bus <= size; ++bus)
+        ASSERT_EQ(at(joined, bus), checked(bus > cut ? hz : 60)) << "bus " << bus << ", cut after " << cut;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace meridian::estimator

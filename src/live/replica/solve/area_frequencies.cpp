@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "grid/cell_model.hpp"
 
@@ -117,9 +118,20 @@ std::vector<bool> frozen_stations(const grid::Model& model, const estimation::St
   return frozen;
 }
 
+std::set<std::int32_t> areas_of_other_cells(const grid::Model& model) {
+  std::set<std::int32_t> areas;
+  if (!model.part) return areas;
+  const grid::Model& whole = *model.part->whole;
+  for (grid::BusIndex bus = 0; bus < std::ssize(whole.network.buses); ++bus) {
+    if (whole.cells.cell_of_bus(bus) != model.part->cell) areas.insert(whole.network.buses[bus].area);
+  }
+  return areas;
+}
+
 }  // namespace
 
-AreaFrequencies::AreaFrequencies(const grid::Model& model, const grid::Structure& structure)
+AreaFrequencies::AreaFrequencies(const grid::Model& model, const grid::Structure& structure,
+                                 estimation::Revision revision)
     : model_(model), voltages_(model.stations.size()), islands_(model, structure) {
   const std::vector<grid::Bus>& buses = model.network.buses;
   const auto is_own = [&](grid::BusIndex bus) {
@@ -136,10 +148,14 @@ AreaFrequencies::AreaFrequencies(const grid::Model& model, const grid::Structure
     // The few stations that a halo has of another cell's area must not speak for it.
     if (is_own(channel.bus)) areas_.try_emplace(buses[channel.bus].area);
   }
+  const std::set<std::int32_t> shared =
+      revision >= estimation::Revision::v0_5 ? areas_of_other_cells(model) : std::set<std::int32_t>{};
   const auto add_bus = [&](std::int32_t number, grid::BusIndex in_model) {
     const auto area = areas_.find(buses[in_model].area);
     if (area != areas_.end() && is_own(in_model))
       area->second.buses.push_back(static_cast<grid::BusIndex>(numbers_.size()));
+    if (area != areas_.end() && shared.contains(area->first))
+      area->second.shared.push_back(static_cast<grid::BusIndex>(numbers_.size()));
     numbers_.push_back(number);
     bus_areas_.push_back(buses[in_model].area);
   };
@@ -210,6 +226,9 @@ wire::Frequencies AreaFrequencies::of(const SlotInput& input, const estimation::
 
 // The rest of a split area is the part that has most of its stations. Readers give an unlisted bus that
 // part's frequency, so the live buses whose frequency is unknown are listed too, as a part with no value.
+// Readers also take all cells' rests for one island, and a cell can't know that its own is that one. So a
+// cell that sees a shared area split lists all its live buses, and leaves the rest's value to the other
+// cells.
 void AreaFrequencies::split(const SynchronousIslands::Partition& partition, std::span<const Voice> voices,
                             const estimation::State& state, wire::Frequencies& frequencies) const {
   const std::vector<std::int32_t>& labels = partition.labels;
@@ -227,8 +246,12 @@ void AreaFrequencies::split(const SynchronousIslands::Partition& partition, std:
     const auto rest =
         std::ranges::max_element(own, {}, [](const auto& entry) { return entry.second.size(); });
     if (own.size() > 1) whole = measure(whole.area, rest->second);
+    const bool lists_all = std::ranges::any_of(area.shared, [&](grid::BusIndex bus) {
+      return labels[bus] != rest->first && is_live(state_at(state, bus));
+    });
     std::map<std::int32_t, wire::IslandFrequency> apart;
-    wire::IslandFrequency unknown{{whole.area, BusStatus::unobservable, no_value, no_value}};
+    const wire::AreaFrequency none{whole.area, BusStatus::unobservable, no_value, no_value};
+    wire::IslandFrequency unknown{none};
     bool has_unheard_island = false;
     for (const grid::BusIndex bus : area.buses) {
       const auto island = heard.find(labels[bus]);
@@ -238,7 +261,7 @@ void AreaFrequencies::split(const SynchronousIslands::Partition& partition, std:
         unknown.buses.push_back(numbers_[bus]);
         continue;
       }
-      const bool is_apart = island->first != rest->first;
+      const bool is_apart = lists_all || island->first != rest->first;
       if (is_apart && !apart.contains(island->first))
         apart[island->first] = {measure(whole.area, island->second)};
       const wire::AreaFrequency& given = is_apart ? apart[island->first] : whole;
@@ -251,7 +274,7 @@ void AreaFrequencies::split(const SynchronousIslands::Partition& partition, std:
     }
     std::erase_if(apart, [](const auto& part) { return part.second.buses.empty(); });
     if (apart.empty() && unknown.buses.empty()) continue;
-    frequencies.islands.push_back({whole});
+    frequencies.islands.push_back({lists_all ? none : whole});
     for (auto& [island, part] : apart) whole.hold_against(frequencies.islands.emplace_back(std::move(part)));
     if (!unknown.buses.empty()) frequencies.islands.push_back(std::move(unknown));
     if (has_unheard_island) whole.status = std::max(whole.status, BusStatus::contested);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "estimation/revision.hpp"
 #include "replica/gather/slot_readings.hpp"
 #include "replica/solve/synchronous_islands.hpp"
 #include "wire/estimate_record.hpp"
@@ -23,7 +24,8 @@ class AreaFrequencies {
   };
 
   // The model must outlive it. Its states must have been solved with this structure.
-  explicit AreaFrequencies(const grid::Model& model, const grid::Structure& structure = {});
+  explicit AreaFrequencies(const grid::Model& model, const grid::Structure& structure = {},
+                           estimation::Revision revision = estimation::Revision::v0_5);
 
   [[nodiscard]] wire::Frequencies of(const SlotInput& input, const estimation::State& state);
 
@@ -34,7 +36,8 @@ class AreaFrequencies {
   };
   struct Area {
     std::vector<Voice> heard;
-    std::vector<grid::BusIndex> buses;  // The cell's own.
+    std::vector<grid::BusIndex> buses;   // The cell's own.
+    std::vector<grid::BusIndex> shared;  // Those and the halo's, if another cell has some of the area.
   };
 
   [[nodiscard]] std::vector<Voice> hear(const SlotInput& input, const estimation::State& state,

@@ -26,7 +26,8 @@ struct SolverLane::Engine {
   Engine(const switching::Setting& setting, estimation::EstimatorOptions options)
       : revision(options.revision),
         estimator(setting.model, options, setting.arrangement),
-        frequencies(*setting.model, setting.arrangement ? setting.arrangement->structure : grid::Structure{}),
+        frequencies(*setting.model, setting.arrangement ? setting.arrangement->structure : grid::Structure{},
+                    revision),
         encoder(setting.model) {}
 
   // The value of `state`. One that was made ahead serves again, if nothing in it has changed.
