@@ -65,30 +65,34 @@ bool Feed::has_good_heartbeat() {
   return !held.empty() && held.front().point == heartbeat_id && held.front().quality == grid::Quality::good;
 }
 
-std::vector<Report> Feed::read(Duration patience) {
+std::vector<Report> Feed::read_buckets(const Buckets& wanted, Duration patience) {
   wait_for(patience, [&] {
     return std::ranges::any_of(shards_, &logbook::Mirror::is_whole) ||
            std::ranges::all_of(shards_, &logbook::Mirror::is_settled);
   });
   std::vector<Report> held;
   net::run_on(thread_.loop(), [&] {
-    for (std::size_t bucket = 0; bucket < 1U << logbook::bucket_bits; ++bucket)
-      std::ranges::copy(held_in(bucket), std::back_inserter(held));
+    for (std::size_t bucket = 0; bucket < wanted.size(); ++bucket) {
+      if (wanted[bucket]) std::ranges::copy(held_in(bucket), std::back_inserter(held));
+    }
   }).get();
   return held;
 }
 
+std::vector<Report> Feed::read(Duration patience) { return read_buckets(Buckets().set(), patience); }
+
+std::vector<Report> Feed::read_beside(std::span<const Report> reports, Duration patience) {
+  Buckets wanted;
+  for (const Report& report : reports) wanted.set(logbook::bucket_of(report.point));
+  return read_buckets(wanted, patience);
+}
+
 std::vector<std::size_t> Feed::overruled(std::span<const Report> reports) {
-  std::map<std::size_t, std::vector<Report>> buckets;
-  for (const Report& report : reports) buckets[logbook::bucket_of(report.point)];
-  net::run_on(thread_.loop(), [&] {
-    for (auto& [bucket, held] : buckets) held = held_in(bucket);
-  }).get();
+  const std::vector<Report> beside = read_beside(reports, 0s);
   std::vector<std::size_t> places;
   for (std::size_t place = 0; place < reports.size(); ++place) {
     const Report& own = reports[place];
-    for (const Report& held :
-         std::ranges::equal_range(buckets[logbook::bucket_of(own.point)], own.point, {}, &Report::point)) {
+    for (const Report& held : std::ranges::equal_range(beside, own.point, {}, &Report::point)) {
       if (held.rank() > own.rank() && (held.value != own.value || held.quality != own.quality))
         places.push_back(place);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <list>
 
 #include "logbook/mirror.hpp"
@@ -22,12 +23,17 @@ class Feed {
   bool save(std::vector<Report> reports, Duration patience);
 
   std::vector<Report> read(Duration patience);  // By point: all that the stores have told by then.
+  // The same, of only the entries that those reports go into.
+  std::vector<Report> read_beside(std::span<const Report> reports, Duration patience);
   // The places in `reports` of those that a later report of another position overrules, as far as is known.
   std::vector<std::size_t> overruled(std::span<const Report> reports);
   bool has_good_heartbeat();  // As far as is known. It may be stale, but isn't a backup's.
 
  private:
+  using Buckets = std::bitset<std::size_t{1} << logbook::bucket_bits>;
+
   bool wait_for(Duration patience, const std::function<bool()>& condition);
+  std::vector<Report> read_buckets(const Buckets& wanted, Duration patience);
   [[nodiscard]] std::vector<Report> held_in(std::size_t bucket) const;  // For its own thread.
 
   net::LoopThread thread_{"switching"};

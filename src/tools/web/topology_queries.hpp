@@ -21,6 +21,9 @@ class TopologyQueries {
   switching::Feed& feed();
   std::shared_ptr<const switching::Points> points_of(const grid::ModelPtr& model);
   std::vector<switching::Report> reports_for(const site::Site& site, const grid::ModelPtr& model, Slot slot);
+  switching::ReportLineage& lineage_of(const grid::ModelPtr& model);  // Under its mutex.
+  void carry_over(const site::Site& site, const grid::ModelPtr& model, Slot slot,
+                  std::vector<switching::Report>& arriving);
 
   std::mutex feed_mutex_, points_mutex_, lineage_mutex_;
   site::SitePtr site_;

@@ -116,6 +116,23 @@ std::shared_ptr<const switching::Points> TopologyQueries::points_of(const grid::
   return points_;
 }
 
+switching::ReportLineage& TopologyQueries::lineage_of(const grid::ModelPtr& model) {
+  if (!lineages_.contains(model->hash)) lineages_.clear();
+  return lineages_.try_emplace(model->hash, model).first->second;
+}
+
+void TopologyQueries::carry_over(const site::Site& site, const grid::ModelPtr& model, Slot slot,
+                                 std::vector<switching::Report>& arriving) {
+  if (arriving.empty() || !site.allows(site::Release::v0_5) ||
+      switching::activations_until(site, slot).size() < 2)
+    return;
+  const std::vector<switching::Report> beside = feed().read_beside(arriving, reading_patience);
+  const std::scoped_lock lock(lineage_mutex_);
+  switching::ReportLineage& lineage = lineage_of(model);
+  if (auto points = lineage.entangled(site, slot, beside, arriving); !points.empty())
+    lineage.carry_over(site, slot, std::move(points), feed().read(0s), arriving);
+}
+
 void TopologyQueries::post(const Request& request, Answer& answer) {
   request.allow_only({});
   // Its sender may have given up on it while it waited, and have reported a later position elsewhere.
@@ -130,7 +147,8 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
     throw Error("stale_after_s is from 1 to 86400, or 0");
   const Instant usual_time = source_time(body, now);
 
-  const auto points = points_of(request.site->ready_model_at(now));
+  const grid::ModelPtr model = request.site->ready_model_at(now);
+  const auto points = points_of(model);
   std::vector<switching::Report> reports;
   std::unordered_map<switching::PointId, Instant> last_times;
   Json unknown = Json::array();
@@ -177,6 +195,7 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
   const bool needs_scan = restore && !stores.has_good_heartbeat() &&
                           switching::needs_scan(points->all(), held(), reports, restore->by.issued);
   if (needs_scan) outcome["needs_scan"] = true;
+  carry_over(*request.site, model, request.site->settings.rate.at_or_before(now), reports);
   if (stale_after_s != 0 && !needs_scan)
     reports.push_back(switching::heartbeat(now, from_seconds(stale_after_s.get<double>())));
   if (!stores.save(reports, saving_patience))

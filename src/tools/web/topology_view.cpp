@@ -293,8 +293,7 @@ std::vector<switching::Report> TopologyQueries::reports_for(const site::Site& si
                                                             const grid::ModelPtr& model, Slot slot) {
   std::vector<switching::Report> reports = feed().read(2s);
   const std::scoped_lock lock(lineage_mutex_);
-  if (!lineages_.contains(model->hash)) lineages_.clear();
-  return lineages_.try_emplace(model->hash, model).first->second.follow(site, slot, std::move(reports));
+  return lineage_of(model).follow(site, slot, std::move(reports));
 }
 
 void TopologyQueries::get(const Request& request, Answer& answer) {

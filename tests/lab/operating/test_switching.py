@@ -6,6 +6,7 @@ import re
 import socket
 import struct
 import time
+from datetime import datetime, timezone
 from http.client import HTTPConnection
 
 import pytest
@@ -294,6 +295,46 @@ def test_a_position_stays_with_its_breaker_when_nodes_get_other_numbers(lab, sou
     if is_taken(site, exchange):
         time.sleep(2)
         promise([one["name"] for one in open_points(api)] == ["CB4-7"] * (not is_removed), open_points(api))
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_report_under_a_breakers_former_numbers_leaves_its_report_alone(lab, is_late):
+    def exchange(folder):  # Nodes are numbered in the order of the lines.
+        circuit = mesh(Substations)
+        circuit.lines[4, 7] = circuit.lines.pop((4, 7))
+        (folder / "grid.m").unlink()
+        (folder / "grid.raw").write_text(circuit.raw())
+
+    def open_after(point):
+        report(api, point)
+        time.sleep(2)
+        return [one["name"] for one in open_points(api)]
+
+    site = running(lab, mesh(Substations))
+    api = scada_api(site)
+    earlier = {"time": datetime.now(timezone.utc).isoformat()}
+    report(api, {"id": "CB4-7", "closed": False}, {"id": "CB4-5", "closed": True})
+    wait_for(lambda: open_points(api), "it to take effect")
+    later = {"time": datetime.now(timezone.utc).isoformat()} if is_late else {}
+    assert is_taken(site, exchange)
+    assert open_after({"id": "CB4-5", "closed": True} | later) == ["CB4-7"]
+    assert open_after({"id": "CB4-7", "closed": True} | earlier) == ["CB4-7"]
+    assert open_after({"id": "CB4-7", "closed": True} | later) == []
+
+
+def test_a_report_outlasts_a_model_that_only_exchanges_two_buses_names(lab):
+    def case(names):
+        return grid + "mpc.bus_name = {\n" + "".join(f"'{name}';\n" for name in names) + "};\n"
+
+    grid = mesh().case()
+    site = running(lab, mesh(), case=case("ABCDEFG"))
+    api = scada_api(site)
+    report(api, line(4, 5, False))
+    wait_for(lambda: open_points(api), "the report to take effect")
+    assert is_taken(site, lambda folder: (folder / "grid.m").write_text(case("ABCDGFE")))
+    time.sleep(2)
+    assert [one["quality"] for one in open_points(api)] == ["good"]
+    assert flow_of(next(live(site, 30)), 4, 5).get("open")
 
 
 def test_scans_that_come_faster_than_they_are_saved_all_take_effect(lab):

@@ -26,6 +26,18 @@ std::map<std::pair<std::string_view, std::string_view>, const grid::Switch*> nam
   return named;
 }
 
+// How many of a bus's branches are found at that bus of another network, by their impedances and far ends.
+auto branches_kept(const grid::Network& before, std::span<const grid::BranchEnd> ends,
+                   const grid::Network& after, std::span<const grid::BranchEnd> candidates) {
+  return std::ranges::count_if(ends, [&](const grid::BranchEnd& end) {
+    return std::ranges::any_of(candidates, [&](const grid::BranchEnd& other) {
+      const grid::Bus &then = before.buses[end.far_bus], &now = after.buses[other.far_bus];
+      return is_alike(before.branches[end.branch], after.branches[other.branch]) &&
+             (then.number == now.number || (!then.name.empty() && then.name == now.name));
+    });
+  });
+}
+
 }  // namespace
 
 std::map<std::string, std::string> reidentified_switches(const grid::Network& before,
@@ -44,12 +56,26 @@ std::map<std::string, std::string> reidentified_switches(const grid::Network& be
 
 Succession::Succession(const grid::Network& before, const grid::Network& after)
     : before_(before), after_(after), old_(before), new_(after) {
+  std::multimap<std::string_view, grid::BusIndex> renamed;  // The names that have newly come to some number.
   for (const grid::Bus& bus : after.buses) {
     const grid::BusIndex former = old_.find_bus(bus.number);
     // A star is followed by its unit, whatever its number.
     if (!bus.name.empty() && grid::unit_of(bus).empty() &&
         (former < 0 || before.buses[former].name != bus.name))
-      renamed_.insert(bus.name);
+      renamed.emplace(bus.name, new_.find_bus(bus.number));
+  }
+  for (grid::BusIndex bus = 0; bus < std::ssize(before.buses); ++bus) {
+    const auto kept_at = [&](grid::BusIndex now) {
+      return branches_kept(before, old_.ends_at(bus), after, new_.ends_at(now));
+    };
+    const grid::BusIndex same_number = new_.find_bus(before.buses[bus].number);
+    if (same_number >= 0 && after.buses[same_number].name == before.buses[bus].name) continue;
+    // If more of its branches stay with the number than go with the name, the name was only corrected.
+    const auto [first, last] = renamed.equal_range(before.buses[bus].name);
+    if (std::any_of(first, last, [&](const auto& named) {
+          return same_number < 0 || kept_at(named.second) >= kept_at(same_number);
+        }))
+      moved_.insert(before.buses[bus].number);
   }
 }
 
@@ -60,7 +86,7 @@ bool Succession::is_renumbered(grid::BranchIndex index) const {
     if (!grid::unit_of(*bus).empty()) continue;
     const grid::BusIndex now = new_.find_bus(bus->number);
     if (now >= 0 && !bus->name.empty() && after_.buses[now].name == bus->name) continue;
-    if (renamed_.contains(bus->name)) return true;
+    if (moved_.contains(bus->number)) return true;
     are_names_kept = false;
   }
   const auto is_between = [&](const BranchName& name, const grid::Network& network,

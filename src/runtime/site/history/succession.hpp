@@ -26,7 +26,7 @@ class Succession {
   const grid::Network& before_;
   const grid::Network& after_;
   grid::Topology old_, new_;
-  std::set<std::string_view> renamed_;  // The names that have newly come to some number.
+  std::set<std::int32_t> moved_;  // The former numbers of buses whose names show that they have others now.
 };
 
 // A RAW file's switches have ids that are made of their nodes' numbers, and an export may number those anew.
