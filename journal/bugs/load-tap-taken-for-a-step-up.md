@@ -17,4 +17,5 @@
 **The guess that was left.** Some machines' step-ups do have tap changers, and a bound still took them as fixed. From revision 0.5 a circle allows the default range at every transformer that the model doesn't state to be fixed, and so does the loose bound of the bus behind it.
 `test_no_bound_takes_a_step_up_as_fixed_unless_that_is_stated` fails without that.
 Where stations measure whole substations, no anchor was lost on four grids. With one bus to a station, anchored buses fell from 219 to 135 of 3,000, and from 827 to 446 on ACTIVSg10k. Rows of `fixed` in ranges.csv bring them back.
-Sigmas still go by the guess.
+Those counts are of a first version, which allowed that range in both directions. That left a signed station at a machine's terminals unable to anchor the grid's bus, which an earlier tester's case requires. So a circle now allows it only towards the low-voltage bus.
+A bound in the other direction still goes by the guess, and so do sigmas.

@@ -1,1 +1,1 @@
-meridian_tests(replica simulated_cluster)
+meridian_tests(replica simulated_cluster meridian_simulation)

@@ -95,8 +95,12 @@ void describe_controls(Layout& layout) {
                                               branch.usual_flow_squared / branch.series_squared);
   }
   for (std::size_t index = 0; index < network.branches.size() && layout.revision >= Revision::v0_5; ++index) {
-    if (layout.branches[index].has_fixed_tap() && !network.branches[index].tap_range)
-      layout.branches[index].unstated_reach = static_cast<float>(1 / (1 - grid::default_tap_reach) - 1);
+    BranchModel& branch = layout.branches[index];
+    if (!branch.has_fixed_tap() || network.branches[index].tap_range) continue;
+    branch.unstated_reach = static_cast<float>(1 / (1 - grid::default_tap_reach) - 1);
+    branch.behind_unstated = std::ranges::min({branch.to, branch.from}, {}, [&](BusIndex bus) {
+      return std::pair(network.buses[bus].is_star(), network.buses[bus].base_kv);
+    });
   }
   std::ranges::transform(network.buses, layout.shunt_reaches_pu.begin(), [](const grid::Bus& bus) {
     return static_cast<float>(grid::susceptance_range_pu(bus).reach_from(bus.shunt_pu.imag()));

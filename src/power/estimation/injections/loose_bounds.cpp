@@ -17,12 +17,8 @@ LooseBounds::LooseBounds(const Analysis& analysis, Team& team)
   mark_around(analysis.layout, centres, 1, near);
   solver::for_each_flag(near, 1, [&](BusIndex bus) { rearranged_.push_back(bus); });
 
-  const std::vector<grid::Bus>& buses = analysis.layout.model->network.buses;
   for (const BranchModel& branch : analysis.layout.branches) {
-    if (branch.unstated_reach == 0) continue;
-    const auto rank = [&](BusIndex bus) { return std::pair(buses[bus].is_star(), buses[bus].base_kv); };
-    behind_unstated_taps_.emplace_back(std::ranges::min({branch.to, branch.from}, {}, rank),
-                                       branch.unstated_reach);
+    if (branch.behind_unstated >= 0) behind_unstated_taps_.emplace_back(branch.behind_unstated, branch.unstated_reach);
   }
 }
 

@@ -231,6 +231,7 @@ void Check::grade() {
 
 void Check::complete(State& state) {
   loose_bounds_.fill(state.buses);
+  if (layout_.revision >= Revision::v0_5) widen_contested_beside(quarrels_, state.buses);
   widen_beside(quarrels_, state.buses);
   if (layout_.revision >= Revision::v0_3)
     bus_states_.widen_untied(full_solve_.problem(), full_solve_.solution(), selection_, state.buses, team_);

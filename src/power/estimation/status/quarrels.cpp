@@ -196,6 +196,12 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
   return quarrels;
 }
 
+void widen_contested_beside(std::span<const Quarrel> quarrels, std::span<BusState> states) {
+  for (const Quarrel& quarrel : quarrels) {
+    if (states[quarrel.bus].status == BusStatus::contested) states[quarrel.bus].loose_bound_pu += quarrel.shift_pu;
+  }
+}
+
 void widen_beside(std::span<const Quarrel> quarrels, std::span<BusState> states) {
   for (const auto& [bus, shift_pu, is_over_a_reading] : quarrels) {
     BusState& state = states[bus];

@@ -22,6 +22,9 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
                                    const Solved& solved, const BusInjections& solved_injections,
                                    const ShownTies& ties, const Selection& selection,
                                    std::span<const Complex> delivered_pu, double model_error, Team& team);
+// A reading that was left out may be all that shows a switching, which the loose bound doesn't allow for.
+// The first of these is for the buses that are contested already.
+void widen_contested_beside(std::span<const Quarrel> quarrels, std::span<BusState> states);
 void widen_beside(std::span<const Quarrel> quarrels, std::span<BusState> states);
 // By bus: whether a quarrel that accuses no meter accounts for its sigma.
 Flags widened_without_blame(std::span<const Quarrel> quarrels, std::span<const BusState> states);

@@ -343,9 +343,12 @@ void design_bend(Plot& plot, const grid::Model& model, const grid::Network& netw
     watching.reserve(model.channels.size());
     for (const grid::Channel& channel : model.channels) watching.push_back(heeded[channel.station]);
     change = unseen_change(network, model.channels, watching, std::move(change));
-    if (plot.event.within_limits)
-      change = plausible_change(network, model.channels, watching, grid::injection_ranges(model), voltages_pu,
-                                change);
+    if (plot.event.within_limits) {
+      // Sections that have split off come after the model's buses, and go by their own equipment.
+      std::vector<grid::InjectionRange> ranges = grid::injection_ranges({.network = network});
+      std::ranges::copy(grid::injection_ranges(model) | std::views::take(ranges.size()), ranges.begin());
+      change = plausible_change(network, model.channels, watching, std::move(ranges), voltages_pu, change);
+    }
   }
 
   constexpr double unnoticeable_sigmas = 0.02;
