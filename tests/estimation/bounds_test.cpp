@@ -354,6 +354,11 @@ TEST(ShortCircuit, InTheFarHalfOfALineBreaksNoLooseBound) {
   EXPECT_EQ(count_misleading(1, true, [](const GridEvent& event) { return event.along >= 0.5; }, true), 0);
 }
 
+TEST(ShortCircuit, DISABLED_ThatIsTakenForATripOrABadReadingLeavesNoBusWrong) {
+  PROMISE();
+  EXPECT_EQ(count_misleading(3, true, [](const GridEvent& event) { return event.along >= 0.5; }), 0);
+}
+
 // A short circuit on its line would read the same, and this is all within the plant's limits.
 TEST(ShortCircuit, IsSuspectedForTwoSecondsWhenAPlantBehindOneLineStepsDown) {
   testing::Sketch sketch({1, std::polar(1.0, 0.25)});

@@ -3,10 +3,10 @@
 
 #include <gtest/gtest.h>
 
-#include "estimation/switched_grid.hpp"
 #include "client/derived.hpp"
-#include "estimation/memory/memory.hpp"
 #include "estimation/finding_names.hpp"
+#include "estimation/memory/memory.hpp"
+#include "estimation/switched_grid.hpp"
 #include "grid/equipment/feeders.hpp"
 #include "replica/solve/area_frequencies.hpp"
 
@@ -56,16 +56,19 @@ class MixedTroubles : public ::testing::TestWithParam<int> {
                                    "'bend'\nstations='10%'\nnear='any'", "'scramble'\nstations='5%'",
                                    "'replay'\nregion='any'\nage_s=1", "'own-concentrator'"};
     std::string text;
-    for (const char* what : {"'tap-move'\nbranches=3\npercent=2.5", "'bus-split'", "'bus-split'\nreported=false",
-                             "'line-trip'", "'line-trip'\nbranches=2\nreported=false",
-                             "'silence'\nstations='10%'\nfor_s=1.5", forgeries.at(GetParam() % forgeries.size())})
+    for (const char* what :
+         {"'tap-move'\nbranches=3\npercent=2.5", "'bus-split'", "'bus-split'\nreported=false", "'line-trip'",
+          "'line-trip'\nbranches=2\nreported=false", "'silence'\nstations='10%'\nfor_s=1.5",
+          forgeries.at(GetParam() % forgeries.size())})
       text += fmt::format("[[event]]\nwhat={}\nat_s={:.3f}\n", what, any_frame() / 60.0);
     return text;
   }
 
   // Now and then the drawn switchings leave no power flow.
   simulation::World draw_world(int tries = 3) try {
-    return {model_, simulation::parse_scenario(draw_scenario(), "mixed"), {.seed = random_(), .start = testing::trial_start}};
+    return {model_,
+            simulation::parse_scenario(draw_scenario(), "mixed"),
+            {.seed = random_(), .start = testing::trial_start}};
   } catch (const Error&) {
     if (tries == 1) throw;
     return draw_world(tries - 1);
@@ -75,8 +78,10 @@ class MixedTroubles : public ::testing::TestWithParam<int> {
     std::vector<Freeze> freezes;
     for (const grid::Station& station : model_->stations) {
       if (draw(1, station.is_signed() ? 5 : 40) > 1) continue;
-      const int from = any_frame(), until = from + draw(5, 200), only = draw(-station.channel_count, station.channel_count - 1);
-      freezes.push_back({station.first_channel + std::max(only, 0), only < 0 ? station.channel_count : 1, from, until});
+      const int from = any_frame(), until = from + draw(5, 200),
+                only = draw(-station.channel_count, station.channel_count - 1);
+      freezes.push_back(
+          {station.first_channel + std::max(only, 0), only < 0 ? station.channel_count : 1, from, until});
     }
     return freezes;
   }
@@ -92,12 +97,15 @@ class MixedTroubles : public ::testing::TestWithParam<int> {
     return input;
   }
 
-  void judge_bus(std::int32_t number, const estimation::BusState& bus, Complex truth_pu, double checked_pu = 0.02) {
+  void judge_bus(std::int32_t number, const estimation::BusState& bus, Complex truth_pu,
+                 double checked_pu = 0.02) {
     const double error_pu = std::abs(bus.voltage_pu - truth_pu);
     buses_ += bus.status == anchored ? 1 : 0;
-    EXPECT_FALSE(error_pu > bus.bound_pu || error_pu > bus.loose_bound_pu ||
-                 (bus.status == checked && error_pu > std::max(checked_pu, 6 * bus.sigma_pu) && !have_liars_joined_))
-        << fmt::format("bus {} is {} and {:.4f} pu off, with bounds {:.4f} and {:.4f}", number, to_string(bus.status), error_pu, bus.bound_pu, bus.loose_bound_pu);
+    EXPECT_FALSE(
+        error_pu > bus.bound_pu || error_pu > bus.loose_bound_pu ||
+        (bus.status == checked && error_pu > std::max(checked_pu, 6 * bus.sigma_pu) && !have_liars_joined_))
+        << fmt::format("bus {} is {} and {:.4f} pu off, with bounds {:.4f} and {:.4f}", number,
+                       to_string(bus.status), error_pu, bus.bound_pu, bus.loose_bound_pu);
   }
 
   // Of the lines whose ends are where the model has them. An anchored one may miss its signed current
@@ -121,8 +129,10 @@ class MixedTroubles : public ::testing::TestWithParam<int> {
       ++flows_;
       const Complex real_pu =
           now.in_service ? truth_pu[now.from] * std::conj(current_into(now, grid::End::from, truth_pu)) : 0;
-      const Complex given_pu = states.closed[index] ? Complex(flow.mw[0], flow.mvar[0]) / model_->network.base_mva : 0;
-      EXPECT_LT(std::abs(given_pu - real_pu), 0.055 + 0.11 * std::abs(real_pu)) << "flow " << index << " " << given_pu << real_pu;
+      const Complex given_pu =
+          states.closed[index] ? Complex(flow.mw[0], flow.mvar[0]) / model_->network.base_mva : 0;
+      EXPECT_LT(std::abs(given_pu - real_pu), 0.055 + 0.11 * std::abs(real_pu))
+          << "flow " << index << " " << given_pu << real_pu;
     }
   }
 
@@ -133,10 +143,13 @@ class MixedTroubles : public ::testing::TestWithParam<int> {
     }
     const grid::ArrangementPtr& arrangement = input.readings.arrangement;
     for (const wire::AreaFrequency& area :
-         AreaFrequencies(*model_, arrangement ? arrangement->structure : grid::Structure{}).of(input, state).areas) {
+         AreaFrequencies(*model_, arrangement ? arrangement->structure : grid::Structure{})
+             .of(input, state)
+             .areas) {
       const auto is_near = [&](const auto& spin) { return std::abs(spin.hz - area.hz) < 0.02; };
       frequencies_ += area.status < contested ? 1 : 0;
-      EXPECT_TRUE(area.status >= contested || std::ranges::any_of(moment.spins, is_near)) << "area " << area.area;
+      EXPECT_TRUE(area.status >= contested || std::ranges::any_of(moment.spins, is_near))
+          << "area " << area.area;
     }
     for (grid::BusIndex bus = 0; bus < std::ssize(state.buses); ++bus) {
       // Fixed windings' taps are moved too, which nothing can show of a star point.
@@ -154,7 +167,7 @@ class MixedTroubles : public ::testing::TestWithParam<int> {
   simulation::World world_ = draw_world();
   client::FlowCalculator calculator_{model_};
   int buses_ = 0, flows_ = 0, frequencies_ = 0;  // The claims that were tried.
-  bool have_liars_joined_ = false;  // `checked` is a promise about one liar.
+  bool have_liars_joined_ = false;               // `checked` is a promise about one liar.
 };
 
 TEST_P(MixedTroubles, BreakNoClaim) {
@@ -181,7 +194,8 @@ TEST_P(MixedTroubles, BreakNoClaim) {
       solver->memory.learn(*model_, readings.time, state.findings, readings.switched());
     judge(input, state, moment);
   }
-  EXPECT_TRUE(HasFailure() || std::min({buses_ / 5, 2 * flows_, 2 * frequencies_}) > frames) << buses_ << " " << flows_ << " " << frequencies_;
+  EXPECT_TRUE(HasFailure() || std::min({buses_ / 5, 2 * flows_, 2 * frequencies_}) > frames)
+      << buses_ << " " << flows_ << " " << frequencies_;
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MixedTroubles, ::testing::Range(0, 60));

@@ -133,7 +133,9 @@ struct BranchModel {
   [[nodiscard]] float tap_turn_variance() const {
     return tap_sigma * tap_sigma * (shifts_phase ? 1 : 0.01F) + drop_variance;
   }
-  [[nodiscard]] float reach_towards(BusIndex bus) const { return bus == behind_unstated ? unstated_reach : tap_reach; }
+  [[nodiscard]] float reach_towards(BusIndex bus) const {
+    return bus == behind_unstated ? unstated_reach : tap_reach;
+  }
   [[nodiscard]] bool has_fixed_tap() const { return transformer && !is_tap_changer(); }
 };
 

@@ -18,7 +18,8 @@ LooseBounds::LooseBounds(const Analysis& analysis, Team& team)
   solver::for_each_flag(near, 1, [&](BusIndex bus) { rearranged_.push_back(bus); });
 
   for (const BranchModel& branch : analysis.layout.branches) {
-    if (branch.behind_unstated >= 0) behind_unstated_taps_.emplace_back(branch.behind_unstated, branch.unstated_reach);
+    if (branch.behind_unstated >= 0)
+      behind_unstated_taps_.emplace_back(branch.behind_unstated, branch.unstated_reach);
   }
 }
 

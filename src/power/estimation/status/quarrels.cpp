@@ -198,7 +198,8 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
 
 void widen_contested_beside(std::span<const Quarrel> quarrels, std::span<BusState> states) {
   for (const Quarrel& quarrel : quarrels) {
-    if (states[quarrel.bus].status == BusStatus::contested) states[quarrel.bus].loose_bound_pu += quarrel.shift_pu;
+    if (states[quarrel.bus].status == BusStatus::contested)
+      states[quarrel.bus].loose_bound_pu += quarrel.shift_pu;
   }
 }
 
