@@ -1,6 +1,7 @@
 #include "simulation/world/casting.hpp"
 
 #include <numeric>
+#include <ranges>
 #include <set>
 
 #include "base/error.hpp"
