@@ -84,6 +84,15 @@ TEST_F(Unmoved, AValueThatFrozeBetweenTwoTurnsIsNotNew) {
   }
 }
 
+TEST_F(Unmoved, ASwingThatTheFrequencyDoesNotShowCostsNoAnchor) {
+  for (int frame = 0; frame < 900; frame += 10) {
+    const double seconds = frame / 60.0;
+    Readings readings = read(frame, std::polar(1.0, 0.3 * seconds + 0.1 * std::sin(2.5 * seconds)));
+    readings.stations[0].offset_hz = 0.048F;
+    EXPECT_TRUE(memory_.recall_live(*model_, readings, rate).unmoved.empty() || frame < 120) << frame;
+  }
+}
+
 TEST_F(Unmoved, AnotherReplicasEstimateBridgesAGap) {
   for (int frame = 0; frame < 30; ++frame) status_at(frame, frame);
   memory_.learn(*model_, read(196, 1).time, {});

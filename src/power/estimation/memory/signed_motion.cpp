@@ -69,7 +69,9 @@ class Trail {
       const double noise_rad = lag_sigmas * sigma_pu(at) / size_of(value(now_, at));
       if (!(due_rad > noise_rad && due_rad < turn_rad / 2)) continue;
       const double turned_rad = sign * std::arg(value(now_, at) * std::conj(value(last, at)));
-      if (turned_rad > -noise_rad && turned_rad < due_rad - noise_rad) return true;
+      if (turned_rad > -noise_rad && turned_rad < due_rad - noise_rad &&
+          turned_rad < due_rad - noise_rad - usual_miss_rad_s(at, noise_rad) * seconds_between(now_, last))
+        return true;
     }
     return false;
   }
@@ -104,6 +106,24 @@ class Trail {
   }
   [[nodiscard]] double sigma_pu(std::size_t at) const {
     return std::hypot(channels_[at].sigma_pu, channels_[at].sigma_rel * size_of(value(now_, at)));
+  }
+
+  // A filtered FREQ may leave out a swing. This is the most by which it has lately missed a voltage's rate of
+  // turning, where that was beyond the noise. The jump at a thaw doesn't count.
+  [[nodiscard]] double usual_miss_rad_s(std::size_t voltage, double noise_rad) const {
+    constexpr int steps = 8;
+    double most_rad_s = 0;
+    Entry later = std::next(now_);
+    for (int step = 0; step < steps && std::next(later) != end_; ++step, ++later) {
+      const Entry earlier = std::next(later);
+      if (value(earlier, voltage) == value(std::next(earlier), voltage)) break;
+      const double seconds = seconds_between(later, earlier);
+      const Complex back = std::exp(Complex{0, -turn_rad * later->second.offset_hz * seconds});
+      const double miss_rad =
+          std::abs(std::arg(back * value(later, voltage) * std::conj(value(earlier, voltage))));
+      if (miss_rad > noise_rad) most_rad_s = std::max(most_rad_s, miss_rad / seconds);
+    }
+    return most_rad_s;
   }
 
   // Neither the station's frequency nor any of its channels shows a change of over one sigma.
