@@ -320,6 +320,21 @@ TEST_F(History, IsWholeAfterAStopInGoodOrder) {
   expect_each_loss_told(until + 60);
 }
 
+TEST_F(History, IsWholeThoughTwoVoteOnWhileThreeStopInGoodOrder) {
+  start();
+  cluster_->with(Role::station)[2]->lag = 120ms;
+  const std::span replicas = cluster_->with(Role::estimator);
+  for (const auto& three : {replicas.first(3), replicas.last(3)}) {
+    run_for(2s);
+    std::ranges::for_each(three, &SimulatedHost::shut_down);
+    run_for(3s);
+    recover(1s);
+  }
+  const Slot until = cluster_->present();
+  run_for(20s);
+  expect_whole(from_, until);
+}
+
 TEST_F(History, SaysThatItLacksWhatStillWaits) {
   start();
   const auto for_most_stores = [&](auto change) {

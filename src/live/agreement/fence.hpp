@@ -46,12 +46,15 @@ class Fence {
   [[nodiscard]] bool began_together() const { return began_together_at_.has_value(); }
   [[nodiscard]] Slot floor() const { return floor_; }
   [[nodiscard]] Slot stored_horizon() const { return stored_horizon_; }  // Of its previous life.
+  [[nodiscard]] Slot heard_horizon() const { return heard_horizon_; }    // The same, by the others' word.
   [[nodiscard]] Slot horizon() const { return horizon_; }
   [[nodiscard]] bool covers(Slot slot) const { return slot >= floor_ && slot < horizon_; }
   // The slot was this life's alone, and voting on it is over.
   [[nodiscard]] bool has_closed(Slot slot) const {
     return settled_ && slot >= first_floor_ && slot < std::min(floor_, horizon_);
   }
+  // From here to the horizon, every slot is this life's alone.
+  [[nodiscard]] Slot own_from() const { return settled_ ? first_floor_ : horizon_; }
   [[nodiscard]] bool takes_new_values(Slot slot) const { return slot >= first_proposable_; }
   [[nodiscard]] Slot claimed_horizon() const { return claim_.horizon; }
   // Once it knows its past: the previous life's horizon if it may have ended together with two others, or

@@ -6,6 +6,18 @@
 
 namespace meridian::agreement {
 
+// The highest version that a life voted for in each of its last slots. No other life votes on those.
+struct LastVotes {
+  Slot from = 0;
+  std::vector<std::uint8_t> highest{};
+  MERIDIAN_FIELDS(from, highest)
+
+  [[nodiscard]] bool rules_out(Key key) const {
+    return key.slot >= from && key.slot - from < std::ssize(highest) &&
+           highest[key.slot - from] < key.version;
+  }
+};
+
 // The highest version of each slot that this process has voted for, long after the votes themselves are gone.
 class PastVotes {
  public:
@@ -17,11 +29,12 @@ class PastVotes {
     pages_.erase(pages_.begin());
   }
 
-  [[nodiscard]] bool may_include(Key key) const {
-    const auto page = pages_.find(key.slot / page_slots);
-    return key.slot < kept_from_ ||
-           (page != pages_.end() && page->second[key.slot % page_slots] >= key.version);
+  [[nodiscard]] std::uint8_t highest_possible(Slot slot) const {
+    if (slot < kept_from_) return std::numeric_limits<std::uint8_t>::max();
+    const auto page = pages_.find(slot / page_slots);
+    return page != pages_.end() ? page->second[slot % page_slots] : 0;
   }
+  [[nodiscard]] bool may_include(Key key) const { return highest_possible(key.slot) >= key.version; }
 
  private:
   static constexpr Slot page_slots = 4096;

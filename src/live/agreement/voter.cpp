@@ -314,6 +314,13 @@ std::vector<Key> Voter::undecided_votes() const {
   return keys;
 }
 
+LastVotes Voter::last_votes(Slot slots) const {
+  LastVotes votes{std::max(fence_.own_from(), fence_.horizon() - slots)};
+  for (Slot slot = votes.from; slot < fence_.horizon(); ++slot)
+    votes.highest.push_back(past_votes_.highest_possible(slot));
+  return votes;
+}
+
 void Voter::send_proposal(Key key, Instance& instance) {
   Attempt& attempt = instance.attempt;
   if (attempt.unsent.none() || attempt.round != instance.promised) return;

@@ -55,6 +55,7 @@ class Voter {
   [[nodiscard]] bool never_votes_for(Key key) const {
     return fence_.has_closed(key.slot) && !past_votes_.may_include(key);
   }
+  [[nodiscard]] LastVotes last_votes(Slot slots) const;  // Only once it will vote no more.
 
  private:
   // Our latest round for an instance.

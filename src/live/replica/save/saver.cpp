@@ -20,6 +20,8 @@ constexpr Duration between_reviews = 250ms;
 constexpr Duration between_inquiries = 2s;  // An answer can be megabytes.
 // For a vote to be found undecided, or a sheet to be closed, and then for the sync.
 constexpr Duration on_disk_within = 3s;
+// The others ask about a slot once voting on it has closed.
+constexpr Duration last_votes_span = 2 * (agreement::voting_window + agreement::horizon_lead);
 constexpr Duration gateways_heard_for = 60s;
 // Past this, estimates wait only in the spool. If that can't take them the oldest are given up, and read as
 // unknown in history: a full disk must not stop the estimates.
@@ -49,7 +51,7 @@ Saver::Saver(node::Host& host, site::SitePtr site, agreement::Member& member)
       member_(member),
       replicator_(host, site_, [this](Instant, auto receipts) { on_receipts(receipts); }),
       spool_(host, [this](const auto& sheet, const auto& entries) { on_loaded(sheet, entries); }),
-      inquiry_(host, member, site_->find_node(host.self())->cell),
+      inquiry_(host, member, spool_.earlier_votes(), site_->find_node(host.self())->cell),
       saved_(host.metric(node::MetricType::counter, "meridian_estimator_saved_total",
                          "Decided estimates that this replica had saved on three stores")),
       abandoned_(host.metric(node::MetricType::counter, "meridian_estimator_unsaved_total",
@@ -64,7 +66,8 @@ void Saver::stop() {
   std::vector<Spool::Entry> entries;
   for (const auto& [subject, waiting] : waiting_)
     entries.push_back({subject, waiting.record, waiting.model_error});
-  spool_.close(entries, member_.slot_at(0s), has_looked_back_ ? member_.fence().claimed_horizon() : 0);
+  spool_.close(entries, member_.slot_at(0s), has_looked_back_ ? member_.fence().claimed_horizon() : 0,
+               member_.voter().last_votes(site_->settings.rate.slots_in(last_votes_span)));
 }
 
 void Saver::on_site(Instant now, site::SitePtr site) {
@@ -95,6 +98,7 @@ bool Saver::on_message(Instant now, node::Peer from, ByteView message) {
   if (from.role == Role::gateway && kind == agreement::Fetched::kind) {
     on_released(decode<agreement::Fetched>(message));
   } else if (kind == agreement::AskVotes::kind) {
+    bridge_lives();
     inquiry_.answer(from, decode<agreement::AskVotes>(message));
   } else if (kind == agreement::DeniedVotes::kind) {
     for (const Key key : inquiry_.on_answer(from, decode<agreement::DeniedVotes>(message)))
@@ -259,7 +263,18 @@ bool Saver::has_stopped_with_two_others() const {
   return !member_.fence().began_together() && others >= agreement::majority - 1;
 }
 
+// Those that ran on may have voted a little past the last life's horizon. If they know of no life between
+// that one and this, nobody voted there from this seat.
+void Saver::bridge_lives() {
+  const agreement::Fence& fence = member_.fence();
+  if (fence.own_from() == 0 || spool_.stopped_below() == 0 || std::exchange(has_bridged_lives_, true)) return;
+  if (std::max(fence.heard_horizon(), fence.unwitnessed_below()) > spool_.stopped_below()) return;
+  const Slot reach = spool_.stopped_below() + site_->settings.rate.slots_in(agreement::horizon_lead);
+  spool_.note_no_votes_before(std::min(fence.own_from(), reach));
+}
+
 void Saver::look_back() {
+  bridge_lives();
   if (!has_looked_back_) {
     if (!member_.fence().knows_its_past() || spool_.is_reading()) return;
     has_looked_back_ = true;

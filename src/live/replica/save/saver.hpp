@@ -60,6 +60,7 @@ class Saver {
   [[nodiscard]] Duration turn_to_step_in(Slot slot) const;
 
   [[nodiscard]] bool has_stopped_with_two_others() const;
+  void bridge_lives();
   void look_back();
   [[nodiscard]] archive::SlotRange span_in_doubt() const;
   void on_released(const agreement::Fetched& released);
@@ -79,6 +80,7 @@ class Saver {
   archive::Ticket last_ticket_ = 0;
 
   Slot known_from_ = 0;  // As in archive::DatedAccount.
+  bool has_bridged_lives_ = false;
   bool has_looked_back_ = false;
   archive::SlotRange last_seconds_;   // Of its previous start, if the others can't answer for them.
   archive::SlotRange earlier_doubt_;  // That start's span in doubt, until the stores have answered.

@@ -22,6 +22,7 @@ constexpr std::size_t unwritten_bytes_max = 64 << 20;  // While the disk hangs.
 // The ledger and the site's changes need room too, and on a trial site so do the stores.
 constexpr std::uint64_t bytes_max = std::uint64_t{16} << 30;
 constexpr std::uint64_t free_space_divisor = 4;
+constexpr std::size_t closed_lives_max = 8;
 constexpr Duration pause_after_failed_read = 5s;
 
 // A file is a run of these.
@@ -112,6 +113,7 @@ void Spool::start() {
 void Spool::read_marks() {
   struct Found {
     Slot stopped_below = 0;
+    std::vector<agreement::LastVotes> votes;
     archive::SlotRange unkept, doubt;
     std::optional<Slot> known_from;
     bool is_read = false;
@@ -121,7 +123,10 @@ void Spool::read_marks() {
   worker_.submit(
       [&disk = host_.disk(), found] {
         try {
-          for_each_sealed(disk, stop_file, [&](Reader& fields) { fields(found->stopped_below); });
+          for_each_sealed(disk, stop_file, [&](Reader& fields) {
+            fields(found->stopped_below);
+            if (!fields.done()) fields(found->votes);  // Release 0.4 wrote none.
+          });
           for_each_sealed(disk, unkept_file, [&](Reader& fields) {
             fields(found->unkept.from, found->unkept.until, found->doubt.from, found->doubt.until);
           });
@@ -136,11 +141,18 @@ void Spool::read_marks() {
         if (!found->is_read)
           return void(read_marks_again_at_ = host_.steady_time() + pause_after_failed_read);
         stopped_below_ = found->stopped_below;
+        earlier_votes_ = found->votes;
         unkept_before_ = found->unkept;
         doubt_before_ = found->doubt;
         known_from_before_ = found->known_from;
         has_read_marks_ = true;
       });
+}
+
+void Spool::note_no_votes_before(Slot until) {
+  if (earlier_votes_.empty()) return;
+  auto& [from, highest] = earlier_votes_.back();
+  if (!highest.empty() && until - from > std::ssize(highest)) highest.resize(until - from);
 }
 
 void Spool::forget_stop() {
@@ -330,13 +342,15 @@ void Spool::load_oldest() {
       });
 }
 
-void Spool::close(const std::vector<Entry>& entries, Slot present, Slot horizon) {
+void Spool::close(const std::vector<Entry>& entries, Slot present, Slot horizon, agreement::LastVotes votes) {
+  if (earlier_votes_.size() >= closed_lives_max) earlier_votes_.erase(earlier_votes_.begin());
+  earlier_votes_.push_back(std::move(votes));
   // The worker may have been stopped with any of them unwritten.
   Task task{.name = new_sheet(present)->name, .entries = entries, .syncs = true};
   if (!entries.empty()) perform(host_.disk(), task);
   try {
     if (task.failure) throw DiskError("{}", *task.failure);
-    if (horizon > 0) host_.disk().replace_whole(stop_file, seal(horizon));
+    if (horizon > 0) host_.disk().replace_whole(stop_file, seal(horizon, earlier_votes_));
   } catch (const DiskError& error) {
     log::warn("can't keep unsaved estimates: {}", error.what());
   }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "agreement/past_votes.hpp"
 #include "archive/gaps.hpp"
 #include "node/node.hpp"
 
@@ -59,7 +60,10 @@ class Spool {
 
   // Blocks, and is for when the workers have stopped. If it succeeds, the next start finds these entries, and
   // this `stopped_below`.
-  void close(const std::vector<Entry>& entries, Slot present, Slot horizon);
+  void close(const std::vector<Entry>& entries, Slot present, Slot horizon, agreement::LastVotes votes);
+  // Of the last few starts, back to one that wasn't closed.
+  [[nodiscard]] const std::vector<agreement::LastVotes>& earlier_votes() const { return earlier_votes_; }
+  void note_no_votes_before(Slot until);  // Since the last of those.
   // The horizon of the last start that was closed.
   [[nodiscard]] Slot stopped_below() const { return stopped_below_; }
   // That word is of no later start. Its horizon may be from a clock that was ahead, and would cover them all.
@@ -112,6 +116,7 @@ class Spool {
   std::uint64_t bytes_ = 0;
   std::uint64_t free_bytes_ = std::numeric_limits<std::uint64_t>::max();
   Slot stopped_below_ = 0;
+  std::vector<agreement::LastVotes> earlier_votes_;
   archive::SlotRange unkept_before_, doubt_before_;
   std::optional<Slot> known_from_before_;
   Mark unkept_, known_from_;

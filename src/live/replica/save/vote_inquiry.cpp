@@ -60,12 +60,17 @@ void VoteInquiry::on_listing(node::Peer store, const archive::EstimateListing& l
   if (found->second.unanswered.size() < agreement::majority) searches_.erase(found);
 }
 
+bool VoteInquiry::denies(agreement::Key key) const {
+  const auto rules_out = [&](const agreement::LastVotes& votes) { return votes.rules_out(key); };
+  return member_.voter().never_votes_for(key) ||
+         (key.slot < member_.fence().own_from() && std::ranges::any_of(earlier_votes_, rules_out));
+}
+
 void VoteInquiry::ask_replicas() {
   const agreement::Peers& peers = member_.peers();
   const Slot own_floor = member_.fence().floor();
   for (auto& [key, answers] : open_) {
-    if (key.slot < own_floor)
-      (member_.voter().never_votes_for(key) ? answers.denied : answers.not_denied).set(peers.self());
+    if (key.slot < own_floor) (denies(key) ? answers.denied : answers.not_denied).set(peers.self());
   }
   for (agreement::Seat seat = 0; seat < agreement::replica_count; ++seat) {
     if (seat == peers.self() || !peers.hears(seat)) continue;
@@ -85,7 +90,7 @@ void VoteInquiry::answer(node::Peer from, const agreement::AskVotes& question) c
   agreement::DeniedVotes answer;
   for (const agreement::Key key : question.keys) {
     agreement::check_key(key);
-    (member_.voter().never_votes_for(key) ? answer.denied : answer.not_denied).push_back(key);
+    (denies(key) ? answer.denied : answer.not_denied).push_back(key);
   }
   host_.send(member_.seats().peer(member_.seats().require(from)), answer);
 }
