@@ -6,9 +6,9 @@
 
 Trends had no values for the time of which one kind was deleted, though two stores had every summary. After such a loss a store wants each summary made again, unless it lists the window as deleted. A new disk doesn't inherit the lists of single kinds, so it never vouched, and the maker waited for a third voucher. Now any store's word that a window is deleted counts for that rule.
 
-I didn't have new disks store the others' lists. A store can delete before the summary of a shard in which it holds nothing is saved, and a new disk would then stop repairing that shard.
+At first new disks didn't store the others' lists. A tester then put a hold on such a span and replaced every disk, and the deleted kind read as missing. Now a store records what three list, if it holds none of it. One store's word won't do for that: it can delete before the summary of a shard in which it holds nothing is saved, and a new disk would then stop repairing that shard. `Summaries.NewDisksLearnThatOneKindOfAHeldSpanWasDeleted` shows that part.
 
-`Summaries.OfOneDeletedKindOutlastThreeDisks` shows it. It also caught a mistake of the new inventory, by which lost estimates put a doubt on the frames' summaries.
+`Summaries.OfOneDeletedKindOutlastThreeDisks` shows the first. It also caught a mistake of the new inventory, by which lost estimates put a doubt on the frames' summaries.
 
 ## After an estimator's return
 

@@ -332,6 +332,38 @@ TEST_F(Summaries, OfOneDeletedKindOutlastThreeDisks) {
   EXPECT_EQ(report.stations.at(0).present, count + 1);
 }
 
+TEST_F(Summaries, NewDisksLearnThatOneKindOfAHeldSpanWasDeleted) {
+  keep(1h, 15s, 0s);
+  rig.flow(40s, 60);
+  ASSERT_EQ(frames_and_estimates(), std::pair(count, -1));
+  rig.change_site([&](site::Site& site) {
+    site.holds.push_back({.name = "storm", .from_slot = past.from, .until_slot = past.until});
+  });
+  replace({0, 1});
+  replace({2, 3});
+  replace({4});
+  renew_accounts(rig);
+  rig.flow(20s, 60);
+  EXPECT_EQ(rig.reader().read_estimates(past, [](auto...) {}).doubts,
+            std::set<std::string>{archive::Completeness::deleted});
+  EXPECT_TRUE(rig.wait_for("three_copies"));
+}
+
+TEST_F(Summaries, AreMadeThoughTheirFirstKeeperReachesOnlyOneOtherStore) {
+  const std::vector<NodeId>& members = rig.site->shards[of_station_3.number].stores;
+  const auto member = [&](int place) {
+    return *std::ranges::find(rig.stores, members[place], &SimulatedHost::self);
+  };
+  await_summaries();
+  for (const int place : {2, 3, 4}) {
+    rig.world.cut(*member(0), *member(place));
+    rig.world.cut(*member(place), *member(0));
+  }
+  ASSERT_EQ(rig.save(0, rig.station(3).frame(dip + 1)), Outcome::saved);
+  rig.flow(40s, 60);
+  EXPECT_TRUE(is_current(of_station_3));
+}
+
 TEST_F(Summaries, ComeToAnOlderArchiveAtEveryWidthAndCoverItsOutages) {
   rig.shelve_past(3, 1100);
   renew_accounts(rig);

@@ -199,7 +199,10 @@ void Retention::expire(SegmentStore& segment_store, Window until, const Awaited&
   // The leave first: the holds that come with a leave are set before it.
   segment_store.expire(doomed.spans(), [this](Window window) { return has_leave() && !is_kept(window); });
   try {
-    for (const Kind kind : kinds) thin(segment_store, kind, until);
+    for (const Kind kind : kinds) {
+      thin(segment_store, kind, until);
+      segment_store.save_thinned(kind);
+    }
   } catch (const DiskFull&) {  // NOLINT(bugprone-empty-catch): the store's status says so.
   }
 }

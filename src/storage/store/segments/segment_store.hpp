@@ -131,6 +131,8 @@ class SegmentStore {
   [[nodiscard]] std::size_t lost_windows() const;  // That retention hasn't deleted.
   [[nodiscard]] WindowSet damaged_windows() const;
   ExpiredWindows& expired() { return expired_; }
+  ExpiredWindows& thinned(Kind kind) { return thinned_[kind]; }
+  void save_thinned(Kind kind) { thinned_[kind].save(disk_); }
   [[nodiscard]] const ExpiredWindows& expired() const { return expired_; }
   // Windows from which only that kind has been deleted. Their receipts stay, and tell what a read lacks.
   [[nodiscard]] const ExpiredWindows& thinned(Kind kind) const { return thinned_[kind]; }

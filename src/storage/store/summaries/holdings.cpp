@@ -45,6 +45,20 @@ void Holdings::on_deleted_elsewhere(Kind kind, const WindowSet& windows) {
   deleted_elsewhere_[kind].add(windows);
 }
 
+void Holdings::inherit_deletions(Kind kind, const WindowSet& windows) {
+  WindowSet news = windows.without(segment_store_.deleted(kind));
+  const auto is_of_the_kind = [&](const archive::BlockInfo& block) {
+    return kind_of_stream(block.stream) == kind;
+  };
+  for (const auto [from, until] : news.spans()) {
+    for (const Window window : segment_store_.windows(from, until, SIZE_MAX)) {
+      if (std::ranges::any_of(segment_store_.list(window).blocks, is_of_the_kind))
+        news.remove({window, window + 1});
+    }
+  }
+  segment_store_.thinned(kind).add(news);
+}
+
 WindowSet Holdings::deleted_anywhere(Kind kind) {
   WindowSet windows = segment_store_.deleted(kind);
   const std::scoped_lock lock(mutex_);

@@ -45,6 +45,8 @@ class Holdings {
 
   // A new disk has no record of what was deleted from windows that keep their other kind.
   void on_deleted_elsewhere(Kind kind, const WindowSet& windows);
+  // Enters those of which it holds nothing in its own record, so that they outlast the other stores' disks.
+  void inherit_deletions(Kind kind, const WindowSet& windows);
 
   // For each window.
   std::vector<archive::SummarySources> sources(const SummarySite& site, Family family, WindowSpan span,

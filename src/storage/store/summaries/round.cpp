@@ -134,6 +134,13 @@ bool SummaryRound::tend(Window page) {
   const auto has_the_same = [&](NodeId store) {
     return currency_.states.contains(store) && print_at(store, page) == print_at(setting_.self, page);
   };
+  // One store may have deleted before a shard of which it held nothing had its summary. Three include a
+  // holder.
+  std::vector<WindowSet> deleted;
+  deleted.reserve(currency_.states.size());
+  for (const auto& [store, states] : currency_.states)
+    deleted.push_back(WindowSet(key.span()).shared_with(WindowSet(states.expired)));
+  holdings_.inherit_deletions(kind_of_family(family_), WindowSet::in_at_least(archive::copies, deleted));
   if (files_.stays_unreadable(key)) {
     if (!can_replace(key)) return false;
     files_.give_up_unreadable(key);

@@ -2,6 +2,7 @@
 
 #include "base/log.hpp"
 #include "site/retention.hpp"
+#include "site/roster.hpp"
 
 namespace meridian::store {
 namespace {
@@ -52,6 +53,16 @@ const SummarySitePtr& Summaries::summary_site() {
 bool Summaries::has_all() const {
   return !site_->allows(site::Release::v0_4) ||
          (summary_site_ && summary_site_->site == site_ && whole_families_.size() == duties_.size());
+}
+
+// Those that hear a store leave the making to it, so it must say when it reaches too few to read a shard.
+bool Summaries::can_make(Family family) const {
+  const auto is_in_reach = [this](NodeId store) { return store == host_.self() || heard_.contains(store); };
+  return keeper_.can_write() && !unfit_.contains(family) &&
+         std::ranges::all_of(archive::FamilyHome(family, *site_).shards, [&](std::size_t shard) {
+           return std::cmp_greater_equal(std::ranges::count_if(site_->shards[shard].stores, is_in_reach),
+                                         site::copies);
+         });
 }
 
 WindowSet Summaries::saved_among(const SummarySite& site, Kind kind, WindowSet windows) {

@@ -27,7 +27,7 @@ class Summaries {
   // Since it started, it has fetched them from stores that between them have every saved one.
   [[nodiscard]] bool has_all_of(Family family) const { return whole_families_.contains(family); }
   [[nodiscard]] bool has_all() const;
-  [[nodiscard]] bool can_make(Family family) const { return keeper_.can_write() && !unfit_.contains(family); }
+  [[nodiscard]] bool can_make(Family family) const;
   // It has all, and all but the last minutes had a current summary, when it last looked.
   [[nodiscard]] bool is_done() const { return has_all() && pages_waiting_ == 0; }
   [[nodiscard]] std::size_t pages_waiting() const { return pages_waiting_; }
