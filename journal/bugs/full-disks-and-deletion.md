@@ -13,3 +13,5 @@
 **Tests.** `FullFolder.DeletesNoSegmentThatItCannotFirstSetAside` and `Summaries.OneKindGoesFromFullDisksOnceTheyHaveGivenUpTheirReserve`.
 
 **Cost.** Each store has 4 MB and two windows less room for frames.
+
+**Sealing needs room too (B29).** A store whose disk other files had filled couldn't seal its log, and so couldn't catch up. It now gives up its reserve for that, as `FullFolder.GivesUpItsReserveToSealWhatItsLogHeld` shows. If the other files take that room too, it still can't, so the two expected failures stay.

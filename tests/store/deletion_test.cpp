@@ -41,6 +41,21 @@ TEST(FullFolder, DeletesNoSegmentThatItCannotFirstSetAside) {
   EXPECT_FALSE(store->disk().open(oldest));
 }
 
+TEST(FullFolder, GivesUpItsReserveToSealWhatItsLogHeld) {
+  Rig rig;
+  rig.flow(20s, 30);
+  ASSERT_TRUE(rig.wait_all_saved());
+  SimulatedHost* store = rig.stores[0];
+  store->kill();
+  store->disk().full = true;
+  store->start();
+  rig.world.run_for(10s);
+  store->disk().full = store->disk().open("reserve") != nullptr;
+  EXPECT_TRUE(rig.wait_for("caught_up"));
+  rig.world.run_for(2s);
+  EXPECT_TRUE(store->disk().open("reserve"));
+}
+
 TEST_F(Summaries, OneKindGoesFromFullDisksOnceTheyHaveGivenUpTheirReserve) {
   await_summaries();
   for (SimulatedHost* store : rig.stores) store->disk().full = true;

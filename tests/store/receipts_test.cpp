@@ -195,6 +195,23 @@ TEST(Receipts, HideNoLossWhenAllFiveDisksGoBack) {
   }
 }
 
+TEST(Receipts, HideNoLossOfBackfillThatFollowedSnapshotsWithinASecond) {
+  for (const Duration phase : {0ms, 700ms, 1400ms}) {  // Of the marks.
+    ReceiptRig rig;
+    rig.save_for(20s);
+    rig.world.run_for(phase);
+    std::vector<std::function<void()>> snapshots;
+    snapshots.reserve(rig.stores.size());
+    for (SimulatedHost* store : rig.stores) snapshots.push_back(backup_of(store, true));
+    ASSERT_EQ(rig.save(0, rig.station(3).frame(rig.first_slot - 5000)), Outcome::saved);
+    rig.world.run_for(600ms);
+    std::ranges::for_each(rig.stores, &SimulatedHost::cut_power);
+    for (const auto& put_back : snapshots) put_back();
+    rig.start_all();
+    EXPECT_EQ(rig.expect_no_loss_hidden(), 1U);
+  }
+}
+
 TEST(Receipts, LeaveNoDoubtWhenTheNetworkFailsLongBeforeThePower) {
   ReceiptRig rig;
   rig.save_for(12s);

@@ -1,3 +1,4 @@
+#include "store/summaries/summary_files.hpp"
 #include "store/summarized_past.hpp"
 
 namespace meridian::testing {
@@ -41,6 +42,31 @@ TEST_F(Summaries, AreNotMadeOfFramesThatNoStoreCanCheck) {
               std::pair(0, std::set<std::string>{archive::Completeness::unchecked}));
   }
   give_stores(rig, rig.site);
+  await_summaries();
+  EXPECT_EQ(viewed(rig, past, 2), std::pair(count, std::set<std::string>{}));
+}
+
+TEST_F(Summaries, ThatAnEarlierReleaseMadeWithoutTheSecretAreMadeAgain) {
+  rig.change_site([](site::Site& site) { site.release = site::Release::v0_4; });
+  await_summaries();
+  const store::FamilyPage key{Family::of_shard(rig.site->shard_of(mac_station)),
+                              archive::page_start(window_of(past.from))};
+  for (SimulatedHost* store : rig.stores) store->shut_down();
+  for (SimulatedHost* store : rig.stores) {
+    store::SummaryFiles files(store->disk(), rig.site->settings.rate);
+    files.open();
+    store::SummaryLabel label = *files.index(key)->find(window_of(past.from));
+    archive::Sheet sheet = files.sheet_of(key, *files.index(key), label);
+    ++sheet[archive::arrivals_of(mac_station)].arrivals.unverified;
+    for (archive::SignalSums& signal : sheet[mac_station].signals) ++signal.sums.count;
+    store::Table table = store::encode_table({&sheet, 1});
+    label.table = table.place;
+    ++label.edition.number;
+    files.put(key, std::array{store::LabelledTable{label, std::move(table.bytes)}});
+    rig.world.run_for(store->disk().take_time_spent());
+  }
+  for (SimulatedHost* store : rig.stores) store->start();
+  ASSERT_TRUE(rig.wait_for("caught_up"));
   await_summaries();
   EXPECT_EQ(viewed(rig, past, 2), std::pair(count, std::set<std::string>{}));
 }

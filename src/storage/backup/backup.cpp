@@ -66,7 +66,11 @@ WindowSet find_settled(Sources& sources, const site::Site& site, Window present,
 bool has_lost_its_past(const Manifest& before, const Manifest& after) {
   for (std::size_t shard = 0; shard < before.doubted.size(); ++shard) {
     const WindowSet vouched = WindowSet(before.settled).without(WindowSet(before.doubted[shard]));
-    if (!vouched.empty() && vouched.without(WindowSet(after.doubted.at(shard))).empty()) return true;
+    const WindowSet doubted(after.doubted.at(shard));
+    if (!vouched.empty() && vouched.without(doubted).empty()) return true;
+    // So it is after a restore of only the newer archive.
+    if (const auto from_the_start = doubted.before(1); from_the_start && vouched.overlaps(*from_the_start))
+      return true;
   }
   return false;
 }
@@ -221,7 +225,8 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   // The backup takes on the stores' doubts, so it would then vouch for nothing.
   if (has_lost_its_past(before, after)) {
     throw Error(
-        "the stores have lost all that this backup has, so it stays as it was: restore from it, or back up "
+        "the stores have lost all that this backup has, or its older part, so it stays as it was: restore "
+        "from it, or back up "
         "into a new folder");
   }
   for (const NodeId store : site->nodes_with(Role::store))

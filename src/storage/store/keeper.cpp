@@ -231,6 +231,7 @@ void Keeper::seal(Window window, bool late) {
   const auto done = [this, window, &sealing](Instant now, const Result<bool>& result) {
     sealing = false;
     const bool sealed = outcome_of(result).has_value();
+    has_failed_to_seal_ = !sealed;
     open_.end_sealing(now, window, sealed);
     note_added(window);
     if (!sealed) {
@@ -346,7 +347,7 @@ void Keeper::clean(Instant now) {
   const Retention::Awaited awaited{open_.unsealed(), owed_receipts(), summary_test(), unsummarized()};
   lanes_.run_expiry(
       std::max(retention_.horizons().frames, retention_.horizons().estimates),
-      [this, site = site_, clock, files, awaited,
+      [this, site = site_, clock, files, awaited, cannot_seal = has_failed_to_seal_,
        looks_again = is_due(next_second_look_, between_second_looks),
        lists_folder = is_due(next_folder_listing_, between_folder_listings),
        saves_catalogue = is_due(next_catalogue_saving_, between_catalogue_savings),
@@ -356,7 +357,7 @@ void Keeper::clean(Instant now) {
         Disk& disk = host_.disk();
         for (const std::string& name : logs) unless_unusable([&] { disk.remove(name); });
         reserve_.adjust(disk, segment_store_.typical_window_bytes(),
-                        [this] { return retention_.has_overdue(segment_store_); });
+                        [&] { return cannot_seal || retention_.has_overdue(segment_store_); });
         retention_.expire(segment_store_, until, awaited);
         if (lists_folder) segment_store_.look_for_missing_segments();
         try {

@@ -131,6 +131,7 @@ class Keeper {
   bool probing_ = false;
   bool recovering_ = false;
   std::array<bool, 2> sealing_{};  // A live window, and a late one.
+  bool has_failed_to_seal_ = false;
   bool cleaning_ = false;
   bool scrubbing_ = false;
   archive::Deadline retry_;

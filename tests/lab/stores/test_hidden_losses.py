@@ -1,11 +1,13 @@
 """What is gone from every store is still known to have been there."""
 
 import re
+import shutil
 import time
 
 import pytest
 from asking import running
-from harness import wait_for
+from circuit import iso
+from harness import meridian, wait_for
 from lab import promise, rows_of, soon
 from shelves import RATE, blocks, saved_span, sealed_window
 
@@ -20,10 +22,11 @@ def test_an_archive_whose_disks_were_all_emptied_does_not_read_as_complete(lab):
             "a saved second is gone, and `export` exits with 0")
 
 
-@pytest.mark.parametrize("witness", ["gateways", "folder"])
-def test_one_kind_of_witness_shows_that_an_emptied_archive_had_a_past(lab, witness):
-    site = running(lab)
-    span = saved_span(site)
+@pytest.mark.parametrize("witness, release", [("gateways", 5), ("folder", 5), ("folder", 3)])
+def test_one_kind_of_witness_shows_that_an_emptied_archive_had_a_past(lab, witness, release):
+    site = lab.wired()
+    site.set_format(release)
+    span = saved_span(site.begin())
     time.sleep(4)
     if witness == "folder":
         site.wipe(*(emptied := list(site.nodes)))
@@ -46,3 +49,18 @@ def test_doctor_tells_of_segments_that_vanished_from_all_their_stores(lab):
             file.unlink()
     promise(soon(lambda: not re.search(r"ok +archive", site.run("doctor", check=False).stdout), 10),
             "it calls the archive sound")
+
+
+def test_a_site_that_was_restored_in_part_cannot_spoil_its_backup(lab):
+    site = running(lab, rate=RATE)
+    _, (_, end) = sealed_window(site)
+    time.sleep(15)  # The backup vouches only for what no estimate can be added to.
+    wait_for(lambda: site.run("backup", site.logs / "backup", check=False).returncode == 0, "a backup")
+    site.kill(*site.nodes)
+    shutil.rmtree(site.folder)
+    meridian("restore", site.logs / "backup", site.folder, "--from", iso(end + 5))
+    site.start(*site.nodes)
+    wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
+    manifest = (site.logs / "backup/manifest").read_bytes()
+    promise("new folder" in site.run("backup", site.logs / "backup", check=False).stderr, "it isn't refused")
+    assert (site.logs / "backup/manifest").read_bytes() == manifest

@@ -6,6 +6,7 @@
 #include "archive/record_file.hpp"
 #include "base/log.hpp"
 #include "site/groups.hpp"
+#include "store/coverage/markers.hpp"
 #include "store/jobs.hpp"
 #include "store/unusable_files.hpp"
 
@@ -78,7 +79,7 @@ Origins::Origins(node::Host& host, const site::SitePtr& site)
 void Origins::load() {
   run_job(
       worker_,
-      [&disk = host_.disk(), fresh = Origin{host_.random()}]() mutable {
+      [&disk = host_.disk(), site = site_, self = host_.self(), fresh = Origin{host_.random()}]() mutable {
         auto [kept, is_damaged, read_failure] =
             archive::read_record_file<Origin>(disk, origin_file, Origin::file_format);
         if (kept) return *kept;
@@ -86,6 +87,7 @@ void Origins::load() {
         fresh.is_new = std::ranges::none_of(names, is_of_the_archive);
         // With its record damaged, it mustn't pass for a disk of an earlier release, which has none.
         if (is_damaged) fresh.began_with = {fresh.disk};
+        fresh.started_behind = fresh.is_new && !is_damaged && has_run(*site, self, KeptRecord::origin);
         return fresh;
       },
       [this](Instant now, Result<Origin>& result) {
@@ -146,9 +148,11 @@ void Origins::save() {
   next_count_at_ = host_.steady_time() + between_counts;
   run_job(
       worker_,
-      [&disk = host_.disk(), next] {
+      [&disk = host_.disk(), next, site = site_, self = host_.self(),
+       marks = counts && !has_saved_catch_up_] {
         return unless_unusable([&] {
           archive::write_record_file(disk, origin_file, Origin::file_format, next);
+          if (marks) mark_as_run(*site, self, KeptRecord::origin);
           return true;
         });
       },

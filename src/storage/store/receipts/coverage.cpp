@@ -3,12 +3,14 @@
 #include "archive/quorum.hpp"
 #include "base/log.hpp"
 #include "site/groups.hpp"
+#include "store/coverage/markers.hpp"
 #include "store/jobs.hpp"
 
 namespace meridian::store {
 namespace {
 
 constexpr Duration between_marks = 2s;
+constexpr Duration between_marks_of_backfill = 400ms;
 constexpr Duration between_loadings = 1s;
 constexpr Duration receipt_due_after = 5s;  // From a window's end.
 constexpr Duration frames_ahead_max = 1s;   // Of their time, from a station whose clock is right.
@@ -277,7 +279,8 @@ CoverageFile Coverage::file_with(const archive::Trails& step, Vouching vouching)
 }
 
 void Coverage::save() {
-  next_saving_ = host_.steady_time() + between_marks;
+  saved_at_ = host_.steady_time();
+  next_saving_ = saved_at_ + between_marks;
   const bool is_heard = host_.steady_time() < last_listened_to_ + unheard_max;
   const archive::Trails step = next_step();
   run_job(
@@ -285,7 +288,7 @@ void Coverage::save() {
       [&disk = host_.disk(), file = file_with(step, is_heard ? Vouching::estimators : Vouching::nothing),
        site = site_, self = host_.self(), is_first = !has_saved_] {
         save_coverage(disk, file);
-        if (is_first) mark_as_run(*site, self);
+        if (is_first) mark_as_run(*site, self, KeptRecord::coverage);
         return true;
       },
       [this, step, is_sure = unsure_shards().empty()](Instant, const Result<bool>& saved) {
@@ -407,6 +410,8 @@ void Coverage::on_writes(Instant now, const WindowSet& windows, std::uint64_t lo
     news.all.front().late.push_back({next_mark(), span});
   if (news.all.front().late.empty()) return;
   hear(news);
+  // Until the next mark, a snapshot that lacks these writes would pass for this disk.
+  next_saving_ = std::min(next_saving_, saved_at_ + between_marks_of_backfill);
   for (const node::Peer peer : linked_) {
     if (is_in_use() && peer.role != Role::gateway) host_.send(peer, news);
   }

@@ -102,7 +102,7 @@ class Coverage {
   Duration last_listened_to_;
   Duration last_new_estimator_;
   Duration last_write_{};
-  Duration next_saving_{};
+  Duration saved_at_{}, next_saving_{};
   std::string start_failure_;
   bool is_loaded_ = false;
   bool is_open_ = false;

@@ -1,8 +1,8 @@
 #include "store/receipts/coverage_file.hpp"
 
 #include "archive/record_file.hpp"
-#include "base/log.hpp"
 #include "site/folder.hpp"
+#include "store/coverage/markers.hpp"
 #include "store/receipts/receipt_files.hpp"
 
 namespace meridian::store {
@@ -24,25 +24,7 @@ void allow_for_a_slow_copy(Disk& disk, CoverageFile& file) {
   reopen(file.statement, file.statement.trails.news_for({}));
 }
 
-std::string marker_of_store(NodeId store) { return fmt::format("node-{}.has_run", store); }
-
-bool has_marker(const site::Site& site, const std::string& name) {
-  std::error_code error;
-  const bool exists = !site.folder.empty() && std::filesystem::exists(site.folder / name, error);
-  if (error) throw DiskError("{}: can't list: {}", site.folder.string(), error.message());
-  return exists;
-}
-
 }  // namespace
-
-void mark_as_run(const site::Site& site, NodeId store) {
-  try {
-    if (!site.folder.empty() && !has_marker(site, marker_of_store(store)))
-      open_disk(site.folder)->replace_whole(marker_of_store(store), {});
-  } catch (const DiskError& error) {
-    log::warn("can't note in the site's folder that this store has run: {}", error.what());
-  }
-}
 
 CoverageFile load_coverage(Disk& disk, const site::Site& site, NodeId self, bool must_read) {
   const std::size_t shards = site.shards.size();
@@ -51,7 +33,7 @@ CoverageFile load_coverage(Disk& disk, const site::Site& site, NodeId self, bool
   if (must_read && !read_failure.empty()) throw DiskError("{}", read_failure);
   if (!file || file->statement.shards.size() != shards) {
     // A site whose stores are started without their data mustn't pass for a new one.
-    const bool is_emptied = !is_damaged && has_marker(site, marker_of_store(self));
+    const bool is_emptied = !is_damaged && has_run(site, self, KeptRecord::coverage);
     return {{.is_intact = !is_damaged && !is_emptied && !has_marker(site, site::restored_name),
              .shards = std::vector<ShardStatement>(shards),
              .is_known_old = is_emptied}};

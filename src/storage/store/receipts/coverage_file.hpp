@@ -25,8 +25,6 @@ struct CoverageFile {
 // backup. Unless it `must_read` the file, one that the disk fails to give counts as lost.
 CoverageFile load_coverage(Disk& disk, const site::Site& site, NodeId self, bool must_read);
 void save_coverage(Disk& disk, CoverageFile file);
-// Once that file is saved. It leaves a marker in the site's folder, by which a later start misses the file.
-void mark_as_run(const site::Site& site, NodeId store);
 
 // The store owes these windows' receipts again, in every shard.
 void reopen(Statement& statement, const WindowSet& windows);

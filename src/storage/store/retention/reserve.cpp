@@ -8,10 +8,10 @@ constexpr std::uint64_t reserved_for_records_bytes = 4 << 20;
 
 }  // namespace
 
-void Reserve::adjust(Disk& disk, std::uint64_t window_bytes, const std::function<bool()>& has_overdue) {
+void Reserve::adjust(Disk& disk, std::uint64_t window_bytes, const std::function<bool()>& has_a_use) {
   const std::uint64_t wanted = std::max(held_bytes_, reserved_for_records_bytes + 2 * window_bytes);
   const std::uint64_t free_bytes = disk.free_bytes();
-  const bool is_needed = free_bytes + held_bytes_ < 2 * wanted && has_overdue();
+  const bool is_needed = free_bytes + held_bytes_ < 2 * wanted && has_a_use();
   try {
     if (is_needed) {
       lent_bytes_ = wanted;

@@ -26,13 +26,15 @@ std::set<NodeId> stores_heard(const archive::Currency& currency) {
 }  // namespace
 
 SummaryMaker::SummaryMaker(const SummarySite& site, Family family, const archive::Currency& currency,
-                           Errands& errands, NodeId self, SummaryFiles& files, Window sealed_until)
+                           Errands& errands, NodeId self, SummaryFiles& files, Window sealed_until,
+                           WindowSet unverified)
     : site_(site),
       family_(family),
       currency_(currency),
       errands_(errands),
       files_(files),
       sealed_until_(sealed_until),
+      unverified_(std::move(unverified)),
       stores_(stores_heard(currency)),
       reader_(site.site, errands.dial(stores_)),
       failures_at_start_(errands.failures()) {
@@ -66,7 +68,8 @@ std::map<Window, SummaryMaker::Held> SummaryMaker::ask_holdings(WindowSpan span,
 }
 
 bool SummaryMaker::is_judged_alike(const SummaryLabel* label, const Held& held) const {
-  return label != nullptr && !site_.predates_a_wipe(*label) && label->was_made_from(held.sightings) &&
+  return label != nullptr && !unverified_.contains(label->window) && !site_.predates_a_wipe(*label) &&
+         label->was_made_from(held.sightings) &&
          (held.blocks.empty() ||
           label->was_made_from(site_.prints_for(family_, label->window, label->has_refusals)));
 }

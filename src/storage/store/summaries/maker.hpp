@@ -10,9 +10,9 @@ namespace meridian::store {
 // them all. So a summary has at least what it says it was made from.
 class SummaryMaker {
  public:
-  // Windows from `sealed_until` on may still get live frames.
+  // Windows from `sealed_until` on may still get live frames. Those that are `unverified` are read afresh.
   SummaryMaker(const SummarySite& site, Family family, const archive::Currency& currency, Errands& errands,
-               NodeId self, SummaryFiles& files, Window sealed_until);
+               NodeId self, SummaryFiles& files, Window sealed_until, WindowSet unverified);
 
   // Makes the first few of the span that can be made now and would be news. It lies within a page. False if
   // there were none.
@@ -46,6 +46,7 @@ class SummaryMaker {
   Errands& errands_;
   SummaryFiles& files_;
   Window sealed_until_;
+  WindowSet unverified_;
   std::set<NodeId> stores_;
   archive::ArchiveReader reader_;
   std::uint64_t failures_at_start_;

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "archive/gaps.hpp"
+#include "site/history/history.hpp"
 #include "store/summaries/fetch.hpp"
 #include "store/summaries/peer_messages.hpp"
 
@@ -161,7 +162,9 @@ bool SummaryRound::tend(Window page) {
     if (has_the_same(keeper)) machines.add(keeper);
   }
   note_summarized(key, machines.enough());
-  const WindowSet wanted = wanted_in(page);
+  const WindowSet unverified = find_unverified(key);
+  WindowSet wanted = wanted_in(page);
+  wanted.add(unverified);
   progress_.wanting_pages.erase(page);
   if (wanted.overlaps({0, sealed_until_ - setting_.site->sightings_after - 2}))
     progress_.wanting_pages.insert(page);
@@ -171,7 +174,7 @@ bool SummaryRound::tend(Window page) {
       std::ranges::all_of(currency_.states, [&](const auto& one) { return has_the_same(one.first); });
   if (!all_have_the_same && fetch(page)) return true;
   progress_.unfetched_pages.erase(page);
-  if (!wanted.empty() && progress_.is_maker && make(wanted)) return true;
+  if (!wanted.empty() && progress_.is_maker && make(wanted, unverified)) return true;
   // So that no query has to. A store that is catching up would only have to do it again.
   if (std::ranges::count(currency_.states.at(setting_.self).vouches, 1) == 0) return false;
   Window reads_left = Holdings::unlimited;
@@ -225,6 +228,30 @@ WindowSet SummaryRound::wanted_in(Window page) const {
   return wanted.empty() ? wanted : wanted.without(unkept_);
 }
 
+// A store of release 0.4 that lacked the secret took such frames for good. Only the tables show that.
+WindowSet SummaryRound::find_unverified(FamilyPage key) {
+  if (!progress_.is_maker || family_.is_of_estimates() || progress_.searched_pages.contains(key.page))
+    return {};
+  WindowSet made = WindowSet(files_.head(key).value_or(PageHead{}).state.made).without(currency_.expired);
+  made.remove({archive::window_of(site::first_slot_under(site_, site::Release::v0_5)), archive::window_end});
+  const auto search = [&](WindowSpan span, Window step) {
+    WindowSet found;
+    files_.read({.family = family_, .origin = key.page, .step = step}, span,
+                [&](const archive::SummaryParts::Part& part) {
+                  if (archive::decode_summary(part.subject, part.summary).arrivals.unverified > 0)
+                    found.add(WindowSet::of(part.first));
+                });
+    return found;
+  };
+  WindowSet unverified;
+  // One that is doubted may keep its old figures, however often it is made.
+  for (const WindowSpan span : made.without(currency_.doubted).spans()) {
+    if (!search(span, archive::page_windows).empty()) unverified.add(search(span, 1));
+  }
+  if (unverified.empty() && progress_.has_all) progress_.searched_pages.insert(key.page);
+  return unverified;
+}
+
 // Elsewhere a summary would be outdated at once, or nobody could rely on it.
 WindowSet SummaryRound::settled() const {
   const WindowSet all(WindowSpan{0, archive::window_end});
@@ -249,8 +276,9 @@ bool SummaryRound::is_maker() const {
   return first != home_.keepers.end() && *first == setting_.self;
 }
 
-bool SummaryRound::make(const WindowSet& wanted) {
-  SummaryMaker maker(*setting_.site, family_, currency_, errands_, setting_.self, files_, sealed_until_);
+bool SummaryRound::make(const WindowSet& wanted, const WindowSet& unverified) {
+  SummaryMaker maker(*setting_.site, family_, currency_, errands_, setting_.self, files_, sealed_until_,
+                     unverified);
   WindowSet possible = wanted.shared_with(settled());
   if (setting_.is_overloaded)
     possible = possible.shared_with(setting_.retention.past_time[kind_of_family(family_)]);

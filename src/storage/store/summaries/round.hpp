@@ -15,6 +15,7 @@ struct FamilyProgress {
   std::set<Window> wanting_pages;    // And those in which some summary may be overdue.
   std::size_t pages_waiting = 0;     // Their number after the last round.
   WindowSet summarized;              // On three machines, and no store that has caught up holds more.
+  std::set<Window> searched_pages;   // In this run, for summaries with frames whose MACs weren't checked.
   Window next_page = 0;
   Window sealed_until = 0;  // At the last round.
   bool is_maker = false;    // Likewise.
@@ -54,9 +55,10 @@ class SummaryRound {
   bool can_replace(FamilyPage key);
   bool fetch(Window page);  // False if no store has anything later.
   [[nodiscard]] WindowSet wanted_in(Window page) const;
+  WindowSet find_unverified(FamilyPage key);
   [[nodiscard]] WindowSet settled() const;
   [[nodiscard]] bool is_maker() const;
-  bool make(const WindowSet& wanted);
+  bool make(const WindowSet& wanted, const WindowSet& unverified);
   bool tend(Window page);  // True if it did work.
 
   const Setting& setting_;
