@@ -123,7 +123,13 @@ bool BookKeeper::has_read(const site::Shard& shard) {
 void BookKeeper::follow() {
   // Lost reports leave no mark, as SCADA's next scan brings them again.
   bool has_all = knows_losses_ || volume_ == Volume::switching;
-  for (const site::Shard* shard : own_shards()) has_all &= has_read(*shard);
+  const auto is_read = [this](NodeId keeper) { return keeper != host_.self() && followed_[keeper].is_read; };
+  bool has_most = true;
+  for (const site::Shard* shard : own_shards()) {
+    has_all &= has_read(*shard);
+    has_most &= std::ranges::count_if(shard->stores, is_read) >= copies;
+  }
+  has_read_most_ |= has_most;
   if (is_caught_up_ || !has_all) return;
   if (!place_when_read_) place_when_read_ = book_.last_place();
   if (shows_only_synced() && saved_place_ < *place_when_read_) return;
@@ -196,7 +202,7 @@ void BookKeeper::take_file(const BookFile& file) {
 }
 
 void BookKeeper::save() {
-  const bool lacks_file = volume_ == Volume::switching && is_caught_up_ && !file_bytes_;
+  const bool lacks_file = volume_ == Volume::switching && has_read_most_ && !file_bytes_;
   if (is_busy_ || awaits_file() || host_.steady_time() < retry_at_ ||
       (saved_place_ == book_.last_place() && unsaved_puts_.empty() && !lacks_file))
     return;

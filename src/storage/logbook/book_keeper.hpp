@@ -49,8 +49,10 @@ class BookKeeper {
   [[nodiscard]] bool is_keeper() const { return !own_shards().empty(); }
   // Estimators count the stores that show them a report, so none is shown before it is synced.
   [[nodiscard]] bool shows_only_synced() const { return volume_ == Volume::switching; }
-  // An empty file shows that it never had a report. A missing one may have gone with its disk.
-  [[nodiscard]] bool may_vouch() const { return is_caught_up_ || had_sound_file_; }
+  // An empty file shows that it never had a report. A missing one may have gone with its disk, unless three
+  // other stores have been read. That much must do, or a new site would be in doubt while one machine is
+  // down.
+  [[nodiscard]] bool may_vouch() const { return has_read_most_ || had_sound_file_; }
   [[nodiscard]] bool has_read(const site::Shard& shard);
   // Its file is there, and may hold entries that it has got from nobody else.
   [[nodiscard]] bool awaits_file() const { return is_life_without_file(life_) && !place_when_read_; }
@@ -72,7 +74,7 @@ class BookKeeper {
   // 0 until the file has been tried. Then odd if it was read, and even if it is unusable.
   std::uint64_t life_ = 0;
   bool is_busy_ = false, is_caught_up_ = false, has_saved_catch_up_ = false, knows_losses_ = false;
-  bool had_sound_file_ = false;
+  bool had_sound_file_ = false, has_read_most_ = false;
   Duration retry_at_{};
 
   std::uint64_t saved_place_ = 0;
