@@ -30,6 +30,44 @@ void doubt_terminals(const grid::Network& network, const std::vector<bool>& has_
   }
 }
 
+// The switches of those branches' own bays: all up to their breakers, the disconnectors that choose a bar
+// behind those, and whatever is in series. A RAW file doesn't say which nodes are bars.
+std::set<grid::SwitchIndex> switches_in_bays(const grid::Network& network,
+                                             std::span<const grid::BranchIndex> branches) {
+  enum class Past : std::uint8_t { no_breaker, breaker, selector };
+  const grid::Equipment& equipment = *network.equipment;
+  std::vector<std::vector<grid::SwitchIndex>> at_node(equipment.nodes.size());
+  for (grid::SwitchIndex index = 0; index < std::ssize(equipment.switches); ++index) {
+    at_node[equipment.switches[index].from].push_back(index);
+    at_node[equipment.switches[index].to].push_back(index);
+  }
+  std::set<std::pair<grid::NodeIndex, Past>> waiting, seen;
+  for (const grid::BranchIndex branch : branches) {
+    waiting.emplace(equipment.branches[branch].from, Past::no_breaker);
+    waiting.emplace(equipment.branches[branch].to, Past::no_breaker);
+  }
+  std::set<grid::SwitchIndex> own;
+  while (!waiting.empty()) {
+    const auto [node, past] = waiting.extract(waiting.begin()).value();
+    if (node < std::ssize(network.buses) || equipment.nodes[node].is_bus_bar ||
+        !seen.emplace(node, past).second)
+      continue;
+    for (const grid::SwitchIndex index : at_node[node]) {
+      const grid::Switch& device = equipment.switches[index];
+      const bool is_breaker = device.kind == grid::SwitchKind::breaker;
+      if (at_node[node].size() > 2 && (past == Past::selector || (past == Past::breaker && is_breaker)))
+        continue;
+      own.insert(index);
+      Past next = past;
+      if (past == Past::no_breaker && is_breaker) next = Past::breaker;
+      if (past == Past::breaker && !is_breaker && device.kind != grid::SwitchKind::terminal)
+        next = Past::selector;
+      waiting.emplace(device.from == node ? device.to : device.from, next);
+    }
+  }
+  return own;
+}
+
 // Each round reaches one switch further from the branch.
 void connect_ordered_branches(const grid::Network& network, std::vector<grid::Position>& positions) {
   std::vector<grid::BranchIndex> ordered;
@@ -39,9 +77,12 @@ void connect_ordered_branches(const grid::Network& network, std::vector<grid::Po
   }
   for (bool may_be_cut_off = !ordered.empty(); may_be_cut_off;) {
     const auto cutting = switches_around_stubs(network, grid::SwitchingState(positions), ordered);
+    if (cutting.empty()) return;
+    const std::set<grid::SwitchIndex> own = switches_in_bays(network, ordered);
     may_be_cut_off = std::erase_if(positions, [&](const grid::Position& position) {
                        return !position.is_signed && position.device == grid::Device::switch_ &&
-                              std::ranges::binary_search(cutting, position.index);
+                              std::ranges::binary_search(cutting, position.index) &&
+                              own.contains(position.index);
                      }) > 0;
   }
 }

@@ -11,7 +11,7 @@ from http.client import HTTPConnection
 
 import pytest
 from asking import await_estimate, flow_of, line, live, open_points, report, running, scada_api, topology
-from circuit import chain, edit_branches
+from circuit import LINE, chain, edit_branches
 from harness import read_rows, wait_for, write_rows
 from http_client import Api
 from lab import edit_rows, let_pass, promise, soon, time_of
@@ -80,6 +80,17 @@ def test_the_operators_order_for_a_line_overrules_scadas_breaker(lab):
     await_estimate(site, lambda one: flow_of(one, 4, 5).get("open"))
     site.run("switch", 4, 5, "closed")
     promise(any("mw" in flow_of(one, 4, 5) for one in live(site, 8)), "the line stays open")
+
+
+def test_the_operators_order_for_a_line_overrules_no_coupler_and_no_other_bay(lab):
+    lines = {(1, 2): LINE, (1, 3): LINE, (2, 103): LINE, (3, 103): 1e-6j}
+    circuit = Substations(lines, dict.fromkeys((2, 3, 103), 30 + 5j), {1: 1.03}, {1: [2, 3]})
+    site = running(lab, circuit)
+    api = scada_api(site)
+    site.change_model("switch", "L2-103", "closed")
+    report(api, *({"id": name, "closed": False} for name in ("C3", "LOAD103", "CB103-2")))
+    promise(soon(lambda: {one["name"] for one in open_points(api)} == {"C3", "LOAD103"}, 10),
+            open_points(api))
 
 
 def test_the_model_over_http_has_an_order_by_name(lab):
