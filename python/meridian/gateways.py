@@ -6,7 +6,7 @@ import http.client
 import json
 import socket
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import datetime
 from typing import BinaryIO, TypeVar
 from urllib.parse import urlencode, urlsplit
@@ -31,7 +31,7 @@ def span_query(start: datetime, end: datetime) -> dict[str, str]:
 class Gateways:
     def __init__(self, site: Site, urls: Iterable[str], timeout_s: float) -> None:
         self._site = site
-        self._urls = list(urls) or site.http_urls
+        self._urls = list(urls)
         self._timeout_s = timeout_s
 
     def get(self, name: str, query: dict[str, str]) -> bytes:
@@ -41,7 +41,9 @@ class Gateways:
         """Empty parameters are left out. If an answer is cut short, `consume` gets the next gateway's."""
         path = f"/api/v1/{name}?" + urlencode({key: value for key, value in query.items() if value})
         failures = []
-        for url in self._urls:
+        with suppress(OSError, ValueError):  # A new bundle may be half copied.
+            self._site = self._site.refreshed()
+        for url in self._urls or self._site.http_urls:
             try:
                 with self._open(url, path) as response:
                     if response.status == 200:

@@ -46,6 +46,8 @@ class Site:
     http_urls: tuple[str, ...] = ()
     zones: dict[str, str] = field(default_factory=dict)  # Each gateway's data centre, by name.
     relays: frozenset[str] = frozenset()  # Gateways that serve only those who name them first.
+    folder: Path | None = field(default=None, compare=False)  # If it was loaded from one.
+    http_scheme: str = "https"
 
     @staticmethod
     def load(folder: str | Path, user: str | None = None) -> Site:
@@ -69,23 +71,30 @@ class Site:
                             if "group" not in node),
             zones={n["name"]: n.get("zone", "") for n in nodes if n["role"] == "gateway"},
             relays=frozenset(n["name"] for n in nodes if n.get("relay")),
+            folder=Path(folder),
+            http_scheme=scheme,
         )
-        changed = Path(folder) / "gateways.json"
-        if not changed.exists():
-            return site
+        return site.refreshed()
+
+    def refreshed(self) -> Site:
+        """With the gateways and revocations that its folder has now."""
+        if self.folder is None or not (changed := self.folder / "gateways.json").exists():
+            return self
         latest = json.loads(changed.read_text(encoding="utf-8-sig"))
         if latest["format"] != GATEWAYS_FORMAT:
             raise ValueError(f"{changed}: its format is {latest['format']}, not {GATEWAYS_FORMAT}")
+        if 0 < self.changes == latest["changes"]:
+            return self
         # Releases before 0.3 wrote no HTTP ports there.
-        urls = [f"{scheme}://{one['host']}:{one['http_port']}" for one in latest["gateways"]
+        urls = [f"{self.http_scheme}://{one['host']}:{one['http_port']}" for one in latest["gateways"]
                 if "http_port" in one]
         return replace(
-            site,
+            self,
             gateways=[Gateway(one["name"], one["host"], one["port"], frozenset(one.get("cells", ())))
                       for one in latest["gateways"] + latest.get("group_gateways", [])],
             revoked_serials=frozenset(latest["revoked_serials"]),
             changes=latest["changes"],
-            http_urls=tuple(urls) or site.http_urls,
+            http_urls=tuple(urls) or self.http_urls,
         )
 
     def tls(self) -> ssl.SSLContext:

@@ -1,5 +1,6 @@
 """The webhook's secrets and its place, without a site."""
 
+import json
 import sys
 import threading
 from datetime import UTC, datetime, timedelta
@@ -9,7 +10,8 @@ import pytest
 from harness import ROOT
 
 sys.path.insert(0, str(ROOT / "python"))
-from meridian import Events, webhook  # noqa: E402
+from meridian import Events, Site, webhook  # noqa: E402
+from meridian.gateways import Gateways  # noqa: E402
 
 
 class Scripted(Events):
@@ -65,3 +67,23 @@ def test_a_password_in_the_url_is_sent_and_never_logged(caplog, monkeypatch):
         server.shutdown()
     assert got == 2 * ["Basic Z3JpZDpzZXNhbWU="]
     assert "401" in caplog.text and "sesame" not in caplog.text
+
+
+def test_a_running_follower_takes_up_the_gateways_and_revocations_of_a_new_bundle(tmp_path):
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(b"new")
+
+    (tmp_path / "meridian.toml").write_text("trial = true\nnode = []\n[settings]\nrate = 10\n")
+    gateways = Gateways(Site.load(tmp_path, "webhook"), (), 30)
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        added = {"name": "gateway-3", "host": "127.0.0.1", "port": 1, "http_port": server.server_port}
+        text = json.dumps({"format": 1, "changes": 4, "gateways": [added], "revoked_serials": ["AB"]})
+        for copied in text, text[:20]:
+            (tmp_path / "gateways.json").write_text(copied)
+            assert gateways.get("events", {}) == b"new"
+            assert gateways._site.revoked_serials == {"AB"}
+        server.shutdown()
