@@ -1,7 +1,7 @@
 // Any alarms.csv is refused, or can be watched.
 
 #include "analytics/ring.hpp"
-#include "support/fuzzing.hpp"
+#include "support/may_refuse.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace meridian;

@@ -6,7 +6,7 @@
 #include "grid/geography.hpp"
 #include "grid/places_table.hpp"
 #include "grid/samples.hpp"
-#include "support/fuzzing.hpp"
+#include "support/may_refuse.hpp"
 
 using namespace meridian;
 

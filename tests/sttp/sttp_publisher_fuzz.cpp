@@ -1,6 +1,6 @@
 #include "sttp/publisher_session.hpp"
 #include "sttp/samples.hpp"
-#include "support/fuzzing.hpp"
+#include "support/may_refuse.hpp"
 
 using namespace meridian;
 

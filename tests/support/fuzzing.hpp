@@ -3,19 +3,9 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/bytes.hpp"
-#include "base/error.hpp"
+#include "support/may_refuse.hpp"
 
 namespace meridian::testing {
-
-// A refusal is a right answer to any input.
-template <class Attempt>
-void may_refuse(const Attempt& attempt) {
-  try {
-    attempt();
-  } catch (const Error&) {
-    return;
-  }
-}
 
 inline Bytes take_bytes(FuzzedDataProvider& input, std::size_t most) {
   return input.ConsumeBytes<std::uint8_t>(input.ConsumeIntegralInRange<std::size_t>(0, most));
