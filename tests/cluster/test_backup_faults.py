@@ -3,6 +3,7 @@
 import csv
 import fcntl
 import random
+import re
 import shutil
 import subprocess
 import time
@@ -210,6 +211,31 @@ def test_frames_under_keys_from_after_the_backup_wait(make_site, make_device, tm
     if way == "secret later":
         cluster.run("key rotate")
     rotate()
+    for station in 1, 2:
+        expect_archived(cluster, station, device.rate, under_lost_keys)
+
+
+def test_frames_wait_under_a_lost_key_whose_number_is_given_again(make_site, make_device,  # noqa: F811
+                                                                  tmp_path):
+    device = make_device(60, [1, 2])
+    cluster = make_site({1: {"signed": "yes"}, 2: {"signed": "mac"}})
+    cluster.up()
+    wait_caught_up(cluster)
+    bundle, field = cluster.run("bundle", "--stations", "1,2").stdout.strip(), tmp_path / "field"
+    cluster.run("backup", tmp_path / "backup")
+    restore(cluster, tmp_path / "backup")
+    cluster.run("key rotate")
+    shutil.copytree(bundle, field)
+    keys = list(field.glob("credentials/station-*.key"))
+    assert len(keys) == 2
+    for key in keys:  # As an earlier restore's, which drew the same numbers.
+        key.write_text(re.sub("[0-9a-f]{64}", lambda secret: secret[0][::-1], key.read_text()))
+    own, cluster.folder = cluster.folder, field
+    cluster.spawn("agent", "1,2", device.address, "--spool", tmp_path / "spools")
+    cluster.folder = own
+    wait_for(lambda: len(device.delivered) > 240, "frames under the lost keys")
+    under_lost_keys = device.delivered[:]
+    shutil.copytree(bundle, field, dirs_exist_ok=True, copy_function=shutil.copy)
     for station in 1, 2:
         expect_archived(cluster, station, device.rate, under_lost_keys)
 

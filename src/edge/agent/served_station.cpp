@@ -231,9 +231,12 @@ void ServedStation::on_outcome(const station::SpooledFrame& spooled, station::Ou
 }
 
 std::optional<Bytes> ServedStation::prove_anew(const station::SpooledFrame& spooled) const {
-  if (!warrant_.prover.replaces_lost_key(*site_, id(), spooled.proof)) return std::nullopt;
-  return warrant_.prover.prove(*frames::parse_configuration(id(), spool_.configuration(spooled.config)),
-                               spooled.frame);
+  const bool is_lost = warrant_.prover.replaces_lost_key(*site_, id(), spooled.proof);
+  if (!is_lost && (site_->revoked_serials.epoch == 0 || spooled.proof.empty())) return std::nullopt;
+  const auto configuration = frames::parse_configuration(id(), spool_.configuration(spooled.config));
+  if (!is_lost && !warrant_.prover.is_of_namesake(*configuration, spooled.frame, spooled.proof))
+    return std::nullopt;
+  return warrant_.prover.prove(*configuration, spooled.frame);
 }
 
 void ServedStation::set_site(site::SitePtr site, const std::optional<frames::Prover>& prover) {

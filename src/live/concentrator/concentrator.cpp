@@ -11,6 +11,7 @@
 #include "concentrator/plain/plain_devices.hpp"
 #include "concentrator/save/resend_budget.hpp"
 #include "concentrator/save/witness.hpp"
+#include "concentrator/sources/lost_keys.hpp"
 #include "site/folder.hpp"
 #include "site/history/history.hpp"
 
@@ -321,16 +322,9 @@ class Concentrator final : public node::Node {
       station.note_trouble(estimation::Reason::unknown_configuration, rate().at_or_before(now));
       return;
     }
-    // Saved, it would count as forged for ever. Unanswered, it stays with its station.
     if (is_restored_ && station.signing != grid::Signing::none &&
-        frames::names_unknown_key(*site_, station.id, frame.proof)) {
-      if (with_lost_keys_.insert(station.id).second)
-        log::warn(
-            "station {} signs with a key that the backup lacked, so its frames wait for `meridian key "
-            "rotate`",
-            station.id);
+        lost_keys_.must_wait(*site_, intake_.verifier(), station, **configuration, frame))
       return;
-    }
     intake_.take(now, station, *configuration, frame.frame, frame.proof, frame.way != wire::FrameWay::resent,
                  age, {station.id, station.link->number(), frame.sequence});
     wake_if_complete(now);
@@ -441,7 +435,7 @@ class Concentrator final : public node::Node {
   node::Host& host_;
   site::SitePtr site_;
   bool is_restored_ = site::restored_at(*site_).has_value();
-  std::set<StationId> with_lost_keys_;                   // It has warned of these.
+  LostKeys lost_keys_;
   std::unordered_map<StationId, grid::Signing> listed_;  // The stations that list this concentrator,
   Stations stations_;                                    // and those of them that have been heard from.
   std::vector<Station*> by_id_;

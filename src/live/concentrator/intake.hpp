@@ -42,6 +42,7 @@ class Intake {
   Taps& taps() { return taps_; }
   Saver& saver() { return saver_; }
   [[nodiscard]] const Saver& saver() const { return saver_; }
+  [[nodiscard]] const frames::Verifier& verifier() const { return rivals_.verifier(); }
   archive::Replicator& replicator() { return saver_.replicator(); }
   [[nodiscard]] const archive::Replicator& replicator() const { return saver_.replicator(); }
 
