@@ -8,6 +8,8 @@
 
 **Rejected.** A first version waited 15 minutes, for the sake of `forward`. That serves a removed user for as long.
 
+**A mistake.** A store didn't count itself, so three stores refused viewers once three estimators were down. A model that tested the fix found that. `test_three_stores_go_on_serving_viewers_without_the_estimators` shows it.
+
 **Cost.** With three machines gone, `forward` and exports need an administrator's credential. A removed administrator is still served by such nodes.
 
 **Test.** `Keeper.TwoNodesThatAreCutOffTogetherServeOnlyAdministratorsInTheEnd`, and `test_two_nodes_that_are_cut_off_together_stop_serving_a_removed_user`.

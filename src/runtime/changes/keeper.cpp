@@ -263,7 +263,10 @@ class Keeper final : public node::Node {
   // A gateway may be cut off along with its machine or its zone. Any link will do for the others, so that the
   // archive can be read from two stores that are left.
   void note_links() {
-    const bool hears_a_holder = includes_a_holder(*site_, self_, exchange_.compared());
+    // A store counts itself here. It takes faults on three machines for that to miss a change.
+    std::set<node::Peer> heard = exchange_.compared();
+    if (self_.role == Role::store) heard.insert({Role::store, self_.id});
+    const bool hears_a_holder = includes_a_holder(*site_, self_, heard);
     const bool hears_any = !exchange_.compared().empty() || !exchange_.blank_peers().empty();
     cut_off_.note_in_touch(self_.role == Role::gateway ? hears_a_holder : hears_any, hears_a_holder);
   }

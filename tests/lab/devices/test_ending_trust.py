@@ -140,3 +140,12 @@ def test_two_nodes_that_are_cut_off_together_stop_serving_a_removed_user(lab):
         site.resume(store)
     time.sleep(15)
     promise(not soon(is_served, 20), "the user still gets frames")
+
+
+def test_three_stores_go_on_serving_viewers_without_the_estimators(lab, monkeypatch):
+    site = running(lab)
+    span = archived_second(site, 1)
+    site.kill("store-1", "store-2", *site.role("estimator"))
+    time.sleep(13)
+    monkeypatch.setenv("MERIDIAN_USER", "viewer")
+    assert not site.lacking(1, *span)
