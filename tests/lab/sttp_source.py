@@ -36,7 +36,7 @@ class Source:
         self.sent_twice = set()
         self.more_metadata, self.metadata_s = "", 0
         self.greets, self.awaits_confirmation = True, True
-        self.refuses_metadata = False
+        self.refuses_metadata = self.refuses_refreshes = False
         self.tls = None
         self._senders, self._links = [], []
         self.become(circuit)
@@ -105,17 +105,19 @@ class Source:
         if self.tls:
             link = self.tls.wrap_socket(link, server_side=True)
         self._links.append(link)
+        is_old = False
         with link, link.makefile("rb") as stream:
             while size := stream.read(4):
                 command = stream.read(int.from_bytes(size, "big"))[0]
                 if command == MODES and self.greets:
                     send(SUCCEEDED, MODES)
-                elif command == METADATA and self.refuses_metadata:
+                elif command == METADATA and (self.refuses_metadata or is_old and self.refuses_refreshes):
                     send(FAILED, METADATA, b"the database is busy")
                 elif command == METADATA:
                     time.sleep(self.metadata_s)
                     send(SUCCEEDED, METADATA, self._metadata())
                 elif command == SUBSCRIBE:
+                    is_old = True
                     send(INDEX, SUBSCRIBE, self._index())
                     send(SUCCEEDED, SUBSCRIBE)
                     if not self.awaits_confirmation:

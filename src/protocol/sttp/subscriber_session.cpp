@@ -30,8 +30,16 @@ void SubscriberSession::ask_for_metadata() {
   if (!is_metadata_outdated_) send_command(handlers_.send, Command::refresh_metadata);
 }
 
-void SubscriberSession::repeat_refused_request() {
-  if (std::exchange(was_metadata_refused_, false)) send_command(handlers_.send, Command::refresh_metadata);
+bool SubscriberSession::repeat_refused_request() {
+  if (!std::exchange(was_metadata_refused_, false) || !awaits_metadata_) return false;
+  send_command(handlers_.send, Command::refresh_metadata);
+  return true;
+}
+
+void SubscriberSession::take_metadata(Metadata metadata) {
+  awaits_metadata_ = false;
+  if (is_metadata_outdated_) ask_for_metadata();
+  handlers_.on_metadata(std::move(metadata));
 }
 
 void SubscriberSession::subscribe(std::vector<Guid> ids) {
@@ -63,14 +71,12 @@ void SubscriberSession::receive(ByteView bytes) {
 void SubscriberSession::on_response(Response response, Command answered, Reader payload) {
   switch (response) {
     case Response::failed:
-      if (answered == Command::refresh_metadata && awaits_metadata_ && !subscribed_.empty())
+      if (answered == Command::refresh_metadata && !subscribed_.empty())
         return void(was_metadata_refused_ = true);
       throw Malformed("it refuses: {}", tables::printable(as_text(payload.rest()).substr(0, 300)));
     case Response::succeeded:
       if (answered != Command::refresh_metadata) return;
-      awaits_metadata_ = false;
-      if (is_metadata_outdated_) ask_for_metadata();
-      return handlers_.on_metadata(payload.done() ? Metadata{} : read_metadata(unpacked(payload.rest())));
+      return take_metadata(payload.done() ? Metadata{} : read_metadata(unpacked(payload.rest())));
     case Response::configuration_changed:
       return ask_for_metadata();
     case Response::signal_index: {

@@ -26,7 +26,8 @@ class SubscriberSession {
   // Replaces the subscription, unless it is to these already.
   void subscribe(std::vector<Guid> ids);
   // Now and then. A publisher that can't give its metadata just now may well go on sending values.
-  void repeat_refused_request();
+  bool repeat_refused_request();
+  void take_metadata(Metadata metadata);  // The awaited one, as another connection may have given it.
   [[nodiscard]] bool awaits_metadata() const { return awaits_metadata_; }
 
  private:

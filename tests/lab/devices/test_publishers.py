@@ -231,3 +231,15 @@ def test_frames_that_jump_after_a_notice_are_good_only_once_the_metadata_bears_t
         site.kill(*site.role("concentrator"))
     expected = {"unknown configuration" if is_edited else ""}
     promise(soon(lambda: set(remarks(site, 2, span)) == expected, 20), remarks(site, 2, span))
+
+
+def test_metadata_that_only_a_new_connection_gets_is_fetched_beside_the_subscription(lab):
+    source = publisher(lab)
+    source.refuses_refreshes = True
+    site = reading(lab, source)
+    site.kill("concentrator-3")
+    archived_second(site, 1)
+    source.become(replace(chain(3), plants={1: 1.03}))
+    span = let_pass(4)
+    promise_archived(site, 2, *span, patience_s=10)
+    promise(soon(lambda: set(remarks(site, 2, span)) == {""}, 15), remarks(site, 2, span))

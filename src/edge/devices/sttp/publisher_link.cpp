@@ -50,9 +50,10 @@ void PublisherLink::tick() {
       disconnect(error.what());
     }
   }
+  if (!session_ || !session_->awaits_metadata() || now - aside_at_ > values_patience) aside_.reset();
   if (session_ && now >= repeat_at_) {
     repeat_at_ = now + repeat_interval;
-    session_->repeat_refused_request();
+    if (session_->repeat_refused_request() && !aside_ && stream_->is_open()) ask_aside();
   }
   tell_state();
 }
@@ -69,6 +70,30 @@ void PublisherLink::dial(const net::Endpoint& publisher) {
                                         .on_bytes = [this](ByteView bytes) { on_bytes(bytes); },
                                         .on_close = [this](const std::string& cause) { disconnect(cause); }},
                   net::Stream::Limits{});
+}
+
+// A publisher may refuse an open connection the metadata that it gives a new one.
+void PublisherLink::ask_aside() {
+  const sttp::SubscriberSession::Handlers asking{
+      .send = [this](ByteView bytes) { aside_->write(bytes); },
+      .on_metadata =
+          [this](sttp::Metadata metadata) {
+            if (session_ && session_->awaits_metadata()) session_->take_metadata(std::move(metadata));
+          },
+      .on_values = [](const sttp::SignalIndexPtr&, std::span<const sttp::Value>) {}};
+  const auto receive = [this](ByteView bytes) {
+    try {
+      aside_session_->receive(bytes);
+    } catch (const Error&) {
+      aside_.reset();
+    }
+  };
+  aside_at_ = net::steady_clock();
+  aside_.emplace(loop_, net::address_of(stream_->remote()), tls_,
+                 net::Stream::Handlers{.on_open = [this, asking] { aside_session_.emplace(asking); },
+                                       .on_bytes = receive,
+                                       .on_close = [this](const std::string&) { aside_.reset(); }},
+                 net::Stream::Limits{});
 }
 
 void PublisherLink::start_session() {
@@ -123,6 +148,7 @@ void PublisherLink::disconnect(const std::string& cause) {
   session_.reset();
   partner_ = {};
   stream_.reset();
+  aside_.reset();
   attempt_.reset();
   pauses_.on_hang_up();
   redial_at_ = net::steady_clock() + first_redial * (1 << failures_);

@@ -34,6 +34,7 @@ class PublisherLink {
  private:
   void tick();
   void dial(const net::Endpoint& publisher);
+  void ask_aside();
   void start_session();
   void on_bytes(ByteView bytes);
   void hand_on(StationFrames::Frame frame);
@@ -49,16 +50,16 @@ class PublisherLink {
 
   // These last for one connection.
   std::optional<net::Lookup> attempt_;
-  std::optional<net::Stream> stream_;
+  std::optional<net::Stream> stream_, aside_;
   PartnerWatch partner_;
-  std::optional<sttp::SubscriberSession> session_;
+  std::optional<sttp::SubscriberSession> session_, aside_session_;
   std::optional<sttp::Metadata> metadata_;
   StationFrames frames_{settings_.nominal_hz,
                         [this](StationFrames::Frame frame) { hand_on(std::move(frame)); }};
   Duration dialled_at_{}, heard_at_{}, values_at_{};
 
   PauseWatch pauses_{net::steady_clock()};
-  Duration redial_at_{}, repeat_at_{};
+  Duration redial_at_{}, repeat_at_{}, aside_at_{};
   int failures_ = 0;  // In a row.
   std::string failure_;
 };
