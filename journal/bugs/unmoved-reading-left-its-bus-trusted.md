@@ -10,8 +10,10 @@
 
 **What failed.** Doing so always made each estimator's first estimate unusable, since all signed stations have the flag then. So it contests nothing while most of them, and at least two, have it.
 
+It also made 310 and 639 of 3,600 estimates unusable in two full-size storms, probably because [a swing got sound stations that flag](swing-taken-for-a-freeze.md). So it contests nothing either if another station agrees with the flagged one about a bus.
+
 **Test.** `Unmoved.AChangeAcrossAGapShowsNothing`.
 
-**Cost.** A sound station that returns from a gap has its buses contested for two or three estimates.
+**Cost.** A sound station that returns from a gap, and that no neighbour bears out, has its buses contested for two or three estimates.
 
 **Still open.** If most signed stations return frozen together, their buses are `unchecked` until they repeat, as an unsigned station's are.

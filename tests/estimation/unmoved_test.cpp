@@ -68,6 +68,19 @@ TEST_F(Unmoved, ASolverThatHasSeenNoStationMoveYetContestsNone) {
   EXPECT_LT(status_at(0, 0), BusStatus::contested);
 }
 
+TEST_F(Unmoved, AStationThatANeighbourBearsOutContestsNoBus) {
+  sketch_.current(0, 0);
+  sketch_.station();
+  sketch_.voltage(0);
+  model_ = grid::seal(sketch_.draft);
+  sketch_.voltages_pu[1] = std::polar(1.0, -0.01);
+  const Readings readings = read(0, 1);
+  const Remembered remembered = memory_.recall_live(*model_, readings, rate);
+  ASSERT_EQ(remembered.unmoved.size(), 2U);
+  EXPECT_EQ(StateEstimator(model_, {}).conclude(readings, &remembered)->buses[1].status,
+            BusStatus::unchecked);
+}
+
 TEST_F(Unmoved, AnIntegerGivesNoBoundFromItsFirstRepeat) {
   for (int frame = 0; frame < 70; ++frame) {
     Readings readings = read(frame, truth_at(std::min(frame, 30)));

@@ -63,6 +63,26 @@ bool is_disputed_from_afar(const Layout& layout, const Selection& selection, Bus
          });
 }
 
+// Another station sees one of the same buses, and no test has anything against either view. Readings that
+// have been frozen for long enough to matter would have turned away from it.
+bool agrees_with_a_neighbour(const Layout& layout, const Selection& selection, StationIndex station) {
+  const auto is_sound = [&](ChannelIndex viewer) {
+    const Meter& meter = layout.meters[viewer];
+    return selection.standing(viewer) == Standing::used && meter.voltage >= 0 &&
+           selection.standing(meter.voltage) == Standing::used &&
+           (!meter.is_current() || selection.closed(meter.branch));
+  };
+  const auto is_others = [&](ChannelIndex viewer) {
+    return layout.owners[viewer] != station && is_sound(viewer);
+  };
+  for (auto [channel, last] = layout.channels_of(station); channel < last; ++channel) {
+    if (is_sound(channel) &&
+        std::ranges::any_of(layout.viewers_of[layout.meters[channel].seen_bus], is_others))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 BusStates::BusStates(const Analysis& analysis, const ShownTies& ties, double model_error, bool asks_for_ties)
@@ -122,7 +142,9 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
   }
   Flags unflagged = present;
   selection.for_each_demoted([&](RowIndex row) { unflagged[row] = 0; });
-  for (const UnmovedChannel& one : evidence.unmoved) unflagged[one.channel] = 0;
+  for (const UnmovedChannel& one : evidence.unmoved) {
+    if (!agrees_with_a_neighbour(layout_, selection, layout_.owners[one.channel])) unflagged[one.channel] = 0;
+  }
   // So does a bus of which, without them, only a tap changer's range would be known.
   std::array<solver::FlagsView, 3> known;
   team.run(has_taps ? 3 : 1, [&](int task) {
