@@ -71,11 +71,11 @@ def test_a_limit_that_hangs_on_a_line_gives_its_rating(lab):
     promise("\t398.37" in (lab.folder / "out.m").read_text(), "the line has no rating")
 
 
-def test_cgmes_names_in_windows_1252_are_kept_or_a_note_says_so(lab):
+def test_cgmes_names_in_windows_1252_are_kept(lab):
     export = exported(lab)
     export.profiles["TP"] = export.profiles["TP"].replace("Bus 2", "Sävja")
     done = imported(lab, export.write(lab.folder / "model", "windows-1252"))
-    promise("UTF-8" in done.stdout + done.stderr or "Sävja" in (lab.folder / "out.m").read_text(),
+    promise(done.returncode == 0 and "Sävja" in (lab.folder / "out.m").read_text(),
             re.findall(r"S.*vja", (lab.folder / "out.m").read_text()))
 
 

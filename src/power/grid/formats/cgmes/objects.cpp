@@ -1,5 +1,7 @@
 #include "grid/formats/cgmes/objects.hpp"
 
+#include <iconv.h>
+
 #include <cmath>
 #include <pugixml.hpp>
 
@@ -51,6 +53,29 @@ std::vector<std::string_view> vendor_prefixes_of(pugi::xml_node root) {
       prefixes.push_back(local_name(name));
   }
   return prefixes;
+}
+
+// The parser takes a Windows code page for UTF-8. A text that isn't in the one that it declares stays as it
+// is.
+void convert_code_page(std::string& text) {
+  constexpr std::size_t declaration_bytes_max = 200;
+  const std::size_t end = std::string_view(text).substr(0, declaration_bytes_max).find("?>");
+  if (!text.starts_with("<?xml") || end == std::string_view::npos) return;
+  pugi::xml_document head;
+  head.load_buffer(text.data(), end + 2, pugi::parse_declaration | pugi::parse_fragment);
+  const std::string page = tables::lower_case(head.first_child().attribute("encoding").value());
+  if (!page.starts_with("windows-") && !page.starts_with("cp")) return;
+  auto* const converter = iconv_open("UTF-8", page.c_str());
+  if (std::bit_cast<std::intptr_t>(converter) == -1) return;
+  // No byte becomes more than three.
+  std::string utf8(text.size() + 2 * std::ranges::count_if(text, [](unsigned char c) { return c > 127; }),
+                   ' ');
+  char *from = text.data(), *to = utf8.data();
+  std::size_t unread = text.size(), room = utf8.size();
+  iconv(converter, &from, &unread, &to, &room);
+  iconv_close(converter);
+  utf8.resize(utf8.size() - room);
+  if (unread == 0) text = std::move(utf8);
 }
 
 // Other profiles than EQ may call an object by a class that its own derives from.
@@ -189,6 +214,7 @@ Objects::Objects(std::vector<File> files, std::string name) : name_(std::move(na
 
 void Objects::parse(Document& document) {
   std::string& text = document.file.content;
+  convert_code_page(text);
 
   for (std::size_t at = text.find('\n'); at != std::string::npos; at = text.find('\n', at + 1))
     document.line_ends.push_back(static_cast<std::uint32_t>(at));
