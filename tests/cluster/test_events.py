@@ -41,10 +41,15 @@ def events(cluster, *options):
     return [json.loads(line) for line in done.stdout.splitlines()] if done.returncode == 0 else []
 
 
+def skips_in(feed):
+    return [datetime.fromisoformat(one["time"]) for one in feed.records()
+            if one["type"] == "skipped" or any("skipped" in cell for cell in one.get("cells", []))]
+
+
 def needless_gaps(cluster, since, feed):
     """The spans that are called unwatched, though skips in `feed` don't account for all of them."""
     reach = timedelta(seconds=1.3)
-    skips = [datetime.fromisoformat(one["time"]) for one in feed.records() if one["type"] == "skipped"]
+    skips = skips_in(feed)
 
     def is_explained(start, end):
         near = [skip for skip in skips if start - reach < skip < end + reach]
@@ -68,7 +73,8 @@ def set_limit(cluster, name, high=0.5):
 @pytest.mark.parametrize("cells", [1, 2])
 def test_a_trip_reaches_every_interface(make_cluster, cells):
     cluster = start(make_cluster, "--cells", cells)
-    watch = cluster.watch("--events")
+    watch, feed = cluster.watch("--events"), cluster.watch("--buses", "none")
+    feed.next()
     plan = cluster.run("disturb", "generator-trip", "--for", 600).stdout
     told = wait_for(lambda: [one for one in watch.records() if one["kind"] == "generation loss"], "a loss")[0]
     assert re.search(rf"bus {told['bus']}\b", plan)
@@ -82,7 +88,13 @@ def test_a_trip_reaches_every_interface(make_cluster, cells):
     client = meridian.Events(meridian.Site.load(cluster.folder))
     found = client.between(now - timedelta(hours=1), now, allow_incomplete=True)
     assert ids(found) == [told["id"]] and found.unwatched[0][0] == now - timedelta(hours=1)
-    assert ids(client.between(now, now + timedelta(hours=1))) == [told["id"]]
+    try:
+        found = client.between(now, now + timedelta(hours=1))
+    except meridian.Incomplete as refusal:
+        assert "no gateway watched" in str(refusal) and skips_in(feed)
+        wait_for(lambda: not needless_gaps(cluster, now.isoformat(), feed), "skips to account for it")
+        found = client.between(now, now + timedelta(hours=1), allow_incomplete=True)
+    assert ids(found) == [told["id"]]
     with pytest.raises(meridian.Incomplete, match="no gateway watched"):
         client.between(now - timedelta(hours=2), now - timedelta(hours=1))
     earlier = cluster.run("events", "--from", "-2h", "--to", "-1h")
@@ -119,14 +131,17 @@ def test_a_trip_is_told_though_the_first_gateway_dies_as_it_happens(make_cluster
 
 def test_no_time_is_unwatched_when_the_first_gateway_is_removed(make_cluster):
     cluster = start(make_cluster, "--gateways", 3)
-    first = cluster.names("gateway")[0]
+    first, second, _ = cluster.names("gateway")
+    feed = cluster.watch("--buses", "none", "--gateway", second)
+    feed.next()
+    time.sleep(1.3)  # So that the feed has every skip whose gap reaches into the span.
     since = datetime.now(UTC).isoformat()
     cluster.run("roster remove", first)
     set_limit(cluster, "North")
     wait_for(lambda: events(cluster), "the second gateway's alarm")
     set_limit(cluster, "South")
     wait_for(lambda: len(events(cluster)) == 2, "another, by when it has noted what it watched")
-    assert "no record" not in cluster.run("events", "--from", since).stderr
+    wait_for(lambda: not needless_gaps(cluster, since, feed), "no gap")
 
 
 def test_an_event_that_waits_for_the_stores_outlasts_its_gateways(make_cluster):

@@ -26,8 +26,8 @@ def live(site, seconds, **query):
                 yield record
 
 
-def await_estimate(site, wanted):
-    assert any(map(wanted, live(site, 40))), "no such estimate came"
+def await_estimate(site, wanted, **query):
+    assert any(map(wanted, live(site, 40, **query))), "no such estimate came"
 
 
 def promise_estimates_lack(site, fault_of, **query):

@@ -17,10 +17,13 @@ namespace {
 constexpr int watching_gateways = 3;  // So that any two machines can be lost.
 // Of missing estimates: one of the detectors' ticks. A short circuit can hide in a longer hole.
 constexpr Duration hole_max = 70ms;
-constexpr Duration warm_up = 1s, note_interval = 2s;
-// Estimates a second. Thirty still show a fault of two cycles, and fifteen are one for each of the detectors'
-// ticks.
-constexpr int large_grid_rate = 30, standby_rate = 15;
+constexpr Duration warm_up = 1s;
+// A console learns that the watch has stopped only by missing its notes. Those of duty can be large.
+constexpr Duration watch_note_interval = 500ms, duty_note_interval = 2s;
+// Estimates a second. Thirty still show a fault of two cycles. Standbys take the same estimates, so that they
+// find the same events, under the same ids.
+constexpr int large_grid_rate = 30;
+constexpr int angles_rate_least = 3;  // For them to give a frequency by themselves.
 constexpr std::size_t large_grid_buses = 5000;
 constexpr std::size_t buses_per_thread = 25'000;
 
@@ -43,11 +46,24 @@ logbook::Span span_to_mirror(std::span<const logbook::Entry> left) {
   return span;
 }
 
+analytics::Column measured_hz_in(const client::Estimate& estimate, const grid::Network& network) {
+  analytics::Column hz;
+  hz.reserve(network.buses.size());
+  for (const grid::Bus& bus : network.buses) {
+    const wire::AreaFrequency* measured = estimate.frequency_at(bus.number, bus.area);
+    hz.push_back(measured != nullptr ? measured->hz : NAN);
+  }
+  return hz;
+}
+
 // Writes each run of the timestamps that it is given as one entry of the logbook, which grows.
 class RunNotes {
  public:
-  RunNotes(logbook::Topic topic, std::string gateway, Duration left_out)
-      : gateway_(std::move(gateway)), left_out_(left_out), run_{.topic = topic, .until = {}} {}
+  RunNotes(logbook::Topic topic, std::string gateway, Duration left_out, Duration interval)
+      : gateway_(std::move(gateway)),
+        left_out_(left_out),
+        interval_(interval),
+        run_{.topic = topic, .until = {}} {}
 
   // `describe` gives the entry's body.
   void add(Instant time, logbook::Mirror& mirror, const std::function<std::string()>& describe = {}) {
@@ -56,7 +72,7 @@ class RunNotes {
       run_.from = time + left_out_;
     }
     // On the same beat for every topic, so that the stores sync once.
-    const auto beat_of = [](Instant at) { return at.time_since_epoch() / note_interval; };
+    const auto beat_of = [this](Instant at) { return at.time_since_epoch() / interval_; };
     if (beat_of(std::exchange(run_.until, time)) == beat_of(time)) return;
     if (describe) run_.body = describe();
     flush(mirror);
@@ -76,6 +92,7 @@ class RunNotes {
 
   std::string gateway_;
   Duration left_out_;  // At the start of each run.
+  Duration interval_;
   logbook::Entry run_;
   bool is_open_ = false;
 };
@@ -160,7 +177,7 @@ class Watch::Duty {
     const int rate = site_->settings.rate.per_second;
     const bool is_large =
         site_->model_at(site_->settings.rate.nearest(wall_clock()))->network.buses.size() > large_grid_buses;
-    const int wanted = rank_ > 0 && !reporter_ ? standby_rate : is_large ? large_grid_rate : rate;
+    const int wanted = is_large ? large_grid_rate : rate;
     const auto every = static_cast<std::uint32_t>(std::max(rate / wanted, 1));
     if (std::exchange(every_, every) == every) return;
     subscription_.emplace(
@@ -223,8 +240,7 @@ class Watch::Duty {
     next_slot_ = estimate.slot + 1;
     unsaved_ = static_cast<double>(mirror_.unsaved());
     // Also while it stands in, as the gateway that relieves it may just have missed some.
-    const Slot every = std::max(site_->settings.rate.per_second / standby_rate, 1);
-    if (!reporter_ || (rank_ > 0 && estimate.slot % every < every_)) standby_.keep(estimate);
+    if (!reporter_ || rank_ > 0) standby_.keep(estimate);
     if (reporter_) {
       look_at(estimate);
       if (standby_.is_relieved(estimate.time) && !standby_.is_needed()) stand_down();
@@ -259,6 +275,8 @@ class Watch::Duty {
     if (!model) return;
     if (!states_ || states_->model()->hash != model->hash) states_.emplace(model);
     const grid::ModelPtr fitted = nominal_.fit(model, estimate.frequencies);
+    if (site_->settings.rate.per_second < angles_rate_least)
+      reporter_->detectors().set_measured_hz(measured_hz_in(estimate, model->network));
     CellId cells = 0;
     states_->for_each(
         estimate,
@@ -291,8 +309,8 @@ class Watch::Duty {
   std::optional<Reporter> reporter_;  // Unless it stands by.
   std::optional<CellStates> states_;
   NominalFrequency nominal_;
-  RunNotes looked_at_{logbook::Topic::duty, watch_.gateway_, 0s},
-      watched_{logbook::Topic::watch, watch_.gateway_, warm_up};
+  RunNotes looked_at_{logbook::Topic::duty, watch_.gateway_, 0s, duty_note_interval},
+      watched_{logbook::Topic::watch, watch_.gateway_, warm_up, watch_note_interval};
   Instant newest_note_, compares_since_;
   EventMetrics metrics_{watch_.metrics_};
   node::Metric& watched_until_ =

@@ -77,6 +77,18 @@ bool cannot_be_idle(const grid::BranchAdmittance& y, const estimation::BusState&
   return must_flow(y.ff, y.ft) && must_flow(y.tf, y.tt);
 }
 
+// Working out the switching state is dear, and few models have a switch between two of their buses.
+grid::Structure closed_couplers(const grid::Model& model, const Bytes& code) {
+  const auto& equipment = model.network.equipment;
+  const auto couples = [&](const grid::Switch& one) {
+    const grid::BusIndex from = equipment->nodes[one.from].bus, to = equipment->nodes[one.to].bus;
+    return from != to && std::min(from, to) >= 0;
+  };
+  if (code.empty() || !equipment || std::ranges::none_of(equipment->switches, couples)) return {};
+  const grid::ArrangementPtr arrangement = wire::Switched{.code = code}.arrangement_of(model);
+  return arrangement ? arrangement->structure : grid::Structure{};
+}
+
 }  // namespace
 
 FlowCalculator::FlowCalculator(grid::ModelPtr model) : model_(std::move(model)), topology_(model_->network) {
@@ -230,8 +242,13 @@ Islands FlowCalculator::islands(const FlowColumns& flows, const std::vector<wire
     const auto cell = std::ranges::find(cells, model_->cells.cell_of_branch(branch), &CellOutcome::cell);
     if (cell == cells.end() || cell->version == 0) states.closed[branch] = false;
   }
-  const auto label = [&](const auto& joins) {
+  const grid::Structure couplers = closed_couplers(*model_, flows.switching_code);
+  const auto label = [&](const auto& joins, bool takes_scadas_word = false) {
     grid::DisjointSets sets(network.buses.size() + flows.section_count);
+    for (const auto [first, second] : couplers.merged) sets.join(first, second);
+    for (const auto [first, second] : couplers.said_joined) {
+      if (takes_scadas_word) sets.join(first, second);
+    }
     for (std::size_t index = 0; index < flows.ends.size(); ++index) {
       const auto [from, to] = flows.ends[index];
       if (from >= 0 && to >= 0 && joins(index)) sets.join(from, to);
@@ -245,7 +262,7 @@ Islands FlowCalculator::islands(const FlowColumns& flows, const std::vector<wire
   const auto vouched = [&](std::size_t i) {
     return shown(i) && (network.branches[i].in_service || BusStatus{flows.status[i]} == BusStatus::anchored);
   };
-  return {label(closed), label(shown), label(vouched)};
+  return {label(closed, true), label(shown), label(vouched)};
 }
 
 BusStatus Islands::tie(grid::BusIndex one, grid::BusIndex other) const {
@@ -268,7 +285,7 @@ FlowColumns FlowCalculator::derive(
   std::vector<estimation::BusState> ends(network.buses.size());
   for (std::size_t bus = 0; bus < ends.size(); ++bus) ends[bus] = buses.at(bus);
 
-  FlowColumns flows;
+  FlowColumns flows{.switching_code = estimate.switched.code};
   for (grid::BranchIndex index = 0; index < std::ssize(network.branches); ++index) {
     const grid::Branch& branch = network.branches[index];
     const bool is_tie_line = cells.cell_of_bus(branch.from) != cells.cell_of_bus(branch.to);

@@ -23,6 +23,7 @@ struct FlowColumns {
   // section of a cell that it lacks.
   std::vector<std::array<grid::BusIndex, 2>> ends;
   std::size_t section_count = 0;
+  Bytes switching_code;  // The estimate's, which says what couplers join.
 
   // The model or the estimate has the branch open. It then has no values: one end may still be charging it.
   static constexpr std::uint8_t open_bit = 0x80;

@@ -11,7 +11,9 @@ namespace meridian::analytics {
 
 struct Detectors::Parts {
   void finish_tick(Bulletin& bulletin) {
-    history.add(std::move(*builder).finish());
+    Tick tick = std::move(*builder).finish();
+    tick.measured_hz = std::move(builders_hz);
+    history.add(std::move(tick));
     builder.reset();
     // The three share no state, and tell in one order however many threads there are.
     std::vector<Bulletin> own(4, Bulletin(last));
@@ -92,6 +94,7 @@ struct Detectors::Parts {
   EquipmentPtr equipment;
   Instant last;
   std::optional<TickBuilder> builder;
+  Column next_hz, builders_hz;
   History history;
   SwitchingWord word;
 
@@ -128,6 +131,8 @@ std::vector<RunningDelays> Detectors::running_delays() const {
 
 void Detectors::resume(std::vector<RunningDelays> delays) { parts_->to_resume = std::move(delays); }
 
+void Detectors::set_measured_hz(Column hz) { parts_->next_hz = std::move(hz); }
+
 Instant Detectors::compares_since() const { return parts_->history.began(); }
 
 std::vector<Event> Detectors::add(const grid::ModelPtr& model, Instant time, CellId cell,
@@ -148,7 +153,8 @@ std::vector<Event> Detectors::add(const grid::ModelPtr& model, Instant time, Cel
       parts.equipment = std::make_shared<Equipment>(model, parts.model_error);
       parts.history.adopt(parts.equipment);
     }
-    parts.builder.emplace(parts.equipment, time);
+    parts.builder.emplace(parts.equipment, time, parts.history.newest_if_any());
+    parts.builders_hz = std::exchange(parts.next_hz, {});
   }
   // A tick has one model.
   if (parts.equipment->model->hash == model->hash) {

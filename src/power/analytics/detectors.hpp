@@ -25,6 +25,9 @@ class Detectors {
   void resume(std::vector<RunningDelays> delays);
   [[nodiscard]] Instant compares_since() const;  // No estimate is compared with any before that.
 
+  // By bus of the next estimate's model. Under three estimates a second, angles alone give no frequency.
+  void set_measured_hz(Column hz);
+
   // One cell's estimate, as estimation::published_state gives it, on the whole model. One whose time is
   // before the last is passed over. The result has each event that is new or has changed.
   std::vector<Event> add(const grid::ModelPtr& model, Instant time, CellId cell,

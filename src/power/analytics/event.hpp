@@ -85,7 +85,13 @@ struct Event {
   struct Addenda {
     double mw_error = no_value;  // How far a loss's size may be off.
     bool seems_closed = false;   // The estimates have the tripped branch in service, and don't doubt it.
-    MERIDIAN_FIELDS(mw_error, seems_closed)
+    struct Section {
+      BusNumber bus = 0, number = 0;
+      MERIDIAN_FIELDS(bus, number)
+      bool operator==(const Section&) const = default;
+    };
+    std::vector<Section> sections;  // Where it is a section of a bus that keeps a limit's event open.
+    MERIDIAN_FIELDS(mw_error, seems_closed, sections)
   } addenda;
 };
 

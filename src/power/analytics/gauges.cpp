@@ -1,6 +1,6 @@
 #include "analytics/gauges.hpp"
 
-#include "grid/disjoint_sets.hpp"
+#include "analytics/wiring.hpp"
 
 namespace meridian::analytics {
 namespace {
@@ -11,41 +11,35 @@ constexpr double parting_hz = 0.05;
 bool is_contested(const Tick& tick, BusIndex bus) { return (tick.bus_flags[bus] & bus_flag::contested) != 0; }
 
 Gauge frequency_gauge(const History& history, Ticks ticks, BusIndex bus) {
-  if (ticks.size() < 3) return {};
+  if (ticks.size() < 3 || ticks.front().bound_pu.empty()) return {};
   const double hz = frequency_hz(history, ticks, bus),
-               span_s = to_seconds(ticks.back().middle - ticks.front().middle);
+               span_s = to_seconds(ticks.back().middle - ticks.front().middle) + ticks.back().bus_lag_s(bus) -
+                        ticks.front().bus_lag_s(bus);
   // Bounds tell how far the angle turned in all, but only if every tick has one: a whole turn can hide
   // between two that have. A forger could still shape the way within them.
   const double rad_per_hz = 2 * std::numbers::pi * span_s;
   double unexplained = (history.equipment().network.nominal_hz - hz) * rad_per_hz;
   for (std::size_t at = 1; at < ticks.size() && std::isfinite(unexplained); ++at) {
     const bool is_followed =
-        std::isfinite(ticks[at].bound_pu[bus]) && ticks[at].index - ticks[at - 1].index <= history.step_max();
+        std::isfinite(ticks[at].bound_pu[bus]) && history.can_follow(ticks[at - 1], ticks[at]);
     unexplained += is_followed ? wrapped(ticks[at].angle_rad[bus] - ticks[at - 1].angle_rad[bus]) : INFINITY;
   }
   const double slack_rad =
       std::abs(unexplained) +
       (ticks.front().bound_pu[bus] + ticks.back().bound_pu[bus]) / ticks.back().vm_pu[bus];
-  return {hz, slack_rad / rad_per_hz, is_contested(ticks.back(), bus)};
+  return {hz, std::fmin(slack_rad / rad_per_hz, INFINITY), is_contested(history.latest_at(bus), bus)};
 }
 
 std::vector<std::int32_t> islands_without(const History& history, std::uint8_t flags) {
-  const Equipment& equipment = history.equipment();
-  grid::DisjointSets sets(equipment.bus_count());
-  for (BranchIndex index = 0; index < equipment.branch_count(); ++index) {
-    const grid::Branch& branch = equipment.network.branches[index];
-    if (!history.newest().has(index, flags)) sets.join(branch.from, branch.to);
-  }
-  if ((flags & branch_flag::unread) == 0) {
-    for (const auto& [one, other] : equipment.couplers) sets.join(one, other);
-  }
-  return sets.labels();
+  return Wiring(history).parts(
+      [&](BranchIndex branch) { return !history.newest().has(branch, flags); },
+      [&](Wiring::Tie tie) { return (flags & branch_flag::unread) == 0 && tie != Wiring::Tie::apart; });
 }
 
 }  // namespace
 
 Gauge Gauges::at(Quantity quantity, BusIndex bus) const {
-  const Tick& now = history_.newest();
+  const Tick& now = history_.latest_at(bus);
   if (quantity == Quantity::voltage) return {now.vm_pu[bus], now.bound_pu[bus], is_contested(now, bus)};
   const Slot span = history_.widened(frequency_ticks);
   const Ticks last = history_.aged(span);
@@ -86,7 +80,7 @@ Gauge Gauges::angle_between(BusIndex bus, BusIndex far) {
       !is_shown &&
       (by_closed_[bus] != by_closed_[far] ||
        std::abs(at(Quantity::frequency, bus).value - at(Quantity::frequency, far).value) > parting_hz);
-  const Tick& now = history_.newest();
+  const Tick& now = history_.latest_at(bus, far);
   return {to_degrees(wrapped(now.live_angle_rad(bus) - now.live_angle_rad(far))),
           is_doubted ? INFINITY
                      : to_degrees(now.bound_pu[bus] / now.vm_pu[bus] + now.bound_pu[far] / now.vm_pu[far]),
@@ -95,7 +89,6 @@ Gauge Gauges::angle_between(BusIndex bus, BusIndex far) {
 
 Gauge Gauges::of(const Limit& limit) {
   const Equipment& equipment = history_.equipment();
-  const Tick& now = history_.newest();
   Gauge sum{0, 0};
   for (const Term& term : limit.terms) {
     const BusIndex bus = equipment.topology.find_bus(term.bus),
@@ -104,9 +97,11 @@ Gauge Gauges::of(const Limit& limit) {
     if (limit.quantity != Quantity::angle && limit.quantity != Quantity::flow) return at(limit.quantity, bus);
     if (far < 0) return {};
     if (limit.quantity == Quantity::angle) return angle_between(bus, far);
-    sum.is_contested |= is_contested(now, bus) || is_contested(now, far);
     const std::optional<grid::BranchEnd> end = equipment.topology.find_end(bus, far, term.circuit);
     if (!end) return {};
+    const Tick& now = history_.latest_on(end->branch);
+    sum.is_contested |=
+        is_contested(history_.latest_at(bus), bus) || is_contested(history_.latest_at(far), far);
     sum.value += now.p_pu(*end) * equipment.network.base_mva;
     sum.forgeable += now.forgeable_pu(end->branch) * equipment.network.base_mva;
   }

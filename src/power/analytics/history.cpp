@@ -33,12 +33,14 @@ void History::adopt(EquipmentPtr next) {
   }
   if (is_same) return;
   for (Tick& tick : ticks_) {
-    for (Column* column : {&tick.vm_pu, &tick.angle_rad}) reorder(*column, buses, NAN);
+    for (Column* column : {&tick.vm_pu, &tick.angle_rad, &tick.measured_hz}) reorder(*column, buses, NAN);
     for (Column* column : {&tick.vm_least_pu, &tick.vm_ceiling_pu, &tick.bound_pu})
       reorder(*column, buses, INFINITY);
     for (Column* column : {&tick.p_from_pu, &tick.q_from_pu, &tick.p_to_pu}) reorder(*column, branches, NAN);
     reorder(tick.voltage_pu, buses, {NAN, NAN});
     for (Tick::Flows& flows : tick.instants) reorder(flows.from_pu, branches, {NAN, NAN});
+    reorder(tick.bus_lags_s, buses, 0.0F);
+    reorder(tick.branch_lags_s, branches, 0.0F);
     reorder(tick.bus_flags, buses, {});
     reorder(tick.branch_flags, branches, {});
   }
@@ -49,22 +51,22 @@ void History::add(Tick tick) {
   if (ticks_.empty()) began_ = tick.first;
   std::erase_if(ticks_, [&](const Tick& old) { return now - old.index >= ticks_max; });
   for (Tick& old : ticks_) {
-    if (now - old.index < whole_ticks_max) break;
+    // A rate of change takes five ticks, however slow the site.
+    if (now - old.index < whole_ticks_max || &ticks_.back() - &old < 5) break;
     for (Column* column : {&old.vm_least_pu, &old.vm_ceiling_pu, &old.bound_pu, &old.p_to_pu})
       *column = Column();
     old.voltage_pu = std::vector<std::complex<float>>();
     old.bus_flags = std::vector<std::uint8_t>();
     old.instants.clear();
+    old.bus_lags_s = Column();
     old.sections = std::vector<wire::BusSection>();
   }
   ticks_.push_back(std::move(tick));
-  // Three estimates a second still tell frequencies apart up to 1.5 Hz from nominal.
-  constexpr Slot stride_max = 5;
   Duration interval = 1s;
   for (std::size_t at = 1; at < ticks_.size(); ++at)
     interval = std::min(interval, ticks_[at].first - ticks_[at - 1].first);
   const auto stride = static_cast<Slot>(std::ceil(to_seconds(interval - 2ms) * tick_rate.per_second));
-  stride_ = std::clamp<Slot>(stride, 1, stride_max);
+  stride_ = std::clamp<Slot>(stride, 1, tick_rate.per_second);
 }
 
 Ticks History::aged(Slot oldest, Slot youngest) const {
@@ -96,16 +98,30 @@ Column mean_of(Ticks ticks, Column Tick::* column) {
 
 // The median leaves out the jump of the angle at a switching.
 double frequency_hz(const History& history, Ticks ticks, BusIndex bus) {
+  constexpr double full_turn = 2 * std::numbers::pi;
+  const double nominal_hz = history.equipment().network.nominal_hz;
   Series rates;
   rates.reserve(ticks.size());
-  for (std::size_t at = 1; at < ticks.size(); ++at) {
-    const Duration span = ticks[at].middle - ticks[at - 1].middle;
-    const float turn = wrapped(ticks[at].live_angle_rad(bus) - ticks[at - 1].live_angle_rad(bus));
-    if (ticks[at].index - ticks[at - 1].index <= history.step_max() && !std::isnan(turn))
-      rates.push_back(static_cast<float>(turn / to_seconds(span)));
+  const Tick* last = nullptr;
+  std::size_t count = 0;
+  for (const Tick& tick : ticks) {
+    if (tick.awaits_bus(bus)) continue;
+    ++count;
+    const Tick* before = std::exchange(last, &tick);
+    if (before == nullptr) continue;
+    const double span_s =
+        to_seconds(tick.middle - before->middle) + tick.bus_lag_s(bus) - before->bus_lag_s(bus);
+    double turn = wrapped(tick.live_angle_rad(bus) - before->live_angle_rad(bus));
+    if (!history.can_follow(*before, tick)) {
+      // Only the stations' own frequencies can tell how many whole turns lie between.
+      if (tick.measured_hz.empty() || before->measured_hz.empty() || span_s > 1.1) continue;
+      const double offset_hz = (tick.measured_hz[bus] + before->measured_hz[bus]) / 2 - nominal_hz;
+      turn += full_turn * std::round(offset_hz * span_s - turn / full_turn);
+    }
+    if (!std::isnan(turn)) rates.push_back(static_cast<float>(turn / span_s));
   }
-  if (2 * rates.size() < ticks.size()) return no_value;
-  return history.equipment().network.nominal_hz + median(std::move(rates)) / (2 * std::numbers::pi);
+  if (2 * rates.size() < count) return no_value;
+  return nominal_hz + median(std::move(rates)) / full_turn;
 }
 
 double frequency_spread_hz(const History& history, Ticks ticks, BusIndex bus) {

@@ -21,16 +21,38 @@ class History {
   void add(Tick tick);
 
   [[nodiscard]] const Tick& newest() const { return ticks_.back(); }
+  [[nodiscard]] const Tick* newest_if_any() const { return ticks_.empty() ? nullptr : &newest(); }
+  // The newest in which these don't await a slow station's frame.
+  [[nodiscard]] const Tick& latest_at(BusIndex bus, BusIndex other) const {
+    return latest([&](const Tick& tick) { return tick.awaits_bus(bus) || tick.awaits_bus(other); });
+  }
+  [[nodiscard]] const Tick& latest_at(BusIndex bus) const { return latest_at(bus, bus); }
+  [[nodiscard]] const Tick& latest_on(BranchIndex branch) const {
+    return latest([&](const Tick& tick) { return tick.awaits_branch(branch); });
+  }
   // Those from `oldest` to `youngest` ticks before the newest, both included.
   [[nodiscard]] Ticks aged(Slot oldest, Slot youngest = 0) const;
   // That age, or on a slow site the one that gives three ticks.
   [[nodiscard]] Slot widened(Slot oldest) const { return stride_ > 2 ? 2 * stride_ : oldest; }
-  // The most ticks between two over which an angle can be followed. Over a longer gap, it could have turned
-  // by more than half a turn.
-  [[nodiscard]] Slot step_max() const { return std::max<Slot>(2, stride_); }
+  // Whether an angle can be followed from one of its ticks to a later one. Over a longer gap, it could have
+  // turned by more than half a turn. Any ticks between them are taken to have awaited a slow station.
+  [[nodiscard]] bool can_follow(const Tick& from, const Tick& to) const {
+    return to.index - from.index <= std::min(std::max<Slot>(2, stride_) * (&to - &from), followed_stride_max);
+  }
   [[nodiscard]] Instant began() const { return began_; }  // When it last had no past.
 
  private:
+  // Three estimates a second still tell frequencies apart up to 1.5 Hz from nominal.
+  static constexpr Slot followed_stride_max = 5;
+
+  [[nodiscard]] const Tick& latest(const auto& awaits) const {
+    auto tick = ticks_.rbegin();
+    while (awaits(*tick) && tick + 1 != ticks_.rend() &&
+           newest().index - tick[1].index <= tick_rate.per_second)
+      ++tick;
+    return *tick;
+  }
+
   Instant began_;
   Slot stride_ = 1;  // Ticks from one estimate to the next.
   EquipmentPtr equipment_;

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "grid/disjoint_sets.hpp"
+#include "analytics/wiring.hpp"
 
 namespace meridian::analytics {
 namespace {
@@ -36,12 +36,13 @@ class Partition {
       : history_(history),
         equipment_(history.equipment()),
         now_(history.newest()),
+        wiring_(history),
         drift_rad_(equipment_.bus_count()) {
     const Ticks ticks = history.aged(drift_ticks);
     for (std::size_t at = 1; at < ticks.size(); ++at) {
       // Over a longer gap, some buses of one grid could have turned just under half a turn, and others just
       // over.
-      if (ticks[at].index - ticks[at - 1].index > history.step_max()) continue;
+      if (!history.can_follow(ticks[at - 1], ticks[at])) continue;
       const Column &vm_pu = ticks[at].vm_pu, &angles_rad = ticks[at].angle_rad,
                    &last_rad = ticks[at - 1].angle_rad;
       for (std::size_t bus = 0; bus < drift_rad_.size(); ++bus) {
@@ -53,24 +54,24 @@ class Partition {
 
   [[nodiscard]] std::vector<Island> islands() const {
     const std::vector<std::int32_t> flocks = flocks_by_drift();
-    grid::DisjointSets sets(equipment_.bus_count());
-    bool is_any_cut = false;
-    for (BranchIndex index = 0; index < equipment_.branch_count(); ++index) {
-      const grid::Branch& branch = equipment_.network.branches[index];
-      const bool is_cut = (now_.state_of(index) & ~branch_flag::closed) != 0 || is_slipping(index) ||
-                          flocks[branch.from] != flocks[branch.to];
-      is_any_cut |= is_cut && branch.in_service;
-      if (!is_cut) sets.join(branch.from, branch.to);
-    }
+    bool is_any_cut = !now_.moved_ends.empty();
+    const std::vector<std::int32_t> labels = wiring_.parts(
+        [&](BranchIndex index) {
+          const bool is_cut = (now_.state_of(index) & ~branch_flag::closed) != 0 || has_parted(index, flocks);
+          is_any_cut |= is_cut && equipment_.network.branches[index].in_service;
+          return !is_cut;
+        },
+        [](Wiring::Tie tie) { return tie == Wiring::Tie::together; });
     if (!is_any_cut) return {};
-    const std::vector<std::int32_t> labels = sets.labels();
     std::vector<Part> parts(std::ranges::max(labels) + 1);
-    for (BusIndex bus = 0; bus < equipment_.bus_count(); ++bus) {
-      Part& part = parts[labels[bus]];
-      part.buses.push_back(bus);
-      if (is_live(bus)) part.live.push_back(bus);
-      part.has_generator |= equipment_.has_generator[bus];
+    for (Wiring::Node node = 0; node < wiring_.node_count(); ++node) {
+      Part& part = parts[labels[node]];
+      part.has_generator |= equipment_.has_generator[wiring_.bus_of(node)];
+      if (node >= equipment_.bus_count()) continue;
+      part.buses.push_back(node);
+      if (is_live(node)) part.live.push_back(node);
     }
+    std::erase_if(parts, [](const Part& part) { return part.buses.empty(); });
     std::ranges::stable_sort(parts, std::greater(), [](const Part& part) { return part.buses.size(); });
     std::map<std::int32_t, const Part*> mainlands;
     std::vector<Island> islands;
@@ -84,14 +85,22 @@ class Partition {
   }
 
  private:
-  [[nodiscard]] bool is_live(BusIndex bus) const { return now_.vm_pu[bus] > live_pu; }
+  [[nodiscard]] bool is_live(BusIndex bus) const { return history_.latest_at(bus).vm_pu[bus] > live_pu; }
 
   [[nodiscard]] bool is_slipping(BranchIndex index) const {
     const grid::Branch& branch = equipment_.network.branches[index];
-    const float apart =
-        now_.angle_rad[branch.from] - now_.angle_rad[branch.to] - static_cast<float>(branch.shift_rad);
-    return std::abs(wrapped(apart)) > slipping_rad && is_live(branch.from) && is_live(branch.to) &&
-           now_.has(index, branch_flag::unread);
+    if (!now_.has(index, branch_flag::unread)) return false;
+    const auto [from, to] = wiring_.ends_of(index);
+    const auto [from_pu, to_pu] = wiring_.voltages_pu(from, to);
+    if (!(std::norm(from_pu) > live_pu * live_pu && std::norm(to_pu) > live_pu * live_pu)) return false;
+    const float apart = std::arg(from_pu * std::conj(to_pu)) - static_cast<float>(branch.shift_rad);
+    return std::abs(wrapped(apart)) > slipping_rad;
+  }
+
+  // Sections have no flocks.
+  [[nodiscard]] bool has_parted(BranchIndex index, const std::vector<std::int32_t>& flocks) const {
+    const auto [from, to] = wiring_.ends_of(index);
+    return is_slipping(index) || (std::max(from, to) < equipment_.bus_count() && flocks[from] != flocks[to]);
   }
 
   // By bus: a number that those share whose angles have turned together. It finds an island whose border no
@@ -150,21 +159,34 @@ class Partition {
     bool are_all_open = true, are_all_signed = true, is_any_parted = false;
     Instant began = now_.first;
     std::vector<std::string> border;
-    for (const BusIndex bus : part.buses) {
-      for (const grid::BranchEnd& end : equipment_.topology.ends_at(bus)) {
-        if (labels[end.far_bus] == labels[bus] || !equipment_.network.branches[end.branch].in_service)
-          continue;
-        const bool is_open = now_.state_of(end.branch) == branch_flag::open;
-        are_all_open &= is_open;
-        if (is_open) border.push_back(equipment_.name_of(end.branch));
-        are_all_signed &= now_.has(end.branch, branch_flag::signed_open);
-        is_any_parted |= is_open || is_slipping(end.branch) || flocks[bus] != flocks[end.far_bus];
-        const Ticks ticks = history_.aged(drift_ticks);
-        const auto closed = std::find_if(ticks.rbegin(), ticks.rend(), [&](const Tick& tick) {
-          return tick.state_of(end.branch) == branch_flag::closed;
-        });
-        if (closed != ticks.rend() && closed != ticks.rbegin()) began = std::min(began, closed.base()->first);
-      }
+    const auto crosses = [&, own = labels[part.buses.front()]](Wiring::Node one, Wiring::Node other) {
+      return (labels[one] == own) != (labels[other] == own);
+    };
+    for (BranchIndex index = 0; index < equipment_.branch_count(); ++index) {
+      const auto [from, to] = wiring_.ends_of(index);
+      if (!crosses(from, to) || !equipment_.network.branches[index].in_service) continue;
+      const bool is_open = now_.state_of(index) == branch_flag::open;
+      are_all_open &= is_open;
+      if (is_open) border.push_back(equipment_.name_of(index));
+      are_all_signed &= now_.has(index, branch_flag::signed_open);
+      is_any_parted |= is_open || has_parted(index, flocks);
+      const Ticks ticks = history_.aged(drift_ticks);
+      const auto closed = std::find_if(ticks.rbegin(), ticks.rend(), [&](const Tick& tick) {
+        return tick.state_of(index) == branch_flag::closed;
+      });
+      if (closed != ticks.rend() && closed != ticks.rbegin()) began = std::min(began, closed.base()->first);
+    }
+    // A coupler counts as open once the voltages at its two sides differ.
+    std::vector<std::pair<Wiring::Node, Wiring::Node>> couplers = equipment_.couplers;
+    for (Wiring::Node section = equipment_.bus_count(); section < wiring_.node_count(); ++section)
+      couplers.emplace_back(wiring_.bus_of(section), section);
+    for (const auto& [one, other] : couplers) {
+      if (!crosses(one, other)) continue;
+      const bool is_open = wiring_.tie_between(one, other) == Wiring::Tie::apart,
+                 has_split = other >= equipment_.bus_count();
+      are_all_open &= is_open;
+      are_all_signed &= !has_split;
+      is_any_parted |= has_split && (is_open || flocks[part.live.front()] != flocks[mainland.buses.front()]);
     }
     const double hz = frequency_of(part);
     const double slip_hz = std::abs(hz - frequency_of(mainland));
@@ -186,18 +208,18 @@ class Partition {
   const History& history_;
   const Equipment& equipment_;
   const Tick& now_;
+  Wiring wiring_;
   Column drift_rad_;  // How far each bus's angle has turned of late.
 };
 
 // An island shows only against the rest of its grid.
 bool is_in_the_dark(const History& history, const std::vector<BusNumber>& numbers) {
   const Equipment& equipment = history.equipment();
-  const Tick& now = history.newest();
   const BusIndex first = equipment.topology.find_bus(numbers.front());
   if (first < 0) return false;
   int inside = 0, outside = 0;
   for (BusIndex bus = 0; bus < equipment.bus_count() && (inside < 2 || outside == 0); ++bus) {
-    if (equipment.grids[bus] == equipment.grids[first] && !now.is_dark(bus))
+    if (equipment.grids[bus] == equipment.grids[first] && !history.latest_at(bus).is_dark(bus))
       ++(std::ranges::binary_search(numbers, equipment.number_of(bus)) ? inside : outside);
   }
   return inside < 2 || outside == 0;
@@ -278,8 +300,8 @@ std::vector<HeldTrip> IslandDetector::hold(std::vector<HeldTrip> trips, Bulletin
 
 bool IslandDetector::are_apart(BusNumber one, BusNumber other) const {
   return std::ranges::any_of(watched_, [&](const Watched& island) {
-    return looked_at_ - island.last_seen < 1s && std::ranges::binary_search(island.event.buses, one) !=
-                                                     std::ranges::binary_search(island.event.buses, other);
+    return looked_at_ - island.last_seen <= 1s && std::ranges::binary_search(island.event.buses, one) !=
+                                                      std::ranges::binary_search(island.event.buses, other);
   });
 }
 

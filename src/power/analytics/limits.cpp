@@ -127,6 +127,7 @@ void LimitWatch::revise(const History& history, Event& event, Bulletin& bulletin
   Input input = Input::dark;
   bool is_confirmed = false;
   std::vector<BusNumber> back;
+  std::vector<Event::Addenda::Section> sections;
   for (const BusNumber bus : event.buses) {
     const auto entry = breaches_.find(bus);
     if (entry == breaches_.end() || !entry->second.is_raised || entry->second.began != event.began) {
@@ -136,6 +137,7 @@ void LimitWatch::revise(const History& history, Event& event, Bulletin& bulletin
     const Breach& breach = entry->second;
     if (worst == nullptr || breach.excess > worst->second.excess || std::isnan(worst->second.excess))
       worst = &*entry;
+    if (breach.gauge.section) sections.push_back({bus, *breach.gauge.section});
     input = std::min(input, breach.gauge.input());
     is_confirmed |= breach.excess > breach.gauge.forgeable;
   }
@@ -154,6 +156,7 @@ void LimitWatch::revise(const History& history, Event& event, Bulletin& bulletin
   const BusIndex bus = equipment.topology.find_bus(number);
   bool is_news = std::exchange(event.input, input) != input;
   is_news |= std::exchange(event.progress.back, back) != back;
+  is_news |= std::exchange(event.addenda.sections, sections) != sections;
   if (breach.excess > 0) {
     const grid::Range range = range_at(limit_, equipment.network, bus);
     const bool is_high = breach.gauge.value > range.most;
@@ -243,6 +246,10 @@ void LimitWatch::adopt(const Event& event) {
         std::ranges::count(open_, breach.began, &Event::began) > 0)
       continue;
     breach.began = event.began;
+    const auto& sections = event.addenda.sections;
+    if (const auto part = std::ranges::find(sections, bus, &Event::Addenda::Section::bus);
+        part != sections.end())
+      breach.gauge.section = part->number;
     breach.is_raised = true;
   }
 }

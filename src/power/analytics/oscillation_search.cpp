@@ -100,7 +100,7 @@ struct Flows {
       }
     }
     for (std::size_t row = 0; row < moving.size(); ++row) {
-      Samples samples = resampled(values[row]);
+      Samples samples = resampled(values[row], moving[row].first);
       if (samples.empty()) continue;
       Samples level = samples;
       detrend(std::span(level).subspan(first));
@@ -113,24 +113,30 @@ struct Flows {
     }
   }
 
-  // Empty if a third of it is missing.
-  [[nodiscard]] Samples resampled(const Series& values) const {
+  // Empty if a third of what was due is missing, or half of all.
+  [[nodiscard]] Samples resampled(const Series& values, BranchIndex branch) const {
     Samples samples(sample_count);
     std::ptrdiff_t filled = 0;
-    std::size_t known = 0;
+    std::size_t known = 0, due = 0;
     float last = NAN, last_place = -1;
     for (std::size_t at = 0; at < ticks.size(); ++at) {
       const float value = values[at];
+      due += ticks[at].awaits_branch(branch) ? 0 : 1;
       if (std::isnan(value)) continue;
-      const float slope = known++ == 0 ? 0 : (value - last) / (places[at] - last_place);
-      for (; filled < sample_count && static_cast<float>(filled) <= places[at] + 0.01F; ++filled)
-        samples[filled] = value + slope * (static_cast<float>(filled) - places[at]);
+      const float place = place_of(at, branch);
+      const float slope = known++ == 0 ? 0 : (value - last) / (place - last_place);
+      for (; filled < sample_count && static_cast<float>(filled) <= place + 0.01F; ++filled)
+        samples[filled] = value + slope * (static_cast<float>(filled) - place);
       last = value;
-      last_place = places[at];
+      last_place = place;
     }
-    if (3 * known < 2 * ticks.size()) return {};
+    if (3 * known < 2 * due || 2 * known < ticks.size()) return {};
     std::fill(samples.begin() + filled, samples.end(), last);
     return samples;
+  }
+
+  [[nodiscard]] float place_of(std::size_t tick, BranchIndex branch) const {
+    return places[tick] + ticks[tick].branch_lag_s(branch) * static_cast<float>(samples_per_second);
   }
 
   [[nodiscard]] bool is_read_in(const Tick& tick, std::size_t row) const {
@@ -141,6 +147,7 @@ struct Flows {
   // What the ticks' means and the lines between them leave of a sinusoid, in the samples from `onset` on.
   [[nodiscard]] double gain(std::size_t row, double hz, std::ptrdiff_t onset) const {
     const double rad = 2 * std::numbers::pi * hz / samples_per_second;
+    const BranchIndex branch = names[row].first;
     Series cosines(ticks.size(), NAN), sines = cosines;
     for (std::size_t at = 0; at < ticks.size(); ++at) {
       const Tick& tick = ticks[at];
@@ -149,10 +156,10 @@ struct Flows {
       const double half_step_rad =
           2 * std::numbers::pi * hz * to_seconds(tick.middle - tick.first) / (count - 1);
       const double left = count > 1 ? std::sin(count * half_step_rad) / (count * std::sin(half_step_rad)) : 1;
-      cosines[at] = static_cast<float>(left * std::cos(rad * places[at]));
-      sines[at] = static_cast<float>(left * std::sin(rad * places[at]));
+      cosines[at] = static_cast<float>(left * std::cos(rad * place_of(at, branch)));
+      sines[at] = static_cast<float>(left * std::sin(rad * place_of(at, branch)));
     }
-    const Samples real = resampled(cosines), imaginary = resampled(sines);
+    const Samples real = resampled(cosines, branch), imaginary = resampled(sines, branch);
     Complex sum;
     for (std::ptrdiff_t at = onset; at < std::ssize(real); ++at)
       sum += Complex(real[at], imaginary[at]) * std::polar(1.0, -rad * static_cast<double>(at));

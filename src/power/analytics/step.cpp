@@ -77,8 +77,10 @@ Step jump_at(const StepWindow& window, const Series& series, const Tick& onset) 
     least = std::fmin(least, level_at(offset, 3));
     most = std::fmax(most, level_at(offset, 3));
   }
+  Series read = series;
+  std::erase_if(read, [](float value) { return std::isnan(value); });
   const float before = level_at(-5, 4), size = level_at(1, 4) - before;
-  return std::abs(size) > 3 * (most - least) && std::abs(size) > 4 * noise_of(series)
+  return std::abs(size) > 3 * (most - least) && std::abs(size) > 4 * noise_of(read)
              ? Step{before, size, &onset}
              : Step{};
 }

@@ -2,8 +2,9 @@
 
 namespace meridian::analytics {
 
-TickBuilder::TickBuilder(EquipmentPtr equipment, Instant first)
+TickBuilder::TickBuilder(EquipmentPtr equipment, Instant first, const Tick* previous)
     : equipment_(std::move(equipment)),
+      previous_(previous != nullptr && first - previous->first <= 1s ? previous : nullptr),
       tick_{.index = tick_of(first),
             .first = first,
             .forgeable_least_pu = equipment_->forgeable_pu,
@@ -28,12 +29,33 @@ void TickBuilder::add(Instant time, CellId cell, const estimation::State& state,
     ++tick_.estimates;
     offsets_ += time - tick_.first;
     tick_.sections.clear();
+    tick_.moved_ends.clear();
     tick_.instants.push_back({time, std::vector(tick_.p_from_pu.size(), std::complex(NAN, NAN))});
   }
+  lacks_slow_station_ =
+      previous_ != nullptr &&
+      std::ranges::count(state.findings, estimation::Reason::not_due, &estimation::Finding::reason) > 0;
   add_buses(cell, state);
   read_findings(cell, state);
   read_switching(cell, switched);
   add_flows(cell, state);
+}
+
+void TickBuilder::note_absent(std::vector<Absences>& rows, std::size_t size, std::size_t row) const {
+  rows.resize(size);
+  ++rows[row].count;
+  rows[row].offsets_s += static_cast<float>(to_seconds(last_ - tick_.first));
+}
+
+Column TickBuilder::lags_of(const std::vector<Absences>& rows) const {
+  const auto middle_s = static_cast<float>(to_seconds(tick_.middle - tick_.first));
+  Column lags_s;
+  lags_s.reserve(rows.size());
+  for (const auto [count, offsets_s] : rows)
+    lags_s.push_back(count == tick_.estimates ? NAN
+                                              : (static_cast<float>(count) * middle_s - offsets_s) /
+                                                    static_cast<float>(tick_.estimates - count));
+  return lags_s;
 }
 
 void TickBuilder::add_buses(CellId cell, const estimation::State& state) {
@@ -47,6 +69,13 @@ void TickBuilder::add_buses(CellId cell, const estimation::State& state) {
     voltages_pu_[bus] = one.dead ? 0 : one.voltage_pu;
     if (cells.cell_of_bus(bus) != cell) continue;
     if (one.dead) tick_.bus_flags[bus] |= bus_flag::dead;
+    // Every station is due at the top of a second, so no bus is awaited for longer.
+    if (lacks_slow_station_ && one.status >= contested && !one.dead &&
+        (voltage_counts_[bus] > 0 || previous_->awaits_bus(bus) ||
+         (!previous_->is_dark(bus) && (previous_->bus_flags[bus] & bus_flag::contested) == 0))) {
+      note_absent(bus_absences_, voltage_counts_.size(), bus);
+      continue;
+    }
     if (one.status == unobservable) continue;
     if (one.status == contested) tick_.bus_flags[bus] |= bus_flag::contested;
     const std::complex<float> voltage(one.voltage_pu);
@@ -72,6 +101,11 @@ void TickBuilder::read_findings(CellId cell, const estimation::State& state) {
   std::vector<std::uint8_t> lacks(model.channels.size());  // The flags that each channel can't lift.
   const auto note_channel = [&](grid::ChannelIndex index, const Finding& finding) {
     lacks[index] |= finding.verdict == Verdict::flagged ? not_signed : not_signed | unread;
+    // Awaiting a still slower meter would leave most ticks without a flow that other stations give.
+    if (const BranchIndex branch = model.channels[index].branch;
+        finding.reason == Reason::not_due && branch >= 0 &&
+        2 * model.stations[model.channels[index].station].rate > tick_rate.per_second)
+      branch_flags_[branch] |= slowly_read;
     if (finding.reason == Reason::contradicts_signed)
       tick_.bus_flags[model.channels[index].bus] |= bus_flag::disputed;
   };
@@ -115,12 +149,15 @@ void TickBuilder::read_switching(CellId cell, const wire::Switched& switched) {
   const grid::CellMap& cells = equipment_->model->cells;
   for (const wire::BusSection& section : switched.sections) {
     const BusIndex bus = equipment_->topology.find_bus(section.bus);
-    if (bus >= 0 && cells.cell_of_bus(bus) == cell) tick_.sections.push_back(section);
+    if (bus < 0 || cells.cell_of_bus(bus) != cell) continue;
+    tick_.sections.push_back(section);
+    tick_.split_voltages_pu[bus] = std::complex<float>(voltages_pu_[bus]);
   }
   moved_ends_pu_.clear();
   for (const auto& [index, end, number] : switched.moved_ends) {
     if (index < 0 || index >= equipment_->branch_count() || cells.cell_of_branch(index) != cell) continue;
     const grid::Branch& branch = equipment_->network.branches[index];
+    tick_.moved_ends.push_back({index, end, number});
     tick_.bus_flags[grid::bus_at(branch, end)] |= bus_flag::split;
     auto& [from, to] =
         moved_ends_pu_.try_emplace(index, voltages_pu_[branch.from], voltages_pu_[branch.to]).first->second;
@@ -150,6 +187,12 @@ void TickBuilder::add_flows(CellId cell, const estimation::State& state) {
       std::tie(outer, to) = moved_ends_pu_.try_emplace(index, no_value, no_value).first->second;
       from = has_tap ? from * outer / voltages_pu_[line.from] : outer;
     }
+    const bool is_dark = std::isnan(outer.real() + to.real()) && (flags & branch_flag::open) == 0;
+    if (lacks_slow_station_ && (flags & branch_flag::unread) != 0 &&
+        (is_dark || (flags & branch_flag::slowly_read) != 0)) {
+      note_absent(branch_absences_, flow_counts_.size(), index);
+      continue;
+    }
     tick_.branch_flags[index] |= flags;
     if ((flags & branch_flag::open) != 0 || outer == 0.0 || to == 0.0) {
       ++flow_counts_[index];
@@ -170,6 +213,11 @@ void TickBuilder::add_flows(CellId cell, const estimation::State& state) {
 // Dividing nothing by a count of zero gives NaN.
 Tick TickBuilder::finish() && {
   tick_.middle = tick_.first + offsets_ / tick_.estimates;
+  tick_.bus_lags_s = lags_of(bus_absences_);
+  tick_.branch_lags_s = lags_of(branch_absences_);
+  for (BranchIndex branch = 0; branch < std::ssize(branch_absences_); ++branch) {
+    if (tick_.awaits_branch(branch)) tick_.branch_flags[branch] = previous_->branch_flags[branch];
+  }
   const float share = 1 / static_cast<float>(tick_.estimates);
   for (std::size_t bus = 0; bus < voltage_counts_.size(); ++bus) {
     const bool is_seen = voltage_counts_[bus] > 0;

@@ -29,6 +29,7 @@ constexpr std::uint8_t unread = 8;        // No current on it was used.
 constexpr std::uint8_t not_signed = 16;   // No signed one was, without a flag.
 constexpr std::uint8_t signed_open = 32;  // A signed current or bit shows it open.
 constexpr std::uint8_t moved = 64;  // Its flow doesn't follow from the voltages of the model's two buses.
+constexpr std::uint8_t slowly_read = 128;  // A station that reads it was not due.
 }  // namespace branch_flag
 
 using Column = std::vector<float>;  // NaN where no estimate had a value.
@@ -49,6 +50,9 @@ struct Tick {
 
   // The parts that have split from buses, as its last estimate has them. By increasing bus number.
   std::vector<wire::BusSection> sections;
+  // These two are of that estimate too, and hold only while the tick is the newest.
+  std::vector<wire::MovedEnd> moved_ends;
+  std::map<BusIndex, std::complex<float>> split_voltages_pu;
 
   // By branch: the power into it, which is zero while it is open.
   Column p_from_pu, q_from_pu, p_to_pu;
@@ -61,6 +65,18 @@ struct Tick {
   };
   std::vector<Flows> instants;
 
+  // Between a slow station's frames, estimates say nothing of what only it shows. These give how long after
+  // `middle` each row's value is, or NaN if the whole tick awaited such a frame. Empty if none was awaited.
+  Column bus_lags_s, branch_lags_s;
+  // By bus: what the stations of its island measure. It is given only on a site that is too slow for angles.
+  Column measured_hz;
+
+  [[nodiscard]] float bus_lag_s(BusIndex bus) const { return bus_lags_s.empty() ? 0 : bus_lags_s[bus]; }
+  [[nodiscard]] float branch_lag_s(BranchIndex branch) const {
+    return branch_lags_s.empty() ? 0 : branch_lags_s[branch];
+  }
+  [[nodiscard]] bool awaits_bus(BusIndex bus) const { return std::isnan(bus_lag_s(bus)); }
+  [[nodiscard]] bool awaits_branch(BranchIndex branch) const { return std::isnan(branch_lag_s(branch)); }
   [[nodiscard]] float p_pu(const grid::BranchEnd& end) const {
     return (end.end == grid::End::from ? p_from_pu : p_to_pu)[end.branch];
   }
@@ -85,7 +101,8 @@ struct Tick {
 // Sums one tick's estimates. Cells may come in any order, and some not at all.
 class TickBuilder {
  public:
-  TickBuilder(EquipmentPtr equipment, Instant first);
+  // `previous` may be null, and must otherwise stay as it is until this has finished.
+  TickBuilder(EquipmentPtr equipment, Instant first, const Tick* previous);
 
   [[nodiscard]] Slot index() const { return tick_.index; }
   // `state` is as estimation::published_state gives it.
@@ -98,7 +115,18 @@ class TickBuilder {
   void read_switching(CellId cell, const wire::Switched& switched);
   void add_flows(CellId cell, const estimation::State& state);
 
+  // The estimates that a row was left out of, as it awaited a slow station.
+  struct Absences {
+    int count = 0;
+    float offsets_s = 0;  // Their sum, from the tick's first.
+  };
+  void note_absent(std::vector<Absences>& rows, std::size_t size, std::size_t row) const;
+  [[nodiscard]] Column lags_of(const std::vector<Absences>& rows) const;
+
   EquipmentPtr equipment_;
+  const Tick* previous_;
+  bool lacks_slow_station_ = false;  // The estimate in hand does.
+  std::vector<Absences> bus_absences_, branch_absences_;
   Tick tick_;
   Instant last_;
   Duration offsets_{};

@@ -1,0 +1,172 @@
+"""Events and alarms are as right with slow stations, couplers and a standby gateway as without."""
+
+import time
+from dataclasses import replace
+
+import pytest
+from asking import await_estimate, await_watching, events, report, running, scada_api, set_limits
+from circuit import LINE, Circuit, chain, polar, tripped
+from harness import wait_for
+from lab import estimates, following, promise, soon, time_of
+from substations import Substations
+
+from .test_alarms import LOW, sagged
+
+FAST = {"name": "Fast", "kind": "frequency", "high": 60.2, "delay_s": 1}
+APART = {"name": "Apart", "kind": "angle", "bus": 1, "to_bus": 5, "low": -40, "high": 40}
+
+
+def play(meters, circuit_at):
+    """From now on, they read the circuit of each timestamp."""
+    for meter in set(meters.values()):
+        def measure(number, meter=meter, plain=meter.measure):
+            meter.circuit = circuit_at(number / meter.rate)
+            return plain(number)
+
+        meter.measure = measure
+
+
+@pytest.mark.parametrize("rate, hz", [(1, 60.7), (2, 61.3)])
+def test_a_very_slow_site_has_alarms_of_frequency_and_islands(lab, rate, hz):
+    grid = chain(4)
+    grid = replace(grid, plants={1: polar(1.03, 2), 4: 1.03})
+    site = running(lab, grid, hz=hz, rate=rate)
+    set_limits(site, FAST)
+    told = soon(lambda: events(site, limit="Fast", severity="alarm"), 20)
+    promise(told and told[0]["value"] == pytest.approx(hz, abs=0.01), told)
+    site.become(tripped(grid, (2, 3), plants={1: polar(1.03, 20), 4: 1.03}))
+    promise(soon(lambda: events(site, kind="island"), 20), "the island is untold")
+
+
+def slowly_read(lab, rate):
+    """Only stations 3 and 4 show buses 3 to 5."""
+    grid = Circuit(dict.fromkeys([(1, 2), (2, 3), (3, 4), (3, 5), (4, 5)], LINE / 2),
+                   {2: 20 + 3j, 3: 20 + 3j, 4: 80 + 9j, 5: 80 + 9j}, {1: 1.03},
+                   {1: [2], 3: [2, 4, 5], 4: [3, 5]})
+    site = running(lab, grid, apart=[3, 4], rates={3: rate, 4: rate}, rate=30)
+    await_watching(site)
+    return site, grid
+
+
+@pytest.mark.parametrize("rate", [5, 10, 15])
+def test_slow_stations_raise_and_end_alarms_and_trips(lab, rate):
+    site, grid = slowly_read(lab, rate)
+    set_limits(site, LOW | {"bus": 4, "delay_s": 1}, FAST | {"bus": 4})
+    site.become(sagged(grid))
+    wait_for(lambda: events(site, limit="Low", severity="alarm"), "the alarm")
+    site.become(grid)
+    promise(soon(lambda: all("ended" in one for one in events(site, limit="Low") or [{}]), 15),
+            "it stays open")
+    site.become(tripped(grid, (3, 4)))
+    promise(soon(lambda: events(site, kind="line trip", branch="3-4/1"), 15), "the trip is untold")
+    for meter in site.meters.values():
+        meter.hz = 60.3
+    told = soon(lambda: events(site, limit="Fast", severity="alarm"), 15)
+    promise(told, "60.3 Hz raises no alarm")
+
+
+@pytest.mark.parametrize("rate", [10, 15])
+def test_slow_stations_show_an_oscillation_at_its_own_frequency_alone(lab, rate):
+    site, grid = slowly_read(lab, rate)
+    cycle = [replace(grid, loads=grid.loads | {4: 80 + 9j + moved, 5: 80 + 9j - moved})
+             for frame in range(25) for moved in [75 * polar(1, 360 * frame / 25).imag]]
+    play(site.meters, lambda seconds: cycle[round(30 * seconds) % 25])
+    promise(soon(lambda: events(site, kind="oscillation"), 40), "it is untold")
+    following(site.feed, 5)
+    [told] = events(site, kind="oscillation")
+    assert (told["hz"], told["mw"]) == (pytest.approx(1.2, abs=0.01), pytest.approx(100, rel=0.1))
+
+
+def coupled(**more):
+    """Buses 4 and 5 hang on the second bar of bus 3."""
+    lines = dict.fromkeys([(1, 2), (1, 3), (2, 3), (4, 103), (4, 5)], LINE / 2) | {(3, 103): 1e-6j}
+    return Substations(lines | more.pop("lines", {}), {2: 90 + 9j, 4: 100 + 9j, 103: 40 + 9j},
+                       {1: 1.03, 5: 1.03}, **more)
+
+
+def test_a_slowly_slipping_island_behind_a_split_bus_is_told_and_has_no_angle(lab):
+    grid = coupled()
+    site = running(lab, grid, apart=[4, 5, 103], rate=30)
+    await_watching(site)
+    set_limits(site, APART)
+    report(scada_api(site), {"id": "C3", "closed": False})
+    start = time.time()
+    play(site.meters, lambda seconds: tripped(
+        grid, (3, 103), plants={1: 1.03, 5: polar(1.03, 360 * 0.03 * (seconds - start))}))
+    following(site.feed, 10)
+    promise(soon(lambda: events(site, kind="island", buses=[4, 5]), 5), "the island is untold")
+    promise(not (false := events(site, limit="Apart", severity="alarm")), false)
+
+
+def test_a_split_that_scada_only_claims_is_no_island(lab):
+    site = running(lab, coupled(), rate=30)
+    await_watching(site)
+    report(scada_api(site), {"id": "C3", "closed": False})
+    site.feed.next(lambda one: one.get("sections"))
+    following(site.feed, 3)
+    assert not events(site, kind="island")
+
+
+def test_buses_that_hang_on_a_closed_coupler_are_no_island(lab):
+    grid = coupled(lines={(2, 4): LINE / 2},
+                   meters={1: [2, 3], 2: [1, 3, 4], 3: [1, 2], 4: [2, 5], 5: [4], 103: []})
+    site = running(lab, tripped(grid, (3, 103)), rate=30)
+    await_watching(site)
+    site.become(grid)
+    report(scada_api(site), {"id": "C3", "closed": True})
+    following(site.feed, 2)
+    site.become(tripped(grid, (2, 4), plants={1: polar(1.03, 4), 5: 1.03}))
+    report(scada_api(site), {"id": "CB2-4", "closed": False}, {"id": "CB4-2", "closed": False})
+    following(site.feed, 4)
+    promise(not (false := events(site, kind="island")), false)
+    set_limits(site, APART | {"high": 2})
+    promise(soon(lambda: events(site, limit="Apart", severity="alarm"), 15), "the angle's limit is blind")
+    await_estimate(site, lambda one: one["angles"][0]["status"] != "unobservable", angles="1,5")
+
+
+def test_a_restart_does_not_end_the_alarm_of_a_dark_section(lab):
+    lines = dict.fromkeys([(1, 2), (1, 3), (3, 4), (2, 4)], LINE / 2) | {(2, 103): 5 * LINE, (3, 103): 1e-6j}
+    grid = Substations(lines, {2: 60 + 9j, 4: 60 + 9j, 103: 180 + 50j}, {1: 1.02})
+    site = running(lab, grid, apart=[2, 103])
+    set_limits(site, LOW | {"delay_s": 1})
+    report(scada_api(site), {"id": "C3", "closed": False})
+    site.become(tripped(grid, (3, 103)))
+    wait_for(lambda: events(site, limit="Low", severity="alarm"), "the alarm")
+    site.meters[2].silent = site.meters[103].silent = True
+    [alarm] = wait_for(lambda: events(site, limit="Low", input="dark"), "it to go dark")
+    site.restart("gateway-1")
+    promise(not soon(lambda: any("ended" in one for one in events(site, id=alarm["id"])), 12), "it has ended")
+
+
+def strike(site, grid, seconds, frames):
+    """Plays a short circuit in those frames of each of those seconds."""
+    shorted = replace(grid, plants={bus: 0.4 * voltage for bus, voltage in grid.plants.items()})
+    slots = {60 * second + frame for second in seconds for frame in frames}
+    play(site.meters, lambda at: shorted if round(60 * at) in slots else grid)
+
+
+def test_a_standby_tells_of_each_fault_of_two_cycles_that_the_estimates_show(lab):
+    site = running(lab, chain(3), rate=60)
+    await_watching(site)
+    following(site.feed, 3)
+    site.kill("gateway-1")
+    first = int(time.time()) + 1
+    strike(site, chain(3), range(first, first + 3), frames=[1, 2])
+    following(site.feed, 5)
+    shown = {int(time_of(one)) for one in estimates(site.feed.records(), first)
+             if not one.get("correction") and not one.get("late") and one["buses"][0].get("vm", 1) < 0.5}
+    assert shown
+    promise(soon(lambda: shown <= {int(time_of(one)) for one in events(site, kind="fault")}, 20),
+            "one is untold")
+
+
+def test_a_fault_as_the_stores_go_has_one_id(lab):
+    site = running(lab, chain(3), rate=60)
+    await_watching(site)
+    following(site.feed, 3)
+    site.kill(*site.role("store"))
+    strike(site, chain(3), [int(time.time()) + 1], frames=range(6, 14))
+    following(site.feed, 10)
+    site.start(*site.role("store"))
+    wait_for(lambda: events(site, kind="fault"), "the fault")
+    promise(not soon(lambda: len(events(site, kind="fault")) > 1, 5), "it is told twice")
