@@ -10,6 +10,7 @@ import { isoTime } from "./data/words";
 import type { Attention } from "./map/GridMap";
 import { Banner, StaleNotice } from "./panels/Banner";
 import { Choice, Navigation } from "./panels/common";
+import { boardRefreshMs } from "./panels/GridCondition";
 import { IncidentAlert } from "./panels/Incidents";
 import { Search } from "./panels/Search";
 import { signalsOf } from "./plots/traces";
@@ -46,7 +47,7 @@ function Console({ feed, live, signIn }: { feed: Live; live: LiveState; signIn: 
   if (view === "plots") lastPlots.current = location.hash;
   const [attention, setAttention] = useState<Attention>({ subjects: [], closeUp: false });
   const incidents = useAnswer("", (signal) => gateways.get<Incident[]>("incidents", {}, signal), 1000);
-  const events = useAnswer("", (signal) => gateways.get<EventBoard>("events", {}, signal), 1000);
+  const events = useAnswer("", (signal) => gateways.get<EventBoard>("events", {}, signal), boardRefreshMs);
   const topology = useAnswer(
     "",
     (signal) => gateways.get<Topology>("topology", {}, signal),
@@ -80,14 +81,20 @@ function Console({ feed, live, signIn }: { feed: Live; live: LiveState; signIn: 
   const choose = (next: View) =>
     next === "history"
       ? navigation.goBack(1000 * Math.floor((live.nowMs - correctionsWithinMs) / 1000))
-      : goTo(next);
+      : next === "plots"
+        ? amendAddress({}, lastPlots.current)
+        : goTo(next);
   return (
     <Navigation.Provider value={navigation}>
       <header>
         <h1>Meridian</h1>
         <Choice options={views} chosen={view} choose={choose} />
         {grid && <Search grid={grid} />}
-        <Banner {...{ live, events }} archive={view === "history" || view === "plots"} signIn={signIn} />
+        <Banner
+          {...{ live, events, incidents: incidents.answer }}
+          archive={view === "history" || view === "plots"}
+          signIn={signIn}
+        />
       </header>
       {view !== "live" && <IncidentAlert incidents={incidents.answer} />}
       <StaleFeedAlert topology={topology.answer} />

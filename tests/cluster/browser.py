@@ -35,16 +35,19 @@ def _program(name: str) -> str:
     return found
 
 
-def make_home(home: Path, authority: Path, holder: Path) -> Path:
-    """A home folder in which the browser trusts a site's authority and has a user's certificate."""
+def make_home(home: Path, authority: Path, holder: Path | None = None) -> Path:
+    """A home folder in which the browser trusts a site's authority, and may have a user's certificate."""
     store = home / ".pki" / "nssdb"
     store.mkdir(parents=True)
-    for words in (
+    commands = [
         ["certutil", "-N", "-d", f"sql:{store}", "--empty-password"],
         ["certutil", "-A", "-d", f"sql:{store}", "-n", "site", "-t", "C,,", "-i", str(authority)],
+    ]
+    commands += [
         ["openssl", "pkcs12", "-export", "-in", str(holder), "-out", f"{home}/u.p12", "-passout", "pass:x"],
         ["pk12util", "-i", f"{home}/u.p12", "-d", f"sql:{store}", "-W", "x"],
-    ):
+    ] if holder else []
+    for words in commands:
         subprocess.run(words, check=True, stdin=subprocess.DEVNULL)
     return home
 

@@ -233,3 +233,22 @@ def test_a_real_site_asks_for_a_token_and_keeps_it_through_a_failover(make_clust
     cluster.run("user remove", "wall")
     browser.wait_text(".sign-in", "Enter a token")
     assert browser.run("return document.querySelector('canvas')") is None
+
+
+def test_a_real_sites_console_leaves_a_frozen_gateway_and_still_shows_alarms(make_cluster, tmp_path):
+    cluster = start_real_site(make_cluster, *SMALL)
+    token = cluster.run("user add", "desk", "--role", "operator", "--token").stdout.split()[-1]
+    with Browser(home=make_home(tmp_path / "home", cluster.folder / "credentials/authority.crt")) as browser:
+        browser.open(f"{Api(cluster).address}#token={token}")
+        browser.wait_text("#condition.good", "no alarms")
+        assert token not in browser.driver.current_url
+        cluster.pause("gateway-1")
+        (tmp_path / "alarms.csv").write_text("name,kind,high,severity\nFast,frequency,59,alarm\n")
+        cluster.run("alarms", tmp_path / "alarms.csv")
+        wait_live_on(browser, "gateway-2")
+        browser.wait_text("#condition.alarm", "limit")
+        browser.click("Acknowledge", "[data-event=limit]")
+        browser.wait_text("[data-event=limit]", "Acknowledged by desk")
+        browser.click("Sign out")
+        browser.wait_text(".sign-in", "Enter a token")
+        assert browser.script_errors() == []

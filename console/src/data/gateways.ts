@@ -106,7 +106,11 @@ class Gateways {
     const request = new AbortController();
     const causes = [signal, this.leaving.signal];
     const abort = () => request.abort(new Error("the gateway doesn't answer"));
-    const timer = setTimeout(() => request.abort(new Error("the gateway doesn't answer")), answerPatienceMs);
+    // A gateway that has stopped is left much sooner, so this one is probably waiting for others.
+    const timer = setTimeout(
+      () => request.abort(new Error("no answer came in time. Check the stores in Health")),
+      answerPatienceMs,
+    );
     for (const cause of causes) cause.addEventListener("abort", abort);
     try {
       return await consume(await this.open(path, parameters, { ...init, signal: request.signal }));

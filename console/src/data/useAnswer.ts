@@ -2,10 +2,12 @@ import { useEffect, useState } from "react";
 import { messageOf } from "./gateways";
 
 const retryMs = 2000;
+const overdueMs = 5000;
 
 /**
  * Asks whenever `question` changes, again after a failure, and after the milliseconds that `repeat` gives, if
- * any. An answer is dropped as soon as a later attempt fails, so that nothing old passes for current.
+ * any. An answer is dropped as soon as a later attempt fails, or one of a steady series is overdue, so that
+ * nothing old passes for current.
  */
 export function useAnswer<Answer>(
   question: string,
@@ -17,11 +19,22 @@ export function useAnswer<Answer>(
     const asking = new AbortController();
     let timer = 0;
     const attempt = async () => {
+      if (typeof repeat === "number")
+        timer = setTimeout(
+          () =>
+            setOutcome((old) =>
+              old?.answer === undefined || old.question !== question
+                ? old
+                : { question, failure: "the answer is overdue" },
+            ),
+          overdueMs,
+        );
       const result = await ask(asking.signal).then(
         (answer) => ({ answer, failure: undefined }),
         (error) => ({ answer: undefined, failure: messageOf(error) }),
       );
       if (asking.signal.aborted) return;
+      clearTimeout(timer);
       setOutcome({ question, ...result });
       const repeatMs = typeof repeat === "function" ? repeat(result.answer) : repeat;
       const delayMs = result.failure === undefined ? repeatMs : Math.min(retryMs, repeatMs ?? Infinity);

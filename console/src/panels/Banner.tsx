@@ -1,3 +1,4 @@
+import type { Incident } from "../data/answers";
 import { Status } from "../data/feed";
 import { gateways } from "../data/gateways";
 import type { LiveState } from "../data/live";
@@ -22,14 +23,28 @@ function condition({ picture, stale }: LiveState): [look: string, words: string]
 }
 
 /** While the archive is on show, nothing may say "live". */
-export function Banner(props: { live: LiveState; events: Asked; archive: boolean; signIn: () => void }) {
-  const { live, events, archive, signIn } = props;
+export function Banner(props: {
+  live: LiveState;
+  events: Asked;
+  incidents?: Incident[];
+  archive: boolean;
+  signIn: () => void;
+}) {
+  const { live, events, incidents = [], archive, signIn } = props;
   const { timeliness, session, stale, nowMs } = live;
   const [look, words] = archive ? ["past", "ARCHIVE"] : condition(live);
   const skipping = timeliness !== undefined && timeliness.skips > 0;
   return (
     <div className="banner">
-      <GridCondition board={events.answer} gridIsSeen={condition(live)[0] === "good"} nowMs={nowMs} />
+      <GridCondition
+        board={events.answer}
+        gridIsSeen={condition(live)[0] === "good"}
+        nowMs={nowMs}
+        estimateAgeMs={session ? session.deadline_ms + 1000 / session.frames_per_second : 0}
+        isAttacked={incidents.some(
+          ({ kind, open, acknowledged }) => kind === "likely attack" && open && !acknowledged,
+        )}
+      />
       <div id="freshness" role="status" className={look}>
         {words}
       </div>

@@ -61,7 +61,7 @@ export function Frequencies({ picture: { grid, estimate } }: { picture: Picture 
                       })
                     }
                   >
-                    Area {area} island
+                    Area {area} island at bus {buses[0]}
                   </button>
                 ) : (
                   `Area ${area}${buses ? " rest" : ""}`

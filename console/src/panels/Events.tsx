@@ -4,7 +4,7 @@ import { gateways, messageOf } from "../data/gateways";
 import type { Grid, Picture, Subject } from "../data/grid";
 import { clockTime, counted, isoTime } from "../data/words";
 import type { Callout } from "../map/paint";
-import { Navigation } from "./common";
+import { Navigation, NoteField } from "./common";
 
 export interface Asked {
   answer?: EventBoard;
@@ -73,12 +73,13 @@ export function Events({
   const [showAll, setShowAll] = useState(false);
   // By id. They outlast their cards, which go with any failed poll.
   const [attempts, setAttempts] = useState<Record<string, { failure?: string } | undefined>>({});
+  const [notes, setNotes] = useState<Record<string, string | undefined>>({});
   const acknowledge = (id: string) => {
-    const note = (attempt: { failure?: string }) => setAttempts((before) => ({ ...before, [id]: attempt }));
-    note({});
+    const keep = (attempt: { failure?: string }) => setAttempts((before) => ({ ...before, [id]: attempt }));
+    keep({});
     gateways
-      .change({ action: "acknowledge", event: id })
-      .catch((error) => note({ failure: messageOf(error) }));
+      .change({ action: "acknowledge", event: id, note: notes[id] ?? "" })
+      .catch((error) => keep({ failure: messageOf(error) }));
   };
   const events = [...(answer?.events ?? [])];
   // Under the pointer cards keep their places, and new ones go below, so that a click lands where it was aimed.
@@ -90,7 +91,10 @@ export function Events({
   }
   if (answer) order.current = events.map(({ id }) => id);
   const foremost = answer?.events.slice(0, shownAtFirst) ?? [];
-  const cards = events.filter((event, place) => showAll || place < shownAtFirst || foremost.includes(event));
+  const cards = events.filter(
+    (event, place) =>
+      showAll || place < shownAtFirst || foremost.includes(event) || (notes[event.id] && !event.acknowledged),
+  );
   const gaps = answer?.unwatched ?? [];
   const { timeMs } = picture.estimate;
   return (
@@ -105,6 +109,8 @@ export function Events({
           key={event.id}
           {...{ picture, event, place }}
           attempt={attempts[event.id]}
+          note={notes[event.id] ?? ""}
+          setNote={(note) => setNotes((before) => ({ ...before, [event.id]: note }))}
           acknowledge={mayAcknowledge ? () => acknowledge(event.id) : undefined}
         />
       ))}
@@ -136,9 +142,11 @@ function Card(props: {
   event: GridEvent;
   place: number;
   attempt?: { failure?: string };
+  note: string;
+  setNote: (note: string) => void;
   acknowledge?: () => void;
 }) {
-  const { picture, event, place, attempt, acknowledge } = props;
+  const { picture, event, place, attempt, note, setNote, acknowledge } = props;
   const placedAtMs = useMemo(() => performance.now(), [place]);
   const isStrayTap = useRef(false);
   const { timeMs } = picture.estimate;
@@ -171,6 +179,9 @@ function Card(props: {
         <button onClick={() => attend({ subjects: busesOf(places), closeUp: true })}>Locate</button>
         <button onClick={plot}>Plots</button>
         {acknowledge && !acknowledged && (
+          <NoteField {...{ note, setNote }} send={attempt && !attempt.failure ? undefined : acknowledge} />
+        )}
+        {acknowledge && !acknowledged && (
           <button
             disabled={attempt && !attempt.failure}
             onPointerDown={({ pointerType }) => {
@@ -187,6 +198,11 @@ function Card(props: {
       {acknowledged && (
         <p className="acknowledged">
           Acknowledged by {acknowledged.by} at {clockTime(acknowledged.time)}. {acknowledged.note}
+        </p>
+      )}
+      {acknowledged && note && note !== acknowledged.note && (
+        <p className="warning">
+          {acknowledged.by} acknowledged it first. Your note: “{note}”
         </p>
       )}
       {!acknowledged && attempt?.failure && <p className="warning">Not confirmed: {attempt.failure}</p>}

@@ -3,8 +3,9 @@ import type { EventBoard } from "../data/answers";
 import { counted } from "../data/words";
 import { isMissedAlarm } from "./Events";
 
-/** A watching gateway notes its progress every 2 s, and an estimate may take a second. */
-const watchedWithinMs = 3500;
+export const boardRefreshMs = 400;
+/** A watching gateway notes its progress twice a second, and an answer is reused for a quarter of one. */
+const watchedWithinMs = 750 + boardRefreshMs + 350;
 
 type Condition = [look: string, words: string];
 
@@ -13,6 +14,9 @@ interface Evidence {
   /** The live estimates are fresh, and show nearly all of the grid. */
   gridIsSeen: boolean;
   nowMs: number;
+  /** How old the newest estimate can be on a sound site. */
+  estimateAgeMs: number;
+  isAttacked: boolean;
 }
 
 function gravestOpen(board?: EventBoard): Condition | undefined {
@@ -31,8 +35,9 @@ function gravestOpen(board?: EventBoard): Condition | undefined {
 }
 
 /** That nothing more is open takes a complete answer, of a moment ago, about a grid that can be seen. */
-function condition({ board, gridIsSeen, nowMs }: Evidence): Condition {
-  const isFresh = board?.watched_until && nowMs - Date.parse(board.watched_until) <= watchedWithinMs;
+function condition({ board, gridIsSeen, nowMs, estimateAgeMs }: Evidence): Condition {
+  const isFresh =
+    board?.watched_until && nowMs - Date.parse(board.watched_until) <= watchedWithinMs + estimateAgeMs;
   const open = gravestOpen(board);
   if (gridIsSeen && isFresh && board.complete) return open ?? ["good", "no alarms"];
   return open ? [open[0], `${open[1]}, other alarms unknown`] : ["caution", "alarms unknown"];
@@ -41,8 +46,14 @@ function condition({ board, gridIsSeen, nowMs }: Evidence): Condition {
 export function GridCondition(evidence: Evidence) {
   const [look, words] = condition(evidence);
   return (
-    <div id="condition" role="status" className={look} onClick={() => goTo("live")}>
+    <div
+      id="condition"
+      role="status"
+      className={evidence.isAttacked && look === "good" ? "caution" : look}
+      onClick={() => goTo("live")}
+    >
       {words}
+      {evidence.isAttacked && ", likely attack"}
     </div>
   );
 }

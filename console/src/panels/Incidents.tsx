@@ -5,7 +5,7 @@ import { gateways, messageOf, Refused } from "../data/gateways";
 import type { Grid } from "../data/grid";
 import { clockTime, counted, explainReason } from "../data/words";
 import type { Callout } from "../map/paint";
-import { Navigation, SubjectLink } from "./common";
+import { Navigation, NoteField, SubjectLink } from "./common";
 
 const shownAtFirst = 4;
 const openShownMax = 12;
@@ -230,15 +230,7 @@ function Card({
         <button onClick={() => goBack(Date.parse(incident.start))}>Start</button>
         {mayAcknowledge && !acknowledged && (
           <>
-            <input
-              placeholder="Note"
-              maxLength={200}
-              value={note}
-              onChange={(event) => setNote(event.target.value)}
-              onKeyDown={({ key, nativeEvent }) =>
-                key === "Enter" && !nativeEvent.isComposing && !sent && acknowledge()
-              }
-            />
+            <NoteField {...{ note, setNote }} send={sent ? undefined : acknowledge} />
             <button disabled={sent} onClick={({ detail: clicks }) => clicks < 2 && acknowledge()}>
               Acknowledge
             </button>

@@ -82,3 +82,24 @@ export function Findings({ grid, findings, most = 40 }: { grid: Grid; findings: 
     </ul>
   );
 }
+
+/** For an acknowledgement, which Enter sends. */
+export function NoteField({
+  note,
+  setNote,
+  send,
+}: {
+  note: string;
+  setNote: (note: string) => void;
+  send?: () => void;
+}) {
+  return (
+    <input
+      placeholder="Note"
+      maxLength={200}
+      value={note}
+      onChange={(event) => setNote(event.target.value)}
+      onKeyDown={({ key, nativeEvent }) => key === "Enter" && !nativeEvent.isComposing && send?.()}
+    />
+  );
+}

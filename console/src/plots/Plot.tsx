@@ -92,6 +92,11 @@ export function Plot({ title, traces, span, rate, colourOf, pointed, point, show
     const middleOf = (at: number) => (Math.max(start(at), left) + Math.min(start(at + 1), width - right)) / 2;
     const spot = (column: (number | null)[]) => (at: number) =>
       `${middleOf(at).toFixed(1)},${y(column[at]!).toFixed(1)}`;
+    // A least or greatest value can be from anywhere in its interval.
+    const ledge = (column: (number | null)[]) => (at: number) =>
+      step === 1
+        ? [spot(column)(at)]
+        : [start(at), start(at + 1)].map((edge) => `${edge.toFixed(1)},${y(column[at]!).toFixed(1)}`);
     const runs = runsOf(trace);
     const dots = runs.filter((run) => run.length === 1 || mean.length < dotsMax).flat();
     const mark = (at: number) => `M${start(at)},${bottom + markHeight * (place + 0.7)}H${start(at + 1)}`;
@@ -101,7 +106,8 @@ export function Plot({ title, traces, span, rate, colourOf, pointed, point, show
           className="band"
           d={runs
             .map(
-              (run) => `M${run.map(spot(maximum)).join("L")}L${run.map(spot(minimum)).reverse().join("L")}Z`,
+              (run) =>
+                `M${run.flatMap(ledge(maximum)).join("L")}L${run.flatMap(ledge(minimum)).reverse().join("L")}Z`,
             )
             .join("")}
         />

@@ -1,4 +1,4 @@
-import { gateways, type Parameters } from "../data/gateways";
+import { gateways, messageOf, type Parameters } from "../data/gateways";
 import type { Grid, Subject } from "../data/grid";
 
 /** As it stands in the address: "7" is an estimated bus, "12/V7" a channel, and "12/FREQ" a frequency. */
@@ -26,6 +26,8 @@ export interface Plotted {
 }
 
 const pointsMax = 800;
+/** With fewer, what the first and last intervals have from outside the span would show. */
+const finePointsLeast = 100;
 
 export const units: Record<string, string> = { magnitude: "pu", angle: "degrees", frequency: "Hz" };
 
@@ -72,7 +74,7 @@ export const troublesAt = (trace: Trace, point: number) =>
     .map((name) => `${trace[name]![point]} ${name.replace("_", " ")}`)
     .join(", ");
 
-/** One request for the buses, and one for each station. */
+/** One request for each bus and station, so that one which the gateway refuses hides no other. */
 export async function readTraces(
   signals: Signal[],
   [from, until]: Span,
@@ -81,7 +83,7 @@ export async function readTraces(
 ): Promise<Plotted> {
   const parts = signals.map(partsOf);
   const buses = parts.filter(([, channel]) => channel === undefined).map(([id]) => id);
-  const requests: Parameters[] = buses.length > 0 ? [{ buses: buses.join() }] : [];
+  const requests: Parameters[] = buses.map((bus) => ({ buses: bus }));
   const measured = parts.filter(([, channel]) => channel !== undefined);
   for (const stations of new Set(measured.map(([id]) => id))) {
     const names = measured.filter(([id]) => id === stations).map(([, channel]) => channel!);
@@ -95,7 +97,7 @@ export async function readTraces(
     to: timeOfSlot(until, rate),
     points: Math.min(pointsMax, until - from),
   };
-  const answers = await Promise.all(
+  const outcomes = await Promise.allSettled(
     requests.map((request) =>
       gateways.get<{ from: string; step_s: number; series: Series[]; doubts: string[] }>(
         "trend",
@@ -104,6 +106,9 @@ export async function readTraces(
       ),
     ),
   );
+  const failures = outcomes.flatMap((one) => (one.status === "rejected" ? [one.reason] : []));
+  const answers = outcomes.flatMap((one) => (one.status === "fulfilled" ? [one.value] : []));
+  if (failures.length > 0 && answers.length === 0) throw failures[0];
   const traces = answers.flatMap((answer) =>
     answer.series.map((series) => ({
       ...series,
@@ -112,11 +117,17 @@ export async function readTraces(
       step: Math.round(answer.step_s * rate),
     })),
   );
-  const absent = signals.filter((wanted) => !traces.some(({ signal }) => signal === wanted));
-  const isCoarse = traces.some(({ step }) => step > until - from);
+  const tracesOf = (wanted: Signal) => {
+    const exact = traces.filter(({ signal }) => signal === wanted);
+    const alike = traces.filter(({ signal }) => signal.toLowerCase() === wanted.toLowerCase());
+    return exact.length > 0 ? exact : alike.map((trace) => ({ ...trace, signal: wanted }));
+  };
+  const absent = signals.filter((wanted) => tracesOf(wanted).length === 0);
+  const isCoarse = traces.some(({ step }) => step > 1 && step * finePointsLeast > until - from);
   return {
-    traces: signals.flatMap((wanted) => traces.filter(({ signal }) => signal === wanted)),
+    traces: signals.flatMap(tracesOf),
     doubts: [
+      ...failures.map(messageOf),
       ...new Set(answers.flatMap(({ doubts }) => doubts)),
       ...absent.map((signal) => `the archive has nothing of ${signal} in this span`),
       ...(isCoarse ? ["only summaries are left, and their values may be from outside this span"] : []),

@@ -6,8 +6,10 @@ const loopSag = 14;
 const busColours = ["#7cc4ff", "#3fc9ac", "#b9a2ff", "#ff7ab8", "#e8e46a"];
 const labelLettersMax = 15;
 
-export const stateOf = ({ closed, position, ratio }: TopologyPoint) =>
-  closed === undefined ? String(position ?? ratio) : closed ? "closed" : "open";
+export const stateOf = ({ closed, position, ratio, quality }: TopologyPoint) => {
+  const state = closed === undefined ? String(position ?? ratio) : closed ? "closed" : "open";
+  return quality === "invalid" ? `unknown, taken as ${state}` : state;
+};
 
 /** Nodes that closed switches join are one bus, and have one colour. */
 export function Diagram({ nodes, points }: { nodes: SubstationNode[]; points: TopologyPoint[] }) {

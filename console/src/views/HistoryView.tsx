@@ -1,4 +1,4 @@
-import { type FormEvent, memo, useContext, useState } from "react";
+import { type FormEvent, memo, useContext, useLayoutEffect, useState } from "react";
 import type { ArchivedEstimate, Session } from "../data/answers";
 import { readEstimates } from "../data/archive";
 import { withCorrection } from "../data/cells";
@@ -33,6 +33,7 @@ async function readVersions(
     response.arrayBuffer(),
   );
   const versions: Version[] = [];
+  let lack = "";
   for (const estimate of new FeedDecoder().add(new Uint8Array(bytes))) {
     const name = `version ${estimate.version}`;
     const before = versions.at(-1);
@@ -40,8 +41,9 @@ async function readVersions(
       versions.push({ ...(await pictureOf(estimate, signal)), name });
     else if (before)
       versions.push({ ...withCorrection(before, estimate), name: `cell ${estimate.cells[0].cell}, ${name}` });
+    else lack = `it has ${name} of cell ${estimate.cells[0].cell}, but no first version to show that with`;
   }
-  return { versions, doubt };
+  return { versions, doubt: doubt || lack };
 }
 
 const nameOf = ({ name }: Version) => name;
@@ -88,7 +90,7 @@ export const HistoryView = memo(function HistoryView({ moment, session, attentio
     <>
       <div className="stage archive">
         <div className="toolbar">
-          <MomentPicker key={moment} {...{ moment, timeMs, go }} frameMs={1000 / session.frames_per_second} />
+          <MomentPicker {...{ moment, timeMs, go }} frameMs={1000 / session.frames_per_second} />
           <Choice options={modes} chosen={mode} choose={setMode} />
         </div>
         {(failure || doubt) && <p className="message warning">The archive: {failure ?? doubt}</p>}
@@ -212,6 +214,7 @@ function MomentPicker(props: {
   const { timeMs, frameMs } = props;
   const { goBack } = useContext(Navigation);
   const [text, setText] = useState(props.moment);
+  useLayoutEffect(() => setText(props.moment), [props.moment]);
   const go = (event: FormEvent) => {
     event.preventDefault();
     props.go(text);

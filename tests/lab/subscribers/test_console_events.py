@@ -8,7 +8,7 @@ from browser import Browser
 from circuit import chain, iso
 from harness import wait_for
 from http_client import Api, operator_token
-from lab import promise, soon
+from lab import promise, soon, time_of
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
@@ -41,14 +41,15 @@ def test_the_list_of_events_shows_a_span_that_nobody_watched(lab):
     site = running(lab)
     await_watching(site)
     browser, api = open_console(lab, site), Api(site)
-    before = len(api.get("events")["unwatched"])
+    paused = time.time()
     for name in site.role("estimator"):
         site.pause(name)
     time.sleep(3)
     for name in site.role("estimator"):
         site.resume(name)
     wait_for(lambda: any(gap["from"][11:19] in browser.text("#unwatched")
-                         for gap in api.get("events")["unwatched"][before:]), "the gap")
+                         for gap in api.get("events")["unwatched"]
+                         if time_of({"time": gap["to"]}) > paused + 2), "the gap")
 
 
 def open_plots(lab, site, since, until):
@@ -108,3 +109,44 @@ def test_an_unreported_split_is_put_in_its_own_substation(lab):
     for split in splits:
         nodes = topology(api, substation=split["substation"])["nodes"]
         assert split["name"] in [f"bus {node['number']}" for node in nodes]
+
+
+def test_a_silent_stations_plot_has_its_gap_marked_beside_another_signal(lab):
+    site = running(lab, chain(3), apart=[1])
+    site.meters[1].silent = True
+    since = int(time.time()) + 2
+    time.sleep(6)
+    browser = open_plots(lab, site, since, since + 2)
+    browser.wait_text("#plots", "Current, pu: no values in this span")
+    marks = '[data-signal="1/I2"] .troubles'
+    assert browser.run("return document.querySelector(arguments[0]).getAttribute('d')", marks)
+
+
+def test_an_unknown_bus_hides_no_other_and_the_plots_outlast_a_visit_to_another_view(lab):
+    site = running(lab, chain(3))
+    browser = open_console(lab, site)
+    browser.run("location.hash = 'plots&signal=99&signal=2'")
+    browser.wait_text("#plots figcaption", "Voltage, pu")
+    browser.wait_text("#plots .strip", "99")
+    browser.click("health")
+    wait_for(lambda: not browser.text("#plots"), "the other view")
+    browser.click("plots")
+    browser.wait_text("#signals", "Bus 2")
+
+
+def test_an_events_acknowledgement_takes_a_note(lab):
+    site, alarm = site_in_alarm(lab)
+    browser = open_console(lab, site, operator_token(site))
+    browser.type("[data-event=limit] input", "Crew sent\n")
+    browser.wait_text("[data-event=limit] .acknowledged", "Crew sent")
+
+
+def test_a_step_in_history_keeps_the_keyboards_focus(lab):
+    browser = open_console(lab, running(lab))
+    browser.click("history")
+    step = wait_for(lambda: browser.driver.find_elements(By.XPATH, "//button[.='+1 s']"), "the button")[0]
+    moment = "return document.querySelector('.moment input').value"
+    before = browser.run(moment)
+    step.send_keys("\n")
+    wait_for(lambda: browser.run(moment) != before, "the step")
+    assert browser.run("return document.activeElement.textContent") == "+1 s"
