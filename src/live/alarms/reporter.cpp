@@ -75,6 +75,11 @@ std::vector<Event> Reporter::add(const grid::ModelPtr& model, Instant time, Cell
         return !own_.contains(other.id) && !other.is_duplicate && is_same(other, event);
       });
     if (known != logged_.end() && (known->first != event.id || known->second.ended)) {
+      // Whoever told it later had missed its beginning.
+      if (Event& told = known->second; event.raised < told.raised && event.began < told.began) {
+        told.began = event.began;
+        amend(told);
+      }
       if (!known->second.is_duplicate) detectors_.adopt(known->second);
     } else {
       own_.insert(event.id);

@@ -205,7 +205,7 @@ class Watch::Duty {
     read_note(entry);
     if (entry.topic == logbook::Topic::duty && reporter_ && entry.until >= newest_note_) {
       newest_note_ = entry.until;
-      reporter_->detectors().resume(delays_in(entry));
+      reporter_->detectors().resume(delays_in(entry), {entry.from, entry.until});
     }
     if (entry.topic == logbook::Topic::limits) read_limits();
   }

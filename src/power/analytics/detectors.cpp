@@ -12,7 +12,7 @@ namespace meridian::analytics {
 struct Detectors::Parts {
   void finish_tick(Bulletin& bulletin) {
     Tick tick = std::move(*builder).finish();
-    tick.measured_hz = std::move(builders_hz);
+    if (!builders_hz.empty()) tick.measured_hz = std::move(builders_hz);
     history.add(std::move(tick));
     builder.reset();
     // The three share no state, and tell in one order however many threads there are.
@@ -49,8 +49,12 @@ struct Detectors::Parts {
   }
 
   void take_up_others_work(Bulletin& bulletin) {
-    for (const RunningDelays& delays : std::exchange(to_resume, {})) {
-      if (const auto watch = limits.find(delays.limit); watch != limits.end()) watch->second.resume(delays);
+    if (const std::optional<Vigil> vigil = std::exchange(resumed_vigil, {})) {
+      for (auto& [name, watch] : limits) watch.resume({}, *vigil);
+      for (const RunningDelays& delays : std::exchange(to_resume, {})) {
+        if (const auto watch = limits.find(delays.limit); watch != limits.end())
+          watch->second.resume(delays, *vigil);
+      }
     }
     std::vector<Event> events = std::exchange(to_adopt, {});
     std::map<std::string, const Event*> newest;
@@ -88,6 +92,7 @@ struct Detectors::Parts {
   Team* team = &alone;
   std::vector<Event> to_adopt;
   std::vector<RunningDelays> to_resume;
+  std::optional<Vigil> resumed_vigil;
   AlarmTable table;
   double model_error = 0;
   std::optional<Digest> table_fitted_to;  // A model.
@@ -129,7 +134,10 @@ std::vector<RunningDelays> Detectors::running_delays() const {
   return all;
 }
 
-void Detectors::resume(std::vector<RunningDelays> delays) { parts_->to_resume = std::move(delays); }
+void Detectors::resume(std::vector<RunningDelays> delays, Vigil vigil) {
+  parts_->to_resume = std::move(delays);
+  parts_->resumed_vigil = vigil;
+}
 
 void Detectors::set_measured_hz(Column hz) { parts_->next_hz = std::move(hz); }
 

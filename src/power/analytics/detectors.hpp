@@ -22,7 +22,7 @@ class Detectors {
   void adopt(const Event& event);
   // So that a limit's delay runs on when another gateway takes over, or this one restarts.
   [[nodiscard]] std::vector<RunningDelays> running_delays() const;
-  void resume(std::vector<RunningDelays> delays);
+  void resume(std::vector<RunningDelays> delays, Vigil vigil = {});
   [[nodiscard]] Instant compares_since() const;  // No estimate is compared with any before that.
 
   // By bus of the next estimate's model. Under three estimates a second, angles alone give no frequency.

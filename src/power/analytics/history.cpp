@@ -59,6 +59,7 @@ void History::add(Tick tick) {
     old.bus_flags = std::vector<std::uint8_t>();
     old.instants.clear();
     old.bus_lags_s = Column();
+    old.measured_hz = Column();
     old.sections = std::vector<wire::BusSection>();
   }
   ticks_.push_back(std::move(tick));
@@ -112,12 +113,14 @@ double frequency_hz(const History& history, Ticks ticks, BusIndex bus) {
     const double span_s =
         to_seconds(tick.middle - before->middle) + tick.bus_lag_s(bus) - before->bus_lag_s(bus);
     double turn = wrapped(tick.live_angle_rad(bus) - before->live_angle_rad(bus));
-    if (!history.can_follow(*before, tick)) {
-      // Only the stations' own frequencies can tell how many whole turns lie between.
-      if (tick.measured_hz.empty() || before->measured_hz.empty() || span_s > 1.1) continue;
-      const double offset_hz = (tick.measured_hz[bus] + before->measured_hz[bus]) / 2 - nominal_hz;
-      turn += full_turn * std::round(offset_hz * span_s - turn / full_turn);
-    }
+    const auto offset_hz_in = [&](const Tick& one) {
+      return one.measured_hz.empty() ? no_value : one.measured_hz[bus] - nominal_hz;
+    };
+    const double one_hz = offset_hz_in(*before), other_hz = offset_hz_in(tick);
+    const double rough_hz = (std::fmin(one_hz, other_hz) + std::fmax(one_hz, other_hz)) / 2;
+    const bool is_too_slow_a_site = tick.estimates == 1 && !std::isnan(one_hz + other_hz) && span_s < 1.1;
+    if (!history.can_follow(*before, tick) && !is_too_slow_a_site) continue;
+    if (!std::isnan(rough_hz)) turn += full_turn * std::round(rough_hz * span_s - turn / full_turn);
     if (!std::isnan(turn)) rates.push_back(static_cast<float>(turn / span_s));
   }
   if (2 * rates.size() < count) return no_value;

@@ -7,6 +7,7 @@ constexpr Duration joining_span = 5s;
 constexpr Duration blind_after = 5s;
 constexpr Duration gap_max = 2s;                 // In the estimates. A longer one counts as a dark input.
 constexpr Duration first_value_within = 1500ms;  // After a gap. A rate of change takes a second.
+constexpr Duration others_word_within = 10s;     // By then a standby has said what it saw in a gap.
 constexpr const char* changed_text = " The limit was then changed.";
 constexpr Slot all_buses_every_ticks = 3;
 
@@ -26,7 +27,10 @@ void LimitWatch::on_tick(Gauges& gauges, Bulletin& bulletin) {
   const History& history = gauges.history();
   const Equipment& equipment = history.equipment();
   const Instant now = history.newest().first;
-  if (now - looked_at_ > gap_max) looks_since_ = now;
+  if (now - looked_at_ > gap_max) {
+    looks_since_ = now;
+    for (auto& [bus, breach] : breaches_) breach.gap = breach.gap.value_or(Breach::Gap{looked_at_, now});
+  }
   if (limit_.terms.empty()) {
     if (tick_of(looked_at_) / all_buses_every_ticks == tick_of(now) / all_buses_every_ticks) return;
     for (BusIndex bus = 0; bus < equipment.bus_count(); ++bus) {
@@ -53,13 +57,22 @@ void LimitWatch::on_tick(Gauges& gauges, Bulletin& bulletin) {
 
 // Another watcher's word counts only for a bus that was outside when this one began to look.
 void LimitWatch::resume_delays(Instant now) {
-  for (const auto& [bus, time] : inherited_) {
-    const auto own = breaches_.find(bus);
-    if (own != breaches_.end() && !own->second.is_raised &&
-        own->second.began - looks_since_ < first_value_within)
-      own->second.began = std::min(own->second.began, time);
+  for (auto& [bus, breach] : breaches_) {
+    if (breach.gap && now - breach.gap->until >= others_word_within) breach.gap.reset();
+    if (!vigil_ || breach.is_raised || breach.began - looks_since_ >= first_value_within) continue;
+    const Instant theirs = inherited_.contains(bus) ? inherited_.at(bus) : Instant::max();
+    const bool reaches_own = vigil_->until >= looks_since_;
+    if (breach.gap && reaches_own && vigil_->from <= breach.gap->from) {
+      breach.began = std::min(theirs, looks_since_);
+      breach.gap.reset();
+    } else if (theirs < breach.began) {
+      breach.began = theirs;
+      if (!reaches_own && !breach.gap) breach.gap = {vigil_->until, looks_since_};
+    }
   }
-  if (now - looks_since_ >= first_value_within) inherited_.clear();
+  if (now - looks_since_ < first_value_within) return;
+  inherited_.clear();
+  vigil_.reset();
 }
 
 RunningDelays LimitWatch::running_delays() const {
@@ -70,8 +83,11 @@ RunningDelays LimitWatch::running_delays() const {
   return delays;
 }
 
-void LimitWatch::resume(const RunningDelays& delays) {
-  if (delays.low == limit_.low && delays.high == limit_.high) inherited_ = delays.starts;
+void LimitWatch::resume(const RunningDelays& delays, Vigil vigil) {
+  vigil_ = vigil;
+  inherited_.clear();
+  if (delays.low != limit_.low || delays.high != limit_.high) return;
+  for (const auto& [bus, time] : delays.starts) inherited_[bus] = time;
 }
 
 void LimitWatch::look_at(const Gauges& gauges, BusNumber number, Gauge gauge, grid::Range range) {
@@ -92,6 +108,7 @@ void LimitWatch::look_at(const Gauges& gauges, BusNumber number, Gauge gauge, gr
     }
   }
   const double excess = excess_of(gauge);
+  if (excess < -limit_.deadband) inherited_.erase(number);
   const auto found = excess > 0 ? breaches_.try_emplace(number, Breach{now}).first : breaches_.find(number);
   if (found == breaches_.end()) return;
   Breach& breach = found->second;
@@ -111,6 +128,7 @@ void LimitWatch::look_at(const Gauges& gauges, BusNumber number, Gauge gauge, gr
 void LimitWatch::raise(Instant now) {
   for (auto& [number, breach] : breaches_) {
     if (breach.is_raised || !(breach.excess > 0) || now - breach.began < limit_.delay) continue;
+    if (breach.gap && now - looks_since_ < limit_.delay) continue;
     breach.is_raised = true;
     if (open_.empty() || breach.began - open_.back().began > joining_span)
       open_.push_back(new_event(breach.began));

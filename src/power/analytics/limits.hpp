@@ -20,6 +20,11 @@ struct RunningDelays {
   MERIDIAN_FIELDS(limit, low, high, starts)
 };
 
+// When the watcher that gives some delays had every estimate. They are as of its end.
+struct Vigil {
+  Instant from, until = Instant::max();
+};
+
 // Watches one limit. Buses that pass it at about the same time share an event, which ends when the last is
 // back inside. Only a good input brings a bus back.
 class LimitWatch {
@@ -33,7 +38,7 @@ class LimitWatch {
   // These three are as those of Detectors.
   void adopt(const Event& event);
   [[nodiscard]] RunningDelays running_delays() const;
-  void resume(const RunningDelays& delays);
+  void resume(const RunningDelays& delays, Vigil vigil);
 
  private:
   // A bus that is outside, or hasn't yet been back for long enough. A limit with terms has its first one's.
@@ -44,6 +49,11 @@ class LimitWatch {
     // At the last look.
     Gauge gauge;
     double excess = 0;
+    // Estimates since `began` that this watcher lacks. Another may have seen the bus inside then.
+    struct Gap {
+      Instant from, until;
+    };
+    std::optional<Gap> gap;
   };
 
   void resume_delays(Instant now);
@@ -57,7 +67,8 @@ class LimitWatch {
   Limit limit_;
   std::set<BusNumber> exempt_;
   Instant looked_at_, looks_since_;  // The latter is the first look after the last gap.
-  std::vector<RunningDelays::Start> inherited_;
+  std::map<BusNumber, Instant> inherited_;
+  std::optional<Vigil> vigil_;  // Of those.
   std::map<BusNumber, Breach> breaches_;
   std::vector<Event> open_;        // Each one's `buses` are those that it has ever had.
   std::set<std::string> adopted_;  // By id.

@@ -81,7 +81,12 @@ void TickBuilder::add_buses(CellId cell, const estimation::State& state) {
     const std::complex<float> voltage(one.voltage_pu);
     const float vm = std::sqrt(std::norm(voltage));
     const float bound = one.status == anchored ? static_cast<float>(one.bound_pu) : INFINITY;
-    ++voltage_counts_[bus];
+    if (++voltage_counts_[bus] == 2 && tick_.estimates == 2) {
+      tick_.measured_hz.resize(voltage_counts_.size(), NAN);
+      tick_.measured_hz[bus] = static_cast<float>(
+          equipment_->network.nominal_hz + std::arg(voltage * std::conj(voltage_sums_[bus])) /
+                                               (2 * std::numbers::pi * to_seconds(last_ - tick_.first)));
+    }
     voltage_sums_[bus] += voltage;
     tick_.vm_pu[bus] += vm;
     tick_.vm_least_pu[bus] = std::min(tick_.vm_least_pu[bus], vm);

@@ -68,7 +68,8 @@ struct Tick {
   // Between a slow station's frames, estimates say nothing of what only it shows. These give how long after
   // `middle` each row's value is, or NaN if the whole tick awaited such a frame. Empty if none was awaited.
   Column bus_lags_s, branch_lags_s;
-  // By bus: what the stations of its island measure. It is given only on a site that is too slow for angles.
+  // By bus: a rough frequency, which counts the whole turns from tick to tick. It is from the first two
+  // estimates, or on a site that is too slow for angles, from the stations. Otherwise it is empty.
   Column measured_hz;
 
   [[nodiscard]] float bus_lag_s(BusIndex bus) const { return bus_lags_s.empty() ? 0 : bus_lags_s[bus]; }

@@ -159,3 +159,12 @@ def test_the_size_of_a_loss_is_within_its_stated_error(lab):
     after = replace(grid, loads=grid.loads | {3: 0j})
     [told] = told_of(lab, grid, [grid.snapshot()] * 300 + [after.snapshot()] * 300, "load loss")
     assert abs(float(told["mw"]) - 60 * abs(grid.voltage[3]) ** 2) <= float(told["mw_error"]) < 6
+
+
+@pytest.mark.parametrize("hz", [51, 68])
+def test_an_island_far_from_nominal_has_its_own_frequency(lab, hz):
+    grid = ring()
+    apart = tripped(grid, (3, 4), (6, 7)).snapshot()
+    slipping = [turned(apart, 6 * (hz - 60) * frame, [4, 5, 6]) for frame in range(300)]
+    told = told_of(lab, grid, [grid.snapshot()] * 120 + slipping, "island", "limit")
+    assert [round(float(one["hz"]), 1) for one in told] == [hz, hz]

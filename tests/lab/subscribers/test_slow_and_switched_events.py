@@ -170,3 +170,37 @@ def test_a_fault_as_the_stores_go_has_one_id(lab):
     site.start(*site.role("store"))
     wait_for(lambda: events(site, kind="fault"), "the fault")
     promise(not soon(lambda: len(events(site, kind="fault")) > 1, 5), "it is told twice")
+
+
+@pytest.mark.parametrize("away", ["restart", "pause"])
+def test_a_gateway_that_was_away_does_not_join_two_short_dips_into_an_alarm(lab, away):
+    grid, low = chain(3), sagged(chain(3))
+    site = running(lab, grid, rate=30, wait_ms=80, deadline_ms=250)
+    await_watching(site)
+    set_limits(site, LOW | {"delay_s": 7})
+    start = time.time() + 2
+    play(site.meters, lambda at: low if 0 < at - start < 4 or 7 < at - start < 12 else grid)
+    time.sleep(5.5)
+    site.kill("gateway-1") if away == "restart" else site.pause("gateway-1")
+    time.sleep(max(0, start + 8 - time.time()))
+    site.start("gateway-1") if away == "restart" else site.resume("gateway-1")
+    promise(not (false := soon(lambda: events(site, limit="Low", severity="alarm"), 12)), false)
+
+
+def test_a_trip_keeps_its_time_though_the_first_gateway_stood_still_then(lab):
+    grid = Circuit(dict.fromkeys([(1, 2), (1, 3), (2, 3)], LINE), {2: 150 + 9j, 3: 30 + 3j}, {1: 1.03})
+    site, after = running(lab, grid, rate=30, wait_ms=80, deadline_ms=250), tripped(grid, (1, 2))
+    feed = site.watch("--gateway", "gateway-2")
+    await_watching(site)
+    following(feed, 3)
+    site.pause("gateway-1")
+    moment = time.time() + 0.4
+    play(site.meters, lambda at: grid if at < moment else after)
+    time.sleep(2.5)
+    site.resume("gateway-1")
+    shown = time_of(wait_for(lambda: estimates(feed.records(), moment), "an estimate of it")[0])
+
+    def is_told_once_and_in_time():
+        return [abs(time_of(one) - shown) < 0.15 for one in events(site, kind="line trip")] == [True]
+
+    promise(soon(is_told_once_and_in_time, 20), events(site))
