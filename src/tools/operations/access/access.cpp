@@ -328,21 +328,21 @@ std::size_t retire_certificates(changes::ChangeClient& change_client, const std:
   refresh_bundles(*change_client.site());  // The command that renewed them may have been interrupted.
   std::vector<Renewal> lagging =
       wait_for_stations ? take_lagging(change_client, renewals, *wait_for_stations) : std::vector<Renewal>{};
-  // A node that is down may not have its new bundle yet.
-  std::erase_if(renewals, [&](const Renewal& one) {
-    const bool is_down =
-        wait_for_stations && is_node(one.old.role) &&
-        ask(change_client, node_named(*change_client.site(), one.old.name)).contains("error");
-    if (is_down) lagging.push_back(one);
-    return is_down;
-  });
   changes::Draft others{.note = note};
   for (const Renewal& renewal : renewals) {
     if (!is_node(renewal.old.role)) others.actions.emplace_back(site::RevokeCertificate{renewal.old});
   }
   if (!others.actions.empty()) change_client.commit(others);
+  std::size_t retired = renewals.size();
   for (const Renewal& renewal : renewals) {
     if (!is_node(renewal.old.role)) continue;
+    // A node that is down may not have its new bundle yet.
+    if (wait_for_stations &&
+        ask(change_client, node_named(*change_client.site(), renewal.old.name)).contains("error")) {
+      lagging.push_back(renewal);
+      --retired;
+      continue;
+    }
     retire_node_certificate(change_client, renewal.old, note);
     progress(fmt::format("{} uses only its new certificate", renewal.old.name));
   }
@@ -351,9 +351,9 @@ std::size_t retire_certificates(changes::ChangeClient& change_client, const std:
         "retired {}, but kept those of {} stations or nodes, {} among them, that aren't seen to use only a "
         "new one: "
         "copy their bundles over, or use --force",
-        renewals.size(), lagging.size(), lagging.front().old.name);
+        retired, lagging.size(), lagging.front().old.name);
   }
-  return renewals.size();
+  return retired;
 }
 
 }  // namespace meridian::operations
