@@ -8,4 +8,6 @@
 
 **Fix.** A store says that it can make a family's summaries only while it reaches three stores of each of that family's shards, counting itself.
 
+The half-cut store itself has no lease, and so keeps its own copies until the cut ends. The tester's script counts those, and still fails. In its run the other four had deleted theirs.
+
 **Test.** `Summaries.AreMadeThoughTheirFirstKeeperReachesOnlyOneOtherStore`.

@@ -10,6 +10,9 @@ using archive::Window;
 double upkeep_bytes_a_minute(Window pages) {
   Rig rig;
   rig.shelve_past(4 * pages, archive::page_windows / 4);
+  // Surveys list the live windows, so both runs must begin at the same point of one.
+  const Slot begin = archive::first_slot_of(archive::window_of(rig.slot_now()) + 1);
+  rig.world.run_for(rig.site->settings.rate.time_of(begin) - rig.world.now());
   rig.flow(20s, 60);
   double bytes = 0;
   rig.world.on_send = [&](const SimulatedHost& from, node::Peer to, ByteView message) {
