@@ -418,7 +418,7 @@ TEST_F(BehindAQueue, ASubscriberReturnsToTheGatewayThatItChose) {
 
 TEST(Grace, SecondCopiesSettleAtASmallShareHoweverLongTheQueue) {
   constexpr Duration interval = 16ms;
-  for (const Duration lag : {60ms, 200ms, 2000ms}) {
+  for (const Duration lag : {30ms, 60ms, 200ms, 2000ms}) {
     Grace grace(interval);
     Duration copies{};
     for (Duration steady = 100s; steady < 700s; steady += interval) {
@@ -427,7 +427,7 @@ TEST(Grace, SecondCopiesSettleAtASmallShareHoweverLongTheQueue) {
       grace.note_copies(lag, steady);
       copies += lag;
     }
-    EXPECT_NEAR(to_seconds(copies) / 600, Grace::copies_share, 0.005);
+    EXPECT_NEAR(to_seconds(copies) / 600, lag < Grace::usual_most ? 0 : Grace::copies_share, 0.005);
   }
 }
 
@@ -436,7 +436,7 @@ TEST(Grace, AllowsForTheUsualLagAndIsNoLongerAfterOneFailure) {
   grace.note_copies(20ms, 100s);
   EXPECT_EQ(grace.at(100s), Grace::least);
   for (int record = 0; record < 30; ++record) grace.note_lag(5ms);
-  EXPECT_GT(grace.at(100s), 8ms);
+  EXPECT_NEAR(to_seconds(grace.at(100s)), 0.010, 0.0005);  // It nears twice the lag from below.
 }
 
 TEST(Patience, SearchesLaterAfterEachNeedlessSearchUntilItHasBeenCalm) {

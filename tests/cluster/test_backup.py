@@ -195,15 +195,15 @@ def test_a_backup_goes_into_no_folder_of_anybody_elses(lost, make_cluster, tmp_p
 
 
 def test_a_backup_has_summaries_and_keeps_expired_frames_until_it_is_pruned(make_cluster, tmp_path):
-    cluster = make_cluster("--grid", ROOT / "examples/five-buses/grid.raw", "--rate", 120)
+    cluster = make_cluster("--grid", ROOT / "examples/five-buses/grid.raw", "--rate", 240)
     made = now()
     cluster.up()
     time.sleep(1)  # Frames are due, and none comes.
     cluster.simulate()
     cluster.wait_ready()
     wait_caught_up(cluster)
-    window = int(now().timestamp() * 120) // 512 + 2
-    times = span(*(datetime.fromtimestamp(one * 512 / 120 - 0.001, timezone.utc)
+    window = int(now().timestamp() * 240) // 512 + 2
+    times = span(*(datetime.fromtimestamp(one * 512 / 240 - 0.001, timezone.utc)
                    for one in (window, window + 2)))
     at_first = "--from", made.isoformat(), "--to", times[1]
     trend = "trend", *times, "--stations", 1, "--points", 1
@@ -215,7 +215,7 @@ def test_a_backup_has_summaries_and_keeps_expired_frames_until_it_is_pruned(make
     cluster.run("retention", 10, "--estimates", 0, "--summaries", 0)
     wait_for(lambda: cluster.run("export", *times, check=False).stdout.count("\n") == 1, "the frames to go")
     summary, history = cluster.run(*trend).stdout, cluster.run("history", *times, "--buses", 1).stdout
-    wait_for(lambda: now().timestamp() > (window + 2) * 512 / 120 + 16, "the estimators' account")
+    wait_for(lambda: now().timestamp() > (window + 2) * 512 / 240 + 16, "the estimators' account")
 
     def unwatched():
         """Only the logbook knows."""

@@ -1,6 +1,6 @@
 """Every test here asserts the right behaviour where the program has an open bug, and must fail at that check.
 
-One that fails anywhere else fails the run. So does one that passes, unless it is marked as a race.
+One that fails anywhere else fails the run. So does one that passes.
 """
 
 from pathlib import Path
@@ -13,5 +13,4 @@ from lab import BugShown
 def pytest_collection_modifyitems(items):
     for item in items:
         if item.path.parent == Path(__file__).parent:
-            strict = item.get_closest_marker("race") is None
-            item.add_marker(pytest.mark.xfail(reason="a known issue", raises=BugShown, strict=strict))
+            item.add_marker(pytest.mark.xfail(reason="a known issue", raises=BugShown, strict=True))

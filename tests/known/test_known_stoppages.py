@@ -9,7 +9,8 @@ from asking import running
 from harness import wait_for
 from http_client import Api
 from lab import firsts, promise, rows_of, soon, time_of
-from shelves import RATE, sealed_window
+from operating.test_restores import back_up, lose_and_restore
+from shelves import RATE, WINDOW, sealed_window
 
 
 def test_a_backup_can_be_pruned_on_a_disk_that_other_files_have_filled(lab):
@@ -57,3 +58,18 @@ def test_an_http_stream_gets_no_skips_of_the_future_from_clocks_that_start_ahead
     records = site.stream(wait_for(lambda: (got := api.open("live")).status == 200 and got, "a stream"))
     promise(not soon(lambda: any(time_of(one) > time.time() + 60 for one in firsts(records)), 30),
             "it skips timestamps that are ten minutes ahead")
+
+
+def test_a_restore_doubts_only_the_last_twenty_seconds_before_its_backup(lab):
+    site = running(lab, rate=30)
+    start = (int(time.time() * site.rate) // WINDOW + 1) * WINDOW / site.rate + 0.1
+    time.sleep(start + 1 + 23 - time.time())
+    back_up(site)
+
+    def doubts():
+        reads = [site.query(command, start, start + 1) for command in ("export", "history")]
+        return [done.stderr for done in reads if done.returncode]
+
+    assert not doubts()
+    lose_and_restore(site)
+    promise(soon(lambda: not doubts(), 15), doubts())

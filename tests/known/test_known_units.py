@@ -37,6 +37,18 @@ def test_no_messages_multiply_while_all_estimators_lack_bandwidth(lab):
     unit(lab, "world", "OfTheEstimatorsBandwidth")
 
 
+def test_stores_have_nothing_to_repair_after_other_shortages(lab):
+    """Few seeds show the last three, so they count as fixed only together with the first."""
+    unit(lab, "world", "OfTheConcentratorsBandwidth")
+    unit(lab, "world", "OfAThirdOfTheCores")
+    unit(lab, "world", "AsAllStoresPause")
+    unit(lab, "world", "AsAllEstimatorsPause")
+
+
+def test_late_frames_make_corrections_under_overload(lab):
+    unit(lab, "replica", "StillLetsLateFramesMakeCorrections")
+
+
 def test_a_store_on_a_full_disk_catches_up(lab):
     unit(lab, "store", "WhoseDiskOtherFilesHaveFilledCatchesUpAfterARestart")
 
@@ -53,7 +65,6 @@ def test_a_restart_of_all_stores_compares_no_frames_again(lab):
     unit(lab, "store", "DoesNotCompareStandInsFramesAgainWhenAllRestart")
 
 
-@pytest.mark.race
 def test_a_cut_between_two_sites_costs_no_skip(lab):
     unit(lab, "replica", "ACutBetweenTwoZonesCostsNoSkipWithOnePath")
 

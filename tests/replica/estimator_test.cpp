@@ -336,7 +336,8 @@ TEST_F(Estimators, TurnsGoToTheZoneThatHearsEveryConcentrator) {
 }
 
 TEST_F(Estimators, DISABLED_ACutBetweenTwoZonesCostsNoSkipWithOnePath) {
-  for (std::uint64_t seed = 1; seed <= 40 && cluster_has_kept_its_promises(); ++seed) {
+  // Forty seeds can all miss it. The loop ends at the first that shows it.
+  for (std::uint64_t seed = 1; seed <= 400 && cluster_has_kept_its_promises(); ++seed) {
     start({.wait = 80ms,
            .between_zones = 8ms,
            .solve_time = 24ms,

@@ -87,6 +87,35 @@ TEST(Overload, DISABLED_IsNamedByTheSkipsThatItCauses) {
   EXPECT_GE(told, 60);
 }
 
+TEST(Overload, DISABLED_StillLetsLateFramesMakeCorrections) {
+  log::configure("test", log::Level::silent);
+  for (const bool is_overloaded : {false, true}) {
+    Cluster cluster(1, {.frames_per_second = 60, .solve_time = 12ms, .paths = 1});
+    Processor processor(cluster.world);
+    ASSERT_TRUE(cluster.await_ready(10s));
+    for (SimulatedHost* replica : cluster.with(Role::estimator)) replica->processor = &processor;
+    cluster.world.run_for(1s);
+    if (is_overloaded) processor.set_cores(processor.used_s() / 5);
+    cluster.world.run_for(3s);
+    const Slot from = cluster.present();
+    cluster.with(Role::concentrator)[0]->lag = 500ms;
+    cluster.world.run_for(1s);
+    cluster.with(Role::concentrator)[0]->lag = 0ms;
+    cluster.world.run_for(12s);
+    int thin = 0, corrected = 0;
+    for (Slot slot = from; slot < from + 60; ++slot) {
+      const auto first = cluster.audit.estimates.find({slot, 1});
+      if (first == cluster.audit.estimates.end() || first->second.absent.empty()) continue;
+      ++thin;
+      corrected += cluster.audit.estimates.contains({slot, 2});
+    }
+    ASSERT_GT(thin, 0);
+    ASSERT_TRUE(is_overloaded || corrected == thin);
+    PROMISE();
+    EXPECT_EQ(corrected, thin);
+  }
+}
+
 TEST(Overload, IsNotBroughtOnByOneLateConcentrator) {
   log::configure("test", log::Level::silent);
   Cluster cluster(1, {.frames_per_second = 60});

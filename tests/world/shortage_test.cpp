@@ -153,6 +153,15 @@ TEST_P(ShortageOnAnySeed, DISABLED_AsAllConcentratorsPauseTheStoresNeedNoRepair)
 }
 TEST_P(ShortageOnAnySeed, DISABLED_OfTheStoresBandwidth) { throttle(Role::store); }
 
+// The shortages above that tolerate repair, without that allowance.
+TEST_P(ShortageOnAnySeed, DISABLED_OfAThirdOfTheCores) { run_short_of_cores(2.0 / 3); }
+TEST_P(ShortageOnAnySeed, DISABLED_OfTheConcentratorsBandwidth) { throttle(Role::concentrator); }
+TEST_P(ShortageOnAnySeed, DISABLED_AsAllStoresPause) {
+  allow_one_resend();
+  pause(Role::store);
+}
+TEST_P(ShortageOnAnySeed, DISABLED_AsAllEstimatorsPause) { pause(Role::estimator); }
+
 using MessageBudget = Shortage;
 
 // For each timestamp, with 12 stations, 4 concentrators, 5 estimators, 5 stores, and 2 gateways with a

@@ -1,0 +1,46 @@
+"""What is left of losses and wrong answers that are fixed in their commoner forms."""
+
+import time
+
+from asking import running
+from circuit import LINE, Circuit, polar
+from harness import wait_for
+from lab import estimates, following, let_pass, next_second, promise, soon
+from shelves import saved_span
+
+
+def test_the_removal_of_a_concentrator_that_is_down_loses_no_waiting_frame(lab):
+    site = running(lab, paths=1)
+    wait_for(lambda: not site.report("concentrator-2")["stations"] + site.report("concentrator-3")["stations"],
+             "the first alone to read the device")
+    site.kill(*site.role("store"))
+    span = let_pass(1)
+    wait_for(lambda: list(site.data_folder("concentrator-1").glob("waiting-*")), "frames on its disk")
+    time.sleep(2)
+    site.kill("concentrator-1")
+    site.start(*site.role("store"))
+    wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
+    site.run("roster remove", "concentrator-1", check=False)
+    site.launch("concentrator-1")
+    promise(soon(lambda: not site.lacking(1, *span), 8), "its waiting frames never reach the archive")
+
+
+def test_a_device_with_one_path_loses_no_frame_while_its_concentrators_are_cut_off(lab):
+    site = running(lab, paths=1)
+    saved_span(site)
+    start = next_second()
+    site.cut(site.role("concentrator"), site.role("store", "estimator", "gateway"))
+    end = let_pass(12)[1]
+    lab.heal()
+    saved_span(site)
+    promise(soon(lambda: not site.lacking(1, start, end), 8), f"{site.lacking(1, start, end)} frames are lost")
+
+
+def test_json_gives_the_flow_on_a_very_short_branch(lab):
+    grid = Circuit({(1, 2): LINE, (2, 3): 1e-5j}, {3: 100 + 10j}, {1: 1.03})
+    site = running(lab, grid, hz=60.213)
+    truth = 100 * abs(grid.voltage[2] * grid.current(2, 3))
+    for record in (one for _ in range(15) for one in estimates(following(site.feed, 2))):
+        near, far = (polar(bus["vm"], bus["va"]) if "vm" in bus else 0 for bus in record["buses"][1:])
+        mva = 100 * abs(near * (near - far) / 1e-5j)
+        promise(not near * far or abs(mva - truth) <= 1, f"{truth:.1f} MVA come out as {mva:.1f}")
