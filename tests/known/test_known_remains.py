@@ -3,7 +3,7 @@
 import time
 
 from asking import running
-from circuit import LINE, Circuit, polar
+from circuit import LINE, Circuit, estimate, is_misleading, polar
 from harness import wait_for
 from lab import estimates, following, let_pass, next_second, promise, soon
 from shelves import saved_span
@@ -11,7 +11,7 @@ from shelves import saved_span
 
 def test_the_removal_of_a_concentrator_that_is_down_loses_no_waiting_frame(lab):
     site = running(lab, paths=1)
-    wait_for(lambda: not site.report("concentrator-2")["stations"] + site.report("concentrator-3")["stations"],
+    wait_for(lambda: not any(site.report(f"concentrator-{n}")["stations"] for n in (2, 3)),
              "the first alone to read the device")
     site.kill(*site.role("store"))
     span = let_pass(1)
@@ -44,3 +44,14 @@ def test_json_gives_the_flow_on_a_very_short_branch(lab):
         near, far = (polar(bus["vm"], bus["va"]) if "vm" in bus else 0 for bus in record["buses"][1:])
         mva = 100 * abs(near * (near - far) / 1e-5j)
         promise(not near * far or abs(mva - truth) <= 1, f"{truth:.1f} MVA come out as {mva:.1f}")
+
+
+def test_a_short_circuit_of_five_seconds_leaves_no_unchecked_bus_wrong(lab):
+    grid = Circuit({(1, 2): 0.01 + 0.1j}, {1: 150 + 20j}, {1: 1.03, 2: polar(1.03, 11)},
+                   {1: [2]}, signed=(1,))
+    # The fault is at 3, on the line, and 4 is behind the plant's own reactance.
+    struck = Circuit({(1, 3): 0.009 + 0.09j, (3, 2): 0.001 + 0.01j, (2, 4): 0.05j}, {3: 250 + 0j},
+                     {1: 1.03, 4: grid.voltage[2] + 0.05j * grid.current(2, 1)})
+    after = {(1, "V"): struck.voltage[1], (1, "I2"): struck.current(1, 3)}
+    state = estimate(lab.folder, grid.write(lab.folder), [grid.snapshot()] * 120 + [after] * 300)[-1][0][2]
+    promise(not is_misleading(state, struck.voltage[2]), state)

@@ -61,8 +61,10 @@ def test_an_http_stream_gets_no_skips_of_the_future_from_clocks_that_start_ahead
 
 
 def test_a_restore_doubts_only_the_last_twenty_seconds_before_its_backup(lab):
-    site = running(lab, rate=30)
-    start = (int(time.time() * site.rate) // WINDOW + 1) * WINDOW / site.rate + 0.1
+    site = running(lab)
+    start = time.time()
+    if (left_s := -start % (WINDOW / site.rate)) < 20:  # The backup must fall in or just after its window.
+        start += left_s + 0.1
     time.sleep(start + 1 + 23 - time.time())
     back_up(site)
 
@@ -72,4 +74,4 @@ def test_a_restore_doubts_only_the_last_twenty_seconds_before_its_backup(lab):
 
     assert not doubts()
     lose_and_restore(site)
-    promise(soon(lambda: not doubts(), 15), doubts())
+    promise(soon(lambda: not doubts(), 10), doubts())
