@@ -33,7 +33,7 @@ def test_a_device_with_one_path_loses_no_frame_while_its_concentrators_are_cut_o
     end = let_pass(12)[1]
     lab.heal()
     saved_span(site)
-    promise(soon(lambda: not site.lacking(1, start, end), 8), f"{site.lacking(1, start, end)} frames are lost")
+    promise(soon(lambda: not site.lacking(1, start, end), 8), f"{site.lacking(1, start, end)} are lost")
 
 
 def test_json_gives_the_flow_on_a_very_short_branch(lab):
