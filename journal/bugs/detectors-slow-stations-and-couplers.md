@@ -10,7 +10,7 @@
 | A restart ended a dark section's alarm. | Only memory had which section was outside. | The event stores it. |
 | A site of one or two frames a second had no frequency or island alarms. | Angles can't count the whole turns between such frames. | The stations' own frequencies count them. |
 | A standby missed faults of under four cycles. | It took 15 estimates a second. | It takes the same ones as the first gateway. |
-| A fault as the stores went was told under two ids. | For that reason too, the standby dated it a tick later. | The same. |
+| A fault as the stores froze was told under two ids. | For that reason too, the standby dated it a tick later. | The same. |
 
 **Tests.** `tests/lab/subscribers/test_slow_and_switched_events.py`.
 

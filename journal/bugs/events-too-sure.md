@@ -5,6 +5,7 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | An unseen split was a `confirmed` loss of 123 MW. | A machine's answer was recognised only beside a branch that was seen open. | Where a branch has come into doubt or closed, a loss must have turned its own bus further than the buses around that branch. | `test_an_unseen_split_is_not_told_as_a_loss`, `test_a_plants_answer_to_an_unseen_trip_and_reclosing_is_no_loss` |
+| An island's rejoining raised six `confirmed` losses. A model testing replay saw this. | Angles leap by any amount then, and only opened branches counted as something to make up for. | Closed ones count too, so only a whole unit's loss is told at that moment. | `test_a_plant_that_a_rejoining_island_relieves_has_lost_nothing` |
 | A doubted branch's trip was untold. | Any step of an injection nearby was taken for a loss. | It is told if its ends leapt further apart than the flows around it explain, and no loss was found. | `test_the_trip_of_an_unmetered_branch_is_told` |
 | So was that of a branch that no estimate doubts. | Nothing looked for it. | Its ends seem to trade just the flow that the model gives it. The opposite step ends the event. | `Trips.OneThatNoEstimateDoubts…` |
 | A unit's second trip was untold. | It was taken for an edge of an oscillation. | It is held for 7 s, and told if it lasts. | `test_a_units_second_trip_is_told` |

@@ -21,7 +21,7 @@ struct InjectionStep {
   Step step;
 };
 
-// The flow of the branches that have opened elsewhere, which machines must make up for.
+// The flow of the branches that have opened elsewhere, or closed anywhere, which machines must make up for.
 float interrupted_pu(const FlowChanges& changes, BusIndex place) {
   float sum = 0;
   for (BranchIndex index = 0; index < changes.equipment().branch_count(); ++index) {
@@ -29,6 +29,9 @@ float interrupted_pu(const FlowChanges& changes, BusIndex place) {
     if (changes.has_opened(index) && changes.places().of(branch.from) != place &&
         changes.places().of(branch.to) != place)
       sum += std::fmax(std::abs(changes.at({index})), 0.0F);
+  }
+  for (const auto& [carried, index] : changes.upset()) {
+    if (changes.window().after.back().state_of(index) == branch_flag::closed) sum += carried;
   }
   return sum;
 }

@@ -168,3 +168,11 @@ def test_an_island_far_from_nominal_has_its_own_frequency(lab, hz):
     slipping = [turned(apart, 6 * (hz - 60) * frame, [4, 5, 6]) for frame in range(300)]
     told = told_of(lab, grid, [grid.snapshot()] * 120 + slipping, "island", "limit")
     assert [round(float(one["hz"]), 1) for one in told] == [hz, hz]
+
+
+def test_a_plant_that_a_rejoining_island_relieves_has_lost_nothing(lab):
+    grid = Circuit(dict.fromkeys([(1, 2), (2, 3), (3, 4), (3, 5)], LINE), {2: 200 + 9j, 3: 30 + 5j},
+                   {1: 1.03, 4: 1.03, 5: 1.03}, signed=(1,))
+    apart = turned(tripped(grid, (2, 3)).snapshot(), -30, [3, 4, 5])
+    told = told_of(lab, grid, [apart] * 300 + [grid.snapshot()] * 300, "generation loss", "load loss")
+    promise(not told, texts(told))

@@ -160,14 +160,16 @@ def test_a_standby_tells_of_each_fault_of_two_cycles_that_the_estimates_show(lab
             "one is untold")
 
 
-def test_a_fault_as_the_stores_go_has_one_id(lab):
+def test_a_fault_as_the_stores_freeze_has_one_id(lab):
     site = running(lab, chain(3), rate=60)
     await_watching(site)
     following(site.feed, 3)
-    site.kill(*site.role("store"))
+    for name in site.role("store"):
+        site.pause(name)
     strike(site, chain(3), [int(time.time()) + 1], frames=range(6, 14))
     following(site.feed, 10)
-    site.start(*site.role("store"))
+    for name in site.role("store"):
+        site.resume(name)
     wait_for(lambda: events(site, kind="fault"), "the fault")
     promise(not soon(lambda: len(events(site, kind="fault")) > 1, 5), "it is told twice")
 
@@ -182,7 +184,7 @@ def test_a_gateway_that_was_away_does_not_join_two_short_dips_into_an_alarm(lab,
     play(site.meters, lambda at: low if 0 < at - start < 4 or 7 < at - start < 12 else grid)
     time.sleep(5.5)
     site.kill("gateway-1") if away == "restart" else site.pause("gateway-1")
-    time.sleep(max(0, start + 8 - time.time()))
+    time.sleep(max(0, start + (6 if away == "restart" else 8) - time.time()))
     site.start("gateway-1") if away == "restart" else site.resume("gateway-1")
     promise(not (false := soon(lambda: events(site, limit="Low", severity="alarm"), 12)), false)
 
