@@ -8,6 +8,8 @@
 
 **Fix.** From a jump after the notice, frames are saved as guesses. They are saved again without the doubt if the metadata bears them out.
 
+**A mistake.** A frame with a lagging signal has two versions, which was all that stores took, so they refused the copies without the doubt. A model that tested the fix found that. Stores now take two under each kind of doubt, which lets a forger store six. `test_guesses_leave_room_for_the_frames_that_bear_them_out` shows it.
+
 **Cost.** A real event in those seconds stays `unknown configuration` if all its readers go before the metadata comes.
 
 **What is left.** An edit that makes no value jump still depends on its reader's memory.

@@ -31,9 +31,7 @@ ConfigurationPtr parse_configuration(StationId station, ByteView frame) {
   configuration.shape = {parsed.time_base, parsed.stream_id, static_cast<std::uint16_t>(bytes),
                          parsed.data_rate};
   if (const std::optional<c37118::Header> header = c37118::read_header(frame)) {
-    for (const Doubt doubt : {Doubt::guess, Doubt::retraction}) {
-      if (header->stamp == stamp_for(doubt)) configuration.doubt = doubt;
-    }
+    configuration.doubt = doubt_in(frame);
     const auto id = static_cast<std::uint16_t>(header->stamp.fraction);
     const auto cut = static_cast<std::uint16_t>(header->stamp.second);
     if (header->stamp == stamp_for_sighted_stream(id, cut)) {
@@ -42,6 +40,17 @@ ConfigurationPtr parse_configuration(StationId station, ByteView frame) {
     }
   }
   return std::make_shared<const StationConfiguration>(std::move(configuration));
+}
+
+Doubt doubt_in(ByteView configuration) {
+  constexpr std::size_t second_at = 6, fraction_at = 10;
+  if (configuration.size() < c37118::header_bytes) return Doubt::none;
+  const c37118::Stamp stamp{c37118::load<std::uint32_t>(&configuration[second_at]),
+                            c37118::load<std::uint32_t>(&configuration[fraction_at]), 0};
+  for (const Doubt doubt : {Doubt::guess, Doubt::retraction}) {
+    if (stamp == stamp_for(doubt)) return doubt;
+  }
+  return Doubt::none;
 }
 
 ConfigurationPtr with_doubt(const StationConfiguration& configuration, Doubt doubt) {

@@ -56,6 +56,7 @@ using ConfigurationPtr = std::shared_ptr<const StationConfiguration>;
 // id or stream id is `station`.
 ConfigurationPtr parse_configuration(StationId station, ByteView frame);
 ConfigurationPtr with_doubt(const StationConfiguration& configuration, Doubt doubt);
+Doubt doubt_in(ByteView configuration);  // Without parsing it. Any bytes give an answer.
 c37118::Stamp stamp_for_sighted_stream(std::uint16_t stream_id, std::uint16_t cut = 0);
 
 // What a data frame's header says of its time.

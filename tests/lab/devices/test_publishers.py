@@ -243,3 +243,20 @@ def test_metadata_that_only_a_new_connection_gets_is_fetched_beside_the_subscrip
     span = let_pass(4)
     promise_archived(site, 2, *span, patience_s=10)
     promise(soon(lambda: set(remarks(site, 2, span)) == {""}, 15), remarks(site, 2, span))
+
+
+def test_guesses_leave_room_for_the_frames_that_bear_them_out(lab):
+    source = publisher(lab)
+    source.signals[1, "AV1"], source.lags[1, "AV1"] = ("ALOG", 5), 25
+    site = reading(lab, source)
+    site.kill("concentrator-2", "concentrator-3")  # Each reader has versions of its own.
+    archived_second(site, 1)
+    source.metadata_s = 8
+    source.become(replace(chain(3), plants={1: 1.03}))
+    span = let_pass(1)
+
+    def analogs():
+        return [(float(row["value"] or 0), row["quality"])
+                for row in signals_of(site, span) if row["kind"] == "analog"]
+
+    promise(soon(lambda: analogs() == [(5, "")] * site.rate, 20), analogs())

@@ -25,7 +25,7 @@ constexpr Duration concentrator_saves_for = 90s;
 constexpr std::size_t item_cost_bytes = 32;  // Even an empty frame takes memory and a place in the log.
 constexpr std::size_t opening_cost_bytes = 32 << 10;
 
-constexpr std::size_t versions_max = 2;  // Of each frame, from each concentrator.
+constexpr std::size_t versions_max = 2;  // Of each frame, from each concentrator, under each kind of doubt.
 
 // For each concentrator in one block. Five stores' worth of it still fits in one message.
 constexpr std::size_t block_bytes_max = archive::window_slots * route_bytes_per_slot;
@@ -45,6 +45,18 @@ std::size_t versions_from(const archive::Block& block, NodeId concentrator, Slot
   for (std::size_t index = block.lower_bound(slot); index < block.size() && block.slot_at(index) == slot;
        ++index) {
     count += block[index].via == concentrator ? 1 : 0;
+  }
+  return count;
+}
+
+// A reader may send each version as a guess, and then again to bear it out or take it back.
+std::size_t versions_under(frames::Doubt doubt, const archive::Block& block, NodeId concentrator, Slot slot) {
+  std::size_t count = 0;
+  for (std::size_t index = block.lower_bound(slot); index < block.size() && block.slot_at(index) == slot;
+       ++index) {
+    const archive::Configuration* its = block.find_configuration(block[index].tag);
+    const bool is_alike = its == nullptr || frames::doubt_in(*its->bytes) == doubt;
+    count += block[index].via == concentrator && is_alike ? 1 : 0;
   }
   return count;
 }
@@ -194,7 +206,8 @@ Outcome Admission::check_new_frame(Instant now, Route& route, const wire::FrameR
   // A faster device's frames between two slots are kept with the first. The credits bound their bytes.
   const bool slot_is_full =
       versions >= versions_max &&
-      versions >= versions_max * frames::frames_a_slot(*configuration.bytes, site_->settings.rate);
+      versions_under(frames::doubt_in(*configuration.bytes), *block, route.concentrator, record.slot) >=
+          versions_max * frames::frames_a_slot(*configuration.bytes, site_->settings.rate);
   const bool capped = slot_is_full || (block != nullptr && has_filled(*block, route.concentrator));
   if (!capped) {
     const std::size_t bytes = record.frame.size() + record.proof.size();
