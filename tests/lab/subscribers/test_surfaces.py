@@ -101,7 +101,7 @@ def test_an_islands_frequency_is_its_own_in_every_interface(lab):
     for one in record, archived[-1], Api(site).whole_estimate(buses=7):
         assert {part["hz"]: part.get("buses") for part in one["islands"]} == {60: None, 60.25: [1, 2, 3]}
     assert in_python(ROOT, site, "[one.frequency_at(bus, 1).hz for bus in (3, 4)]") == [60.25, 60]
-    open_console(lab, site).wait_text("#frequencies", "Area 1 island\t60.250 Hz")
+    open_console(lab, site).wait_text("#frequencies", "Area 1 island at bus 1\t60.250 Hz")
 
 
 def test_a_stream_with_no_authentication_leaves_loopback_only_with_a_list_of_peers(lab):
