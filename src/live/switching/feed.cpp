@@ -59,6 +59,11 @@ std::vector<Report> Feed::held_in(std::size_t bucket) const {
   return entry != nullptr ? reports_in(*entry) : std::vector<Report>{};
 }
 
+bool Feed::await_first_reading(Duration patience) {
+  return wait_for(patience,
+                  [&] { return has_read_ |= std::ranges::any_of(shards_, &logbook::Mirror::has_read_most); });
+}
+
 bool Feed::has_good_heartbeat() {
   std::vector<Report> held;
   net::run_on(thread_.loop(), [&] { held = held_in(logbook::bucket_of(heartbeat_id)); }).get();

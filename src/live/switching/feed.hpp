@@ -22,6 +22,8 @@ class Feed {
   // effect if that happens. Only each point's newest report waits, so no outage makes that grow.
   bool save(std::vector<Report> reports, Duration patience);
 
+  // False if it has never yet read three stores of a shard. Until then, any report may be unknown to it.
+  bool await_first_reading(Duration patience);
   std::vector<Report> read(Duration patience);  // By point: all that the stores have told by then.
   // The same, of only the entries that those reports go into.
   std::vector<Report> read_beside(std::span<const Report> reports, Duration patience);
@@ -38,6 +40,7 @@ class Feed {
 
   net::LoopThread thread_{"switching"};
   std::list<logbook::Mirror> shards_;  // Used on that thread.
+  bool has_read_ = false;              // Likewise.
 };
 
 using logbook::date_no_later_than;

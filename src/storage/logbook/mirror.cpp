@@ -170,6 +170,10 @@ bool Mirror::has_heard() const {
   return std::ranges::any_of(links_, [](const auto& entry) { return entry.second.is_read; });
 }
 
+bool Mirror::has_read_most() const {
+  return std::ranges::count_if(links_, [](const auto& entry) { return entry.second.is_read; }) >= copies;
+}
+
 bool Mirror::is_whole() const {
   return !is_widening_ &&
          std::ranges::count_if(links_, [](const auto& entry) { return entry.second.is_caught_up; }) >= copies;

@@ -28,9 +28,10 @@ class Mirror {
   [[nodiscard]] bool has_saved_through(std::uint64_t put) const { return put <= saved_through_; }
   [[nodiscard]] bool is_cut_off() const;  // So many keepers have failed that three aren't left.
 
-  [[nodiscard]] bool has_heard() const;   // All that some keeper has.
-  [[nodiscard]] bool is_whole() const;    // It has every entry that is saved.
-  [[nodiscard]] bool is_settled() const;  // It is whole, or every keeper has answered or failed.
+  [[nodiscard]] bool has_heard() const;      // All that some keeper has.
+  [[nodiscard]] bool has_read_most() const;  // Three keepers, caught up or not.
+  [[nodiscard]] bool is_whole() const;       // It has every entry that is saved.
+  [[nodiscard]] bool is_settled() const;     // It is whole, or every keeper has answered or failed.
 
   // For a loop that nothing else runs. False if the time ran out.
   bool run_until(Duration patience, const std::function<bool()>& condition);

@@ -96,6 +96,12 @@ void require_shallow(std::string_view text) {
   }
 }
 
+// For reports whose handling depends on those that the stores hold.
+void require_reading(switching::Feed& stores) {
+  if (!stores.await_first_reading(saving_patience))
+    throw HttpError(503, "nothing was saved, as this gateway has yet to read three stores: send it again");
+}
+
 }  // namespace
 
 void TopologyQueries::set_site(const site::SitePtr& site) {
@@ -126,6 +132,7 @@ void TopologyQueries::carry_over(const site::Site& site, const grid::ModelPtr& m
   if (arriving.empty() || !site.allows(site::Release::v0_5) ||
       switching::activations_until(site, slot).size() < 2)
     return;
+  require_reading(feed());
   const std::vector<switching::Report> beside = feed().read_beside(arriving, reading_patience);
   const std::scoped_lock lock(lineage_mutex_);
   switching::ReportLineage& lineage = lineage_of(model);
@@ -192,6 +199,7 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
                {"unknown", std::move(unknown)},
                {"overruled", Json::array()}};
   const site::ChangePtr restore = request.site->history ? request.site->history->epoch : nullptr;
+  if (restore) require_reading(stores);
   const bool needs_scan = restore && !stores.has_good_heartbeat() &&
                           switching::needs_scan(points->all(), held(), reports, restore->by.issued);
   if (needs_scan) outcome["needs_scan"] = true;

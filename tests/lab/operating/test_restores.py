@@ -3,6 +3,8 @@
 import json
 import re
 import shutil
+import signal
+import threading
 import time
 
 import pytest
@@ -191,6 +193,24 @@ def test_a_restored_site_does_not_take_old_switch_positions_for_fresh(lab):
                 and [one for one in open_points(api) if one["quality"] == "good"])
 
     promise(not (old := soon(passes_for_fresh, 20)), old)
+
+
+def test_a_heartbeat_that_comes_before_the_stores_answer_leaves_a_restored_feed_stale(lab):
+    def tell_stores(which):
+        for name in site.role("store"):
+            site.running[name].send_signal(which)
+
+    site = running(lab, mesh())
+    report(api := scada_api(site), line(4, 5, False))
+    back_up(site)
+    lose_and_restore(site)
+    wait_for(lambda: api.open("model").status == 200, "the gateway")
+    tell_stores(signal.SIGSTOP)
+    (waking := threading.Timer(0.7, tell_stores, [signal.SIGCONT])).start()
+    request = b'{"points": []}', {"Content-Type": "application/json"}
+    answer = wait_for(lambda: (got := api.open("topology", *request)).status == 200 and json.load(got), "200")
+    waking.join()
+    assert answer.get("needs_scan")
 
 
 def test_a_restored_sites_feed_is_stale_until_a_scan_even_with_the_old_times(lab):
