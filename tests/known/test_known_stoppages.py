@@ -30,25 +30,6 @@ def test_a_backup_can_be_pruned_on_a_disk_that_other_files_have_filled(lab):
     promise(done.returncode != 1 or "No space left" not in done.stderr, done.stderr)
 
 
-def test_an_orderly_stop_of_three_estimators_leaves_no_doubt_in_the_history(lab):
-    site = running(lab)
-    start, stopped = time.time(), site.role("estimator")[:3]
-    time.sleep(1)
-    for name in stopped:
-        site.running[name].terminate()
-    assert [site.running[name].wait() for name in stopped] == [0, 0, 0]
-    site.start(*stopped)
-    site.feed.next()
-    end = time.time()
-
-    def doubts():
-        done = site.query("history", start, end)
-        return done.returncode and done.stderr
-
-    time.sleep(13)  # No later version can then be made.
-    promise(soon(lambda: not doubts(), 5), doubts())
-
-
 def test_an_http_stream_gets_no_skips_of_the_future_from_clocks_that_start_ahead(lab):
     site = lab.wired()
     site.meters[1].silent = True

@@ -174,3 +174,22 @@ def test_a_slow_subscriber_gets_no_old_estimate_as_if_it_were_on_time(lab):
             promise(type(record) is not Estimate or record.overdue or age_s < 1,
                     f"it is {age_s:.1f} s old")
             time.sleep(0.5)
+
+
+def test_an_orderly_stop_of_three_estimators_leaves_no_doubt_in_the_history(lab):
+    site = running(lab)
+    start, stopped = time.time(), site.role("estimator")[:3]
+    time.sleep(1)
+    for name in stopped:
+        site.running[name].terminate()
+    assert [site.running[name].wait() for name in stopped] == [0, 0, 0]
+    site.start(*stopped)
+    site.feed.next()
+    end = time.time()
+
+    def doubts():
+        done = site.query("history", start, end)
+        return done.returncode and done.stderr
+
+    time.sleep(13)  # No later version can then be made.
+    promise(soon(lambda: not doubts(), 5), doubts())
