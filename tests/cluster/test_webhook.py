@@ -50,7 +50,9 @@ def test_unusable_settings_are_refused_without_being_shown(url, authorization):
     assert "sesame" not in str(refusal.value)
 
 
-def test_a_password_in_the_url_is_sent_and_never_logged(caplog, monkeypatch):
+@pytest.mark.parametrize("login, authorization, header", [
+    ("grid:sesame@", "", "Basic Z3JpZDpzZXNhbWU="), ("", "Bearer sesame", "Bearer sesame")])
+def test_a_password_or_token_is_sent_and_never_logged(caplog, monkeypatch, login, authorization, header):
     got = []
 
     class Handler(BaseHTTPRequestHandler):
@@ -63,9 +65,10 @@ def test_a_password_in_the_url_is_sent_and_never_logged(caplog, monkeypatch):
     monkeypatch.setenv("no_proxy", "127.0.0.1")
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        webhook.Receiver(f"http://grid:sesame@127.0.0.1:{server.server_port}/", "").deliver({"id": "one"})
+        url = f"http://{login}127.0.0.1:{server.server_port}/"
+        webhook.Receiver(url, authorization).deliver({"id": "one"})
         server.shutdown()
-    assert got == 2 * ["Basic Z3JpZDpzZXNhbWU="]
+    assert got == 2 * [header]
     assert "401" in caplog.text and "sesame" not in caplog.text
 
 
