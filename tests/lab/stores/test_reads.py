@@ -119,6 +119,11 @@ def test_a_restored_site_trusts_the_summaries_of_what_was_deleted_before_its_bac
     meridian("restore", site.logs / "backup", site.folder)
     site.start(*site.nodes)
     wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
-    promise(soon(lambda: site.query("trend", *span, "--buses", 1).returncode == 0, 20), "it is doubted")
-    assert site.query("trend", *span, "--buses", 1).stdout == before.stdout
+
+    def is_trusted():
+        after = site.query("trend", *span, "--buses", 1)
+        assert after.returncode == 3 or after.stdout == before.stdout
+        return after.returncode == 0
+
+    promise(soon(lambda: all(is_trusted() for _ in range(10)), 20), "it is doubted")
     assert "may have been deleted" in site.query("export", *span).stderr
