@@ -6,7 +6,7 @@ from datetime import datetime
 from asking import await_watching, events, running, set_limits, topology
 from browser import Browser
 from circuit import chain, iso
-from harness import wait_for
+from harness import ROOT, wait_for
 from http_client import Api, operator_token
 from lab import promise, soon, time_of
 from selenium.webdriver import ActionChains
@@ -100,7 +100,10 @@ def test_the_plot_of_a_moment_in_history_has_that_moment(lab):
 def test_an_unreported_split_is_put_in_its_own_substation(lab):
     site = lab.simulated("--buses", 300, "--substations").begin()
     api = Api(site)
-    site.run("disturb", "wrong-scada", "--for", 300)
+    # A bus that is drawn by the time of day may have no station to contradict the switches.
+    scenario = (ROOT / "scenarios/wrong-scada.toml").read_text()
+    (lab.folder / "split.toml").write_text(scenario.replace('"bus-split"', '"bus-split"\nbus = 104'))
+    site.run("disturb", lab.folder / "split.toml", "--for", 300)
     site.feed.next(lambda one: any(named["reason"] == "switches disagree" and named.get("station")
                                    for named in one["measurements"]))
     time.sleep(3)
