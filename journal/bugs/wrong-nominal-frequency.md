@@ -14,4 +14,4 @@
 
 **Cost.** None with a right model.
 
-**Still open.** `output`, COMTRADE files and the console still name the model's nominal frequency.
+**The same elsewhere.** `output` and COMTRADE files named the model's nominal frequency. `output` now goes by the detectors' rule, and sends its clients the new configuration. A COMTRADE record has its station's own. `test_output_and_comtrade_name_the_stations_nominal_frequency_and_not_the_models` fails without that. I had listed the console too, but it shows no nominal frequency.

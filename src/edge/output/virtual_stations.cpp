@@ -29,6 +29,10 @@ VirtualStations::VirtualStations(const grid::Model& model, std::span<const std::
 
 void VirtualStations::adopt(const grid::Model& model) {
   model_ = model.hash;
+  const int nominal_hz = static_cast<int>(model.network.nominal_hz);
+  for (c37118::Pmu& pmu : configuration_.pmus) {
+    if (std::exchange(pmu.nominal_hz, nominal_hz) != nominal_hz) ++pmu.change_count;
+  }
   for (grid::BusIndex bus = 0; bus < std::ssize(model.network.buses); ++bus) {
     const auto found = by_number_.find(model.network.buses[bus].number);
     if (found == by_number_.end()) continue;

@@ -28,7 +28,7 @@ class VirtualStations {
   [[nodiscard]] const c37118::Configuration& configuration() const { return configuration_; }
 
   // The frame lasts until the next call. Without the estimate's model its volts aren't known, so all is
-  // invalid.
+  // invalid. A model with another nominal frequency changes the configuration.
   ByteView frame_for(const client::Estimate& estimate, const grid::ModelPtr& model);
   ByteView frame_for(const client::Skipped& skipped);
 

@@ -296,7 +296,9 @@ void Fence::try_to_settle() {
       return counts(seat, answers) && answers[seat]->settled;
     };
     settled_answers += is_settled_by(answers_) || is_settled_by(notes_);
-    unaccounted += !counts(seat, answers_) && !declared_dead_[seat];
+    // A running witness remembers all that its disk would. If it restarts before the sync, it is one more
+    // start on an old disk, and learns our boot id from the others before it counts again.
+    unaccounted += !counts(seat, answers_) && !is_settled_by(notes_) && !declared_dead_[seat];
   }
   const int answered = answers();
   if (answered >= majority && !three_answered_at_) three_answered_at_ = watch_.steady();

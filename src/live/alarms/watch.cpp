@@ -4,10 +4,10 @@
 
 #include "alarms/cell_states.hpp"
 #include "alarms/entries.hpp"
-#include "alarms/nominal_frequency.hpp"
 #include "alarms/outbox_file.hpp"
 #include "alarms/reporter.hpp"
 #include "alarms/standby.hpp"
+#include "client/nominal_frequency.hpp"
 #include "gateway/node_subscription.hpp"
 #include "site/history/history.hpp"
 
@@ -308,7 +308,7 @@ class Watch::Duty {
   Team team_{static_cast<int>(1 + site_->models.largest().network.buses.size() / buses_per_thread)};
   std::optional<Reporter> reporter_;  // Unless it stands by.
   std::optional<CellStates> states_;
-  NominalFrequency nominal_;
+  client::NominalFrequency nominal_;
   RunNotes looked_at_{logbook::Topic::duty, watch_.gateway_, 0s, duty_note_interval},
       watched_{logbook::Topic::watch, watch_.gateway_, warm_up, watch_note_interval};
   Instant newest_note_, compares_since_;

@@ -111,6 +111,7 @@ std::string to_json(const Estimate& estimate) {
   if (!estimate.switched.code.empty()) head["switching"] = to_hex(sha256(estimate.switched.code));
   if (estimate.mark == wire::Mark::correction) head["correction"] = true;
   if (estimate.mark == wire::Mark::late) head["late"] = true;
+  if (estimate.overdue) head["overdue"] = true;
   for (const CellOutcome& cell : estimate.cells) head["cells"].push_back(describe(cell));
   for (std::size_t status = 0; status < estimate.counts.size(); ++status) {
     head["counts"][std::string(to_string(static_cast<BusStatus>(status)))] = estimate.counts[status];

@@ -83,6 +83,7 @@ client::Estimate narrow(const client::Estimate& whole, const Selection& selectio
                         bool with_findings) {
   client::Estimate part{{static_cast<const wire::Summary&>(whole)}, whole.time};
   part.switched = whole.switched;
+  part.overdue = whole.overdue;
   if (with_findings) part.findings = whole.findings;
   for (const client::CellOutcome& one : whole.cells)
     part.cells.push_back({one.cell, one.version, one.digest, one.by, one.skip_reason});

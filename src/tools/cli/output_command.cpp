@@ -1,5 +1,6 @@
 #include "changes/change_client.hpp"
 #include "cli/stream_options.hpp"
+#include "client/nominal_frequency.hpp"
 #include "client/subscription.hpp"
 #include "devices/server.hpp"
 #include "output/choices.hpp"
@@ -20,6 +21,13 @@ struct OutputArguments : StreamOptions {
 struct OutputStream {
   OutputStream(net::Loop& loop, const net::Address& address, output::VirtualStations made)
       : stations(std::move(made)), server(loop, address, stations.configuration()) {}
+
+  void send(ByteView frame) {
+    if (stations.configuration().pmus.front().change_count !=
+        server.configuration().pmus.front().change_count)
+      server.announce(stations.configuration());
+    server.send(frame);
+  }
 
   output::VirtualStations stations;
   devices::DeviceServer server;
@@ -58,10 +66,12 @@ int serve(const OutputArguments& arguments) {
 
   output::SiteFollower follower(loop, site);
   const auto pass_on = [&](const auto&... record) {
-    for (OutputStream& stream : streams) stream.server.send(stream.stations.frame_for(record...));
+    for (OutputStream& stream : streams) stream.send(stream.stations.frame_for(record...));
   };
+  client::NominalFrequency nominal;
   const auto on_estimate = [&](const client::Estimate& estimate) {
-    pass_on(estimate, follower.site()->find_model(estimate.model, estimate.slot));
+    const grid::ModelPtr its_model = follower.site()->find_model(estimate.model, estimate.slot);
+    pass_on(estimate, its_model ? nominal.fit(its_model, estimate.frequencies) : nullptr);
   };
   const wire::Filter filter{.all_buses = false,
                             .buses = arguments.buses,

@@ -11,10 +11,11 @@ from contextlib import ExitStack
 
 import pytest
 from circuit import chain, iso
-from harness import BINARY, end, wait_for
+from harness import BINARY, end, meridian, wait_for
 from lab import edit_rows, let_pass, next_second, promise, rows_of, shell, soon
 from meter import command, next_frame, split_frames
 from plain_device import CONFIGURATION_CHANGING, DATA, SEND_CFG2, START
+from shelves import saved_span
 
 SEND_CFG3, INVALID = 6, 0x80
 GROUP = "239.1.2.3"
@@ -385,3 +386,15 @@ def test_an_agent_that_boots_with_its_clock_ahead_uses_no_future_model(lab):
     rows = wait_for(lambda: rows_of(site.query("export", *let_pass(1), *options)), "its frames")
     judgements = {row["judgement"] for row in rows}
     promise(judgements == {"verified"}, f"it must sign for half an hour yet, and frames are {judgements}")
+
+
+def test_output_and_comtrade_name_the_stations_nominal_frequency_and_not_the_models(lab):
+    site = lab.wired()
+    meridian("import", lab.folder / "model/grid.m", "--hz", 50, "--out", site.folder / "grid.m")
+    port = serve(site.begin(), "output", "--buses", 1, "--status", "contested")
+    reader = ask(lab, port, START)
+    wait_for(lambda: struct.unpack_from(">f", next_valid_data(reader), 24)[0] > 59, "a frequency")
+    promise(next_frame(ask(lab, port, SEND_CFG2))[-7] == 0, "its configuration says 50 Hz")
+    span = *saved_span(site), "--stations", 1
+    site.query("export", *span, "--format", "comtrade", "--out", site.logs).check_returncode()
+    promise((site.logs / "station-1.cfg").read_text().splitlines()[-9] == "60", "the record says 50 Hz")

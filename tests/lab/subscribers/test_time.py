@@ -1,5 +1,6 @@
 """The cluster's time, and statements that nothing is missing."""
 
+import signal
 import time
 from itertools import islice
 
@@ -193,3 +194,30 @@ def test_an_orderly_stop_of_three_estimators_leaves_no_doubt_in_the_history(lab)
 
     time.sleep(13)  # No later version can then be made.
     promise(soon(lambda: not doubts(), 5), doubts())
+
+
+def test_estimators_restart_while_two_others_disks_stall(lab):
+    site = running(lab)
+    estimators = site.role("estimator")
+    lab.hang_disks(*map(site.running.get, estimators[3:]))
+    time.sleep(5)
+    site.restart(*estimators[:3])
+    start = time.time()
+    promise(soon(lambda: estimates(site.feed.records(), start), 11), "there are no estimates after 11 s")
+
+
+def test_watch_marks_the_estimates_that_it_writes_after_their_deadline(lab):
+    site = running(lab, **USUAL_TIMES)
+    watch = site.watch()
+    watch.next(lambda one: "overdue" not in one, "an estimate on time")
+
+    def read_late():
+        watch.process.send_signal(signal.SIGSTOP)
+        start = time.time() + 0.1
+        time.sleep(1.2)
+        end = time.time() - 0.5
+        watch.process.send_signal(signal.SIGCONT)
+        watch.next(lambda one: time_of(one) > end, "a later estimate")
+        return estimates(firsts(watch.records()), start, end)
+
+    promise(all(one.get("overdue") for one in wait_for(read_late, "late estimates")), "they have no mark")

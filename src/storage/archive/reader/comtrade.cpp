@@ -17,6 +17,7 @@ struct Recording {
   std::string station_name;
   std::vector<grid::Channel> channels;  // Those of every model in the span.
   Instant start;
+  double nominal_hz = 0;  // The station's own.
   std::int64_t samples = 0;
   int worst_time_quality = 0;  // COMTRADE has C37.118's codes.
   int leap_second = 0;         // 1 if one was added, 2 if one was deleted.
@@ -42,7 +43,7 @@ std::string file_name(StationId station, std::string_view extension) {
   return fmt::format("station-{}.{}", station, extension);
 }
 
-std::string describe(const Query& query, StationId station, const Recording& recording, double nominal_hz) {
+std::string describe(const Query& query, StationId station, const Recording& recording) {
   std::vector<std::pair<std::string, std::string_view>> analogs;
   for (const grid::Channel& channel : recording.channels) {
     analogs.emplace_back(plain(channel.name) + " magnitude", query.unit_of(channel));
@@ -67,9 +68,9 @@ std::string describe(const Query& query, StationId station, const Recording& rec
   const std::string start =
       fmt::format("{}/{}/{},{}", iso.substr(8, 2), iso.substr(5, 2), iso.substr(0, 4), iso.substr(11, 15));
   // No sample rate: there may be gaps, so each sample's own stamp counts.
-  return text + fmt::format("{}\r\n0\r\n0,{}\r\n{}\r\n{}\r\nASCII\r\n1\r\n0,0\r\n{:X},{}\r\n", nominal_hz,
-                            recording.samples, start, start, recording.worst_time_quality,
-                            recording.leap_second);
+  return text + fmt::format("{}\r\n0\r\n0,{}\r\n{}\r\n{}\r\nASCII\r\n1\r\n0,0\r\n{:X},{}\r\n",
+                            recording.nominal_hz, recording.samples, start, start,
+                            recording.worst_time_quality, recording.leap_second);
 }
 
 bool is_same(const grid::Channel& one, const grid::Channel& other) {
@@ -101,8 +102,11 @@ class Samples final : public Part {
     station_ = slot.station();
     for (const CheckedFrame& frame : slot.frames) {
       if (frame.is_reading())
-        samples_.push_back(
-            {&slot.model, slot.channels, frame, {frame.values_pu.begin(), frame.values_pu.end()}});
+        samples_.push_back({&slot.model,
+                            slot.channels,
+                            frame,
+                            {frame.values_pu.begin(), frame.values_pu.end()},
+                            frame.decoder->nominal_hz()});
     }
   }
 
@@ -113,6 +117,7 @@ class Samples final : public Part {
       const Sample& first = samples_.front();
       recording.station_name = first.model->stations[first.model->find_station(station_)].name;
       recording.start = first.frame.time;
+      recording.nominal_hz = first.nominal_hz;
     }
     fmt::memory_buffer text;
     for (const Sample& sample : samples_) write(sample, recording, text);
@@ -125,6 +130,7 @@ class Samples final : public Part {
     std::span<const grid::Channel> channels;
     CheckedFrame frame;
     std::vector<Complex> values_pu;
+    double nominal_hz;
   };
 
   void write(const Sample& sample, Recording& recording, fmt::memory_buffer& text) const {
@@ -167,10 +173,8 @@ QueryResult export_comtrade(ArchiveReader& reader, const Query& query, const Fil
   std::map<StationId, Recording> recordings = recordings_for(*reader.site(), query);
   QueryResult result = scan(reader, query, ScanOrder::by_block,
                             [&] { return std::make_unique<Samples>(query, recordings, sink); });
-  const double nominal_hz = reader.site()->model_at(query.range.from)->network.nominal_hz;
   for (const auto& [station, recording] : recordings) {
-    if (recording.samples > 0)
-      sink(file_name(station, "cfg"), describe(query, station, recording, nominal_hz));
+    if (recording.samples > 0) sink(file_name(station, "cfg"), describe(query, station, recording));
   }
   return result;
 }

@@ -3,10 +3,10 @@
 #include "grid/model.hpp"
 #include "wire/estimate_record.hpp"
 
-namespace meridian::alarms {
+namespace meridian::client {
 
-// Detectors get a frequency by adding an angle's rate to the model's nominal one. But phasors turn against
-// their stations' nominal frequency, and many a case file has the default of the tool that wrote it.
+// Phasors turn against their stations' nominal frequency, and not against the model's. Many a case file has
+// the default of the tool that wrote it.
 class NominalFrequency {
  public:
   // The model, or a copy that has the nominal frequency which the areas last showed.
@@ -18,4 +18,4 @@ class NominalFrequency {
   grid::ModelPtr copy_;
 };
 
-}  // namespace meridian::alarms
+}  // namespace meridian::client

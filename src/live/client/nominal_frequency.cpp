@@ -1,8 +1,8 @@
-#include "alarms/nominal_frequency.hpp"
+#include "client/nominal_frequency.hpp"
 
 #include <ranges>
 
-namespace meridian::alarms {
+namespace meridian::client {
 
 grid::ModelPtr NominalFrequency::fit(const grid::ModelPtr& model,
                                      std::span<const wire::AreaFrequency> areas) {
@@ -27,4 +27,4 @@ grid::ModelPtr NominalFrequency::fit(const grid::ModelPtr& model,
   return copy_;
 }
 
-}  // namespace meridian::alarms
+}  // namespace meridian::client
