@@ -22,7 +22,10 @@ class Server:
 
     def _serve(self):
         while True:
-            self.link, self._sent, self._received = self._listener.accept()[0], 0, 0
+            try:
+                self.link, self._sent, self._received = self._listener.accept()[0], 0, 0
+            except OSError:  # A test has shut it down.
+                return
             with suppress(OSError), self.link, self.link.makefile("rb") as stream:
                 while head := stream.read(2):
                     self._answer(stream.read(head[1]))

@@ -21,7 +21,10 @@ def promise_no_gap_at_new_certificates(site, holder):
 
 
 def test_stations_with_one_path_miss_no_estimate_at_a_plain_readers_new_certificate(lab):
-    promise_no_gap_at_new_certificates(lab.wired(paths=1, rate=60, **USUAL_TIMES).begin(), "concentrator-1")
+    site = lab.wired(paths=1, rate=60, **USUAL_TIMES).begin()
+    # On loopback, its links often come back within the estimators' wait.
+    lab.delay_calls("connect", 0.3, [site.running["concentrator-1"]], "-o/dev/null")
+    promise_no_gap_at_new_certificates(site, "concentrator-1")
 
 
 def test_a_station_with_one_concentrator_misses_no_estimate_at_its_new_certificate(lab):

@@ -323,9 +323,9 @@ class Lab(ExitStack):
 
 def next_second():
     """Waits for the next whole second, and returns it."""
-    second = int(time.time()) + 1
-    time.sleep(second - time.time())
-    return second
+    now = time.time()
+    time.sleep(1 - now % 1)
+    return int(now) + 1
 
 
 def let_pass(seconds):
