@@ -1,6 +1,7 @@
 // No claim rests on evidence that is about something else, or that is counted twice, or that was set aside.
 
 #include "estimation/fixtures.hpp"
+#include "estimation/memory/memory.hpp"
 #include "estimation/switching/yards.hpp"
 #include "estimation/topology/branch_states.hpp"
 
@@ -52,6 +53,24 @@ class PartialEvidence : public ::testing::TestWithParam<Revision> {
     const grid::ModelPtr model = grid::seal(sketch.draft);
     return {StateEstimator(model, options()).estimate(read_with_taps_at(sketch, *model, tap)),
             sketch.voltages_pu[0]};
+  }
+
+  // Only the second station can contradict the last one, which is signed, and only through a zero injection.
+  static testing::Sketch signed_station_behind_a_balance() {
+    testing::Sketch sketch({1.04, 0, 0, 0, 0});
+    for (grid::BusIndex bus = 0; const double current_pu : {0.4, 0.3, 0.3, 0.2}) {
+      sketch.line(bus, bus + 1);
+      sketch.voltages_pu[bus + 1] = sketch.voltages_pu[bus] - current_pu * impedance_pu;
+      ++bus;
+    }
+    make_empty(sketch, 2);
+    for (const grid::BusIndex bus : {0, 1, 4}) {
+      sketch.station(bus == 4 ? grid::Signing::ed25519 : grid::Signing::none);
+      if (bus > 0) sketch.current(bus, bus - 1);
+      if (bus < 4) sketch.current(bus, bus);
+      sketch.voltage(bus);
+    }
+    return sketch;
   }
 };
 
@@ -160,19 +179,7 @@ TEST_P(PartialEvidence, AMovedTapFeedsNoDeadBus) {
 }
 
 TEST_P(PartialEvidence, QuarantineClearsNoSignedStation) {
-  testing::Sketch sketch({1.04, 0, 0, 0, 0});
-  for (grid::BusIndex bus = 0; const double current_pu : {0.4, 0.3, 0.3, 0.2}) {
-    sketch.line(bus, bus + 1);
-    sketch.voltages_pu[bus + 1] = sketch.voltages_pu[bus] - current_pu * impedance_pu;
-    ++bus;
-  }
-  make_empty(sketch, 2);
-  for (const grid::BusIndex bus : {0, 1, 4}) {
-    sketch.station(bus == 4 ? grid::Signing::ed25519 : grid::Signing::none);
-    if (bus > 0) sketch.current(bus, bus - 1);
-    if (bus < 4) sketch.current(bus, bus);
-    sketch.voltage(bus);
-  }
+  testing::Sketch sketch = signed_station_behind_a_balance();
   const grid::ModelPtr model = grid::seal(sketch.draft);
   StateEstimator estimator(model, options());
   int outside = 0;
@@ -186,6 +193,38 @@ TEST_P(PartialEvidence, QuarantineClearsNoSignedStation) {
             : 0;
   }
   EXPECT_EQ(outside == 0, is_mended());
+}
+
+// Each frame has a new solver, which knows only the others' estimates.
+TEST_P(PartialEvidence, AnOpponentsSilenceClearsNoSignedStation) {
+  testing::Sketch sketch = signed_station_behind_a_balance();
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  Memory memory(3s);
+  const auto estimate = [&](Duration time, double gain, std::optional<grid::StationIndex> silent = {}) {
+    Readings readings = sketch.read(*model, time);
+    readings.values_pu.back() *= gain;
+    if (silent) readings.stations[*silent].unusable = Reason::no_frame;
+    const Remembered remembered = memory.recall(*model, readings);
+    const State state = *StateEstimator(model, options()).conclude(readings, &remembered);
+    memory.learn(*model, readings.time, state.findings);
+    return state.buses[4];
+  };
+  EXPECT_EQ(estimate(0s, 1, 1).status, BusStatus::anchored);
+  EXPECT_EQ(estimate(1s, 0.9).status, BusStatus::contested);
+  EXPECT_EQ(estimate(2s, 0.9, 2).status, BusStatus::unobservable);
+  for (const Duration time : {3s, 4s, 30s}) {
+    const BusState bus = estimate(time, 0.9, 1);
+    EXPECT_EQ(bus.status == BusStatus::contested, is_mended());
+    EXPECT_EQ(std::abs(bus.voltage_pu - sketch.voltages_pu[4]) < bus.bound_pu, is_mended());
+  }
+  EXPECT_EQ(estimate(31s, 1).status, BusStatus::anchored);
+  EXPECT_EQ(estimate(32s, 1, 1).status, BusStatus::anchored);
+
+  // A station that was silent all along was no opponent, and one that stays away is given up.
+  EXPECT_EQ(estimate(33s, 0.9, 0).status, BusStatus::contested);
+  EXPECT_EQ(estimate(34s, 1, 0).status, BusStatus::anchored);
+  EXPECT_EQ(estimate(35s, 0.9).status, BusStatus::contested);
+  EXPECT_EQ(estimate(96s, 1, 1).status, BusStatus::anchored);
 }
 
 TEST_P(PartialEvidence, TapsThatMoveTogetherNarrowNoSigma) {

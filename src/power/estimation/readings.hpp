@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstring>
+#include <memory>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "base/time.hpp"
@@ -71,6 +73,12 @@ struct UnmovedChannel {
   bool operator==(const UnmovedChannel&) const = default;
 };
 
+// A signed channel that other stations contradicted lately, and that no estimate has cleared since.
+struct DisputedChannel {
+  grid::ChannelIndex channel = 0;
+  std::shared_ptr<const std::vector<bool>> unheard;  // By channel: not delivered then. Null if unknown.
+};
+
 // One of the phasors that a channel is the sum of: a CT's, or a phase's.
 struct Addend {
   grid::ChannelIndex channel = 0;
@@ -89,8 +97,16 @@ struct Remembered {
   // For each signed channel, in order. Empty if the grid is declared steady.
   std::vector<Nearby> nearby;
   std::vector<UnmovedChannel> unmoved;
+  std::vector<DisputedChannel> disputed;  // In no order.
 
-  bool operator==(const Remembered&) const = default;
+  // Disputes change no solve. Under attack they differ with every estimate, which must not void a head start.
+  [[nodiscard]] bool solves_like(const Remembered& other) const {
+    const auto parts = [](const Remembered& one) {
+      return std::tie(one.breakers, one.branches, one.opened, one.may_lack_some, one.unread, one.frozen,
+                      one.nearby, one.unmoved);
+    };
+    return parts(*this) == parts(other);
+  }
 };
 
 // All that is known of one timestamp, in the order of the model's tables.

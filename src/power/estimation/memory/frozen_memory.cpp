@@ -2,20 +2,7 @@
 
 #include <algorithm>
 
-#include "estimation/memory/named_channels.hpp"
-
 namespace meridian::estimation {
-
-// -1 if this model has none such.
-grid::ChannelIndex FrozenMemory::find(const grid::Model& model, const Name& name) {
-  const grid::StationIndex index = model.find_station(name.first);
-  if (index < 0) return -1;
-  const grid::Station& station = model.stations[index];
-  for (int at = station.first_channel; at < station.first_channel + station.channel_count; ++at) {
-    if (model.channels[at].name == name.second) return at;
-  }
-  return -1;
-}
 
 void FrozenMemory::learn(const grid::Model& model, Instant time, std::span<const Finding> findings) {
   if (entries_.empty() && std::ranges::count(findings, Reason::frozen_value, &Finding::reason) == 0) return;
@@ -41,7 +28,7 @@ void FrozenMemory::learn(const grid::Model& model, Instant time, std::span<const
   }
   for (auto& [name, entry] : entries_) {
     if (time <= entry.last_seen || time >= entry.until) continue;
-    if (const grid::ChannelIndex channel = find(model, name); channel < 0 || !is_named[channel])
+    if (const grid::ChannelIndex channel = find_channel(model, name); channel < 0 || !is_named[channel])
       entry.until = time;
   }
 }
@@ -50,7 +37,7 @@ std::vector<FrozenChannel> FrozenMemory::recall(const grid::Model& model, Instan
   std::vector<FrozenChannel> channels;
   for (const auto& [name, entry] : entries_) {
     if (time < entry.since || time >= entry.until) continue;
-    if (const grid::ChannelIndex channel = find(model, name); channel >= 0)
+    if (const grid::ChannelIndex channel = find_channel(model, name); channel >= 0)
       channels.push_back({channel, entry.is_excluded, time <= entry.last_seen});
   }
   std::ranges::sort(channels);

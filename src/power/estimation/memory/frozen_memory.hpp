@@ -2,8 +2,7 @@
 
 #include <map>
 
-#include "base/time.hpp"
-#include "estimation/readings.hpp"
+#include "estimation/memory/named_channels.hpp"
 
 namespace meridian::estimation {
 
@@ -17,16 +16,13 @@ class FrozenMemory {
   [[nodiscard]] std::vector<FrozenChannel> recall(const grid::Model& model, Instant time) const;
 
  private:
-  using Name = std::pair<StationId, std::string>;  // It outlasts a model.
   struct Entry {
     Instant since, last_seen;
     Instant until = Instant::max();  // When an estimate first used it with nothing against it.
     bool is_excluded = false;
   };
 
-  static grid::ChannelIndex find(const grid::Model& model, const Name& name);
-
-  std::map<Name, Entry> entries_;
+  std::map<ChannelName, Entry> entries_;
 };
 
 }  // namespace meridian::estimation

@@ -6,12 +6,14 @@ void Memory::learn(const grid::Model& model, Instant time, std::span<const Findi
                    BranchMemory::Switched switched) {
   branches_.learn(model, time, findings, switched);
   frozen_.learn(model, time, findings);
+  disputes_.learn(model, time, findings);
   motion_.learn(model, time, findings);
 }
 
 Remembered Memory::recall(const grid::Model& model, const Readings& readings) {
   Remembered remembered = branches_.recall(model, readings.time, readings.switched());
   remembered.frozen = frozen_.recall(model, readings.time);
+  remembered.disputed = disputes_.recall(model, readings.time);
   remembered.nearby = frames_.recall(model, readings);
   return remembered;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "estimation/memory/dispute_memory.hpp"
 #include "estimation/memory/frozen_memory.hpp"
 #include "estimation/memory/nearby_frames.hpp"
 #include "estimation/memory/signed_motion.hpp"
@@ -32,6 +33,7 @@ class Memory {
  private:
   BranchMemory branches_;
   FrozenMemory frozen_;
+  DisputeMemory disputes_;
   NearbyFrames frames_;
   SignedMotion motion_;
 };

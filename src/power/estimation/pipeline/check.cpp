@@ -4,6 +4,7 @@
 #include "estimation/screening/polarity.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/status/inner_voltages.hpp"
+#include "estimation/status/open_disputes.hpp"
 #include "estimation/status/stray_flows.hpp"
 #include "estimation/switching/reports.hpp"
 #include "estimation/switching/shown_splits.hpp"
@@ -212,6 +213,7 @@ void Check::list_findings() {
 void Check::grade_selection() {
   flag_unread_last_words(layout_, remembered_.unread, full_solve_.solution(), signed_solve_.state(),
                          selection_);
+  if (layout_.revision >= Revision::v0_5) flag_open_disputes(layout_, remembered_.disputed, selection_);
   const BusStates::Evidence evidence = examine_buses();
   bus_states_.flag_contradicted(evidence, selection_, team_);
   team_.run(was_solved_again_ ? 2 : 3, [&](int task) {

@@ -13,8 +13,9 @@ std::shared_ptr<State> Scheduler::run(const Readings& readings, Remembered remem
                                       bool is_final, const std::stop_token& stop) {
   remember();
   Intake& intake = check_.intake();
-  const bool is_solved = state_ && !check_.was_solved_again() && remembered == check_.remembered() &&
-                         positions == check_.positions() && intake.take_paths_only(readings);
+  const bool is_solved = state_ && !check_.was_solved_again() &&
+                         remembered.solves_like(check_.remembered()) && positions == check_.positions() &&
+                         intake.take_paths_only(readings);
   std::optional<Team::Standby> standby;
   if (!is_solved) {
     standby.emplace(team_);

@@ -8,6 +8,7 @@
 #include "estimation/limits.hpp"
 #include "estimation/screening/polarity.hpp"
 #include "estimation/status/connections.hpp"
+#include "estimation/status/open_disputes.hpp"
 #include "estimation/status/ties.hpp"
 #include "grid/disjoint_sets.hpp"
 
@@ -61,26 +62,6 @@ bool is_disputed_from_afar(const Layout& layout, const Selection& selection, Bus
            return layout.owners[viewer] != layout.owners[*disputed] && selection.was_delivered(viewer) &&
                   selection.was_delivered(layout.meters[viewer].voltage);
          });
-}
-
-// Another station sees one of the same buses, and no test has anything against either view. Readings that
-// have been frozen for long enough to matter would have turned away from it.
-bool agrees_with_a_neighbour(const Layout& layout, const Selection& selection, StationIndex station) {
-  const auto is_sound = [&](ChannelIndex viewer) {
-    const Meter& meter = layout.meters[viewer];
-    return selection.standing(viewer) == Standing::used && meter.voltage >= 0 &&
-           selection.standing(meter.voltage) == Standing::used &&
-           (!meter.is_current() || selection.closed(meter.branch));
-  };
-  const auto is_others = [&](ChannelIndex viewer) {
-    return layout.owners[viewer] != station && is_sound(viewer);
-  };
-  for (auto [channel, last] = layout.channels_of(station); channel < last; ++channel) {
-    if (is_sound(channel) &&
-        std::ranges::any_of(layout.viewers_of[layout.meters[channel].seen_bus], is_others))
-      return true;
-  }
-  return false;
 }
 
 }  // namespace
@@ -142,6 +123,7 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
   }
   Flags unflagged = present;
   selection.for_each_demoted([&](RowIndex row) { unflagged[row] = 0; });
+  // Readings that have been frozen for long enough to matter would have turned away from a neighbour.
   for (const UnmovedChannel& one : evidence.unmoved) {
     if (!agrees_with_a_neighbour(layout_, selection, layout_.owners[one.channel])) unflagged[one.channel] = 0;
   }
@@ -228,8 +210,12 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
     const auto is_switched = [&](const grid::BranchEnd& end) { return !selection.as_modelled(end.branch); };
     if (!determines(evidence.full, bus) && std::ranges::any_of(layout_.topology.ends_at(bus), is_switched))
       quarrel = std::max(quarrel, 2 * std::abs(states[bus].voltage_pu));
-    if (layout_.revision >= Revision::v0_5 && !determines(evidence.full, bus) &&
-        is_disputed_from_afar(layout_, selection, bus))
+    const auto has_silent_opponents = [&](ChannelIndex viewer) {
+      return is_in_open_dispute(selection, viewer);
+    };
+    if (layout_.revision >= Revision::v0_5 &&
+        (std::ranges::any_of(layout_.viewers_of[bus], has_silent_opponents) ||
+         (!determines(evidence.full, bus) && is_disputed_from_afar(layout_, selection, bus))))
       quarrel = std::max(quarrel, size_of(states[bus].voltage_pu) + voltage_max_pu);
     for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
       const Meter& meter = layout_.meters[viewer];
@@ -343,10 +329,10 @@ BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) const {
                                       tap_floors_.sigma_pu(bus))};
   if (state.sigma_pu > observable_sigma_max_pu) return {};
   // Signed readings that show the same bear that sensor out, as in an island that has lost its load.
-  const bool is_borne_out = anchors(evidence.undisputed, bus) &&
-                            std::norm(state.voltage_pu - evidence.undisputed.voltages_pu[bus]) <=
-                                alarm_score * evidence.undisputed.variances[bus];
-  if ((is_absurd && !is_borne_out) || rests_on_flagged_[bus] != 0) {
+  const bool is_signed_alike = anchors(evidence.undisputed, bus) &&
+                               std::norm(state.voltage_pu - evidence.undisputed.voltages_pu[bus]) <=
+                                   alarm_score * evidence.undisputed.variances[bus];
+  if ((is_absurd && !is_signed_alike) || rests_on_flagged_[bus] != 0) {
     state.status = BusStatus::contested;
     if (has_signed_value) state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
   }

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "estimation/readings.hpp"
+#include "estimation/selection.hpp"
+
+namespace meridian::estimation {
+
+// Another station sees the same bus, and no test has anything against either view.
+bool is_borne_out(const Layout& layout, const Selection& selection, ChannelIndex channel);
+// That holds for one of its channels.
+bool agrees_with_a_neighbour(const Layout& layout, const Selection& selection, StationIndex station);
+
+// A signed channel that was in dispute passes every test once its opponents fall silent. This flags it as
+// `quarantined` if a reading that could have spoken against it has gone missing since, and none bears it out.
+// It changes no solve.
+void flag_open_disputes(const Layout& layout, std::span<const DisputedChannel> disputed,
+                        Selection& selection);
+
+inline bool is_in_open_dispute(const Selection& selection, ChannelIndex channel) {
+  return selection.standing(channel) == Standing::flagged && selection.reason(channel) == Reason::quarantined;
+}
+
+}  // namespace meridian::estimation
