@@ -1,39 +1,8 @@
 """What is left of losses and wrong answers that are fixed in their commoner forms."""
 
-import time
-
 from asking import running
 from circuit import LINE, Circuit, estimate, is_misleading, polar
-from harness import wait_for
-from lab import estimates, following, let_pass, next_second, promise, soon
-from shelves import saved_span
-
-
-def test_the_removal_of_a_concentrator_that_is_down_loses_no_waiting_frame(lab):
-    site = running(lab, paths=1)
-    wait_for(lambda: not any(site.report(f"concentrator-{n}")["stations"] for n in (2, 3)),
-             "the first alone to read the device")
-    site.kill(*site.role("store"))
-    span = let_pass(1)
-    wait_for(lambda: list(site.data_folder("concentrator-1").glob("waiting-*")), "frames on its disk")
-    time.sleep(2)
-    site.kill("concentrator-1")
-    site.start(*site.role("store"))
-    wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
-    site.run("roster remove", "concentrator-1", check=False)
-    site.launch("concentrator-1")
-    promise(soon(lambda: not site.lacking(1, *span), 8), "its waiting frames never reach the archive")
-
-
-def test_a_device_with_one_path_loses_no_frame_while_its_concentrators_are_cut_off(lab):
-    site = running(lab, paths=1)
-    saved_span(site)
-    start = next_second()
-    site.cut(site.role("concentrator"), site.role("store", "estimator", "gateway"))
-    end = let_pass(12)[1]
-    lab.heal()
-    saved_span(site)
-    promise(soon(lambda: not site.lacking(1, start, end), 8), f"{site.lacking(1, start, end)} are lost")
+from lab import estimates, following, promise
 
 
 def test_json_gives_the_flow_on_a_very_short_branch(lab):

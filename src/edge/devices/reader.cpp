@@ -59,6 +59,12 @@ void DeviceReader::stay_away(Duration span) {
   timer_.start_in(span);
 }
 
+std::unique_ptr<SecondClient> DeviceReader::try_a_second_client() const {
+  DeviceAddress resolved = address_;
+  resolved.device.host = inherited_.host;  // The name server may be out of reach too.
+  return std::make_unique<SecondClient>(loop_, resolved);
+}
+
 void DeviceReader::tick() {
   timer_.start_in(tick_interval);
   const Duration now = net::steady_clock();

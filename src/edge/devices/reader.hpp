@@ -4,6 +4,7 @@
 #include "devices/address.hpp"
 #include "devices/data_ports.hpp"
 #include "devices/pause_watch.hpp"
+#include "devices/second_client.hpp"
 #include "devices/session.hpp"
 #include "devices/source.hpp"
 #include "net/lookup.hpp"
@@ -46,6 +47,8 @@ class DeviceReader final : public Source {
   void dial_often(bool often) { dials_often_ = often; }
   // Hangs up, so that another reader can have the device, and dials again after that span.
   void stay_away(Duration span);
+  // Of a device that it has reached over TCP.
+  [[nodiscard]] std::unique_ptr<SecondClient> try_a_second_client() const;
 
   // As it goes. Otherwise a stream is left on if the device itself is set where to send it: it may have more
   // receivers than this one, and one switch for all.

@@ -357,16 +357,21 @@ void PlainDevices::review_tenure(const std::string& name, Stream& stream, Reach 
     stop_reading(name, stream);
     reader = nullptr;
   }
-  if (!reader || reach.estimators) stream.steps_aside_by.reset();
+  if (reach.estimators) stream.second_client.reset();
   if (!reader) return;
   reader->dial_often(stream.may_shut_others_out);
   if (step == Tenure::Step::step_aside) {
     reader->confirm();
+    stream.second_client = reader->try_a_second_client();
     stream.steps_aside_by = steady + last_answer_patience;
   }
-  if (!stream.steps_aside_by || (reader->awaits_an_answer() && steady < *stream.steps_aside_by)) return;
+  if (!stream.second_client) return;
+  // So is a stand-in, then, and hanging up could only lose frames.
+  if (stream.second_client->was_served()) return stream.second_client.reset();
+  if ((!stream.second_client->has_ended() || reader->awaits_an_answer()) && steady < stream.steps_aside_by)
+    return;
   log::warn("device {}: hanging up for a moment, in case another concentrator reaches the estimators", name);
-  stream.steps_aside_by.reset();
+  stream.second_client.reset();
   reader->stay_away(Tenure::aside_time);
 }
 
@@ -458,6 +463,7 @@ void PlainDevices::stop_reading(const std::string& name, Stream& stream) {
   if (stream.reader) stream.reader->give_up_held();
   memories_.forget(name);
   stream.sighting.reset();
+  stream.second_client.reset();
   stream.reader.reset();
 }
 

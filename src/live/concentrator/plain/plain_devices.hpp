@@ -78,7 +78,9 @@ class PlainDevices {
     int rank = 0;   // How many come before it on those lists.
     Tenure tenure;
     Duration stand_in_waits_until{};
-    std::optional<Duration> steps_aside_by;  // It waits for a last configuration first.
+    // While it is about to step aside. It waits for this one's outcome and a last configuration first.
+    std::unique_ptr<devices::SecondClient> second_client;
+    Duration steps_aside_by{};
     // No model has it any more: since when by the steady clock, and the last stamp that one had.
     std::optional<std::pair<Duration, Instant>> dropped;
     bool is_read_out = false;  // A later stamp than that has come.
