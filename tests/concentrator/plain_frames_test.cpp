@@ -11,7 +11,8 @@ namespace {
 
 // A concentrator's intake, which is given its frames by the test: devices take real sockets.
 struct PlainReader : QuietNode {
-  PlainReader(node::Host& own_host, site::SitePtr its_site, std::uint32_t boot)
+  PlainReader(node::Host& own_host, site::SitePtr its_site, std::uint32_t boot,
+              const std::uint64_t& free_memory)
       : host(own_host),
         site(std::move(its_site)),
         feed(host, site),
@@ -20,7 +21,7 @@ struct PlainReader : QuietNode {
             [this](StationId id) -> concentrator::Station& { return *stations[id - 1]; }) {
     for (const grid::Station& station : site->models.front().model->stations)
       stations.push_back(std::make_unique<concentrator::Station>(station.id, rate));
-    intake.open_spool(boot);
+    intake.open_spool(boot, [&free_memory] { return free_memory; });
   }
 
   void on_stop() override { intake.saver().on_stop(); }
@@ -59,7 +60,7 @@ struct PlainSite {
       : region(
             std::vector(stations, grid::Signing::none), 2, 1, false,
             [this](node::Host& host, const site::SitePtr& site) {
-              return std::make_unique<PlainReader>(host, site, boot);
+              return std::make_unique<PlainReader>(host, site, boot, free_memory);
             },
             settings) {
     for (world::SimulatedHost* station : region.hosts[Role::station]) station->kill();
@@ -120,6 +121,7 @@ struct PlainSite {
   }
 
   std::uint32_t boot = 1;
+  std::uint64_t free_memory = 0;
   Duration clock_error{};  // The concentrator's.
   Region region;
   std::vector<frames::ConfigurationPtr> configurations;
@@ -326,6 +328,27 @@ TEST(PlainFrames, ThoseThatNoStoreWillEverTakeAreGivenUpAndCountedWhenAllRoomIsS
   }
   site.region.world.run_for(30s);
   EXPECT_EQ(site.saver().take_losses()[1], 6);
+}
+
+TEST(PlainFrames, OnAFullDiskNoneIsGivenUpWhileTheMachineHasFreeMemory) {
+  PlainSite site(2);
+  site.free_memory = 1 << 30;
+  set_banned(site, true);
+  site.host().disk().full = true;
+  site.stream(0s, 100ms);
+  site.region.world.run_for(14min + 50s);
+  const Bytes ballast(frames::data_frame_bytes_max);
+  concentrator::Station other(2, rate);
+  for (int count = 0; count < 7000; ++count) {
+    other.top_up(0);
+    site.saver().keep(other, {site.configurations[1], ballast,
+                              concentrator::Filing{rate.at_or_before(site.region.world.now()) - count}});
+    if (count % 1000 == 0) site.region.world.run_for(1s);
+  }
+  site.stream(0s, 100ms);
+  site.region.world.run_for(30s);
+  EXPECT_EQ(site.saver().take_losses()[1], 0);
+  EXPECT_EQ(site.count("backlog_full"), 0);
 }
 
 TEST(PlainFrames, ThoseThatAreBehindByMoreThanTheRetentionTimeAreFiledByWhenTheyWereMade) {

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "agent/boot_clock.hpp"
+#include "base/free_memory.hpp"
 #include "base/log.hpp"
 #include "base/prefetch.hpp"
 #include "concentrator/forward/pacer.hpp"
@@ -64,7 +65,7 @@ class Concentrator final : public node::Node {
             const Station* station = find(id);
             return station != nullptr && station->is_heard(rate().at_or_before(host_.loop_time()));
           });
-      intake_.open_spool(agent::read_boot_clock().boot);
+      intake_.open_spool(agent::read_boot_clock().boot, free_memory_bytes);
     }
     read_roster(now);
     on_wake(now);

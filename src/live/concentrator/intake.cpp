@@ -47,9 +47,9 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, CellFeeds& feed,
       late_(arrivals(host, "late")),
       resent_(arrivals(host, "resent")) {}
 
-void Intake::open_spool(std::uint32_t boot) {
+void Intake::open_spool(std::uint32_t boot, Spool::FreeMemory free_memory) {
   boot_ = boot;
-  saver_.open_spool(std::bind_front(&Intake::take_again, this));
+  saver_.open_spool(std::bind_front(&Intake::take_again, this), std::move(free_memory));
 }
 
 void Intake::on_site(Instant now, const site::SitePtr& site) {

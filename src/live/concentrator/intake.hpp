@@ -19,7 +19,7 @@ class Intake {
          std::function<Station*(StationId)> find, std::function<Station&(StationId)> find_plain);
 
   // Before any plain device's frame. `boot` tells whose steady clock the host has. It blocks.
-  void open_spool(std::uint32_t boot);
+  void open_spool(std::uint32_t boot, Spool::FreeMemory free_memory);
 
   void take(Instant now, Station& station, const frames::ConfigurationPtr& configuration, ByteView frame,
             ByteView proof, bool live, FrameAge age, Origin origin);

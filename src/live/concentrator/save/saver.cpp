@@ -45,8 +45,8 @@ Saver::Saver(node::Host& host, const site::SitePtr& site, std::function<Station*
       over_limit_(outcomes(host, "over_station_limit")),
       turned_away_(outcomes(host, "backlog_full")) {}
 
-void Saver::open_spool(Judge judge) {
-  spool_.emplace(host_);
+void Saver::open_spool(Judge judge, Spool::FreeMemory free_memory) {
+  spool_.emplace(host_, std::move(free_memory));
   judge_ = std::move(judge);
 }
 

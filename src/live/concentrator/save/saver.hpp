@@ -36,7 +36,7 @@ class Saver {
   Saver(node::Host& host, const site::SitePtr& site, std::function<Station*(StationId)> find);
 
   // Before any plain device's frame. It blocks.
-  void open_spool(Judge judge);
+  void open_spool(Judge judge, Spool::FreeMemory free_memory);
   void on_stop();
 
   void save(Instant now, const Judged& frame);

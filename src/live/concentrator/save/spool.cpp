@@ -14,12 +14,14 @@ constexpr Duration page_span = 5s;
 constexpr Duration pass_interval = 500ms;
 constexpr Duration sync_interval = 250ms;
 constexpr Duration disk_retry_interval = 1s;
+constexpr Duration memory_look_interval = 1s;
 constexpr Duration read_retry_interval = 10s;
 constexpr int records_an_offer_max = 5000;  // So that live frames wait a millisecond or two at most.
 constexpr std::size_t bytes_a_write_max = 8 << 20;
 
 constexpr std::size_t cached_bytes_max = 8 << 20;
-constexpr std::size_t memory_bytes_max = 48 << 20;  // About a minute of a full region.
+constexpr std::size_t memory_room_least = 48 << 20;  // About a minute of a full region.
+constexpr std::size_t live_reserve_bytes = memory_room_least / 2;
 constexpr std::size_t disk_bytes_max = std::size_t{4} << 30;
 
 // Several times as long as a store takes to earn its allowances anew, or to learn of a new station. The
@@ -67,8 +69,10 @@ struct Spool::Chunk {
   }
 };
 
-Spool::Spool(node::Host& host)
+Spool::Spool(node::Host& host, FreeMemory free_memory)
     : host_(host),
+      free_memory_(std::move(free_memory)),
+      memory_room_(memory_room_least),
       writing_(host.make_worker("spool", 1, node::Priority::normal)),
       syncing_(host.make_worker("spool-sync", 1, node::Priority::normal)),
       reading_(host.make_worker("spool-read", 1, node::Priority::normal)),
@@ -84,8 +88,10 @@ Spool::Spool(node::Host& host)
   if (!failure.empty()) log::warn("the spool's files can't be looked for: {}", failure);
 }
 
-bool Spool::is_full() const { return memory_bytes_ >= memory_bytes_max; }
-bool Spool::has_room_to_spare() const { return memory_bytes_ < memory_bytes_max / 2; }
+bool Spool::is_full() const { return memory_bytes_ >= memory_room_; }
+bool Spool::has_room_to_spare() const {
+  return memory_bytes_ + live_reserve_bytes < (has_failed_ ? memory_room_ : memory_room_least);
+}
 bool Spool::is_over_half_full() const { return has_failed_ || disk_bytes_ > disk_room_ / 2; }
 bool Spool::has_frames() const { return !std::ranges::all_of(pages_, &Page::is_settled); }
 
@@ -296,6 +302,14 @@ void Spool::tick() {
   }
   if (!is_syncing_ && steady >= next_sync_) sync_and_remove();
   if (!is_writing_ && steady >= next_write_) write();
+  if (memory_bytes_ > cached_bytes_max && steady >= next_look_at_memory_) look_at_memory();
+}
+
+// As on the disk, it leaves as much free as it takes.
+void Spool::look_at_memory() {
+  next_look_at_memory_ = host_.steady_time() + memory_look_interval;
+  memory_room_ =
+      std::clamp<std::size_t>((free_memory_() + memory_bytes_) / 2, memory_room_least, disk_bytes_max);
 }
 
 std::vector<Spool::Chunk> Spool::unwritten_chunks(std::size_t bytes_max) {

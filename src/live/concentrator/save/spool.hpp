@@ -29,8 +29,10 @@ class Spool {
     std::function<Answer(const SpoolRecord&, Place)> take;
   };
 
+  using FreeMemory = std::function<std::uint64_t()>;  // In bytes.
+
   // It finds what earlier processes left, and blocks for that.
-  explicit Spool(node::Host& host);
+  Spool(node::Host& host, FreeMemory free_memory);
 
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool has_room_to_spare() const;  // Beyond what live frames may need.
@@ -98,9 +100,12 @@ class Spool {
   std::vector<Chunk> unwritten_chunks(std::size_t bytes_max);
   void write();
   void sync_and_remove();
+  void look_at_memory();
   [[nodiscard]] bool is_in_use(const Page& page) const;
 
   node::Host& host_;
+  FreeMemory free_memory_;
+  std::size_t memory_room_;
   node::Worker &writing_, &syncing_, &reading_;  // Neither a write nor a read may wait for a sync.
   Pages pages_;                                  // In the order of their turns.
   Page* open_ = nullptr;
@@ -112,7 +117,7 @@ class Spool {
   std::size_t memory_bytes_ = 0, disk_bytes_ = 0, disk_room_ = SIZE_MAX;
   bool is_writing_ = false, is_syncing_ = false, is_loading_ = false;
   bool has_failed_ = false;  // The last write.
-  Duration next_write_{}, next_sync_{};
+  Duration next_write_{}, next_sync_{}, next_look_at_memory_{};
   Duration written_through_{};  // All that was added before then is in files.
 };
 
