@@ -9,7 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   static world::World world(1);
   static Disk* const disk = &world.add({Role::station, 7}, nullptr).disk();
   static const Bytes sound = [] {
-    agent::DiskSpool spool(*disk, 7, 1 << 20);
+    agent::DiskSpool spool(*disk, 7, 1 << 20, nullptr);
     spool.add_configuration(1, Bytes(9));
     for (std::uint8_t i = 0; i < 8; ++i) spool.append(i, 1, Bytes(20, i), {}, station::Birth{});
     return disk->read_whole(disk->list().front()).value();
@@ -22,7 +22,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                    data + size);
   }
   disk->create(disk->list().front())->write_at(0, damaged);
-  agent::DiskSpool spool(*disk, 7, 1 << 20);
+  agent::DiskSpool spool(*disk, 7, 1 << 20, nullptr);
   for (wire::Sequence sequence = spool.first(); sequence < spool.end(); ++sequence) {
     const station::SpooledFrame* frame = spool.read(sequence);
     MERIDIAN_CHECK(frame == nullptr ||

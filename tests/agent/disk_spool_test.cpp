@@ -11,7 +11,7 @@ using station::SpooledFrame;
 using wire::Sequence;
 
 struct DiskSpoolTest : ::testing::Test {
-  void reopen(std::uint64_t bytes_max = 1 << 30) { spool.emplace(*disk, 7, bytes_max); }
+  void reopen(std::uint64_t bytes_max = 1 << 30) { spool.emplace(*disk, 7, bytes_max, nullptr); }
   void append(int count, wire::ConfigTag tag) {
     spool->add_configuration(tag, Bytes(30, tag));
     for (int i = 0; i < count; ++i)
@@ -34,7 +34,7 @@ struct DiskSpoolTest : ::testing::Test {
 
   testing::ScratchFolder scratch;
   std::unique_ptr<Disk> disk = open_disk(scratch.path());
-  std::optional<DiskSpool> spool{std::in_place, *disk, 7, 1 << 30};
+  std::optional<DiskSpool> spool{std::in_place, *disk, 7, 1 << 30, nullptr};
 };
 
 TEST_F(DiskSpoolTest, FramesAndTheirConfigurationsOutlastRestarts) {
@@ -66,7 +66,8 @@ TEST_F(DiskSpoolTest, AFramesBirthOutlastsARestart) {
 
 TEST_F(DiskSpoolTest, AStalledDiskHoldsUpNoFrameAndLosesNone) {
   std::vector<std::function<void()>> jobs;
-  spool.emplace(*disk, 7, 1 << 30, [&](std::function<void()> job) { jobs.push_back(std::move(job)); });
+  spool.emplace(*disk, 7, 1 << 30, nullptr,
+                [&](std::function<void()> job) { jobs.push_back(std::move(job)); });
   append(7000, 1);
   EXPECT_NE(spool->read(6999), nullptr);
   EXPECT_EQ(spool->read(0), nullptr);
@@ -163,7 +164,9 @@ TEST_F(DiskSpoolTest, KeepsAnOldFrameInAFewFilesHoweverManyPassIt) {
   EXPECT_EQ(spool->next_kept(DiskSpool::segment_frames), 29 * DiskSpool::segment_frames);
 }
 
-TEST_F(DiskSpoolTest, RefusesAnotherStationsFolder) { EXPECT_THROW(DiskSpool(*disk, 8, 1 << 30), Error); }
+TEST_F(DiskSpoolTest, RefusesAnotherStationsFolder) {
+  EXPECT_THROW(DiskSpool(*disk, 8, 1 << 30, nullptr), Error);
+}
 
 }  // namespace
 }  // namespace meridian::agent

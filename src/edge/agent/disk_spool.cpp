@@ -6,6 +6,7 @@
 
 #include "agent/hashed_records.hpp"
 #include "base/log.hpp"
+#include "frames/sighting.hpp"
 
 namespace meridian::agent {
 namespace {
@@ -52,8 +53,13 @@ std::optional<Record> decode_if_sound(ByteView body) {
 
 }  // namespace
 
-DiskSpool::DiskSpool(Disk& disk, StationId station, std::uint64_t bytes_max, SpoolWriter::Run run)
-    : disk_(disk), bytes_max_(bytes_max), writer_(disk, std::move(run)) {
+DiskSpool::DiskSpool(Disk& disk, StationId station, std::uint64_t bytes_max, Prove prove,
+                     SpoolWriter::Run run)
+    : disk_(disk),
+      station_(station),
+      bytes_max_(bytes_max),
+      prove_(std::move(prove)),
+      writer_(disk, std::move(run)) {
   const std::string label = fmt::format("Meridian spool, format 1, station {}\n", station);
   const std::string found(as_text(disk_.read_whole(std::string(label_file)).value_or(Bytes{})));
   if (found != label) {
@@ -124,7 +130,7 @@ std::optional<DiskSpool::Frames> DiskSpool::load_segment(Sequence first) {
 
 // Every copy of one may be damaged, and the segments on either side or the device may have the same. False
 // while the device is still to be heard.
-bool DiskSpool::look_for_configurations(Sequence first, const Frames& frames) {
+bool DiskSpool::look_for_configurations(Sequence first, Frames& frames) {
   const auto has_all = [&] {
     return std::ranges::all_of(
         frames, [this](const auto& frame) { return !frame || configurations_.contains(frame->config); });
@@ -133,8 +139,28 @@ bool DiskSpool::look_for_configurations(Sequence first, const Frames& frames) {
   const auto segment = segments_.find(first);
   if (segment != segments_.begin()) load_segment(std::prev(segment)->first);
   if (std::next(segment) != segments_.end()) load_segment(std::next(segment)->first);
-  segment->second.out_of_reach = !has_heard_device_ && !has_all();
+  if (devices_configuration_ && !has_all()) guess_configurations(first, frames);
+  segment->second.out_of_reach = !has_all();
   return !segment->second.out_of_reach;
+}
+
+// The archive then keeps the frames' bytes, and no reader takes their values for good.
+void DiskSpool::guess_configurations(Sequence first, Frames& frames) {
+  log::warn("the file '{}' of station {} is damaged, and its frames are sent under a guessed configuration",
+            segment_name(first), station_);
+  const frames::ConfigurationPtr guess = frames::with_doubt(
+      *frames::parse_configuration(station_, configuration(devices_configuration_.value())),
+      frames::Doubt::guess);
+  configurations_.try_emplace(guess->tag, guess->frame);
+  for (std::optional<SpooledFrame>& spooled : frames) {
+    if (!spooled || configurations_.contains(spooled->config)) continue;
+    if (frames::is_sighting(spooled->frame)) {
+      spooled.reset();  // It would vouch for the guess.
+      continue;
+    }
+    spooled->config = guess->tag;
+    spooled->proof = prove_(*guess, spooled->frame);
+  }
 }
 
 void DiskSpool::begin_segment() {
@@ -260,7 +286,7 @@ void DiskSpool::add_configuration(wire::ConfigTag tag, ByteView frame) {
                                         [&](const auto& old) { return old && old->config == entry.first; });
            });
   });
-  has_heard_device_ = true;
+  devices_configuration_ = tag;
   configurations_[tag].assign(frame.begin(), frame.end());
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "agent/spool_writer.hpp"
+#include "frames/station_configuration.hpp"
 #include "station/spool.hpp"
 
 namespace meridian::agent {
@@ -18,9 +19,12 @@ class DiskSpool final : public station::Spool {
  public:
   static constexpr std::size_t segment_frames = 1024;
 
+  // For a frame whose configuration is lost, since its proof covered that.
+  using Prove = std::function<Bytes(const frames::StationConfiguration&, ByteView frame)>;
+
   // Throws Error if the folder holds a spool of another station or format.
   DiskSpool(
-      Disk& disk, StationId station, std::uint64_t bytes_max,
+      Disk& disk, StationId station, std::uint64_t bytes_max, Prove prove,
       SpoolWriter::Run run = [](const std::function<void()>& job) { job(); });
 
   [[nodiscard]] wire::Sequence first() const override { return first_; }
@@ -56,19 +60,22 @@ class DiskSpool final : public station::Spool {
   [[nodiscard]] wire::Sequence empty_span(Segments::const_iterator segment) const;
   void empty_if_released(Segments::iterator segment);
   std::optional<Frames> load_segment(wire::Sequence first);
-  bool look_for_configurations(wire::Sequence first, const Frames& frames);
+  bool look_for_configurations(wire::Sequence first, Frames& frames);
+  void guess_configurations(wire::Sequence first, Frames& frames);
   void begin_segment();
   void write(const station::SpooledFrame& frame);
 
   Disk& disk_;
+  StationId station_;
   std::uint64_t bytes_max_;
+  Prove prove_;
   wire::Sequence first_ = 0;
   wire::Sequence end_ = 0;
   Segments segments_;
   std::uint64_t bytes_ = 0;
   wire::Sequence emptied_ = 0;  // The frames that empty segments stand for.
   std::map<wire::ConfigTag, Bytes> configurations_;
-  bool has_heard_device_ = false;
+  std::optional<wire::ConfigTag> devices_configuration_;  // Once it has been heard.
   std::deque<std::pair<wire::Sequence, Frames>> loaded_;  // A few older segments, the latest loaded first.
 
   Frames open_frames_;  // Of the last segment, if this process began it.

@@ -169,7 +169,12 @@ ServedStation::ServedStation(station::Hub& hub, site::SitePtr site, const Warran
       options_(std::move(options)),
       disk_(open_disk(options_.folder)),
       lock_(lock_folder(options_.folder)),
-      spool_(*disk_, id(), options_.spool_bytes_max, std::move(run_writes)),
+      spool_(
+          *disk_, id(), options_.spool_bytes_max,
+          [this](const frames::StationConfiguration& configuration, ByteView frame) {
+            return warrant_.prover.prove(configuration, frame);
+          },
+          std::move(run_writes)),
       links_(hub, tls_of(*site_, id())),
       route_(station::route_of(*site_, id(), warrant_.own_time())),
       sender_(route_, links_, spool_,

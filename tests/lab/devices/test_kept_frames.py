@@ -4,6 +4,7 @@ import signal
 import time
 
 from asking import running
+from circuit import chain
 from devices.test_devices import promise_archived
 from devices.test_readers import remarks
 from harness import wait_for
@@ -65,3 +66,24 @@ def test_a_device_with_one_path_loses_no_frame_that_it_sent_to_a_hung_concentrat
     site.start("concentrator-1")
     promise_archived(site, 1, start, start + 1, patience_s=20)
     assert soon(lambda: set(remarks(site, 1, (start, start + 1))) == {""}, 10)
+
+
+def test_an_agent_keeps_a_damaged_files_frames_though_its_device_has_been_edited(lab):
+    site = running(lab, chain(3, signed=(1,)))
+    site.kill(*site.role("concentrator"))
+    time.sleep(2)
+    span = let_pass(1)
+    time.sleep(1)
+    site.agents[1].terminate()
+    site.agents[1].wait()
+    damaged = 0
+    for path in site.folder.rglob("frames-" + "[0-9]" * 20):
+        content = path.read_bytes()
+        damaged += content.count(b"SUB   ")
+        path.write_bytes(content.replace(b"SUB   ", b"BUS   "))
+    assert damaged
+    site.meters[1].name = "EDITED"
+    site.spawn("agent", 1, site.meters[1].address)
+    site.start(*site.role("concentrator"))
+    promise_archived(site, 1, *span, patience_s=30)
+    assert set(remarks(site, 1, span)) == {"unknown configuration"}
