@@ -3,6 +3,7 @@
 #include "archive/messages.hpp"
 #include "concentrator/region.hpp"
 #include "concentrator/timing/verdict.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -272,6 +273,20 @@ TEST(DeviceClock, ResentFramesWithNoTimingAreOnlyPresumedRightUnlessTheyFitTheLi
     trial.expect_all_acknowledged(1);
     EXPECT_TRUE(trial.judged[TimeQuality::presumed] == trial.wrong);
   }
+}
+
+TEST(DeviceClock, DISABLED_ResentFramesWithNoTimingAreNotGoodIfTheirClockWasALittleAhead) {
+  Trial trial(false);
+  trial.cut_uplink();
+  trial.run_with_clock(0s, 15s);
+  trial.run_with_clock(150ms, 5s);
+  trial.run_with_clock(0s, 20s);
+  trial.world.mend_all();
+  trial.run_with_clock(0s, 20s);
+  trial.expect_all_acknowledged(1);
+  PROMISE();
+  EXPECT_TRUE(std::ranges::none_of(
+      trial.wrong, [&](const Bytes& frame) { return trial.judged[TimeQuality::good].contains(frame); }));
 }
 
 TEST(DeviceClock, ALeapSecondDuringAnOutageBlamesNoClock) {

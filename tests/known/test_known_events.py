@@ -1,0 +1,60 @@
+"""Open bugs that leave an event untold."""
+
+import shutil
+from dataclasses import replace
+
+import pytest
+from circuit import estimate, polar, tripped
+from harness import read_rows
+from lab import promise
+from subscribers.test_false_events import ring, swinging, texts, told_of, turned
+
+
+def happening(grid, kind):
+    """Sixty snapshots a second."""
+    if kind == "oscillation":
+        return swinging(grid, 0.5, 40)
+    if kind == "load loss":
+        return [replace(grid, loads=grid.loads | {3: 0j}).snapshot()] * 600
+    if kind == "limit":
+        return [turned(grid.snapshot(), 2 * frame, grid.buses) for frame in range(600)]
+    apart = tripped(grid, (3, 4), (6, 7)).snapshot()
+    return [turned(apart, 0.6 * frame, [4, 5, 6]) for frame in range(900)]
+
+
+@pytest.mark.parametrize("kind, rate", [("limit", 2), ("load loss", 5), ("oscillation", 5), ("island", 5)])
+def test_an_event_that_only_slow_stations_see_is_told(lab, kind, rate):
+    grid = ring()
+    grid = replace(grid, meters=grid.meters | {3: [2], 4: [5], 6: [5], 7: [8]}) if kind == "island" else grid
+    snapshots = [grid.snapshot()] * 300 + happening(grid, kind)
+
+    def is_told(rate):
+        tables = grid.write(folder := lab.folder / str(rate), lambda one: {"rate": 60 if one == 1 else rate})
+        # One current at the full rate gives the file its timestamps, and shows no bus.
+        estimate(folder, tables, [{(1, "I2"): one[1, "I2"]} if frame % (60 // rate) else one
+                                  for frame, one in enumerate(snapshots)])
+        return any(one["kind"] == kind for one in read_rows(folder / "out" / "events.csv"))
+
+    assert is_told(60)
+    promise(is_told(rate), f"it is untold at {rate} frames a second")
+
+
+def test_an_unmetered_trip_is_told_if_only_one_ends_flows_are_seen(lab):
+    grid = ring(meters={1: [8], 2: [], 3: [4], 5: [4, 6], 7: [6, 8]})
+    told = told_of(lab, grid, [grid.snapshot()] * 600 + [tripped(grid, (1, 2)).snapshot()] * 600)
+    promise(any(one["branch"] == "1-2/1" for one in told), texts(told))
+
+
+def test_a_small_forced_oscillation_is_told_beside_a_larger_swing(lab):
+    grid = ring(signed=(1, 5))
+
+    def is_told(swing_degrees):
+        snapshots = [replace(grid, plants={1: 1.03, 5: polar(1.03, polar(swing_degrees, 3 * frame).imag)},
+                             loads=grid.loads | {3: 60 + 9j + polar(30, 3.3 * frame).imag}).snapshot()
+                     for frame in range(2700)]
+        told = told_of(lab, grid, [grid.snapshot()] * 300 + snapshots, "oscillation")
+        shutil.rmtree(lab.folder / "out")
+        return any(abs(float(one["hz"]) - 0.55) < 0.01 for one in told)
+
+    assert is_told(0)
+    promise(is_told(8), "31 MW at 0.55 Hz go untold beside 240 MW at 0.5 Hz")

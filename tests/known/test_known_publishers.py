@@ -1,0 +1,72 @@
+"""Open bugs in how stations are read from an STTP publisher."""
+
+import time
+from dataclasses import replace
+
+import pytest
+from circuit import chain
+from devices.test_publishers import archived_second, publisher, reading, signals_of
+from lab import edit_rows, estimates, following, lacks_a_station, let_pass, next_second, promise, soon
+from sttp_client import Subscriber
+from test_sttp import start_stream
+
+
+def test_a_model_that_is_activated_at_once_loses_no_frame_of_a_new_publisher(lab):
+    site, successor = reading(lab, publisher(lab)), publisher(lab)
+    archived_second(site, 1)
+    successor.metadata_s = 10
+    edits = {"1": {"address": successor.address(1)}}
+    site.stage("moved",
+               lambda model: edit_rows(model / "stations.csv", lambda row: edits.get(row["station"], {})))
+    start = next_second()
+    site.run("model activate", "moved", "--at", "now")
+    time.sleep(11)
+    promise(not (lost := site.lacking(1, start, archived_second(site, 1)[1])), f"{lost} frames are lost")
+
+
+def test_the_time_quality_in_a_publishers_quality_flags_is_heeded(lab):
+    source = publisher(lab)
+    source.signals[1, "QF"] = "QUAL", 0x0F  # C37.118's code for a clock that has failed.
+    site = reading(lab, source)
+    promise(not soon(lambda: "" in [row["quality"] for row in signals_of(site, let_pass(1))], 30),
+            "the frames of a failed clock are exported as good")
+
+
+def test_a_value_with_a_time_of_its_own_is_among_the_exported_signals(lab):
+    source = publisher(lab)
+    source.signals[1, "AV1"], source.strides[1, "AV1"], source.lags[1, "AV1"] = ("ALOG", 5), 5, -0.3
+    site = reading(lab, source)
+    archived_second(site, 1)
+    span = archived_second(site, 1)
+    promise(soon(lambda: any(row["kind"] == "analog" and float(row["value"] or 0) == 5
+                             for row in signals_of(site, span)), 2), "it is left out")
+
+
+def test_a_real_step_keeps_no_device_out_while_its_publisher_refuses_its_metadata(lab):
+    source = publisher(lab)
+    feed = reading(lab, source).watch()
+    feed.next(lambda one: not lacks_a_station(one))
+    source.refuses_metadata = True
+    time.sleep(1)  # Until every reader that has the metadata has subscribed.
+    source.become(source.circuit)
+    time.sleep(1)
+    source.become(replace(chain(3), plants={1: 1.03}))
+    time.sleep(2)
+    assert (records := estimates(following(feed, 3)))
+    promise(not all(map(lacks_a_station, records)), records[-1]["measurements"])
+
+
+def test_an_edit_that_moves_no_phasor_by_2_percent_is_not_misread_live(lab):
+    source = publisher(lab)
+    source.become(replace(chain(3), lines={(1, 2): 0.01j, (2, 3): 0.0101j}))
+    site = reading(lab, source)
+    archived_second(site, 2)
+    subscriber = Subscriber(start_stream(site, "--protocol", "sttp", "--stations", "1,2", "--port", 0,
+                                         "--wait-ms", 1000)[1])
+    subscriber.subscribe("FILTER ActiveMeasurements WHERE True")
+    source.metadata_s = 20
+    source.become(replace(source.circuit, meters={1: [2], 2: [3, 1], 3: [2]}))
+    start, true = next_second(), pytest.approx(source.signals[2, "PM3"][1], rel=0.002)
+    while time.time() < start + 20:
+        for (slot, tag), (value, _) in subscriber.read(1).items():
+            promise(slot <= 60 * start or tag != "STATION_2-I1:MAG" or value == true, f"{value} A for {true}")

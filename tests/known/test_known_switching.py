@@ -1,0 +1,54 @@
+"""Open bugs in how SCADA's reports are taken."""
+
+import json
+import time
+from http.client import HTTPConnection
+
+from asking import line, open_points, report, running, scada_api, topology
+from circuit import LINE
+from harness import wait_for
+from lab import promise, soon
+from operating.test_restores import back_up, lose_and_restore
+from substations import Substations, mesh
+
+
+def test_a_restored_feed_is_stale_until_all_its_points_are_reported_again(lab):
+    site = running(lab, mesh())
+    scan = [line(4, 5, False), line(1, 2, True), line(2, 3, True), line(1, 3, True)]
+    report(api := scada_api(site), *scan)
+    back_up(site)
+    lose_and_restore(site)
+    wait_for(lambda: open_points(api), "the backup's positions")
+
+    def is_fresh():
+        report(api, *scan[1:])
+        return not topology(api)["feed"]["stale"]
+
+    promise(not soon(is_fresh, 30), "it is fresh, though the open line is known only from the backup")
+
+
+def test_an_order_for_a_line_overrules_no_coupler_of_a_bar_with_only_that_bay(lab):
+    lines = {(1, 2): LINE, (1, 3): LINE, (2, 103): LINE, (3, 103): 1e-6j}
+    site = running(lab, Substations(lines, dict.fromkeys((2, 3), 30 + 5j), {1: 1.03}, {1: [2, 3]}))
+    api = scada_api(site)
+    site.change_model("switch", "L2-103", "closed")
+    report(api, *({"id": name, "closed": False} for name in ("C3", "LOAD2")))
+    wait_for(lambda: open_points(api), "the report to take effect")
+    promise(soon(lambda: len(open_points(api)) == 2, 2), "the coupler stays closed")
+
+
+def test_a_gateway_that_wakes_does_not_date_a_large_report_by_the_present(lab):
+    site = running(lab, mesh())
+    other, token = scada_api(site, "gateway-2"), site.run("user add", "ems", "--role", "scada").stdout.split()
+    for _ in range(6):  # A gateway that has just woken may refuse a request.
+        link = HTTPConnection("127.0.0.1", site.nodes["gateway-1"]["http_port"], timeout=30)
+        lab.callback(link.close)
+        site.pause("gateway-1")
+        # It fits in the sender's buffer, but not in the gateway's.
+        link.request("POST", "/api/v1/topology", json.dumps({"points": [line(4, 5, False)]}).ljust(1_000_000),
+                     {"Content-Type": "application/json", "Authorization": f"Bearer {token[-1]}"})
+        time.sleep(1)
+        report(other, line(4, 5, True))
+        time.sleep(0.5)
+        site.resume("gateway-1")
+        promise(not soon(lambda: open_points(other), 6), "the earlier report has undone the later one")
