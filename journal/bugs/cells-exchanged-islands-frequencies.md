@@ -10,4 +10,7 @@ While an area is split, such a cell's records carry four more bytes for each of 
 
 `IslandFrequencies.StayWithTheirBusesWhereverTwoCellsDivideTheArea` cuts a chain at every place.
 
-Left open, from reading: with three or more cells, two that see nothing of the split may lie on different islands. They still share one rest, which is `contested` only if they differ by 0.1 Hz.
+With three or more cells, two that see nothing of the split may lie on different islands, and they share one rest. That stayed `checked` while they differed by up to 0.1 Hz. Neither estimator can know of the split, so this part is in the joiners: where one cell sees a split, the rest is `contested` once the others differ by 0.02 Hz.
+`IslandFrequencies.AreNotTrustedAcrossCellsThatSeeNothingOfTheSplit` and `test_cells_that_see_nothing_of_a_split_must_agree_closely` test that.
+
+Those cells still share one value. A subscriber that leaves out the cell with the split, or has a released library, still allows 0.1 Hz.

@@ -18,6 +18,7 @@ COMPACT_FORMAT, EXTENDED_FORMAT = 2, 3
 EMPTY_SECTIONS = 5  # In format 3. Their hashes in the head hold more fields.
 PLANS_KEPT = 4
 GAP_MAX_HZ, GAP_MAX_HZ_S = 0.1, 1.0
+SPLIT_GAP_MAX_HZ = 0.02
 
 MODEL_CHANGED = "its cells changed their model"
 
@@ -186,6 +187,16 @@ def best_frequencies(frequencies: Iterable[Frequency]) -> dict[int, Frequency]:
     return best
 
 
+def joined_rest(estimates: Sequence[Estimate], area: int) -> Frequency:
+    """A cell that sees a shared area split gives its rest no value. The others may lie on any island."""
+    rests = list(filter(None, (one.frequency_at(None, area) for one in estimates)))
+    best = best_frequencies(rests)[area]
+    is_split = any(one.status == Status.UNOBSERVABLE for one in rests)
+    if is_split and any(abs(one.hz - best.hz) > SPLIT_GAP_MAX_HZ for one in rests):
+        return best._replace(status=max(best.status, Status.CONTESTED))
+    return best
+
+
 def join_frequencies(estimates: Sequence[Estimate]) -> tuple[list[Frequency], list[Island]]:
     """An area that any cell has split is so in the whole. Its rest is what all the cells say of the rest."""
     areas = best_frequencies(area for one in estimates for area in one.frequencies)
@@ -193,8 +204,7 @@ def join_frequencies(estimates: Sequence[Estimate]) -> tuple[list[Frequency], li
     for part in apart:
         areas[part.frequency.area] = held_against(areas[part.frequency.area], part.frequency)
     split = {part.frequency.area for part in apart}
-    rests = filter(None, (one.frequency_at(None, area) for one in estimates for area in split))
-    islands = [Island(rest, []) for rest in best_frequencies(rests).values()] + apart
+    islands = [Island(joined_rest(estimates, area), []) for area in split] + apart
     return list(areas.values()), sorted(islands, key=attrgetter("frequency.area"))
 
 

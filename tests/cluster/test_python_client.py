@@ -23,8 +23,8 @@ sys.path.insert(0, str(ROOT / "python"))
 from meridian import Estimate, Filter, Gateway, Refused, Site, Skipped, Status, Subscription  # noqa: E402
 from meridian import Archive, Incomplete  # noqa: E402
 from meridian.merger import Merger  # noqa: E402
-from meridian.pieces import Part, best_frequencies  # noqa: E402
-from meridian.records import Cell, Frequency  # noqa: E402
+from meridian.pieces import Part, best_frequencies, join_frequencies  # noqa: E402
+from meridian.records import Cell, Frequency, Island  # noqa: E402
 from meridian.roster import Roster  # noqa: E402
 from meridian.wire import MALFORMED, Kind, Reader, Skip  # noqa: E402
 
@@ -261,6 +261,16 @@ def test_an_areas_frequency_is_contested_if_its_cells_disagree():
     assert best_frequencies([other, Frequency(1, Status.CHECKED, 60.05, 0), sure]) == {1: sure, 2: other}
     for rival in Frequency(1, Status.CHECKED, 59.5, 0), Frequency(1, Status.UNCHECKED, 60, -3):
         assert best_frequencies([rival, sure]) == {1: sure._replace(status=Status.CONTESTED)}
+
+
+@pytest.mark.parametrize("hz, status", [(60.01, Status.CHECKED), (60.09, Status.CONTESTED)])
+def test_cells_that_see_nothing_of_a_split_must_agree_closely(hz, status):
+    near, far = Frequency(1, Status.CHECKED, 60, 0), Frequency(1, Status.CHECKED, hz, 0)
+    none = Frequency(1, Status.UNOBSERVABLE, math.nan, math.nan)
+    parts = [Island(none, []), Island(near, [1]), Island(far, [2])]
+    cells = [dataclasses.replace(made_up(), frequencies=[own], islands=islands)
+             for own, islands in ((near, []), (near, parts), (far, []))]
+    assert join_frequencies(cells)[1] == [Island(near._replace(status=status), []), *parts[1:]]
 
 
 def test_the_merger_prefers_an_estimate_to_one_gateways_skip_and_repeats_nothing():

@@ -40,6 +40,21 @@ class IslandFrequencies : public ::testing::Test {
     return {.frequencies = areas, .islands = islands};
   }
 
+  // The branch after bus `cut` is open, and the stations beyond it read `hz`.
+  client::Estimate part_of(const grid::ModelPtr& whole, CellId cell, int cut, float hz) {
+    const grid::ModelPtr model = grid::make_cell_model(whole, cell);
+    SlotInput input = *SlotReadings(model, 6000, {}).snapshot();
+    for (std::size_t station = 0; station < model->stations.size(); ++station)
+      input.frequencies[station] = {model->stations[station].id > cut ? hz : 60, 0};
+    findings.clear();
+    if (const int branch = grid::position_in(model->part->branches, cut - 1); branch >= 0) open(branch);
+    const std::vector<estimation::BusState> buses(model->network.buses.size(),
+                                                  {estimation::BusStatus::checked});
+    auto [areas, islands] = AreaFrequencies(*model).of(input, {buses, findings});
+    const wire::Summary summary{.frequencies = areas, .islands = islands};
+    return client::Estimate{{summary}, {}, client::share({}), client::share({})};
+  }
+
   static auto at(const wire::Summary& estimate, int bus) {
     return std::pair(estimate.frequency_at(bus, 1)->hz, to_string(estimate.frequency_at(bus, 1)->status));
   }
@@ -68,6 +83,15 @@ TEST_F(IslandFrequencies, ShowASplitWhoseBranchesNobodyReads) {
   EXPECT_TRUE(measure(6, 60.02F).islands.empty());
   EXPECT_EQ(at(measure(6, 60.28F), 6), checked(60.28F));
   EXPECT_EQ(at(measure(6, 60.28F), 7), checked(60));
+}
+
+TEST_F(IslandFrequencies, AreTheirOwnFarFromTheNominalOne) {
+  leave_unread(size - 1);
+  leave_unread(5);
+  for (const float hz : {30.0F, 44.0F, 68.0F, 110.0F}) {
+    EXPECT_EQ(at(measure(6, hz), 6), checked(hz));
+    EXPECT_EQ(at(measure(6, hz), 7), checked(60));
+  }
 }
 
 TEST_F(IslandFrequencies, AreNotMadeByOneStationOrAgainstACurrentThatIsRead) {
@@ -102,25 +126,29 @@ TEST_F(IslandFrequencies, StayWithTheirBusesWhereverTwoCellsDivideTheArea) {
   for (int bus = 0; bus < size; ++bus) ring.network.buses[bus].cell = bus < size / 2 ? 1 : 2;
   ring.network.branches.back().in_service = false;
   const grid::ModelPtr whole = grid::seal(ring);
-  const auto part_of = [&](CellId cell, int cut, float hz) {
-    const grid::ModelPtr model = grid::make_cell_model(whole, cell);
-    SlotInput input = *SlotReadings(model, 6000, {}).snapshot();
-    for (std::size_t station = 0; station < model->stations.size(); ++station)
-      input.frequencies[station] = {model->stations[station].id > cut ? hz : 60, 0};
-    findings.clear();
-    if (const int branch = grid::position_in(model->part->branches, cut - 1); branch >= 0) open(branch);
-    const std::vector<estimation::BusState> buses(model->network.buses.size(),
-                                                  {estimation::BusStatus::checked});
-    auto [areas, islands] = AreaFrequencies(*model).of(input, {buses, findings});
-    const wire::Summary summary{.frequencies = areas, .islands = islands};
-    return client::Estimate{{summary}, {}, client::share({}), client::share({})};
-  };
   for (int cut = 2; cut < size - 1; ++cut) {
     for (const float hz : {60.09F, 60.5F}) {
-      const client::Estimate joined = client::Joiner().join({part_of(1, cut, hz), part_of(2, cut, hz)}, {});
+      const client::Estimate joined =
+          client::Joiner().join({part_of(whole, 1, cut, hz), part_of(whole, 2, cut, hz)}, {});
       for (int bus = 1; bus <= size; ++bus)
         ASSERT_EQ(at(joined, bus), checked(bus > cut ? hz : 60)) << "bus " << bus << ", cut after " << cut;
     }
+  }
+}
+
+TEST_F(IslandFrequencies, AreNotTrustedAcrossCellsThatSeeNothingOfTheSplit) {
+  for (int bus = 0; bus < size; ++bus) {
+    ring.network.buses[bus].substation = bus;
+    ring.network.buses[bus].cell = bus < 5 ? 1 : bus < size - 5 ? 2 : 3;
+  }
+  ring.network.branches.back().in_service = false;
+  const grid::ModelPtr whole = grid::seal(ring);
+  for (const float hz : {60.0F, 60.09F}) {
+    const client::Estimate joined = client::Joiner().join(
+        {part_of(whole, 1, 20, hz), part_of(whole, 2, 20, hz), part_of(whole, 3, 20, hz)}, {});
+    EXPECT_EQ(at(joined, 20), checked(60));
+    EXPECT_EQ(at(joined, 21), checked(hz));
+    EXPECT_EQ(at(joined, size).second, hz == 60 ? "checked" : "contested");
   }
 }
 

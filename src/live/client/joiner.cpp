@@ -16,6 +16,19 @@ void keep_best_frequencies(std::vector<wire::AreaFrequency>& frequencies) {
                     frequencies.end());
 }
 
+// A cell gives its rest no value if it sees a shared area split. Those that see nothing of that may lie on
+// different islands, so only close agreement shows that one frequency serves them all.
+bool may_span_islands(const wire::AreaFrequency& rest, std::span<const wire::AreaFrequency> of_cells) {
+  constexpr float gap_max_hz = 0.02F;
+  bool is_split = false;
+  bool differs = false;
+  for (const wire::AreaFrequency& one : of_cells) {
+    is_split |= one.area == rest.area && std::isnan(one.hz);
+    differs |= one.area == rest.area && std::abs(one.hz - rest.hz) > gap_max_hz;
+  }
+  return is_split && differs;
+}
+
 // An area that any cell has split is so in the whole, and its rest is what all the cells say of the rest.
 void join_frequencies(const std::vector<Estimate>& parts, Estimate& joined) {
   std::vector<wire::AreaFrequency> rests;
@@ -27,10 +40,13 @@ void join_frequencies(const std::vector<Estimate>& parts, Estimate& joined) {
       rests.push_back(*part.frequency_at(-1, area.area));
   }
   keep_best_frequencies(joined.frequencies);
+  const std::vector<wire::AreaFrequency> rests_of_cells = rests;
   keep_best_frequencies(rests);
   for (std::size_t index = 0; index < rests.size(); ++index) {
     wire::AreaFrequency& whole = joined.frequencies[index];
     if (std::ranges::count(joined.islands, whole.area, &wire::IslandFrequency::area) == 0) continue;
+    if (may_span_islands(rests[index], rests_of_cells))
+      rests[index].status = std::max(rests[index].status, estimation::BusStatus::contested);
     joined.islands.insert(joined.islands.begin(), wire::IslandFrequency{rests[index]});
     for (const wire::IslandFrequency& one : joined.islands) {
       if (one.area == whole.area) whole.hold_against(one);

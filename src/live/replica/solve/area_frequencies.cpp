@@ -12,10 +12,10 @@ namespace {
 using estimation::BusStatus;
 using Voice = AreaFrequencies::Voice;
 
-// Protection has taken every generator off well before these. The lowest suits 50 Hz whatever the model says,
-// as a MATPOWER case that states no frequency is taken to be of 60.
-constexpr double lowest_hz = 45;
-constexpr double highest_of_nominal = 1.1;
+// Machines run down to the one, and a turbine that has lost its load runs away to the other. The lowest suits
+// 50 Hz whatever the model says, as a MATPOWER case that states no frequency is taken to be of 60.
+constexpr double lowest_hz = 25;
+constexpr double highest_of_nominal = 2;
 constexpr double rocof_max_hz_s = 100;
 constexpr double live_pu = 0.1;
 
