@@ -19,6 +19,6 @@
 
 A stored model of buses and branches forgets an idle load beside a generator. So every such bus may now have a small load, except a machine's own terminals, whose loose bound has room for its auxiliaries anyway. `test_a_load_of_0_mw_beside_a_small_generator_may_start` fails without that.
 
-**What is left.** A generator's feeder that is added to such a model's exported grid.m still makes that bus an unconfirmed zero injection.
+A generator's feeder that was added to such a model's exported grid.m still made that bus a zero injection. So an export now marks every generator's bus as one that may have a load, which changes no hash. A bus that really has none then needs a row in limits.csv to be a zero injection. `test_a_generators_feeder_leaves_an_idle_load_at_its_bus[site]` fails without that.
 
 **Tests.** The first five of `tests/lab/estimates/test_equipment.py`, `test_an_injection_that_only_the_sv_file_has_is_read` and `test_a_bus_with_a_battery_is_not_called_dead` fail without the fixes.
