@@ -7,7 +7,7 @@
 | On seed 56, a `contested` bus was 0.18 pu off with a loose bound of 0.11, in a bend after unreported switching. | Its own station was excluded. Such readings widened only the loose bounds of buses that weren't contested yet. | They widen the others' too. |
 | The simulator corrupted its heap on seed 55. | A bend within the limits had no limits for a section that had split off. | Sections get theirs from their equipment. |
 
-No bus left its bound. On three seeds a star point was `checked` and 0.020 to 0.027 pu off, in magnitude alone, in runs that move fixed taps by 2.5%. The test allows for that.
+No bus left its bound. On three seeds a star point was `checked` and 0.020 to 0.027 pu off, in magnitude alone, in runs that move fixed taps by 2.5%. [Its sigma now covers that](star-point-too-sure.md).
 
 **Cost.** Contested buses beside excluded readings have wider loose bounds and sigmas.
 

@@ -97,13 +97,12 @@ class MixedTroubles : public ::testing::TestWithParam<int> {
     return input;
   }
 
-  void judge_bus(std::int32_t number, const estimation::BusState& bus, Complex truth_pu,
-                 double checked_pu = 0.02) {
+  void judge_bus(std::int32_t number, const estimation::BusState& bus, Complex truth_pu) {
     const double error_pu = std::abs(bus.voltage_pu - truth_pu);
     buses_ += bus.status == anchored ? 1 : 0;
     EXPECT_FALSE(
         error_pu > bus.bound_pu || error_pu > bus.loose_bound_pu ||
-        (bus.status == checked && error_pu > std::max(checked_pu, 6 * bus.sigma_pu) && !have_liars_joined_))
+        (bus.status == checked && error_pu > std::max(0.02, 6 * bus.sigma_pu) && !have_liars_joined_))
         << fmt::format("bus {} is {} and {:.4f} pu off, with bounds {:.4f} and {:.4f}", number,
                        to_string(bus.status), error_pu, bus.bound_pu, bus.loose_bound_pu);
   }
@@ -152,9 +151,7 @@ class MixedTroubles : public ::testing::TestWithParam<int> {
           << "area " << area.area;
     }
     for (grid::BusIndex bus = 0; bus < std::ssize(state.buses); ++bus) {
-      // Fixed windings' taps are moved too, which nothing can show of a star point.
-      const grid::Bus& place = model_->network.buses[bus];
-      judge_bus(place.number, state.buses[bus], moment.voltage_pu(bus), place.is_star() ? 0.045 : 0.02);
+      judge_bus(model_->network.buses[bus].number, state.buses[bus], moment.voltage_pu(bus));
     }
     for (const estimation::SectionState& section : state.sections)
       judge_bus(section.number, section.state, moment.voltage_at_node(model_->network, section.number));
@@ -199,6 +196,7 @@ TEST_P(MixedTroubles, BreakNoClaim) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MixedTroubles, ::testing::Range(0, 60));
+INSTANTIATE_TEST_SUITE_P(MovedWindings, MixedTroubles, ::testing::Values(177, 192));
 
 }  // namespace
 }  // namespace meridian::estimator

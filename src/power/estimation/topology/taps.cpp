@@ -13,6 +13,7 @@ namespace {
 
 // A multiple of the model error. At the default, five sigmas are 1.5%, and a larger move fails a test.
 constexpr double unseen_tap_error = 0.15;
+constexpr double untested_tap_error = 0.25;  // Five sigmas are 2.5%, as a bound assumes.
 constexpr double tap_move_min = 0.005;
 
 // No solve uses a row that says nothing of any observable bus, so a tap in it moves nothing.
@@ -25,6 +26,19 @@ void drop_useless_rows(const Layout& layout, solver::Problem& problem) {
   for (RowIndex row = 0; row < layout.rows->size(); ++row) {
     if (observability.useful_rows()[row] == 0) problem.variances[row] = solver::absent;
   }
+}
+
+// No sensor reads a star point. If only one fixed winding joins it to anything that could be read, tap
+// changers take up an error in that one's ratio, and no test fails.
+bool hangs_on_one_ratio(const Layout& layout, BusIndex bus) {
+  const auto ties_it = [&](const grid::BranchEnd& end) {
+    const auto is_voltage = [&](ChannelIndex viewer) { return !layout.meters[viewer].is_current(); };
+    return layout.branches[end.branch].has_fixed_tap() &&
+           (layout.topology.ends_at(end.far_bus).size() > 1 ||
+            std::ranges::any_of(layout.viewers_of[end.far_bus], is_voltage));
+  };
+  return layout.revision >= Revision::v0_5 && layout.model->network.buses[bus].is_star() &&
+         std::ranges::count_if(layout.topology.ends_at(bus), ties_it) == 1;
 }
 
 }  // namespace
@@ -145,7 +159,8 @@ void Taps::find_exposures(const std::vector<std::vector<solver::Term>>& pulls, c
   }
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     if (usual.variances[bus] == solver::absent) continue;
-    const double sigma_pu = tap_sigma * std::sqrt(shares_squared[bus]);
+    const double least_share = hangs_on_one_ratio(layout_, bus) ? untested_tap_error / unseen_tap_error : 0;
+    const double sigma_pu = tap_sigma * std::max(std::sqrt(shares_squared[bus]), least_share);
     exposures_[bus] = {static_cast<float>(sigma_pu / usual.variances[bus]), static_cast<float>(sigma_pu),
                        static_cast<float>(std::max(sigma_pu, tap_sigma)),
                        static_cast<float>(2 * std::max(sensor_variance, usual.variances[bus]))};
