@@ -29,12 +29,21 @@ Dip measure_dip(Ticks before, Ticks since, BusIndex bus) {
     dip.is_confirmed |= tick.vm_ceiling_pu[bus] < felt_share * floor_pu;
   }
   // A breaker brings most of it back at once, where a regulator or a swing takes many ticks.
-  for (std::size_t at = 1; at < since.size() && dip.recovery == nullptr; ++at) {
-    const float low_pu =
-        std::min(since[at - 1].vm_least_pu[bus], since[at - std::min<std::size_t>(at, 2)].vm_least_pu[bus]);
-    if (since[at].vm_pu[bus] - low_pu > 0.6F * (dip.before_pu - dip.least_pu)) dip.recovery = &since[at];
+  std::array<float, 2> lows_pu{INFINITY, INFINITY};  // Of the last two ticks.
+  for (const Tick& tick : since) {
+    if (tick.awaits_bus(bus)) continue;
+    if (tick.vm_pu[bus] - std::ranges::min(lows_pu) > 0.6F * (dip.before_pu - dip.least_pu)) {
+      dip.recovery = &tick;
+      break;
+    }
+    lows_pu = {lows_pu[1], tick.vm_least_pu[bus]};
   }
   return dip;
+}
+
+// The last of these that doesn't await a slow station's frame there, or else the first.
+const Tick& last_at(Ticks ticks, BusIndex bus) {
+  return *std::find_if(ticks.rbegin(), ticks.rend() - 1, [&](const Tick& tick) { return !tick.awaits_bus(bus); });
 }
 
 }  // namespace
@@ -49,7 +58,7 @@ void FaultDetector::on_tick(const History& history, Bulletin& bulletin) {
 
   std::vector<Dip> dips;
   for (BusIndex bus = 0; bus < equipment.bus_count(); ++bus) {
-    const float last_pu = before.back().vm_pu[bus];
+    const float last_pu = last_at(before, bus).vm_pu[bus];
     if (!(onset.vm_least_pu[bus] < felt_share * last_pu)) continue;
     const Dip dip = measure_dip(before, since, bus);
     const bool was_steady = std::ranges::none_of(before, [&](const Tick& tick) {
@@ -71,7 +80,7 @@ void FaultDetector::on_tick(const History& history, Bulletin& bulletin) {
       continue;
     if (frequency_spread_hz(history, before, dip.bus) > out_of_step_hz) continue;
     // It is felt as far as buses sag. One with no value, as a fault often leaves, may lie on the way.
-    const FaultImprint imprint(before.back(), since, dip.bus);
+    const FaultImprint imprint(last_at(before, dip.bus), since, dip.bus);
     std::vector<BusIndex> reached{dip.bus}, felt;
     std::vector<bool> seen(equipment.bus_count());
     seen[dip.bus] = true;

@@ -8,6 +8,8 @@ namespace meridian::analytics {
 // How every flow differs between the two sides of a StepWindow, which must be filled.
 class FlowChanges {
  public:
+  using Flows = std::vector<std::pair<float, BranchIndex>>;  // In per unit, whichever way they go.
+
   FlowChanges(const Equipment& equipment, const StepWindow& window);
 
   [[nodiscard]] const Equipment& equipment() const { return equipment_; }
@@ -23,7 +25,10 @@ class FlowChanges {
   [[nodiscard]] bool is_read(BranchIndex branch) const;
   [[nodiscard]] bool has_opened(BranchIndex branch) const;
   // The branches that have come into doubt, or have closed, with their flow while closed. The largest first.
-  [[nodiscard]] const std::vector<std::pair<float, BranchIndex>>& upset() const { return upset_; }
+  [[nodiscard]] const Flows& upset() const { return upset_; }
+  // Whether the flows have changed enough to carry so much power between these buses and the ends of those
+  // switched branches. An unknown flow may have changed by any amount.
+  [[nodiscard]] bool could_make_up_for(const Flows& switched, const std::vector<BusIndex>& buses, float power_pu) const;
   // By how much one bus's angle leapt ahead of another's at that tick. NaN if either is dark.
   [[nodiscard]] float leap_rad(BusIndex bus, BusIndex other, const Tick& onset) const;
 
@@ -43,7 +48,7 @@ class FlowChanges {
   Column from_, to_;
   Places places_;
   Column by_place_;
-  std::vector<std::pair<float, BranchIndex>> upset_;
+  Flows upset_;
 };
 
 bool is_always(Ticks ticks, BranchIndex branch, std::uint8_t state);

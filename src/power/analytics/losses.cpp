@@ -21,19 +21,20 @@ struct InjectionStep {
   Step step;
 };
 
-// The flow of the branches that have opened elsewhere, or closed anywhere, which machines must make up for.
-float interrupted_pu(const FlowChanges& changes, BusIndex place) {
-  float sum = 0;
+// The branches that have closed, or have opened elsewhere. Machines must make up for their flows.
+FlowChanges::Flows interrupted(const FlowChanges& changes, BusIndex place) {
+  FlowChanges::Flows flows;
   for (BranchIndex index = 0; index < changes.equipment().branch_count(); ++index) {
     const grid::Branch& branch = changes.equipment().network.branches[index];
     if (changes.has_opened(index) && changes.places().of(branch.from) != place &&
         changes.places().of(branch.to) != place)
-      sum += std::fmax(std::abs(changes.at({index})), 0.0F);
+      flows.emplace_back(std::fmax(std::abs(changes.at({index})), 0.0F), index);
   }
   for (const auto& [carried, index] : changes.upset()) {
-    if (changes.window().after.back().state_of(index) == branch_flag::closed) sum += carried;
+    if (changes.window().after.back().state_of(index) == branch_flag::closed)
+      flows.emplace_back(carried, index);
   }
-  return sum;
+  return flows;
 }
 
 // A machine that runs on beside a lost load or unit takes up most of the step at first, and then swings. So
@@ -56,7 +57,7 @@ std::optional<Step> find_leap(const FlowChanges& changes, const std::vector<BusI
       std::copysign(1.0F, leap) * (turn_at(at) - turn_at(at - 3)) > leap_turn_rad &&
       std::ranges::none_of(values.first(at), [&](float value) { return std::abs(share_of(value)) > 0.1F; }) &&
       std::ranges::none_of(values.subspan(at + 1), [&](float value) { return share_of(value) < 0.5F; });
-  if (!is_leap || interrupted_pu(changes, -1) > std::abs(leap) / 10) return std::nullopt;
+  if (!is_leap || changes.could_make_up_for(interrupted(changes, -1), place, std::abs(leap) / 10)) return std::nullopt;
   const float latest = median({injected.end() - 6, injected.end()}) - before;
   return Step{before, latest / leap > 1 ? latest : leap, &window.all[at]};
 }
@@ -112,8 +113,8 @@ std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep&
   const StepWindow& window = changes.window();
   const bool is_generation = found.step.size < 0;
   // A machine gives or takes a little at any switching nearby, and much if it is left in an island.
-  const double share_least =
-      interrupted_pu(changes, found.place.front()) > std::abs(found.step.size) / 2 ? whole_share : 0.15;
+  const bool may_answer = changes.could_make_up_for(interrupted(changes, found.place.front()), found.place, std::abs(found.step.size) / 2);
+  const double share_least = may_answer ? whole_share : 0.15;
   const double size_pu = std::abs(found.step.size) +
                          (is_generation ? 1 : -1) * std::max(load_relief_pu(changes, found.place), 0.0);
   std::optional<Loss> best;
@@ -167,6 +168,7 @@ bool answers_a_switching(const FlowChanges& changes, const InjectionStep& found,
   float ahead_most = 0, behind_most = 0;
   for (const auto& [carried, index] : changes.upset()) {
     if (carried < std::abs(found.step.size) / 2) break;
+    if (!changes.could_make_up_for({{carried, index}}, found.place, std::abs(found.step.size) / 4)) continue;
     const Places& places = changes.places();
     for (const grid::BranchEnd& end :
          places.ends_leaving(places.buses_of(places.of(changes.equipment().network.branches[index].from)))) {

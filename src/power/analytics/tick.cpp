@@ -26,6 +26,7 @@ TickBuilder::TickBuilder(EquipmentPtr equipment, Instant first, const Tick* prev
 void TickBuilder::add(Instant time, CellId cell, const estimation::State& state,
                       const wire::Switched& switched) {
   if (std::exchange(last_, time) != time || tick_.estimates == 0) {
+    earlier_sections_ = tick_.estimates == 0 && previous_ != nullptr ? previous_->sections : tick_.sections;
     ++tick_.estimates;
     offsets_ += time - tick_.first;
     tick_.sections.clear();
@@ -150,12 +151,23 @@ void TickBuilder::read_findings(CellId cell, const estimation::State& state) {
   }
 }
 
+wire::BusSection TickBuilder::or_as_last_shown(const wire::BusSection& section) const {
+  using enum estimation::BusStatus;
+  if (!lacks_slow_station_ || section.status < contested) return section;
+  const auto earlier = std::ranges::find(earlier_sections_, section.number, &wire::BusSection::number);
+  if (earlier == earlier_sections_.end() || earlier->bus != section.bus || earlier->status >= contested)
+    return section;
+  wire::BusSection held = *earlier;
+  held.angle_deg = NAN;  // The grid has turned since.
+  return held;
+}
+
 void TickBuilder::read_switching(CellId cell, const wire::Switched& switched) {
   const grid::CellMap& cells = equipment_->model->cells;
   for (const wire::BusSection& section : switched.sections) {
     const BusIndex bus = equipment_->topology.find_bus(section.bus);
     if (bus < 0 || cells.cell_of_bus(bus) != cell) continue;
-    tick_.sections.push_back(section);
+    tick_.sections.push_back(or_as_last_shown(section));
     tick_.split_voltages_pu[bus] = std::complex<float>(voltages_pu_[bus]);
   }
   moved_ends_pu_.clear();

@@ -48,7 +48,8 @@ struct Tick {
   Column bound_pu;       // The widest. It is infinite unless the bus was always anchored.
   std::vector<std::uint8_t> bus_flags;
 
-  // The parts that have split from buses, as its last estimate has them. By increasing bus number.
+  // The parts that have split from buses, as its last estimate has them. By increasing bus number. One
+  // that awaits a slow station keeps its magnitude, and has no angle.
   std::vector<wire::BusSection> sections;
   // These two are of that estimate too, and hold only while the tick is the newest.
   std::vector<wire::MovedEnd> moved_ends;
@@ -113,6 +114,7 @@ class TickBuilder {
  private:
   void add_buses(CellId cell, const estimation::State& state);
   void read_findings(CellId cell, const estimation::State& state);
+  [[nodiscard]] wire::BusSection or_as_last_shown(const wire::BusSection& section) const;
   void read_switching(CellId cell, const wire::Switched& switched);
   void add_flows(CellId cell, const estimation::State& state);
 
@@ -128,6 +130,7 @@ class TickBuilder {
   const Tick* previous_;
   bool lacks_slow_station_ = false;  // The estimate in hand does.
   std::vector<Absences> bus_absences_, branch_absences_;
+  std::vector<wire::BusSection> earlier_sections_;  // Of the estimate before the one in hand.
   Tick tick_;
   Instant last_;
   Duration offsets_{};

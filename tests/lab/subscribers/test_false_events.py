@@ -176,3 +176,14 @@ def test_a_plant_that_a_rejoining_island_relieves_has_lost_nothing(lab):
     apart = turned(tripped(grid, (2, 3)).snapshot(), -30, [3, 4, 5])
     told = told_of(lab, grid, [apart] * 300 + [grid.snapshot()] * 300, "generation loss", "load loss")
     promise(not told, texts(told))
+
+
+@pytest.mark.parametrize("closes", [False, True])
+def test_a_line_that_is_switched_far_away_hides_no_loss(lab, closes):
+    lines = dict.fromkeys([*((bus, bus + 1) for bus in range(1, 11)), (9, 11)], LINE / 3)
+    loads = dict.fromkeys([3, 4, 5, 6, 7, 8, 10], 5 + 1j) | {2: 600 + 9j, 11: 380 + 9j}
+    before = Circuit(lines, loads, {1: 1.03, 9: 1.03})
+    after = replace(before, loads=loads | {2: 200 + 3j})
+    stages = (tripped(before, (9, 11)), after) if closes else (before, tripped(after, (9, 11)))
+    told = told_of(lab, before, [stages[0].snapshot()] * 300 + [stages[1].snapshot()] * 300, "load loss")
+    promise([one["bus"] for one in told] == ["2"], texts(told))

@@ -206,3 +206,27 @@ def test_a_trip_keeps_its_time_though_the_first_gateway_stood_still_then(lab):
         return [abs(time_of(one) - shown) < 0.15 for one in events(site, kind="line trip")] == [True]
 
     promise(soon(is_told_once_and_in_time, 20), events(site))
+
+
+@pytest.mark.parametrize("rate", [5, 10])
+def test_slow_stations_show_a_short_circuit_and_its_clearing(lab, rate):
+    lines = {(1, 2): LINE / 10, (2, 3): 2 * LINE} | dict.fromkeys([(3, 4), (3, 5), (4, 5)], LINE / 2)
+    grid = Circuit(lines, dict.fromkeys(range(2, 6), 25 + 3j), {1: 1.03}, {1: [2], 3: [2, 4, 5], 4: [3, 5]})
+    site = running(lab, grid, apart=[3, 4], rates={3: rate, 4: rate}, rate=30)
+    await_watching(site)
+    short = replace(grid, loads=grid.loads | {5: 300 + 3000j})
+    play(site.meters, lambda seconds: short if (seconds + 0.01) % 3 < 0.2 else grid)
+    promise(soon(lambda: [one for one in events(site, kind="fault") if "clear" not in one["text"]], 40),
+            "none is told as cleared")
+
+
+def test_a_section_that_slow_stations_show_raises_its_alarm(lab):
+    lines = dict.fromkeys([(1, 2), (1, 3), (3, 4), (2, 4)], LINE / 2) | {(2, 103): 5 * LINE, (3, 103): 1e-6j}
+    grid = Substations(lines, {2: 60 + 9j, 4: 60 + 9j, 103: 180 + 50j}, {1: 1.02})
+    site = running(lab, grid, apart=[2, 103], rates={2: 15, 103: 15}, rate=30)
+    await_watching(site)
+    set_limits(site, LOW | {"low": 0.95, "bus": 3, "delay_s": 1})
+    report(scada_api(site), {"id": "C3", "closed": False})
+    site.become(tripped(grid, (3, 103)))
+    promise(soon(lambda: [one for one in events(site, limit="Low", severity="alarm")
+                          if "section" in one["text"]], 30), "it raises none")
