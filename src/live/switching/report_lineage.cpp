@@ -36,10 +36,12 @@ ReportLineage::Heirs ReportLineage::heirs_of(const grid::Network& before) const 
   const std::vector<Point> points = points_of(now);
   const site::Succession succession(before, now);
   Heirs heirs;
-  for (const auto& [old_id, id] : site::reidentified_switches(before, now))
-    heirs[point_id(Kind::switch_, old_id)] = id.empty() ? Heir{} : Heir{point_id(Kind::switch_, id)};
+  for (const auto& [old_id, id] : site::reidentified(before, now)) {
+    for (const Kind kind : {Kind::branch, Kind::tap})
+      heirs[point_id(kind, old_id)] = id.empty() ? Heir{} : Heir{point_id(kind, id)};
+  }
   for (const Point& point : points_of(before)) {
-    if (point.kind != Kind::branch && point.kind != Kind::ratio) continue;
+    if ((point.kind != Kind::branch && point.kind != Kind::ratio) || heirs.contains(point.id)) continue;
     // An mRID stays with its equipment, whatever the numbers. The ids of a RAW file are made of numbers.
     const auto same = std::ranges::equal_range(points, point.id, {}, &Point::id);
     if (before.equipment && !same.empty() &&

@@ -11,7 +11,7 @@ from http.client import HTTPConnection
 
 import pytest
 from asking import await_estimate, flow_of, line, live, open_points, report, running, scada_api, topology
-from circuit import LINE, chain, edit_branches
+from circuit import LINE, chain, edit_branches, iso
 from harness import read_rows, wait_for, write_rows
 from http_client import Api
 from lab import edit_rows, let_pass, promise, soon, time_of
@@ -44,7 +44,8 @@ def test_a_report_by_name_outlasts_a_model_that_reverses_its_line(lab):
         promise("switching" in record, "the report is gone, and no command said so")
 
 
-def test_an_order_stays_with_its_line_when_two_buses_exchange_numbers(lab):
+def with_named_buses(lab):
+    """A running site, and an edit in which buses 5 and 7 exchange their numbers."""
     def named(text, names):
         return text + "mpc.bus_name = {\n" + "".join(f"'{name}';\n" for name in names) + "};\n"
 
@@ -55,7 +56,54 @@ def test_an_order_stays_with_its_line_when_two_buses_exchange_numbers(lab):
         edit_rows(folder / "channels.csv", lambda row: {"to_bus": other.get(row["to_bus"], row["to_bus"])})
 
     other = {"5": "7", "7": "5"}
-    site = running(lab, mesh(), case=named(mesh().case(), "ABCDEFG"))
+    return running(lab, mesh(), case=named(mesh().case(), "ABCDEFG")), exchange
+
+
+def test_a_planned_order_passes_to_no_other_line_in_a_planned_model(lab):
+    site, exchange = with_named_buses(lab)
+    site.stage("exchanged", exchange)
+    site.stage("small", lambda folder: edit_rows(folder / "channels.csv", lambda row: {"sigma": 0.002}))
+    first, second, third = (("--at", iso(int(time.time()) + 600 * count)) for count in (1, 2, 3))
+
+    def is_refused(*words):
+        return "other bus numbers" in site.run(*words, check=False).stderr
+
+    site.run("switch", 4, 5, "open", *third)
+    promise(is_refused("model activate", "exchanged", *second), "the order would open D-G")
+    site.run("switch", 4, 5, "release", *third)
+    site.run("model activate", "small", *first)
+    site.run("model activate", "exchanged", *second)
+    promise(is_refused("switch", 4, 7, "open"), "the order would open D-E")
+
+
+@pytest.mark.parametrize("source", ["name", "numbers", "scada"])
+def test_a_position_stays_with_its_line_when_two_circuits_exchange_ids(lab, source):
+    def doubled(old, new):
+        def edit(folder):
+            text = mesh(Substations).raw()
+            row = next(row for row in text.splitlines() if row.startswith("4,5,'1',"))
+            twins = row.replace("'1'", old), row.replace("'1'", new).replace("L4-5", "TWIN")
+            text = re.sub(r"(?m)^(4,\d+,'B',5|5,\d+,'B',4),'1'$", r"\1,'1'\n\1,'2'", text)
+            (folder / "grid.m").unlink()
+            (folder / "grid.raw").write_text(text.replace(row, "\n".join(twins)))
+        return edit
+
+    site = running(lab, mesh(Substations))
+    site.stage("doubled", doubled("'1'", "'2'"))
+    site.change_model("model activate", "doubled")
+    api = scada_api(site)
+    if source == "scada":
+        report(api, {"id": "L4-5", "closed": False})
+    else:
+        site.run("switch", *(["L4-5", "open"] if source == "name" else [4, 5, "open", "--circuit", 1]))
+    wait_for(lambda: open_points(api), "it to take effect")
+    if is_taken(site, doubled("'2'", "'1'")):
+        time.sleep(2)
+        promise(soon(lambda: [one["name"] for one in open_points(api)] == ["L4-5"], 10), open_points(api))
+
+
+def test_an_order_stays_with_its_line_when_two_buses_exchange_numbers(lab):
+    site, exchange = with_named_buses(lab)
     site.change_model("switch", 4, 5, "open")
     if is_taken(site, exchange):
         flow = flow_of(next(live(site, 30)), 4, 5)

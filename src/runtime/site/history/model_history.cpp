@@ -126,6 +126,14 @@ std::vector<Slot> ModelHistory::order_slots(Slot after, Slot last) const {
   return slots;
 }
 
+std::vector<Slot> ModelHistory::setting_slots(Slot after, Slot last) const {
+  std::vector<Slot> slots = order_slots(after, last);
+  for (const Step& step : steps_) {
+    if (step.slot > after && step.slot <= last) slots.push_back(step.slot);
+  }
+  return slots;
+}
+
 ModelHistory::Steps ModelHistory::steps_and_orders(Slot slot) const {
   Steps steps = steps_of(slot);
   for (const Step& order : orders_until(slot)) {

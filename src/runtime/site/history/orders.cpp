@@ -41,7 +41,7 @@ void require_device_in_waiting_models(const Site& site, const OrderDevice& order
     if (others.contains(order.id) && others.at(order.id)->from_slot > order.from_slot) return;
     const grid::ModelPtr model = models.staged_model(hash);
     if (!has_device(*model, order.id) ||
-        reidentified_switches(site.model_at(order.from_slot)->network, model->network).contains(order.id)) {
+        reidentified(site.model_at(order.from_slot)->network, model->network).contains(order.id)) {
       throw Error(
           "nothing was changed: the model that waits for {} lacks {} or has renumbered it, and would drop "
           "this order. First "
@@ -55,34 +55,43 @@ void require_same_numbers(const Site& site, const grid::Network& before, std::sp
                           const grid::Model& model, Slot from_slot) {
   if (set.empty()) return;
   const Succession succession(before, model.network);
+  const auto ids = reidentified(before, model.network);
+  const auto passes_to_a_sibling = [&](grid::BranchIndex index) {
+    const auto id = ids.empty() ? ids.end() : ids.find(before.equipment->branches[index].label.id);
+    if (id == ids.end()) return false;
+    const grid::BranchIndex heir = succession.heir_of(index).branch;
+    return heir >= 0 && model.network.equipment->branches[heir].label.id != id->second;
+  };
   for (const grid::Position& position : set) {
-    if (!succession.is_renumbered(position.index)) continue;
+    if (!succession.is_renumbered(position.index) && !passes_to_a_sibling(position.index)) continue;
     const grid::Branch& branch = before.branches[position.index];
     throw Error(
-        "nothing was changed: the model for {} gives the branch {}-{} other bus numbers, and its {} would "
-        "stay "
-        "with the old ones. Release it first, with an --at just before that time, and set it anew afterwards",
+        "nothing was changed: the model for {} gives the branch {}-{} other bus numbers or another circuit, "
+        "and its {} would stay with the old ones. Release it first, with an --at just before that time, or at "
+        "its own if that is later. Then set it anew",
         format_time(site.settings.rate.time_of(from_slot)), before.buses[branch.from].number,
         before.buses[branch.to].number, position.device == grid::Device::branch ? "switch" : "tap");
   }
 }
 
-void require_same_numbers_in_next_model(const Site& site, const Action& setting, Slot from_slot) {
+void require_same_numbers_in_waiting_models(const Site& site, const Action& setting, Slot from_slot) {
   const ModelHistory& models = *site.history->models;
   const std::vector<ActivateModel> planned = models.activations_from(from_slot);
-  if (planned.size() < 2 || models.is_released_by(setting, planned[1].from_slot)) return;
+  if (planned.size() < 2) return;
   const grid::ModelPtr own = models.staged_model(planned[0].hash);
   grid::Network network = own->network;
   BranchSettings settings(network, own->network);
   settings.apply(setting);
-  require_same_numbers(site, own->network, settings.positions(), *models.staged_model(planned[1].hash),
-                       planned[1].from_slot);
+  for (const auto& [slot, hash] : std::span(planned).subspan(1)) {
+    if (models.is_released_by(setting, slot)) return;
+    require_same_numbers(site, own->network, settings.positions(), *models.staged_model(hash), slot);
+  }
 }
 
 }  // namespace
 
 Action as_order(const Site& site, const Action& setting) {
-  require_same_numbers_in_next_model(site, setting, effective_slot(setting).value_or(0));
+  require_same_numbers_in_waiting_models(site, setting, effective_slot(setting).value_or(0));
   if (!site.allows(Release::v0_4) || site.history->models->may_have_set(setting)) return setting;
   if (const auto* position = std::get_if<SetSwitch>(&setting)) return OrderSwitch{*position};
   const auto& tap = std::get<SetTap>(setting);
@@ -115,15 +124,13 @@ void require_no_order_dropped(const Site& site, const grid::Model& model, Slot f
   const ModelHistory& models = *site.history->models;
   const std::vector<ActivateModel> planned = models.activations_from(from_slot);
   const grid::ModelPtr replaced = models.staged_model(planned.front().hash);
-  require_same_numbers(site, replaced->network, models.numbered_orders_at(from_slot, *replaced), model,
-                       from_slot);
-
-  std::vector<Slot> slots = models.order_slots(
+  std::vector<Slot> slots = models.setting_slots(
       from_slot, planned.size() > 1 ? planned[1].from_slot - 1 : std::numeric_limits<Slot>::max());
   slots.push_back(from_slot);
   std::set<std::string_view> lacked;
-  const auto renumbered = reidentified_switches(replaced->network, model.network);
+  const auto renumbered = reidentified(replaced->network, model.network);
   for (const Slot slot : slots) {
+    require_same_numbers(site, replaced->network, models.numbered_orders_at(slot, *replaced), model, from_slot);
     for (const auto& [id, order] : models.named_orders_at(slot)) {
       if (order->closed.has_value() && (!has_device(model, id) || renumbered.contains(order->id)))
         lacked.insert(id);

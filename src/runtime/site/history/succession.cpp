@@ -12,18 +12,39 @@ BranchName name_in(const grid::Network& network, grid::BranchIndex index) {
   return {bus, to_bus, branch.circuit};
 }
 
-// By substation and name. Null if several have them.
-std::map<std::pair<std::string_view, std::string_view>, const grid::Switch*> named_switches(
-    const grid::Equipment& equipment) {
-  std::map<std::pair<std::string_view, std::string_view>, const grid::Switch*> named;
+struct Numbered {
+  std::string id;  // Empty if several have the same marks.
+  const grid::Branch* branch = nullptr;
+};
+
+// A RAW file's switches, branches and taps, by their place and name. An impedance stands in for a name.
+std::map<std::string, Numbered> by_marks(const grid::Network& network) {
+  const grid::Equipment& equipment = *network.equipment;
+  std::map<std::string, Numbered> marked;
+  const auto add = [&](const std::string& place, const grid::Label& label, const grid::Branch* branch) {
+    if (label.name.empty() && branch == nullptr) return;
+    const std::string name = !label.name.empty() ? label.name : fmt::format("{} {}", branch->impedance_pu.real(), branch->impedance_pu.imag());
+    if (const auto [one, is_new] = marked.try_emplace(place + '\n' + name, Numbered{label.id, branch}); !is_new)
+      one->second.id.clear();
+  };
+  const auto ends_of = [&](const grid::Branch& branch) {
+    return std::pair(network.buses[branch.from].number, network.buses[branch.to].number);
+  };
   for (const grid::Switch& device : equipment.switches) {
-    if (device.label.name.empty() || !device.label.id.starts_with("switch-")) continue;
-    const grid::Label& substation = equipment.substations[equipment.nodes[device.from].substation];
-    if (const auto [place, is_new] = named.try_emplace({substation.name, device.label.name}, &device);
-        !is_new)
-      place->second = nullptr;
+    if (device.label.id.starts_with("switch-"))
+      add("switch " + equipment.substations[equipment.nodes[device.from].substation].name, device.label, nullptr);
   }
-  return named;
+  for (std::size_t index = 0; index < equipment.branches.size(); ++index) {
+    const auto [from, to] = ends_of(network.branches[index]);
+    if (const grid::Label& label = equipment.branches[index].label; label.id.starts_with("branch-"))
+      add(fmt::format("branch {} {}", std::min(from, to), std::max(from, to)), label, &network.branches[index]);
+  }
+  for (const auto& tap : equipment.taps) {
+    // A position means something else at the other winding.
+    const auto [from, to] = ends_of(network.branches[tap.branch]);
+    if (tap.label.id.starts_with("tap-branch-")) add(fmt::format("tap {} {}", from, to), tap.label, &network.branches[tap.branch]);
+  }
+  return marked;
 }
 
 // How many of a bus's branches are found at that bus of another network, by their impedances and far ends.
@@ -40,15 +61,20 @@ auto branches_kept(const grid::Network& before, std::span<const grid::BranchEnd>
 
 }  // namespace
 
-std::map<std::string, std::string> reidentified_switches(const grid::Network& before,
+std::map<std::string, std::string> reidentified(const grid::Network& before,
                                                          const grid::Network& after) {
   std::map<std::string, std::string> ids;
   if (!before.equipment || !after.equipment) return ids;
-  auto now = named_switches(*after.equipment);
-  for (const auto& [name, old] : named_switches(*before.equipment)) {
-    if (const grid::Switch* heir = now[name];
-        old != nullptr && heir != nullptr && heir->label.id != old->label.id)
-      ids[old->label.id] = heir->label.id;
+  auto now = by_marks(after);
+  std::map<std::string, const grid::Branch*> branches;
+  for (const auto& [marks, one] : now) branches[one.id] = one.branch;
+  for (const auto& [marks, old] : by_marks(before)) {
+    const Numbered& heir = now[marks];
+    if (old.id.empty() || heir.id.empty() || heir.id == old.id) continue;
+    // If the impedance stays with the id, and doesn't go with the name, the name was only corrected.
+    const grid::Branch* same_id = branches[old.id];
+    if (same_id == nullptr || !is_alike(*same_id, *old.branch) || is_alike(*heir.branch, *old.branch))
+      ids[old.id] = heir.id;
   }
   for (const auto& [old_id, id] : std::map(ids)) ids.try_emplace(id);
   return ids;

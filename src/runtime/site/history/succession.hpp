@@ -29,10 +29,10 @@ class Succession {
   std::set<std::int32_t> moved_;  // The former numbers of buses whose names show that they have others now.
 };
 
-// A RAW file's switches have ids that are made of their nodes' numbers, and an export may number those anew.
-// By former id: the new one of each switch whose name, in its substation, has passed to another id.
-// It is empty if another switch has taken that id, and its own is gone.
-std::map<std::string, std::string> reidentified_switches(const grid::Network& before,
+// A RAW file's ids are made of the numbers of nodes and circuits, and an export may number those anew.
+// By former id: the new one of each switch, branch or tap whose name, in its place, has passed to another id.
+// It is empty if another has taken that id, and its own is gone.
+std::map<std::string, std::string> reidentified(const grid::Network& before,
                                                          const grid::Network& after);
 
 }  // namespace meridian::site
