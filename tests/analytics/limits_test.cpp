@@ -46,6 +46,23 @@ TEST(Limits, TimeWithNoEstimatesDoesNotCountAsTimeBackInside) {
   EXPECT_FALSE(event.ended);
 }
 
+TEST(Limits, ABreachThatEndsWhileItAwaitsWordOfAGapIsStillTold) {
+  for (const double until_s : {20.0, 23.0}) {
+    const std::vector<Event> events = events_in(
+        50,
+        [&](Ring::Moment& moment) {
+          sagging(0.86, 1, until_s)(moment);
+          moment.is_skipped = moment.time_s > 16 && moment.time_s < 19;
+        },
+        "kind,bus,low,delay_s\nvoltage,20,0.9,20\n");
+    ASSERT_EQ(events.size(), until_s > 21 ? 1U : 0U);
+    for (const Event& event : events) {
+      EXPECT_NEAR(event.value, 0.86, 0.01);
+      EXPECT_NEAR(seconds_at(event.ended.value()), until_s + 20, 0.3);
+    }
+  }
+}
+
 TEST(Limits, OneThatCantBeWatchedSaysSo) {
   const Event event = only(events_in(
       12,

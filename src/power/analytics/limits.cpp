@@ -112,6 +112,13 @@ void LimitWatch::look_at(const Gauges& gauges, BusNumber number, Gauge gauge, gr
   const auto found = excess > 0 ? breaches_.try_emplace(number, Breach{now}).first : breaches_.find(number);
   if (found == breaches_.end()) return;
   Breach& breach = found->second;
+  if (!breach.is_raised) {
+    // One that is due, and only awaits word of its gap, stays as it was last seen outside.
+    const bool was_due = breach.excess > 0 && looked_at_ - breach.began >= limit_.delay;
+    if (breach.gap && was_due && !(excess > 0)) breach.back_since = breach.back_since.value_or(looked_at_);
+    if (breach.back_since && breach.gap) return;
+    if (breach.back_since) breach = Breach{now};
+  }
   breach.gauge = gauge;
   breach.excess = excess;
   if (!breach.is_raised) {
@@ -127,8 +134,9 @@ void LimitWatch::look_at(const Gauges& gauges, BusNumber number, Gauge gauge, gr
 
 void LimitWatch::raise(Instant now) {
   for (auto& [number, breach] : breaches_) {
-    if (breach.is_raised || !(breach.excess > 0) || now - breach.began < limit_.delay) continue;
-    if (breach.gap && now - looks_since_ < limit_.delay) continue;
+    const Instant until = breach.back_since.value_or(now);
+    if (breach.is_raised || !(breach.excess > 0) || until - breach.began < limit_.delay) continue;
+    if (breach.gap && until - looks_since_ < limit_.delay) continue;
     breach.is_raised = true;
     if (open_.empty() || breach.began - open_.back().began > joining_span)
       open_.push_back(new_event(breach.began));

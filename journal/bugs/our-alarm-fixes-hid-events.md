@@ -1,0 +1,16 @@
+# Two of our fixes hid events, and a third was incomplete
+
+**Found by** a model testing the alarms' latest changes.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A loss of 416 MW went untold if a line closed anywhere in that second. Release 0.4 told it. | The fix for an island's rejoining counted every closed branch of the grid as something that the machine might be answering. | A switching counts only if the flows between it and the step have changed enough to carry that power. That is a maximum flow. Trips and doubted branches go by the same rule. | `test_a_line_that_is_switched_far_away_hides_no_loss` |
+| After a restart of the gateways, 7 of 16 delayed alarms never came. Release 0.4 told all after an outage. | A breach waited 10 s for word of a gap, and was erased if its bus came back meanwhile. | One that was due stays as it was last seen outside, and is told late. | `Limits.ABreachThatEndsWhileItAwaitsWordOfAGapIsStillTold` |
+| With stations of 10 frames a second on a faster site, half of all short circuits went untold. | The tick before the dip had awaited the station, and had no value. | The detector passes over such ticks, also when it looks for the clearing. | `test_slow_stations_show_a_short_circuit_and_its_clearing` |
+| A section that only slow stations showed raised no alarm. | A tick had the sections of its last estimate, in which those stations were never due. | Such a section keeps its last magnitude, with no angle. | `test_a_section_that_slow_stations_show_raises_its_alarm` |
+
+Each test failed without its fix, but for the first one's case of a far trip, which passed before too.
+
+**What failed.** I first counted a switching if any chain of changed flows led to it. A loss changes flows a little everywhere, so the test still failed.
+
+**Cost.** A search of the grid for each step that meets a switching. The grades on ANDES cases weren't measured again. A gateway that restarts within those 10 s still forgets a breach that has ended.
