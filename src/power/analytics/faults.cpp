@@ -43,7 +43,8 @@ Dip measure_dip(Ticks before, Ticks since, BusIndex bus) {
 
 // The last of these that doesn't await a slow station's frame there, or else the first.
 const Tick& last_at(Ticks ticks, BusIndex bus) {
-  return *std::find_if(ticks.rbegin(), ticks.rend() - 1, [&](const Tick& tick) { return !tick.awaits_bus(bus); });
+  return *std::find_if(ticks.rbegin(), ticks.rend() - 1,
+                       [&](const Tick& tick) { return !tick.awaits_bus(bus); });
 }
 
 }  // namespace

@@ -20,7 +20,8 @@ FlowChanges::FlowChanges(const Equipment& equipment, const StepWindow& window)
 }
 
 // A maximum flow, by shortest augmenting paths. It passes over thin ones, which bounds their number.
-bool FlowChanges::could_make_up_for(const Flows& switched, const std::vector<BusIndex>& buses, float power_pu) const {
+bool FlowChanges::could_make_up_for(const Flows& switched, const std::vector<BusIndex>& buses,
+                                    float power_pu) const {
   constexpr float paths_max = 50;
   const std::vector<grid::Branch>& branches = equipment_.network.branches;
   std::map<BusIndex, float> wanted_pu;

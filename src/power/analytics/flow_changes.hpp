@@ -28,7 +28,8 @@ class FlowChanges {
   [[nodiscard]] const Flows& upset() const { return upset_; }
   // Whether the flows have changed enough to carry so much power between these buses and the ends of those
   // switched branches. An unknown flow may have changed by any amount.
-  [[nodiscard]] bool could_make_up_for(const Flows& switched, const std::vector<BusIndex>& buses, float power_pu) const;
+  [[nodiscard]] bool could_make_up_for(const Flows& switched, const std::vector<BusIndex>& buses,
+                                       float power_pu) const;
   // By how much one bus's angle leapt ahead of another's at that tick. NaN if either is dark.
   [[nodiscard]] float leap_rad(BusIndex bus, BusIndex other, const Tick& onset) const;
 

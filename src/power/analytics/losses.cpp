@@ -57,7 +57,8 @@ std::optional<Step> find_leap(const FlowChanges& changes, const std::vector<BusI
       std::copysign(1.0F, leap) * (turn_at(at) - turn_at(at - 3)) > leap_turn_rad &&
       std::ranges::none_of(values.first(at), [&](float value) { return std::abs(share_of(value)) > 0.1F; }) &&
       std::ranges::none_of(values.subspan(at + 1), [&](float value) { return share_of(value) < 0.5F; });
-  if (!is_leap || changes.could_make_up_for(interrupted(changes, -1), place, std::abs(leap) / 10)) return std::nullopt;
+  if (!is_leap || changes.could_make_up_for(interrupted(changes, -1), place, std::abs(leap) / 10))
+    return std::nullopt;
   const float latest = median({injected.end() - 6, injected.end()}) - before;
   return Step{before, latest / leap > 1 ? latest : leap, &window.all[at]};
 }
@@ -113,7 +114,8 @@ std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep&
   const StepWindow& window = changes.window();
   const bool is_generation = found.step.size < 0;
   // A machine gives or takes a little at any switching nearby, and much if it is left in an island.
-  const bool may_answer = changes.could_make_up_for(interrupted(changes, found.place.front()), found.place, std::abs(found.step.size) / 2);
+  const bool may_answer = changes.could_make_up_for(interrupted(changes, found.place.front()), found.place,
+                                                    std::abs(found.step.size) / 2);
   const double share_least = may_answer ? whole_share : 0.15;
   const double size_pu = std::abs(found.step.size) +
                          (is_generation ? 1 : -1) * std::max(load_relief_pu(changes, found.place), 0.0);

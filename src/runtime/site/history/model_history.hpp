@@ -67,7 +67,7 @@ class ModelHistory {
   // By mRID: the last by then, which may be a release.
   [[nodiscard]] std::map<std::string_view, const OrderDevice*> named_orders_at(Slot slot) const;
   [[nodiscard]] Digest lineage_of_orders(Slot slot) const;  // It stands for all that have begun by then.
-  [[nodiscard]] std::vector<Slot> order_slots(Slot after, Slot last) const;  // At which some begin.
+  [[nodiscard]] std::vector<Slot> order_slots(Slot after, Slot last) const;    // At which some begin.
   [[nodiscard]] std::vector<Slot> setting_slots(Slot after, Slot last) const;  // Those, and the steps'.
   [[nodiscard]] grid::ModelPtr as_ordered(Slot slot) const;
   // Whether a release of that name follows this setting, by that slot.

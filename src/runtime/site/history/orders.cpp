@@ -67,7 +67,8 @@ void require_same_numbers(const Site& site, const grid::Network& before, std::sp
     const grid::Branch& branch = before.branches[position.index];
     throw Error(
         "nothing was changed: the model for {} gives the branch {}-{} other bus numbers or another circuit, "
-        "and its {} would stay with the old ones. Release it first, with an --at just before that time, or at "
+        "and its {} would stay with the old ones. Release it first, with an --at just before that time, or "
+        "at "
         "its own if that is later. Then set it anew",
         format_time(site.settings.rate.time_of(from_slot)), before.buses[branch.from].number,
         before.buses[branch.to].number, position.device == grid::Device::branch ? "switch" : "tap");
@@ -130,7 +131,8 @@ void require_no_order_dropped(const Site& site, const grid::Model& model, Slot f
   std::set<std::string_view> lacked;
   const auto renumbered = reidentified(replaced->network, model.network);
   for (const Slot slot : slots) {
-    require_same_numbers(site, replaced->network, models.numbered_orders_at(slot, *replaced), model, from_slot);
+    require_same_numbers(site, replaced->network, models.numbered_orders_at(slot, *replaced), model,
+                         from_slot);
     for (const auto& [id, order] : models.named_orders_at(slot)) {
       if (order->closed.has_value() && (!has_device(model, id) || renumbered.contains(order->id)))
         lacked.insert(id);

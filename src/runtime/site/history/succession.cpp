@@ -23,8 +23,11 @@ std::map<std::string, Numbered> by_marks(const grid::Network& network) {
   std::map<std::string, Numbered> marked;
   const auto add = [&](const std::string& place, const grid::Label& label, const grid::Branch* branch) {
     if (label.name.empty() && branch == nullptr) return;
-    const std::string name = !label.name.empty() ? label.name : fmt::format("{} {}", branch->impedance_pu.real(), branch->impedance_pu.imag());
-    if (const auto [one, is_new] = marked.try_emplace(place + '\n' + name, Numbered{label.id, branch}); !is_new)
+    const std::string name =
+        !label.name.empty() ? label.name
+                            : fmt::format("{} {}", branch->impedance_pu.real(), branch->impedance_pu.imag());
+    if (const auto [one, is_new] = marked.try_emplace(place + '\n' + name, Numbered{label.id, branch});
+        !is_new)
       one->second.id.clear();
   };
   const auto ends_of = [&](const grid::Branch& branch) {
@@ -32,17 +35,20 @@ std::map<std::string, Numbered> by_marks(const grid::Network& network) {
   };
   for (const grid::Switch& device : equipment.switches) {
     if (device.label.id.starts_with("switch-"))
-      add("switch " + equipment.substations[equipment.nodes[device.from].substation].name, device.label, nullptr);
+      add("switch " + equipment.substations[equipment.nodes[device.from].substation].name, device.label,
+          nullptr);
   }
   for (std::size_t index = 0; index < equipment.branches.size(); ++index) {
     const auto [from, to] = ends_of(network.branches[index]);
     if (const grid::Label& label = equipment.branches[index].label; label.id.starts_with("branch-"))
-      add(fmt::format("branch {} {}", std::min(from, to), std::max(from, to)), label, &network.branches[index]);
+      add(fmt::format("branch {} {}", std::min(from, to), std::max(from, to)), label,
+          &network.branches[index]);
   }
   for (const auto& tap : equipment.taps) {
     // A position means something else at the other winding.
     const auto [from, to] = ends_of(network.branches[tap.branch]);
-    if (tap.label.id.starts_with("tap-branch-")) add(fmt::format("tap {} {}", from, to), tap.label, &network.branches[tap.branch]);
+    if (tap.label.id.starts_with("tap-branch-"))
+      add(fmt::format("tap {} {}", from, to), tap.label, &network.branches[tap.branch]);
   }
   return marked;
 }
@@ -61,8 +67,7 @@ auto branches_kept(const grid::Network& before, std::span<const grid::BranchEnd>
 
 }  // namespace
 
-std::map<std::string, std::string> reidentified(const grid::Network& before,
-                                                         const grid::Network& after) {
+std::map<std::string, std::string> reidentified(const grid::Network& before, const grid::Network& after) {
   std::map<std::string, std::string> ids;
   if (!before.equipment || !after.equipment) return ids;
   auto now = by_marks(after);

@@ -32,7 +32,6 @@ class Succession {
 // A RAW file's ids are made of the numbers of nodes and circuits, and an export may number those anew.
 // By former id: the new one of each switch, branch or tap whose name, in its place, has passed to another id.
 // It is empty if another has taken that id, and its own is gone.
-std::map<std::string, std::string> reidentified(const grid::Network& before,
-                                                         const grid::Network& after);
+std::map<std::string, std::string> reidentified(const grid::Network& before, const grid::Network& after);
 
 }  // namespace meridian::site
