@@ -7,7 +7,7 @@ import time
 from asking import running
 from circuit import chain, iso
 from harness import end, wait_for
-from lab import edit_rows, lacks_a_station, let_pass, promise, rows_of, soon
+from lab import edit_rows, lacks_a_station, let_pass, next_second, promise, rows_of, soon
 from operating.test_restores import back_up, lose_and_restore
 from shelves import saved_span
 
@@ -66,3 +66,22 @@ def test_frames_under_a_lost_key_are_archived_after_two_rotations(lab):
     shutil.copytree(bundle, field, dirs_exist_ok=True, copy_function=shutil.copy)
     saved_span(site)
     promise(soon(lambda: not site.lacking(1, *span), 5), "they go on waiting")
+
+
+def test_a_device_with_one_path_loses_no_frame_to_a_concentrator_that_is_stuck_in_the_kernel(lab):
+    site = lab.wired(paths=1)
+    site.meters[1].clients_max = 1
+    saved_span(site.begin())
+    start, names = next_second(), site.role("concentrator")
+    tracer = lab.delay_calls("/^epoll_p?wait", 100, map(site.running.get, names), "-o/dev/null")
+    time.sleep(3)
+    for process in *map(site.running.get, names), tracer:
+        process.kill()
+    for name in names:
+        site.running[name].wait()
+    site.start(*names)
+    until = saved_span(site)[0]
+    sent = sum(start <= number / site.rate < until for number in site.meters[1].delivered)
+    never_sent = (until - start) * site.rate - sent
+    promise(soon(lambda: site.lacking(1, start, until) <= never_sent, 3),
+            f"{site.lacking(1, start, until) - never_sent} frames that it sent are lost")
