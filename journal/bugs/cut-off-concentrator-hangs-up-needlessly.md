@@ -12,4 +12,6 @@
 
 **What can't be fixed.** A device that turns the second client away still loses 0.6 s. Its reader sees the same whether it alone is cut off or all are, and in the first case it must let go. One that serves only its newest client drops the reader, which dials again after 0.1 s.
 
+**Its expected failure once passed in CI.** A stand-in may still be reading when the cut comes, and then reads on. The two usually hang up together. With one of them stopped for 1.7 s they took turns, and two runs of two lost nothing. Whether that happened in CI isn't known.
+
 **Tests.** The first two in `tests/lab/devices/test_absent_concentrators.py`. The second guards against taking a connection alone for proof.

@@ -43,6 +43,16 @@ std::string name_of_stream(const DeviceAddress& address) {
   return name;
 }
 
+std::optional<DeviceAddress> publisher_at(std::string_view text) {
+  if (text.empty()) return std::nullopt;
+  try {
+    DeviceAddress address = parse_address(text);
+    return address.transport == Transport::sttp ? std::optional(std::move(address)) : std::nullopt;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
 DeviceAddress parse_address(std::string_view text) {
   const auto wrong = [&](const std::string& cause) {
     return Error("the device address '{}' {}", text, cause);

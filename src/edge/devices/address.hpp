@@ -34,6 +34,8 @@ std::string name_of_stream(const DeviceAddress& address);
 
 // Throws Error, saying what is wrong with it.
 DeviceAddress parse_address(std::string_view text);
+// Nothing unless it is a sound address of STTP.
+std::optional<DeviceAddress> publisher_at(std::string_view text);
 
 bool is_multicast_group(const std::string& host);
 

@@ -15,6 +15,7 @@
 #include "concentrator/sources/lost_keys.hpp"
 #include "site/folder.hpp"
 #include "site/history/history.hpp"
+#include "wire/model_preparation.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -109,6 +110,10 @@ class Concentrator final : public node::Node {
         devices_->votes().set(from.id, voter->cell, decode<wire::FeedStandIn>(message));
     } else if (is_user(from.role) && kind_of(message) == wire::TapRequest::kind) {
       intake_.taps().on_request(from, decode<wire::TapRequest>(message));
+    } else if (from.role >= Role::operator_ && kind_of(message) == wire::PrepareModel::kind) {
+      const std::string name = decode<wire::PrepareModel>(message).name;
+      host_.send(
+          from, wire::ModelPrepared{!devices_ || !site_->history || devices_->coming().prepare(site_, name)});
     } else if (from.role == Role::store && kind_of(message) == wire::StoreAudited::kind) {
       witness_.on_answer(static_cast<NodeId>(from.id), decode<wire::StoreAudited>(message));
     } else if (from.role == Role::store && kind_of(message) == wire::StandInWaits::kind) {

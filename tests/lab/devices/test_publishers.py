@@ -60,6 +60,21 @@ def test_a_new_model_loses_no_frame_to_a_slow_publisher(lab, notice_s):
     promise_archived(site, 1, start, archived_second(site, 1)[1])
 
 
+def test_a_model_that_comes_and_goes_at_once_loses_no_frame_of_another_publisher(lab):
+    first, second = publisher(lab), publisher(lab)
+    site = reading(lab, first, paths=1)
+    start = archived_second(site, 1)[1]
+    first.metadata_s = second.metadata_s = 6
+    site.stage("moved", lambda model: edit_rows(model / "stations.csv", lambda row: {
+        str(one): {"address": second.address(one)} for one in (1, 2)}.get(row["station"], {})))
+    site.run("model activate", "moved", "--at", "now")
+    time.sleep(10)
+    promise_archived(site, 1, start, start := archived_second(site, 1)[1], patience_s=20)
+    site.run("model rollback")
+    time.sleep(7)
+    promise_archived(site, 1, start, archived_second(site, 1)[1], patience_s=20)
+
+
 def promise_no_conflicts(site):
     archived_second(site, 1)
     time.sleep(2)

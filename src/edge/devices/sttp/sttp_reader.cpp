@@ -41,6 +41,11 @@ void SttpReader::want(const std::vector<WantedStation>& stations) {
   thread_.loop().post([this, stations] { link_->want(stations); });
 }
 
+void SttpReader::pass_to(Handlers handlers) {
+  handlers_ = std::move(handlers);
+  if (!trouble().empty()) handlers_.on_trouble(trouble());
+}
+
 void SttpReader::take(Report& report) {
   const State before = std::exchange(state_, report.state);
   if (!trouble().empty() && trouble() != before.second) handlers_.on_trouble(trouble());

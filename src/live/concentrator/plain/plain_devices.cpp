@@ -171,12 +171,7 @@ std::optional<devices::DeviceAddress> PlainDevices::address_of(const grid::Stati
 
 void PlainDevices::add_to_stream(const site::Site& site, const site::NodeSpec& self,
                                  const grid::Station& station, devices::DeviceAddress address) {
-  int better = 0;
-  for (const std::string& concentrator : station.concentrators) {
-    const site::NodeSpec* node = site.find_node(concentrator);
-    if (node == &self) break;
-    if (node != nullptr && !node->banned && !node->draining) ++better;
-  }
+  const int better = rank_on_list(site, self.id, station);
   // A device that sends unasked chooses for itself, and listening costs nothing.
   const bool pushes = address.transport == devices::Transport::push;
   const int place = pushes ? 0 : std::max(better - station.paths + 1, 0);
@@ -188,6 +183,12 @@ void PlainDevices::add_to_stream(const site::Site& site, const site::NodeSpec& s
   if (std::ranges::count(stream.stations, station.id, &devices::WantedStation::station) == 0)
     stream.stations.push_back({station.id, address.pmu_id, address.acronym});
   stream.address = std::move(address);
+}
+
+bool PlainDevices::stays_read(const std::string& name) const {
+  const auto found = streams_.find(name);
+  return found != streams_.end() && found->second.reader && !found->second.dropped &&
+         found->second.place == 0;
 }
 
 bool PlainDevices::is_asked_for(const Stream& stream) const {
@@ -406,10 +407,15 @@ void PlainDevices::start_subscribing(const std::string& name, Stream& stream) {
     if (std::ranges::binary_search(binding_for(stream, frame.stamp, frame.arrival).stations, frame.wanted))
       on_frame_(frame.configuration, frame.bytes, frame.arrival);
   };
-  stream.reader = std::make_unique<devices::SttpReader>(
-      loop_, devices::PublisherLink::Settings{stream.address, site_folder_, nominal_hz_},
-      devices::SttpReader::Handlers{
-          on_frame, [&name](const std::string& cause) { log::warn("publisher {}: {}", name, cause); }});
+  const devices::SttpReader::Handlers handlers{
+      on_frame, [&name](const std::string& cause) { log::warn("publisher {}: {}", name, cause); }};
+  stream.reader = coming_.take(name);
+  if (stream.reader) {
+    stream.sttp_reader()->pass_to(handlers);
+  } else {
+    stream.reader = std::make_unique<devices::SttpReader>(
+        loop_, devices::PublisherLink::Settings{stream.address, site_folder_, nominal_hz_}, handlers);
+  }
   stream.subscribed_from.reset();
   update_subscription(stream);
 }

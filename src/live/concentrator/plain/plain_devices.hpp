@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "concentrator/plain/coming_publishers.hpp"
 #include "concentrator/plain/device_memories.hpp"
 #include "concentrator/plain/stand_in_votes.hpp"
 #include "concentrator/plain/tenure.hpp"
@@ -30,7 +31,8 @@ class PlainDevices {
         has_room_(std::move(has_room)),
         is_heard_(std::move(is_heard)),
         ports_(loop_),
-        memories_(host) {}
+        memories_(host),
+        coming_(host, [this](const std::string& name) { return stays_read(name); }) {}
 
   // A model's devices are read from `lead` before it holds, so that no frame is missed while they are
   // dialled, until `linger` after or the frames on their way have come. Each frame goes by the model of
@@ -41,6 +43,7 @@ class PlainDevices {
   // The present lies between these two, which differ only while the clock is in doubt.
   void set_roster(const site::Site& site, Slot earliest, Slot latest);
   StandInVotes& votes() { return votes_; }
+  ComingPublishers& coming() { return coming_; }
   struct Reach {
     bool estimators = false, stores = false;  // Enough of them.
     bool any_estimator = false;
@@ -136,6 +139,7 @@ class PlainDevices {
   void leave_unread_frames();
   void confirm_all();
   [[nodiscard]] bool awaits_successor(const Stream& stream) const;
+  [[nodiscard]] bool stays_read(const std::string& name) const;
   [[nodiscard]] bool is_asked_for(const Stream& stream) const;
 
   net::Loop& loop_;
@@ -158,6 +162,7 @@ class PlainDevices {
   net::Timer release_timer_{loop_, [this] { release(); }};
   devices::DataPorts ports_;
   DeviceMemories memories_;
+  ComingPublishers coming_;
   std::map<std::string, Stream> streams_;
   std::map<StationId, std::string> bad_addresses_;
   std::map<StationId, std::vector<CellId>> cells_;  // Those that use each device.

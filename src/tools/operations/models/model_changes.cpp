@@ -15,6 +15,7 @@
 #include "operations/models/model_edits.hpp"
 #include "operations/models/model_plan.hpp"
 #include "operations/models/plain_devices.hpp"
+#include "operations/models/prepare_readers.hpp"
 #include "operations/roster/cluster_watch.hpp"
 #include "operations/setup/machines.hpp"
 #include "site/folder.hpp"
@@ -32,6 +33,14 @@ Slot soon(const site::Site& site, Duration notice = 0s) {
 
 Slot slot_for(const site::Site& site, std::optional<Instant> at) {
   return at ? site::slot_with_notice(site, *at, wall_clock()) : soon(site);
+}
+
+// A time that is put off for lack of notice means as soon as can be, like none.
+void prepare_if_at_once(const changes::ChangeClient& change_client, const grid::Model& model,
+                        std::optional<Instant>& at) {
+  const site::Site& site = *change_client.site();
+  const bool is_at_once = !at || slot_for(site, at) > site.settings.rate.at_or_after(*at);
+  if (is_at_once && prepare_readers(change_client, model) && at) at = wall_clock();
 }
 
 // An Ed25519 key fits any model, so that only `key rotate` takes a station to the MAC.
@@ -314,7 +323,9 @@ Slot activate_model(changes::ChangeClient& change_client, const Digest& hash, st
                     const std::string& note) {
   const site::SitePtr site = change_client.site();
   ModelPlan plan(*site);
-  plan.require_no_edit_undone(*site->history->models->staged_model(hash), slot_for(*site, at), soon(*site));
+  const grid::ModelPtr model = site->history->models->staged_model(hash);
+  plan.require_no_edit_undone(*model, slot_for(*site, at), soon(*site));
+  prepare_if_at_once(change_client, *model, at);
   const Slot from_slot = slot_for(*site, at);  // Anew, as that may have taken a while.
   plan.activate({from_slot, hash});
   commit_steps(change_client, {.note = note}, plan.steps_from(from_slot), {});
@@ -333,9 +344,10 @@ Slot roll_back(changes::ChangeClient& change_client, const std::optional<Digest>
   const auto undo_from = [&](ModelPlan& in, Slot slot) {
     return model ? std::vector{in.undo(*model, slot)} : in.undo_latest(slot, asked_for);
   };
-  const bool must_stage = !trial.staged_for(undo_from(trial, asked_for).front().from_slot);
+  const std::optional<Digest> staged = trial.staged_for(undo_from(trial, asked_for).front().from_slot);
+  if (staged) prepare_if_at_once(change_client, *site->history->models->staged_model(*staged), at);
   const std::vector<ModelPlan::Undoing> undoings =
-      undo_from(plan, must_stage && !at ? soon(*site, staging_notice) : asked_for);
+      undo_from(plan, !staged && !at ? soon(*site, staging_notice) : slot_for(*site, at));
   changes::Draft draft{.note = note};
   std::set<StationId> returning;
   for (const site::EndModelChange& undoing : undoings) {

@@ -1,0 +1,78 @@
+#include "concentrator/plain/coming_publishers.hpp"
+
+#include "base/log.hpp"
+#include "site/history/history.hpp"
+#include "wire/model_preparation.hpp"
+
+namespace meridian::concentrator {
+
+int rank_on_list(const site::Site& site, NodeId self, const grid::Station& station) {
+  int better = 0;
+  for (const std::string& concentrator : station.concentrators) {
+    const site::NodeSpec* node = site.find_node(concentrator);
+    if (node != nullptr && node->id == self) break;
+    if (node != nullptr && !node->banned && !node->draining) ++better;
+  }
+  return better;
+}
+
+bool ComingPublishers::prepare(const site::SitePtr& site, const std::string& name) {
+  const std::vector<site::StageModel>& staged = site->history->models->staged();
+  const auto found = std::ranges::find(staged, name, &site::StageModel::name);
+  // Its staging may still be on its way here.
+  if (found == staged.end()) return false;
+  const Digest hash = found->hash;
+  expiry_.start_in(2 * wire::PrepareModel::patience);
+  if (model_ != hash && !is_unpacking_) {
+    model_ = hash;
+    is_unpacking_ = true;
+    const auto stations = std::make_shared<std::vector<grid::Station>>();
+    unpacking_.submit(
+        [site, hash, stations] {
+          try {
+            *stations = site->history->models->staged_model(hash)->stations;
+          } catch (const Error& error) {
+            log::warn("a staged model can't be read: {}", error.what());
+          }
+        },
+        [this, site, stations](Instant) {
+          is_unpacking_ = false;
+          subscribe(*site, *stations);
+        });
+  }
+  return !is_unpacking_ && std::ranges::all_of(readers_, [](const auto& entry) {
+    return entry.second->is_connected() || !entry.second->trouble().empty();
+  });
+}
+
+void ComingPublishers::subscribe(const site::Site& site, const std::vector<grid::Station>& stations) {
+  readers_.clear();
+  const site::NodeSpec* self = site.find_node(host_.self());
+  if (self == nullptr || self->draining || self->banned) return;
+  const int nominal_hz = static_cast<int>(site.models.front().model->network.nominal_hz);
+  std::map<std::string, std::vector<devices::WantedStation>> wanted;
+  for (const grid::Station& station : stations) {
+    if (std::ranges::count(station.concentrators, self->name) == 0 ||
+        rank_on_list(site, self->id, station) >= station.paths)
+      continue;
+    const std::optional<devices::DeviceAddress> address = devices::publisher_at(station.address);
+    if (!address) continue;
+    const std::string stream = devices::name_of_stream(*address);
+    if (is_read_(stream)) continue;
+    wanted[stream].push_back({station.id, address->pmu_id, address->acronym, station.rate});
+    if (readers_.contains(stream)) continue;
+    readers_[stream] = std::make_unique<devices::SttpReader>(
+        *host_.loop(), devices::PublisherLink::Settings{*address, site.folder, nominal_hz},
+        devices::SttpReader::Handlers{[](const auto&) {}, [](const auto&) {}});
+  }
+  for (const auto& [stream, reader] : readers_) reader->want(wanted[stream]);
+}
+
+std::unique_ptr<devices::SttpReader> ComingPublishers::take(const std::string& stream) {
+  auto entry = readers_.extract(stream);
+  if (!entry) return nullptr;
+  model_.reset();  // It may be rolled back, and prepared again.
+  return std::move(entry.mapped());
+}
+
+}  // namespace meridian::concentrator
