@@ -7,7 +7,7 @@ import pytest
 from circuit import chain, iso
 from devices.test_devices import promise_archived
 from devices.test_readers import remarks
-from harness import wait_for
+from harness import meridian, wait_for
 from lab import edit_rows, estimates, following, let_pass, next_second, promise, rows_of, soon
 from sttp_client import Subscriber
 from sttp_source import Source, element, guid
@@ -73,6 +73,18 @@ def test_a_model_that_comes_and_goes_at_once_loses_no_frame_of_another_publisher
     site.run("model rollback")
     time.sleep(7)
     promise_archived(site, 1, start, archived_second(site, 1)[1], patience_s=20)
+
+
+def test_comtrade_gives_an_sttp_station_of_a_50_hz_grid_that_frequency(lab):
+    source = publisher(lab)
+    source.signals[1, "FQ"] = "FREQ", 50
+    site = lab.wired(addresses={1: source.address(1)})
+    meridian("import", lab.folder / "model/grid.m", "--hz", 50, "--out", site.folder / "grid.m")
+    site.start(*site.nodes)
+    site.wait_ready()
+    span = *archived_second(site, 1), "--stations", 1
+    site.query("export", *span, "--format", "comtrade", "--out", site.logs)
+    assert (site.logs / "station-1.cfg").read_text().splitlines()[-9] == "50"
 
 
 def promise_no_conflicts(site):

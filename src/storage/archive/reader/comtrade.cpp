@@ -73,6 +73,12 @@ std::string describe(const Query& query, StationId station, const Recording& rec
                             recording.worst_time_quality, recording.leap_second);
 }
 
+// STTP states none, so the configuration of such a station says 60 Hz on any grid.
+double nominal_hz_of(const CheckedFrame& frame, const grid::Model& model) {
+  const double own_hz = frame.decoder->nominal_hz(), grids_hz = model.network.nominal_hz;
+  return std::abs(frame.decoded.frequency_hz - grids_hz) < 5 ? grids_hz : own_hz;
+}
+
 bool is_same(const grid::Channel& one, const grid::Channel& other) {
   return one.name == other.name && one.kind == other.kind;
 }
@@ -106,7 +112,7 @@ class Samples final : public Part {
                             slot.channels,
                             frame,
                             {frame.values_pu.begin(), frame.values_pu.end()},
-                            frame.decoder->nominal_hz()});
+                            nominal_hz_of(frame, slot.model)});
     }
   }
 
