@@ -16,3 +16,5 @@ The tests that give those verdicts weigh the whole of what a solver sees, such a
 In the tester's 120 timestamps on case9241pegase, 10 had a bus with a sigma over five times as large in its cell. In each of those that we read, the cell had claimed less or given no value, and no value of its was wrong.
 
 Making the two agree would take either every cell hearing the whole grid, or a small sigma on a bus that rests on flagged readings. The second would be a wrong answer, so we left it.
+
+The tester's case still shows it after the later fixes. Its worst bus is `unchecked` with one cell and `contested` with three, where its sigma is 181 times as large and its value is 0.002 pu off.

@@ -155,3 +155,9 @@ def test_values_follow_from_the_findings_while_many_concentrators_are_late():
     run = subprocess.run([built("checks_bench"), *options.split(), "--recompute-every", "1"],
                          check=True, capture_output=True, text=True)
     assert "findings, 0 differed" in run.stderr
+
+
+def test_a_start_during_a_bend_leaves_no_trusted_bus_wrong_on_eight_grids(lab):
+    totals = benchmark(
+        "checks_bench smooth-bend --cold --from 8 --seconds 0.1 --buses 3000 --seed 5 --seeds 8")
+    assert [float(wrong) for wrong in totals[-1].split()[10:13]] == [0, 0, 0]

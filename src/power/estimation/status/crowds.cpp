@@ -106,10 +106,14 @@ void Crowds::allow_for_bends(std::span<const BusIndex> plotted, std::span<const 
   // A plot that has a quarter of the channels may have any other.
   constexpr int everywhere_lines = 30;
   const int lines = 4 * std::ssize(accused_) > layout_.channel_count ? everywhere_lines : crowd_fringe_lines;
+  // Liars survive the tests just where the expectation errs their way, so its error there is larger than
+  // usual.
+  const double expectation_sigmas = layout_.revision >= Revision::v0_5 ? 2 : 1;
   for (const auto& [bus, lines_away, is_ringed, value, expected] : fringe_.find(
            plotted, lines, {evidence.full, evidence.undisputed, case_steps_, selection}, unsettled)) {
     const View miss = expected.exists() ? miss_without_taps(value, expected) : View{{}, lie_variance};
-    const double room_pu = size_of(miss.voltage_pu) + std::sqrt(std::min(miss.variance, 4 * lie_variance));
+    const double room_pu =
+        size_of(miss.voltage_pu) + expectation_sigmas * std::sqrt(std::min(miss.variance, 4 * lie_variance));
     least_sigmas_pu_.emplace_back(bus, room_pu / alarm_sigmas);
   }
 }
