@@ -18,3 +18,4 @@ In the tester's 120 timestamps on case9241pegase, 10 had a bus with a sigma over
 Making the two agree would take either every cell hearing the whole grid, or a small sigma on a bus that rests on flagged readings. The second would be a wrong answer, so we left it.
 
 The tester's case still shows it after the later fixes. Its worst bus is `unchecked` with one cell and `contested` with three, where its sigma is 181 times as large and its value is 0.002 pu off.
+[Wider sigmas at a bend's fringe](start-during-an-attack.md) brought the test's grid down to 1.3, but six of seven other grids still show 8 to 106. So the expected failure now takes the worst of those.

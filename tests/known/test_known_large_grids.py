@@ -24,7 +24,7 @@ def test_estimates_stay_usable_under_attack(lab, attack):
 
 
 def test_a_cells_sigmas_are_near_the_global_estimates(lab):
-    row = benchmark("cells_bench --buses 3000 --cells 6 --seed 1 --seconds 0.1 smooth-bend")[-1]
+    row = benchmark("cells_bench --buses 3000 --cells 6 --seed 6 --seconds 0.1 smooth-bend")[-1]
     promise((growth := float(row.split()[3])) < 3, f"a cell's sigma is {growth} times the global one")
 
 

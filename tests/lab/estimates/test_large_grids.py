@@ -161,3 +161,8 @@ def test_a_start_during_a_bend_leaves_no_trusted_bus_wrong_on_eight_grids(lab):
     totals = benchmark(
         "checks_bench smooth-bend --cold --from 8 --seconds 0.1 --buses 3000 --seed 5 --seeds 8")
     assert [float(wrong) for wrong in totals[-1].split()[10:13]] == [0, 0, 0]
+
+
+def test_a_cells_sigmas_are_near_the_global_ones_on_one_grid(lab):
+    row = benchmark("cells_bench --buses 3000 --cells 6 --seed 1 --seconds 0.1 smooth-bend")[-1]
+    assert float(row.split()[3]) < 3
