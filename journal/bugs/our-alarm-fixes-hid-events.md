@@ -8,9 +8,14 @@
 | After a restart of the gateways, 7 of 16 delayed alarms never came. Release 0.4 told all after an outage. | A breach waited 10 s for word of a gap, and was erased if its bus came back meanwhile. | One that was due stays as it was last seen outside, and is told late. | `Limits.ABreachThatEndsWhileItAwaitsWordOfAGapIsStillTold` |
 | With stations of 10 frames a second on a faster site, half of all short circuits went untold. | The tick before the dip had awaited the station, and had no value. | The detector passes over such ticks, also when it looks for the clearing. | `test_slow_stations_show_a_short_circuit_and_its_clearing` |
 | A section that only slow stations showed raised no alarm. | A tick had the sections of its last estimate, in which those stations were never due. | Such a section keeps its last magnitude, with no angle. | `test_a_section_that_slow_stations_show_raises_its_alarm` |
+| A trip that only a slow station's bit or meter showed went untold. | The estimates between its frames doubted the branch, so no tick had it plainly open. | A branch that was last seen open awaits its witness. | `test_a_trip_that_only_a_slow_station_sees_is_told` |
+| Among slow stations, a plant that an islanding relieved was told as lost. | The step was judged again half a second later, when the means that gave the line's flow had halved, and the step's medians hadn't. | Both sides of that comparison are means. | `test_a_plant_that_an_islanding_relieves_has_lost_nothing_among_slow_stations` |
+| After a gateway's restart, a second excursion hid in the first one's acknowledged event. | Only the delays that raise an alarm were handed over. | Those that end one are too, from any note that reaches the new watcher's own first look. | `Limits.TheTimeBackInsideRunsOnThroughATakeover` |
 
-Each test failed without its fix, but for the first one's case of a far trip, which passed before too.
+Each test failed without its fix, with two exceptions. The first one's case of a far trip passed before too. The last wasn't run on the old code, where the tester's script showed the bug.
 
-**What failed.** I first counted a switching if any chain of changed flows led to it. A loss changes flows a little everywhere, so the test still failed.
+**What failed.** I first counted a switching if any chain of changed flows led to it. A loss changes flows a little everywhere, so the test still failed. For the relieved plant I first mended only the line's own flow, and for the takeover I read only the newest note. Neither helped.
+
+**Still open.** Among slow stations the estimator doubts a line for several times as long after its current leaps, so an island behind it is told up to 8 s late or more, and with that time.
 
 **Cost.** A search of the grid for each step that meets a switching. The grades on ANDES cases weren't measured again. A gateway that restarts within those 10 s still forgets a breach that has ended.

@@ -63,6 +63,19 @@ TEST(Limits, ABreachThatEndsWhileItAwaitsWordOfAGapIsStillTold) {
   }
 }
 
+TEST(Limits, TheTimeBackInsideRunsOnThroughATakeover) {
+  const AlarmTable table("kind,bus,low,delay_s\nvoltage,20,0.9,12\n", "", nullptr);
+  for (const double takeover_s : {20.0, 24.0}) {
+    Ring ring;
+    Detectors first(table), second(table);
+    ring.play(first, 0, 22, sagging(0.86, 0, 14));
+    second.adopt(ring.told.begin()->second);
+    second.resume(first.running_delays(), {ring_start, ring_start + 22s});
+    ring.play(second, takeover_s, 40, sagging(0.86, 0, 14));
+    EXPECT_NEAR(seconds_at(ring.told.begin()->second.ended.value()), takeover_s < 22 ? 26 : 36, 0.3);
+  }
+}
+
 TEST(Limits, OneThatCantBeWatchedSaysSo) {
   const Event event = only(events_in(
       12,

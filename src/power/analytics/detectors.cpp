@@ -49,11 +49,11 @@ struct Detectors::Parts {
   }
 
   void take_up_others_work(Bulletin& bulletin) {
-    if (const std::optional<Vigil> vigil = std::exchange(resumed_vigil, {})) {
-      for (auto& [name, watch] : limits) watch.resume({}, *vigil);
-      for (const RunningDelays& delays : std::exchange(to_resume, {})) {
+    for (const auto& [all, vigil] : std::exchange(to_resume, {})) {
+      for (auto& [name, watch] : limits) watch.resume({}, vigil);
+      for (const RunningDelays& delays : all) {
         if (const auto watch = limits.find(delays.limit); watch != limits.end())
-          watch->second.resume(delays, *vigil);
+          watch->second.resume(delays, vigil);
       }
     }
     std::vector<Event> events = std::exchange(to_adopt, {});
@@ -91,8 +91,7 @@ struct Detectors::Parts {
   Team alone{1};
   Team* team = &alone;
   std::vector<Event> to_adopt;
-  std::vector<RunningDelays> to_resume;
-  std::optional<Vigil> resumed_vigil;
+  std::vector<std::pair<std::vector<RunningDelays>, Vigil>> to_resume;
   AlarmTable table;
   double model_error = 0;
   std::optional<Digest> table_fitted_to;  // A model.
@@ -128,15 +127,14 @@ void Detectors::adopt(const Event& event) { parts_->to_adopt.push_back(event); }
 std::vector<RunningDelays> Detectors::running_delays() const {
   std::vector<RunningDelays> all;
   for (const auto& [name, limit] : parts_->limits) {
-    if (RunningDelays delays = limit.running_delays(); !delays.starts.empty())
+    if (RunningDelays delays = limit.running_delays(); !delays.starts.empty() || !delays.returns.empty())
       all.push_back(std::move(delays));
   }
   return all;
 }
 
 void Detectors::resume(std::vector<RunningDelays> delays, Vigil vigil) {
-  parts_->to_resume = std::move(delays);
-  parts_->resumed_vigil = vigil;
+  parts_->to_resume.emplace_back(std::move(delays), vigil);
 }
 
 void Detectors::set_measured_hz(Column hz) { parts_->next_hz = std::move(hz); }

@@ -55,10 +55,14 @@ void LimitWatch::on_tick(Gauges& gauges, Bulletin& bulletin) {
   std::erase_if(open_, [](const Event& event) { return event.ended.has_value(); });
 }
 
-// Another watcher's word counts only for a bus that was outside when this one began to look.
+// Another watcher's word counts only for a bus that was as it says when this one began to look.
 void LimitWatch::resume_delays(Instant now) {
   for (auto& [bus, breach] : breaches_) {
     if (breach.gap && now - breach.gap->until >= others_word_within) breach.gap.reset();
+    for (auto [seen, end] = seen_inside_.equal_range(bus); seen != end; ++seen) {
+      if (breach.is_raised && breach.back_since && *breach.back_since <= seen->second.until)
+        breach.back_since = std::min(*breach.back_since, seen->second.from);
+    }
     if (!vigil_ || breach.is_raised || breach.began - looks_since_ >= first_value_within) continue;
     const Instant theirs = inherited_.contains(bus) ? inherited_.at(bus) : Instant::max();
     const bool reaches_own = vigil_->until >= looks_since_;
@@ -72,6 +76,7 @@ void LimitWatch::resume_delays(Instant now) {
   }
   if (now - looks_since_ < first_value_within) return;
   inherited_.clear();
+  seen_inside_.clear();
   vigil_.reset();
 }
 
@@ -79,6 +84,7 @@ RunningDelays LimitWatch::running_delays() const {
   RunningDelays delays{limit_.name, limit_.low, limit_.high};
   for (const auto& [bus, breach] : breaches_) {
     if (!breach.is_raised) delays.starts.push_back({bus, breach.began});
+    if (breach.is_raised && breach.back_since) delays.returns.push_back({bus, *breach.back_since});
   }
   return delays;
 }
@@ -88,6 +94,7 @@ void LimitWatch::resume(const RunningDelays& delays, Vigil vigil) {
   inherited_.clear();
   if (delays.low != limit_.low || delays.high != limit_.high) return;
   for (const auto& [bus, time] : delays.starts) inherited_[bus] = time;
+  for (const auto& [bus, time] : delays.returns) seen_inside_.emplace(bus, Vigil{time, vigil.until});
 }
 
 void LimitWatch::look_at(const Gauges& gauges, BusNumber number, Gauge gauge, grid::Range range) {

@@ -7,7 +7,7 @@
 
 namespace meridian::analytics {
 
-// The buses that are outside a limit, and have yet to stay there for its delay.
+// The buses that have passed a limit, or come back inside it, and have yet to stay there for its delay.
 struct RunningDelays {
   struct Start {
     BusNumber bus = 0;
@@ -16,8 +16,8 @@ struct RunningDelays {
   };
   std::string limit;
   double low = 0, high = 0;
-  std::vector<Start> starts;
-  MERIDIAN_FIELDS(limit, low, high, starts)
+  std::vector<Start> starts, returns;
+  MERIDIAN_FIELDS(limit, low, high, starts, returns)
 };
 
 // When the watcher that gives some delays had every estimate. They are as of its end.
@@ -68,7 +68,8 @@ class LimitWatch {
   std::set<BusNumber> exempt_;
   Instant looked_at_, looks_since_;  // The latter is the first look after the last gap.
   std::map<BusNumber, Instant> inherited_;
-  std::optional<Vigil> vigil_;  // Of those.
+  std::optional<Vigil> vigil_;                   // Of those.
+  std::multimap<BusNumber, Vigil> seen_inside_;  // By other watchers.
   std::map<BusNumber, Breach> breaches_;
   std::vector<Event> open_;        // Each one's `buses` are those that it has ever had.
   std::set<std::string> adopted_;  // By id.

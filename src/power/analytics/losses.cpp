@@ -114,8 +114,11 @@ std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep&
   const StepWindow& window = changes.window();
   const bool is_generation = found.step.size < 0;
   // A machine gives or takes a little at any switching nearby, and much if it is left in an island.
-  const bool may_answer = changes.could_make_up_for(interrupted(changes, found.place.front()), found.place,
-                                                    std::abs(found.step.size) / 2);
+  // Changes are of means, and so all shrink alike as the step moves into the window's first side.
+  const float change_pu =
+      std::min(std::abs(found.step.size), std::abs(changes.of_place(found.place.front())));
+  const bool may_answer =
+      changes.could_make_up_for(interrupted(changes, found.place.front()), found.place, change_pu / 2);
   const double share_least = may_answer ? whole_share : 0.15;
   const double size_pu = std::abs(found.step.size) +
                          (is_generation ? 1 : -1) * std::max(load_relief_pu(changes, found.place), 0.0);

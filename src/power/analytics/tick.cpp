@@ -104,14 +104,18 @@ void TickBuilder::read_findings(CellId cell, const estimation::State& state) {
   for (const Equipment::Line& line : own.lines)
     branch_flags_[line.branch] = unread | not_signed | (line.in_service ? closed : branch_flag::open);
 
+  lacks_witness_.assign(branch_flags_.size(), false);
+  std::vector<bool> is_not_due(model.stations.size());
   std::vector<std::uint8_t> lacks(model.channels.size());  // The flags that each channel can't lift.
   const auto note_channel = [&](grid::ChannelIndex index, const Finding& finding) {
     lacks[index] |= finding.verdict == Verdict::flagged ? not_signed : not_signed | unread;
-    // Awaiting a still slower meter would leave most ticks without a flow that other stations give.
     if (const BranchIndex branch = model.channels[index].branch;
-        finding.reason == Reason::not_due && branch >= 0 &&
-        2 * model.stations[model.channels[index].station].rate > tick_rate.per_second)
-      branch_flags_[branch] |= slowly_read;
+        finding.reason == Reason::not_due && branch >= 0) {
+      lacks_witness_[branch] = true;
+      // Awaiting a still slower meter would leave most ticks without a flow that other stations give.
+      if (2 * model.stations[model.channels[index].station].rate > tick_rate.per_second)
+        branch_flags_[branch] |= slowly_read;
+    }
     if (finding.reason == Reason::contradicts_signed)
       tick_.bus_flags[model.channels[index].bus] |= bus_flag::disputed;
   };
@@ -124,6 +128,7 @@ void TickBuilder::read_findings(CellId cell, const estimation::State& state) {
     if (concerns_refused_copy(finding)) continue;
     if (finding.subject == Subject::station) {
       const grid::Station& station = model.stations.at(finding.index);
+      if (finding.reason == Reason::not_due) is_not_due[finding.index] = true;
       for (int offset = 0; offset < station.channel_count; ++offset)
         note_channel(station.first_channel + offset, finding);
     } else if (finding.subject == Subject::channel) {
@@ -144,6 +149,9 @@ void TickBuilder::read_findings(CellId cell, const estimation::State& state) {
         flags = (flags & ~closed) | doubted;
       }
     }
+  }
+  for (const auto& breaker : model.breakers) {
+    if (breaker.branch >= 0 && is_not_due[breaker.station]) lacks_witness_[breaker.branch] = true;
   }
   for (const Equipment::Current& current : own.currents) {
     const int lifts = current.is_signed ? unread | not_signed : unread;
@@ -205,8 +213,12 @@ void TickBuilder::add_flows(CellId cell, const estimation::State& state) {
       from = has_tap ? from * outer / voltages_pu_[line.from] : outer;
     }
     const bool is_dark = std::isnan(outer.real() + to.real()) && (flags & branch_flag::open) == 0;
+    const auto may_still_be_open = [&] {
+      return lacks_witness_[index] && (flags & branch_flag::open) == 0 &&
+             (tick_.state_of(index) != 0 ? tick_ : *previous_).has(index, branch_flag::open);
+    };
     if (lacks_slow_station_ && (flags & branch_flag::unread) != 0 &&
-        (is_dark || (flags & branch_flag::slowly_read) != 0)) {
+        (is_dark || (flags & branch_flag::slowly_read) != 0 || may_still_be_open())) {
       note_absent(branch_absences_, flow_counts_.size(), index);
       continue;
     }

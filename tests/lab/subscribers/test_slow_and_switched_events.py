@@ -230,3 +230,26 @@ def test_a_section_that_slow_stations_show_raises_its_alarm(lab):
     site.become(tripped(grid, (3, 103)))
     promise(soon(lambda: [one for one in events(site, limit="Low", severity="alarm")
                           if "section" in one["text"]], 30), "it raises none")
+
+
+@pytest.mark.parametrize("has_bit", [False, True])
+def test_a_trip_that_only_a_slow_station_sees_is_told(lab, has_bit):
+    grid = Circuit(dict.fromkeys([(1, 2), (2, 3), (3, 4), (1, 4)], LINE / 2),
+                   {2: 20 + 3j, 3: 200 + 9j, 4: 20 + 3j}, {1: 1.03},
+                   {1: [2, 4], 4: [1, 3], 2: [1 if has_bit else 3]}, breakers=((2, 3),) * has_bit)
+    site = running(lab, grid, apart=[2], rates={2: 5}, rate=30)
+    await_watching(site)
+    site.become(tripped(grid, (2, 3)))
+    promise(soon(lambda: events(site, kind="line trip", branch="2-3/1"), 20), "it is untold")
+
+
+def test_a_plant_that_an_islanding_relieves_has_lost_nothing_among_slow_stations(lab):
+    lines = dict.fromkeys([(1, 2), (2, 3), (3, 4), (3, 5), (4, 5), (5, 6), (6, 7)], LINE / 4)
+    grid = Circuit(lines, {2: 20 + 3j, 3: 20 + 3j, 4: 150 + 9j, 5: 80 + 9j, 6: 400},
+                   {1: 1.03, 7: polar(1.03, -5)}, {1: [2], 3: [2, 4, 5], 4: [3, 5], 6: [5, 7]})
+    site = running(lab, grid, apart=[3, 4, 6], rates=dict.fromkeys([3, 4, 6], 10), rate=30)
+    await_watching(site)
+    parted, start = tripped(grid, (5, 6)), int(time.time()) + 2.99
+    play(site.meters, lambda seconds: grid if seconds < start else parted)
+    site.feed.next(lambda one: time_of(one) > start + 4)
+    promise(not events(site, kind="generation loss", bus=1), "it is told as a loss")
