@@ -195,10 +195,14 @@ class Cluster:
         return next(node for node in self.status()["nodes"] if node["name"] == name)
 
     def report(self, name: str) -> Json:
-        """A running node's own report."""
-        node = self.node(name)
-        assert node["up"], node
-        return dict(node["detail"])
+        """A running node's own report. It outwaits one that is short of cores, but not one that is dead."""
+
+        def ask() -> Json | None:
+            node = self.node(name)
+            assert node["detail"].get("error") != "Connection refused", node
+            return dict(node["detail"]) if node["up"] else None
+
+        return wait_for(ask, f"{name} to answer")
 
     def names(self, role: str) -> list[str]:
         return [node["name"] for node in self.status()["nodes"] if node["role"] == role]

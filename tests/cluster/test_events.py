@@ -144,11 +144,13 @@ def test_no_time_is_unwatched_when_the_first_gateway_is_removed(make_cluster):
     wait_for(lambda: not needless_gaps(cluster, since, feed), "no gap")
 
 
-def test_an_event_that_waits_for_the_stores_outlasts_its_gateways(make_cluster):
+def test_an_event_that_waits_for_the_stores_outlasts_its_gateways(make_cluster, tmp_path):
     cluster = start(make_cluster, rate=30)
     stores, gateways = cluster.names("store"), cluster.names("gateway")
     cluster.kill(*stores)
-    cluster.run("disturb", "fault")
+    # At a bus that is drawn by the time of day, no other may sag with it, and then it is rightly untold.
+    (tmp_path / "fault.toml").write_text((ROOT / "scenarios/fault.toml").read_text() + "bus = 274\n")
+    cluster.run("disturb", tmp_path / "fault.toml")
     outbox = cluster.data_folder(gateways[0]) / "logbook"
     wait_for(lambda: outbox.exists() and b"short circuit" in outbox.read_bytes(), "the gateway to keep it")
     cluster.kill(*gateways)

@@ -1,5 +1,6 @@
 """Open bugs that take a disk which has gone back in time."""
 
+import os
 import shutil
 import time
 
@@ -15,6 +16,7 @@ def test_an_estimate_has_the_first_report_or_says_so_after_a_store_goes_back_in_
     folder = site.data_folder(stores[2])
     wait_for((folder / "switching").exists, "its file of reports")
     site.pause(stores[2])
+    os.waitid(os.P_PID, site.running[stores[2]].pid, os.WSTOPPED)  # A thread may be renaming a file.
     snapshot = shutil.copytree(folder, lab.folder / "snapshot")
     site.resume(stores[2])
     site.kill(*stores[3:])

@@ -9,6 +9,17 @@ from http_client import Api, operator_token
 from lab import promise, soon
 
 
+def await_calm(site):
+    wait_for(lambda: not any(one["open"] for one in Api(site).get("incidents")), "every incident to end")
+
+
+def open_an_incident(site, station):
+    await_calm(site)  # A slow start can have left one, which this silence would join.
+    site.meters[station].silent = True
+    wait_for(lambda: any(one["open"] and one["stations"] == [station] for one in Api(site).get("incidents")),
+             "its incident")
+
+
 def test_a_gateway_keeps_the_incidents_that_it_could_not_read_at_its_start(lab):
     lab.needs("setpriv")
     site = running(lab, chain(4), apart=[1, 4])
@@ -18,10 +29,9 @@ def test_a_gateway_keeps_the_incidents_that_it_could_not_read_at_its_start(lab):
         return any(one["stations"] == [station] for one in Api(site).get("incidents"))
 
     def silence(station):
-        site.meters[station].silent = True
-        wait_for(lambda: lists(station), "its incident")
+        open_an_incident(site, station)
         site.meters[station].silent = False
-        wait_for(lambda: not any(one["open"] for one in Api(site).get("incidents")), "its end")
+        await_calm(site)
         end(site.running["gateway-1"])
 
     site.kill(*site.role("gateway")[1:])
@@ -38,10 +48,9 @@ def test_a_gateway_keeps_the_incidents_that_it_could_not_read_at_its_start(lab):
 
 def test_incidents_outlast_the_gateways_disks(lab):
     site = running(lab, apart=[1])
-    site.meters[1].silent = True
-    wait_for(lambda: Api(site).get("incidents"), "an incident")
+    open_an_incident(site, 1)
     site.meters[1].silent = False
-    wait_for(lambda: not any(one["open"] for one in Api(site).get("incidents")), "its end")
+    await_calm(site)
     time.sleep(3)
     site.wipe(*site.role("gateway"))
     site.start(*site.role("gateway"))
@@ -51,12 +60,10 @@ def test_incidents_outlast_the_gateways_disks(lab):
 def test_incidents_and_their_acknowledgements_outlast_two_stores_disks_as_well(lab):
     site = running(lab, chain(4), apart=[1, 4])
     time.sleep(11)  # Troubles in a watch's first seconds are dated by a search.
-    site.meters[1].silent = True
-    wait_for(lambda: Api(site).get("incidents"), "an incident")
+    open_an_incident(site, 1)
     site.meters[1].silent = False
-    wait_for(lambda: not any(one["open"] for one in Api(site).get("incidents")), "its end")
-    site.meters[4].silent = True
-    wait_for(lambda: any(one["open"] for one in Api(site).get("incidents")), "another")
+    await_calm(site)
+    open_an_incident(site, 4)
 
     def listed():
         return [(one["stations"], one["open"], one.get("acknowledged", {}).get("note"))
