@@ -5,6 +5,7 @@ from __future__ import annotations
 import http.client
 import json
 import socket
+import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import datetime
@@ -33,6 +34,7 @@ class Gateways:
         self._site = site
         self._urls = list(urls)
         self._timeout_s = timeout_s
+        self._failed_at: dict[str, float] = {}  # One that hangs is asked last, or each request would wait.
 
     def get(self, name: str, query: dict[str, str]) -> bytes:
         return self.read(name, query, lambda body: body.read())
@@ -43,7 +45,7 @@ class Gateways:
         failures = []
         with suppress(OSError, ValueError):  # A new bundle may be half copied.
             self._site = self._site.refreshed()
-        for url in self._urls or self._site.http_urls:
+        for url in sorted(self._urls or self._site.http_urls, key=lambda one: self._failed_at.get(one, 0)):
             try:
                 with self._open(url, path) as response:
                     if response.status == 200:
@@ -51,6 +53,7 @@ class Gateways:
                     status, body = response.status, response.read()
             except (OSError, http.client.HTTPException) as error:
                 failures.append(f"{url}: {error!r}")
+                self._failed_at[url] = time.monotonic()
                 continue
             cause = json.loads(body)["error"]
             if status < 500:

@@ -1,6 +1,7 @@
 """The webhook's secrets and its place, without a site."""
 
 import json
+import socket
 import sys
 import threading
 from datetime import UTC, datetime, timedelta
@@ -72,16 +73,31 @@ def test_a_password_or_token_is_sent_and_never_logged(caplog, monkeypatch, login
     assert "401" in caplog.text and "sesame" not in caplog.text
 
 
-def test_a_running_follower_takes_up_the_gateways_and_revocations_of_a_new_bundle(tmp_path):
-    class Handler(BaseHTTPRequestHandler):
-        def do_GET(self):
-            self.send_response(200)
-            self.end_headers()
-            self.wfile.write(b"new")
+class Gateway(BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b"new")
 
+
+def test_a_gateway_that_hangs_holds_up_only_one_request(tmp_path):
+    (tmp_path / "meridian.toml").write_text("trial = true\nnode = []\n[settings]\nrate = 10\n")
+    with socket.create_server(("127.0.0.1", 0)) as hung, HTTPServer(("127.0.0.1", 0), Gateway) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        urls = [f"http://127.0.0.1:{port}" for port in (hung.getsockname()[1], server.server_port)]
+        gateways = Gateways(Site.load(tmp_path, "webhook"), urls, 5)
+        assert [gateways.get("events", {}) for _ in range(2)] == [b"new"] * 2
+        server.shutdown()
+        hung.setblocking(False)
+        hung.accept()[0].close()
+        with pytest.raises(BlockingIOError):
+            hung.accept()
+
+
+def test_a_running_follower_takes_up_the_gateways_and_revocations_of_a_new_bundle(tmp_path):
     (tmp_path / "meridian.toml").write_text("trial = true\nnode = []\n[settings]\nrate = 10\n")
     gateways = Gateways(Site.load(tmp_path, "webhook"), (), 30)
-    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+    with HTTPServer(("127.0.0.1", 0), Gateway) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         added = {"name": "gateway-3", "host": "127.0.0.1", "port": 1, "http_port": server.server_port}
         text = json.dumps({"format": 1, "changes": 4, "gateways": [added], "revoked_serials": ["AB"]})

@@ -61,11 +61,13 @@ struct Client {
         merger({}, 250ms, want.filter,
                {[this](const auto& one) { firsts.push_back(one); },
                 [this](const auto& one) { skips.push_back(one); },
-                [this](const auto& one) { corrections.push_back(one); }}) {
+                [this](const auto& one) { corrections.push_back(one); }},
+               [this] { return clock; }) {
     subscriber.on_message(encode(want));
   }
 
   void read(Instant now) {
+    clock = now;
     subscriber.send_first_records();
     subscriber.send_corrections();
     subscriber.send_progress();
@@ -100,6 +102,7 @@ struct Client {
   node::LinksOnlyHost link;
   Subscriber subscriber;
   client::PieceReader reader;
+  Instant clock;
   client::Merger merger;
   std::vector<client::Estimate> firsts, corrections;
   std::vector<client::Skipped> skips;

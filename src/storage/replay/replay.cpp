@@ -9,6 +9,7 @@
 #include "archive/reader/parallel.hpp"
 #include "estimation/cell_state.hpp"
 #include "estimation/state_estimator.hpp"
+#include "replay/other_models_switching.hpp"
 #include "replica/gather/slot_readings.hpp"
 #include "replica/solve/archived_memory.hpp"
 #include "site/history/history.hpp"
@@ -547,6 +548,18 @@ archive::Completeness estimate_afresh(archive::ArchiveReader& estimates, archive
   };
   constexpr Duration report_lag_max = 1500ms;  // As for a live estimate.
   bool lacks_reports = false;
+  std::optional<OtherModelsSwitching> other;
+  if (model) other.emplace(*model);
+  const auto switching_at = [&](Slot slot) {
+    const site::Site& site = *frames.site();
+    const grid::ModelPtr own = site.model_at(slot);
+    const grid::SwitchingState published = switching.at(site, slot, *own);
+    lacks_reports |=
+        !switching.has_every_cell_since(slot - site.settings.rate.slots_in(report_lag_max), *own);
+    return other && site.history
+               ? other->carry_over(published, *own, site.history->models->orders_at(slot, *model))
+               : published;
+  };
   archive::Completeness completeness = frames.read_frames(range, {}, [&](std::span<const Block> batch) {
     while (!batch.empty()) {
       const std::span<const Block> blocks = archive::take_window(batch);
@@ -563,15 +576,16 @@ archive::Completeness estimate_afresh(archive::ArchiveReader& estimates, archive
         gatherer.gather(blocks, jobs);
         for (const Job& job : jobs) {
           if (!job.has_frames) continue;
-          solver_of(job.model).follow(switching.at(*frames.site(), job.slot, *job.model));
+          solver_of(job.model).follow(switching_at(job.slot));
           on_state(*job.model, job.input->readings.time, solver->estimate(job.input->readings));
-          lacks_reports |= !switching.has_every_cell_since(
-              job.slot - frames.site()->settings.rate.slots_in(report_lag_max), *job.model);
         }
       }
     }
   });
-  if (has_reports && lacks_reports && !model)
+  if (other && other->has_dropped_any())
+    completeness.doubts.emplace(
+        "that grid lacks switches or branches that SCADA had moved, so they are left out");
+  if (has_reports && lacks_reports)
     completeness.doubts.emplace(
         "the archive has no estimates of some of this span, so SCADA's switching of then is unknown");
   return completeness;

@@ -11,7 +11,7 @@ from http.client import HTTPConnection
 
 import pytest
 from asking import await_estimate, flow_of, line, live, open_points, report, running, scada_api, topology
-from circuit import LINE, chain, edit_branches, iso
+from circuit import LINE, chain, edit_branches, iso, tripped
 from harness import read_rows, wait_for, write_rows
 from http_client import Api
 from lab import edit_rows, let_pass, promise, soon, time_of
@@ -237,6 +237,20 @@ def test_replay_says_that_it_lacks_scadas_switching(lab):
     unpublished = let_pass(4)
     promise(soon(lambda: "SCADA" in site.query("replay", *unpublished, "--out", site.logs / "b").stderr, 10),
             "it doesn't say so")
+
+
+def test_replay_gives_another_model_scadas_switching(lab):
+    site = running(lab, mesh())
+    site.become(tripped(mesh(), (4, 5)))
+    report(scada_api(site), line(4, 5, False))
+    site.feed.next(lambda one: "switching" in one)
+    site.run("model export", other := site.logs / "other")
+    edit_rows(other / "channels.csv", lambda row: {"sigma": 0.002})
+    options = [word for name in ("grid.m", "stations.csv", "channels.csv")
+               for word in ("--" + name.partition(".")[0], other / name)]
+    span = let_pass(2)
+    wait_for(lambda: site.query("replay", *span, "--out", site.logs / "a", *options).returncode == 0, "no doubt")
+    promise("4-5/1" in (site.logs / "a" / "measurements.csv").read_text(), "it takes the line for closed")
 
 
 def test_a_gateway_that_wakes_does_not_date_an_old_report_by_the_present(lab):
