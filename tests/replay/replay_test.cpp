@@ -167,6 +167,27 @@ TEST_F(ReplayOfALine, NoticesAStatusThatItsFramesDoNotEarn) {
   EXPECT_EQ(confirm().at(0).outcome, Verdict::differs);
 }
 
+class ReplayOfOnePath : public Replay {
+ protected:
+  ReplayOfOnePath() : Replay(site_of_one_path()) {}
+
+  static site::Site site_of_one_path() {
+    grid::Model model = *sample_site(Rig::station_count).model_at(0);
+    for (grid::Station& station : model.stations) {
+      station.paths = 1;
+      station.signing = grid::Signing::none;
+    }
+    return site::make_in_memory(std::move(model), {}, {.stores = 5});
+  }
+};
+
+// The archive knows one concentrator for all the frames, which alone would leave the bus unchecked.
+TEST_F(ReplayOfOnePath, ConfirmsAnEstimateThatHadItsFramesByTwo) {
+  archive_frames(first);
+  publish(first, 2, {signed_station});
+  EXPECT_EQ(confirm().at(0).outcome, Verdict::confirmed);
+}
+
 TEST_F(Replay, HoldsAnOlderReleasesEstimateToItsSigmas) {
   format = wire::plain_format;
   options.revision = estimation::Revision::v0_3;

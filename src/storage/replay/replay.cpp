@@ -284,22 +284,37 @@ int count_taps_differing(const wire::EstimateRecord& record, const grid::Model& 
   return count;
 }
 
+// A station of one path resends its last frames to its next concentrator, so a correction may have had both.
+estimation::Readings as_after_failovers(const Job& job) {
+  estimation::Readings readings = job.input->readings;
+  for (std::size_t station = 0; station < readings.stations.size(); ++station) {
+    if (job.model->stations[station].paths == 1) readings.stations[station].via = 0;
+  }
+  return readings;
+}
+
 // Fills in how the two differ. True if that is within the tolerance for an older release.
 bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmation& result) {
   result.buses_differing = 0;
   result.largest_difference_pu = 0;
   const grid::Model& whole = grid::whole_of(*job.model);
   const wire::EstimateRecord record = wire::decode_estimate(archived.bytes, whole);
-  const auto recompute = [&](bool all_steady) {
-    estimation::State state =
-        solver.of(*job.setting).recompute(job.input->readings, job.findings, all_steady);
+  const auto recompute = [&](const estimation::Readings& readings, bool all_steady) {
+    estimation::State state = solver.of(*job.setting).recompute(readings, job.findings, all_steady);
     if (job.setting->arrangement) wire::restate_for_model(*job.model, *job.setting->arrangement, state);
     return published_state(*job.model, state);
   };
-  const estimation::State state = recompute(true);
+  const estimation::State state = recompute(job.input->readings, true);
   const std::vector<estimation::BusState>& again = state.buses;
-  // A bus claims less where its author had not seen a current steady, which the estimate doesn't record.
-  std::vector<estimation::BusState> unsteady;
+  // A bus claims less where its author had not seen a current steady, and more where a station of one path
+  // came by two. The estimate records neither.
+  std::map<std::pair<bool, bool>, std::vector<estimation::BusState>> variants;
+  const auto variant = [&](bool by_two_paths, bool all_steady) -> const std::vector<estimation::BusState>& {
+    std::vector<estimation::BusState>& buses = variants[{by_two_paths, all_steady}];
+    if (buses.empty())
+      buses = recompute(by_two_paths ? as_after_failovers(job) : job.input->readings, all_steady).buses;
+    return buses;
+  };
   const std::vector<double> rounding_errors_pu = wire::rounding_errors_pu(record, whole);
   const double share = record.format != wire::plain_format ? compact_claim_step : 0;
   if (again.size() != record.buses.size()) throw Malformed("an archived estimate doesn't fit its model");
@@ -318,10 +333,10 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
              same_claim(before.bound_pu, other.bound_pu, rounding_pu, share) &&
              (record.revision < estimation::Revision::v0_5 || claims_no_more(before, other));
     };
-    if (!is_same(after)) {
-      if (unsteady.empty()) unsteady = recompute(false).buses;
-      result.buses_differing += is_same(unsteady[row]) ? 0 : 1;
-    }
+    result.buses_differing += is_same(after) || is_same(variant(false, false)[row]) ||
+                                      is_same(variant(true, true)[row]) || is_same(variant(true, false)[row])
+                                  ? 0
+                                  : 1;
     valued_in_one += std::isnan(before.sigma_pu) != std::isnan(after.sigma_pu) ? 1 : 0;
     is_near = is_near && !(difference > older_release_sigmas * before.sigma_pu + voltage_tolerance_pu);
   }
