@@ -2,6 +2,7 @@
 
 #include "estimation/fixtures.hpp"
 #include "estimation/memory/memory.hpp"
+#include "support/known.hpp"
 
 namespace meridian::estimation {
 namespace {
@@ -150,6 +151,34 @@ TEST_F(Unmoved, ACorrectionTakesNoSecondFreezeForAThaw) {
     if (frame % 100 != 80) continue;
     EXPECT_EQ(solve(corrections, frame, read(frame, truth_at(read_at))).status, BusStatus::unobservable);
   }
+}
+
+TEST_F(Unmoved, DISABLED_AValueThatFrozeJustBeforeAStepGivesNoBound) {
+  rad_per_frame_ = 1e-4;
+  const auto solve_with = [&](int frame, Complex value_pu) {
+    Readings readings = read(frame, value_pu);
+    readings.stations[0].offset_hz = 0.001F;
+    return solve(*solver_, frame, readings).status;
+  };
+  for (int frame = 0; frame < 50; frame += 5) solve_with(frame, truth_at(frame));
+  const Complex frozen_pu = truth_at(47);
+  rad_per_frame_ = 0.004;  // The angle steps by 0.2 rad.
+  PROMISE();
+  EXPECT_NE(solve_with(50, frozen_pu), BusStatus::anchored);
+}
+
+TEST_F(Unmoved, DISABLED_StationsThatReturnFrozenTogetherLeaveNoBusTrusted) {
+  sketch_.station(grid::Signing::ed25519);
+  sketch_.voltage(1);
+  solver_.emplace(model_ = grid::seal(sketch_.draft), EstimatorOptions{});
+  const auto status_of_both = [&](int frame, int read_at) {
+    Readings readings = read(frame, truth_at(read_at));
+    readings.values_pu[1] = truth_at(read_at);
+    return solve(*solver_, frame, readings).status;
+  };
+  for (int frame = 0; frame < 30; ++frame) status_of_both(frame, frame);
+  PROMISE();
+  EXPECT_GE(status_of_both(200, 100), BusStatus::contested);
 }
 
 }  // namespace

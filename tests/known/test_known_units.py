@@ -127,3 +127,11 @@ def test_a_store_that_reaches_only_one_other_deletes_what_is_old(lab):
 
 def test_a_concentrator_cannot_fill_the_stores_with_made_up_frames(lab):
     unit(lab, "store", "AnUnsignedStationsForgeriesTakeLittleMoreRoomThanItsGenuineFrames")
+
+
+def test_a_value_that_froze_just_before_a_step_gives_no_bound(lab):
+    unit(lab, "estimation", "AValueThatFrozeJustBeforeAStepGivesNoBound")
+
+
+def test_stations_that_return_frozen_together_leave_no_bus_trusted(lab):
+    unit(lab, "estimation", "StationsThatReturnFrozenTogetherLeaveNoBusTrusted")
