@@ -2,6 +2,7 @@
 
 #include "store/receipts/receipt_files.hpp"
 #include "store/rig.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -210,6 +211,37 @@ TEST(Receipts, HideNoLossOfBackfillThatFollowedSnapshotsWithinASecond) {
     rig.start_all();
     EXPECT_EQ(rig.expect_no_loss_hidden(), 1U);
   }
+}
+
+// Snapshots of the stores, then frames for so long, and a power cut. The snapshots are put back.
+void lose_what_follows_snapshots(ReceiptRig& rig, Duration span) {
+  rig.save_for(20s);
+  std::vector<std::function<void()>> snapshots;
+  snapshots.reserve(rig.stores.size());
+  for (SimulatedHost* store : rig.stores) snapshots.push_back(backup_of(store, true));
+  rig.save_for(span, 1);
+  std::ranges::for_each(rig.machines, &SimulatedHost::cut_power);
+  for (const auto& put_back : snapshots) put_back();
+}
+
+TEST(Receipts, DISABLED_HideNoLossOfFramesThatCloselyFollowedSnapshots) {
+  ReceiptRig rig;
+  lose_what_follows_snapshots(rig, 300ms);
+  rig.start_all();
+  rig.save_for(30s);
+  PROMISE();
+  rig.expect_no_loss_hidden();
+}
+
+TEST(Receipts, DISABLED_HideNoLossBeforeTheUpgradeFromRelease03) {
+  site::Site earlier = sample_site(Rig::station_count);
+  earlier.release = site::Release::v0_3;
+  ReceiptRig rig(1, earlier);
+  lose_what_follows_snapshots(rig, 5s);
+  std::ranges::for_each(rig.stores, ReceiptRig::start);
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  PROMISE();
+  rig.expect_no_loss_hidden();
 }
 
 TEST(Receipts, LeaveNoDoubtWhenTheNetworkFailsLongBeforeThePower) {
