@@ -4,9 +4,9 @@ import shutil
 from dataclasses import replace
 
 import pytest
-from circuit import estimate, polar, tripped
+from circuit import LINE, Circuit, estimate, polar, tripped
 from harness import read_rows
-from lab import promise
+from lab import promise, time_of
 from subscribers.test_false_events import ring, swinging, texts, told_of, turned
 
 
@@ -58,3 +58,21 @@ def test_a_small_forced_oscillation_is_told_beside_a_larger_swing(lab):
 
     assert is_told(0)
     promise(is_told(8), "31 MW at 0.55 Hz go untold beside 240 MW at 0.5 Hz")
+
+
+def test_an_island_among_slow_stations_has_its_true_time(lab):
+    grid = Circuit(dict.fromkeys([(1, 2), (2, 3), (3, 4), (3, 5), (4, 5), (5, 6), (6, 7)], LINE / 4),
+                   {2: 20 + 3j, 3: 20 + 3j, 4: 150 + 9j, 5: 80 + 9j, 6: 400}, {1: 1.03, 7: polar(1.03, -5)},
+                   {1: [2], 3: [2, 4, 5], 4: [3, 5], 6: [5, 7]})
+    apart = tripped(grid, (5, 6)).snapshot()
+    snapshots = [grid.snapshot()] * 300 + [turned(apart, -0.6 * frame, [6]) for frame in range(1200)]
+
+    def seconds_late(rate):
+        tables = grid.write(folder := lab.folder / str(rate), lambda one: {"rate": 60 if one == 1 else rate})
+        estimate(folder, tables, [{key: one[key] for key in one if key[0] == 1 or frame % (60 // rate) == 0}
+                                  for frame, one in enumerate(snapshots)])
+        [island] = [one for one in read_rows(folder / "out" / "events.csv") if one["kind"] == "island"]
+        return time_of(island) - (1.8e9 + 5)
+
+    assert seconds_late(60) < 0.5
+    promise((late := seconds_late(20)) < 0.5, f"its time is {late:.1f} s late")

@@ -8,6 +8,7 @@ from circuit import chain, iso
 from devices.test_publishers import archived_second, publisher, reading, signals_of
 from devices.test_readers import remarks
 from harness import meridian
+from http_client import Api
 from lab import edit_rows, estimates, following, lacks_a_station, let_pass, next_second, promise, soon
 from meter import split_frames
 from sttp_client import Subscriber
@@ -105,8 +106,8 @@ def test_an_sttp_stations_configuration_has_its_grids_nominal_frequency(lab):
     meridian("import", lab.folder / "model/grid.m", "--hz", 50, "--out", site.folder / "grid.m")
     site.start(*site.nodes)
     site.wait_ready()
-    out = lab.folder / "frames"
-    site.query("export", *archived_second(site, 1), "--stations", 1, "--format", "c37118", "--out", out)
-    [file] = out.iterdir()
-    configuration = next(frame for frame in split_frames(file.read_bytes()) if frame[1] >> 4 in (3, 5))
+    span = dict(zip(["from", "to"], map(iso, archived_second(site, 1))))
+    with Api(site).open("frames", **span, stations=1, format="c37118") as answer:
+        assert answer.status == 200, answer.read()
+        configuration = next(frame for frame in split_frames(answer.read()) if frame[1] >> 4 in (3, 5))
     promise(configuration[-7] == 1, "it says 60 Hz")
