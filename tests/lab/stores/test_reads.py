@@ -2,7 +2,9 @@
 
 import json
 import shutil
+import signal
 import struct
+import threading
 import time
 from datetime import UTC, datetime
 
@@ -127,3 +129,23 @@ def test_a_restored_site_trusts_the_summaries_of_what_was_deleted_before_its_bac
 
     promise(soon(lambda: all(is_trusted() for _ in range(10)), 20), "it is doubted")
     assert "may have been deleted" in site.query("export", *span).stderr
+
+
+def test_a_trend_of_deleted_time_waits_for_stores_that_are_slow(lab):
+    def tell_stores(which):
+        for name in site.role("store")[:3]:
+            site.running[name].send_signal(which)
+
+    site = lab.simulated("--grid", ROOT / "examples/five-buses/grid.raw", rate=RATE).begin()
+    _, span = sealed_window(site)
+    site.run("retention", 5, "--summaries", 0)
+    wait_for(lambda: not site.history(*span), "the deletion")
+    before = wait_for(lambda: (done := site.query("trend", *span, "--buses", 1)).returncode == 0 and done,
+                      "a trend")
+    assert int(rows_of(before)[0]["count"]) > 0
+    tell_stores(signal.SIGSTOP)
+    resuming = threading.Timer(9, tell_stores, [signal.SIGCONT])
+    resuming.start()
+    after = site.query("trend", *span, "--buses", 1)
+    resuming.join()
+    promise((after.returncode, after.stdout) == (0, before.stdout), after.stderr)

@@ -157,6 +157,10 @@ class ArchiveReader::State {
     return replies;
   }
 
+  void forget_failures() {
+    for (auto& [store, source] : sources_) source.resting = {};
+  }
+
   [[nodiscard]] const site::SitePtr& site() const { return site_; }
   [[nodiscard]] int threads() const { return threads_; }
 
@@ -260,7 +264,7 @@ class ArchiveReader::State {
     }
     if (patience_ == long_patience || is_covered(listings, {})) return listings;
     patience_ = long_patience;
-    for (auto& [store, source] : sources_) source.resting = {};
+    forget_failures();
     return list(request);
   }
 
@@ -559,6 +563,8 @@ Completeness ArchiveReader::read_estimate_blocks(SlotRange range,
   completeness.doubts.merge(unknown.doubts());
   return completeness;
 }
+
+void ArchiveReader::forget_failures() { state_->forget_failures(); }
 
 const site::SitePtr& ArchiveReader::site() const { return state_->site(); }
 int ArchiveReader::threads() const { return state_->threads(); }

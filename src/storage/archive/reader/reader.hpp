@@ -111,6 +111,9 @@ class ArchiveReader {
   // It has connections of its own, so any thread may call it during a read. Nothing if the store fails.
   std::optional<Bytes> ask_aside(NodeId store, Bytes request);
 
+  // A store that has failed is left alone for a while. After this, it is asked again.
+  void forget_failures();
+
   // Blocks are fetched from this store if it has them.
   void prefer(NodeId store);
 

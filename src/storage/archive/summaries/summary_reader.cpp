@@ -1,11 +1,56 @@
 #include "archive/summaries/summary_reader.hpp"
 
+#include <thread>
+
+#include "archive/quorum.hpp"
 #include "archive/summaries/currency.hpp"
 
 namespace meridian::archive {
 namespace {
 
 constexpr int summary_attempts_max = 3;  // Each failure rules out a store.
+constexpr int vouching_retries_max = 25;
+constexpr Duration between_vouching_retries = 200ms;
+
+WindowSet made_anywhere(const Currency& currency) {
+  WindowSet made;
+  for (const auto& [store, states] : currency.states) {
+    for (const PageState& page : states.pages) made.add(WindowSet(page.made));
+  }
+  return made;
+}
+
+// Where too few stores vouch for a summary at once, its blocks are read. A deleted window has none, so there
+// it pays to wait for stores that are slow or starting. All the families of a read share one such wait.
+class PatientJudge {
+ public:
+  explicit PatientJudge(ArchiveReader& reader) : reader_(reader) {}
+
+  Currency judge(Family family, const WindowSet& windows) {
+    const Basis basis(*reader_.site());
+    Currency currency = judge_summaries(reader_, basis, family, windows, ArchiveReader::Patience::brief);
+    while (retries_left_ > 0 && may_lack_a_last_record(currency, windows)) {
+      std::this_thread::sleep_for(between_vouching_retries);
+      reader_.forget_failures();
+      currency = judge_summaries(reader_, basis, family, windows, ArchiveReader::Patience::ample);
+      retries_left_ = currency.states.size() < copies ? 0 : retries_left_ - 1;
+    }
+    return currency;
+  }
+
+ private:
+  static bool may_lack_a_last_record(const Currency& currency, const WindowSet& windows) {
+    if (currency.states.empty()) return true;
+    WindowSet lacking = windows.shared_with(currency.expired);
+    for (const auto& [page, verdict] : currency.pages) lacking = lacking.without(verdict.current);
+    const auto has_all = [](const auto& one) { return one.second.has_all_summaries; };
+    return !lacking.empty() && (std::cmp_less(std::ranges::count_if(currency.states, has_all), copies) ||
+                                !lacking.shared_with(made_anywhere(currency)).empty());
+  }
+
+  ArchiveReader& reader_;
+  int retries_left_ = vouching_retries_max;
+};
 
 // Goes through one family's part of a query in order of time.
 class FamilyRead {
@@ -21,7 +66,7 @@ class FamilyRead {
         summarize_(std::move(summarize)) {}
 
   // Returns the windows whose summaries it took from a restored archive.
-  WindowSet run(SlotRange range, Completeness& completeness) {
+  WindowSet run(SlotRange range, PatientJudge& judge, Completeness& completeness) {
     next_ = range.from;
     const bool can_use_summaries = intervals_.origin % window_slots == 0 &&
                                    intervals_.step % window_slots == 0 &&
@@ -29,7 +74,8 @@ class FamilyRead {
     for (int attempt = 0; can_use_summaries && attempt < summary_attempts_max; ++attempt) {
       const WindowSet whole_windows(
           WindowSpan{window_of(next_ + window_slots - 1), std::min(window_of(range.until), window_end)});
-      if (whole_windows.empty() || read(plan(whole_windows, completeness))) break;
+      if (whole_windows.empty() || read(plan(judge.judge(request_.family, whole_windows), completeness)))
+        break;
     }
     summarize_until(range.until);
     return restored_;
@@ -41,9 +87,7 @@ class FamilyRead {
     WindowSpan span;
   };
 
-  std::vector<Run> plan(const WindowSet& windows, Completeness& completeness) {
-    const Currency currency = judge_summaries(reader_, Basis(*reader_.site()), request_.family, windows,
-                                              ArchiveReader::Patience::brief);
+  std::vector<Run> plan(const Currency& currency, Completeness& completeness) {
     // Only a read of the blocks can tell whether a doubt touches these subjects.
     const WindowSet better_read = currency.doubted.without(currency.expired);
     const Window run_max = std::max<Window>(summaries_per_request / subject_count_, 1) * request_.step;
@@ -129,17 +173,12 @@ WindowSet only_summarized_in(ArchiveReader& reader, std::span<const Family> fami
                              const WindowSet& windows) {
   const site::Site& site = *reader.site();
   WindowSet found;
+  PatientJudge judge(reader);
   for (const Family family : families) {
     const WindowSet left = windows.shared_with(WindowSet(WindowSpan{0, window_end})).without(found);
     if (left.empty() || !site.allows(site::Release::v0_4)) break;
-    WindowSet expired, made;
-    for (const auto& [store, states] : reader.ask_all<SummaryStates>(
-             FamilyHome(family, site).stores, AskSummaryStates{0, family, left.spans()},
-             ArchiveReader::Patience::brief)) {
-      expired.add(WindowSet(states.expired));
-      for (const PageState& page : states.pages) made.add(WindowSet(page.made));
-    }
-    found.add(left.shared_with(expired).shared_with(made));
+    const Currency currency = judge.judge(family, left);
+    found.add(left.shared_with(currency.expired).shared_with(made_anywhere(currency)));
   }
   return found;
 }
@@ -176,6 +215,7 @@ SlotRange with_whole(const WindowSet& windows, SlotRange range) {
 QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Detail detail,
                                  Intervals intervals, const OnSummary& visit) {
   QueryResult result;
+  PatientJudge judge(reader);
   const OnSummary tally_and_visit = [&](std::int64_t interval, Subject subject, const Summary& part) {
     result.tally.readings += part.arrivals.readings;
     result.tally.unverified += part.arrivals.unverified;
@@ -200,7 +240,7 @@ QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Deta
     if (detail == Detail::arrivals && query.stations.empty()) subjects.clear();
     result.restored.add(FamilyRead(reader, Family::of_shard(shard), std::move(subjects), count, intervals,
                                    tally_and_visit, summarize)
-                            .run(query.range, result.completeness));
+                            .run(query.range, judge, result.completeness));
   }
   if (result.tally.unverified > 0) result.completeness.doubts.insert(Completeness::unchecked);
   return result;
@@ -210,13 +250,14 @@ Completeness read_bus_summaries(ArchiveReader& reader, SlotRange range, CellId c
                                 const std::set<std::int32_t>& buses, Intervals intervals,
                                 const OnSummary& visit) {
   Completeness completeness;
+  PatientJudge judge(reader);
   const auto summarize = [&](SlotRange part) {
     completeness.doubts.merge(summarize_estimates(reader, part, cell, buses, intervals, visit).doubts);
   };
   for (const Family family : Family::all_of_cell(cell, *reader.site())) {
     const auto [from, until] = FamilyHome(family, *reader.site()).windows;
     FamilyRead(reader, family, {buses.begin(), buses.end()}, std::ssize(buses), intervals, visit, summarize)
-        .run({std::max(range.from, first_slot_of(from)), std::min(range.until, first_slot_of(until))},
+        .run({std::max(range.from, first_slot_of(from)), std::min(range.until, first_slot_of(until))}, judge,
              completeness);
   }
   return completeness;
