@@ -276,6 +276,28 @@ TEST_F(Summaries, DoNotHideWhatWentWithThreeDisks) {
   EXPECT_TRUE(is_current(of_station_3));
 }
 
+TEST_F(Summaries, DoNotHideSegmentsThatWentWhileTheStoresWereDown) {
+  await_summaries();
+  ASSERT_TRUE(rig.wait_for("receipts_done"));
+  for (int start = 1; start <= 2; ++start) {
+    for (SimulatedHost* store : rig.stores) {
+      store->shut_down();
+      for (const std::string& name : Rig::segments_of(store)) {
+        if (store::SegmentId::parse(name).value_or(store::SegmentId{}).window == window_of(past.from) + 1)
+          store->disk().remove(name);
+      }
+    }
+    for (SimulatedHost* store : rig.stores) store->start();
+    for (int second = 1; second <= 10; ++second) {
+      renew_accounts(rig);
+      rig.world.run_for(1s);
+      archive::ArchiveReader reader = rig.reader();
+      EXPECT_FALSE(archive::report_stations(reader, {past, {3}}).completeness.complete())
+          << second << " s after start " << start;
+    }
+  }
+}
+
 TEST_F(Summaries, AreNotSpoiltByAStoreThatWakesAfterTheirFramesAreDeleted) {
   keep(15s, {}, 0s);
   await_summaries();

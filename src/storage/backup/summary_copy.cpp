@@ -110,7 +110,7 @@ void SummaryCopy::fetch(Sources& sources, FamilyPage key, const Offer& offer, co
   } catch (const Malformed&) {
     is_sound(key, on_damage);
   }
-  if (const std::optional<PageHead> head = files_.head(key)) files_.note_comparison(key.family, *head);
+  if (const std::optional<PageHead> head = files_.head(key)) files_.note_comparison(key.family, *head, true);
   files_.save_head(key);
 }
 

@@ -1,5 +1,6 @@
 #include "store/summaries/holdings.hpp"
 
+#include "archive/quorum.hpp"
 #include "frames/confirmation.hpp"
 #include "store/checksum.hpp"
 
@@ -20,6 +21,12 @@ SummarySite::SummarySite(site::SitePtr its_site, NodeId store, WindowSet its_wip
   for (const Family family : Family::all_of(*site)) {
     if (archive::FamilyHome home(family, *site); home.stores.contains(store))
       homes.emplace(family, std::move(home));
+  }
+  const auto is_among_first = [&](std::size_t shard) {
+    return std::ranges::count(std::span(site->shards[shard].stores).first(archive::copies), store) > 0;
+  };
+  for (const auto& [family, home] : homes) {
+    if (std::ranges::any_of(home.shards, is_among_first)) usually_held.insert(family);
   }
 }
 
@@ -64,6 +71,12 @@ WindowSet Holdings::deleted_anywhere(Kind kind) {
   const std::scoped_lock lock(mutex_);
   windows.add(deleted_elsewhere_[kind]);
   return windows;
+}
+
+WindowSet Holdings::emptied(Family family) {
+  const WindowSet deleted = deleted_anywhere(kind_of_family(family));
+  const std::scoped_lock lock(mutex_);
+  return emptied_[family] = emptied_[family].without(deleted);
 }
 
 std::optional<Holdings::Prints> Holdings::prints_of(const site::Site& site, Family family, Window window,
@@ -154,7 +167,7 @@ std::optional<WindowSet> Holdings::outdated_in(const SummarySite& site, Family f
   const auto held = sources_of(site, family, {first, index.labels.back().window + 1}, reads_left);
   if (held.empty()) return std::nullopt;
   const WindowSet deleted = deleted_anywhere(kind_of_family(family));
-  WindowSet outdated;
+  WindowSet outdated, emptied;
   for (const SummaryLabel& label : index.labels) {
     const Window window = label.window;
     const archive::SummarySources& own = held[window - first];
@@ -167,7 +180,13 @@ std::optional<WindowSet> Holdings::outdated_in(const SummarySite& site, Family f
         !knew_of(own.earlier_sightings, {window - site.sightings_before, window + 1}) ||
         !knew_of(own.later_sightings, {window, window + site.sightings_after + 1}))
       outdated.add({window, window + 1});
+    if (own.blocks.empty() && label.edition.items > 0 && !label.is_doubted &&
+        site.usually_held.contains(family))
+      emptied.add({window, window + 1});
   }
+  const std::scoped_lock lock(mutex_);
+  emptied_[family].remove(FamilyPage{family, archive::page_start(first)}.span());
+  emptied_[family].add(emptied);
   return outdated;
 }
 
@@ -201,7 +220,9 @@ std::vector<archive::PageState> Holdings::states(const SummarySite& site, Family
     }
     head.state.doubted = doubted.spans();
     head.compared_with = print;
-    if (print_of_page(site, key, expired) == print) files_.note_comparison(family, head);
+    // A head doesn't say what is emptied, so the next start must compare such a page again.
+    if (print_of_page(site, key, expired) == print)
+      files_.note_comparison(family, head, !emptied(family).overlaps(key.span()));
     states[at] = std::move(head.state);
   }
   return states;

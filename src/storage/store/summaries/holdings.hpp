@@ -30,6 +30,7 @@ struct SummarySite {
   WindowSet wiped;  // The windows from before such a loss.
   site::SitePtr site;
   std::map<Family, archive::FamilyHome> homes;  // Of the families whose blocks it may hold.
+  std::set<Family> usually_held;                // It is among the first three stores of one of their shards.
   archive::Basis basis;
   Window sightings_before, sightings_after;  // How far off a sighting can bear on a window's frames.
 };
@@ -54,6 +55,9 @@ class Holdings {
   // It reads at most so many windows' indexes, and counts them off. Pages that would take more are outdated.
   std::vector<archive::PageState> states(const SummarySite& site, Family family, WindowSpan span,
                                          Window& reads_left);
+  // As of those comparisons: where an undoubted summary counts items of which it should hold some, and holds
+  // none.
+  WindowSet emptied(Family family);
 
  private:
   struct Prints {
@@ -78,6 +82,7 @@ class Holdings {
   SummaryFiles& files_;
   std::mutex mutex_;
   ByKind<WindowSet> deleted_elsewhere_;
+  std::map<Family, WindowSet> emptied_;
   std::map<Window, OfWindow> known_;
   std::deque<Window> known_order_;
 };

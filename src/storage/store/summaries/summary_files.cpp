@@ -293,12 +293,14 @@ std::optional<std::string> SummaryFiles::damaged_file(FamilyPage key) {
   return std::nullopt;
 }
 
-void SummaryFiles::note_comparison(Family family, const PageHead& head) {
+void SummaryFiles::note_comparison(Family family, const PageHead& head, bool may_be_saved) {
   const std::scoped_lock lock(mutex_);
   const auto known = heads_.find({family, head.state.page});
   if (known == heads_.end() || known->second.serial != head.serial) return;
   known->second = head;
   unsaved_heads_.insert(known->first);
+  unsavable_heads_.erase(known->first);
+  if (!may_be_saved) unsavable_heads_.insert(known->first);
 }
 
 void SummaryFiles::open() {
@@ -470,7 +472,7 @@ void SummaryFiles::add_up(FamilyPage key, const WindowSet& changing) {
 // It isn't synced, as a start that finds it damaged reads the index. A change removes it first.
 void SummaryFiles::save_head(FamilyPage key) {
   std::unique_lock lock(mutex_);
-  if (unsaved_heads_.erase(key) == 0 || !heads_.contains(key)) return;
+  if (unsaved_heads_.erase(key) == 0 || !heads_.contains(key) || unsavable_heads_.contains(key)) return;
   const Bytes content = archive::record_file_of(summaries_format, encode(heads_.at(key)));
   lock.unlock();
   unless_unusable([&] { disk_.create(file_of(key, "head"))->write_at(0, content); });

@@ -99,7 +99,7 @@ class SummaryFiles {
   archive::Sheet sheet_of(FamilyPage key, const PageIndex& index, const SummaryLabel& label);
   std::optional<std::string> damaged_file(FamilyPage key);  // It reads the whole page.
   // Keeps `outdated` and `compared_with`, unless the page has changed.
-  void note_comparison(Family family, const PageHead& head);
+  void note_comparison(Family family, const PageHead& head, bool may_be_saved);
 
   // Changing.
   void open();
@@ -144,7 +144,7 @@ class SummaryFiles {
   std::deque<std::pair<FamilyPage, std::shared_ptr<const PageIndex>>> indexes_;  // The last used.
   std::set<Window> changed_pages_;
   std::map<Family, WindowSet> on_three_;
-  std::set<FamilyPage> unsaved_heads_, suspects_, unreadable_;
+  std::set<FamilyPage> unsaved_heads_, unsavable_heads_, suspects_, unreadable_;
 };
 
 }  // namespace meridian::store

@@ -51,8 +51,7 @@ void SummaryService::serve(Instant now, Askers& askers, ByteView request, ReadSe
   };
   switch (kind_of(request)) {
     case archive::AskSummaryStates::kind:
-      return run(worker_, states(decode<archive::AskSummaryStates>(request),
-                                 is_errand ? 4 * archive::page_windows : indexes_read_for_a_user_max));
+      return run(worker_, states(decode<archive::AskSummaryStates>(request), is_errand));
     case archive::AskEditions::kind: {
       const auto asked = decode<archive::AskEditions>(request);
       require_sensible(is_errand || !asked.with_sources);
@@ -71,7 +70,7 @@ void SummaryService::serve(Instant now, Askers& askers, ByteView request, ReadSe
 }
 
 // Memory is looked at before the segments, so no item slips between the two.
-SummaryService::Job SummaryService::states(const archive::AskSummaryStates& request, Window reads_max) {
+SummaryService::Job SummaryService::states(const archive::AskSummaryStates& request, bool is_errand) {
   require_sensible(request.spans.size() <= summary_spans_max && std::ranges::all_of(request.spans, is_real));
   const SummarySitePtr site = summaries_.summary_site();
   archive::SummaryStates states{request.id};
@@ -88,7 +87,8 @@ SummaryService::Job SummaryService::states(const archive::AskSummaryStates& requ
   states.has_all_summaries = summaries_.has_all_of(request.family);
   states.can_make = summaries_.can_make(request.family);
   return [this, site, request, states = std::move(states), unsettled = open_.unsealed(), may_compare,
-          reads_max]() mutable {
+          is_errand]() mutable {
+    Window reads_max = is_errand ? 4 * archive::page_windows : indexes_read_for_a_user_max;
     WindowSet pages;
     for (const auto [from, until] : request.spans)
       pages.add({archive::page_start(from), archive::page_start(until - 1) + archive::page_windows});
@@ -103,6 +103,9 @@ SummaryService::Job SummaryService::states(const archive::AskSummaryStates& requ
     }
     unsettled.add(segment_store_.damaged_windows());
     unsettled.add(files_.unreadable_pages(request.family));  // Lest they pass for pages without summaries.
+    // If all three holders say this, a user reads the blocks, and their receipts show any loss. The summary
+    // itself stays as it is, since the segments may be put back.
+    if (!is_errand) unsettled.add(holdings_.emptied(request.family).shared_with(pages));
     states.unsettled = unsettled.spans();
     states.expired = pages.shared_with(segment_store_.deleted(kind_of_family(request.family))).spans();
     states.basis = archive::basis_print(site->basis, request);

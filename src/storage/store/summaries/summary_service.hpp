@@ -22,7 +22,7 @@ class SummaryService {
 
  private:
   using Job = std::function<Bytes()>;
-  Job states(const archive::AskSummaryStates& request, Window reads_max);
+  Job states(const archive::AskSummaryStates& request, bool is_errand);
   Job editions(const archive::AskEditions& request);
   Job read(const archive::ReadSummaries& request);
   Job fetch(const FetchSummaries& request);
