@@ -222,6 +222,31 @@ TEST(Fence, AReplicaThatSettledByTheClockVouchesForNoLowerFloor) {
   EXPECT_GE(five.replica(1).member.fence().floor(), horizon);
 }
 
+TEST(Fence, AnOldSnapshotIsNoticedThoughAnotherReplicaSettlesFirst) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Replicas cell(seed);
+    const auto put_back = cell.hosts[3]->disk().snapshot();
+    cell.world.run_for(20s);
+    for (world::SimulatedHost* host : cell.hosts) host->kill();
+    put_back();
+    cell.world.run_for(5s);
+    for (const Seat seat : {0, 1, 3}) cell.hosts[seat]->start();
+    cell.world.run_for(seed * 10ms);
+    cell.hosts[2]->start();
+    cell.world.run_for(1s);
+    for (const Seat seat : {2, 3}) cell.hosts[seat]->freeze();
+    cell.world.run_for(500ms);
+    for (const Seat seat : {2, 3}) cell.hosts[seat]->thaw();
+    cell.world.run_for(5s);
+    for (const Seat seat : {0, 1, 2, 3}) {
+      const Fence& fence = cell.replica(seat).member.fence();
+      ASSERT_TRUE(fence.settled());
+      if (seat != 3 && !fence.began_together()) continue;
+      EXPECT_EQ(fence.disk_known_from() > 0, seat == 3) << "seed " << seed << ", seat " << int{seat};
+    }
+  }
+}
+
 TEST(Fence, FiveEmptyDisksAreNotTakenForANewSite) {
   Replicas five;
   const Key key = five.key_of(0);

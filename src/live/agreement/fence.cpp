@@ -195,6 +195,7 @@ bool Fence::take_in(const Witnessed& answer) {
   if (!loaded_) return false;
   check_plausible(answer.claim.horizon);
   for (Seat seat = 0; seat < replica_count; ++seat) merge(ledger_.lives[seat], answer.ledger.lives[seat]);
+  if (!settled_ && !roll_call_) horizons_heard_.insert(answer.ledger.lives[peers_.self()].horizon);
   if (ledger_.lives[peers_.self()].boot != claim_.boot) {
     if (settled_) log::warn("another start of this replica has registered since ours: starting over");
     begin_life();
@@ -229,8 +230,9 @@ void Fence::declare_dead(std::bitset<replica_count> dead) {
 void Fence::note_unwitnessed() {
   const Slot claimed_below = rate_.nearest(*began_together_at_ + horizon_lead - straggler_wait);
   Ledger ledger = roll_call_->second;
-  const Slot heard = ledger.lives[peers_.self()].horizon;
-  heard_horizon_ = heard < claimed_below ? heard : stored_horizon_;
+  const auto too_late = horizons_heard_.lower_bound(claimed_below);
+  heard_horizon_ =
+      too_late == horizons_heard_.begin() ? stored_horizon_ : std::max(stored_horizon_, *std::prev(too_late));
   const Slot own = std::max(heard_horizon_, stalled_lives_.lives[peers_.self()].horizon);
   for (Seat seat = 0; seat < replica_count; ++seat) merge(ledger.lives[seat], stalled_lives_.lives[seat]);
   const auto outlived_it = [&](const Life& life) {

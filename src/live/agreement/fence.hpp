@@ -125,6 +125,8 @@ class Fence {
   Slot first_proposable_ = 0;
   Slot stored_horizon_ = 0;  // Its own, as the disk had it at the start.
   Slot heard_horizon_ = 0;   // The same, as the other replicas had it.
+  // Every such word until the roll call. The first replica to settle puts its floor in the place of them all.
+  std::set<Slot> horizons_heard_;
   Slot unwitnessed_below_ = 0;
   std::optional<Instant> began_together_at_;  // The time of the roll call, once it is believed.
   Slot first_floor_ = 0;
