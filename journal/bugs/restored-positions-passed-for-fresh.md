@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_restored_site_does_not_take_old_switch_positions_for_fresh` and `test_a_restored_sites_feed_is_stale_until_a_scan_even_with_the_old_times`. `test_a_restored_site_gets_the_positions_that_its_backup_lacks` runs `meridian scada` across a restore.
 
-**Left open.** The interface doesn't mark a scan, so one of over half the points ends the staleness. The others stay `doubtful`.
+**Left open.** The interface doesn't mark a scan, so one of over half the points ends the staleness. The others stay `doubtful`. To wait for every point was weighed and not built: one point that SCADA no longer sends, or sends as doubtful with its old time, would keep the feed stale for ever.

@@ -12,6 +12,7 @@ from .site import Gateway, Site
 REST_LEAST_S = 0.2
 REST_MAX_S = 1.6
 FAILURE_REMEMBERED_S = 10.0  # For so long after its rest, a group's gateway doesn't go first.
+COUNT_BITS = 20  # Of a count of changes. A restored site's epoch stands above them.
 
 
 class Roster:
@@ -49,7 +50,12 @@ class Roster:
         return self._changes
 
     def learn(self, changes: int, gateways: list[Gateway], revoked_serials: list[str]) -> None:
-        """A gateway may be behind, so an older list is ignored. Nothing undoes a revocation."""
+        """A gateway may be behind, so an older list is ignored. Only a restore undoes a revocation."""
+        epoch, known_epoch = changes >> COUNT_BITS, self._changes >> COUNT_BITS
+        if epoch < known_epoch:
+            return
+        if epoch > known_epoch:
+            self._revoked_serials.clear()
         self._revoked_serials.update(revoked_serials)
         gateways = [gateway for gateway in gateways if gateway.name not in self._shunned]
         if changes < self._changes or not gateways:

@@ -59,6 +59,7 @@ REFUSALS_TO_END = 3
 SECOND_OPINION_WAIT_S = 5.0  # For one that has been dialled and is slow to answer.
 TICK_S = 0.004
 CREDENTIAL_LOOK_S = 0.25
+BUNDLE_LOOK_S = 1.0
 
 log = logging.getLogger("meridian")
 
@@ -155,7 +156,7 @@ class Subscription:
         self._polled = 0.0  # Silence counts only up to the last look at the sockets.
         self._catching_up = False
         self._stuck_since = 0.0  # The record that is due has been late, and awaited, since then.
-        self._next_credential_look = 0.0
+        self._next_credential_look = self._last_bundle_look = 0.0
         self._returned = 0.0  # When the caller was last given a record.
         # A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
         self._was_served = False
@@ -611,6 +612,15 @@ class Subscription:
         if standbys and all(source.tls is not tls for source in self._linked()):
             self._hang_up(standbys[0])
 
+    def _look_into_the_bundle(self, steady: float) -> None:
+        """After a restore, no gateway that it knows may be left to tell it of the others."""
+        if steady < max(self._last_news, self._last_bundle_look) + BUNDLE_LOOK_S:
+            return
+        self._last_bundle_look = steady
+        with suppress(OSError, ValueError):  # A new bundle may be half copied.
+            if (site := self._site.refreshed()).changes > self._roster.changes_known:
+                self._roster.learn(site.changes, site.gateways, list(site.revoked_serials))
+
     def _note_completion(self, slot: int, sender: Source, steady: float) -> None:
         words = [one.reports[slot].heard for one in self._sources if slot in one.reports]
         self._grace.note_lag(steady - min(words, default=steady))
@@ -659,6 +669,7 @@ class Subscription:
         self._return_from_the_future()
         self._overdue = self._is_overdue(running_s)
         self._renew_a_standby(steady)
+        self._look_into_the_bundle(steady)
         self._leave_a_refuge(steady)
         self._keep_links(steady)
         if self._raced_until is not None:

@@ -23,6 +23,8 @@ void Roster::learn(site::GatewayList list, const site::GroupGateways& of_groups)
     return !takes_relays && gateway.name != first_ && is_relay(gateway.name);
   });
   if (list.changes < changes_known_ || list.gateways.empty()) return;
+  // A restore brings back the certificates that the lost site had retired since its backup.
+  if (list.epoch() > changes_known_ >> site::GatewayList::count_bits) revoked_serials_.named.clear();
   changes_known_ = list.changes;
   list.gateways.insert(list.gateways.end(), of_groups.gateways.begin(), of_groups.gateways.end());
   revoked_serials_.named.insert(list.revoked_serials.begin(), list.revoked_serials.end());

@@ -1,6 +1,7 @@
 #include "client/subscription.hpp"
 
 #include <algorithm>
+#include <future>
 #include <list>
 
 #include "base/time_limits.hpp"
@@ -18,6 +19,7 @@ namespace {
 constexpr std::size_t links_in_calm = 2;
 constexpr std::size_t links_max = 4;
 constexpr Duration tick_interval = 250ms;
+constexpr Duration between_bundle_looks = 1s;
 constexpr Duration search_tick_interval = 40ms;
 constexpr Duration silence_max = 1500ms;  // A gateway speaks four times a second, once it has warmed up.
 constexpr Duration welcome_wait = 10s;    // It may be busy with a crowd, and to dial again would add to that.
@@ -420,6 +422,7 @@ class Subscription::Links {
     }
     return_from_the_future(steady);
     renew_a_standby(steady);
+    look_into_the_bundle(steady);
     leave_a_refuge(steady);
     advance();
   }
@@ -477,6 +480,24 @@ class Subscription::Links {
     const auto standby =
         std::ranges::find_if(links_, [&](const Link& link) { return link.channel && &link != active_; });
     if (standby != links_.end()) give_up(*standby);
+  }
+
+  // After a restore, no gateway that it knows may be left to tell it of the others.
+  void look_into_the_bundle(Duration steady) {
+    if (bundle_look_.valid()) {
+      if (bundle_look_.wait_for(0s) != std::future_status::ready) return;
+      auto [list, of_groups] = bundle_look_.get();
+      if (list.changes <= roster_.changes_known()) return;
+      roster_.learn(std::move(list), of_groups);
+      for (Link& link : links_) check_admission(link);
+    } else if (!options_.local_door && !site_->folder.empty() &&
+               steady >= std::max(last_news_, last_bundle_look_) + between_bundle_looks) {
+      last_bundle_look_ = steady;
+      const auto look = std::make_shared<std::packaged_task<BundleLists()>>(
+          [folder = site_->folder] { return site::read_gateway_lists(folder); });
+      bundle_look_ = look->get_future();
+      loop_.helper().post([look] { (*look)(); });
+    }
   }
 
   // After a clock that was far ahead has been put right, the next record would not be due for as long.
@@ -738,6 +759,9 @@ class Subscription::Links {
   std::set<CellId> elsewhere_;  // What groups' gateways have lately said that it needs.
   Duration elsewhere_until_{};
   Duration next_credential_look_{};
+  using BundleLists = std::pair<site::GatewayList, site::GroupGateways>;
+  std::future<BundleLists> bundle_look_;
+  Duration last_bundle_look_{};
   Duration last_read_ = started_;
   Duration stuck_since_ = started_;  // The record that is due has been late since then.
   // A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.

@@ -1,7 +1,9 @@
 #include "site/gateway_list.hpp"
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "site/folder.hpp"
 #include "site/groups.hpp"
 #include "site/history/history.hpp"
 
@@ -14,8 +16,8 @@ GatewayList list_gateways(const Site& site) {
       list.gateways.push_back({node.name, node.host, node.link_port});
   }
   if (!site.history) return list;
-  // A restored site may have fewer changes than its subscribers have seen the lost one make.
-  list.changes = (std::uint64_t{site.revoked_serials.epoch} << 20U) + site.history->changes.size();
+  list.changes =
+      (std::uint64_t{site.revoked_serials.epoch} << GatewayList::count_bits) + site.history->changes.size();
   list.revoked_serials = site.history->revoked_gateway_serials;
   return list;
 }
@@ -40,6 +42,31 @@ std::string format_gateway_list(const Site& site) {
     document["group_gateways"].push_back(
         {{"name", one.name}, {"host", one.host}, {"port", one.port}, {"cells", one.cells}});
   return document.dump(2) + "\n";
+}
+
+std::pair<GatewayList, GroupGateways> read_gateway_lists(const std::filesystem::path& folder) {
+  const auto address_of = [](const nlohmann::json& one) {
+    GatewayAddress address;
+    one.at("name").get_to(address.name);
+    one.at("host").get_to(address.host);
+    one.at("port").get_to(address.port);
+    address.cells = one.value("cells", address.cells);
+    return address;
+  };
+  try {
+    auto document = nlohmann::json::parse(std::ifstream(folder / gateways_name));
+    GatewayList list;
+    GroupGateways of_groups;
+    document.at("changes").get_to(list.changes);
+    document.at("revoked_serials").get_to(list.revoked_serials);
+    for (const nlohmann::json& one : document["gateways"]) list.gateways.push_back(address_of(one));
+    for (const nlohmann::json& one : document["group_gateways"])
+      of_groups.gateways.push_back({address_of(one)});
+    if (document.at("format") != 1) return {};
+    return {list, of_groups};
+  } catch (const std::exception&) {
+    return {};
+  }
 }
 
 }  // namespace meridian::site

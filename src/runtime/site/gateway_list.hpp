@@ -24,6 +24,11 @@ struct GatewayList {
   std::vector<std::string> revoked_serials;  // Of gateways' certificates.
   MERIDIAN_FIELDS(changes, gateways, revoked_serials)
 
+  // A restored site may have fewer changes than its subscribers have seen the lost one make, so its epoch
+  // stands above the count.
+  static constexpr unsigned count_bits = 20;
+  [[nodiscard]] std::uint64_t epoch() const { return changes >> count_bits; }
+
   [[nodiscard]] bool says_the_same_as(const GatewayList& other) const {
     return gateways == other.gateways && revoked_serials == other.revoked_serials;
   }
@@ -45,5 +50,7 @@ GroupGateways list_group_gateways(const Site& site);
 
 // The content of gateways.json, for clients that can't read changes.
 std::string format_gateway_list(const Site& site);
+// That file of a folder. The lists are empty if it is missing or half copied.
+std::pair<GatewayList, GroupGateways> read_gateway_lists(const std::filesystem::path& folder);
 
 }  // namespace meridian::site

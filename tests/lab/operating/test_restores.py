@@ -4,14 +4,17 @@ import json
 import re
 import shutil
 import signal
+import subprocess
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from asking import line, open_points, report, running, scada_api, topology
 from circuit import iso
-from harness import meridian, wait_for
-from lab import promise, soon
+from harness import BINARY, Watch, meridian, wait_for
+from lab import estimates, promise, soon
+from meridian import Estimate, Site, Subscription
 from substations import mesh
 
 
@@ -233,3 +236,32 @@ def test_a_restored_sites_feed_is_stale_until_a_scan_even_with_the_old_times(lab
     assert not is_asked_for_a_scan(*scan)
     wait_for(lambda: [one["quality"] for one in open_points(api)] == ["good"], "the scan to take effect")
     assert not topology(api)["feed"]["stale"]
+
+
+def test_running_subscribers_come_back_to_a_site_that_was_restored_from_before_a_renewal(lab):
+    def hand_over():
+        site.run("bundle")
+        return shutil.copytree(site.folder / "bundles/users/ana", site.logs / "viewer", dirs_exist_ok=True)
+
+    def await_estimates():
+        start = time.time()
+        while type(record := next(feed)) is not Estimate or record.time.timestamp() < start:
+            promise(time.time() < start + 40, "Python's subscriber stays dark")
+        promise(soon(lambda: estimates(watch.records(), start), 40), "`watch` stays dark")
+
+    site = running(lab)
+    site.run("user add", "ana", "--role", "viewer")
+    back_up(site)
+    site.run("credential renew", "nodes")
+    wait_for(lambda: site.run("credential retire", check=False).returncode == 0, "the retirement")
+    bundle = hand_over()
+    assert Site.load(bundle).revoked_serials
+    with (site.logs / "viewer.jsonl").open("wb") as output:
+        watch = Watch(subprocess.Popen([BINARY, "watch", bundle, "--json"], stdout=output), Path(output.name))
+    lab.callback(watch.process.wait)
+    lab.callback(watch.process.kill)
+    with Subscription(Site.load(bundle)) as feed:
+        await_estimates()
+        lose_and_restore(site)
+        hand_over()
+        await_estimates()
