@@ -383,6 +383,25 @@ TEST(Receipts, ThatAreDamagedAreTakenFromTheOthersAgain) {
   rig.start_all();
 }
 
+TEST(Receipts, ThatAStoreMayNotReadAreReplacedOnlyByAnothers) {
+  ReceiptRig rig;
+  rig.save_for(20s);
+  const archive::Window window = archive::window_of(rig.first_slot + 1);
+  const std::string name = fmt::format("receipts/{:012}/{:012}", archive::page_start(window), window);
+  const auto sound = store::read_receipt(rig.stores[0]->disk(), window);
+  for (SimulatedHost* store : rig.stores) store->disk().forbidden.insert(name);
+  EXPECT_FALSE(rig.read_all().completeness.complete());
+  rig.save_for(20s);
+  for (SimulatedHost* store : rig.stores) EXPECT_TRUE(store->disk().forbidden.contains(name));
+
+  for (SimulatedHost* store : std::span(rig.stores).subspan(1)) store->disk().forbidden.clear();
+  rig.expect_exactly_the_saved();
+  rig.world.run_for(20s);
+  ASSERT_FALSE(rig.stores[0]->disk().forbidden.contains(name));
+  EXPECT_EQ(store::read_receipt(rig.stores[0]->disk(), window), sound);
+  EXPECT_TRUE(rig.wait_for("receipts_done"));
+}
+
 // Any earlier state of any store's disk may come back. With `beyond_the_promise`, on any number at once.
 void run_among_backups(std::uint64_t seed, bool beyond_the_promise) {
   SCOPED_TRACE(fmt::format("seed {}", seed));

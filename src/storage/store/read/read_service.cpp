@@ -277,13 +277,20 @@ void ReadService::receipts(const archive::AskReceipts& request, Reply reply) {
 }
 
 void ReadService::run(node::Worker& worker, std::uint64_t id, ReceiptService::Job job, Reply reply) {
+  const auto forbidden = std::make_shared<WindowSet>();
   run_job(
       worker,
-      [job = std::move(job)] {
-        const archive::Receipts answer = job();
-        return std::pair(encode(answer), WindowSet(answer.unreadable));
+      [job = std::move(job), forbidden] {
+        try {
+          const archive::Receipts answer = job();
+          return std::pair(encode(answer), WindowSet(answer.unreadable));
+        } catch (const ReceiptForbidden& error) {
+          *forbidden = WindowSet::of(error.window);
+          throw;
+        }
       },
-      [this, id, reply = std::move(reply)](Instant now, const auto& result) {
+      [this, id, forbidden, reply = std::move(reply)](Instant now, const auto& result) {
+        coverage_.owe(*forbidden);
         if (result.value) coverage_.forget_receipts(result.value->second);
         reply(now, result.value ? result.value->first : encode(archive::Unable{id, result.error}));
       });

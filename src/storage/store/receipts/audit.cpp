@@ -102,8 +102,15 @@ Audit::Outcome Audit::conclude(Disk& disk) const {
 
   for (auto& [number, reports] : reports_of(*this, heard)) {
     const Window window = number;
-    const std::optional<CountedBlocks> before = read_receipt(disk, window);
-    if (!before && own_receipts.contains(window)) outcome.unreadable.add({window, window + 1});
+    std::optional<CountedBlocks> before;
+    try {
+      before = read_receipt(disk, window);
+      if (!before && own_receipts.contains(window)) outcome.unreadable.add({window, window + 1});
+    } catch (const ReceiptForbidden&) {
+      if (std::ranges::all_of(reports, [](const auto& one) { return one.second.receipt.runs.empty(); }))
+        throw;
+      outcome.unreadable.add({window, window + 1});
+    }
     for (const CountedBlock& block : before.value_or(CountedBlocks{}))
       reports[block.stream].receipt.raise_to(block);
     CountedBlocks after;

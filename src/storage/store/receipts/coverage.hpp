@@ -57,6 +57,7 @@ class Coverage {
   // An audit settles only those windows that haven't been written to since it began.
   void begin_audit() { reopened_ = {}; }
   void end_audit(const WindowSet& written, const std::vector<WindowSet>& settled_by_shard);
+  void owe(const WindowSet& windows);
   void forget_receipts(const WindowSet& windows);
 
  private:
@@ -73,7 +74,6 @@ class Coverage {
   [[nodiscard]] bool have_three_run_throughout(std::size_t shard) const;
   void hear(const archive::Trails& trails);
   void hear(const Statement& statement);
-  void owe(const WindowSet& windows);
   void judge_restore();
   void try_to_be_sure(std::size_t shard, const WindowSet& unkept);
   void tell(node::Peer peer);

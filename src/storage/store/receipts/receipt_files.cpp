@@ -37,8 +37,12 @@ void make_receipt_folders(Disk& disk, Window page) {
 
 std::optional<CountedBlocks> read_receipt(Disk& disk, Window window,
                                           const std::function<bool(archive::Stream)>& is_wanted) {
-  const std::optional<Bytes> record =
-      archive::read_record(disk, receipt_path(window), receipt_format).content;
+  std::optional<Bytes> record;
+  try {
+    record = archive::read_record(disk, receipt_path(window), receipt_format).content;
+  } catch (const NoPermission& error) {
+    throw ReceiptForbidden(error, window);
+  }
   if (!record) return std::nullopt;
   CountedBlocks blocks;
   archive::CountedBlock block;  // Reused, as a plot of an hour passes over a million of them.

@@ -10,6 +10,13 @@ namespace meridian::store {
 
 using CountedBlocks = std::vector<archive::CountedBlock>;  // By stream.
 
+// The file may be sound, and the last of its kind. So it is kept until another store's can take its place.
+class ReceiptForbidden : public NoPermission {
+ public:
+  ReceiptForbidden(const NoPermission& cause, archive::Window of) : NoPermission(cause), window(of) {}
+  archive::Window window;
+};
+
 // Nothing if it is missing or damaged. Throws Error if it is in a newer format, or the disk fails.
 std::optional<CountedBlocks> read_receipt(Disk& disk, archive::Window window,
                                           const std::function<bool(archive::Stream)>& is_wanted = {});
