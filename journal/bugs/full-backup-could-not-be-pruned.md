@@ -10,4 +10,4 @@
 
 **Test.** `test_a_backup_on_a_full_disk_can_be_pruned`.
 
-**Left open.** A step needs room for an index and a manifest, and for what stays of one window. A disk that other files have filled to the last block doesn't have that.
+**The last block.** A step needs room for an index and a manifest, and for what stays of one window. A disk that other files have filled to the last block doesn't have that. So each run now leaves a reserve file, as a store does, and pruning gives it up. That costs 4 MiB and two windows, and a backup has none until a run has found twice that room. To remove segments before the commit was rejected, since a run that is cut short would then leave a damaged backup. `test_a_backup_can_be_pruned_on_a_disk_that_other_files_have_filled` shows it.

@@ -310,7 +310,8 @@ def test_a_backup_on_a_full_disk_can_be_pruned(make_cluster, tmp_path, request, 
     time.sleep(40)
     cluster.run("backup", disk / "backup")
     window, used = int(time.time() * RATE) // 512 - 1, shutil.disk_usage(disk).used
-    subprocess.run(["mount", "-o", f"remount,size={used + used // 10}", disk], check=True)
+    content = used - sum(file.stat().st_size for file in disk.glob("backup/reserve"))
+    subprocess.run(["mount", "-o", f"remount,size={used + content // 10}", disk], check=True)
     cluster.run("retention", 5, *kept)
     wait_for(lambda: not frames(cluster, window), "the frames to go")
     end(simulator)

@@ -1,33 +1,13 @@
 """Open bugs that stop or refuse sound work, or doubt sound data."""
 
-import os
-import subprocess
 import time
 
-import pytest
 from asking import running
 from harness import wait_for
 from http_client import Api
-from lab import firsts, promise, rows_of, soon, time_of
+from lab import firsts, promise, soon, time_of
 from operating.test_restores import back_up, lose_and_restore
-from shelves import RATE, WINDOW, sealed_window
-
-
-def test_a_backup_can_be_pruned_on_a_disk_that_other_files_have_filled(lab):
-    disk = lab.folder / "disk"
-    disk.mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "none", disk]).returncode:
-        pytest.skip("it takes the right to mount a small disk")
-    lab.callback(subprocess.run, ["umount", disk], check=True)
-    site = running(lab, rate=RATE)
-    _, span = sealed_window(site)
-    wait_for(lambda: site.run("backup", disk / "backup", check=False).returncode == 0, "a backup")
-    site.run("retention", 5)
-    wait_for(lambda: not rows_of(site.query("export", *span)), "the frames to go")
-    room = os.statvfs(disk)
-    (disk / "other").write_bytes(bytes(room.f_bfree * room.f_frsize))
-    done = site.run("backup", disk / "backup", "--prune", check=False)
-    promise(done.returncode != 1 or "No space left" not in done.stderr, done.stderr)
+from shelves import WINDOW
 
 
 def test_an_http_stream_gets_no_skips_of_the_future_from_clocks_that_start_ahead(lab):

@@ -1,5 +1,7 @@
 #include "backup/backup.hpp"
 
+#include <thread>
+
 #include "archive/gaps.hpp"
 #include "archive/quorum.hpp"
 #include "archive/receipts/messages.hpp"
@@ -17,6 +19,8 @@ namespace meridian::backup {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Duration first_receipts_awaited_for = 30s;  // From the upgrade.
 
 archive::SlotRange slots_of(WindowSpan span) {
   return {archive::first_slot_of(span.from), archive::first_slot_of(span.until)};
@@ -61,6 +65,31 @@ WindowSet find_settled(Sources& sources, const site::Site& site, Window present,
     manifest.doubted.push_back(doubted.spans());
   }
   return settled;
+}
+
+// The stores make no receipts for what is past its retention time.
+WindowSet kept_from_before_receipts(const site::Site& site, Instant now) {
+  const Duration kept_for = site::RetentionTimes(site.settings).frames;
+  WindowSet older(WindowSpan{0, archive::window_of(site::first_slot_under(site, site::Release::v0_4))});
+  if (kept_for > 0s)
+    older.remove({0, archive::window_of(site.slot_at(std::max(now - kept_for, Instant{}))) + 1});
+  return older;
+}
+
+// However short the archive, its last window from before the upgrade takes some seconds to get its receipt.
+void await_first_receipts(const site::SitePtr& site, const archive::Dial& dial,
+                          const std::function<Instant()>& cluster_time) {
+  const Instant upgraded = site->settings.rate.time_of(site::first_slot_under(*site, site::Release::v0_4));
+  if (upgraded == Instant{}) return;
+  const Instant now = cluster_time();
+  const WindowSet older = kept_from_before_receipts(*site, now);
+  for (Duration age = std::max<Duration>(now - upgraded, 0s);
+       !older.empty() && age < first_receipts_awaited_for; age += 1s) {
+    Sources sources(site, dial, BackupOptions{}.bytes_per_second_max);
+    Manifest unused;
+    if (older.without(find_settled(sources, *site, older.spans().back().until, unused)).empty()) return;
+    std::this_thread::sleep_for(1s);
+  }
 }
 
 bool has_lost_its_past(const Manifest& before, const Manifest& after) {
@@ -214,6 +243,7 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
     throw Error("{} is a backup of another site", folder.path().string());
   const std::string restored = require_same_copy(*site, folder);
 
+  await_first_receipts(site, dial, cluster_time);
   const Instant now = cluster_time();
   Sources sources(site, dial, options.bytes_per_second_max);
   if (options.makes_room) make_room(folder, sources.ask_what_is_deleted(), options.on_damage);
@@ -278,6 +308,7 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
     folder.commit(after);
     folder.remove_unnamed_files();
   }
+  keep_room_for_pruning(folder);
 
   for (const WindowSpan span : unmended.spans()) {
     result.completeness.doubts.insert(fmt::format(
@@ -287,11 +318,7 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   if (std::ranges::count(after.stores, StoreCopy::earlier_runs, &StoreCopy::name) > 0)
     result.completeness.doubts.insert(
         "the backup keeps a damaged logbook, which may have events that the site no longer has");
-  // The stores make no receipts for what is past its retention time.
-  const Duration kept_for = site::RetentionTimes(site->settings).frames;
-  WindowSet older(WindowSpan{0, archive::window_of(site::first_slot_under(*site, site::Release::v0_4))});
-  if (kept_for > 0s)
-    older.remove({0, archive::window_of(site->slot_at(std::max(now - kept_for, Instant{}))) + 1});
+  const WindowSet older = kept_from_before_receipts(*site, now);
   if (!older.without(WindowSet(after.settled)).without(WindowSet(before.settled)).without(expired).empty())
     result.completeness.doubts.insert(
         "the stores have yet to vouch for some of the archive from before the upgrade, so a restored site "

@@ -1,6 +1,7 @@
 #include "backup/make_room.hpp"
 
 #include "backup/window_copy.hpp"
+#include "store/retention/reserve.hpp"
 
 namespace meridian::backup {
 namespace {
@@ -40,6 +41,7 @@ bool prune_entry(const BackupFolder& folder, WindowEntry& entry, const Deleted& 
 }  // namespace
 
 void make_room(BackupFolder& folder, const Deleted& deleted, const OnDamage& on_damage) {
+  store::Reserve::give_up(folder.disk());
   folder.remove_unfinished_runs();
   for (std::size_t page = 0; page < folder.manifest().pages.size(); ++page) {
     std::optional<PageIndex> index = folder.read_index(folder.manifest().pages[page]);
@@ -53,6 +55,18 @@ void make_room(BackupFolder& folder, const Deleted& deleted, const OnDamage& on_
     }
     commit_pruning(folder, page, *index, uncommitted);
   }
+}
+
+void keep_room_for_pruning(const BackupFolder& folder) {
+  if (folder.manifest().pages.empty()) return;
+  const std::string newest = BackupFolder::folder_of_page(folder.manifest().pages.back().page);
+  std::uintmax_t window_bytes = 0;
+  std::error_code unreadable;
+  for (const auto& file : std::filesystem::directory_iterator(folder.path() / newest, unreadable)) {
+    const std::uintmax_t bytes = file.file_size(unreadable);
+    if (!unreadable) window_bytes = std::max(window_bytes, bytes);
+  }
+  store::Reserve().adjust(folder.disk(), window_bytes, [] { return false; });
 }
 
 }  // namespace meridian::backup

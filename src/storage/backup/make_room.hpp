@@ -9,4 +9,7 @@ namespace meridian::backup {
 // retention has deleted in steps that need little room, and commits each. It fetches nothing.
 void make_room(BackupFolder& folder, const Deleted& deleted, const OnDamage& on_damage);
 
+// Even those steps need some, and other files may take the disk's last block. So each run sets that aside.
+void keep_room_for_pruning(const BackupFolder& folder);
+
 }  // namespace meridian::backup

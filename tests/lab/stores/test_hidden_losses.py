@@ -64,3 +64,13 @@ def test_a_site_that_was_restored_in_part_cannot_spoil_its_backup(lab):
     manifest = (site.logs / "backup/manifest").read_bytes()
     promise("new folder" in site.run("backup", site.logs / "backup", check=False).stderr, "it isn't refused")
     assert (site.logs / "backup/manifest").read_bytes() == manifest
+
+
+def test_a_backup_just_after_the_upgrade_vouches_for_a_short_archive(lab):
+    site = lab.wired(rate=RATE)
+    site.set_format(3)
+    sealed_window(site.begin())
+    site.run("upgrade")
+    done = wait_for(lambda: (run := site.run("backup", site.logs / "backup", check=False)).returncode != 1
+                    and run, "a backup")
+    promise(done.returncode == 0, done.stderr)

@@ -8,6 +8,8 @@ constexpr std::uint64_t reserved_for_records_bytes = 4 << 20;
 
 }  // namespace
 
+void Reserve::give_up(Disk& disk) { disk.remove(reserve_file); }
+
 void Reserve::adjust(Disk& disk, std::uint64_t window_bytes, const std::function<bool()>& has_a_use) {
   const std::uint64_t wanted = std::max(held_bytes_, reserved_for_records_bytes + 2 * window_bytes);
   const std::uint64_t free_bytes = disk.free_bytes();
@@ -16,7 +18,7 @@ void Reserve::adjust(Disk& disk, std::uint64_t window_bytes, const std::function
     if (is_needed) {
       lent_bytes_ = wanted;
       held_bytes_ = 0;
-      disk.remove(reserve_file);
+      give_up(disk);
     } else if (held_bytes_ < wanted) {
       const std::shared_ptr<File> existing = disk.open(reserve_file);
       const std::uint64_t size = existing ? existing->size() : 0;

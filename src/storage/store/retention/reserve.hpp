@@ -14,6 +14,7 @@ class Reserve {
  public:
   // It blocks, and throws DiskError. One thread at a time.
   void adjust(Disk& disk, std::uint64_t window_bytes, const std::function<bool()>& has_a_use);
+  static void give_up(Disk& disk);
   // Free space that is meant for deleting, so frames mustn't have it. Any thread may call.
   [[nodiscard]] std::uint64_t lent_bytes() const { return lent_bytes_; }
 

@@ -1,0 +1,27 @@
+"""Freeing room in a backup needs no free room."""
+
+import os
+import subprocess
+
+import pytest
+from asking import running
+from harness import wait_for
+from lab import promise, rows_of
+from shelves import RATE, sealed_window
+
+
+def test_a_backup_can_be_pruned_on_a_disk_that_other_files_have_filled(lab):
+    disk = lab.folder / "disk"
+    disk.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "none", disk]).returncode:
+        pytest.skip("it takes the right to mount a small disk")
+    lab.callback(subprocess.run, ["umount", disk], check=True)
+    site = running(lab, rate=RATE)
+    _, span = sealed_window(site)
+    wait_for(lambda: site.run("backup", disk / "backup", check=False).returncode == 0, "a backup")
+    site.run("retention", 5)
+    wait_for(lambda: not rows_of(site.query("export", *span)), "the frames to go")
+    room = os.statvfs(disk)
+    (disk / "other").write_bytes(bytes(room.f_bfree * room.f_frsize))
+    done = site.run("backup", disk / "backup", "--prune", check=False)
+    promise(done.returncode != 1 or "No space left" not in done.stderr, done.stderr)
