@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 from typing import Any, Callable
 
-from harness import wait_for
+from harness import free_port, wait_for
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.action_chains import ActionChains
@@ -63,7 +63,8 @@ class Browser:
         any_certificate = {"*,*": {"setting": {"filters": [{}]}}}
         options.add_experimental_option(
             "prefs", {"profile.content_settings.exceptions.auto_select_certificate": any_certificate})
-        service = Service(_program("chromedriver"), env=dict(os.environ, HOME=str(home)) if home else None)
+        service = Service(_program("chromedriver"), port=free_port(),
+                          env=dict(os.environ, HOME=str(home)) if home else None)
         self.driver = webdriver.Chrome(service=service, options=options)
         screen = {"width": 1920, "height": 1080, "deviceScaleFactor": 1, "mobile": False}
         self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)

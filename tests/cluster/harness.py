@@ -3,11 +3,14 @@
 from __future__ import annotations
 
 import csv
+import itertools
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Callable, TypeVar
 
@@ -17,6 +20,11 @@ PATIENCE_S = 60.0  # Enough for a slow machine under sanitizers; a passing test 
 
 Json = dict[str, Any]
 T = TypeVar("T")
+
+# Each test process has its own. They lie below the sites' ports, and below those that the kernel gives to
+# outgoing connections, one of which could take a port before the program that is given it listens.
+_FIRST_PORT = 10_000 + 50 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+_ports = itertools.cycle(range(_FIRST_PORT, _FIRST_PORT + 50))
 
 
 def _environment(user: str | Path | None) -> dict[str, str]:
@@ -40,6 +48,15 @@ def wait_for(probe: Callable[[], T | None], what: str, timeout: float = PATIENCE
         assert time.monotonic() < limit, f"waited {timeout} s for {what}"
         time.sleep(0.1)
     return found
+
+
+def free_port() -> int:
+    def try_next() -> int | None:
+        with suppress(OSError), socket.create_server(("127.0.0.1", port := next(_ports))):
+            return port
+        return None
+
+    return wait_for(try_next, "a free port")
 
 
 def basis_of(record: Json) -> tuple[str, str | None]:

@@ -4,7 +4,6 @@ import json
 import random
 import re
 import shutil
-import socket
 import subprocess
 import urllib.parse
 import urllib.request
@@ -12,7 +11,7 @@ from datetime import datetime, timezone
 from pathlib import Path
 
 import yaml
-from harness import ROOT, end, meridian, read_rows, wait_for, write_rows
+from harness import ROOT, end, free_port, meridian, read_rows, wait_for, write_rows
 from http_client import start_real_site
 
 MONITORING = ROOT / "monitoring"
@@ -31,8 +30,7 @@ def test_every_query_finds_series_that_nodes_export(make_cluster, request):
         for node in cluster.status()["nodes"]
     ]
     (cluster.folder / "targets.json").write_text(json.dumps(targets))
-    with socket.create_server(("127.0.0.1", 0)) as unused:
-        address = "%s:%d" % unused.getsockname()
+    address = f"127.0.0.1:{free_port()}"
     options = "--config.file=prometheus.yml", "--storage.tsdb.path=metrics", f"--web.listen-address={address}"
     prometheus = subprocess.Popen(["prometheus", *options, "--log.level=warn"], cwd=cluster.folder)
     request.addfinalizer(lambda: end(prometheus))

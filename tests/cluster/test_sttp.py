@@ -12,7 +12,7 @@ import uuid
 from datetime import UTC, datetime
 
 import pytest
-from harness import ROOT, end, meridian, read_rows, wait_for, write_rows
+from harness import ROOT, end, free_port, meridian, read_rows, wait_for, write_rows
 from sttp_client import CALCULATED, DOUBTED, METADATA, Subscriber
 
 
@@ -42,11 +42,6 @@ def start_stream(cluster, *options):
     notice = cluster.logs / f"stream-{time.monotonic_ns()}.txt"
     process = cluster.spawn("forward", *options, output=notice)
     return process, int(wait_for(lambda: re.search(r":(\d+)\n", notice.read_text()), "the port")[1])
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
 
 
 def make_certificate(site):

@@ -11,7 +11,7 @@ from contextlib import ExitStack
 
 import pytest
 from circuit import chain, iso
-from harness import BINARY, end, meridian, wait_for
+from harness import BINARY, end, free_port, meridian, wait_for
 from lab import edit_rows, let_pass, next_second, promise, rows_of, shell, soon
 from meter import command, next_frame, split_frames
 from plain_device import CONFIGURATION_CHANGING, DATA, SEND_CFG2, START
@@ -151,10 +151,10 @@ def test_removing_a_concentrator_that_is_restarting_loses_no_waiting_frame(lab):
 
 def serve(site, *words):
     """Starts `output` or `forward`. Returns its port."""
-    with socket.create_server(("127.0.0.1", 0)) as spare:
-        port = spare.getsockname()[1]
-    site.spawn(*words, "--port", port)
+    notice = site.logs / f"stream-{(port := free_port())}.txt"
+    site.spawn(*words, "--port", port, output=notice)
     time.sleep(2)
+    wait_for(lambda: f":{port}" in notice.read_text(), "it to listen")
     return port
 
 

@@ -11,10 +11,10 @@ import pytest
 from asking import running
 from circuit import iso
 from devices.test_publishers import archived_second, publisher
-from harness import meridian, wait_for, write_rows
+from harness import free_port, meridian, wait_for, write_rows
 from lab import fake_time, let_pass, promise, rows_of, shell, soon
 from sttp_client import Subscriber
-from test_sttp import free_port, make_certificate, tls_as
+from test_sttp import make_certificate, tls_as
 
 YEAR_S = 365 * 86400
 
