@@ -76,3 +76,17 @@ def test_an_island_among_slow_stations_has_its_true_time(lab):
 
     assert seconds_late(60) < 0.5
     promise((late := seconds_late(20)) < 0.5, f"its time is {late:.1f} s late")
+
+
+def test_a_metered_trip_is_told_while_its_other_ends_station_is_silent(lab):
+    grid = ring()
+    grid = replace(grid, meters=grid.meters | {3: [4]})
+
+    def is_told(absent):
+        snapshots = [grid.snapshot(absent)] * 300 + [tripped(grid, (1, 2)).snapshot(absent)] * 600
+        told = told_of(lab, grid, snapshots, "line trip")
+        shutil.rmtree(lab.folder / "out")
+        return told
+
+    assert is_told(absent=[])
+    promise(is_told(absent=[2]), "it is untold")

@@ -107,7 +107,7 @@ def test_an_sttp_stations_configuration_has_its_grids_nominal_frequency(lab):
     site.start(*site.nodes)
     site.wait_ready()
     span = dict(zip(["from", "to"], map(iso, archived_second(site, 1))))
-    with Api(site).open("frames", **span, stations=1, format="c37118") as answer:
+    with Api(site).open("readings", **span, stations=1, format="c37118") as answer:
         assert answer.status == 200, answer.read()
         configuration = next(frame for frame in split_frames(answer.read()) if frame[1] >> 4 in (3, 5))
     promise(configuration[-7] == 1, "it says 60 Hz")
