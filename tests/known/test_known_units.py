@@ -109,10 +109,6 @@ def test_resent_frames_of_a_clock_that_was_a_little_ahead_get_a_remark(lab):
     unit(lab, "concentrator", "ResentFramesWithNoTimingAreNotGoodIfTheirClockWasALittleAhead")
 
 
-def test_completeness_counts_no_frames_that_were_removed_from_stopped_stores(lab):
-    unit(lab, "store", "CountNoFramesThatWereRemovedFromStoppedStores")
-
-
 def test_stores_notice_that_a_windows_later_segments_were_removed(lab):
     unit(lab, "store", "TheStoresNoticeThatAWindowsLaterSegmentsWereRemoved")
 

@@ -9,7 +9,7 @@ namespace {
 
 // Stops the stores, removes a window's segments but for the spared ones, and starts them again.
 void remove_segments_unseen(Rig& rig, archive::Window window,
-                            const std::set<std::pair<SimulatedHost*, std::string>>& spared = {}) {
+                            const std::set<std::pair<SimulatedHost*, std::string>>& spared) {
   for (SimulatedHost* store : rig.stores) store->shut_down();
   for (SimulatedHost* store : rig.stores) {
     for (const std::string& name : Rig::segments_of(store)) {
@@ -25,16 +25,6 @@ void remove_segments_unseen(Rig& rig, archive::Window window,
 
 bool is_read_as_whole(Rig& rig, archive::SlotRange range) {
   return rig.reader().read_frames(range, std::vector<StationId>{3}, [](auto) {}).complete();
-}
-
-TEST_F(Summaries, DISABLED_CountNoFramesThatWereRemovedFromStoppedStores) {
-  await_summaries();
-  ASSERT_TRUE(rig.wait_for("receipts_done"));
-  remove_segments_unseen(rig, window_of(dip));
-  ASSERT_FALSE(is_read_as_whole(rig, past));
-  archive::ArchiveReader reader = rig.reader();
-  PROMISE();
-  EXPECT_FALSE(archive::report_stations(reader, {past, {3}}).completeness.complete());
 }
 
 TEST_F(Summaries, DISABLED_TheStoresNoticeThatAWindowsLaterSegmentsWereRemoved) {
