@@ -82,6 +82,25 @@ TEST_F(Unmoved, AStationThatANeighbourBearsOutContestsNoBus) {
             BusStatus::unchecked);
 }
 
+TEST_F(Unmoved, NeighboursThatMayBothBeFrozenNeedAThirdStation) {
+  testing::Sketch sketch({1, std::polar(1.0, -0.01), std::polar(1.0, -0.02)});
+  sketch.line(0, 1);
+  sketch.line(1, 2);
+  for (const grid::BusIndex bus : {0, 0, 2, 2, 2}) {
+    sketch.station(grid::Signing::ed25519);
+    sketch.voltage(bus);
+    if (sketch.draft.stations.size() == 2) sketch.current(0, 0);
+  }
+  sketch.station();  // It bears out the second station, and only through that the first.
+  sketch.voltage(1);
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  const Remembered remembered{.unmoved = {{0}, {1}, {2}}};
+  Readings readings = sketch.read(*model);
+  EXPECT_LT(StateEstimator(model, {}).conclude(readings, &remembered)->buses[0].status, BusStatus::contested);
+  readings.stations.back().unusable = Reason::no_frame;
+  EXPECT_EQ(StateEstimator(model, {}).conclude(readings, &remembered)->buses[0].status, BusStatus::contested);
+}
+
 TEST_F(Unmoved, AnIntegerGivesNoBoundFromItsFirstRepeat) {
   for (int frame = 0; frame < 70; ++frame) {
     Readings readings = read(frame, truth_at(std::min(frame, 30)));

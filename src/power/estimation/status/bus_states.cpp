@@ -7,6 +7,7 @@
 
 #include "estimation/limits.hpp"
 #include "estimation/screening/polarity.hpp"
+#include "estimation/status/borne_out.hpp"
 #include "estimation/status/connections.hpp"
 #include "estimation/status/open_disputes.hpp"
 #include "estimation/status/ties.hpp"
@@ -123,10 +124,8 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
   }
   Flags unflagged = present;
   selection.for_each_demoted([&](RowIndex row) { unflagged[row] = 0; });
-  // Readings that have been frozen for long enough to matter would have turned away from a neighbour.
-  for (const UnmovedChannel& one : evidence.unmoved) {
-    if (!agrees_with_a_neighbour(layout_, selection, layout_.owners[one.channel])) unflagged[one.channel] = 0;
-  }
+  for (const UnmovedChannel& one : not_borne_out(layout_, selection, evidence.unmoved))
+    unflagged[one.channel] = 0;
   // So does a bus of which, without them, only a tap changer's range would be known.
   std::array<solver::FlagsView, 3> known;
   team.run(has_taps ? 3 : 1, [&](int task) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "estimation/status/borne_out.hpp"
+
 namespace meridian::estimation {
 namespace {
 
@@ -26,26 +28,6 @@ std::vector<BusIndex> buses_that_test(const Layout& layout, ChannelIndex channel
 }
 
 }  // namespace
-
-bool is_borne_out(const Layout& layout, const Selection& selection, ChannelIndex channel) {
-  const auto is_sound = [&](ChannelIndex viewer) {
-    const Meter& meter = layout.meters[viewer];
-    return selection.standing(viewer) == Standing::used && meter.voltage >= 0 &&
-           selection.standing(meter.voltage) == Standing::used &&
-           (!meter.is_current() || selection.closed(meter.branch));
-  };
-  return is_sound(channel) &&
-         std::ranges::any_of(layout.viewers_of[layout.meters[channel].seen_bus], [&](ChannelIndex viewer) {
-           return layout.owners[viewer] != layout.owners[channel] && is_sound(viewer);
-         });
-}
-
-bool agrees_with_a_neighbour(const Layout& layout, const Selection& selection, StationIndex station) {
-  for (auto [channel, last] = layout.channels_of(station); channel < last; ++channel) {
-    if (is_borne_out(layout, selection, channel)) return true;
-  }
-  return false;
-}
 
 void flag_open_disputes(const Layout& layout, std::span<const DisputedChannel> disputed,
                         Selection& selection) {

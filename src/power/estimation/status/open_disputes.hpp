@@ -5,11 +5,6 @@
 
 namespace meridian::estimation {
 
-// Another station sees the same bus, and no test has anything against either view.
-bool is_borne_out(const Layout& layout, const Selection& selection, ChannelIndex channel);
-// That holds for one of its channels.
-bool agrees_with_a_neighbour(const Layout& layout, const Selection& selection, StationIndex station);
-
 // A signed channel that was in dispute passes every test once its opponents fall silent. This flags it as
 // `quarantined` if a reading that could have spoken against it has gone missing since, and none bears it out.
 // It changes no solve.
