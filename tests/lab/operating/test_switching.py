@@ -249,7 +249,8 @@ def test_replay_gives_another_model_scadas_switching(lab):
     options = [word for name in ("grid.m", "stations.csv", "channels.csv")
                for word in ("--" + name.partition(".")[0], other / name)]
     span = let_pass(2)
-    wait_for(lambda: site.query("replay", *span, "--out", site.logs / "a", *options).returncode == 0, "no doubt")
+    wait_for(lambda: site.query("replay", *span, "--out", site.logs / "a", *options).returncode == 0,
+             "no doubt")
     promise("4-5/1" in (site.logs / "a" / "measurements.csv").read_text(), "it takes the line for closed")
 
 
