@@ -20,6 +20,7 @@ TickBuilder::TickBuilder(EquipmentPtr equipment, Instant first, const Tick* prev
   voltage_counts_.resize(buses);
   flow_counts_.resize(branches);
   voltages_pu_.resize(buses);
+  statuses_.resize(buses);
   branch_flags_.resize(branches);
 }
 
@@ -68,6 +69,7 @@ void TickBuilder::add_buses(CellId cell, const estimation::State& state) {
     const BusIndex bus = rows[row];
     const estimation::BusState& one = state.buses[row];
     voltages_pu_[bus] = one.dead ? 0 : one.voltage_pu;
+    statuses_[bus] = one.status;
     if (cells.cell_of_bus(bus) != cell) continue;
     if (one.dead) tick_.bus_flags[bus] |= bus_flag::dead;
     // Every station is due at the top of a second, so no bus is awaited for longer.
@@ -205,7 +207,13 @@ void TickBuilder::add_flows(CellId cell, const estimation::State& state) {
   for (const Equipment::Line& line : own.lines) {
     const BranchIndex index = line.branch;
     const bool has_tap = changer < state.inner_voltages_pu.size() && own.tap_changers[changer] == index;
-    const std::uint8_t flags = branch_flags_[index];
+    std::uint8_t flags = branch_flags_[index];
+    // After any large step, a line that is read at one end is doubted, as a fault on it would look the same.
+    // The far bus then has the value that this current gives it, so the flow is still the measured one.
+    if ((flags & (branch_flag::state | branch_flag::unread)) == branch_flag::doubted &&
+        statuses_[line.from] != statuses_[line.to] &&
+        std::max(statuses_[line.from], statuses_[line.to]) == estimation::BusStatus::contested)
+      flags ^= branch_flag::doubted | branch_flag::closed;
     Complex outer = voltages_pu_[line.from], to = voltages_pu_[line.to];
     Complex from = has_tap ? state.inner_voltages_pu[changer++] : outer;
     if ((flags & branch_flag::moved) != 0) {

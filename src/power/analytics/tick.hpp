@@ -138,6 +138,7 @@ class TickBuilder {
   std::vector<std::uint16_t> voltage_counts_, flow_counts_;
   // Of the estimate in hand. A tie line's flow needs its own cell's voltage at the far end.
   std::vector<Complex> voltages_pu_;
+  std::vector<estimation::BusStatus> statuses_;
   std::vector<std::uint8_t> branch_flags_;
   std::vector<bool> lacks_witness_;  // By branch: a station with its current or its breaker's bit is not due.
   std::map<BranchIndex, std::pair<Complex, Complex>> moved_ends_pu_;  // Where the two ends are now.

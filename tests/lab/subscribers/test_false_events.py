@@ -187,3 +187,11 @@ def test_a_line_that_is_switched_far_away_hides_no_loss(lab, closes):
     stages = (tripped(before, (9, 11)), after) if closes else (before, tripped(after, (9, 11)))
     told = told_of(lab, before, [stages[0].snapshot()] * 300 + [stages[1].snapshot()] * 300, "load loss")
     promise([one["bus"] for one in told] == ["2"], texts(told))
+
+
+def test_a_loss_beside_a_plant_that_has_no_station_is_told(lab):
+    grid = Circuit(dict.fromkeys([(1, 2), (2, 3), (3, 4), (1, 3)], 2 * LINE), {2: 80 + 20j, 3: 120, 4: 60},
+                   {1: 1.03}, {2: [1, 3], 4: [3]}, signed=(2, 4))
+    lost = replace(grid, loads=grid.loads | {2: 1})
+    told = told_of(lab, grid, [grid.snapshot()] * 300 + [lost.snapshot()] * 300)
+    promise([(one["kind"], one["bus"]) for one in told] == [("load loss", "2")], texts(told))
