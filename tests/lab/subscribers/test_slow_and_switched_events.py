@@ -253,3 +253,17 @@ def test_a_plant_that_an_islanding_relieves_has_lost_nothing_among_slow_stations
     play(site.meters, lambda seconds: grid if seconds < start else parted)
     site.feed.next(lambda one: time_of(one) > start + 4)
     promise(not events(site, kind="generation loss", bus=1), "it is told as a loss")
+
+
+def test_a_trip_during_a_rolling_restart_is_told(lab):
+    grid = Circuit(dict.fromkeys([(1, 2), (1, 3), (2, 3)], LINE), {2: 150 + 9j, 3: 30 + 3j}, {1: 1.03})
+    site = running(lab, grid)
+    await_watching(site)
+    following(site.feed, 4)
+    # It then can't tell the trip itself, however soon it is back.
+    site.kill("gateway-1")
+    site.become(tripped(grid, (1, 2)))
+    following(site.feed, 0.5)
+    site.start("gateway-1")
+    site.run("restart", *site.role("gateway"), "--pause", 0)
+    promise(soon(lambda: events(site, kind="line trip"), 20), "it is untold")

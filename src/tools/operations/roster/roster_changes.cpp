@@ -325,7 +325,14 @@ void restart_nodes(changes::ChangeClient& change_client, const std::vector<std::
     if (is_drained_for_restart(*change_client.site(), node.name))
       change_client.commit({{site::SetDraining{node.name, false}}, note});
     progress(fmt::format("{} is back", node.name));
-    std::this_thread::sleep_for(pause);
+    // Only a standby's memory has the estimates that the first gateway has missed. It reads them 5 s later.
+    constexpr Duration takeover_time = 8s;
+    const auto watches = [](const site::NodeSpec& one) {
+      return one.role == Role::gateway && !one.relay && one.group == 0;
+    };
+    const bool awaits_standby = watches(node) && std::any_of(next + 1, nodes.end(), watches) &&
+                                std::ranges::find_if(change_client.site()->nodes, watches)->name == node.name;
+    std::this_thread::sleep_for(awaits_standby ? std::max(pause, takeover_time) : pause);
   }
 }
 
