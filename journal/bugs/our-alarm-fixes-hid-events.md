@@ -18,6 +18,13 @@ Each test failed without its fix, with two exceptions. The case of a far trip pa
 
 **What failed.** I first counted a switching if any chain of changed flows led to it. A loss changes flows a little everywhere, so the test still failed. For the relieved plant I first mended only the line's own flow, and for the takeover I read only the newest note. Neither helped.
 
+**What these fixes broke.** A model compared the programs over some 3,000 drawn events, and found three new faults.
+
+- A tripped line got a flow of 1,200 MW, from the voltage that another doubted line gave its bus. An unmetered trip went untold for the same reason. The flow is now kept only at a plant, with no other doubt within two branches (`test_a_tripped_line_gets_no_flow_from_the_voltage_that_another_gives`).
+- A trip hid a load's loss, which had come through only by the very mismatch of means and medians. Only a place with a machine can answer a switching now (`test_a_trip_hides_no_loss_of_a_load_that_has_no_machine`).
+
+On 707 fresh draws, 178 of 189 load losses were then told, against 167 by release 0.4. Trips, faults and plants' losses were within one of that release.
+
 **Still open.** Among slow stations the estimator doubts a line for several times as long after its current leaps, so an island behind it is told up to 8 s late or more, and with that time.
 
 **Cost.** A search of the grid for each step that meets a switching. The grades on ANDES cases weren't measured again. A gateway that restarts within those 10 s still forgets a breach that has ended.

@@ -1,4 +1,4 @@
-# `roster remove` took a concentrator's silence for an empty disk
+# `roster remove` took a concentrator's silence for an empty disk (open)
 
 **Who found it.** It was the admitted rest of an earlier fix, which waited 15 s and warned.
 
@@ -6,10 +6,8 @@
 
 **Cause.** A status that lacked the word `spooling` counted as no frames, also when it was only an error. So one that died while the command waited was removed at once too.
 
-**Fix.** On a site with plain devices, the certificate is revoked only after the concentrator itself has said that no frames wait. Otherwise the command refuses.
+**Tried and undone.** On a site with plain devices, the command refused unless the concentrator itself had said that no frames wait, or `--force` was given. The test passed. But removing a dead concentrator as the manual of 0.4 says then failed, and so did the shared case `dead_machine_returns remove`. A refusal needs evidence that frames wait, such as estimates that used frames which the archive lacks. That wasn't built.
 
 **Rejected.** Letting the stores take a removed node's frames would undo the revocation.
 
-**Cost.** A script that removes a dead concentrator of such a site now needs `--force`, or a ban first.
-
-**Test.** `test_the_removal_of_a_concentrator_that_is_down_loses_no_waiting_frame`.
+**Test.** `test_the_removal_of_a_concentrator_that_is_down_loses_no_waiting_frame`, an expected failure.

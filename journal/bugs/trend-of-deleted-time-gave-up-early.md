@@ -11,3 +11,5 @@
 **Cost.** A trend of deleted time that the stores can't vouch for ends about 10 s later. With three hung stores, it waits for them once more.
 
 **Test.** `test_a_trend_of_deleted_time_waits_for_stores_that_are_slow`.
+
+**What the fix broke.** It counted tries, and each waited for a hung store, so a model testing it waited 108 s for an answer. The wait now goes by time. That has no test of its own.

@@ -32,6 +32,11 @@ TEST_F(TenureTest, AReaderThatReachesNoEstimatorsStepsAsideEverMoreRarely) {
   EXPECT_EQ(steps_aside(useless, 1h), (std::vector{2, 18, 146, 1170}));
 }
 
+TEST_F(TenureTest, OneThatHasGivenWayKnowsThatNoStandInIsTurnedAway) {
+  ASSERT_EQ(tenure.review(now, {.is_read = true, .evictions = 2}), Tenure::Step::give_way);
+  EXPECT_EQ(steps_aside(useless, 1min), std::vector<int>{});
+}
+
 TEST_F(TenureTest, ItStartsAfreshAfterAnotherHasHadTheDevice) {
   steps_aside(useless, 10min);
   steps_aside({.is_read = true, .is_only_path = true, .reaches_estimators = false}, 1min);

@@ -118,6 +118,7 @@ std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep&
   const float change_pu =
       std::min(std::abs(found.step.size), std::abs(changes.of_place(found.place.front())));
   const bool may_answer =
+      std::ranges::any_of(found.place, [&](BusIndex bus) -> bool { return equipment.has_generator[bus]; }) &&
       changes.could_make_up_for(interrupted(changes, found.place.front()), found.place, change_pu / 2);
   const double share_least = may_answer ? whole_share : 0.15;
   const double size_pu = std::abs(found.step.size) +

@@ -198,6 +198,22 @@ void TickBuilder::read_switching(CellId cell, const wire::Switched& switched) {
   }
 }
 
+// When a plant's output drops, its line is doubted if only the other end is read, as a fault would look the
+// same. The plant's bus then has the value that this current gives it, so the flow is still the measured one.
+bool TickBuilder::alone_shows_a_plant(const Equipment::Line& line) const {
+  const auto [near, far] =
+      std::ranges::minmax({line.from, line.to}, {}, [&](BusIndex bus) { return statuses_[bus]; });
+  if (statuses_[near] == statuses_[far] || statuses_[far] != estimation::BusStatus::contested ||
+      !equipment_->has_generator[far])
+    return false;
+  // Another doubt nearby speaks for a trip, and that line may be what gives the bus its value.
+  return std::ranges::none_of(equipment_->around({far}, 2), [&](BusIndex bus) {
+    return std::ranges::any_of(equipment_->topology.ends_at(bus), [&](const grid::BranchEnd& end) {
+      return end.branch != line.branch && (branch_flags_[end.branch] & branch_flag::doubted) != 0;
+    });
+  });
+}
+
 void TickBuilder::add_flows(CellId cell, const estimation::State& state) {
   const Equipment::Cell& own = equipment_->cells[cell - 1];
   MERIDIAN_CHECK(state.inner_voltages_pu.empty() ||
@@ -208,11 +224,8 @@ void TickBuilder::add_flows(CellId cell, const estimation::State& state) {
     const BranchIndex index = line.branch;
     const bool has_tap = changer < state.inner_voltages_pu.size() && own.tap_changers[changer] == index;
     std::uint8_t flags = branch_flags_[index];
-    // After any large step, a line that is read at one end is doubted, as a fault on it would look the same.
-    // The far bus then has the value that this current gives it, so the flow is still the measured one.
     if ((flags & (branch_flag::state | branch_flag::unread)) == branch_flag::doubted &&
-        statuses_[line.from] != statuses_[line.to] &&
-        std::max(statuses_[line.from], statuses_[line.to]) == estimation::BusStatus::contested)
+        alone_shows_a_plant(line))
       flags ^= branch_flag::doubted | branch_flag::closed;
     Complex outer = voltages_pu_[line.from], to = voltages_pu_[line.to];
     Complex from = has_tap ? state.inner_voltages_pu[changer++] : outer;

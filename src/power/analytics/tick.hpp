@@ -116,6 +116,7 @@ class TickBuilder {
   void read_findings(CellId cell, const estimation::State& state);
   [[nodiscard]] wire::BusSection or_as_last_shown(const wire::BusSection& section) const;
   void read_switching(CellId cell, const wire::Switched& switched);
+  [[nodiscard]] bool alone_shows_a_plant(const Equipment::Line& line) const;
   void add_flows(CellId cell, const estimation::State& state);
 
   // The estimates that a row was left out of, as it awaited a slow station.

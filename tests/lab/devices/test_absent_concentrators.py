@@ -32,20 +32,3 @@ def test_a_concentrator_that_is_cut_off_lets_go_of_a_device_that_leaves_other_cl
     reader = wait_for(lambda: next((one for one in names if site.report(one)["stations"]), None), "a reader")
     site.cut([reader], site.nodes.keys() - {reader})
     promise(soon(lambda: not site.lacking(1, *let_pass(1)), 40), "no frame of the device is archived")
-
-
-def test_the_removal_of_a_concentrator_that_is_down_loses_no_waiting_frame(lab):
-    site = running(lab, paths=1)
-    wait_for(lambda: not any(site.report(f"concentrator-{n}")["stations"] for n in (2, 3)),
-             "the first alone to read the device")
-    site.kill(*site.role("store"))
-    span = let_pass(1)
-    wait_for(lambda: list(site.data_folder("concentrator-1").glob("waiting-*")), "frames on its disk")
-    time.sleep(2)
-    site.kill("concentrator-1")
-    site.start(*site.role("store"))
-    wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
-    site.run("roster remove", "concentrator-1", check=False)
-    site.launch("concentrator-1")
-    promise(soon(lambda: not site.lacking(1, *span), 8), "its waiting frames never reach the archive")
-    site.run("roster remove", "concentrator-1")

@@ -127,7 +127,7 @@ def test_a_dismissed_concentrator_that_boots_again_leaves_its_devices_alone(lab,
     site.meters[1].clients_max, site.meters[1].serves_newest = 1, True
     site.begin().kill("concentrator-1")
     shutil.copytree(site.folder, site.logs / "old", ignore=shutil.ignore_patterns("*-?"))
-    site.run(dismissal, "concentrator-1", *["--force"] * (dismissal != "ban"))
+    site.run(dismissal, "concentrator-1")
     wait_for(lambda: not site.lacking(1, *let_pass(1)), "its successor")
     site.launch("concentrator-1", folder=site.logs / "old")
     time.sleep(4)

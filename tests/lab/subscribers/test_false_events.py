@@ -195,3 +195,22 @@ def test_a_loss_beside_a_plant_that_has_no_station_is_told(lab):
     lost = replace(grid, loads=grid.loads | {2: 1})
     told = told_of(lab, grid, [grid.snapshot()] * 300 + [lost.snapshot()] * 300)
     promise([(one["kind"], one["bus"]) for one in told] == [("load loss", "2")], texts(told))
+
+
+def test_a_tripped_line_gets_no_flow_from_the_voltage_that_another_gives(lab):
+    lengths = {(1, 2): 0.7, (1, 3): 0.7, (3, 4): 0.76, (4, 5): 0.78,
+               (5, 6): 0.7, (6, 7): 0.31, (6, 8): 0.73, (1, 6): 0.61}
+    grid = Circuit({ends: LINE * length for ends, length in lengths.items()},
+                   {1: 120 + 12j, 4: 20 + 2j, 5: 120 + 12j, 6: 400 + 40j, 7: 60 + 6j},
+                   {bus: polar(1.03, degrees) for bus, degrees in {3: -0.3, 8: -1.0, 2: 1.3}.items()},
+                   {2: [1], 4: [5], 6: [7, 8, 1], 7: [6]}, signed=(2, 4, 6))
+    told = told_of(lab, grid, [grid.snapshot()] * 150 + [tripped(grid, (1, 6)).snapshot()] * 200)
+    promise([float(one["mw"]) for one in told] == [pytest.approx(230, abs=10)], texts(told))
+
+
+def test_a_trip_hides_no_loss_of_a_load_that_has_no_machine(lab):
+    grid = Circuit(dict.fromkeys([(1, 2), (2, 3), (1, 3), (2, 4), (2, 5)], LINE / 3), {2: 700 + 9j, 3: 400},
+                   dict.fromkeys([1, 4, 5], 1.03))
+    after = tripped(grid, (1, 3), loads={2: 350, 3: 400})
+    told = told_of(lab, grid, [grid.snapshot()] * 150 + [after.snapshot()] * 200, "load loss")
+    promise([one["bus"] for one in told] == ["2"], texts(told))

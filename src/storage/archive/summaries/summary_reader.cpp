@@ -8,8 +8,8 @@
 namespace meridian::archive {
 namespace {
 
-constexpr int summary_attempts_max = 3;  // Each failure rules out a store.
-constexpr int vouching_retries_max = 25;
+constexpr int summary_attempts_max = 3;      // Each failure rules out a store.
+constexpr Duration vouching_wait_max = 10s;  // And the try that is under way then.
 constexpr Duration between_vouching_retries = 200ms;
 
 WindowSet made_anywhere(const Currency& currency) {
@@ -29,11 +29,13 @@ class PatientJudge {
   Currency judge(Family family, const WindowSet& windows) {
     const Basis basis(*reader_.site());
     Currency currency = judge_summaries(reader_, basis, family, windows, ArchiveReader::Patience::brief);
-    while (retries_left_ > 0 && may_lack_a_last_record(currency, windows)) {
+    while (wait_left_ > 0s && may_lack_a_last_record(currency, windows)) {
+      const auto began = std::chrono::steady_clock::now();
       std::this_thread::sleep_for(between_vouching_retries);
       reader_.forget_failures();
       currency = judge_summaries(reader_, basis, family, windows, ArchiveReader::Patience::ample);
-      retries_left_ = currency.states.size() < copies ? 0 : retries_left_ - 1;
+      wait_left_ -= std::chrono::steady_clock::now() - began;
+      if (currency.states.size() < copies) wait_left_ = {};
     }
     return currency;
   }
@@ -49,7 +51,7 @@ class PatientJudge {
   }
 
   ArchiveReader& reader_;
-  int retries_left_ = vouching_retries_max;
+  std::chrono::steady_clock::duration wait_left_ = vouching_wait_max;
 };
 
 // Goes through one family's part of a query in order of time.

@@ -114,43 +114,34 @@ bool is_drained_for_restart(const site::Site& site, const std::string& name) {
 
 // Until the status no longer says `state` of its plain devices' frames: "releasing" for those that are only
 // in its memory, or "spooling" for those on its disk.
-void wait_for_plain_frames(const site::NodeSpec& node, const char* state,
-                           const std::function<nlohmann::json()>& status) {
+void wait_for_plain_frames(changes::ChangeClient& change_client, const site::NodeSpec& node,
+                           const char* state) {
   constexpr Duration release_time_max = 5min;
   if (node.banned) return;  // No store takes them.
   wait_until_no(
       [&]() -> site::Fault {
-        if (!status().value(state, false)) return {};
+        if (!ask(change_client, node).value(state, false)) return {};
         return fmt::format("{} has frames of plain devices that the stores have yet to take", node.name);
       },
       release_time_max);
 }
 
-bool has_plain_devices(const site::Site& site) {
-  return std::ranges::any_of(site.models, [](const site::ModelVersion& version) {
-    return std::ranges::any_of(version.model->stations,
-                               [](const grid::Station& station) { return !station.address.empty(); });
-  });
-}
-
-// Only its own word shows that a concentrator's disk holds no last copy of a frame.
-nlohmann::json insist_on_status(changes::ChangeClient& change_client, const site::NodeSpec& node,
-                                const Progress& progress) {
+// A dead machine must stay removable, but one that is only restarting may hold the last copies of frames.
+void await_return(changes::ChangeClient& change_client, const site::NodeSpec& node,
+                  const Progress& progress) {
   constexpr std::chrono::seconds return_time_max{15};
-  nlohmann::json status = ask(change_client, node);
-  if (status.contains("error"))
-    progress(fmt::format("{} doesn't answer, and has {} s to come back", node.name, return_time_max.count()));
-  for (const auto end = std::chrono::steady_clock::now() + return_time_max; status.contains("error");
-       status = ask(change_client, node)) {
-    if (std::chrono::steady_clock::now() > end) {
-      throw Error(
-          "{} is not removed, as frames of plain devices may wait on its disk: start it and run this again, "
-          "or give them up with --force",
-          node.name);
-    }
-    std::this_thread::sleep_for(250ms);
-  }
-  return status;
+  const auto is_silent = [&] { return ask(change_client, node).contains("error"); };
+  const auto is_plain = [](const grid::Station& station) { return !station.address.empty(); };
+  const site::SitePtr site = change_client.site();
+  if (node.banned || std::ranges::none_of(site->model_at(site->slot_at(wall_clock()))->stations, is_plain) ||
+      !is_silent())
+    return;
+  progress(fmt::format(
+      "{} doesn't answer. Once it is removed, any frames of plain devices that wait on its disk are lost. "
+      "It has {} s to come back; interrupt this to give it longer",
+      node.name, return_time_max.count()));
+  const auto end = std::chrono::steady_clock::now() + return_time_max;
+  while (std::chrono::steady_clock::now() < end && is_silent()) std::this_thread::sleep_for(250ms);
 }
 
 void restart_one(changes::ChangeClient& change_client, const site::NodeSpec& node, bool flowing) {
@@ -229,18 +220,14 @@ std::vector<site::NodeSpec> add_cell(changes::ChangeClient& change_client,
   return nodes;
 }
 
-void remove_node(changes::ChangeClient& change_client, const std::string& name, bool force,
-                 const std::string& note, const Progress& progress) {
+void remove_node(changes::ChangeClient& change_client, const std::string& name, const std::string& note,
+                 const Progress& progress) {
   const site::SitePtr before = change_client.site();
   const site::NodeSpec node = node_named(*before, name);
   if (node.role == Role::concentrator) {
-    const bool must_answer = !force && !node.banned && has_plain_devices(*before);
-    const auto status = [&] {
-      return must_answer ? insist_on_status(change_client, node, progress) : ask(change_client, node);
-    };
-    if (must_answer) status();  // Before anything is changed.
+    await_return(change_client, node, progress);
     take_off_paths(change_client, node, note, progress);
-    for (const char* state : {"releasing", "spooling"}) wait_for_plain_frames(node, state, status);
+    for (const char* state : {"releasing", "spooling"}) wait_for_plain_frames(change_client, node, state);
   }
   if (node.role == Role::store) relieve_store(change_client, node, note, progress);
   changes::Draft draft{revocations_for(*change_client.site(), name), note};
@@ -318,8 +305,7 @@ void restart_nodes(changes::ChangeClient& change_client, const std::vector<std::
           {{site::NoteRestart{node.name}, site::SetDraining{node.name, node.draining = true}}, note});
       std::this_thread::sleep_for(pause);
     }
-    if (node.role == Role::concentrator)
-      wait_for_plain_frames(node, "releasing", [&] { return ask(change_client, node); });
+    if (node.role == Role::concentrator) wait_for_plain_frames(change_client, node, "releasing");
     restart_one(change_client, node, at_work.contains({node.role, node.cell}));
     if (drain) change_client.refresh();
     if (is_drained_for_restart(*change_client.site(), node.name))
