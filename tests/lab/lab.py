@@ -190,6 +190,12 @@ class Site(Cluster):
         rows = rows_of(self.query("export", start, end, "--stations", station))
         return (end - start) * self.rate - len({row["time"] for row in rows})
 
+    def let_be_saved(self, seconds, *stations):
+        """As `let_pass`, but outwaits a disk that other tests keep busy."""
+        span = let_pass(seconds)
+        wait_for(lambda: not any(self.lacking(one, *span) for one in stations), "the span to be saved")
+        return span
+
     def stage(self, name, edit):
         """Stages a model that `edit` has made from a folder with the present one."""
         self.run("model export", self.logs / name)

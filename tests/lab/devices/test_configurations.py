@@ -36,7 +36,7 @@ def relabel(station, readings):
 def test_frames_are_provisional_until_their_configuration_is_repeated(lab):
     site = lab.wired(pushing=[1]).begin()
     site.meters[1].describes = never
-    span = let_pass(1)
+    span = site.let_be_saved(1, 1)
     done = site.query("export", *span, "--stations", 1)
     assert done.returncode == 0 and "provisional" in done.stderr
     assert {row["quality"] for row in rows_of(done)} == {""}
@@ -49,7 +49,7 @@ def test_a_stand_in_judges_the_last_frames_of_two_dead_readers(lab, is_edited):
     site = lab.wired(apart=[1]).begin()
     meter = site.meters[1]
     meter.describes = never
-    span = let_pass(1)
+    span = site.let_be_saved(1, 1)
     site.kill("concentrator-1", "concentrator-2", "store-1", "store-2")
     if is_edited:
         meter.forge = relabel

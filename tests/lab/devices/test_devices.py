@@ -216,7 +216,7 @@ def raw_export(site, start, stop):
 
 def test_a_c37118_export_keeps_two_devices_with_one_stream_id_apart(lab):
     site = lab.wired(chain(2), apart=[1, 2], streams={2: 1}).begin()
-    done, described, frames = raw_export(site, *let_pass(1)), {}, {1: 0, 2: 0}
+    done, described, frames = raw_export(site, *site.let_be_saved(1, 1, 2)), {}, {1: 0, 2: 0}
     for frame in split_frames(done.stdout):
         if frame[1] == DATA:
             frames[described[frame[4:6]]] += 1

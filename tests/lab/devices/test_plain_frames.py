@@ -40,9 +40,12 @@ def test_a_pdcs_held_frames_wait_for_room_on_their_way_to_the_stores(lab):
 
 def test_a_device_of_over_240_frames_a_second_loses_none(lab):
     site = lab.wired(apart=[1], addresses={1: lab.meter(chain(3), [1], 250).address}).begin()
-    rows = rows_of(site.query("export", *let_pass(1), "--stations", 1, "--channels", "V"))
-    assert len(rows) >= site.rate
-    promise(len(rows) == 250, f"{len(rows)} of 250 frames are in the archive")
+    span = let_pass(1)
+
+    def count():
+        return len(rows_of(site.query("export", *span, "--stations", 1, "--channels", "V")))
+
+    promise(soon(lambda: count() == 250, 20), f"{count()} of 250 frames are in the archive")
 
 
 def test_a_rolling_restart_loses_no_frame_of_a_device_that_is_ahead(lab):

@@ -141,7 +141,7 @@ def test_a_comtrade_record_has_a_channel_that_was_added_in_its_span(lab):
         *(rows := read_rows(model / "channels.csv")), rows[-1] | {"channel": "I3", "to_bus": 3}]))
     start = next_second()
     site.change_model("model activate", "wider")
-    span = start, let_pass(1)[1], "--stations", 2
+    span = start, site.let_be_saved(1, 2)[1], "--stations", 2
     assert "I3" in {row["channel"] for row in rows_of(site.query("export", *span))}
     site.query("export", *span, "--format", "comtrade", "--out", site.logs).check_returncode()
     promise(any("I3" in file.read_text() for file in site.logs.glob("*.cfg")), "only the CSV form has it")

@@ -147,7 +147,7 @@ def test_a_trend_shows_no_forgery(lab):
         '[[event]]\nwhat = "bad-signatures"\nstations = [1]\ngenuine_follows = false\n')
     site.run("disturb", site.logs / "forge.toml")
     site.feed.next(lambda one: any("signature" in entry["reason"] for entry in one["measurements"]))
-    done = site.query("trend", *let_pass(1), "--stations", "1,2", "--points", 1, "--unverified")
+    done = site.query("trend", *site.let_be_saved(1, 2), "--stations", "1,2", "--points", 1, "--unverified")
     assert {row["station"] for row in rows_of(done) if row["mean"]} == {"2"}
 
 
@@ -327,7 +327,8 @@ def test_frames_of_the_first_release_are_not_scaled_twice(lab):
     site.run("upgrade")
     wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
     assert errors(site, span) == {"1": 1, "2": 1, "3": 1.01}
-    assert errors(site, let_pass(1))["1"] == 1000, "later frames are read as the estimators read them"
+    later = site.let_be_saved(1, 1)
+    assert errors(site, later)["1"] == 1000, "later frames are read as the estimators read them"
 
 
 def test_a_trend_keeps_the_sign_of_a_frequency(lab):

@@ -6,15 +6,16 @@ import signal
 import struct
 import threading
 import time
+from collections import Counter
 from datetime import UTC, datetime
 
 from asking import running
 from circuit import LINE, Circuit, iso
 from harness import ROOT, meridian, read_rows, wait_for, write_rows
 from http_client import Api
-from lab import let_pass, promise, rows_of, soon
+from lab import promise, rows_of, soon
 from meridian import Archive, Site
-from shelves import RATE, saved_span, sealed_window
+from shelves import RATE, WINDOW, saved_span, sealed_window
 
 
 def present(site, *span):
@@ -93,7 +94,7 @@ def test_http_tells_that_frames_are_provisional(lab):
     site = running(lab, apart=[1])
     api = Api(site)
     site.meters[1].describes = lambda streaming: False
-    start, end = let_pass(1)
+    start, end = site.let_be_saved(1, 1)
     wait_for(lambda: "provisional" in site.query("export", start, end, "--stations", 1).stderr, "the warning")
     answer = api.open("readings", stations=1, **{"from": iso(start), "to": iso(end)})
     promise("provisional" in (str(answer.headers) + answer.read().decode()).lower(), "only `export` says so")
@@ -102,8 +103,10 @@ def test_http_tells_that_frames_are_provisional(lab):
         return api.open(path, stations=1, **{"from": iso(start), "to": iso(end)}, **more).read()
 
     promise(b"provisional" in ask("readings", format="c37118"), "the raw frames have no remark")
-    qualities = struct.pack("<I", site.rate) + bytes([32] * site.rate)
-    promise(qualities in ask("readings", format="binary"), "the binary table has no mark")
+    # Each window has a table of its own.
+    for count in Counter(slot // WINDOW for slot in range(start * site.rate, end * site.rate)).values():
+        qualities = struct.pack("<I", count) + bytes([32] * count)
+        promise(qualities in ask("readings", format="binary"), "the binary table has no mark")
     for path in "trend", "completeness":
         assert datetime.fromisoformat(json.loads(ask(path))["provisional_from"]).timestamp() == start
 

@@ -5,7 +5,7 @@ import time
 
 import pytest
 from circuit import chain
-from lab import USUAL_TIMES, estimates, following, let_pass, next_second, promise, rows_of
+from lab import USUAL_TIMES, estimates, following, next_second, promise, rows_of
 from devices.test_devices import promise_archived
 from devices.test_readers import remarks
 
@@ -41,5 +41,5 @@ def test_a_clock_that_is_a_tenth_of_a_second_behind_is_named_in_estimates_and_sh
     records = estimates(following(site.feed, 1))
     promise(records and all(any(one.get("station") == 3 for one in record["measurements"])
                             for record in records), "it is 9 degrees off, and an estimate doesn't name it")
-    rows = rows_of(site.query("export", *let_pass(1), "--stations", 3, "--format", "frames"))
+    rows = rows_of(site.query("export", *site.let_be_saved(1, 3), "--stations", 3, "--format", "frames"))
     assert rows and all(int(row["delay_ms"]) >= 100 for row in rows)
