@@ -137,6 +137,7 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
     const Duration period = from_seconds(1 / numbered.per_second);
     link->pace.note_live(now - stamp, period);
     station.runs.note_live(numbered, verdict.timing.quality == wire::TimeQuality::good);
+    link->ages.note_live(origin.sequence, stamp, now - (steady - link->began()));
     // It will be resent, and is then no longer taken to be new.
     if (!age.told && link->ages.may_be_held_up(steady, origin.sequence, stamp, period, verdict.seems_behind))
       return;

@@ -3,6 +3,7 @@
 // A device's clock is judged by when it made a frame, which can be long before the frame arrives.
 
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "wire/station_link.hpp"
@@ -36,6 +37,12 @@ class AgeGauge {
   // that was seen ahead of its time, so it stays wrong when time has caught up with its stamp.
   [[nodiscard]] FrameAge age_of(Duration steady, const wire::LinkFrame& frame) const;
   void note_ahead(Duration steady, wire::Sequence sequence);
+  // Call it before may_be_held_up. A link can stall before its first frame, which then has no right one to go
+  // on from. That frame stands for one if its stamp is no older than the link.
+  void note_live(wire::Sequence sequence, Instant stamp, Instant link_began) {
+    if (!std::exchange(has_had_live_, true) && stamp >= link_began - jitter_max)
+      last_right_ = {sequence, stamp};
+  }
   // For each live frame with no timing, of a station that makes one every `period`. Whether one that
   // `seems_behind` may only have been held up: its stamp goes on from the last that was right, and its delay
   // hasn't settled, as that of a wrong clock would.
@@ -60,6 +67,7 @@ class AgeGauge {
     Instant stamp;
   };
   std::optional<Stamped> last_right_;
+  bool has_had_live_ = false;
   Instant settled_stamp_;  // Since this frame came, the delay has stayed the same.
   Duration settled_at_{};
 };
