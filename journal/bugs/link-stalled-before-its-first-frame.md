@@ -10,6 +10,6 @@
 
 **Wrong guess.** That the frames' numbers had broken a run, which gives `time presumed`.
 
-**Tests.** That test, unchanged, shows it only now and then. `HeldUpFrames.ALinksFirstMayBeOneUnlessItsStampIsOlderThanTheLink` has the rule, and can't be built without the fix.
+**Tests.** That test, unchanged, shows it only now and then. `HeldUpFrames.ALinksFirstMayBeOneUnlessItsStampIsOlderThanTheLink` has the rule, but passes if the intake never applies it. `DeviceClock.FramesWithNoTimingAreNotBlamedForALinkThatStallsBeforeItsFirst` then fails, with 129 right frames marked.
 
 **Cost.** A wrong clock's first frames on a long idle link wait for their resend.

@@ -6,6 +6,6 @@
 
 **Fix.** A record names the model's frequency if its first frame is within 5 Hz of that.
 
-**What is left.** The configuration itself still says 60 Hz. By the code, all-zero phasors at 50 Hz then count as an idle input. Changing it would give two readers of one station different configurations during an upgrade, and wasn't tried.
+**What was left.** The configuration itself said 60 Hz until [a later fix](sttp-configuration-says-60-hz.md).
 
 **Test.** `test_comtrade_gives_an_sttp_station_of_a_50_hz_grid_that_frequency`.

@@ -503,6 +503,25 @@ TEST(DeviceClock, FramesWithNoTimingAreNotBlamedForAStalledLink) {
   trial.expect_true_verdicts();
 }
 
+TEST(DeviceClock, FramesWithNoTimingAreNotBlamedForALinkThatStallsBeforeItsFirst) {
+  Trial trial(false);
+  TestStation& station = trial.station(1);
+  station.datagrams_blocked = true;
+  trial.expect_all_acknowledged(1);
+  for (const NodeId id : trial.concentrators({0, 1})) {
+    station.hang_up(id);
+    station.sender.on_disconnected(trial.world.now(), id);
+  }
+  trial.world.run_for(3s);
+  trial.cut_uplink();
+  station.measuring = true;
+  trial.world.run_for(14s);
+  trial.world.mend_all();
+  trial.world.run_for(8s);
+  trial.judged.erase(TimeQuality::late);
+  trial.expect_true_verdicts();
+}
+
 TEST(DeviceClock, OneWithNoTimingThatStoodStillIsMarked) {
   Trial trial(false);
   trial.station(1).measuring = false;

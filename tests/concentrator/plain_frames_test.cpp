@@ -5,6 +5,7 @@
 #include "archive/messages.hpp"
 #include "concentrator/intake.hpp"
 #include "concentrator/region.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -348,6 +349,28 @@ TEST(PlainFrames, OnAFullDiskNoneIsGivenUpWhileTheMachineHasFreeMemory) {
   site.stream(0s, 100ms);
   site.region.world.run_for(30s);
   EXPECT_EQ(site.saver().take_losses()[1], 0);
+  EXPECT_EQ(site.count("backlog_full"), 0);
+}
+
+TEST(PlainFrames, DISABLED_OnAFullDiskNoneIsDroppedWhileHalfTheMemoryIsFree) {
+  PlainSite site(2);
+  site.free_memory = 192 << 20;
+  set_banned(site, true);
+  site.host().disk().full = true;
+  site.stream(0s, 100ms);
+  const Bytes ballast(frames::data_frame_bytes_max);
+  concentrator::Station other(2, rate);
+  for (int count = 0; site.free_memory > 64 << 20; ++count) {
+    if (site.free_memory > 120 << 20) {
+      ASSERT_EQ(site.count("backlog_full"), 0);
+    }
+    other.top_up(0);
+    site.saver().keep(other, {site.configurations[1], ballast,
+                              concentrator::Filing{rate.at_or_before(site.region.world.now()) - count}});
+    site.free_memory -= ballast.size();
+    if (count % 1000 == 0) site.region.world.run_for(1s);
+  }
+  PROMISE();
   EXPECT_EQ(site.count("backlog_full"), 0);
 }
 

@@ -3,6 +3,7 @@
 #include "c37118/data.hpp"
 #include "devices/address.hpp"
 #include "devices/sttp/station_frames.hpp"
+#include "frames/partial.hpp"
 #include "sttp/samples.hpp"
 
 namespace meridian::devices {
@@ -218,6 +219,67 @@ TEST_F(SttpFrames, AMissingDigitalWordIsNotTakenForZeros) {
     EXPECT_EQ(block(frame).status, 0);
     EXPECT_EQ(block(frame).digitals, std::vector<std::uint16_t>(frame == 1 ? 0 : 1, 5));
   }
+}
+
+TEST_F(SttpFrames, ATimeQualityJudgesItsOwnFrameInAnyOrderAndMakesNoneAlone) {
+  sttp::Device device = testing::sample_device(1);
+  device.time_quality = sttp::guid_named("QF");
+  index = std::make_shared<std::vector<sttp::Guid>>(
+      frames.bind({std::make_shared<sttp::Device>(device)}, wanted));
+  const auto quality_at = [](int frame, float code) {
+    return Values{{values_at(frame)[0].ticks, 4, 0, code}};
+  };
+  for (int frame = 0; frame < 32; ++frame) {
+    const int code = frame / 2;
+    if (frame % 2 == 0) give(values_at(frame));
+    give(quality_at(frame, static_cast<float>(code)));
+    if (frame % 2 == 1) give(values_at(frame));
+    EXPECT_EQ(block(frame).status, code > 5 ? c37118::status::not_synchronised : 0) << frame;
+    EXPECT_TRUE(arrival.live);
+  }
+  for (int frame = 32; frame <= 500; ++frame) give(quality_at(frame, 15));
+  EXPECT_EQ(made.size(), 32U);
+  // A PMU that states its own time error goes by that.
+  Values vouched = values_at(500);
+  vouched[0].number = 1 << 6;
+  give(vouched);
+  EXPECT_EQ(block(500).status, 1 << 6);
+  // One that stops loses no frame.
+  for (int frame = 501; frame <= 600; ++frame) give(values_at(frame));
+  EXPECT_EQ(made.size(), 133U);
+  EXPECT_EQ(block(600).status, 0);
+  EXPECT_TRUE(arrival.live);
+}
+
+TEST(SttpMetadata, ADeviceWithNoTimeQualityOfItsOwnHasItsParents) {
+  std::string xml = "<DataSet>";
+  for (const char* name : {"A", "B"})
+    xml += fmt::format("<DeviceDetail><Acronym>{}</Acronym><ParentAcronym>PDC</ParentAcronym></DeviceDetail>",
+                       name);
+  for (const char* name : {"PDC", "B"}) {
+    xml += fmt::format(
+        "<MeasurementDetail><DeviceAcronym>{0}</DeviceAcronym><SignalID>{1}</SignalID>"
+        "<SignalReference>{0}-QF</SignalReference></MeasurementDetail>",
+        name, sttp::to_string(sttp::guid_named(name)));
+  }
+  xml += "</DataSet>";
+  const sttp::Metadata metadata = sttp::read_metadata({xml.begin(), xml.end()});
+  EXPECT_EQ(metadata.at(0)->time_quality, sttp::guid_named("PDC"));
+  EXPECT_EQ(metadata.at(1)->time_quality, sttp::guid_named("B"));
+}
+
+TEST_F(SttpFrames, ANewNominalFrequencySplitsNoFrameAndMakesNoRivalCopy) {
+  give(values_at(0));
+  const frames::ConfigurationPtr before = configuration;
+  const Values values = values_at(1);
+  give(std::span(values).first(2));
+  frames.set_nominal_hz(50);
+  frames.bind(*testing::sample_metadata(2), wanted);
+  give(std::span(values).subspan(2));
+  EXPECT_NEAR(std::abs(block(1).phasors.at(0)), 1001, 1e-3);
+  EXPECT_EQ(block(1).frequency_hz, 59.5);
+  EXPECT_EQ(configuration->pmu().nominal_hz, 50);
+  EXPECT_TRUE(frames::are_gathered_alike(*before, *configuration));
 }
 
 TEST(SttpAddress, StationsOfOnePublisherShareAConnection) {

@@ -5,7 +5,6 @@ import time
 from asking import running
 from harness import wait_for
 from lab import let_pass, next_second, promise, rows_of, soon
-from shelves import saved_span
 
 
 def promise_none_lost_since(site, start):
@@ -50,17 +49,3 @@ def test_a_third_store_restarts_while_two_are_gone(lab):
     site.kill("store-1", "store-2")
     site.restart("store-3")
     promise(soon(lambda: site.says("caught_up", "store-3"), 8), "it doesn't catch up")
-
-
-def test_a_device_that_takes_one_client_loses_no_frame_while_its_concentrators_are_cut_off(lab):
-    site = lab.wired(paths=1)
-    site.meters[1].clients_max = 1
-    saved_span(site.begin())
-    start = next_second()
-    site.cut(site.role("concentrator"), site.role("store", "estimator", "gateway"))
-
-    def unread():
-        sent = [number for number in site.meters[1].delivered if number >= start * site.rate]
-        return sent and sent[-1] + 1 - sent[0] - len(sent)
-
-    promise(not (count := soon(unread, 40)), f"nobody has read {count} frames")

@@ -4,13 +4,10 @@ import time
 from dataclasses import replace
 
 import pytest
-from circuit import chain, iso
+from circuit import chain
 from devices.test_publishers import archived_second, publisher, reading, signals_of
 from devices.test_readers import remarks
-from harness import meridian
-from http_client import Api
-from lab import edit_rows, estimates, following, lacks_a_station, let_pass, next_second, promise, soon
-from meter import split_frames
+from lab import estimates, following, lacks_a_station, next_second, promise, soon
 from sttp_client import Subscriber
 from test_sttp import start_stream
 
@@ -23,27 +20,6 @@ def nearly_even():
 def exchange_currents(source):
     source.metadata_s = 60
     source.become(replace(source.circuit, meters={1: [2], 2: [3, 1], 3: [2]}))
-
-
-def test_a_model_at_a_near_time_loses_no_frame_of_a_new_publisher(lab):
-    site, successor = reading(lab, publisher(lab)), publisher(lab)
-    archived_second(site, 1)
-    successor.metadata_s = 9
-    edits = {"1": {"address": successor.address(1)}}
-    site.stage("moved",
-               lambda model: edit_rows(model / "stations.csv", lambda row: edits.get(row["station"], {})))
-    start = next_second()
-    site.run("model activate", "moved", "--at", iso(start + 3))
-    time.sleep(max(0, start + 10 - time.time()))
-    promise(not (lost := site.lacking(1, start, archived_second(site, 1)[1])), f"{lost} frames are lost")
-
-
-def test_the_time_quality_in_a_publishers_quality_flags_is_heeded(lab):
-    source = publisher(lab)
-    source.signals[1, "QF"] = "QUAL", 0x0F  # C37.118's code for a clock that has failed.
-    site = reading(lab, source)
-    promise(not soon(lambda: "" in [row["quality"] for row in signals_of(site, let_pass(1))], 30),
-            "the frames of a failed clock are exported as good")
 
 
 def test_a_value_with_a_time_of_its_own_is_among_the_exported_signals(lab):
@@ -97,17 +73,3 @@ def test_a_small_edits_misread_frames_are_marked_though_their_concentrators_rest
     site.start(*site.role("concentrator"))
     archived_second(site, 2)
     promise(soon(lambda: "" not in remarks(site, 2, span), 3), "they are exported as good")
-
-
-def test_an_sttp_stations_configuration_has_its_grids_nominal_frequency(lab):
-    source = publisher(lab)
-    source.signals[1, "FQ"] = "FREQ", 50
-    site = lab.wired(addresses={1: source.address(1)})
-    meridian("import", lab.folder / "model/grid.m", "--hz", 50, "--out", site.folder / "grid.m")
-    site.start(*site.nodes)
-    site.wait_ready()
-    span = dict(zip(["from", "to"], map(iso, archived_second(site, 1))))
-    with Api(site).open("readings", **span, stations=1, format="c37118") as answer:
-        assert answer.status == 200, answer.read()
-        configuration = next(frame for frame in split_frames(answer.read()) if frame[1] >> 4 in (3, 5))
-    promise(configuration[-7] == 1, "it says 60 Hz")

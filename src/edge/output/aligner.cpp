@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "frames/decoder.hpp"
+#include "frames/partial.hpp"
 
 namespace meridian::output {
 namespace {
@@ -33,7 +34,7 @@ bool is_due(const frames::StationConfiguration& configuration, Slot slot, SlotRa
 }
 
 bool read_alike(const frames::StationConfiguration& one, const frames::StationConfiguration& other) {
-  if (&one == &other || one.hash == other.hash) return true;
+  if (&one == &other || one.hash == other.hash || frames::are_gathered_alike(one, other)) return true;
   // Analog values are passed on too, so a scale that only one of two kinds gives them is a difference.
   const auto scale_alike = [&](std::size_t analog) {
     return std::ranges::all_of(std::array{0.0, 1.0}, [&](double sent) {

@@ -53,6 +53,13 @@ std::optional<int> number_of_gathered(const c37118::DigitalWord& word) {
   return number;
 }
 
+bool are_gathered_alike(const StationConfiguration& one, const StationConfiguration& other) {
+  if (!may_be_gathered(one) || !may_be_gathered(other)) return false;
+  c37118::Configuration levelled = one.parsed;
+  levelled.pmus.front().nominal_hz = other.pmu().nominal_hz;
+  return c37118::read_alike(levelled, other.parsed);
+}
+
 bool is_part_of(const StationConfiguration& of_part, ByteView part, const StationConfiguration& of_whole,
                 ByteView whole) {
   if (!may_be_gathered(of_part) || !may_be_gathered(of_whole) || std::ranges::equal(part, whole))

@@ -15,6 +15,9 @@ constexpr std::uint16_t status_of_absent_word =
 // Nothing for any other device's word.
 std::optional<int> number_of_gathered(const c37118::DigitalWord& word);
 
+// Whether they differ at most in the nominal frequency, which readers take from the model, and so may learn
+// at different times. No value of such a frame depends on it.
+bool are_gathered_alike(const StationConfiguration& one, const StationConfiguration& other);
 // Whether `whole` says all that `part` does, in other bytes. They are sound data frames of one time.
 bool is_part_of(const StationConfiguration& of_part, ByteView part, const StationConfiguration& of_whole,
                 ByteView whole);

@@ -41,6 +41,20 @@ std::optional<Signal> read_signal(pugi::xml_node row) {
   return signal;
 }
 
+// By their devices' acronyms, in lower case.
+std::map<std::string, Guid> read_time_qualities(pugi::xml_node root) {
+  std::map<std::string, Guid> ids;
+  for (const pugi::xml_node row : root.children("MeasurementDetail")) {
+    if (!text_in(row, "SignalReference").ends_with("-QF") || !is_enabled(row)) continue;
+    const std::string type = tables::lower_case(text_in(row, "SignalAcronym")),
+                      device = tables::lower_case(text_in(row, "DeviceAcronym"));
+    const std::optional<Guid> id = parse_guid(text_in(row, "SignalID"));
+    // Of several, every reader takes the same, whatever the order of the rows.
+    if (id && !device.empty() && (type.empty() || type == "qual")) ids[device] = std::max(ids[device], *id);
+  }
+  return ids;
+}
+
 }  // namespace
 
 Guid guid_named(std::string_view name) {
@@ -89,6 +103,7 @@ Metadata read_metadata(Bytes xml) {
 
   Metadata metadata;
   std::map<std::string, Device*> by_acronym;
+  const std::map<std::string, Guid> time_qualities = read_time_qualities(root);
   const auto count = [](std::uint32_t& rows) {
     if (++rows > signals_max) throw Malformed("its metadata has a table of more than {} rows", signals_max);
   };
@@ -100,6 +115,11 @@ Metadata read_metadata(Bytes xml) {
                                                         row.child("FramesPerSecond").text().as_int()});
     if (!by_acronym.emplace(tables::lower_case(device->acronym), device.get()).second)
       throw Malformed("its metadata has two devices called {}", tables::excerpt(device->acronym));
+    // The PMUs of one stream share its header, whose signal belongs to their parent.
+    for (const char* owner : {"ParentAcronym", "Acronym"}) {
+      const auto found = time_qualities.find(tables::lower_case(text_in(row, owner)));
+      if (found != time_qualities.end()) device->time_quality = found->second;
+    }
     metadata.push_back(device);
   }
   const auto for_rows_of_devices = [&](const char* table, const auto& take_row) {

@@ -53,6 +53,8 @@ struct Device {
   Guid id{};
   std::vector<Phasor> phasors;
   std::vector<Signal> signals;
+  // openPDC's signal QF, which has the time quality from the headers of the device's frames. Zeros if none.
+  Guid time_quality{};
 
   [[nodiscard]] const Phasor* phasor_of(const Signal& signal) const;  // Null if it is part of none.
   bool operator==(const Device&) const = default;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
 #include <fstream>
 #include <sstream>
 
@@ -105,12 +106,22 @@ void write_station_shards(const fs::path& file, const std::vector<std::uint16_t>
   table.finish();
 }
 
+// Meridian wrote the site's case, with this among its first lines. Parsing all of it would delay a start.
+double read_nominal_hz(const fs::path& file) {
+  constexpr std::string_view start = "mpc.nominal_hz = ";
+  const std::string text = fs::exists(file) ? read_file(file) : "";
+  double nominal_hz = grid::Network{}.nominal_hz;
+  if (const std::size_t at = text.find(start); at != std::string::npos)
+    std::from_chars(text.data() + at + start.size(), text.data() + text.size(), nominal_hz);
+  return nominal_hz;
+}
+
 grid::ModelPtr read_only_stations(const Site& site) {
   std::vector<grid::Station> stations =
       grid::parse_model({}, {read_file(site.folder / stations_name), "station,channel,kind,bus", ""})
           .stations;
   if (site.cell_count() > 1) read_station_cells(site.folder / station_cells_name, stations);
-  return only_stations(std::move(stations));
+  return only_stations(std::move(stations), read_nominal_hz(site.folder / case_name));
 }
 
 grid::ModelPtr read_first_model(const fs::path& folder) {

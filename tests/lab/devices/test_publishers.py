@@ -287,3 +287,11 @@ def test_guesses_leave_room_for_the_frames_that_bear_them_out(lab):
                 for row in signals_of(site, span) if row["kind"] == "analog"]
 
     promise(soon(lambda: analogs() == [(5, "")] * site.rate, 20), analogs())
+
+
+def test_the_time_quality_in_a_publishers_quality_flags_is_heeded(lab):
+    source = publisher(lab)
+    source.signals[1, "QF"] = "QUAL", 0x0F  # C37.118's code for a clock that has failed.
+    site = reading(lab, source)
+    promise(not soon(lambda: "" in [row["quality"] for row in signals_of(site, let_pass(1))], 30),
+            "the frames of a failed clock are exported as good")

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "c37118/data.hpp"
+#include "frames/decoder.hpp"
 #include "frames/partial.hpp"
 #include "tables/text.hpp"
 
@@ -15,6 +16,14 @@ constexpr Duration stragglers_patience = 10s;
 constexpr std::size_t parts_max = stragglers_patience / 1s * grid::station_rate_max;
 constexpr std::size_t cfg3_name_bytes = 255;
 constexpr std::size_t device_signals_max = frames::data_frame_bytes_max / sizeof(float);
+// Some of a publisher's adapters cut times to whole milliseconds.
+constexpr sttp::Ticks ticks_slack = frames::off_grid_max / 1us * sttp::ticks_a_microsecond;
+
+template <class Drafts>
+auto drafts_near(Drafts& drafts, sttp::Ticks ticks) {
+  return std::pair(drafts.lower_bound(ticks - std::min(ticks, ticks_slack)),
+                   drafts.upper_bound(ticks + std::min(~ticks, ticks_slack)));
+}
 
 std::uint16_t status_for_quality(std::uint32_t flags) {
   using namespace sttp::quality;  // NOLINT(google-build-using-namespace)
@@ -80,6 +89,8 @@ FrameBuilder::FrameBuilder(const sttp::Device& device, const WantedStation& want
   }
   add_place(frequency);
   add_place(rocof);
+  time_quality_place_ = signals_.size();
+  signals_.emplace_back();
   for (const auto& [key, signal] : offered) {
     if (signal->kind != analog && signal->kind != digital) continue;
     add_place(signal->kind, signal->position,
@@ -93,6 +104,7 @@ FrameBuilder::FrameBuilder(const sttp::Device& device, const WantedStation& want
   }
   if (std::ranges::count(signals_, sttp::Guid{}) == std::ssize(signals_))
     throw Error("it has no measured signals");
+  signals_[time_quality_place_] = device.time_quality;
   configuration_ = frames::parse_configuration(
       station, c37118::encode_configuration({.type = c37118::FrameType::cfg3,
                                              .stream_id = station,
@@ -103,6 +115,14 @@ FrameBuilder::FrameBuilder(const sttp::Device& device, const WantedStation& want
   expected_.resize(signals_.size());
   steps_ = StepDetector(configuration_->parsed);
   last_numbers_.resize(pmu.analogs.size() + pmu.digitals.size(), NAN);
+}
+
+void FrameBuilder::set_nominal_hz(int nominal_hz) {
+  c37118::Configuration changed = configuration_->parsed;
+  changed.pmus.front().nominal_hz = nominal_hz;
+  configuration_ =
+      frames::parse_configuration(configuration_->station, c37118::encode_configuration(changed));
+  left_out_.clear();
 }
 
 void FrameBuilder::note_metadata(bool is_outdated) {
@@ -143,13 +163,10 @@ void FrameBuilder::finish_all_but_the_newest(const OnFrame& on_frame) {
   }
 }
 
-// Some of a publisher's adapters cut times to whole milliseconds.
 FrameBuilder::Draft& FrameBuilder::draft_for(Duration now, std::size_t place, sttp::Ticks ticks,
                                              const OnFrame& on_frame) {
-  constexpr sttp::Ticks slack = frames::off_grid_max / 1us * sttp::ticks_a_microsecond;
   for (Drafts* drafts : {&drafts_, &parts_}) {
-    for (auto near = drafts->lower_bound(ticks - std::min(ticks, slack));
-         near != drafts->end() && std::max(near->first, ticks) - ticks <= slack; ++near) {
+    for (auto [near, end] = drafts_near(*drafts, ticks); near != end; ++near) {
       const std::optional<sttp::Value>& taken = near->second.values[place];
       if (taken && taken->ticks != ticks && near->first != ticks) continue;
       if (!taken || near->second.count_sent == 0) return near->second;
@@ -168,7 +185,32 @@ std::int64_t FrameBuilder::frames_between(sttp::Ticks from, sttp::Ticks until) c
                       configuration_->shape.data_rate);
 }
 
+bool FrameBuilder::lacks_time_quality(sttp::Ticks ticks) const {
+  return std::ranges::any_of(std::array{&drafts_, &parts_}, [&](const Drafts* drafts) {
+    const auto [first, end] = drafts_near(*drafts, ticks);
+    return std::any_of(first, end,
+                       [&](const auto& near) { return !near.second.values[time_quality_place_]; });
+  });
+}
+
+// A time quality begins no frame, as its stream goes on while this device is silent.
 void FrameBuilder::add(Duration now, std::size_t place, const sttp::Value& value, const OnFrame& on_frame) {
+  std::deque<sttp::Value>& early = early_time_qualities_;
+  if (place == time_quality_place_ && !lacks_time_quality(value.ticks)) {
+    if (early.size() == drafts_max) early.pop_back();
+    return early.push_front(value);
+  }
+  if (!fill(now, place, value, on_frame)) return;
+  const auto own = std::ranges::find_if(early, [&](const sttp::Value& one) {
+    return std::max(one.ticks, value.ticks) - std::min(one.ticks, value.ticks) <= ticks_slack;
+  });
+  if (own == early.end()) return;
+  fill(now, time_quality_place_, *own, on_frame);
+  early.erase(own);
+}
+
+// Whether the value is its frame's first.
+bool FrameBuilder::fill(Duration now, std::size_t place, const sttp::Value& value, const OnFrame& on_frame) {
   Draft& draft = draft_for(now, place, value.ticks, on_frame);
   Progress& signal = progress_[place];
   if (signal.first == 0) {
@@ -184,6 +226,7 @@ void FrameBuilder::add(Duration now, std::size_t place, const sttp::Value& value
   if (!std::exchange(draft.values[place], value)) ++draft.count;
   if (draft.count == expected_count_ && draft.count > draft.count_sent)
     send(draft, draft.count_sent > 0, on_frame);
+  return draft.count == 1;
 }
 
 bool FrameBuilder::awaits(const Drafts::value_type& draft, const Progress& signal) const {
@@ -280,9 +323,15 @@ void FrameBuilder::send(Draft& draft, bool archive_only, const OnFrame& on_frame
   c37118::begin_frame(frame_, {c37118::FrameType::data, configuration_->station, stamp});
   auto next = draft.values.begin();
   std::uint16_t status = word_of(*next++).value_or(expected_[0] ? frames::status_of_absent_word : 0);
+  // The verdict goes into the status and not the header. A reader that lacks this signal then makes the same
+  // frame, or a part of it.
+  const std::optional<sttp::Value>& time_quality = draft.values[time_quality_place_];
+  if (frames::objection_to(status, word_of(time_quality).value_or(0)) != frames::objection_to(status, 0))
+    status |= c37118::status::not_synchronised;
   for (const std::optional<sttp::Value>& value : draft.values) {
     // A frame has one status for all its values, and one that is absent says nothing against the others.
-    if (value && !std::isnan(value->number)) status |= status_for_quality(value->quality);
+    if (value && &value != &time_quality && !std::isnan(value->number))
+      status |= status_for_quality(value->quality);
   }
   put(frame_, status);
   const auto put_next = [&](double factor) {
@@ -293,7 +342,9 @@ void FrameBuilder::send(Draft& draft, bool archive_only, const OnFrame& on_frame
     put_next(1);
     put_next(to_radians(1));
   }
-  for (std::size_t i = 0; i < 2 + pmu.analogs.size(); ++i) put_next(1);
+  while (&*next != &time_quality) put_next(1);
+  ++next;
+  for (std::size_t i = 0; i < pmu.analogs.size(); ++i) put_next(1);
   for (const std::optional<sttp::Value>& word : words) {
     if (const auto bits = word_of(word)) put(frame_, *bits);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "devices/source.hpp"
@@ -29,6 +30,7 @@ class FrameBuilder {
   // For each place in the frame, its signal, or zeros if the device has none.
   [[nodiscard]] const std::vector<sttp::Guid>& signals() const { return signals_; }
 
+  void set_nominal_hz(int nominal_hz);  // It changes no frame's bytes.
   // By place: the signals that the subscription has. No other is waited for.
   void expect(std::vector<bool> places);
   // Hands on all that the builder of the device's former metadata has, so that a change loses no value.
@@ -70,6 +72,8 @@ class FrameBuilder {
     std::int64_t stride = 1;                    // The lesser of the last two gaps.
   };
 
+  bool fill(Duration now, std::size_t place, const sttp::Value& value, const OnFrame& on_frame);
+  [[nodiscard]] bool lacks_time_quality(sttp::Ticks ticks) const;
   Draft& draft_for(Duration now, std::size_t place, sttp::Ticks ticks, const OnFrame& on_frame);
   [[nodiscard]] std::int64_t frames_between(sttp::Ticks from, sttp::Ticks until) const;
   [[nodiscard]] bool awaits(const Drafts::value_type& draft, const Progress& signal) const;
@@ -84,6 +88,8 @@ class FrameBuilder {
   frames::ConfigurationPtr reduced_;   // The last that was made without some digital words,
   std::vector<std::size_t> left_out_;  // and which those are, descending.
   std::vector<sttp::Guid> signals_;
+  std::size_t time_quality_place_ = 0;
+  std::deque<sttp::Value> early_time_qualities_;  // Their frames haven't begun.
   std::shared_ptr<const Meanings> meanings_;
   std::vector<bool> expected_;
   std::size_t expected_count_ = 0;

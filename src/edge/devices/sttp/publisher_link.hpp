@@ -16,7 +16,6 @@ class PublisherLink {
   struct Settings {
     DeviceAddress address;
     std::filesystem::path site_folder;  // For a partner's certificate.
-    int nominal_hz = 60;
   };
   struct Handlers {
     std::function<void(const sttp::Metadata&)> on_metadata;  // May be empty. An Error ends the connection.
@@ -30,6 +29,7 @@ class PublisherLink {
   PublisherLink(net::Loop& loop, Settings settings, Handlers handlers);
 
   void want(std::vector<WantedStation> stations);
+  void set_nominal_hz(int nominal_hz) { frames_.set_nominal_hz(nominal_hz); }  // STTP states none.
 
  private:
   void tick();
@@ -54,7 +54,7 @@ class PublisherLink {
   PartnerWatch partner_;
   std::optional<sttp::SubscriberSession> session_, aside_session_;
   std::optional<sttp::Metadata> metadata_;
-  StationFrames frames_{settings_.nominal_hz,
+  StationFrames frames_{c37118::Pmu{}.nominal_hz,
                         [this](StationFrames::Frame frame) { hand_on(std::move(frame)); }};
   Duration dialled_at_{}, heard_at_{}, values_at_{};
 

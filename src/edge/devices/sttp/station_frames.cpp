@@ -24,6 +24,13 @@ const sttp::Device& device_of(const sttp::Metadata& metadata, const WantedStatio
               id);
 }
 
+void StationFrames::set_nominal_hz(int nominal_hz) {
+  if (std::exchange(nominal_hz_, nominal_hz) == nominal_hz) return;
+  for (Builders* builders : {&builders_, &ended_}) {
+    for (auto& [wanted, builder] : *builders) builder.set_nominal_hz(nominal_hz);
+  }
+}
+
 std::vector<sttp::Guid> StationFrames::bind(const sttp::Metadata& metadata,
                                             std::span<const WantedStation> stations) {
   Builders before = std::exchange(builders_, {});

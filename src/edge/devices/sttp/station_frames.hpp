@@ -20,6 +20,7 @@ class StationFrames {
   StationFrames(int nominal_hz, std::function<void(Frame)> on_frame)
       : nominal_hz_(nominal_hz), on_frame_(std::move(on_frame)) {}
 
+  void set_nominal_hz(int nominal_hz);
   // Returns the signals to subscribe to. A station whose device is as before goes on undisturbed.
   std::vector<sttp::Guid> bind(const sttp::Metadata& metadata, std::span<const WantedStation> stations);
   // Why some station was left out, if one was.

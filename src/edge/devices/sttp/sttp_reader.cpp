@@ -41,6 +41,10 @@ void SttpReader::want(const std::vector<WantedStation>& stations) {
   thread_.loop().post([this, stations] { link_->want(stations); });
 }
 
+void SttpReader::set_nominal_hz(int nominal_hz) {
+  thread_.loop().post([this, nominal_hz] { link_->set_nominal_hz(nominal_hz); });
+}
+
 void SttpReader::pass_to(Handlers handlers) {
   handlers_ = std::move(handlers);
   if (!trouble().empty()) handlers_.on_trouble(trouble());

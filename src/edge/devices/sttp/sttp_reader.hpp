@@ -21,6 +21,7 @@ class SttpReader final : public Source {
   ~SttpReader() override;
 
   void want(const std::vector<WantedStation>& stations);
+  void set_nominal_hz(int nominal_hz);
   void pass_to(Handlers handlers);
 
   [[nodiscard]] bool is_connected() const override { return state_.first; }

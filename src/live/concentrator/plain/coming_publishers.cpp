@@ -49,7 +49,6 @@ void ComingPublishers::subscribe(const site::Site& site, const std::vector<grid:
   readers_.clear();
   const site::NodeSpec* self = site.find_node(host_.self());
   if (self == nullptr || self->draining || self->banned) return;
-  const int nominal_hz = static_cast<int>(site.models.front().model->network.nominal_hz);
   std::map<std::string, std::vector<devices::WantedStation>> wanted;
   for (const grid::Station& station : stations) {
     if (std::ranges::count(station.concentrators, self->name) == 0 ||
@@ -62,7 +61,7 @@ void ComingPublishers::subscribe(const site::Site& site, const std::vector<grid:
     wanted[stream].push_back({station.id, address->pmu_id, address->acronym, station.rate});
     if (readers_.contains(stream)) continue;
     readers_[stream] = std::make_unique<devices::SttpReader>(
-        *host_.loop(), devices::PublisherLink::Settings{*address, site.folder, nominal_hz},
+        *host_.loop(), devices::PublisherLink::Settings{*address, site.folder},
         devices::SttpReader::Handlers{[](const auto&) {}, [](const auto&) {}});
   }
   for (const auto& [stream, reader] : readers_) reader->want(wanted[stream]);

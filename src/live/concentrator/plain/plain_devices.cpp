@@ -67,7 +67,12 @@ devices::WantedStation wanted_at(const devices::DeviceAddress& address, const gr
 void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest) {
   rate_ = site.settings.rate;
   site_folder_ = site.folder;
-  nominal_hz_ = static_cast<int>(site.models.front().model->network.nominal_hz);
+  // Release 0.4's readers say 60 Hz on any grid, and it takes a copy that says otherwise for a conflict.
+  if (site.allows(site::Release::v0_5))
+    nominal_hz_ = static_cast<int>(site.model_at(latest)->network.nominal_hz);
+  for (const auto& [name, stream] : streams_) {
+    if (auto* reader = stream.sttp_reader()) reader->set_nominal_hz(nominal_hz_);
+  }
   is_upgraded_ = site.allows(site::Release::v0_4);
   stores_tell_of_stand_ins_ = site.allows(site::Release::v0_5);
   earliest_ = earliest < latest ? std::optional(rate_.time_of(earliest)) : std::nullopt;
@@ -414,8 +419,9 @@ void PlainDevices::start_subscribing(const std::string& name, Stream& stream) {
     stream.sttp_reader()->pass_to(handlers);
   } else {
     stream.reader = std::make_unique<devices::SttpReader>(
-        loop_, devices::PublisherLink::Settings{stream.address, site_folder_, nominal_hz_}, handlers);
+        loop_, devices::PublisherLink::Settings{stream.address, site_folder_}, handlers);
   }
+  stream.sttp_reader()->set_nominal_hz(nominal_hz_);
   stream.subscribed_from.reset();
   update_subscription(stream);
 }

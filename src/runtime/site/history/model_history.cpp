@@ -52,7 +52,7 @@ grid::ModelPtr unpack_model(ByteView packed) {
   return grid::decode_model(plain, has_more ? unpack_part(skipped.read<ByteView>()) : Bytes{});
 }
 
-grid::ModelPtr only_stations(std::vector<grid::Station> stations) {
+grid::ModelPtr only_stations(std::vector<grid::Station> stations, double nominal_hz) {
   grid::Model model{.stations = std::move(stations)};
   model.by_id.assign(model.stations.empty() ? 0 : model.stations.back().id + 1, -1);
   for (grid::StationIndex index = 0; index < std::ssize(model.stations); ++index) {
@@ -62,6 +62,7 @@ grid::ModelPtr only_stations(std::vector<grid::Station> stations) {
   Bytes content = grid::encode_model(model);
   for (const grid::Station& station : model.stations) Writer{content}(station.cells);
   model.hash = sha256(content);
+  model.network.nominal_hz = nominal_hz;
   return std::make_shared<const grid::Model>(std::move(model));
 }
 
@@ -234,7 +235,7 @@ grid::ModelPtr ModelHistory::staged_model(const Digest& hash) const {
     const auto stage = std::ranges::find(*models, hash, &StageModel::hash);
     if (stage == models->end()) continue;
     grid::ModelPtr model = unpack_model(stage->packed);
-    return has_only_stations(*first_) ? only_stations(model->stations) : model;
+    return has_only_stations(*first_) ? only_stations(model->stations, model->network.nominal_hz) : model;
   }
   return has_only_stations(*first_) ? first_ : nullptr;
 }

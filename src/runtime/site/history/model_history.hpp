@@ -16,7 +16,9 @@ Bytes pack_model(const grid::Model& model);
 grid::ModelPtr unpack_model(ByteView packed);  // Throws Malformed.
 
 // A model with no network, channels or breakers. A history that starts from one gives only such models.
-grid::ModelPtr only_stations(std::vector<grid::Station> stations);
+// It keeps the nominal frequency, which its hash doesn't cover.
+grid::ModelPtr only_stations(std::vector<grid::Station> stations,
+                             double nominal_hz = grid::Network{}.nominal_hz);
 inline bool has_only_stations(const grid::Model& model) { return model.network.buses.empty(); }
 
 // Every model that a site has had. A model is megabytes and a switching is a few bytes, so only the steps

@@ -73,7 +73,7 @@ std::string describe(const Query& query, StationId station, const Recording& rec
                             recording.worst_time_quality, recording.leap_second);
 }
 
-// STTP states none, so the configuration of such a station says 60 Hz on any grid.
+// STTP states none, and release 0.4 gave such a station 60 Hz on any grid.
 double nominal_hz_of(const CheckedFrame& frame, const grid::Model& model) {
   const double own_hz = frame.decoder->nominal_hz(), grids_hz = model.network.nominal_hz;
   return std::abs(frame.decoded.frequency_hz - grids_hz) < 5 ? grids_hz : own_hz;

@@ -18,7 +18,8 @@ bool says_the_same(const CheckedFrame& left, const CheckedFrame& right) {
   const bool have_equal_values =
       std::ranges::equal(std::as_bytes(left.values_pu), std::as_bytes(right.values_pu));
   return std::ranges::equal(left.item.body, right.item.body) &&
-         (c37118::mean_the_same(one, other) || (one.type != other.type && have_equal_values));
+         (c37118::mean_the_same(one, other) || (one.type != other.type && have_equal_values) ||
+          frames::are_gathered_alike(left.decoder->configuration(), right.decoder->configuration()));
 }
 
 // One reader's knowledge outweighs another's guess, unless it has been retracted.

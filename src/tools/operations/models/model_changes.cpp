@@ -35,12 +35,11 @@ Slot slot_for(const site::Site& site, std::optional<Instant> at) {
   return at ? site::slot_with_notice(site, *at, wall_clock()) : soon(site);
 }
 
-// A time that is put off for lack of notice means as soon as can be, like none.
-void prepare_if_at_once(const changes::ChangeClient& change_client, const grid::Model& model,
-                        std::optional<Instant>& at) {
-  const site::Site& site = *change_client.site();
-  const bool is_at_once = !at || slot_for(site, at) > site.settings.rate.at_or_after(*at);
-  if (is_at_once && prepare_readers(change_client, model) && at) at = wall_clock();
+// A time that passes meanwhile is put off, like any that gives too little notice.
+void await_readers(const changes::ChangeClient& change_client, const grid::Model& model, Slot from_slot,
+                   std::optional<Instant>& at) {
+  prepare_readers(change_client, model, from_slot);
+  if (at) at = std::max(*at, wall_clock());
 }
 
 // An Ed25519 key fits any model, so that only `key rotate` takes a station to the MAC.
@@ -188,33 +187,43 @@ grid::ModelPtr fit_to_roster(const site::Site& site, grid::Model model) {
   return finish_candidate(site, std::move(model));
 }
 
+grid::ModelPtr model_of(const site::Site& site, ModelPlan::Step step) {
+  if (const Digest* hash = std::get_if<Digest>(&step.model)) return site.history->models->staged_model(*hash);
+  return fit_to_roster(site, std::get<grid::Model>(std::move(step.model)));
+}
+
+bool is_staged(const site::Site& site, const grid::Model& model) {
+  return std::ranges::count(site.history->models->staged(), model.hash, &site::StageModel::hash) > 0;
+}
+
+void stage_into(changes::Draft& draft, const changes::ChangeClient& change_client, const grid::Model& model,
+                ByteView packed, Slot from_slot, std::size_t index) {
+  const site::Site& site = *change_client.site();
+  if (change_client.identity().role != Role::administrator) {
+    throw Error(
+        "nothing was changed: the model for {} must be staged anew, with the stations and concentrators "
+        "that the site will have. An administrator must run this",
+        format_time(site.settings.rate.time_of(from_slot)));
+  }
+  require_stageable(site, model);
+  draft.actions.emplace_back(site::StageModel{name_of_model(site, "rollback", index), model.hash, packed});
+  hide_from_first_release(draft, model);
+}
+
 // Tells the nodes these steps of a plan. The `returning` stations' removal is undone by them.
 void commit_steps(changes::ChangeClient& change_client, changes::Draft draft,
                   std::vector<ModelPlan::Step> steps, const std::set<StationId>& returning) {
   const site::SitePtr site = change_client.site();
-  const site::ModelHistory& history = *site->history->models;
   const bool is_administrator = change_client.identity().role == Role::administrator;
   std::vector<grid::ModelPtr> models;
   std::map<Digest, Bytes> packed;
-  for (auto& [from_slot, source] : steps) {
-    const grid::Model& model =
-        *models.emplace_back(std::holds_alternative<Digest>(source)
-                                 ? history.staged_model(std::get<Digest>(source))
-                                 : fit_to_roster(*site, std::get<grid::Model>(std::move(source))));
+  for (ModelPlan::Step& step : steps) {
+    const Slot from_slot = step.from_slot;
+    const grid::Model& model = *models.emplace_back(model_of(*site, std::move(step)));
     site::require_no_order_dropped(*site, model, from_slot);
-    if (std::ranges::count(history.staged(), model.hash, &site::StageModel::hash) == 0 &&
-        !packed.contains(model.hash)) {
-      if (!is_administrator) {
-        throw Error(
-            "nothing was changed: the model for {} must be staged anew, with the stations and concentrators "
-            "that the site will have. An administrator must run this",
-            format_time(site->settings.rate.time_of(from_slot)));
-      }
-      require_stageable(*site, model);
-      const std::string name = name_of_model(*site, "rollback", packed.size());
-      draft.actions.emplace_back(
-          site::StageModel{name, model.hash, packed[model.hash] = site::pack_model(model)});
-      hide_from_first_release(draft, model);
+    if (!is_staged(*site, model) && !packed.contains(model.hash)) {
+      const Bytes& bytes = packed[model.hash] = site::pack_model(model);
+      stage_into(draft, change_client, model, bytes, from_slot, packed.size() - 1);
     }
     draft.actions.emplace_back(site::ActivateModel{from_slot, model.hash});
   }
@@ -325,7 +334,8 @@ Slot activate_model(changes::ChangeClient& change_client, const Digest& hash, st
   ModelPlan plan(*site);
   const grid::ModelPtr model = site->history->models->staged_model(hash);
   plan.require_no_edit_undone(*model, slot_for(*site, at), soon(*site));
-  prepare_if_at_once(change_client, *model, at);
+  if (const Slot asked_for = slot_for(*site, at); must_prepare_readers(*site, *model, asked_for))
+    await_readers(change_client, *model, asked_for, at);
   const Slot from_slot = slot_for(*site, at);  // Anew, as that may have taken a while.
   plan.activate({from_slot, hash});
   commit_steps(change_client, {.note = note}, plan.steps_from(from_slot), {});
@@ -344,8 +354,20 @@ Slot roll_back(changes::ChangeClient& change_client, const std::optional<Digest>
   const auto undo_from = [&](ModelPlan& in, Slot slot) {
     return model ? std::vector{in.undo(*model, slot)} : in.undo_latest(slot, asked_for);
   };
-  const std::optional<Digest> staged = trial.staged_for(undo_from(trial, asked_for).front().from_slot);
-  if (staged) prepare_if_at_once(change_client, *site->history->models->staged_model(*staged), at);
+  const Slot begins = undo_from(trial, asked_for).front().from_slot;
+  const std::optional<Digest> staged = trial.staged_for(begins);
+  const grid::ModelPtr next = model_of(*site, std::move(trial.steps_from(begins).front()));
+  if (must_prepare_readers(*site, *next, begins)) {
+    // Concentrators dial only for a staged model, so it can't wait for the rollback's own change.
+    if (!is_staged(*site, *next)) {
+      site::require_no_order_dropped(*site, *next, begins);
+      const Bytes packed = site::pack_model(*next);
+      changes::Draft staging{.note = note};
+      stage_into(staging, change_client, *next, packed, begins, 0);
+      change_client.commit(staging);
+    }
+    await_readers(change_client, *next, begins, at);
+  }
   const std::vector<ModelPlan::Undoing> undoings =
       undo_from(plan, !staged && !at ? soon(*site, staging_notice) : slot_for(*site, at));
   changes::Draft draft{.note = note};

@@ -11,7 +11,9 @@
 namespace meridian::operations {
 namespace {
 
-std::set<std::string> new_readers_in(const grid::Model& model, const grid::Model& today) {
+std::set<std::string> new_readers_in(const grid::Model& model, const site::Site& site) {
+  const grid::ModelPtr active = site.model_at(site::slot_for_commands(site, wall_clock()));
+  const grid::Model& today = *active;
   std::set<std::string> names;
   const auto path_of = [](const grid::Station& one) {
     return std::tie(one.address, one.concentrators, one.paths);
@@ -36,19 +38,23 @@ bool is_done(node::Session& session, const std::string& name) {
 
 }  // namespace
 
-bool prepare_readers(const changes::ChangeClient& change_client, const grid::Model& model) {
+bool must_prepare_readers(const site::Site& site, const grid::Model& model, Slot from_slot) {
+  const Duration notice = site.settings.rate.time_of(from_slot) - wall_clock();
+  return site.allows(site::Release::v0_5) && notice > 0s && notice < wire::PrepareModel::patience &&
+         !new_readers_in(model, site).empty();
+}
+
+void prepare_readers(const changes::ChangeClient& change_client, const grid::Model& model, Slot from_slot) {
   const site::Site& site = *change_client.site();
-  if (!site.allows(site::Release::v0_5)) return false;
-  const Slot present = site::slot_for_commands(site, wall_clock());
   std::list<node::Session> sessions;
-  for (const std::string& name : new_readers_in(model, *site.model_at(present))) {
+  for (const std::string& name : new_readers_in(model, site)) {
     if (const site::NodeSpec* node = site.find_node(name))
       sessions.emplace_back(site, *node, change_client.tls());
   }
-  if (sessions.empty()) return false;
   Duration patience = wire::PrepareModel::patience;
-  // A model that is scheduled must still come after this one.
-  if (const auto coming = site.history->models->activations_from(present); coming.size() > 1) {
+  // A model that is scheduled must still come after this one, or be overruled by it.
+  const Slot before = std::max(from_slot - 1, site::slot_for_commands(site, wall_clock()));
+  if (const auto coming = site.history->models->activations_from(before); coming.size() > 1) {
     patience = std::min(
         patience, site.settings.rate.time_of(coming[1].from_slot) - site::own_notice_max - wall_clock());
   }
@@ -60,7 +66,6 @@ bool prepare_readers(const changes::ChangeClient& change_client, const grid::Mod
     });
     std::this_thread::sleep_for(100ms);
   }
-  return true;
 }
 
 }  // namespace meridian::operations
