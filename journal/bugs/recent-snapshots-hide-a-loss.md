@@ -16,3 +16,7 @@ These two were weighed, and not built:
 - To take an announced write that the log lacks for proof of an old disk. Writes are announced before their sync, so a plain power cut would then record a loss.
 
 **Cost.** Up to 2.5 marks a second during backfill, in place of 0.5.
+
+**Two situations with the same data.** In one, the stores are snapshotted, a frame is acknowledged, all machines lose power, and the snapshots are put back. In the other, the station is silent and the power fails at the same moment. `Receipts.RecentSnapshotsThatLoseAFrameLeaveTheVeryDisksOfAPlainPowerCut` shows that every disk then has the same bytes. Its concentrators and estimators are only their writers and their records of marks. So to report that loss, the stores must doubt the end of every power cut, or acknowledgements must wait for the estimators' disks too.
+
+That doesn't cover concentrators that run on, which know what they acknowledged. Their word wasn't made to count, because a compromised one could then turn any power cut into a lasting doubt. So the bug stays open.

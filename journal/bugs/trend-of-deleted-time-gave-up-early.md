@@ -12,4 +12,4 @@
 
 **Test.** `test_a_trend_of_deleted_time_waits_for_stores_that_are_slow`.
 
-**What the fix broke.** It counted tries, and each waited for a hung store, so a model testing it waited 108 s for an answer. The wait now goes by time. That has no test of its own.
+**What the fix broke.** It counted tries, and each waited for a hung store, so a model testing it waited 108 s for an answer. The wait now goes by time. [A later fix](trend-waited-again-at-each-step.md) has its test.

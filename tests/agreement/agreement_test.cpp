@@ -247,6 +247,53 @@ TEST(Fence, AnOldSnapshotIsNoticedThoughAnotherReplicaSettlesFirst) {
   }
 }
 
+TEST(Fence, AnOldSnapshotIsNotVouchedForIfEveryAnswerHasAnotherReplicasFloor) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Replicas cell(seed);
+    const auto put_back = cell.hosts[3]->disk().snapshot();
+    cell.world.run_for(20s);
+    for (world::SimulatedHost* host : cell.hosts) host->kill();
+    put_back();
+    cell.world.run_for(5s);
+    // Only the first hears three others. It settles, and the next two take its floor over.
+    for (const Seat seat : {1, 2}) {
+      cell.world.cut(*cell.hosts[seat], *cell.hosts[4]);
+      cell.world.cut(*cell.hosts[4], *cell.hosts[seat]);
+    }
+    for (const Seat seat : {0, 1, 2, 4}) cell.hosts[seat]->start();
+    cell.world.run_for(3s);
+    ASSERT_TRUE(cell.replica(0).member.fence().settled());
+    cell.hosts[4]->kill();
+    cell.hosts[3]->start();
+    cell.world.run_for(50ms);
+    cell.replica(3).on_message(cell.world.now(), {Role::operator_, 1}, encode(DeclareDead{{5}}));
+    cell.world.run_for(5s);
+    for (const Seat seat : {0, 3}) {
+      const Fence& fence = cell.replica(seat).member.fence();
+      ASSERT_TRUE(fence.settled() && fence.began_together());
+      EXPECT_EQ(fence.disk_known_from() > 0, seat == 3) << "seed " << seed << ", seat " << int{seat};
+    }
+  }
+}
+
+// The last horizons are then still so far ahead that they look like floors.
+TEST(Fence, OldSnapshotsAreNotVouchedForAfterAnOutageOfAMoment) {
+  for (const int old_disks : {0, 1, 2}) {
+    Replicas cell;
+    const std::array put_back{cell.hosts[0]->disk().snapshot(), cell.hosts[1]->disk().snapshot()};
+    cell.world.run_for(20s);
+    for (world::SimulatedHost* host : cell.hosts) host->kill();
+    for (int seat = 0; seat < old_disks; ++seat) put_back[seat]();
+    for (world::SimulatedHost* host : cell.hosts) host->start();
+    cell.world.run_for(6s);
+    for (Seat seat = 0; seat < replica_count; ++seat) {
+      const Fence& fence = cell.replica(seat).member.fence();
+      ASSERT_TRUE(fence.settled());
+      EXPECT_EQ(fence.disk_known_from() > 0, seat < old_disks) << old_disks << " old, seat " << int{seat};
+    }
+  }
+}
+
 TEST(Fence, FiveEmptyDisksAreNotTakenForANewSite) {
   Replicas five;
   const Key key = five.key_of(0);

@@ -113,16 +113,8 @@ def test_resent_frames_of_a_clock_that_was_a_little_ahead_get_a_remark(lab):
     unit(lab, "concentrator", "ResentFramesWithNoTimingAreNotGoodIfTheirClockWasALittleAhead")
 
 
-def test_stores_notice_that_a_windows_later_segments_were_removed(lab):
-    unit(lab, "store", "TheStoresNoticeThatAWindowsLaterSegmentsWereRemoved")
-
-
 def test_a_banned_concentrators_word_keeps_no_frame_out_of_the_summaries(lab):
     unit(lab, "store", "KeepAFrameThatOneConcentratorSpeaksAgainst")
-
-
-def test_a_store_that_reaches_only_one_other_deletes_what_is_old(lab):
-    unit(lab, "store", "AStoreThatReachesOnlyOneOtherDeletesWhatIsOld")
 
 
 def test_a_concentrator_cannot_fill_the_stores_with_made_up_frames(lab):

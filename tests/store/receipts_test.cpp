@@ -233,6 +233,31 @@ TEST(Receipts, DISABLED_HideNoLossOfFramesThatCloselyFollowedSnapshots) {
   rig.expect_no_loss_hidden();
 }
 
+// So no rule can doubt the one and not the other, unless acknowledgements wait for further disks.
+TEST(Receipts, RecentSnapshotsThatLoseAFrameLeaveTheVeryDisksOfAPlainPowerCut) {
+  const auto disks_after = [](bool loses_a_frame) {
+    ReceiptRig rig;
+    rig.save_for(20s);
+    rig.world.run_for(500ms);
+    std::vector<std::function<void()>> snapshots;
+    for (SimulatedHost* store : rig.stores) {
+      store->disk().sync_all();
+      if (loses_a_frame) snapshots.push_back(backup_of(store, true));
+    }
+    if (loses_a_frame) rig.offer(0, rig.station(3).frame(rig.slot_now()));
+    rig.world.run_for(100ms);
+    EXPECT_EQ(rig.offered.back().outcome, Outcome::saved);
+    for (SimulatedHost& host : rig.world.hosts()) host.cut_power();
+    for (const auto& put_back : snapshots) put_back();
+    std::vector<world::SimulatedDisk::Image> disks;
+    for (SimulatedHost& host : rig.world.hosts()) disks.push_back(host.disk().image());
+    rig.start_all();
+    EXPECT_EQ(rig.saved().size() - rig.read_all().frames.size(), loses_a_frame ? 1U : 0U);
+    return disks;
+  };
+  EXPECT_TRUE(disks_after(true) == disks_after(false));
+}
+
 TEST(Receipts, DISABLED_HideNoLossBeforeTheUpgradeFromRelease03) {
   site::Site earlier = sample_site(Rig::station_count);
   earlier.release = site::Release::v0_3;

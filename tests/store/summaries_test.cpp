@@ -386,6 +386,40 @@ TEST_F(Summaries, AreMadeThoughTheirFirstKeeperReachesOnlyOneOtherStore) {
   EXPECT_TRUE(is_current(of_station_3));
 }
 
+TEST_F(Summaries, AStoreThatReachesOnlyOneOtherDeletesWhatIsOld) {
+  const auto has_old_frames = [&](SimulatedHost* store) {
+    return std::ranges::any_of(Rig::segments_of(store), [&](const std::string& name) {
+      return store::SegmentId::parse(name).value_or(store::SegmentId{}).window == window_of(dip);
+    });
+  };
+  await_summaries();
+  for (SimulatedHost* other : std::span(rig.stores).last(3)) {
+    rig.world.cut(*rig.stores[0], *other);
+    rig.world.cut(*other, *rig.stores[0]);
+  }
+  rig.flow(60s, 60);
+  ASSERT_TRUE(has_old_frames(rig.stores[1]));
+  keep(15s, {}, 0s);
+  rig.flow(120s, 60);
+  ASSERT_FALSE(has_old_frames(rig.stores[1]));
+  EXPECT_FALSE(has_old_frames(rig.stores[0]));
+}
+
+TEST_F(Summaries, StoresThatAreCutOffInPairsKeepAFrameThatNoSummaryHas) {
+  await_summaries();
+  ASSERT_EQ(rig.save(0, rig.station(3).frame(dip + 1)), Outcome::saved);
+  const Rig::Identity late = rig.offered.back().identity;
+  // Pairs and a single, so that no summary can take that frame in.
+  for (std::size_t one = 0; one < rig.stores.size(); ++one) {
+    for (std::size_t other = 0; other < rig.stores.size(); ++other) {
+      if (one / 2 != other / 2) rig.world.cut(*rig.stores[one], *rig.stores[other]);
+    }
+  }
+  keep(15s, {}, 0s);
+  rig.flow(120s, 60);
+  EXPECT_GE(rig.sealed_copies()[late], 3);
+}
+
 TEST_F(Summaries, ComeToAnOlderArchiveAtEveryWidthAndCoverItsOutages) {
   rig.shelve_past(3, 1100);
   renew_accounts(rig);

@@ -31,6 +31,12 @@ class Holds : public ::testing::Test {
     EXPECT_EQ(count_stores_with(*cluster, window + 1), 0);
     EXPECT_TRUE(read_window(*cluster, window + 1).says_deleted());
   }
+  void cut_from_the_last_three_stores(const SimulatedHost& store) {
+    for (const SimulatedHost* other : std::span(stores).last(3)) {
+      cluster->world.cut(store, *other);
+      cluster->world.cut(*other, store);
+    }
+  }
 
   std::unique_ptr<Cluster> cluster;
   std::vector<SimulatedHost*> stores;
@@ -134,6 +140,40 @@ TEST_F(Holds, DeletionGoesOnWithoutTwoStoresAndTwoEstimators) {
   EXPECT_EQ(count_stores_with(*cluster, window), 3);
   run_until_expiry_and(3s);
   EXPECT_EQ(count_stores_with(*cluster, window), 0);
+}
+
+TEST_F(Holds, AStoreThatReachesOnlyOneOtherDeletesAllButWhatIsHeld) {
+  start(5);
+  run_until_expiry_and(-8s);
+  cut_from_the_last_three_stores(*stores[0]);
+  cluster->world.run_for(2s);
+  ASSERT_EQ(cluster->commit(*stores[4], hold_on(window)), Result::saved);
+  run_until_expiry_and(5s);
+  EXPECT_EQ(count_stores_with(*cluster, window), 5);
+  expect_held_and_the_next_deleted();
+}
+
+TEST_F(Holds, TwoStoresDoNotProlongALeaveBySharingIt) {
+  start(5);
+  run_until_expiry_and(-12s);
+  cut_from_the_last_three_stores(*stores[0]);
+  run_until_expiry_and(-3200ms);
+  cut_off(*cluster, {stores[0], stores[1]});
+  run_until_expiry_and(10s);
+  EXPECT_EQ(count_stores_with(*cluster, window), 2);
+}
+
+TEST_F(Holds, AStoreWithAShorterRetentionTimeSharesNoLeave) {
+  start(5);
+  const auto longer = std::make_shared<site::Site>(*cluster->site);
+  longer->settings.retention = 1h;
+  for (SimulatedHost* store : std::span(stores).last(4)) {
+    store->kill();
+    cluster->other_bundles[store->self()] = longer;
+    store->start();
+  }
+  run_until_expiry_and(10s);
+  EXPECT_EQ(count_stores_with(*cluster, window), 5);
 }
 
 TEST_F(Holds, AShorterRetentionTimeActsOnlyOnceMostStoresHaveIt) {

@@ -119,7 +119,7 @@ void Fence::on_hurried_claim(Seat from, const Claim& claim) {
 }
 
 void Fence::on_noted(Seat from, const Witnessed& answer) {
-  if (!take_in(answer)) return;
+  if (!take_in(from, answer)) return;
   const Slot before = horizon_by(notes_);
   notes_[from] = answer;
   try_to_settle();
@@ -191,11 +191,15 @@ void Fence::save_and_answer() {
                       });
 }
 
-bool Fence::take_in(const Witnessed& answer) {
+bool Fence::take_in(Seat from, const Witnessed& answer) {
   if (!loaded_) return false;
   check_plausible(answer.claim.horizon);
   for (Seat seat = 0; seat < replica_count; ++seat) merge(ledger_.lives[seat], answer.ledger.lives[seat]);
-  if (!settled_ && !roll_call_) horizons_heard_.insert(answer.ledger.lives[peers_.self()].horizon);
+  if (!settled_ && !roll_call_) {
+    const Slot heard = answer.ledger.lives[peers_.self()].horizon;
+    horizons_heard_.insert(heard);
+    if (!is_news_to_the_disk(heard)) disk_witnesses_.set(from);
+  }
   if (ledger_.lives[peers_.self()].boot != claim_.boot) {
     if (settled_) log::warn("another start of this replica has registered since ours: starting over");
     begin_life();
@@ -205,7 +209,7 @@ bool Fence::take_in(const Witnessed& answer) {
 }
 
 void Fence::on_witnessed(Seat from, const Witnessed& answer) {
-  if (!take_in(answer)) return;
+  if (!take_in(from, answer)) return;
   answers_[from] = answer;
   try_to_settle();
   raise_horizon();
@@ -241,8 +245,14 @@ void Fence::note_unwitnessed() {
   if (std::ranges::count_if(ledger.lives, outlived_it) < majority) unwitnessed_below_ = own;
 }
 
+bool Fence::is_news_to_the_disk(Slot horizon) const {
+  return horizon > stored_horizon_ + rate_.slots_in(horizon_lead);
+}
+
+// A word that may be only another replica's floor doesn't show the disk to be old, but it may hide that. One
+// witness is too few, as two disks may have gone back together.
 Slot Fence::disk_known_from() const {
-  return stored_horizon_ + rate_.slots_in(horizon_lead) < heard_horizon_ ? first_floor_ : 0;
+  return has_old_disk() || (began_together() && disk_witnesses_.count() < 2) ? first_floor_ : 0;
 }
 
 // A replica that has settled just before this one has put its floor in the place of every earlier horizon.

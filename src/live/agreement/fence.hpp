@@ -60,7 +60,10 @@ class Fence {
   // Once it knows its past: the previous life's horizon if it may have ended together with two others, or
   // else 0. It rises if a store shows that the life went on through a stall.
   [[nodiscard]] Slot unwitnessed_below() const { return unwitnessed_below_; }
-  // Once it knows its past: 0 if its disk is that of its previous life's end, and otherwise its first floor.
+  // Once it knows its past: the others know of a later horizon than its disk does.
+  [[nodiscard]] bool has_old_disk() const { return is_news_to_the_disk(heard_horizon_); }
+  // Once it knows its past: 0 if its disk is shown to be that of its previous life's end, or else its first
+  // floor.
   [[nodiscard]] Slot disk_known_from() const;
   // The same, for a disk that is known to be empty: 0 only if the site is new.
   [[nodiscard]] Slot life_known_from() const;
@@ -76,7 +79,7 @@ class Fence {
   void begin_life();
   void send_claims();
   void save_and_answer();
-  bool take_in(const Witnessed& answer);  // False unless it answers this life.
+  bool take_in(Seat from, const Witnessed& answer);  // False unless it answers this life.
   [[nodiscard]] bool counts(Seat seat, const Answers& answers) const;
   [[nodiscard]] Slot horizon_by(const Answers& answers) const;
   bool disks_have_stalled();
@@ -84,6 +87,7 @@ class Fence {
   [[nodiscard]] bool are_most_stores(const std::function<bool(node::Peer)>& counts) const;  // Of each shard.
   [[nodiscard]] bool has_read_the_stores() const;
   void note_unwitnessed();
+  [[nodiscard]] bool is_news_to_the_disk(Slot horizon) const;
   bool cover_what_disks_may_lack();  // False if it can't yet.
   void try_to_settle();
   void raise_horizon();
@@ -127,6 +131,7 @@ class Fence {
   Slot heard_horizon_ = 0;   // The same, as the other replicas had it.
   // Every such word until the roll call. The first replica to settle puts its floor in the place of them all.
   std::set<Slot> horizons_heard_;
+  std::bitset<replica_count> disk_witnesses_;  // Those whose word was no news to its disk.
   Slot unwitnessed_below_ = 0;
   std::optional<Instant> began_together_at_;  // The time of the roll call, once it is believed.
   Slot first_floor_ = 0;

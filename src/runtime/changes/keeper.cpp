@@ -155,6 +155,10 @@ class Keeper final : public node::Node {
     } else if (kind == LeaveGrant::kind && from.role == Role::store && self_.role == Role::store) {
       leave_.on_grant(from, decode<LeaveGrant>(message));
       recall_.on_notice(from, {.is_sure = true});  // Stores of release 0.3 say it only this way.
+    } else if (kind == LeaveShareRequest::kind && from.role == Role::store && self_.role == Role::store) {
+      if (const auto share = leave_.share(decode<LeaveShareRequest>(message))) host_.send(from, *share);
+    } else if (kind == LeaveShare::kind && from.role == Role::store && self_.role == Role::store) {
+      leave_.on_share(decode<LeaveShare>(message));
     } else if (kind == GroupsHolding::kind && is_source(from.role) && is_source(self_.role)) {
       canvass_.on_message(from, decode<GroupsHolding>(message));
     } else if (kind == RecallNotice::kind && is_source(from.role)) {

@@ -12,6 +12,9 @@
 //
 // A new retention time is called saved as late as a hold. Those stores must also agree to the time, so one
 // that comes back with old settings deletes nothing that the others count on.
+//
+// A store that reaches too few may share the rest of another's leave, if it has the very holds and retention
+// times that went with that. Its share ends no later, and it passes none on.
 
 #include <map>
 
@@ -30,6 +33,8 @@ class LeaveSeeker {
   void ask(Instant now, const site::Site& site, const std::set<node::Peer>& compared);
   [[nodiscard]] bool grants(const LeaveRequest& request, const site::Site& site) const;
   void on_grant(node::Peer from, const LeaveGrant& grant);
+  [[nodiscard]] std::optional<LeaveShare> share(const LeaveShareRequest& request) const;
+  void on_share(const LeaveShare& share);
   // What it offered may not have been fetched.
   void forget(node::Peer peer) { granted_.erase(peer); }
 
@@ -38,11 +43,16 @@ class LeaveSeeker {
   std::optional<Duration> take(const site::Site& site);
 
  private:
+  bool take_own(const site::Site& site);
+
   node::Host& host_;
   const Recall& recall_;
   Duration next_request_{};
   std::map<node::Peer, Duration> granted_;  // When the latest request that each has granted was made.
-  Duration taken_{};                        // The same for the last leave.
+  Duration taken_{};                        // The same for the last leave of its own.
+  std::optional<Digest> terms_;             // Of that leave.
+  std::optional<LeaveShare> offered_;
+  Duration until_{};  // Of the longest leave, its own or shared.
 };
 
 }  // namespace meridian::changes

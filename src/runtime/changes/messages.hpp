@@ -114,6 +114,22 @@ struct LeaveGrant {
   MERIDIAN_FIELDS(asked_at)
 };
 
+// From a store that gets too few grants, once the site allows release 0.5.
+struct LeaveShareRequest {
+  static constexpr std::uint8_t kind = 0xA6;
+  Duration asked_at{};  // The store's steady time.
+  MERIDIAN_FIELDS(asked_at)
+};
+
+// Only from a store that has a leave of its own.
+struct LeaveShare {
+  static constexpr std::uint8_t kind = 0xA7;
+  Duration asked_at{};  // As in the request.
+  Duration left{};      // Of the sender's leave.
+  Digest terms{};       // Of the holds and retention times with which it took that.
+  MERIDIAN_FIELDS(asked_at, left, terms)
+};
+
 // Between stores and estimators, once the site allows release 0.4: see recall.hpp. The sender has by then
 // told of all that it holds, on the same link.
 struct RecallNotice {

@@ -16,8 +16,9 @@ Command::Run define(CLI::App& app) {
     archive::Query query = options->query();
     const site::Site& site = *options->reader().site();
     const Instant now = operations::archive_time(site, site::user_credential(site));
-    query = archive::due_by(options->reader(), std::move(query), site.slot_at(now));
-    const archive::StationReport result = archive::report_stations(options->reader(), query);
+    archive::VouchingWait wait;
+    query = archive::due_by(options->reader(), std::move(query), site.slot_at(now), wait);
+    const archive::StationReport result = archive::report_stations(options->reader(), query, wait);
     tables::CsvWriter table(
         tables::CsvWriter::standard_output(),
         {"station", "name", "due", "present", "percent", "longest_gap_s", "unusable", "conflicts", "forged",

@@ -200,9 +200,10 @@ void get_trend(const Request& request, Answer& answer) {
 
 void get_completeness(const Request& request, Answer& answer) {
   request.allow_only({"from", "to", "stations"});
+  archive::VouchingWait wait;
   const archive::Query query =
-      archive::due_by(answer.archive(), query_of(request), present_slot(request, answer));
-  const archive::StationReport report = archive::report_stations(answer.archive(), query);
+      archive::due_by(answer.archive(), query_of(request), present_slot(request, answer), wait);
+  const archive::StationReport report = archive::report_stations(answer.archive(), query, wait);
   Json list = Json::array();
   for (const archive::StationRecord& one : report.stations) {
     list.push_back({{"station", one.station},

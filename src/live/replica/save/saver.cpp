@@ -299,7 +299,8 @@ void Saver::look_back() {
     log::warn("most replicas stopped at once, so history is marked as unknown from {}",
               format_time(site_->settings.rate.time_of(last_seconds_.from)));
     // With its disk went the word of when it stopped. The others may have stopped hearing of it long before.
-    const Slot known_from = member_.fence().began_together() ? member_.fence().disk_known_from() : 0;
+    const agreement::Fence& fence = member_.fence();
+    const Slot known_from = fence.began_together() && fence.has_old_disk() ? fence.disk_known_from() : 0;
     add_gap({{last_seconds_.from, std::max(horizon, known_from)}});
   }
   hears_gateways_until_ = host_.steady_time() + gateways_heard_for;

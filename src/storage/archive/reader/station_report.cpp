@@ -1,7 +1,6 @@
 #include "archive/reader/station_report.hpp"
 
 #include "archive/reader/dues.hpp"
-#include "archive/summaries/summary_reader.hpp"
 
 namespace meridian::archive {
 namespace {
@@ -36,19 +35,20 @@ StationRecord record_of(StationId station, const Dues& dues, const Arrivals& arr
 
 }  // namespace
 
-Query due_by(ArchiveReader& reader, Query query, Slot present) {
+Query due_by(ArchiveReader& reader, Query query, Slot present, VouchingWait& wait) {
   query.range.until = std::max(query.range.from, std::min(query.range.until, present));
-  query.range = with_whole(only_summarized(reader, query, windows_cut_by(query.range)), query.range);
+  query.range = with_whole(only_summarized(reader, wait, query, windows_cut_by(query.range)), query.range);
   return query;
 }
 
-StationReport report_stations(ArchiveReader& reader, const Query& query) {
+StationReport report_stations(ArchiveReader& reader, const Query& query, VouchingWait wait) {
   const site::Site& site = *reader.site();
   const SlotRate rate = site.settings.rate;
   validate(site, query);
   std::map<StationId, Dues> stations = dues_of(site, query, first_slot_of_site(reader, query.range));
   Sheet sheet;
-  StationReport report{read_frame_summaries(reader, query, Detail::arrivals, {0, first_slot_of(window_end)},
+  StationReport report{read_frame_summaries(reader, wait, query, Detail::arrivals,
+                                            {0, first_slot_of(window_end)},
                                             [&](std::int64_t /*interval*/, Subject subject,
                                                 const Summary& part) { sheet[subject].append(part, rate); })};
   for (auto& [id, dues] : stations) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/reader/scan.hpp"
+#include "archive/summaries/summary_reader.hpp"
 
 namespace meridian::archive {
 
@@ -28,8 +29,8 @@ struct StationReport : QueryResult {
 
 // Ends its span at the present: what isn't due yet isn't missing. An end whose frames are deleted is moved
 // out to that of its window.
-Query due_by(ArchiveReader& reader, Query query, Slot present);
+Query due_by(ArchiveReader& reader, Query query, Slot present, VouchingWait& wait);
 
-StationReport report_stations(ArchiveReader& reader, const Query& query);
+StationReport report_stations(ArchiveReader& reader, const Query& query, VouchingWait wait = {});
 
 }  // namespace meridian::archive

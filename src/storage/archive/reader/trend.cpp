@@ -119,6 +119,7 @@ void add_series(Trend& trend, const TrendSeries& label, std::span<const Sums> in
 
 struct TrendRead {
   ArchiveReader& reader;
+  VouchingWait& wait;
   const TrendQuery& query;
   Intervals intervals;
   std::int64_t points;
@@ -159,7 +160,7 @@ struct TrendRead {
       }
     };
     static_cast<QueryResult&>(trend) =
-        read_frame_summaries(reader, query, Detail::signals_too, intervals, visit);
+        read_frame_summaries(reader, wait, query, Detail::signals_too, intervals, visit);
     for (const auto& [id, dues] : dues_of(*reader.site(), query, site_began)) {
       Gathered station = std::move(stations[id]);
       const std::vector<std::int64_t> due = frames_due(dues, station.stretches);
@@ -187,7 +188,7 @@ struct TrendRead {
     };
     for (const auto& [cell, own] : cells)
       trend.completeness.doubts.merge(
-          read_bus_summaries(reader, query.range, cell, own, intervals, visit).doubts);
+          read_bus_summaries(reader, wait, query.range, cell, own, intervals, visit).doubts);
     std::vector<std::int64_t> due(points);
     for (std::int64_t at = 0; at < points; ++at) {
       const Slot from = std::max({intervals.start_of(at), query.range.from, site_began});
@@ -225,8 +226,9 @@ Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points,
                             ? windows_cut_by(query.range)
                             : WindowSet(WindowSpan{window_of(query.range.from),
                                                    window_of(query.range.until + window_slots - 1)});
-  WindowSet deleted = has_readings ? only_summarized(reader, query, cut) : WindowSet{};
-  for (const auto& [cell, buses] : cells) deleted.add(only_summarized(reader, cell, cut));
+  VouchingWait wait;
+  WindowSet deleted = has_readings ? only_summarized(reader, wait, query, cut) : WindowSet{};
+  for (const auto& [cell, buses] : cells) deleted.add(only_summarized(reader, wait, cell, cut));
   query.range = with_whole(deleted, query.range);
   const Intervals intervals = choose_intervals(site, query, static_cast<Slot>(points), !deleted.empty());
   const Slot count = divide_up(std::max<Slot>(query.range.until - intervals.origin, 1), intervals.step);
@@ -242,7 +244,7 @@ Trend read_trend(ArchiveReader& reader, TrendQuery query, std::size_t points,
   if (query.stations.empty() && !query.channels.empty()) {
     for (const auto& [station, name] : channels) query.stations.push_back(station);
   }
-  TrendRead read{reader, query, intervals, count};
+  TrendRead read{reader, wait, query, intervals, count};
   if (has_readings) read.add_readings(channels);
   read.add_buses(cells);
   return std::move(read.trend);

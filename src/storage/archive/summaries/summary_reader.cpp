@@ -8,8 +8,7 @@
 namespace meridian::archive {
 namespace {
 
-constexpr int summary_attempts_max = 3;      // Each failure rules out a store.
-constexpr Duration vouching_wait_max = 10s;  // And the try that is under way then.
+constexpr int summary_attempts_max = 3;  // Each failure rules out a store.
 constexpr Duration between_vouching_retries = 200ms;
 
 WindowSet made_anywhere(const Currency& currency) {
@@ -20,22 +19,20 @@ WindowSet made_anywhere(const Currency& currency) {
   return made;
 }
 
-// Where too few stores vouch for a summary at once, its blocks are read. A deleted window has none, so there
-// it pays to wait for stores that are slow or starting. All the families of a read share one such wait.
 class PatientJudge {
  public:
-  explicit PatientJudge(ArchiveReader& reader) : reader_(reader) {}
+  PatientJudge(ArchiveReader& reader, VouchingWait& wait) : reader_(reader), wait_(wait) {}
 
   Currency judge(Family family, const WindowSet& windows) {
     const Basis basis(*reader_.site());
     Currency currency = judge_summaries(reader_, basis, family, windows, ArchiveReader::Patience::brief);
-    while (wait_left_ > 0s && may_lack_a_last_record(currency, windows)) {
+    while (wait_.left > 0s && may_lack_a_last_record(currency, windows)) {
       const auto began = std::chrono::steady_clock::now();
       std::this_thread::sleep_for(between_vouching_retries);
       reader_.forget_failures();
       currency = judge_summaries(reader_, basis, family, windows, ArchiveReader::Patience::ample);
-      wait_left_ -= std::chrono::steady_clock::now() - began;
-      if (currency.states.size() < copies) wait_left_ = {};
+      wait_.left -= std::chrono::steady_clock::now() - began;
+      if (currency.states.size() < copies) wait_.left = {};
     }
     return currency;
   }
@@ -51,7 +48,7 @@ class PatientJudge {
   }
 
   ArchiveReader& reader_;
-  std::chrono::steady_clock::duration wait_left_ = vouching_wait_max;
+  VouchingWait& wait_;
 };
 
 // Goes through one family's part of a query in order of time.
@@ -171,11 +168,11 @@ std::map<std::size_t, std::set<StationId>> stations_by_shard(const site::Site& s
   return shards;
 }
 
-WindowSet only_summarized_in(ArchiveReader& reader, std::span<const Family> families,
+WindowSet only_summarized_in(ArchiveReader& reader, VouchingWait& wait, std::span<const Family> families,
                              const WindowSet& windows) {
   const site::Site& site = *reader.site();
   WindowSet found;
-  PatientJudge judge(reader);
+  PatientJudge judge(reader, wait);
   for (const Family family : families) {
     const WindowSet left = windows.shared_with(WindowSet(WindowSpan{0, window_end})).without(found);
     if (left.empty() || !site.allows(site::Release::v0_4)) break;
@@ -187,15 +184,16 @@ WindowSet only_summarized_in(ArchiveReader& reader, std::span<const Family> fami
 
 }  // namespace
 
-WindowSet only_summarized(ArchiveReader& reader, const Query& query, const WindowSet& windows) {
+WindowSet only_summarized(ArchiveReader& reader, VouchingWait& wait, const Query& query,
+                          const WindowSet& windows) {
   std::vector<Family> families;
   for (const auto& [shard, stations] : stations_by_shard(*reader.site(), query))
     families.push_back(Family::of_shard(shard));
-  return only_summarized_in(reader, families, windows);
+  return only_summarized_in(reader, wait, families, windows);
 }
 
-WindowSet only_summarized(ArchiveReader& reader, CellId cell, const WindowSet& windows) {
-  return only_summarized_in(reader, Family::all_of_cell(cell, *reader.site()), windows);
+WindowSet only_summarized(ArchiveReader& reader, VouchingWait& wait, CellId cell, const WindowSet& windows) {
+  return only_summarized_in(reader, wait, Family::all_of_cell(cell, *reader.site()), windows);
 }
 
 WindowSet windows_cut_by(SlotRange range) {
@@ -214,10 +212,10 @@ SlotRange with_whole(const WindowSet& windows, SlotRange range) {
   return range;
 }
 
-QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Detail detail,
+QueryResult read_frame_summaries(ArchiveReader& reader, VouchingWait& wait, const Query& query, Detail detail,
                                  Intervals intervals, const OnSummary& visit) {
   QueryResult result;
-  PatientJudge judge(reader);
+  PatientJudge judge(reader, wait);
   const OnSummary tally_and_visit = [&](std::int64_t interval, Subject subject, const Summary& part) {
     result.tally.readings += part.arrivals.readings;
     result.tally.unverified += part.arrivals.unverified;
@@ -248,11 +246,11 @@ QueryResult read_frame_summaries(ArchiveReader& reader, const Query& query, Deta
   return result;
 }
 
-Completeness read_bus_summaries(ArchiveReader& reader, SlotRange range, CellId cell,
+Completeness read_bus_summaries(ArchiveReader& reader, VouchingWait& wait, SlotRange range, CellId cell,
                                 const std::set<std::int32_t>& buses, Intervals intervals,
                                 const OnSummary& visit) {
   Completeness completeness;
-  PatientJudge judge(reader);
+  PatientJudge judge(reader, wait);
   const auto summarize = [&](SlotRange part) {
     completeness.doubts.merge(summarize_estimates(reader, part, cell, buses, intervals, visit).doubts);
   };

@@ -31,4 +31,22 @@ struct FetchedSummaries {
   MERIDIAN_FIELDS(id, summaries)
 };
 
+// An errand of a store that reaches too few keepers to count the copies itself. Only from release 0.5.
+struct AskSavedSummaries {
+  static constexpr std::uint8_t kind = 0xCC;
+  std::uint64_t id = 0;
+  Family family;
+  Window page = 0;
+  std::uint64_t print = 0;  // Of the asker's page.
+  MERIDIAN_FIELDS(id, family, page, print)
+};
+
+// The windows whose editions the sender has seen on three machines. None unless its page has that print.
+struct SavedSummaries {
+  static constexpr std::uint8_t kind = 0xCD;
+  std::uint64_t id = 0;
+  std::vector<WindowSpan> windows;
+  MERIDIAN_FIELDS(id, windows)
+};
+
 }  // namespace meridian::store

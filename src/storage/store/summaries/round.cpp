@@ -188,7 +188,18 @@ bool SummaryRound::tend(Window page) {
 }
 
 void SummaryRound::note_summarized(FamilyPage key, bool is_on_three) {
-  if (is_on_three) files_.note_on_three(key, print_at(setting_.self, key.page));
+  const std::uint64_t print = print_at(setting_.self, key.page);
+  if (is_on_three) {
+    files_.note_on_three(key, print, WindowSet(key.span()));
+  } else if (currency_.states.size() < archive::copies && site_.allows(site::Release::v0_5)) {
+    std::set<NodeId> others;
+    for (const auto& [store, states] : currency_.states) {
+      if (store != setting_.self && print_at(store, key.page) == print) others.insert(store);
+    }
+    const AskSavedSummaries request{0, family_, key.page, print};
+    for (const auto& [store, saved] : reader_.ask_all<SavedSummaries>(others, request, ample))
+      files_.note_on_three(key, print, WindowSet(saved.windows));
+  }
   progress_.summarized.remove(key.span());
   progress_.summarized.add(WindowSet(key.span()).shared_with(files_.on_three(family_)));
   for (const auto& [store, states] : currency_.states) {

@@ -188,10 +188,17 @@ void SummaryFiles::suspect(FamilyPage key) {
   if (heads_.contains(key)) suspects_.insert(key);
 }
 
-void SummaryFiles::note_on_three(FamilyPage key, std::uint64_t print) {
+void SummaryFiles::note_on_three(FamilyPage key, std::uint64_t print, const WindowSet& windows) {
   const std::scoped_lock lock(mutex_);
   if (const auto head = heads_.find(key); head != heads_.end() && head->second.state.print == print)
-    on_three_[key.family].add(WindowSet(head->second.state.made));
+    on_three_[key.family].add(WindowSet(head->second.state.made).shared_with(windows));
+}
+
+WindowSet SummaryFiles::on_three(FamilyPage key, std::uint64_t print) {
+  const std::scoped_lock lock(mutex_);
+  const auto head = heads_.find(key);
+  if (head == heads_.end() || head->second.state.print != print) return {};
+  return WindowSet(head->second.state.made).shared_with(on_three_[key.family]);
 }
 
 WindowSet SummaryFiles::on_three(Family family) {

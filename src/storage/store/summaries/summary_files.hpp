@@ -87,7 +87,8 @@ class SummaryFiles {
   [[nodiscard]] WindowSet unreadable_pages(Family family) const;
   std::set<Window> take_changed_pages();
   // Three machines have the page's editions with that print.
-  void note_on_three(FamilyPage key, std::uint64_t print);
+  void note_on_three(FamilyPage key, std::uint64_t print, const WindowSet& windows);
+  WindowSet on_three(FamilyPage key, std::uint64_t print);
   [[nodiscard]] WindowSet on_three(Family family);
 
   std::shared_ptr<const PageIndex> index(FamilyPage key);

@@ -59,6 +59,11 @@ void SummaryService::serve(Instant now, Askers& askers, ByteView request, ReadSe
     }
     case FetchSummaries::kind:
       return run(worker_, fetch(decode<FetchSummaries>(request)));
+    case AskSavedSummaries::kind:
+      return run(worker_, [this, asked = decode<AskSavedSummaries>(request)] {
+        return encode(
+            SavedSummaries{asked.id, files_.on_three({asked.family, asked.page}, asked.print).spans()});
+      });
     case archive::ReadSummaries::kind: {
       const auto asked = decode<archive::ReadSummaries>(request);
       const bool is_bulk = asked.subjects.empty() || asked.subjects.size() > prompt_subjects_max;
