@@ -8,4 +8,6 @@ On a restored site, that costs the concentrator one look-up for each signed fram
 
 `test_frames_wait_under_a_lost_key_whose_number_is_given_again` fails without the fix.
 
-Left open, from reading: if the keys are rotated once more before the agent gets its new bundle, those frames go on waiting in its spool. An agent of release 0.4 signs nothing again.
+**A second rotation.** A developer found by reading that the agent compared a proof only with its present key. After one more rotation, the frames named an earlier key that the site knew, and so waited for ever. Now the agent checks such a signature against the site's public key of that number. It keeps no earlier MAC key, so it proves every such frame anew, and readers count a copy that differs only in its proof as a repeat. `test_frames_under_a_lost_key_are_archived_after_two_rotations` shows both kinds.
+
+An agent of release 0.4 signs nothing again.

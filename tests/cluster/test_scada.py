@@ -1,5 +1,6 @@
 """`meridian scada` between an IEC 60870-5-104 server and running nodes."""
 
+import json
 import shutil
 import socket
 import struct
@@ -113,6 +114,12 @@ def test_a_restored_site_gets_the_positions_that_its_backup_lacks(make_cluster, 
     api = Api(cluster)
     server, _, (one, two, _) = start_scada(cluster, api, "--stale-after", 6)
     wait_until_open(api, one)
+    numbers, branches = api.get("model")["buses"]["number"], api.get("model")["branches"]
+    unscanned = {"bus": numbers[branches["from"][5]], "to_bus": numbers[branches["to"][5]],
+                 "circuit": branches["circuit"][5], "closed": True}
+    request = json.dumps({"points": [unscanned]}).encode(), {"Content-Type": "application/json"}
+    ems = Api(cluster, token=cluster.run("user add", "ems", "--role", "scada").stdout.split()[-1])
+    wait_for(lambda: ems.open("topology", *request).status == 200, "a report of a point that SCADA lacks")
     wait_for(lambda: cluster.run("backup", tmp_path / "backup", check=False).returncode == 0, "a backup")
     server.report(2, False)
     wait_until_open(api, one, two)

@@ -1,14 +1,11 @@
 """Open bugs that lose frames, or hide their loss."""
 
-import re
-import shutil
 import time
 
 from asking import running
-from circuit import chain, iso
+from circuit import iso
 from harness import end, wait_for
 from lab import edit_rows, lacks_a_station, let_pass, next_second, promise, rows_of, soon
-from operating.test_restores import back_up, lose_and_restore
 from shelves import saved_span
 
 
@@ -44,28 +41,6 @@ def test_an_archive_whose_machines_were_all_installed_afresh_does_not_read_as_co
     site.start(*site.nodes)
     promise(not soon(lambda: (done := site.query("export", *span)).returncode == 0 and not rows_of(done), 50),
             "a saved second is gone, and `export` exits with 0")
-
-
-def test_frames_under_a_lost_key_are_archived_after_two_rotations(lab):
-    site = running(lab, chain(3, signed=(1,)))
-    bundle = site.run("bundle", "--stations", 1).stdout.strip()
-    back_up(site)
-    end(site.agents[1])
-    lose_and_restore(site)
-    wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
-    site.run("key rotate")
-    field = shutil.copytree(bundle, lab.folder / "field")
-    [key] = field.glob("credentials/station-*.key")  # As an earlier restore's, which drew the same number.
-    key.write_text(re.sub("[0-9a-f]{64}", lambda secret: secret[0][::-1], key.read_text()))
-    own, site.folder = site.folder, field
-    site.spawn("agent", 1, site.meters[1].address, "--spool", lab.folder / "spool")
-    site.folder, sent = own, len(site.meters[1].delivered)
-    wait_for(lambda: len(site.meters[1].delivered) > sent + site.rate, "frames under the lost key")
-    span = let_pass(1)
-    site.run("key rotate")
-    shutil.copytree(bundle, field, dirs_exist_ok=True, copy_function=shutil.copy)
-    saved_span(site)
-    promise(soon(lambda: not site.lacking(1, *span), 5), "they go on waiting")
 
 
 def test_a_device_with_one_path_loses_no_frame_to_a_concentrator_that_is_stuck_in_the_kernel(lab):

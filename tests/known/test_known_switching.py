@@ -4,27 +4,11 @@ import json
 import time
 from http.client import HTTPConnection
 
-from asking import line, open_points, report, running, scada_api, topology
+from asking import line, open_points, report, running, scada_api
 from circuit import LINE
 from harness import wait_for
 from lab import promise, soon
-from operating.test_restores import back_up, lose_and_restore
 from substations import Substations, mesh
-
-
-def test_a_restored_feed_is_stale_until_all_its_points_are_reported_again(lab):
-    site = running(lab, mesh())
-    scan = [line(4, 5, False), line(1, 2, True), line(2, 3, True), line(1, 3, True)]
-    report(api := scada_api(site), *scan)
-    back_up(site)
-    lose_and_restore(site)
-    wait_for(lambda: open_points(api), "the backup's positions")
-
-    def is_fresh():
-        report(api, *scan[1:])
-        return not topology(api)["feed"]["stale"]
-
-    promise(not soon(is_fresh, 30), "it is fresh, though the open line is known only from the backup")
 
 
 def test_an_order_for_a_line_overrules_no_coupler_of_a_bar_with_only_that_bay(lab):

@@ -239,7 +239,7 @@ std::optional<Bytes> ServedStation::prove_anew(const station::SpooledFrame& spoo
   const bool is_lost = warrant_.prover.replaces_lost_key(*site_, id(), spooled.proof);
   if (!is_lost && (site_->revoked_serials.epoch == 0 || spooled.proof.empty())) return std::nullopt;
   const auto configuration = frames::parse_configuration(id(), spool_.configuration(spooled.config));
-  if (!is_lost && !warrant_.prover.is_of_namesake(*configuration, spooled.frame, spooled.proof))
+  if (!is_lost && !warrant_.prover.may_be_of_namesake(*site_, *configuration, spooled.frame, spooled.proof))
     return std::nullopt;
   return warrant_.prover.prove(*configuration, spooled.frame);
 }

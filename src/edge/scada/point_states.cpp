@@ -66,9 +66,12 @@ void PointStates::take(Instant now, const iec104::Asdu& asdu) {
 
 void PointStates::begin_scan(iec104::CommonAddress station) {
   for (const auto& [key, index] : rows_of(station)) points_[index].is_scanned = false;
+  if (const auto owed = owed_scans_.find(station); owed != owed_scans_.end()) owed->second = true;
 }
 
 PointStates::Batch PointStates::end_scan(Instant now, iec104::CommonAddress station) {
+  if (const auto owed = owed_scans_.find(station); owed != owed_scans_.end() && owed->second)
+    owed_scans_.erase(owed);
   Batch absent;
   for (const auto& [key, index] : rows_of(station)) {
     Point& point = points_[index];
@@ -101,7 +104,10 @@ void PointStates::put_back(const Batch& batch) {
 }
 
 void PointStates::want_all_scanned() {
-  for (const iec104::CommonAddress station : stations()) to_scan_.insert(station);
+  for (const iec104::CommonAddress station : stations()) {
+    to_scan_.insert(station);
+    owed_scans_[station] = false;
+  }
 }
 
 void PointStates::note_overruled(std::size_t index) {

@@ -33,6 +33,8 @@ class PointStates {
   // scans. The first is for a new model. The second is for a row whose report a later one has overruled,
   // perhaps only because the server's time tags are slow.
   void want_all_scanned();
+  // Whether each station has begun and ended a scan since that call.
+  [[nodiscard]] bool has_scanned_all() const { return owed_scans_.empty(); }
   void note_overruled(std::size_t index);
   bool take_wish_to_scan(iec104::CommonAddress station) { return to_scan_.erase(station) > 0; }
   [[nodiscard]] nlohmann::json reports_of(const Batch& batch) const;
@@ -65,6 +67,7 @@ class PointStates {
   std::map<Key, std::size_t> by_address_;
   std::map<std::string, Batch> by_subject_;
   std::set<iec104::CommonAddress> to_scan_;
+  std::map<iec104::CommonAddress, bool> owed_scans_;  // True once it has begun.
   std::map<Turn, std::size_t> unsent_;
   std::uint64_t last_turn_ = 0;
   Duration utc_offset_;

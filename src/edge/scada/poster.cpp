@@ -51,14 +51,16 @@ void Poster::post() {
   // many requests reach it.
   const Duration stale_after =
       (states_.has_unsent() || !is_current_) && may_withhold_heartbeat_ ? 0s : options_.stale_after;
-  const auto on_open = [this, stale_after] {
+  const bool ends_scan = was_asked_for_scan_ && stale_after > 0s && states_.has_scanned_all();
+  const auto on_open = [this, stale_after, ends_scan] {
     // Any node's certificate would pass the handshake, and a concentrator must not get the token.
     if (options_.tls &&
         (stream_->peer().role != Role::gateway || stream_->peer().name != gateways_.front().name))
       return try_another("another node answers at its address");
-    const std::string body =
-        nlohmann::json{{"stale_after_s", to_seconds(stale_after)}, {"points", states_.reports_of(batch_)}}
-            .dump();
+    nlohmann::json request{{"stale_after_s", to_seconds(stale_after)},
+                           {"points", states_.reports_of(batch_)}};
+    if (ends_scan) request["ends_scan"] = true;
+    const std::string body = request.dump();
     stream_->write(
         as_bytes(fmt::format("POST /api/v1/topology HTTP/1.0\r\nHost: {}\r\n{}Content-Type: "
                              "application/json\r\nContent-Length: {}\r\n\r\n{}",

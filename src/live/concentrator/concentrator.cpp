@@ -16,6 +16,7 @@
 #include "site/folder.hpp"
 #include "site/history/history.hpp"
 #include "wire/model_preparation.hpp"
+#include "wire/salvaged_frames.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -114,6 +115,9 @@ class Concentrator final : public node::Node {
       const std::string name = decode<wire::PrepareModel>(message).name;
       host_.send(
           from, wire::ModelPrepared{!devices_ || !site_->history || devices_->coming().prepare(site_, name)});
+    } else if (from.role == Role::administrator && kind_of(message) == wire::SalvagedFrames::kind) {
+      const auto salvaged = decode<wire::SalvagedFrames>(message);
+      host_.send(from, wire::SalvageAnswer{intake_.saver().take_salvaged(salvaged.records, salvaged.format)});
     } else if (from.role == Role::store && kind_of(message) == wire::StoreAudited::kind) {
       witness_.on_answer(static_cast<NodeId>(from.id), decode<wire::StoreAudited>(message));
     } else if (from.role == Role::store && kind_of(message) == wire::StandInWaits::kind) {

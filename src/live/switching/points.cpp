@@ -71,14 +71,11 @@ bool needs_scan(std::span<const Point> points, std::span<const Report> held, std
     return false;
   std::set<PointId> renewed;
   for (const Report& report : arriving) renewed.insert(report.point);
-  std::size_t all = 0, outdated = 0;
-  for (const Report& report : held) {
-    if (!std::ranges::binary_search(points, report.point, {}, &Point::id)) continue;
-    ++all;
-    if (report.quality != grid::Quality::good && report.time < restored && !renewed.contains(report.point))
-      ++outdated;
-  }
-  return outdated > 0 && 2 * outdated >= all;
+  return std::ranges::any_of(held, [&](const Report& report) {
+    return report.quality != grid::Quality::good && report.time < restored &&
+           !renewed.contains(report.point) &&
+           std::ranges::binary_search(points, report.point, {}, &Point::id);
+  });
 }
 
 Points::Points(grid::ModelPtr whole)

@@ -44,8 +44,7 @@ inline bool is_stale(const Report& heartbeat, Instant now) {
 }
 
 // A restore from a backup leaves every report doubtful, the heartbeat too, and only a scan can bring the feed
-// up to date. A scan doesn't say that it is one, so it shows by renewing most of the points. `held` is by
-// point.
+// up to date. This tells whether any point is still known only from the backup. `held` is by point.
 bool needs_scan(std::span<const Point> points, std::span<const Report> held, std::span<const Report> arriving,
                 Instant restored);
 

@@ -12,6 +12,7 @@
 #include "node/session.hpp"
 #include "site/folder.hpp"
 #include "site/gateway_list.hpp"
+#include "site/history/change_file.hpp"
 #include "site/history/rivals.hpp"
 
 namespace meridian::changes {
@@ -393,6 +394,12 @@ void finish_interrupted(const site::Site& site) {
   }
 }
 
+site::SitePtr open_site_offline(const std::filesystem::path& folder) {
+  site::SitePtr site = site::open_site(folder);
+  site::require_readable_changes(site->folder / site::changes_name, site->history->changes);
+  return site;
+}
+
 site::SitePtr open_current_site(const std::filesystem::path& folder) {
   site::SitePtr site = site::open_site(folder);
   ChangeClient change_client(site, site::user_credential(*site));
@@ -402,6 +409,7 @@ site::SitePtr open_current_site(const std::filesystem::path& folder) {
   } catch (const OtherCopy&) {
     throw;
   } catch (const Error&) {
+    site::require_readable_changes(site->folder / site::changes_name, change_client.site()->history->changes);
     fmt::print(stderr, "No node could confirm that this folder has the site's latest changes.\n");
   }
   return change_client.site();

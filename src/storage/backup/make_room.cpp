@@ -1,5 +1,9 @@
 #include "backup/make_room.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include "backup/window_copy.hpp"
 #include "store/retention/reserve.hpp"
 
@@ -20,11 +24,16 @@ void commit_pruning(BackupFolder& folder, std::size_t page, PageIndex index, con
   folder.remove_unnamed_files();
 }
 
+bool has_deletions(const Deleted& deleted, Window window) {
+  return std::ranges::any_of(store::kinds,
+                             [&](store::Kind kind) { return deleted.blocks[kind].contains(window); });
+}
+
 // Whether that changed it.
 bool prune_entry(const BackupFolder& folder, WindowEntry& entry, const Deleted& deleted,
                  const OnDamage& on_damage) {
   const auto is_deleted = [&](store::Kind kind) { return deleted.blocks[kind].contains(entry.window); };
-  if (std::ranges::none_of(store::kinds, is_deleted)) return false;
+  if (!has_deletions(deleted, entry.window)) return false;
   WindowCopy copy(folder, entry, on_damage);
   for (const archive::Stream stream : copy.streams()) {
     if (stream == receipt_stream ? deleted.expired.contains(entry.window)
@@ -38,11 +47,7 @@ bool prune_entry(const BackupFolder& folder, WindowEntry& entry, const Deleted& 
   return true;
 }
 
-}  // namespace
-
-void make_room(BackupFolder& folder, const Deleted& deleted, const OnDamage& on_damage) {
-  store::Reserve::give_up(folder.disk());
-  folder.remove_unfinished_runs();
+void prune_in_steps(BackupFolder& folder, const Deleted& deleted, const OnDamage& on_damage) {
   for (std::size_t page = 0; page < folder.manifest().pages.size(); ++page) {
     std::optional<PageIndex> index = folder.read_index(folder.manifest().pages[page]);
     if (!index) continue;
@@ -54,6 +59,68 @@ void make_room(BackupFolder& folder, const Deleted& deleted, const OnDamage& on_
       if (!entry.generations.empty()) commit_pruning(folder, page, *index, std::exchange(uncommitted, {}));
     }
     commit_pruning(folder, page, *index, uncommitted);
+  }
+}
+
+// Returns the bytes that this frees. The segment's index and its other blocks stay as they are.
+std::int64_t hollow_segment(const BackupFolder& folder, store::SegmentId id, const Deleted& deleted) {
+  const std::string name = BackupFolder::folder_of_page(archive::page_start(id.window)) + "/" + id.name();
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
+      std::fopen((folder.path() / name).c_str(), "r+e"), std::fclose);
+  const std::shared_ptr<File> segment = file ? folder.disk().open(name) : nullptr;
+  const auto index = segment ? store::read_index(*segment, id) : std::nullopt;
+  if (!index) return 0;
+  const int descriptor = fileno(file.get());
+  const auto bytes_taken = [&] {
+    struct stat status{};
+    return fstat(descriptor, &status) == 0 ? status.st_blocks * S_BLKSIZE : 0;
+  };
+  // Neighbours make one hole, as only whole blocks of the disk are freed.
+  std::vector<std::pair<off_t, off_t>> holes;
+  for (std::size_t at = 0; at < index->size(); ++at) {
+    const store::IndexEntry block = (*index)[at];
+    if (block.stream == receipt_stream ||
+        !deleted.blocks[store::kind_of_stream(block.stream)].contains(id.window))
+      continue;
+    const auto from = static_cast<off_t>(block.offset);
+    if (holes.empty() || holes.back().second != from) holes.emplace_back(from, from);
+    holes.back().second += block.size;
+  }
+  if (holes.empty()) return 0;
+  const std::int64_t before = bytes_taken();
+  for (const auto& [from, until] : holes) {
+    if (fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, from, until - from) != 0) break;
+  }
+  fsync(descriptor);  // Some file systems give the room out again only then.
+  return std::max<std::int64_t>(before - bytes_taken(), 0);
+}
+
+// It stops at about a reserve's worth, since a run that is cut short leaves these blocks looking damaged.
+bool hollow_some_segments(const BackupFolder& folder, const Deleted& deleted) {
+  constexpr std::int64_t wanted_bytes = 32 << 20;
+  std::int64_t freed_bytes = 0;
+  for (const PageEntry page : folder.manifest().pages) {
+    const PageIndex index = folder.read_index(page).value_or(PageIndex{});
+    for (const WindowEntry& entry : index.windows) {
+      if (!has_deletions(deleted, entry.window)) continue;
+      for (const std::uint32_t generation : entry.generations)
+        freed_bytes += hollow_segment(folder, {entry.window, generation}, deleted);
+      if (freed_bytes >= wanted_bytes) return true;
+    }
+  }
+  return freed_bytes > 0;
+}
+
+}  // namespace
+
+void make_room(BackupFolder& folder, const Deleted& deleted, const OnDamage& on_damage) {
+  store::Reserve::give_up(folder.disk());
+  folder.remove_unfinished_runs();
+  try {
+    prune_in_steps(folder, deleted, on_damage);
+  } catch (const DiskFull& full) {
+    if (hollow_some_segments(folder, deleted)) throw RoomFreed("{}", full.what());
+    throw;
   }
 }
 

@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "backup/backup.hpp"
+#include "backup/make_room.hpp"
 #include "cli/archive_options.hpp"
 #include "operations/restoration.hpp"
 #include "operations/roster/cluster_watch.hpp"
@@ -79,7 +80,13 @@ int take_or_make_room(Options& options) {
   }
   fmt::print(stderr, "The backup's disk is full, so it is pruned before anything more is fetched.\n");
   options.copying.makes_room = true;
-  return take(options);
+  while (true) {
+    try {
+      return take(options);
+    } catch (const backup::RoomFreed&) {
+      fmt::print(stderr, "Even pruning lacked room, so some of what it removes was erased in place.\n");
+    }
+  }
 }
 
 int verify(const Options& options) {

@@ -1,7 +1,10 @@
+#include <fmt/ranges.h>
+
 #include "cli/change_options.hpp"
 #include "operations/roster/handover.hpp"
 #include "operations/roster/regroup.hpp"
 #include "operations/roster/roster_changes.hpp"
+#include "operations/roster/salvage.hpp"
 #include "operations/setup/machines.hpp"
 
 namespace meridian::cli::roster_command {
@@ -10,6 +13,7 @@ namespace {
 struct Options : ChangeOptions {
   std::string role;
   std::string name;
+  std::string data_folder;
   operations::Place place;
   bool force = false;
   std::optional<int> groups;
@@ -81,6 +85,17 @@ const Command roster("roster", "Add and remove nodes, and replace machines", [](
       });
   options->add_site_and_note(removing);
   removing.add_option("NODE", options->name, "Its name")->required();
+
+  CLI::App& salvaging = verbs.add(
+      "salvage", "Save the frames that wait on a removed or replaced concentrator's disk", [options] {
+        const auto [frames, left] = operations::salvage_frames(changes::open_change_client(options->folder),
+                                                               options->name, options->data_folder);
+        fmt::print("Handed {} frames to the stores.\n", frames);
+        if (!left.empty()) throw Error("these were left out: {}", fmt::join(left, "; "));
+      });
+  options->add_site(salvaging);
+  salvaging.add_option("NODE", options->name, "Its name")->required();
+  salvaging.add_option("FOLDER", options->data_folder, "Its data folder, or a copy of that")->required();
 
   options->add_site_and_note(verbs.add("mend", "Spread each shard's stores over the zones again", [options] {
     changes::ChangeClient change_client = changes::open_change_client(options->folder);

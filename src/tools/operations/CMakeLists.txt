@@ -1,1 +1,1 @@
-meridian_library(operations meridian_cells meridian_changes meridian_archive meridian_backup meridian_devices meridian_estimation meridian_station)
+meridian_library(operations meridian_cells meridian_changes meridian_archive meridian_backup meridian_concentrator meridian_devices meridian_estimation meridian_station)

@@ -146,7 +146,9 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
   const Instant now = request.asked_at.value_or(wall_clock()) - request.waited;
   require_shallow(request.body);
   const Json body = Json::parse(request.body);
-  require_only(body, {"time", "stale_after_s", "points"});
+  require_only(body, {"time", "stale_after_s", "ends_scan", "points"});
+  const Json ends_scan = body.value("ends_scan", Json(false));
+  if (!ends_scan.is_boolean()) throw Error("ends_scan is true or false");
   if (!body.contains("points") || !body["points"].is_array())
     throw Error("points takes a list, which may be empty");
   const Json stale_after_s = body.value("stale_after_s", Json(to_seconds(switching::usual_stale_after)));
@@ -200,7 +202,8 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
                {"overruled", Json::array()}};
   const site::ChangePtr restore = request.site->history ? request.site->history->epoch : nullptr;
   if (restore) require_reading(stores);
-  const bool needs_scan = restore && !stores.has_good_heartbeat() &&
+  // Only the feeder can know that a point of the backup is none of its own, and will never be renewed.
+  const bool needs_scan = restore && !ends_scan.get<bool>() && !stores.has_good_heartbeat() &&
                           switching::needs_scan(points->all(), held(), reports, restore->by.issued);
   if (needs_scan) outcome["needs_scan"] = true;
   carry_over(*request.site, model, request.site->settings.rate.at_or_before(now), reports);

@@ -11,10 +11,11 @@ from pathlib import Path
 
 import pytest
 from asking import line, open_points, report, running, scada_api, topology
-from circuit import iso
-from harness import BINARY, Watch, meridian, wait_for
-from lab import estimates, promise, soon
+from circuit import chain, iso
+from harness import BINARY, Watch, end, meridian, wait_for
+from lab import edit_rows, estimates, let_pass, promise, soon
 from meridian import Estimate, Site, Subscription
+from shelves import saved_span
 from substations import mesh
 
 
@@ -265,3 +266,49 @@ def test_running_subscribers_come_back_to_a_site_that_was_restored_from_before_a
         lose_and_restore(site)
         hand_over()
         await_estimates()
+
+
+@pytest.mark.parametrize("signing", ["ed25519", "mac"])
+def test_frames_under_a_lost_key_are_archived_after_two_rotations(lab, signing):
+    site = running(lab, chain(3, signed=(1,)))
+    if signing == "mac":
+        site.stage("mac", lambda model: edit_rows(
+            model / "stations.csv", lambda row: {"signed": "mac" if row["station"] == "1" else "no"}))
+        site.change_model("model activate", "mac")
+    bundle = site.run("bundle", "--stations", 1).stdout.strip()
+    back_up(site)
+    end(site.agents[1])
+    lose_and_restore(site)
+    wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
+    site.run("key rotate")
+    field = shutil.copytree(bundle, lab.folder / "field")
+    [key] = field.glob("credentials/station-*.key")  # As an earlier restore's, which drew the same number.
+    key.write_text(re.sub("[0-9a-f]{64}", lambda secret: secret[0][::-1], key.read_text()))
+    own, site.folder = site.folder, field
+    site.spawn("agent", 1, site.meters[1].address, "--spool", lab.folder / "spool")
+    site.folder, sent = own, len(site.meters[1].delivered)
+    wait_for(lambda: len(site.meters[1].delivered) > sent + site.rate, "frames under the lost key")
+    span = let_pass(1)
+    site.run("key rotate")
+    shutil.copytree(bundle, field, dirs_exist_ok=True, copy_function=shutil.copy)
+    saved_span(site)
+    promise(soon(lambda: not site.lacking(1, *span), 5), "they go on waiting")
+
+
+def test_a_restored_feed_is_stale_until_all_its_points_are_reported_again(lab):
+    site = running(lab, mesh())
+    scan = [line(4, 5, False), line(1, 2, True), line(2, 3, True), line(1, 3, True)]
+    report(api := scada_api(site), *scan)
+    back_up(site)
+    lose_and_restore(site)
+    wait_for(lambda: open_points(api), "the backup's positions")
+
+    def is_fresh():
+        report(api, *scan[1:])
+        return not topology(api)["feed"]["stale"]
+
+    promise(not soon(is_fresh, 30), "it is fresh, though the open line is known only from the backup")
+    request = b'{"points": [], "ends_scan": true}', {"Content-Type": "application/json"}
+    assert "needs_scan" not in json.load(api.open("topology", *request))
+    wait_for(is_fresh, "the feeder's word that it has no other points")
+    assert [one["quality"] for one in open_points(api)] == ["doubtful"]

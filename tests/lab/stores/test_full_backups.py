@@ -5,12 +5,13 @@ import subprocess
 
 import pytest
 from asking import running
-from harness import wait_for
+from harness import meridian, wait_for
 from lab import promise, rows_of
 from shelves import RATE, sealed_window
 
 
-def test_a_backup_can_be_pruned_on_a_disk_that_other_files_have_filled(lab):
+@pytest.mark.parametrize("has_reserve", [True, False])
+def test_a_backup_can_be_pruned_on_a_disk_that_other_files_have_filled(lab, has_reserve):
     disk = lab.folder / "disk"
     disk.mkdir()
     if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "none", disk]).returncode:
@@ -21,7 +22,10 @@ def test_a_backup_can_be_pruned_on_a_disk_that_other_files_have_filled(lab):
     wait_for(lambda: site.run("backup", disk / "backup", check=False).returncode == 0, "a backup")
     site.run("retention", 5)
     wait_for(lambda: not rows_of(site.query("export", *span)), "the frames to go")
+    if not has_reserve:  # As release 0.4 left it.
+        (disk / "backup/reserve").unlink()
     room = os.statvfs(disk)
     (disk / "other").write_bytes(bytes(room.f_bfree * room.f_frsize))
     done = site.run("backup", disk / "backup", "--prune", check=False)
     promise(done.returncode != 1 or "No space left" not in done.stderr, done.stderr)
+    assert "All of it is sound" in meridian("backup", "verify", disk / "backup").stdout

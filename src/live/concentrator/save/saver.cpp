@@ -122,6 +122,19 @@ void Saver::keep(Station& station, const SpoolRecord& record) {
   spool_->is_full() ? lose(turned_away_, station.id) : spool_->add(record);
 }
 
+bool Saver::take_salvaged(ByteView records, int format) {
+  if (format < 1 || format > spool_format) throw Malformed("salvaged frames are of an unknown format");
+  if (!spool_ || !spool_->has_room_to_spare()) return false;
+  const SpoolFile file = read_spool_file(records, format);
+  if (file.bytes_lost > 0) throw Malformed("salvaged frames are damaged");
+  for (ByteView rest = file.content; !rest.empty();) {
+    const SpoolRecord record = take_spool_record(rest, format, file.configurations);
+    if (!is_readable(record)) throw Malformed("a salvaged frame lacks its configuration");
+    spool_->add(record);
+  }
+  return true;
+}
+
 std::optional<archive::Ticket> Saver::replicate(Instant now, const wire::FrameRecord& record,
                                                 const SharedBytes& configuration, Urgency urgency,
                                                 const Held& held) {

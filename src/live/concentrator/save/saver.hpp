@@ -46,6 +46,8 @@ class Saver {
   [[nodiscard]] bool has_room_for_extra(const Station& station);
   // A plain device's frame that has no verdict yet.
   void keep(Station& station, const SpoolRecord& record);
+  // The content of a file of another concentrator's spool. False if there is no room for it now.
+  [[nodiscard]] bool take_salvaged(ByteView records, int format);
   void refuse(Station& station, Origin origin);  // For good.
   void note_over_limit() { count(over_limit_); }
 

@@ -33,8 +33,6 @@ constexpr std::size_t known_configurations_max = 8;  // Of each station.
 // By then the other files have been read, and a device that pushes has described itself.
 constexpr Duration configuration_patience = 3min;
 
-std::string prefix_of(int format) { return fmt::format("waiting-{}-", format); }
-
 void sync_files(Disk& disk, const std::set<std::string>& names) {
   for (const std::string& name : names) {
     if (const auto file = disk.open(name)) file->sync();
@@ -79,10 +77,8 @@ Spool::Spool(node::Host& host, FreeMemory free_memory)
       written_through_(host.steady_time()) {
   const std::string failure = try_on_disk([&] {
     for (const std::string& name : host_.disk().list()) {
-      for (int format = 1; format <= spool_format; ++format) {
-        if (name.starts_with(prefix_of(format)))
-          pages_.push_back({.name = name, .format = format, .is_counted = false});
-      }
+      if (const std::optional<int> format = spool_format_of(name))
+        pages_.push_back({.name = name, .format = *format, .is_counted = false});
     }
   });
   if (!failure.empty()) log::warn("the spool's files can't be looked for: {}", failure);
@@ -105,11 +101,10 @@ Spool::Place Spool::add_taken(const SpoolRecord& record) {
   if (open_ != nullptr && open_->content->size() >= page_bytes_max) close_page();
   if (open_ == nullptr) {
     const Duration steady = host_.steady_time();
-    open_ =
-        &pages_.emplace_back(Page{.name = fmt::format("{}{:016x}", prefix_of(spool_format), host_.random()),
-                                  .content = Bytes{},
-                                  .due = steady + pass_interval,
-                                  .changed_at = steady});
+    open_ = &pages_.emplace_back(Page{.name = spool_file_name(host_.random()),
+                                      .content = Bytes{},
+                                      .due = steady + pass_interval,
+                                      .changed_at = steady});
   }
   memory_bytes_ -= open_->content->size();
   write_spool_record(*open_->content, record, open_->configurations);
@@ -170,10 +165,7 @@ void Spool::offer(const Taker& taker) {
     Page& page = *pass_->page;
     ByteView rest = ByteView(*page.content).subspan(pass_->offset);
     const SpoolRecord record = take_spool_record(rest, page.format, page.configurations);
-    const bool is_readable =
-        !page.lacks_configurations_since ||
-        (record.configuration && frames::place_frame_or_sighting(*record.configuration, record.frame, {}));
-    if (page.waits[pass_->index] && is_readable) {
+    if (page.waits[pass_->index] && (!page.lacks_configurations_since || is_readable(record))) {
       const Place place{&page, pass_->index};
       ++page.taken;
       const Answer answer = taker.take(record, place);

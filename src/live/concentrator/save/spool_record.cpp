@@ -1,6 +1,7 @@
 #include "concentrator/save/spool_record.hpp"
 
 #include "agent/hashed_records.hpp"
+#include "frames/sighting.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -25,7 +26,24 @@ Body decode_body(ByteView bytes, int format) {
   return body;
 }
 
+std::string prefix_of(int format) { return fmt::format("waiting-{}-", format); }
+
 }  // namespace
+
+std::string spool_file_name(std::uint64_t number) {
+  return fmt::format("{}{:016x}", prefix_of(spool_format), number);
+}
+
+std::optional<int> spool_format_of(const std::string& file_name) {
+  for (int format = 1; format <= spool_format; ++format) {
+    if (file_name.starts_with(prefix_of(format))) return format;
+  }
+  return std::nullopt;
+}
+
+bool is_readable(const SpoolRecord& record) {
+  return record.configuration && frames::place_frame_or_sighting(*record.configuration, record.frame, {});
+}
 
 void write_spool_record(Bytes& out, const SpoolRecord& record, SpoolConfigurations& configurations) {
   const frames::StationConfiguration& configuration = *record.configuration;

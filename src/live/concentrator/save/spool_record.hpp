@@ -53,6 +53,11 @@ struct SpoolFile {
 
 constexpr int spool_format = 2;
 
+std::string spool_file_name(std::uint64_t number);
+std::optional<int> spool_format_of(const std::string& file_name);  // Nothing unless it is a spool's.
+
+bool is_readable(const SpoolRecord& record);  // It has a configuration that fits its frame.
+
 void write_spool_record(Bytes& out, const SpoolRecord& record, SpoolConfigurations& configurations);
 SpoolFile read_spool_file(ByteView bytes, int format);
 // Moves past the first record of `content`, which one of those two has made.

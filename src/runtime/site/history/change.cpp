@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
 
 #include "base/log.hpp"
 #include "base/time_limits.hpp"
@@ -37,11 +38,15 @@ struct ChangeFile {
 // The same key signs TLS handshakes, which never start with these words.
 std::string statement_for(const Digest& id) { return "meridian change " + to_hex(id); }
 
+bool names_a_change(const std::string& name) {
+  return name.starts_with(file_prefix) && name.size() == file_prefix.size() + 2 * sizeof(Digest);
+}
+
 std::vector<ChangePtr> read_change_files(const std::vector<std::string>& names,
                                          const std::function<Bytes(const std::string&)>& read) {
   std::vector<ChangePtr> changes;
   for (const std::string& name : names) {
-    if (!name.starts_with(file_prefix) || name.size() != file_prefix.size() + 2 * sizeof(Digest)) continue;
+    if (!names_a_change(name)) continue;
     try {
       changes.push_back(decode_change_file(read(name)));
     } catch (const Error& error) {
@@ -174,6 +179,23 @@ std::vector<ChangePtr> read_changes(const std::filesystem::path& folder) {
     const std::string content = read_file(folder / name);
     return Bytes(content.begin(), content.end());
   });
+}
+
+void require_readable_changes(const std::filesystem::path& folder, const std::vector<ChangePtr>& known) {
+  if (!std::filesystem::exists(folder)) return;
+  std::set<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) names.insert(entry.path().filename());
+  for (const ChangePtr& change : known) names.erase(file_name_of(*change));
+  for (const std::string& name : names) {
+    try {
+      if (names_a_change(name)) decode_change_file(as_bytes(read_file(folder / name)));
+    } catch (const Error& error) {
+      throw Error(
+          "one of the site's changes, {}, can't be read ({}): run this where a node answers, or copy that "
+          "file from another bundle",
+          (folder / name).string(), error.what());
+    }
+  }
 }
 
 void write_change(Disk& disk, const Change& change) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// For a node, which must tell a change that it can't read from one that it never had.
+// For a program that must tell a change that it can't read from one that it never had.
 
 #include <map>
 
@@ -12,5 +12,7 @@ std::string file_name_of(const Change& change);
 ChangePtr decode_change_file(ByteView bytes);  // Throws Malformed.
 // Notes each failure to read, by the file's name.
 std::vector<ChangePtr> read_changes(Disk& disk, std::map<std::string, std::string>& failures);
+// Throws Error if the folder has one that can't be read, and that isn't `known` from elsewhere.
+void require_readable_changes(const std::filesystem::path& folder, const std::vector<ChangePtr>& known);
 
 }  // namespace meridian::site

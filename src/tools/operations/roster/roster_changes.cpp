@@ -136,10 +136,11 @@ void await_return(changes::ChangeClient& change_client, const site::NodeSpec& no
   if (node.banned || std::ranges::none_of(site->model_at(site->slot_at(wall_clock()))->stations, is_plain) ||
       !is_silent())
     return;
-  progress(fmt::format(
-      "{} doesn't answer. Once it is removed, any frames of plain devices that wait on its disk are lost. "
-      "It has {} s to come back; interrupt this to give it longer",
-      node.name, return_time_max.count()));
+  progress(
+      fmt::format("{} doesn't answer. Once it is removed, any frames of plain devices that wait on its disk "
+                  "reach the archive only by `meridian roster salvage`. "
+                  "It has {} s to come back; interrupt this to give it longer",
+                  node.name, return_time_max.count()));
   const auto end = std::chrono::steady_clock::now() + return_time_max;
   while (std::chrono::steady_clock::now() < end && is_silent()) std::this_thread::sleep_for(250ms);
 }

@@ -1,0 +1,159 @@
+#include "operations/roster/salvage.hpp"
+
+#include <ranges>
+
+#include "base/disk.hpp"
+#include "concentrator/save/spool_record.hpp"
+#include "frames/sighting.hpp"
+#include "node/session.hpp"
+#include "wire/salvaged_frames.hpp"
+
+namespace meridian::operations {
+namespace {
+
+constexpr Duration salvage_patience = 5min;
+
+// A removal doesn't lift a ban, but a replacement does.
+bool was_left_banned(const site::Site& site, const std::string& name) {
+  bool is_banned = false;
+  for (const site::ChangePtr& change : site.history->changes) {
+    for (const site::SetBanned& ban : change->all<site::SetBanned>()) {
+      if (ban.concentrator == name) is_banned = ban.banned;
+    }
+    for (const site::PutNode& put : change->all<site::PutNode>()) is_banned &= put.node.name != name;
+  }
+  return is_banned;
+}
+
+// The running concentrators that take the frames to the stores.
+class Carriers {
+ public:
+  explicit Carriers(const changes::ChangeClient& change_client)
+      : change_client_(change_client), site_(change_client.site()) {}
+
+  // Stores take a station's frames only from a concentrator that it lists. Null if none of those answers.
+  const site::NodeSpec* find_for(StationId station) {
+    if (const auto known = by_station_.find(station); known != by_station_.end()) return known->second;
+    for (const std::string& name : last_listed_by(station)) {
+      const site::NodeSpec* node = site_->find_node(name);
+      if (node == nullptr || node->banned) continue;
+      if (!starts_.contains(node)) starts_[node] = ask(change_client_, *node).value("started", "");
+      if (!starts_[node].empty()) return by_station_[station] = node;
+    }
+    return by_station_[station] = nullptr;
+  }
+
+  void hand_to(const site::NodeSpec& node, Bytes records) {
+    const wire::SalvagedFrames message{concentrator::spool_format, std::move(records)};
+    wait_until_no(
+        [&]() -> site::Fault {
+          node::Session session(*site_, node, change_client_.tls());
+          session.send(message, 30s);
+          if (decode<wire::SalvageAnswer>(session.receive(30s)).is_taken) return {};
+          return fmt::format("{} has no room for more frames: run this again later", node.name);
+        },
+        salvage_patience);
+    laden_.insert(&node);
+    // Their spools' room is for their own devices, which can't resend.
+    constexpr std::size_t unsaved_bytes_max = 4 << 20;
+    unsaved_bytes_ += message.records.size();
+    if (unsaved_bytes_ >= unsaved_bytes_max) wait_until_saved();
+  }
+
+  void wait_until_saved() {
+    for (const site::NodeSpec* node : std::exchange(laden_, {})) {
+      wait_until_no(
+          [&]() -> site::Fault {
+            const nlohmann::json status = ask(change_client_, *node);
+            if (status.value("started", starts_[node]) != starts_[node])
+              throw Error("{} has restarted, and may have lost some of them: run this again", node->name);
+            if (!status.value("spooling", true)) return {};
+            return fmt::format("{} has frames that the stores have yet to take: run this again later",
+                               node->name);
+          },
+          salvage_patience);
+    }
+    unsaved_bytes_ = 0;
+  }
+
+ private:
+  [[nodiscard]] std::vector<std::string> last_listed_by(StationId id) const {
+    if (const grid::Station* station = site_->models.station_from(id, site_->slot_at(wall_clock())))
+      return station->concentrators;
+    const std::vector<site::ActivateModel> activations = site_->history->models->activations_from(0);
+    for (const site::ActivateModel& activation : activations | std::views::reverse) {
+      const grid::ModelPtr model = site_->history->models->staged_model(activation.hash);
+      if (const grid::StationIndex index = model ? model->find_station(id) : -1; index >= 0)
+        return model->stations[index].concentrators;
+    }
+    return {};
+  }
+
+  const changes::ChangeClient& change_client_;
+  site::SitePtr site_;
+  std::map<StationId, const site::NodeSpec*> by_station_;
+  std::map<const site::NodeSpec*, std::string> starts_;  // Empty for one that didn't answer.
+  std::set<const site::NodeSpec*> laden_;
+  std::size_t unsaved_bytes_ = 0;
+};
+
+void visit_spool_files(const std::filesystem::path& folder,
+                       const std::function<void(const std::string&, const concentrator::SpoolFile&)>& visit) {
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+    const std::string name = entry.path().filename();
+    if (const std::optional<int> format = concentrator::spool_format_of(name))
+      visit(name, concentrator::read_spool_file(as_bytes(read_file(entry.path())), *format));
+  }
+}
+
+}  // namespace
+
+Salvaged salvage_frames(const changes::ChangeClient& change_client, const std::string& name,
+                        const std::filesystem::path& folder) {
+  const site::Site& site = *change_client.site();
+  if (change_client.identity().role != Role::administrator)
+    throw Error("only an administrator can vouch for those frames");
+  if (site.find_node(name) == nullptr &&
+      std::ranges::count(site.history->removed_nodes | std::views::values, name) == 0)
+    throw Error("the site has never had a node named {}", name);
+  if (was_left_banned(site, name)) throw Error("{} is banned, so its frames may be forged", name);
+  if (!std::filesystem::is_directory(folder)) throw Error("{} is not a folder", folder.string());
+
+  // A damaged file may lack one that another has.
+  concentrator::SpoolConfigurations configurations;
+  bool has_files = false;
+  visit_spool_files(folder, [&](const std::string&, const concentrator::SpoolFile& file) {
+    has_files = true;
+    for (const auto& [key, configuration] : file.configurations) {
+      if (!configurations[key].parsed) configurations[key] = configuration;
+    }
+  });
+  if (!has_files) throw Error("no frames wait in {}: it has no file named waiting-*", folder.string());
+
+  Salvaged salvaged;
+  Carriers carriers(change_client);
+  visit_spool_files(folder, [&](const std::string& file_name, const concentrator::SpoolFile& file) {
+    if (file.bytes_lost > 0)
+      salvaged.left.insert(fmt::format("{} damaged bytes of {}", file.bytes_lost, file_name));
+    configurations.insert(file.configurations.begin(), file.configurations.end());  // Its node may still run.
+    const int format = concentrator::spool_format_of(file_name).value();
+    std::map<const site::NodeSpec*, std::pair<Bytes, concentrator::SpoolConfigurations>> loads;
+    for (ByteView rest = file.content; !rest.empty();) {
+      const concentrator::SpoolRecord record = concentrator::take_spool_record(rest, format, configurations);
+      if (!concentrator::is_readable(record)) {
+        salvaged.left.insert(fmt::format("frames of {} whose configuration is damaged", file_name));
+      } else if (const site::NodeSpec* carrier = carriers.find_for(record.configuration->station)) {
+        concentrator::write_spool_record(loads[carrier].first, record, loads[carrier].second);
+        salvaged.frames += frames::is_sighting(record.frame) ? 0 : 1;
+      } else {
+        salvaged.left.insert(fmt::format("the frames of station {}, as none of its concentrators answers",
+                                         record.configuration->station));
+      }
+    }
+    for (auto& [carrier, load] : loads) carriers.hand_to(*carrier, std::move(load.first));
+  });
+  carriers.wait_until_saved();
+  return salvaged;
+}
+
+}  // namespace meridian::operations
