@@ -13,6 +13,7 @@
 
 #include "base/precedence.hpp"
 #include "cli/grid_options.hpp"
+#include "cli/world_options.hpp"
 #include "estimation/memory/memory.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/trial.hpp"
@@ -57,6 +58,11 @@ struct Options {
   bool reasons = false;
   bool digest = false;
   bool stages = false;
+  std::optional<Instant> start_time;
+
+  [[nodiscard]] Slot start() const {
+    return start_time ? SlotRate{60}.nearest(*start_time) : testing::trial_start;
+  }
 };
 
 struct Result {
@@ -151,7 +157,7 @@ estimation::StatePtr conclude(LargestResidual& estimator, const wire::EstimateEn
 template <class Estimator>
 Result run(const grid::ModelPtr& model, const simulation::World& world, Estimator& estimator,
            const Options& options, Slot first, Slot last) {
-  const Slot scored_from = testing::trial_start + std::lround(options.from_s * 60);
+  const Slot scored_from = options.start() + std::lround(options.from_s * 60);
   Grader grader(world.model(), 20ms, nullptr);
   const Recomputer recomputer(*model);
   const wire::EstimateEncoder encoder(model);
@@ -241,7 +247,7 @@ void run_all(const Options& options) {
     }
     for (const std::string& scenario : options.scenarios) {
       const simulation::World world(model, scenario_for(options, scenario),
-                                    {.seed = seed, .start = testing::trial_start, .grid = truth});
+                                    {.seed = seed, .start = options.start(), .grid = truth});
       estimation::StateEstimator estimator(
           model, {.threads = options.threads, .revision = options.revision, .is_steady = !options.cold});
       Result result =
@@ -282,6 +288,8 @@ int main(int argc, char** argv) {
   app.add_flag("--single-bus", options.single_bus, "A station measures at one bus, not a whole substation");
   app.add_flag("--substations", options.substations, "Give the grid nodes and switches, and a SCADA feed");
   app.add_option("--threads", options.threads)->check(CLI::Range(1, 64));
+  meridian::cli::add_time_option(app, "--start", options.start_time,
+                                 "When the scenario starts. Loads and lies depend on it, as on the seed");
   app.add_option("--from", options.from_s, "The second of the scenario at which scoring starts");
   app.add_option("--seconds", options.seconds);
   app.add_option("--every", options.every, "Solve one timestamp in so many, in place of two in five")

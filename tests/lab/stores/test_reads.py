@@ -104,9 +104,10 @@ def test_http_tells_that_frames_are_provisional(lab):
 
     promise(b"provisional" in ask("readings", format="c37118"), "the raw frames have no remark")
     # Each window has a table of its own.
-    for count in Counter(slot // WINDOW for slot in range(start * site.rate, end * site.rate)).values():
+    counts = Counter(slot // WINDOW for slot in range(start * site.rate, end * site.rate)).values()
+    for count, tables in Counter(counts).items():
         qualities = struct.pack("<I", count) + bytes([32] * count)
-        promise(qualities in ask("readings", format="binary"), "the binary table has no mark")
+        promise(ask("readings", format="binary").count(qualities) >= tables, "a binary table has no mark")
     for path in "trend", "completeness":
         assert datetime.fromisoformat(json.loads(ask(path))["provisional_from"]).timestamp() == start
 
