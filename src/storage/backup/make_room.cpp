@@ -71,6 +71,8 @@ std::int64_t hollow_segment(const BackupFolder& folder, store::SegmentId id, con
   const auto index = segment ? store::read_index(*segment, id) : std::nullopt;
   if (!index) return 0;
   const int descriptor = fileno(file.get());
+  // Another name for the file may be in a copy of the backup, which isn't being pruned.
+  if (struct stat status{}; fstat(descriptor, &status) != 0 || status.st_nlink != 1) return 0;
   const auto bytes_taken = [&] {
     struct stat status{};
     return fstat(descriptor, &status) == 0 ? status.st_blocks * S_BLKSIZE : 0;

@@ -10,8 +10,7 @@ from lab import promise, rows_of
 from shelves import RATE, sealed_window
 
 
-@pytest.mark.parametrize("has_reserve", [True, False])
-def test_a_backup_can_be_pruned_on_a_disk_that_other_files_have_filled(lab, has_reserve):
+def prune_on_a_full_disk(lab, has_reserve=True, has_linked_copy=False):
     disk = lab.folder / "disk"
     disk.mkdir()
     if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "none", disk]).returncode:
@@ -24,8 +23,20 @@ def test_a_backup_can_be_pruned_on_a_disk_that_other_files_have_filled(lab, has_
     wait_for(lambda: not rows_of(site.query("export", *span)), "the frames to go")
     if not has_reserve:  # As release 0.4 left it.
         (disk / "backup/reserve").unlink()
+    if has_linked_copy:
+        subprocess.run(["cp", "-al", disk / "backup", disk / "copy"], check=True)
     room = os.statvfs(disk)
     (disk / "other").write_bytes(bytes(room.f_bfree * room.f_frsize))
-    done = site.run("backup", disk / "backup", "--prune", check=False)
+    return disk, site.run("backup", disk / "backup", "--prune", check=False)
+
+
+def test_pruning_on_a_full_disk_spoils_no_hard_linked_copy(lab):
+    disk, _ = prune_on_a_full_disk(lab, has_linked_copy=True)
+    assert "All of it is sound" in meridian("backup", "verify", disk / "copy").stdout
+
+
+@pytest.mark.parametrize("has_reserve", [True, False])
+def test_a_backup_can_be_pruned_on_a_disk_that_other_files_have_filled(lab, has_reserve):
+    disk, done = prune_on_a_full_disk(lab, has_reserve)
     promise(done.returncode != 1 or "No space left" not in done.stderr, done.stderr)
     assert "All of it is sound" in meridian("backup", "verify", disk / "backup").stdout
