@@ -13,4 +13,4 @@ The flag changes no solve, and a change of this memory doesn't void a solve that
 
 **Cost.** In 672 timestamps of the storm at 11,000 buses, no mean count changed. At 3,000 buses with another 5% of the stations dropped at random, three channels in each estimate got the flag.
 
-**What is left.** A sensor that goes bad while its opponents are silent is believed, like any that nothing checks. So is one whose opponents stay away for over a minute, or are silent at the first turn of a replica that has seen no estimate with the dispute.
+**What is left.** A sensor that goes bad while its opponents are silent is believed, like any that nothing checks. The minute's limit [has since gone](dispute-lapsed.md).

@@ -14,4 +14,4 @@
 
 **Cost.** No mean count of statuses changed at 11,000 buses, in calm, in the storm or with moving taps.
 
-**What is left.** The rule goes by the model's channels. A star point whose second fixed winding has a sensor keeps the smaller sigma while that sensor is silent.
+**What was left.** The rule went by the model's channels, and [missed a silent sensor](star-point-with-a-silent-sensor.md).

@@ -16,4 +16,4 @@ It also made 310 and 639 of 3,600 estimates unusable in two full-size storms, pr
 
 **Cost.** A sound station that returns from a gap, and that no neighbour bears out, has its buses contested for two or three estimates.
 
-**Still open.** If most signed stations return frozen together, their buses are `unchecked` until they repeat, as an unsigned station's are.
+**What was left.** [Stations that return frozen together](stations-returned-frozen-together.md).

@@ -1,5 +1,7 @@
 // No claim rests on evidence that is about something else, or that is counted twice, or that was set aside.
 
+#include <deque>
+
 #include "estimation/fixtures.hpp"
 #include "estimation/memory/memory.hpp"
 #include "estimation/switching/yards.hpp"
@@ -220,11 +222,73 @@ TEST_P(PartialEvidence, AnOpponentsSilenceClearsNoSignedStation) {
   EXPECT_EQ(estimate(31s, 1).status, BusStatus::anchored);
   EXPECT_EQ(estimate(32s, 1, 1).status, BusStatus::anchored);
 
-  // A station that was silent all along was no opponent, and one that stays away is given up.
+  // A station that was silent all along was no opponent, and one that stays away clears nothing.
   EXPECT_EQ(estimate(33s, 0.9, 0).status, BusStatus::contested);
   EXPECT_EQ(estimate(34s, 1, 0).status, BusStatus::anchored);
   EXPECT_EQ(estimate(35s, 0.9).status, BusStatus::contested);
-  EXPECT_EQ(estimate(96s, 1, 1).status, BusStatus::anchored);
+  const BusStatus unopposed = is_mended() ? BusStatus::contested : BusStatus::anchored;
+  EXPECT_EQ(estimate(96s, 1, 1).status, unopposed);
+  EXPECT_EQ(estimate(99h, 0.9, 1).status, unopposed);
+  EXPECT_EQ(estimate(100h, 1).status, BusStatus::anchored);
+}
+
+TEST_P(PartialEvidence, ADisputeReachesANewcomerAndEndsWithItsOpponentsReturn) {
+  testing::Sketch sketch = signed_station_behind_a_balance();
+  sketch.station();  // It never works, and so is no opponent.
+  sketch.voltage(3);
+  grid::ModelPtr model = grid::seal(sketch.draft);
+  std::deque<Memory> replicas;
+  const auto status_by = [&](Memory& solver, Duration time, double gain, bool is_opponent_heard) {
+    Readings readings = sketch.read(*model, time);
+    readings.values_pu[readings.values_pu.size() - 2] *= gain;
+    readings.stations.back().unusable = Reason::no_frame;
+    if (!is_opponent_heard) readings.stations[1].unusable = Reason::no_frame;
+    const Remembered remembered = solver.recall(*model, readings);
+    const State state = *StateEstimator(model, options()).conclude(readings, &remembered);
+    for (Memory& replica : replicas) replica.learn(*model, readings.time, state.findings);
+    return state.buses[4].status;
+  };
+  Memory& witness = replicas.emplace_back(3s);
+  EXPECT_EQ(status_by(witness, 1s, 0.9, true), BusStatus::contested);
+  Memory& newcomer = replicas.emplace_back(3s);
+  status_by(witness, 2s, 0.9, false);
+  EXPECT_EQ(status_by(newcomer, 3s, 0.9, false) == BusStatus::contested, is_mended());
+
+  sketch.draft.network.buses[0].load_pu = 0.2;
+  model = grid::seal(sketch.draft);
+  EXPECT_EQ(status_by(witness, 4s, 0.9, false) == BusStatus::contested, is_mended());
+  EXPECT_EQ(status_by(witness, 5s, 1, true), BusStatus::anchored);
+  EXPECT_EQ(status_by(newcomer, 6s, 1, true), BusStatus::anchored);
+}
+
+TEST(StarPoint, ItsSigmaCoversAWindingsRatioWhileTheOtherWindingsSensorIsSilent) {
+  constexpr grid::BusIndex high = 0, star = 1, middle = 2, low = 3;
+  constexpr double ratio = 1.024;
+  const Complex drop_pu = 0.1 * Complex{0.005, 0.05};
+  testing::Sketch sketch({1.0 + drop_pu, 1, 1 / ratio - ratio * drop_pu, 1});
+  grid::Network& network = sketch.draft.network;
+  network.buses[star].base_kv = 1;
+  network.buses[star].load_pu = 0;
+  network.buses[star].zero_injection = true;
+  std::erase_if(network.generators, [&](const grid::Generator& one) { return one.bus == star; });
+  for (const grid::BusIndex bus : {high, middle, low}) {
+    const grid::BranchIndex winding = sketch.line(star, bus);
+    sketch.make_fixed_transformer(winding);
+    sketch.station();
+    sketch.voltage(bus);
+    if (bus != low) sketch.current(bus, winding);
+  }
+  network.branches[0].tap_range = {0.9, 1.1};
+  const grid::ModelPtr model = grid::seal(sketch.draft);
+  grid::Model real = *model;
+  real.network.branches[1].tap = ratio;
+  Readings readings = sketch.read(real);
+  readings.stations.back().unusable = Reason::no_frame;
+  const BusState untested = StateEstimator(model, {}).estimate(readings).buses[star];
+  EXPECT_LT(std::abs(untested.voltage_pu - 1.0), 5 * untested.sigma_pu);
+
+  sketch.voltages_pu[middle] = 1.0 - drop_pu;
+  EXPECT_LT(StateEstimator(model, {}).estimate(sketch.read(*model)).buses[star].sigma_pu, 0.004);
 }
 
 TEST_P(PartialEvidence, TapsThatMoveTogetherNarrowNoSigma) {

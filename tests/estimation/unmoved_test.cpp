@@ -186,7 +186,7 @@ TEST_F(Unmoved, DISABLED_AValueThatFrozeJustBeforeAStepGivesNoBound) {
   EXPECT_NE(solve_with(50, frozen_pu), BusStatus::anchored);
 }
 
-TEST_F(Unmoved, DISABLED_StationsThatReturnFrozenTogetherLeaveNoBusTrusted) {
+TEST_F(Unmoved, StationsThatReturnFrozenTogetherLeaveNoBusTrusted) {
   sketch_.station(grid::Signing::ed25519);
   sketch_.voltage(1);
   solver_.emplace(model_ = grid::seal(sketch_.draft), EstimatorOptions{});
@@ -196,8 +196,22 @@ TEST_F(Unmoved, DISABLED_StationsThatReturnFrozenTogetherLeaveNoBusTrusted) {
     return solve(*solver_, frame, readings).status;
   };
   for (int frame = 0; frame < 30; ++frame) status_of_both(frame, frame);
-  PROMISE();
   EXPECT_GE(status_of_both(200, 100), BusStatus::contested);
+}
+
+TEST_F(Unmoved, IntegersThatReturnTogetherFromALongGapAreTrustedOnceTheyMove) {
+  sketch_.station(grid::Signing::ed25519);
+  sketch_.voltage(1);
+  solver_.emplace(model_ = grid::seal(sketch_.draft), EstimatorOptions{});
+  const auto status_of_both = [&](int frame, int read_at) {
+    Readings readings = read(frame, truth_at(read_at));
+    readings.values_pu[1] = truth_at(read_at);
+    for (StationReading& station : readings.stations) station.sends_integers = true;
+    return solve(*solver_, frame, readings).status;
+  };
+  for (int frame = 0; frame < 30; ++frame) status_of_both(frame, frame);
+  for (int frame = 2000; frame < 2010; ++frame) EXPECT_GE(status_of_both(frame, 100), BusStatus::contested);
+  EXPECT_EQ(status_of_both(2010, 2010), BusStatus::anchored);
 }
 
 }  // namespace

@@ -1,9 +1,9 @@
 """Open bugs that let false readings leave buses wrong or dark."""
 
-from circuit import LINE, Circuit, error_of, estimate
+from estimates.test_disputes import dispute_with_a_silent_opponent, is_steadily
 from estimates.test_large_grids import benchmark
 from harness import ROOT
-from lab import promise
+from lab import promise, soon
 
 
 def test_an_estimator_that_starts_during_an_attack_trusts_no_moved_bus(lab):
@@ -26,12 +26,9 @@ def test_a_bus_split_during_an_attack_darkens_no_bus_needlessly(lab):
     promise(dark <= usual + 3, f"{dark} buses that honest stations show are dark, and {usual} with no split")
 
 
-def test_a_bad_signed_sensor_is_not_believed_after_its_opponents_long_silence(lab):
-    grid = Circuit({(bus, bus + 1): LINE for bus in range(1, 5)}, {2: 10 + 1j, 4: 10 + 1j, 5: 20 + 2j},
-                   {1: 1.04}, {1: [2], 2: [1, 3], 5: [4]}, signed=(5,))
-    bad = {(5, "V"): 0.9 * grid.voltage[5]}
-    results = estimate(lab.folder, grid.write(lab.folder),
-                       [grid.snapshot() | bad] * 120 + [grid.snapshot(absent=[2]) | bad] * 60 * 90)
-    assert results[600][0][5]["status"] == "contested"
-    state = results[-1][0][5]
-    promise(error_of(state, grid.voltage[5]) <= float(state["bound"] or "inf"), state)
+def test_a_dispute_outlasts_the_loss_of_all_estimators_disks(lab):
+    site, _ = dispute_with_a_silent_opponent(lab)
+    site.wipe(*site.role("estimator"))
+    site.start(*site.role("estimator"))
+    site.feed.next()
+    promise(not soon(lambda: is_steadily(site, "anchored"), 30), "the bad sensor anchors its bus")

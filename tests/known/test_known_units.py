@@ -125,10 +125,6 @@ def test_a_value_that_froze_just_before_a_step_gives_no_bound(lab):
     unit(lab, "estimation", "AValueThatFrozeJustBeforeAStepGivesNoBound")
 
 
-def test_stations_that_return_frozen_together_leave_no_bus_trusted(lab):
-    unit(lab, "estimation", "StationsThatReturnFrozenTogetherLeaveNoBusTrusted")
-
-
 def test_stores_on_recent_snapshots_hide_no_loss(lab):
     unit(lab, "store", "HideNoLossOfFramesThatCloselyFollowedSnapshots")
 

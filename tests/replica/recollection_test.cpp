@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "base/log.hpp"
 #include "site/history/model_history.hpp"
 #include "world/cluster/cluster.hpp"
@@ -479,6 +481,33 @@ TEST(Recollection, AStationIsUnreadUntilTheEstimatesOfItsLastFramesAreKnown) {
   EXPECT_EQ(unread_at(122), Stations{});
   learn(122, {5, 6});
   EXPECT_EQ(unread_at(123), (Stations{5, 6}));
+}
+
+TEST(Recollection, ADisputeOutlastsARestartUntilAnEstimateEndsIt) {
+  Cluster cluster(1, Layout{.frames_per_second = 60, .stations = 7});
+  grid::Model draft = *cluster.site->model_at(0);
+  draft.stations.front().signing = grid::Signing::ed25519;
+  const grid::ModelPtr model = grid::seal(draft);
+  cluster.world.run_for(1s);  // A host drops the work that it was given before its start.
+  std::deque<estimator::Recollection> lives;
+  const auto disputes_after_restart = [&] {
+    lives.emplace_back(*cluster.with(Role::gateway).front(), cluster.site->settings.rate).on_restored();
+    return lives.back().recall(*model, estimation::Readings(*model, cluster.world.now())).disputed;
+  };
+  const auto decide = [&](const std::vector<estimation::Finding>& findings) {
+    lives.back().on_decided(*model, cluster.world.now(), findings);
+    cluster.world.run_for(1s);
+  };
+  EXPECT_TRUE(disputes_after_restart().empty());
+  decide({{estimation::Subject::channel, 0, estimation::Verdict::flagged,
+           estimation::Reason::contradicts_neighbours},
+          {estimation::Subject::station, 1, estimation::Verdict::missing, estimation::Reason::no_frame}});
+  const std::vector<estimation::DisputedChannel> kept = disputes_after_restart();
+  ASSERT_EQ(kept.size(), 1U);
+  ASSERT_TRUE(kept.front().unheard);
+  EXPECT_EQ(*kept.front().unheard, (std::vector<estimation::ChannelName>{{model->stations[1].id, ""}}));
+  decide({});
+  EXPECT_TRUE(disputes_after_restart().empty());
 }
 
 TEST(Recollection, AnySolverIsToldTheSignedReadingsBesideItsTimestamp) {

@@ -69,14 +69,25 @@ struct UnmovedChannel {
   };
   grid::ChannelIndex channel = 0;
   Stillness stillness = Stillness::undecided;
+  bool follows_gap = false;  // Its station went unread, and has a phasor that hasn't moved since its return.
 
   bool operator==(const UnmovedChannel&) const = default;
 };
 
-// A signed channel that other stations contradicted lately, and that no estimate has cleared since.
+// It outlasts a model, and is stored.
+struct ChannelName {
+  StationId station = 0;
+  std::string channel;
+  MERIDIAN_FIELDS(station, channel)
+
+  auto operator<=>(const ChannelName&) const = default;
+};
+
+// A signed channel that other stations contradicted, and that no estimate has cleared since.
 struct DisputedChannel {
   grid::ChannelIndex channel = 0;
-  std::shared_ptr<const std::vector<bool>> unheard;  // By channel: not delivered then. Null if unknown.
+  // What wasn't delivered then, in increasing order. An empty name is a whole station. Null if unknown.
+  std::shared_ptr<const std::vector<ChannelName>> unheard;
 };
 
 // One of the phasors that a channel is the sum of: a CT's, or a phase's.

@@ -93,7 +93,7 @@ void Selection::set_branch(BranchIndex branch, BranchState state) {
 }
 
 void Selection::apply(const Finding& finding) {
-  if (finding.reason == Reason::not_seen_to_move) return;  // That is only for the signed solve.
+  if (only_doubts_age(finding.reason)) return;  // The full solve keeps such readings.
   const auto within = [&](std::size_t count) { return static_cast<std::size_t>(finding.index) < count; };
   const std::int32_t index = finding.index;
   if (finding.subject == Subject::station && within(layout_->model->stations.size())) {

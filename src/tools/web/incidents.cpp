@@ -74,6 +74,7 @@ std::optional<Incidents::Kind> Incidents::kind_of(const wire::NamedFinding& find
     case Reason::not_due:
     case Reason::disconnected:
     case Reason::not_seen_to_move:
+    case Reason::back_from_a_gap:
       return std::nullopt;
     case Reason::no_frame:
       return Kind::link;

@@ -36,3 +36,14 @@ def test_taps_that_follow_a_sag_together_move_no_trusted_bus(lab):
     error = error_of(states[2], ratio * grid.voltage[2])
     promise(states[2]["status"] not in TRUSTED or error < 4 * float(states[2]["sigma"]),
             f"it is {error:.3f} pu off: {states[2]}")
+
+
+def test_a_bad_signed_sensor_is_not_believed_after_its_opponents_long_silence(lab):
+    grid = Circuit({(bus, bus + 1): LINE for bus in range(1, 5)}, {2: 10 + 1j, 4: 10 + 1j, 5: 20 + 2j},
+                   {1: 1.04}, {1: [2], 2: [1, 3], 5: [4]}, signed=(5,))
+    bad = {(5, "V"): 0.9 * grid.voltage[5]}
+    results = estimate(lab.folder, grid.write(lab.folder),
+                       [grid.snapshot() | bad] * 120 + [grid.snapshot(absent=[2]) | bad] * 60 * 90)
+    assert results[600][0][5]["status"] == "contested"
+    state = results[-1][0][5]
+    promise(error_of(state, grid.voltage[5]) <= float(state["bound"] or "inf"), state)

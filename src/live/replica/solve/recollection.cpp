@@ -10,6 +10,7 @@ namespace meridian::estimator {
 namespace {
 
 constexpr const char* file_name = "branches";
+constexpr const char* disputes_file_name = "disputes";
 // Under attack the memory changes all the time, and the disk is needed for the ledger.
 constexpr Duration save_interval_min = 250ms;
 // A replica can't tell that its disk is old or new. In so many timestamps every other one that works has had
@@ -20,13 +21,38 @@ constexpr std::size_t stations_per_unread = 100;
 constexpr std::size_t unread_least = 8;
 constexpr std::size_t estimates_kept = 128;
 
+template <class Name>
 struct Stored {
   static constexpr std::uint8_t current_format = 1;
 
   std::uint8_t format = current_format;
-  std::vector<estimation::BranchMemory::Name> names;
+  std::vector<Name> names;
   MERIDIAN_FIELDS(format, names)
 };
+
+template <class Name>
+std::optional<std::vector<Name>> read_names(Disk& disk, const char* file) {
+  try {
+    const std::optional<Bytes> bytes = disk.read_whole(file);
+    if (!bytes) return std::nullopt;
+    if (kind_of(*bytes) != Stored<Name>::current_format) throw Malformed("unknown format");
+    return decode<Stored<Name>>(*bytes).names;
+  } catch (const Error& error) {
+    log::warn("can't read the file '{}', so what it held must come from other estimates: {}", file,
+              error.what());
+    return std::nullopt;
+  }
+}
+
+template <class Name>
+bool write_names(Disk& disk, const char* file, const std::vector<Name>& names) {
+  try {
+    disk.replace_whole(file, encode(Stored<Name>{.names = names}));
+    return true;
+  } catch (const DiskError&) {
+    return false;  // It is tried again. The ledger is on the same disk, and tells of the trouble.
+  }
+}
 
 std::vector<grid::StationIndex> silent_stations(const grid::Model& model,
                                                 const estimation::Readings& readings,
@@ -43,20 +69,14 @@ std::vector<grid::StationIndex> silent_stations(const grid::Model& model,
 
 }  // namespace
 
-// The file is read here, before the node has anything else to do, so that no solve comes before it.
+// The files are read here, before the node has anything else to do, so that no solve comes first.
 Recollection::Recollection(node::Host& host, SlotRate rate)
     : rate_(rate), disk_(host.disk()), worker_(host.make_worker("branches", 1, node::Priority::normal)) {
-  try {
-    const std::optional<Bytes> bytes = disk_.read_whole(file_name);
-    if (!bytes) return;
-    if (kind_of(*bytes) != Stored::current_format) throw Malformed("unknown format");
-    saved_ = decode<Stored>(*bytes).names;
-    memory_.branches().restore(*saved_);
-    is_blank_ = false;
-  } catch (const Error& error) {
-    log::warn("can't read the file '{}', so its switched branches must come from the stores: {}", file_name,
-              error.what());
-  }
+  saved_ = read_names<estimation::BranchMemory::Name>(disk_, file_name);
+  is_blank_ = !saved_;
+  if (saved_) memory_.branches().restore(*saved_);
+  if (auto disputes = read_names<Dispute>(disk_, disputes_file_name)) saved_disputes_ = std::move(*disputes);
+  memory_.disputes().restore(saved_disputes_);
 }
 
 void Recollection::on_closed(const grid::Model& model, const estimation::Readings& readings) {
@@ -106,22 +126,27 @@ void Recollection::on_decided(const grid::Model& model, Instant time,
 }
 
 void Recollection::save(Instant time) {
-  auto stored = std::make_shared<Stored>(Stored{.names = memory_.branches().standing()});
-  if (stored->names == saved_) return;
+  // What is to be written, and then what was.
+  struct Changed {
+    std::optional<Names> branches;
+    std::optional<std::vector<Dispute>> disputes;
+  };
+  const auto changed =
+      std::make_shared<Changed>(Changed{memory_.branches().standing(), memory_.disputes().standing()});
+  if (changed->branches == saved_) changed->branches.reset();
+  if (changed->disputes == saved_disputes_) changed->disputes.reset();
+  if (!changed->branches && !changed->disputes) return;
   disk_busy_ = true;
   saved_at_ = time;
-  auto written = std::make_shared<bool>(false);
   worker_.submit(
-      [&disk = disk_, stored, written] {
-        try {
-          disk.replace_whole(file_name, encode(*stored));
-          *written = true;
-        } catch (const DiskError&) {
-          return;  // It is tried again. The ledger is on the same disk, and tells of the trouble.
-        }
+      [&disk = disk_, changed] {
+        if (changed->branches && !write_names(disk, file_name, *changed->branches)) changed->branches.reset();
+        if (changed->disputes && !write_names(disk, disputes_file_name, *changed->disputes))
+          changed->disputes.reset();
       },
-      [this, stored, written](Instant) {
-        if (*written) saved_ = std::move(stored->names);
+      [this, changed](Instant) {
+        if (changed->branches) saved_ = std::move(changed->branches);
+        if (changed->disputes) saved_disputes_ = std::move(*changed->disputes);
         disk_busy_ = false;
       });
 }

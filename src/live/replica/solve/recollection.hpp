@@ -48,6 +48,7 @@ class Recollection {
 
  private:
   using Names = std::vector<estimation::BranchMemory::Name>;
+  using Dispute = estimation::DisputeMemory::Dispute;
 
   // A station's present run of slots that closed on time without it.
   struct Absence {
@@ -68,6 +69,7 @@ class Recollection {
   Slot incomplete_from_ = 0;
   std::optional<Slot> missed_from_;  // Until an estimate has told which stations are silent.
   std::optional<Names> saved_;
+  std::vector<Dispute> saved_disputes_;
   std::map<Slot, std::vector<StationId>>
       silent_;                     // In each of the last estimates known, in increasing order.
   std::vector<Absence> absences_;  // By StationId.

@@ -1,5 +1,7 @@
 #include "estimation/memory/frozen_readings.hpp"
 
+#include <set>
+
 #include "estimation/memory/named_channels.hpp"
 #include "estimation/memory/repeats.hpp"
 #include "estimation/signed/signed_state.hpp"
@@ -19,6 +21,14 @@ struct Motion {
     moving += other.moving;
   }
 };
+
+bool are_of_most_stations(const Layout& layout, std::span<const UnmovedChannel> unmoved) {
+  std::ptrdiff_t stations = 0;
+  for (StationIndex last = -1; const UnmovedChannel& one : unmoved)
+    stations += std::exchange(last, layout.owners[one.channel]) != layout.owners[one.channel] ? 1 : 0;
+  return stations > 1 &&
+         2 * stations > std::ranges::count_if(layout.model->stations, &grid::Station::is_signed);
+}
 
 }  // namespace
 
@@ -109,7 +119,7 @@ void FrozenReadings::remember(Instant time, std::span<const Complex> values_pu, 
 
 void add_frozen_among(std::span<const UnmovedChannel> unmoved, std::vector<FrozenChannel>& frozen) {
   using enum UnmovedChannel::Stillness;
-  for (const auto& [channel, stillness] : unmoved) {
+  for (const auto& [channel, stillness, follows_gap] : unmoved) {
     if (stillness == undecided) continue;
     auto known = std::ranges::lower_bound(frozen, channel, {}, &FrozenChannel::channel);
     if (known == frozen.end() || known->channel != channel) known = frozen.insert(known, {channel});
@@ -126,6 +136,13 @@ Selection without_unmoved(std::span<const UnmovedChannel> unmoved, Selection del
 
 void name_unmoved(const Layout& layout, std::span<const UnmovedChannel> unmoved,
                   std::vector<Finding>& findings) {
+  // Only then does a gap change a status, which must follow from the findings.
+  if (are_of_most_stations(layout, unmoved)) {
+    for (StationIndex last = -1; const UnmovedChannel& one : unmoved) {
+      if (one.follows_gap && std::exchange(last, layout.owners[one.channel]) != layout.owners[one.channel])
+        findings.push_back({Subject::station, last, Verdict::flagged, Reason::back_from_a_gap});
+    }
+  }
   while (!unmoved.empty()) {
     const ChannelIndex channel = unmoved.front().channel;
     const auto [first, last] = layout.channels_of(layout.owners[channel]);
@@ -138,23 +155,23 @@ void name_unmoved(const Layout& layout, std::span<const UnmovedChannel> unmoved,
   }
 }
 
-std::span<const UnmovedChannel> suspects_among(const Layout& layout,
-                                               std::span<const UnmovedChannel> unmoved) {
-  std::ptrdiff_t stations = 0;
-  for (StationIndex last = -1; const UnmovedChannel& one : unmoved)
-    stations += std::exchange(last, layout.owners[one.channel]) != layout.owners[one.channel] ? 1 : 0;
-  const bool are_most =
-      stations > 1 && 2 * stations > std::ranges::count_if(layout.model->stations, &grid::Station::is_signed);
-  return are_most ? unmoved.first(0) : unmoved;
+std::vector<UnmovedChannel> suspects_among(const Layout& layout, std::span<const UnmovedChannel> unmoved) {
+  std::vector<UnmovedChannel> suspects(unmoved.begin(), unmoved.end());
+  if (are_of_most_stations(layout, unmoved))
+    std::erase_if(suspects, [](const UnmovedChannel& one) { return !one.follows_gap; });
+  return suspects;
 }
 
 std::vector<UnmovedChannel> unmoved_in(const Layout& layout, std::span<const Finding> findings) {
   std::vector<UnmovedChannel> unmoved;
+  std::set<StationIndex> returned;
   for (const Finding& finding : findings) {
+    if (finding.reason == Reason::back_from_a_gap) returned.insert(finding.index);
     if (finding.reason != Reason::not_seen_to_move) continue;
     for (auto [channel, last] = channels_of(*layout.model, finding); channel < last; ++channel)
       unmoved.push_back({channel});
   }
+  for (UnmovedChannel& one : unmoved) one.follows_gap = returned.contains(layout.owners[one.channel]);
   std::ranges::sort(unmoved, {}, &UnmovedChannel::channel);
   return unmoved;
 }

@@ -49,9 +49,10 @@ void add_frozen_among(std::span<const UnmovedChannel> unmoved, std::vector<Froze
 Selection without_unmoved(std::span<const UnmovedChannel> unmoved, Selection delivered);
 void name_unmoved(const Layout& layout, std::span<const UnmovedChannel> unmoved,
                   std::vector<Finding>& findings);
-// Those that no trusted bus may rest on. If they are of several stations, and most of the signed ones, there
-// are none: it is this solver that has no earlier readings, and they are then as good as unsigned ones.
-std::span<const UnmovedChannel> suspects_among(const Layout& layout, std::span<const UnmovedChannel> unmoved);
+// Those that no trusted bus may rest on. If they are of several stations, and most of the signed ones, only
+// those that follow a gap count. Of the rest this solver has no earlier readings, and they are as good as
+// unsigned ones.
+std::vector<UnmovedChannel> suspects_among(const Layout& layout, std::span<const UnmovedChannel> unmoved);
 std::vector<UnmovedChannel> unmoved_in(const Layout& layout, std::span<const Finding> findings);
 
 // Before the signed solve.

@@ -27,8 +27,9 @@ class Memory {
   void learn_live(const grid::Model& model, const Readings& readings) { motion_.learn(model, readings); }
   [[nodiscard]] Remembered recall_live(const grid::Model& model, const Readings& readings, SlotRate rate);
 
-  // Only this part is stored, as a second of readings shows the rest again.
+  // Only these parts are stored, as a second of readings shows the rest again.
   [[nodiscard]] BranchMemory& branches() { return branches_; }
+  [[nodiscard]] DisputeMemory& disputes() { return disputes_; }
 
  private:
   BranchMemory branches_;

@@ -8,15 +8,13 @@ namespace meridian::estimation {
 // No correction is this much older than the newest estimate, unless a clock has stepped.
 inline constexpr Duration disorder_max = 15s;
 
-using ChannelName = std::pair<StationId, std::string>;  // It outlasts a model.
-
 // -1 if this model has none such.
 inline grid::ChannelIndex find_channel(const grid::Model& model, const ChannelName& name) {
-  const grid::StationIndex index = model.find_station(name.first);
+  const grid::StationIndex index = model.find_station(name.station);
   if (index < 0) return -1;
   const grid::Station& station = model.stations[index];
   for (int at = station.first_channel; at < station.first_channel + station.channel_count; ++at) {
-    if (model.channels[at].name == name.second) return at;
+    if (model.channels[at].name == name.channel) return at;
   }
   return -1;
 }

@@ -1,6 +1,7 @@
 #include "estimation/memory/signed_motion.hpp"
 
 #include <numbers>
+#include <set>
 
 #include "estimation/limits.hpp"
 #include "estimation/memory/named_channels.hpp"
@@ -38,6 +39,14 @@ class Trail {
   }
   [[nodiscard]] bool was_read_since(Instant time) const {
     return std::next(now_) != end_ && std::next(now_)->first >= time;
+  }
+  // Its present value was first read after a longer pause than this.
+  [[nodiscard]] bool follows_gap(std::size_t phasor, Duration pause_max) const {
+    Entry first = now_;
+    while (value(std::next(first), phasor) == value(now_, phasor) &&
+           now_->first - first->first < rounded_repeat_max)
+      ++first;
+    return std::next(first) != end_ && first->first - std::next(first)->first > pause_max;
   }
 
   // As a test set's does. No real grid stays at exactly its nominal frequency.
@@ -155,7 +164,9 @@ void SignedMotion::learn(const grid::Model& model, const Readings& readings) {
     const grid::Station& station = model.stations[index];
     Frames& frames = stations_[station.id].frames;
     // Only the ends are touched, since a search of each station's tree would miss the cache at every level.
-    while (!frames.empty() && frames.begin()->first < readings.time - reach_) frames.erase(frames.begin());
+    // One frame beyond the reach stays, so that a long gap isn't taken for a start.
+    while (frames.size() > 1 && std::next(frames.begin())->first < readings.time - reach_)
+      frames.erase(frames.begin());
     while (!frames.empty() && frames.rbegin()->first > readings.time + reach_)
       frames.erase(std::prev(frames.end()));
     const auto values_pu =
@@ -200,11 +211,13 @@ std::vector<UnmovedChannel> SignedMotion::recall(const grid::Model& model, const
     summed[model.channels[addend.channel].station].push_back(addend.channel);
 
   std::map<grid::ChannelIndex, Stillness> found;
+  std::set<grid::StationIndex> returned;
   for (const grid::StationIndex index : heard) {
     const grid::Station& station = model.stations[index];
     const Trail trail = trail_of(index);
-    const Instant lately = readings.time - gap_frames_max * Duration(1s) /
-                                               (station.rate > 0 ? station.rate : site_rate.per_second);
+    const Duration pause_max =
+        gap_frames_max * Duration(1s) / (station.rate > 0 ? station.rate : site_rate.per_second);
+    const Instant lately = readings.time - pause_max;
     const Instant vouched_at = stations_.at(station.id).vouched_at;
     const bool is_change_recent =
         (trail.was_read_since(lately) || (vouched_at >= lately && vouched_at <= readings.time)) &&
@@ -221,11 +234,13 @@ std::vector<UnmovedChannel> SignedMotion::recall(const grid::Model& model, const
       if (!stillness) continue;
       Stillness& worst = found[station.first_channel + place];
       worst = std::max(worst, *stillness);
+      if (trail.follows_gap(at, pause_max)) returned.insert(index);
     }
   }
   std::vector<UnmovedChannel> unmoved;
   unmoved.reserve(found.size());
-  for (const auto& [channel, stillness] : found) unmoved.push_back({channel, stillness});
+  for (const auto& [channel, stillness] : found)
+    unmoved.push_back({channel, stillness, returned.contains(model.channels[channel].station)});
   return unmoved;
 }
 

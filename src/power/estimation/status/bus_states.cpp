@@ -241,7 +241,7 @@ BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const 
       .status = anchored ? BusStatus::anchored : BusStatus::contested,
       .voltage_pu = (use_signed ? evidence.signed_only.voltages_pu : evidence.full.voltages_pu)[bus],
       .sigma_pu = use_signed ? std::sqrt(evidence.signed_only.variances[bus])
-                             : taps_.sigma_with_taps(bus, evidence.full.variances[bus])};
+                             : taps_.sigma_with_taps(bus, evidence.full)};
   state.bound_pu = bound_from(evidence.signed_only, bus, state.voltage_pu);
   // It must hold whichever side of a dispute is right.
   if (anchored && &evidence.undisputed != &evidence.signed_only) {
@@ -324,8 +324,7 @@ BusState BusStates::state_of(const Evidence& evidence, BusIndex bus) const {
                        tap_floors_.sigma_pu(bus) <= checked_shift_max_pu / alarm_sigmas;
   BusState state{.status = checked ? BusStatus::checked : BusStatus::unchecked,
                  .voltage_pu = evidence.full.voltages_pu[bus],
-                 .sigma_pu = std::max(taps_.sigma_with_taps(bus, evidence.full.variances[bus]),
-                                      tap_floors_.sigma_pu(bus))};
+                 .sigma_pu = std::max(taps_.sigma_with_taps(bus, evidence.full), tap_floors_.sigma_pu(bus))};
   if (state.sigma_pu > observable_sigma_max_pu) return {};
   // Signed readings that show the same bear that sensor out, as in an island that has lost its load.
   const bool is_signed_alike = anchors(evidence.undisputed, bus) &&

@@ -19,9 +19,9 @@ class BusStates {
     const SignedState& signed_only;
     const SignedState& undisputed;
     const std::vector<NodeId>& sole_paths;
-    std::span<const Complex> delivered_pu;    // By channel, whether used or not.
-    std::span<const BusIndex> absurd;         // Named for their injections.
-    std::span<const UnmovedChannel> unmoved;  // These are flagged too, although the selection doesn't say so.
+    std::span<const Complex> delivered_pu;  // By channel, whether used or not.
+    std::span<const BusIndex> absurd;       // Named for their injections.
+    std::vector<UnmovedChannel> unmoved;    // These are flagged too, although the selection doesn't say so.
 
     [[nodiscard]] Crowds::Evidence for_crowds() const { return {full, signed_only, undisputed, absurd}; }
   };

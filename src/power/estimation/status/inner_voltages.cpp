@@ -70,7 +70,7 @@ bool may_be_forged(const Layout& layout, const Solved& solved, const Taps& taps,
   constexpr double widened_ratio = 1.5;
   const auto is_widened = [&](BusIndex bus) {
     return buses[bus].status == BusStatus::unchecked && blameless[bus] == 0 &&
-           buses[bus].sigma_pu > widened_ratio * taps.sigma_with_taps(bus, solved.solution.variances[bus]);
+           buses[bus].sigma_pu > widened_ratio * taps.sigma_with_taps(bus, solved.solution);
   };
   const auto is_a_suspects = [&](ChannelIndex meter) {
     if (solved.solution.used[meter] == 0 || layout.meters[meter].is_signed) return false;

@@ -27,6 +27,14 @@ std::vector<BusIndex> buses_that_test(const Layout& layout, ChannelIndex channel
   return buses;
 }
 
+bool was_unheard(const grid::Model& model, const DisputedChannel& dispute, ChannelIndex index) {
+  const grid::Channel& channel = model.channels[index];
+  const StationId station = model.stations[channel.station].id;
+  return dispute.unheard &&
+         (std::ranges::binary_search(*dispute.unheard, ChannelName{station, ""}) ||
+          std::ranges::binary_search(*dispute.unheard, ChannelName{station, channel.name}));
+}
+
 }  // namespace
 
 void flag_open_disputes(const Layout& layout, std::span<const DisputedChannel> disputed,
@@ -39,7 +47,7 @@ void flag_open_disputes(const Layout& layout, std::span<const DisputedChannel> d
       continue;
     const auto has_fallen_silent = [&](ChannelIndex other) {
       return !selection.was_delivered(other) && selection.reason(other) <= Reason::stamp_far_from_now &&
-             !(one.unheard && (*one.unheard)[other]);
+             !was_unheard(*layout.model, one, other);
     };
     if (std::ranges::any_of(buses_that_test(layout, one.channel), [&](BusIndex bus) {
           return std::ranges::any_of(layout.channels_touching[bus], has_fallen_silent);

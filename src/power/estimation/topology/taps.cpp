@@ -28,17 +28,22 @@ void drop_useless_rows(const Layout& layout, solver::Problem& problem) {
   }
 }
 
-// No sensor reads a star point. If only one fixed winding joins it to anything that could be read, tap
-// changers take up an error in that one's ratio, and no test fails.
-bool hangs_on_one_ratio(const Layout& layout, BusIndex bus) {
+// No sensor reads a star point. Unless two fixed windings join it to buses that are read now, tap changers
+// take up an error in such a winding's ratio, and no test fails.
+bool hangs_on_one_ratio(const Layout& layout, const solver::Solution& solution, BusIndex star) {
   const auto ties_it = [&](const grid::BranchEnd& end) {
-    const auto is_voltage = [&](ChannelIndex viewer) { return !layout.meters[viewer].is_current(); };
     return layout.branches[end.branch].has_fixed_tap() &&
-           (layout.topology.ends_at(end.far_bus).size() > 1 ||
-            std::ranges::any_of(layout.viewers_of[end.far_bus], is_voltage));
+           std::ranges::any_of(layout.viewers_of[end.far_bus],
+                               [&](ChannelIndex viewer) { return solution.used[viewer] != 0; });
   };
-  return layout.revision >= Revision::v0_5 && layout.model->network.buses[bus].is_star() &&
-         std::ranges::count_if(layout.topology.ends_at(bus), ties_it) == 1;
+  return std::ranges::count_if(layout.topology.ends_at(star), ties_it) < 2;
+}
+
+bool is_star_with_fixed_winding(const Layout& layout, BusIndex bus) {
+  return layout.model->network.buses[bus].is_star() &&
+         std::ranges::any_of(layout.topology.ends_at(bus), [&](const grid::BranchEnd& end) {
+           return layout.branches[end.branch].has_fixed_tap();
+         });
 }
 
 }  // namespace
@@ -159,11 +164,13 @@ void Taps::find_exposures(const std::vector<std::vector<solver::Term>>& pulls, c
   }
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     if (usual.variances[bus] == solver::absent) continue;
-    const double least_share = hangs_on_one_ratio(layout_, bus) ? untested_tap_error / unseen_tap_error : 0;
-    const double sigma_pu = tap_sigma * std::max(std::sqrt(shares_squared[bus]), least_share);
+    const double sigma_pu = tap_sigma * std::sqrt(shares_squared[bus]);
     exposures_[bus] = {static_cast<float>(sigma_pu / usual.variances[bus]), static_cast<float>(sigma_pu),
                        static_cast<float>(std::max(sigma_pu, tap_sigma)),
                        static_cast<float>(2 * std::max(sensor_variance, usual.variances[bus]))};
+    if (layout_.revision >= Revision::v0_5 && is_star_with_fixed_winding(layout_, bus))
+      exposures_[bus].untested_sigma_pu =
+          static_cast<float>(tap_sigma * untested_tap_error / unseen_tap_error);
   }
 }
 
@@ -256,11 +263,15 @@ std::vector<Taps::Move> Taps::moves(const solver::Problem& problem, const solver
 // As other rows go missing, a transformer's share in the bus grows as the bus's variance does, up to the
 // whole. A zero injection goes further: it turns a stiff transformer's error into a current, and sends that
 // through a weak branch. Finding how far would take several solves, so it is taken as a multiple of the rest.
-double Taps::sigma_with_taps(BusIndex bus, double variance) const {
+double Taps::sigma_with_taps(BusIndex bus, const solver::Solution& full) const {
   constexpr double inferred_gain = 3;
   const Exposure& exposure = exposures_[bus];
-  const double direct = variance + square(std::clamp<double>(exposure.per_variance * variance,
-                                                             exposure.sigma_min_pu, exposure.sigma_max_pu));
+  const double variance = full.variances[bus];
+  double taps_pu =
+      std::clamp<double>(exposure.per_variance * variance, exposure.sigma_min_pu, exposure.sigma_max_pu);
+  if (exposure.untested_sigma_pu > taps_pu && hangs_on_one_ratio(layout_, full, bus))
+    taps_pu = exposure.untested_sigma_pu;
+  const double direct = variance + square(taps_pu);
   const double inferred = direct + square(inferred_gain) * (variance - exposure.inferred_variance);
   return std::sqrt(std::max(direct, std::min(inferred, square(observable_sigma_max_pu))));
 }

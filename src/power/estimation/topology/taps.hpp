@@ -29,8 +29,7 @@ class Taps {
   [[nodiscard]] std::vector<Move> moves(const solver::Problem& problem, const solver::Solution& solution,
                                         const solver::Solver& solver, double score_min) const;
 
-  // `variance` is the full solve's.
-  [[nodiscard]] double sigma_with_taps(BusIndex bus, double variance) const;
+  [[nodiscard]] double sigma_with_taps(BusIndex bus, const solver::Solution& full) const;
 
  private:
   struct Miss {
@@ -50,6 +49,7 @@ class Taps {
     float sigma_max_pu = 0;
     // Above this variance, gaps have left the bus to zero injections.
     float inferred_variance = std::numeric_limits<float>::infinity();
+    float untested_sigma_pu = 0;  // A star point's, while no reading tests its windings' ratios.
   };
 
   void list_transformers(const solver::Problem& usual);

@@ -61,6 +61,7 @@ constexpr auto reason_names = std::to_array<std::string_view>({
     "switches disagree",
     "disconnected",
     "not seen to move",
+    "back from a gap",
 });
 
 }  // namespace

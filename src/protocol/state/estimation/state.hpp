@@ -71,7 +71,12 @@ enum class Reason : std::uint8_t {
   switches_disagree,     // On a bus: the readings don't fit its switches as the switching state has them.
   disconnected,          // On a voltage channel: open switches leave its node in no bus.
   not_seen_to_move,  // A signed reading may be an old one. No bound rests on it, but nothing is against it.
+  back_from_a_gap,   // Beside the last, on a station that may have frozen while it went unread.
 };
+
+constexpr bool only_doubts_age(Reason reason) {
+  return reason == Reason::not_seen_to_move || reason == Reason::back_from_a_gap;
+}
 
 struct Finding {
   Subject subject{};
