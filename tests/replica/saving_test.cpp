@@ -38,6 +38,13 @@ class History : public ::testing::Test {
     run_for(rest);
   }
 
+  void replace_disk(SimulatedHost& replica) {
+    replica.cut_power();
+    replica.disk().restore({});
+    replica.start();
+    run_for(4200ms);
+  }
+
   // Stops at the instant in which a subscriber gets an estimate, and returns the slot after it.
   Slot run_to_a_release() {
     const std::size_t before = cluster_->audit.estimates.size();
@@ -503,6 +510,81 @@ TEST_F(History, MarksAVersionWhoseVotersNeverLearnItsFate) {
   recover();
   EXPECT_GT(expect_each_loss_told(until + 60), 0U);
   expect_whole(from_ - 30, from_);
+}
+
+TEST_F(History, MarksAVersionWhoseVotersStoodStillUntilVotingHadClosed) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    start(seed);
+    const Slot until = run_to_a_release_that_no_replica_knows_of();
+    all(Role::estimator, &SimulatedHost::freeze);
+    for (SimulatedHost* replica : cluster_->with(Role::estimator)) {  // The votes go with their links.
+      for (SimulatedHost* other : cluster_->with(Role::estimator)) replica->disconnect(other->peer());
+    }
+    run_for(18s);
+    cluster_->world.mend_all();
+    all(Role::estimator, &SimulatedHost::thaw);
+    recover();
+    EXPECT_GT(expect_each_loss_told(until), 0U) << seed;
+    expect_whole(from_ - 30, from_);
+  }
+}
+
+TEST_F(History, SaysWhatWaitsFromTheMomentThatReplicasWake) {
+  for (const bool know_the_outcome : {true, false}) {
+    start();
+    for (SimulatedHost* store : cluster_->with(Role::store)) store->disk().full = true;
+    run_for(150ms);
+    const Slot until = know_the_outcome ? run_to_a_release() : run_to_a_release_that_no_replica_knows_of();
+    all(Role::estimator, &SimulatedHost::freeze);
+    run_for(2200ms);
+    cluster_->world.mend_all();
+    all(Role::estimator, &SimulatedHost::thaw);
+    for (int step = 0; step < 40; ++step) {
+      run_for(50ms);
+      const Read got = read(from_, until);
+      EXPECT_TRUE(got.lacking.empty() || !got.doubts.empty()) << know_the_outcome << step;
+    }
+    for (SimulatedHost* store : cluster_->with(Role::store)) store->disk().full = false;
+    recover();
+    EXPECT_EQ(read(from_, until).lacking.size(), 0U);
+  }
+}
+
+TEST_F(History, MarksWhatWentWithThreeDisksThatWereReplacedInTurn) {
+  for (const bool restart_again : {false, true}) {
+    start();
+    run_for(18s);
+    const std::span replicas = cluster_->with(Role::estimator);
+    all(Role::store, &SimulatedHost::shut_down);
+    std::ranges::for_each(replicas.last(2), &SimulatedHost::shut_down);
+    const Slot away = cluster_->present();
+    run_for(6s);
+    std::ranges::for_each(replicas.last(2), &SimulatedHost::start);
+    run_for(6s);
+    for (SimulatedHost* replica : replicas.first(3)) replace_disk(*replica);
+    for (SimulatedHost* replica : replicas.first(restart_again ? 3 : 0)) {
+      replica->kill();
+      replica->start();
+      run_for(5s);
+    }
+    recover(20s);
+    const Read got = read(away + 60, away + 120);
+    EXPECT_GT(got.lacking.size(), 0U);
+    EXPECT_FALSE(got.doubts.empty()) << restart_again;
+    expect_whole(from_, from_ + 60);
+    expect_whole(away + 18 * 60, cluster_->present() - 180);
+  }
+}
+
+TEST_F(History, IsWholeAfterEveryDiskIsReplacedInQuickTurn) {
+  for (const std::size_t stores_away : {0, 2}) {
+    start();
+    std::ranges::for_each(std::span(cluster_->with(Role::store)).first(stores_away), &SimulatedHost::kill);
+    for (SimulatedHost* replica : cluster_->with(Role::estimator)) replace_disk(*replica);
+    const Slot until = cluster_->present();
+    recover(20s);
+    expect_whole(from_, until);
+  }
 }
 
 TEST_F(History, TellsOfUnsavedEstimatesThatCannotBeReadAndGetsThemOnceTheyCan) {

@@ -17,12 +17,15 @@ Member::Member(node::Host& host, const site::Site& site, Events events)
       given_up_(rate_),
       relays_(seats_, peers_, line_),
       fence_(host, seats_, peers_, watch_, rate_),
-      voter_(host, seats_, peers_, fence_, relays_, watch_, [this](Key key, const Value& value) {
-        decided_.push_back({key, value.digest});
-        // Those on the far side of the proposer hear too few votes, and would solve the slot again.
-        if (peers_.bridges_a_cut()) watch_.wake_at(next_heartbeat_at_ = watch_.steady());
-        events_.on_decided(key, value);
-      }) {
+      voter_(
+          host, seats_, peers_, fence_, relays_, watch_,
+          [this](Key key, const Value& value) {
+            decided_.push_back({key, value.digest});
+            // Those on the far side of the proposer hear too few votes, and would solve the slot again.
+            if (peers_.bridges_a_cut()) watch_.wake_at(next_heartbeat_at_ = watch_.steady());
+            events_.on_decided(key, value);
+          },
+          events_.on_vote_expired) {
   on_site(site);
 }
 

@@ -12,6 +12,7 @@ class Member {
   struct Events {
     Voter::OnDecided on_decided;
     std::function<void(Key)> on_saved_elsewhere;
+    Voter::OnVoteExpired on_vote_expired = [](Key) {};
   };
 
   Member(node::Host& host, const site::Site& site, Events events);

@@ -23,7 +23,8 @@ constexpr Duration full_link_retry = 2ms;
 }  // namespace
 
 Voter::Voter(node::Host& host, const Seats& seats, const Peers& peers, const Fence& fence,
-             const Relays& relays, const Stopwatch& watch, OnDecided on_decided)
+             const Relays& relays, const Stopwatch& watch, OnDecided on_decided,
+             OnVoteExpired on_vote_expired)
     : host_(host),
       seats_(seats),
       peers_(peers),
@@ -31,6 +32,7 @@ Voter::Voter(node::Host& host, const Seats& seats, const Peers& peers, const Fen
       relays_(relays),
       watch_(watch),
       on_decided_(std::move(on_decided)),
+      on_vote_expired_(std::move(on_vote_expired)),
       proposals_(host.metric(node::MetricType::counter, "meridian_agreement_proposals_total",
                              "Values that this replica proposed")),
       takeovers_(host.metric(node::MetricType::counter, "meridian_agreement_takeovers_total",
@@ -377,8 +379,11 @@ void Voter::tell_gateways(ByteView message) {
 
 void Voter::forget_old() {
   const Key first{fence_.floor(), 0};
+  while (!unfinished_.empty() && *unfinished_.begin() < first) {
+    const Key key = unfinished_.extract(unfinished_.begin()).value();
+    if (instances_.at(key).accepted.record) on_vote_expired_(key);
+  }
   instances_.erase(instances_.begin(), instances_.lower_bound(first));
-  unfinished_.erase(unfinished_.begin(), unfinished_.lower_bound(first));
   for (; !retained_.empty() && watch_.since(retained_.front().first) > value_retention;
        retained_.pop_front()) {
     const auto found = instances_.find(retained_.front().second);

@@ -16,9 +16,11 @@ class Voter {
  public:
   // Called once, when both the decision and its value are known here.
   using OnDecided = std::function<void(Key, const Value&)>;
+  // Voting has closed on a vote of ours whose outcome is unknown. A gateway may have counted it.
+  using OnVoteExpired = std::function<void(Key)>;
 
   Voter(node::Host& host, const Seats& seats, const Peers& peers, const Fence& fence, const Relays& relays,
-        const Stopwatch& watch, OnDecided on_decided);
+        const Stopwatch& watch, OnDecided on_decided, OnVoteExpired on_vote_expired);
 
   // Gathers promises ahead of time, so that a later offer needs only one crossing.
   void prepare(Key key);
@@ -118,6 +120,7 @@ class Voter {
   const Relays& relays_;
   const Stopwatch& watch_;
   OnDecided on_decided_;
+  OnVoteExpired on_vote_expired_;
   std::set<node::Peer> gateways_;
   bool is_upgraded_ = false;  // Every node knows the messages of release 0.4.
 

@@ -68,7 +68,8 @@ class Estimator final : public node::Node {
         settings_(site_->settings),
         member_(host, *site_,
                 {[this](Key key, const Value& value) { on_decided(key, value); },
-                 [this](Key key) { saver_.on_saved_elsewhere(key); }}),
+                 [this](Key key) { saver_.on_saved_elsewhere(key); },
+                 [this](Key key) { saver_.on_vote_expired(key); }}),
         feeds_(host, site_, member_.watch(), member_.peers()),
         intake_(
             host, site_, member_, feeds_, slots_,

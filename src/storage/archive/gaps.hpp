@@ -47,7 +47,9 @@ struct DatedAccount {
   std::vector<Gap> overdue;
   Slot known_from = 0;  // Earlier estimates may have waited on a disk that this estimator has lost.
   Instant as_of;
-  MERIDIAN_FIELDS(overdue, known_from, as_of)
+  // The others' ledgers prove that loss, and no store has yet said what it may have cost.
+  bool has_lost_disk = false;
+  MERIDIAN_FIELDS(overdue, known_from, as_of, has_lost_disk)
 };
 
 // Store to estimator, if its account's `known_from` is no later: nothing earlier waits on any estimator.
@@ -55,6 +57,14 @@ struct AccountedUntil {
   static constexpr std::uint8_t kind = 0xEF;
   Slot slot = 0;
   MERIDIAN_FIELDS(slot)
+};
+
+// Store to an estimator that has lost its disk: estimates of these slots may have had no other copy. The
+// range ends at the account's `known_from`, and is empty if the other estimators show that all are saved.
+struct LostSpan {
+  static constexpr std::uint8_t kind = 0xED;
+  SlotRange range;
+  MERIDIAN_FIELDS(range.from, range.until)
 };
 
 // As ListBlocks for estimates. The reply is an EstimateListing, or Unable.

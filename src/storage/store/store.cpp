@@ -128,6 +128,8 @@ class Store final : public node::Node {
           if (const site::NodeSpec* node = account.known_from > 0 ? site_->find_node(from.id) : nullptr) {
             const Slot until = keeper_.accounts().accounted_until(node->cell);
             if (until >= account.known_from) host_.send(from, archive::AccountedUntil{until});
+            if (const auto span = keeper_.accounts().lost_span(*site_, *node, account, now))
+              host_.send(from, archive::LostSpan{*span});
           }
           keeper_.accounts().linked[static_cast<NodeId>(from.id)] = std::move(account);
           return;

@@ -118,6 +118,22 @@ def test_an_estimator_with_an_empty_disk_does_not_vouch_for_history(lab, restart
     promise(not soon(lambda: hides(site, published), 15), "history lacks them, and exits with 0")
 
 
+def test_history_tells_of_estimates_that_went_with_three_disks_in_turn(lab):
+    site = running(lab)
+    estimators, stores = site.role("estimator"), site.role("store")
+    time.sleep(3)  # Until the stores have an account on their disks.
+    site.kill(*stores, *estimators[3:])
+    published = wait_for(lambda: estimates(following(site.feed, 2), time.time() - 1), "estimates")
+    site.start(*estimators[3:])
+    for name in estimators[:3]:
+        wait_for(lambda: site.says("voting", *estimators), "their votes")
+        site.wipe(name)
+        site.start(name)
+    wait_for(lambda: site.says("voting", *estimators), "their votes")
+    site.start(*stores)
+    promise(not soon(lambda: hides(site, published), 15), "history lacks them, and exits with 0")
+
+
 def test_one_estimators_unreadable_file_puts_no_history_in_doubt(lab):
     site = running(lab)
     start, end = let_pass(1)
@@ -194,6 +210,19 @@ def test_an_orderly_stop_of_three_estimators_leaves_no_doubt_in_the_history(lab)
 
     time.sleep(13)  # No later version can then be made.
     promise(soon(lambda: not doubts(), 5), doubts())
+
+
+def test_a_run_with_no_stations_leaves_no_doubt_in_the_history(lab):
+    site = running(lab)
+    start, end = let_pass(2)
+    for is_silent in (True, False):
+        for name in site.nodes:
+            site.running[name].terminate()
+        assert not any([site.running[name].wait() for name in site.nodes])
+        for meter in site.meters.values():
+            meter.silent = is_silent
+        site.start(*site.nodes)
+        promise(soon(lambda: site.query("history", start, end).returncode == 0, 30), "it stays in doubt")
 
 
 def test_estimators_restart_while_two_others_disks_stall(lab):

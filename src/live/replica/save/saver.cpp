@@ -59,10 +59,7 @@ Saver::Saver(node::Host& host, site::SitePtr site, agreement::Member& member)
 
 void Saver::stop() {
   look_back();
-  for (const Key key : member_.voter().undecided_votes()) {
-    const auto known = undecided_.find(key);
-    if (known == undecided_.end() || !known->second) add_gap(subject_of(key).as_gap());
-  }
+  for (const Key key : member_.voter().undecided_votes()) on_vote_expired(key);
   std::vector<Spool::Entry> entries;
   for (const auto& [subject, waiting] : waiting_)
     entries.push_back({subject, waiting.record, waiting.model_error});
@@ -104,7 +101,9 @@ bool Saver::on_message(Instant now, node::Peer from, ByteView message) {
     for (const Key key : inquiry_.on_answer(from, decode<agreement::DeniedVotes>(message)))
       keep_gap({.is_gap = true, .slot = key.slot, .version = key.version, .until = key.slot});
   } else if (from.role == Role::store && kind == archive::AccountedUntil::kind) {
-    if (decode<archive::AccountedUntil>(message).slot >= known_from_) known_from_ = 0;
+    if (decode<archive::AccountedUntil>(message).slot >= disk_.known_from) disk_ = {};
+  } else if (from.role == Role::store && kind == archive::LostSpan::kind) {
+    on_lost_span(from, decode<archive::LostSpan>(message).range);
   } else if (from.role == Role::store && kind == archive::EstimateListing::kind) {
     inquiry_.on_listing(from, decode<archive::EstimateListing>(message));
   } else {
@@ -124,12 +123,14 @@ void Saver::on_decided(Key key, const SharedBytes& record, bool ours) {
   const Subject subject = subject_of(key);
   if (waiting_.contains(subject)) return;
   const double model_error = site_->settings.model_error;
+  // After a standstill, a gateway may have released it long ago.
+  const Duration released_at = std::min(host_.steady_time(), reviewed_at_ + between_reviews);
   Waiting& waiting = waiting_[subject] = {record,
                                           model_error,
                                           spool_.add({subject, record, model_error}, member_.slot_at(0s)),
                                           ours ? archive::Offer::send : archive::Offer::ask_first,
                                           turn_to_step_in(key.slot),
-                                          member_.watch().steady() + overdue_after};
+                                          released_at + overdue_after};
   waiting_bytes_ += cost_of(subject, *record);
   if (ours) hand_over(subject, waiting);
   make_room();
@@ -137,6 +138,11 @@ void Saver::on_decided(Key key, const SharedBytes& record, bool ours) {
 
 void Saver::on_saved_elsewhere(Key key) {
   if (const auto found = waiting_.find(subject_of(key)); found != waiting_.end()) forget(found);
+}
+
+void Saver::on_vote_expired(Key key) {
+  const auto known = undecided_.find(key);
+  if (known == undecided_.end() || !known->second) add_gap(subject_of(key).as_gap());
 }
 
 void Saver::add_gap(const archive::Gap& gap) {
@@ -279,12 +285,14 @@ void Saver::look_back() {
     if (!member_.fence().knows_its_past() || spool_.is_reading()) return;
     has_looked_back_ = true;
     next_review_at_ = {};
-    spool_.forget_stop();
     add_gap({spool_.unkept_before()});
     earlier_doubt_ = spool_.doubt_before();
-    known_from_ = std::max(member_.fence().disk_known_from(),
-                           spool_.known_from_before().value_or(member_.fence().life_known_from()));
+    disk_ = spool_.disk_past_before().value_or(DiskPast{member_.fence().life_known_from()});
+    disk_.known_from = std::max(disk_.known_from, member_.fence().disk_known_from());
+    disk_.is_lost |= member_.fence().has_old_disk();
   }
+  // A start that never settles casts no vote, so the last stop's word still holds after it.
+  if (member_.fence().settled()) spool_.forget_stop();
   if (const std::optional<Slot> stalled_below = member_.fence().horizon_on_the_stores()) {
     const archive::SlotRange doubt = std::exchange(earlier_doubt_, {});
     if (*stalled_below > doubt.from) add_gap({doubt});
@@ -327,13 +335,31 @@ void Saver::on_released(const agreement::Fetched& released) {
              false);
 }
 
+// A store that has been away, or has a new disk, knows too little. So it goes by the best word of three.
+void Saver::on_lost_span(node::Peer store, archive::SlotRange span) {
+  if (!disk_.is_lost || span.until != disk_.known_from) return;
+  lost_from_[store] = span.from;
+  for (const auto& [other, from] : lost_from_) span.from = std::max(span.from, from);
+  if (span.from < span.until && lost_from_.size() < agreement::majority) return;
+  // Three stores that never had an account are new themselves, and answer for their own past.
+  if (span.from > 0 && span.from < span.until) {
+    log::warn("three replicas have lost their disks, so history is marked as unknown from {}",
+              format_time(site_->settings.rate.time_of(span.from)));
+    add_gap({span});
+  }
+  disk_.is_lost = false;
+}
+
 void Saver::note_undecided_votes() {
+  // After a standstill, even a vote that no review has seen may be overdue.
+  const Duration now = host_.steady_time();
+  const bool has_stood_still = now - std::exchange(reviewed_at_, now) > overdue_after - account_lead;
   const std::map<Key, bool> before = std::exchange(undecided_, {});
   Slot sat_out_until = 0;
   for (const Key key : member_.voter().undecided_votes()) {
     const auto found = before.find(key);
-    undecided_[key] = found != before.end();
-    if (found != before.end() && !found->second) add_gap(subject_of(key).as_gap());
+    const bool needs_gap = undecided_[key] = has_stood_still || found != before.end();
+    if (needs_gap && (found == before.end() || !found->second)) add_gap(subject_of(key).as_gap());
     if (!member_.peers().may_have_majority(key.slot)) sat_out_until = std::max(sat_out_until, key.slot + 1);
   }
   // One of those that sit out may have cast the third vote in its earlier life. Only a gateway would know.
@@ -348,12 +374,12 @@ void Saver::note_unkept() {
   archive::SlotRange range;
   for (const auto& [subject, waiting] : waiting_) {
     const bool is_kept = waiting.sheet->whole && (!subject.is_gap || waiting.sheet->synced);
-    if (is_kept || waiting.overdue_at > member_.watch().steady()) continue;
+    if (is_kept || waiting.overdue_at > host_.steady_time()) continue;
     range = {range.until == 0 ? subject.slot : std::min(range.from, subject.slot),
              std::max(range.until, subject.until)};
   }
   spool_.note_unkept(range, span_in_doubt());
-  spool_.note_known_from(known_from_);
+  spool_.note_disk_past(disk_);
 }
 
 void Saver::give_account() {
@@ -367,9 +393,9 @@ void Saver::give_account() {
   }
   // The stores take older timestamps for whole unless they hear of them, however new the version.
   const Slot all_made_through = member_.slot_at(-archive::versions_made_within);
+  const Duration counts_until = host_.steady_time() + account_lead;
   for (const auto& [subject, waiting] : waiting_) {
-    if (waiting.overdue_at - account_lead > member_.watch().steady() && subject.slot > all_made_through)
-      continue;
+    if (waiting.overdue_at > counts_until && subject.slot > all_made_through) continue;
     if (overdue.size() < archive::account_gaps_max) {
       overdue.push_back(subject.as_gap());
     } else {
@@ -380,9 +406,10 @@ void Saver::give_account() {
   // With no news, it keeps its date and so isn't sent.
   if (std::exchange(overdue_, overdue) != overdue || abs(member_.now() - account_dated_) >= between_accounts)
     account_dated_ = member_.now();
-  const Bytes account = site_->allows(site::Release::v0_5)
-                            ? encode(archive::DatedAccount{overdue, known_from_, account_dated_})
-                            : encode(archive::Account{overdue});
+  const Bytes account =
+      site_->allows(site::Release::v0_5)
+          ? encode(archive::DatedAccount{overdue, disk_.known_from, account_dated_, disk_.is_lost})
+          : encode(archive::Account{overdue});
   if (std::exchange(account_, account) == account) return;
   for (const node::Peer store : stores_) host_.send(store, ByteView(account_));
 }

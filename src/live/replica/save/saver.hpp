@@ -32,6 +32,7 @@ class Saver {
 
   void on_decided(agreement::Key key, const SharedBytes& record, bool ours);
   void on_saved_elsewhere(agreement::Key key);
+  void on_vote_expired(agreement::Key key);
 
   [[nodiscard]] bool can_save() const { return replicator_.can_save(); }
   [[nodiscard]] bool has_saved_all_before(Slot slot) const;  // And will have no more.
@@ -43,7 +44,7 @@ class Saver {
     Spool::SheetPtr sheet;
     archive::Offer offer{};
     Duration due_at{};
-    Duration overdue_at{};
+    Duration overdue_at{};  // By Host::steady_time, as a reader's time runs on while we stand still.
     bool handed_over = false;
   };
   using Queue = std::map<Subject, Waiting>;
@@ -64,6 +65,7 @@ class Saver {
   void look_back();
   [[nodiscard]] archive::SlotRange span_in_doubt() const;
   void on_released(const agreement::Fetched& released);
+  void on_lost_span(node::Peer store, archive::SlotRange span);
   void note_undecided_votes();
   void note_unkept();
   void give_account();
@@ -79,7 +81,8 @@ class Saver {
   std::map<archive::Ticket, Subject> handed_over_;
   archive::Ticket last_ticket_ = 0;
 
-  Slot known_from_ = 0;  // As in archive::DatedAccount.
+  DiskPast disk_;
+  std::map<node::Peer, Slot> lost_from_;  // By each store's word.
   bool has_bridged_lives_ = false;
   bool has_looked_back_ = false;
   archive::SlotRange last_seconds_;   // Of its previous start, if the others can't answer for them.
@@ -87,6 +90,7 @@ class Saver {
   Duration hears_gateways_until_{};
   std::set<node::Peer> gateways_;
   std::map<agreement::Key, bool> undecided_;  // At the last review, and whether it has its gap.
+  Duration reviewed_at_{};                    // By Host::steady_time.
   Duration next_review_at_{}, next_inquiry_at_{};
   std::vector<archive::Gap> overdue_;
   Instant account_dated_;

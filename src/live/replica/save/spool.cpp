@@ -115,7 +115,7 @@ void Spool::read_marks() {
     Slot stopped_below = 0;
     std::vector<agreement::LastVotes> votes;
     archive::SlotRange unkept, doubt;
-    std::optional<Slot> known_from;
+    std::optional<DiskPast> disk_past;
     bool is_read = false;
   };
   auto found = std::make_shared<Found>();
@@ -130,8 +130,10 @@ void Spool::read_marks() {
           for_each_sealed(disk, unkept_file, [&](Reader& fields) {
             fields(found->unkept.from, found->unkept.until, found->doubt.from, found->doubt.until);
           });
-          for_each_sealed(disk, known_from_file,
-                          [&](Reader& fields) { found->known_from = fields.read<Slot>(); });
+          for_each_sealed(disk, known_from_file, [&](Reader& fields) {
+            fields(found->disk_past.emplace().known_from);
+            if (!fields.done()) fields(found->disk_past->is_lost);
+          });
           found->is_read = true;
         } catch (const DiskError& error) {
           log::warn("can't tell what the last start left unsaved: {}", error.what());
@@ -144,7 +146,7 @@ void Spool::read_marks() {
         earlier_votes_ = found->votes;
         unkept_before_ = found->unkept;
         doubt_before_ = found->doubt;
-        known_from_before_ = found->known_from;
+        disk_past_before_ = found->disk_past;
         has_read_marks_ = true;
       });
 }
@@ -156,7 +158,7 @@ void Spool::note_no_votes_before(Slot until) {
 }
 
 void Spool::forget_stop() {
-  if (stopped_below_ == 0) return;
+  if (stopped_below_ == 0 || std::exchange(has_forgotten_stop_, true)) return;
   worker_.submit(
       [&disk = host_.disk()] {
         try {
@@ -173,8 +175,9 @@ void Spool::note_unkept(archive::SlotRange range, archive::SlotRange doubt) {
   write(unkept_, seal(range.from, range.until, doubt.from, doubt.until));
 }
 
-void Spool::note_known_from(Slot slot) {
-  if (slot != known_from_before_) write(known_from_, seal(slot));
+void Spool::note_disk_past(DiskPast past) {
+  if (past != disk_past_before_ || !known_from_.written.empty())
+    write(known_from_, seal(past.known_from, past.is_lost));
 }
 
 void Spool::write(Mark& mark, const Bytes& content) {

@@ -20,6 +20,13 @@ struct Subject {
   [[nodiscard]] archive::Gap as_gap() const { return {{slot, until}, version}; }
 };
 
+// As in archive::DatedAccount.
+struct DiskPast {
+  Slot known_from = 0;
+  bool is_lost = false;
+  bool operator==(const DiskPast&) const = default;
+};
+
 // Keeps what the stores haven't taken on this replica's disk, in one file for each second. Nothing waits for
 // it. Entries are written at once, so they outlive the process, but a file is synced only if it is still
 // needed a while after its second. So the usual one is removed before it reaches the disk.
@@ -78,9 +85,9 @@ class Spool {
 
   // Earlier estimates may have waited on a disk that this replica has lost. The next start's ledger no longer
   // shows that, so it is kept here. Call it again and again, as a write may fail.
-  void note_known_from(Slot slot);
+  void note_disk_past(DiskPast past);
   // By an earlier start. Nothing if none got that far with this disk.
-  [[nodiscard]] std::optional<Slot> known_from_before() const { return known_from_before_; }
+  [[nodiscard]] std::optional<DiskPast> disk_past_before() const { return disk_past_before_; }
 
  private:
   // A small file that is written in place.
@@ -118,9 +125,10 @@ class Spool {
   Slot stopped_below_ = 0;
   std::vector<agreement::LastVotes> earlier_votes_;
   archive::SlotRange unkept_before_, doubt_before_;
-  std::optional<Slot> known_from_before_;
+  std::optional<DiskPast> disk_past_before_;
   Mark unkept_, known_from_;
   bool has_read_marks_ = false;
+  bool has_forgotten_stop_ = false;
   std::optional<Duration> read_marks_again_at_;
   bool loading_ = false;
   bool flushing_ = false;

@@ -47,6 +47,7 @@ void Accounts::on_tick(Instant now, const site::Site& site) {
   if (!links_tested_.passed(now)) return;
   for (const auto& [id, cell] : by_cell(site, 0, now)) {
     if (cell.accounted_by.size() < archive::accounts_needed) continue;
+    if (lost_until(site, id) > cell.accounted_until) continue;  // Until an estimator has made a gap of it.
     Slot until = std::numeric_limits<Slot>::max();
     std::vector<Slot> unbroken;
     for (const NodeId node : cell.accounted_by) {
@@ -88,7 +89,44 @@ std::map<CellId, archive::CellGaps> Accounts::by_cell(const site::Site& site, Sl
     const Slot needed = std::max(from, cells[id].accounted_until);
     std::erase_if(cells[id].accounted_by, [&](NodeId node) { return linked.at(node).known_from > needed; });
   }
+  for (auto& [id, cell] : cells) {
+    if (const Slot until = lost_until(site, id); until > cell.accounted_until)
+      cell.overdue.push_back({{cell.accounted_until, until}});
+  }
   return cells;
+}
+
+Slot Accounts::lost_until(const site::Site& site, CellId cell) const {
+  std::vector<Slot> losses;
+  for (const auto& [id, account] : linked) {
+    const site::NodeSpec* node = account.has_lost_disk ? site.find_node(id) : nullptr;
+    if (node != nullptr && node->cell == cell) losses.push_back(account.known_from);
+  }
+  std::ranges::sort(losses, std::greater{});
+  return losses.size() < archive::accounts_needed ? 0 : losses[archive::accounts_needed - 1];
+}
+
+std::optional<archive::SlotRange> Accounts::lost_span(const site::Site& site, const site::NodeSpec& estimator,
+                                                      const archive::DatedAccount& account,
+                                                      Instant now) const {
+  const Slot until = account.known_from;
+  if (!account.has_lost_disk) return std::nullopt;
+  if (lost_until(site, estimator.cell) >= until)
+    return {{std::min(accounted_until(estimator.cell), until), until}};
+  // Two others had each estimate too, so any three include one. This needn't wait for the last corrections,
+  // and so disks can be replaced in quick turn.
+  const auto has_saved_all = [&](const auto& entry) {
+    const auto& [id, other] = entry;
+    const site::NodeSpec* node = site.find_node(id);
+    return node != nullptr && node->cell == estimator.cell && id != estimator.id && !other.has_lost_disk &&
+           other.as_of != undated && other.as_of >= now - archive::DatedAccount::life &&
+           site.slot_at(other.as_of) >= until &&
+           std::ranges::none_of(other.overdue,
+                                [&](const archive::Gap& gap) { return gap.range.from < until; });
+  };
+  if (std::cmp_less(std::ranges::count_if(linked, has_saved_all), archive::accounts_needed))
+    return std::nullopt;
+  return {{until, until}};
 }
 
 Slot Accounts::accounted_until(CellId cell) const {

@@ -28,10 +28,18 @@ class Accounts {
   [[nodiscard]] std::map<CellId, archive::CellGaps> by_cell(const site::Site& site, Slot from,
                                                             Instant now) const;
   [[nodiscard]] Slot accounted_until(CellId cell) const;
+  // As in archive::LostSpan. Nothing if that estimator has lost no disk, or it is too soon to say.
+  [[nodiscard]] std::optional<archive::SlotRange> lost_span(const site::Site& site,
+                                                            const site::NodeSpec& estimator,
+                                                            const archive::DatedAccount& account,
+                                                            Instant now) const;
   // Whether the estimators have said that no earlier estimate waits, so that none can come any more.
   [[nodiscard]] bool has_closed(const site::Site& site, Slot until) const;
 
  private:
+  // Before this slot, all three voters of an estimate may have lost their disks.
+  [[nodiscard]] Slot lost_until(const site::Site& site, CellId cell) const;
+
   mutable std::mutex mutex_;
   std::map<CellId, Slot> accounted_until_;
   bool changed_ = false;
