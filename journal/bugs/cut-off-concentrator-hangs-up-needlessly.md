@@ -14,6 +14,6 @@
 
 **Its expected failure once passed in CI.** A stand-in may still be reading when the cut comes, and then reads on. The two usually hang up together. With one of them stopped for 1.7 s they took turns, and two runs of two lost nothing. Whether that happened in CI isn't known.
 
-**What the fix broke.** A model testing it lost 779 frames, where release 0.4 lost 37. The second connection evicted a reader that had given way before, and so it gave way again, to nobody. Such a reader now doesn't step aside at all (`OneThatHasGivenWayKnowsThatNoStandInIsTurnedAway`).
+**What the fix broke.** A model testing it lost 779 frames, where release 0.4 lost 37. The second connection evicted a reader that had given way before, and so it gave way again, to nobody. The first repair of that [broke failover](no-failover-after-quick-hang-ups.md). The reader now doesn't count that eviction.
 
 **Tests.** The first two in `tests/lab/devices/test_absent_concentrators.py`. The second guards against taking a connection alone for proof.

@@ -32,9 +32,9 @@ TEST_F(TenureTest, AReaderThatReachesNoEstimatorsStepsAsideEverMoreRarely) {
   EXPECT_EQ(steps_aside(useless, 1h), (std::vector{2, 18, 146, 1170}));
 }
 
-TEST_F(TenureTest, OneThatHasGivenWayKnowsThatNoStandInIsTurnedAway) {
+TEST_F(TenureTest, OneThatHasGivenWayStillStepsAside) {
   ASSERT_EQ(tenure.review(now, {.is_read = true, .evictions = 2}), Tenure::Step::give_way);
-  EXPECT_EQ(steps_aside(useless, 1min), std::vector<int>{});
+  EXPECT_EQ(steps_aside(useless, 1min), (std::vector{2, 18}));
 }
 
 TEST_F(TenureTest, ItStartsAfreshAfterAnotherHasHadTheDevice) {

@@ -227,7 +227,7 @@ TEST_F(SttpFrames, ATimeQualityJudgesItsOwnFrameInAnyOrderAndMakesNoneAlone) {
   index = std::make_shared<std::vector<sttp::Guid>>(
       frames.bind({std::make_shared<sttp::Device>(device)}, wanted));
   const auto quality_at = [](int frame, float code) {
-    return Values{{values_at(frame)[0].ticks, 4, 0, code}};
+    return Values{{values_at(frame)[0].ticks, 4, 0, code * 0x1p24F}};
   };
   for (int frame = 0; frame < 32; ++frame) {
     const int code = frame / 2;

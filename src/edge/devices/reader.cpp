@@ -59,7 +59,8 @@ void DeviceReader::stay_away(Duration span) {
   timer_.start_in(span);
 }
 
-std::unique_ptr<SecondClient> DeviceReader::try_a_second_client() const {
+std::unique_ptr<SecondClient> DeviceReader::try_a_second_client() {
+  own_eviction_until_ = net::steady_clock() + eviction_time_max;
   DeviceAddress resolved = address_;
   resolved.device.host = inherited_.host;  // The name server may be out of reach too.
   return std::make_unique<SecondClient>(loop_, resolved);
@@ -146,6 +147,7 @@ DeviceSockets DeviceReader::hand_over() {
 
 void DeviceReader::hang_up() {
   in_session_ = false;
+  own_eviction_until_ = {};
   answers_.reset();
   pauses_.on_hang_up();
   if (stream_) stream_->distrust();
@@ -165,6 +167,7 @@ void DeviceReader::on_hang_up(const std::string& cause) {
                     "only one client and has one",
                     *address_.stream_id));
   }
+  if (net::steady_clock() < own_eviction_until_) return disconnect(cause);
   const Duration lasted = net::steady_clock() - attempt_began_;
   if (!in_session_ || evictions_ == 0 || lasted >= eviction_time_max) {
     evictions_ = in_session_ ? 1 : 0;

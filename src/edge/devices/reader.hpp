@@ -47,8 +47,8 @@ class DeviceReader final : public Source {
   void dial_often(bool often) { dials_often_ = often; }
   // Hangs up, so that another reader can have the device, and dials again after that span.
   void stay_away(Duration span);
-  // Of a device that it has reached over TCP.
-  [[nodiscard]] std::unique_ptr<SecondClient> try_a_second_client() const;
+  // Of a device that it has reached over TCP. If that drops this reader for it, it counts as no eviction.
+  [[nodiscard]] std::unique_ptr<SecondClient> try_a_second_client();
 
   // As it goes. Otherwise a stream is left on if the device itself is set where to send it: it may have more
   // receivers than this one, and one switch for all.
@@ -126,6 +126,7 @@ class DeviceReader final : public Source {
   PauseWatch pauses_{inherited_.unread_since.value_or(net::steady_clock())};
   int failures_ = 0;  // In a row.
   int evictions_ = 0;
+  Duration own_eviction_until_{};  // Until then, its own second client may be what ends this connection.
   int slow_hang_ups_ = 0;
   bool dials_often_ = false;
   std::string trouble_;

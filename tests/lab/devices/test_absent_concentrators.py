@@ -2,9 +2,10 @@
 
 import time
 
+import pytest
 from asking import running
-from harness import meridian, wait_for
-from lab import let_pass, next_second, promise, soon
+from harness import basis_of, meridian, wait_for
+from lab import is_whole, let_pass, next_second, promise, soon
 from shelves import saved_span
 
 
@@ -34,6 +35,40 @@ def test_a_concentrator_that_is_cut_off_lets_go_of_a_device_that_leaves_other_cl
     promise(soon(lambda: not site.lacking(1, *let_pass(1)), 40), "no frame of the device is archived")
 
 
+def stand_in_that_has_given_way(lab, serves_newest):
+    """The device takes one client. A few quick hang-ups make its reader guess that it serves its newest."""
+    site = lab.wired(paths=1)
+    meter = site.meters[1]
+    meter.clients_max, meter.serves_newest = 1, serves_newest
+    site.begin().kill("concentrator-1", "concentrator-3")
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "the stand-in")
+
+    def gives_way():
+        meter.hangs_up = True
+        time.sleep(0.5)
+        return "only its newest client, and is left" in (site.logs / "concentrator-2.log").read_text()
+
+    wait_for(gives_way, "the stand-in to give way")
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "it to read again")
+    site.start("concentrator-3")
+    return site
+
+
+def test_a_device_that_has_hung_up_a_few_times_fails_over_from_a_stand_in_that_is_cut_off(lab):
+    site = stand_in_that_has_given_way(lab, serves_newest=False)
+    site.cut(["concentrator-2"], site.nodes.keys() - {"concentrator-2"})
+    promise(soon(lambda: not site.lacking(1, *let_pass(1)), 40), "no frame of the device is archived")
+
+
+def test_a_stand_in_that_is_cut_off_does_not_give_way_to_its_own_second_connection(lab):
+    site = stand_in_that_has_given_way(lab, serves_newest=True)
+    site.cut(site.role("concentrator"), site.role("store", "estimator", "gateway"))
+    time.sleep(8)  # Its first try is over by then, and the next comes 16 s after that one.
+    span = let_pass(4)
+    lab.heal()
+    promise(soon(lambda: not site.lacking(1, *span), 30), "nobody read the device")
+
+
 def strand_frames(lab):
     site = running(lab, paths=1)
     wait_for(lambda: not any(site.report(f"concentrator-{n}")["stations"] for n in (2, 3)),
@@ -55,6 +90,48 @@ def test_the_removal_of_a_concentrator_that_is_down_loses_no_waiting_frame(lab):
     assert not soon(lambda: not site.lacking(1, *span), 3), "the stores took a removed node's word"
     site.run("roster salvage", "concentrator-1", disk)
     promise(soon(lambda: not site.lacking(1, *span), 8), "its waiting frames never reach the archive")
+
+
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_removal_waits_for_a_concentrator_that_dies_while_its_frames_drain(lab, returns):
+    site = running(lab, paths=1)
+    wait_for(lambda: not any(site.report(f"concentrator-{n}")["stations"] for n in (2, 3)),
+             "the first alone to read the device")
+    site.cut(["concentrator-1"], site.role("store"))
+    span, before, said = let_pass(1), basis_of(site.feed.next(is_whole)), site.logs / "removal.txt"
+    removal = site.spawn("roster remove", "concentrator-1", output=said)
+    site.feed.next(lambda one: is_whole(one) and basis_of(one) != before)
+    time.sleep(2)
+    assert removal.poll() is None and site.lacking(1, *span)
+    site.kill("concentrator-1")
+    lab.heal()
+    if returns:
+        time.sleep(2)
+        site.launch("concentrator-1")
+    assert removal.wait(120) == 0
+    if not returns:
+        promise("roster salvage" in said.read_text(), "it was removed with no word of its frames")
+        site.run("roster salvage", "concentrator-1", site.data_folder("concentrator-1"))
+    promise(soon(lambda: not site.lacking(1, *span), 8), "its waiting frames never reach the archive")
+
+
+def test_a_restart_waits_for_frames_in_memory_though_their_concentrator_pauses(lab):
+    site = lab.wired(pushing=[1])
+    del site.meters[1].push_to[1:]
+    site.begin().cut(["concentrator-1"], site.role("store"))
+    lab.hang_disks(site.running["concentrator-1"])
+    wait_for(lambda: site.says("releasing", "concentrator-1"), "frames that are only in its memory")
+    span = let_pass(1)
+    restart = site.spawn("restart", "concentrator-1", "--pause", 0)
+    wait_for(lambda: site.node("concentrator-1").get("draining"), "the drain")
+    site.pause("concentrator-1")
+    time.sleep(4)
+    site.resume("concentrator-1")
+    time.sleep(3)
+    assert site.lacking(1, *span)
+    lab.heal()
+    promise(soon(lambda: not site.lacking(1, *span), 30), "the frames in its memory are lost")
+    restart.kill()
 
 
 def test_only_an_administrator_salvages_frames_and_none_of_a_banned_concentrator(lab):

@@ -291,7 +291,7 @@ def test_guesses_leave_room_for_the_frames_that_bear_them_out(lab):
 
 def test_the_time_quality_in_a_publishers_quality_flags_is_heeded(lab):
     source = publisher(lab)
-    source.signals[1, "QF"] = "QUAL", 0x0F  # C37.118's code for a clock that has failed.
+    source.signals[1, "QF"] = "QUAL", 0x0F << 24  # As openPDC tells of a clock that has failed.
     site = reading(lab, source)
     promise(not soon(lambda: "" in [row["quality"] for row in signals_of(site, let_pass(1))], 30),
             "the frames of a failed clock are exported as good")

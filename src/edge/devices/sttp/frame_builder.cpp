@@ -41,6 +41,11 @@ std::optional<std::uint16_t> word_of(const std::optional<sttp::Value>& value) {
   return std::nullopt;
 }
 
+// openPDC leaves it in the top byte of 32 bits, as a C37.118 header has it.
+std::uint8_t time_quality_in(const std::optional<sttp::Value>& flags) {
+  return word_of(flags) ? static_cast<std::uint32_t>(flags->number) >> 24 : 0;
+}
+
 }  // namespace
 
 FrameBuilder::FrameBuilder(const sttp::Device& device, const WantedStation& wanted, int nominal_hz) {
@@ -326,7 +331,7 @@ void FrameBuilder::send(Draft& draft, bool archive_only, const OnFrame& on_frame
   // The verdict goes into the status and not the header. A reader that lacks this signal then makes the same
   // frame, or a part of it.
   const std::optional<sttp::Value>& time_quality = draft.values[time_quality_place_];
-  if (frames::objection_to(status, word_of(time_quality).value_or(0)) != frames::objection_to(status, 0))
+  if (frames::objection_to(status, time_quality_in(time_quality)) != frames::objection_to(status, 0))
     status |= c37118::status::not_synchronised;
   for (const std::optional<sttp::Value>& value : draft.values) {
     // A frame has one status for all its values, and one that is absent says nothing against the others.

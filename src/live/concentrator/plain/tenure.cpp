@@ -44,8 +44,7 @@ Tenure::Step Tenure::review(Duration now, const View& view) {
     giving_way_.begin(now, give_way_least);
     return Step::give_way;
   }
-  // A device that serves its newest client turns no stand-in away.
-  return must_step_aside(now, view) && !giving_way_.is_on ? Step::step_aside : Step::none;
+  return must_step_aside(now, view) ? Step::step_aside : Step::none;
 }
 
 void Tenure::count_losses(Duration now, const View& view) {

@@ -112,38 +112,65 @@ bool is_drained_for_restart(const site::Site& site, const std::string& name) {
   return false;
 }
 
-// Until the status no longer says `state` of its plain devices' frames: "releasing" for those that are only
-// in its memory, or "spooling" for those on its disk.
-void wait_for_plain_frames(changes::ChangeClient& change_client, const site::NodeSpec& node,
-                           const char* state) {
-  constexpr Duration release_time_max = 5min;
-  if (node.banned) return;  // No store takes them.
-  wait_until_no(
-      [&]() -> site::Fault {
-        if (!ask(change_client, node).value(state, false)) return {};
-        return fmt::format("{} has frames of plain devices that the stores have yet to take", node.name);
-      },
-      release_time_max);
-}
+// Waits for a concentrator to part with its plain devices' frames. Silence says nothing of those: one that is
+// only restarting or paused may hold their last copies. But a dead machine must stay removable, so each
+// silence is waited out only for a while.
+class PlainFramesWatch {
+ public:
+  static constexpr std::chrono::seconds return_time_max{15};
 
-// A dead machine must stay removable, but one that is only restarting may hold the last copies of frames.
-void await_return(changes::ChangeClient& change_client, const site::NodeSpec& node,
-                  const Progress& progress) {
-  constexpr std::chrono::seconds return_time_max{15};
-  const auto is_silent = [&] { return ask(change_client, node).contains("error"); };
-  const auto is_plain = [](const grid::Station& station) { return !station.address.empty(); };
-  const site::SitePtr site = change_client.site();
-  if (node.banned || std::ranges::none_of(site->model_at(site->slot_at(wall_clock()))->stations, is_plain) ||
-      !is_silent())
-    return;
-  progress(
-      fmt::format("{} doesn't answer. Once it is removed, any frames of plain devices that wait on its disk "
-                  "reach the archive only by `meridian roster salvage`. "
-                  "It has {} s to come back; interrupt this to give it longer",
-                  node.name, return_time_max.count()));
-  const auto end = std::chrono::steady_clock::now() + return_time_max;
-  while (std::chrono::steady_clock::now() < end && is_silent()) std::this_thread::sleep_for(250ms);
-}
+  PlainFramesWatch(const changes::ChangeClient& change_client, const site::NodeSpec& node,
+                   std::function<void()> on_silence)
+      : change_client_(change_client), node_(node), on_silence_(std::move(on_silence)) {
+    const site::Site& site = *change_client.site();
+    const auto is_plain = [](const grid::Station& station) { return !station.address.empty(); };
+    may_have_frames_ = std::ranges::any_of(site.model_at(site.slot_at(wall_clock()))->stations, is_plain);
+  }
+
+  void await_answer() {
+    if (!node_.banned && may_have_frames_) ask_patiently();
+  }
+
+  // Until one status says none of `states`, or the node is given up. They are "releasing" for frames that are
+  // only in its memory, and "spooling" for those on its disk.
+  void wait_while(std::initializer_list<const char*> states) {
+    constexpr Duration release_time_max = 5min;
+    if (node_.banned) return;  // No store takes them.
+    wait_until_no(
+        [&]() -> site::Fault {
+          const nlohmann::json status = ask_patiently();
+          if (std::ranges::none_of(states, [&](const char* state) { return status.value(state, false); }))
+            return {};
+          may_have_frames_ = true;
+          return fmt::format("{} has frames of plain devices that the stores have yet to take", node_.name);
+        },
+        release_time_max);
+  }
+
+  [[nodiscard]] bool has_given_up() const { return has_given_up_; }
+
+ private:
+  nlohmann::json ask_patiently() {
+    nlohmann::json status = ask(change_client_, node_);
+    if (!may_have_frames_) return status;
+    if (status.contains("error") && !has_given_up_) {
+      on_silence_();
+      const auto end = std::chrono::steady_clock::now() + return_time_max;
+      while (status.contains("error") && std::chrono::steady_clock::now() < end) {
+        std::this_thread::sleep_for(250ms);
+        status = ask(change_client_, node_);
+      }
+    }
+    has_given_up_ = status.contains("error");
+    return status;
+  }
+
+  const changes::ChangeClient& change_client_;
+  const site::NodeSpec& node_;
+  std::function<void()> on_silence_;
+  bool may_have_frames_ = false;
+  bool has_given_up_ = false;  // On the present silence.
+};
 
 void restart_one(changes::ChangeClient& change_client, const site::NodeSpec& node, bool flowing) {
   const std::string started = ask(change_client, node).value("started", "");
@@ -226,9 +253,16 @@ void remove_node(changes::ChangeClient& change_client, const std::string& name, 
   const site::SitePtr before = change_client.site();
   const site::NodeSpec node = node_named(*before, name);
   if (node.role == Role::concentrator) {
-    await_return(change_client, node, progress);
+    PlainFramesWatch watch(change_client, node, [&] {
+      progress(fmt::format(
+          "{} doesn't answer. Once it is removed, any frames of plain devices that wait on its disk "
+          "reach the archive only by `meridian roster salvage`. "
+          "It has {} s to come back; interrupt this to give it longer",
+          name, PlainFramesWatch::return_time_max.count()));
+    });
+    watch.await_answer();
     take_off_paths(change_client, node, note, progress);
-    for (const char* state : {"releasing", "spooling"}) wait_for_plain_frames(change_client, node, state);
+    watch.wait_while({"releasing", "spooling"});
   }
   if (node.role == Role::store) relieve_store(change_client, node, note, progress);
   changes::Draft draft{revocations_for(*change_client.site(), name), note};
@@ -306,7 +340,12 @@ void restart_nodes(changes::ChangeClient& change_client, const std::vector<std::
           {{site::NoteRestart{node.name}, site::SetDraining{node.name, node.draining = true}}, note});
       std::this_thread::sleep_for(pause);
     }
-    if (node.role == Role::concentrator) wait_for_plain_frames(change_client, node, "releasing");
+    if (node.role == Role::concentrator) {
+      PlainFramesWatch watch(change_client, node,
+                             [&] { progress("waiting for " + node.name + " to answer"); });
+      watch.wait_while({"releasing"});
+      if (watch.has_given_up()) throw Error("{} doesn't answer, so it wasn't restarted", node.name);
+    }
     restart_one(change_client, node, at_work.contains({node.role, node.cell}));
     if (drain) change_client.refresh();
     if (is_drained_for_restart(*change_client.site(), node.name))
