@@ -8,10 +8,8 @@ from asking import await_estimate, promise_estimates_lack, report, running, scad
 from circuit import LINE, Circuit, chain, iso, tripped
 from harness import meridian
 from http_client import Api
-from lab import built, promise, soon, time_of
+from lab import built, promise, time_of
 from operating.test_restores import add_operator, back_up, lose_and_restore
-from subscribers.test_console import open_console
-from subscribers.test_slow_and_switched_events import coupled
 
 
 def has_angle(record):
@@ -38,19 +36,6 @@ def test_a_program_of_release_0_4_drops_the_changes_that_a_restored_site_lacks(l
     done = subprocess.run([old, "audit", laptop], capture_output=True, text=True, timeout=60)
     assert done.returncode == 0, done.stderr
     promise("blizzard" not in done.stdout, "it shows a hold that the site lacks")
-
-
-def test_the_console_gives_an_angle_across_a_closed_coupler(lab):
-    grid = coupled(lines={(2, 4): LINE / 2},
-                   meters={1: [2, 3], 2: [1, 3, 4], 3: [1, 2], 4: [2, 5], 5: [4], 103: []})
-    site = running(lab, tripped(grid, (3, 103)))
-    site.become(tripped(grid, (2, 4)))
-    report(scada_api(site), *({"id": name, "closed": name == "C3"} for name in ("C3", "CB2-4", "CB4-2")))
-    await_estimate(site, lambda one: "switching" in one and has_angle(one), angles="1,5")
-    browser = open_console(lab, site)
-    browser.type("#angles input", "1, 5\n")
-    browser.wait_text("#angles", "1 less 5")
-    promise(not soon(lambda: "grid split" in browser.text("#angles").lower(), 20), "it says grid split")
 
 
 def test_a_filtered_stream_has_an_angle_whose_path_has_moved_into_another_cell(lab):

@@ -1,4 +1,4 @@
-"""Open bugs that leave an event untold."""
+"""Open bugs that leave an event untold, or tell it wrongly."""
 
 import shutil
 from dataclasses import replace
@@ -60,27 +60,9 @@ def test_a_small_forced_oscillation_is_told_beside_a_larger_swing(lab):
     promise(is_told(8), "31 MW at 0.55 Hz go untold beside 240 MW at 0.5 Hz")
 
 
-def test_an_island_among_slow_stations_has_its_true_time(lab):
-    grid = Circuit(dict.fromkeys([(1, 2), (2, 3), (3, 4), (3, 5), (4, 5), (5, 6), (6, 7)], LINE / 4),
-                   {2: 20 + 3j, 3: 20 + 3j, 4: 150 + 9j, 5: 80 + 9j, 6: 400}, {1: 1.03, 7: polar(1.03, -5)},
-                   {1: [2], 3: [2, 4, 5], 4: [3, 5], 6: [5, 7]})
-    apart = tripped(grid, (5, 6)).snapshot()
-    snapshots = [grid.snapshot()] * 300 + [turned(apart, -0.6 * frame, [6]) for frame in range(1200)]
-
-    def seconds_late(rate):
-        tables = grid.write(folder := lab.folder / str(rate), lambda one: {"rate": 60 if one == 1 else rate})
-        estimate(folder, tables, [{key: one[key] for key in one if key[0] == 1 or frame % (60 // rate) == 0}
-                                  for frame, one in enumerate(snapshots)])
-        [island] = [one for one in read_rows(folder / "out" / "events.csv") if one["kind"] == "island"]
-        return time_of(island) - (1.8e9 + 5)
-
-    assert seconds_late(60) < 0.5
-    promise((late := seconds_late(20)) < 0.5, f"its time is {late:.1f} s late")
-
-
-def test_a_metered_trip_is_told_while_its_other_ends_station_is_silent(lab):
+def test_a_metered_trip_is_told_if_a_plant_at_its_silent_end_takes_up_the_flow(lab):
     grid = ring()
-    grid = replace(grid, meters=grid.meters | {3: [4]})
+    grid = replace(grid, meters=grid.meters | {3: [4]}, plants=grid.plants | {2: polar(1.03, -4)})
 
     def is_told(absent):
         snapshots = [grid.snapshot(absent)] * 300 + [tripped(grid, (1, 2)).snapshot(absent)] * 600
@@ -90,3 +72,23 @@ def test_a_metered_trip_is_told_while_its_other_ends_station_is_silent(lab):
 
     assert is_told(absent=[])
     promise(is_told(absent=[2]), "it is untold")
+
+
+def test_a_plant_that_takes_up_a_tripped_lines_flow_is_no_loss(lab):
+    grid = ring()
+    grid = replace(grid, meters=grid.meters | {3: [4]})
+    told = told_of(lab, grid, [grid.snapshot([2])] * 300 + [tripped(grid, (1, 2)).snapshot([2])] * 600)
+    assert any(one["kind"] == "line trip" for one in told)
+    promise(not (false := [one for one in told if one["kind"].endswith("loss")]), texts(false))
+
+
+def test_an_island_that_formed_in_the_dark_has_its_true_time(lab):
+    grid = Circuit(dict.fromkeys([(1, 2), (2, 3), (3, 4), (3, 5), (4, 5), (5, 6), (6, 7)], LINE / 4),
+                   {2: 20 + 3j, 3: 20 + 3j, 4: 150 + 9j, 5: 80 + 9j, 6: 400}, {1: 1.03, 7: polar(1.03, -5)},
+                   {1: [2], 3: [2, 4, 5], 4: [3, 5], 6: [5, 7]})
+    apart = tripped(grid, (5, 6))
+    seen = apart.snapshot()
+    snapshots = [grid.snapshot()] * 300 + [apart.snapshot([6])] * 240
+    snapshots += [turned(seen, -0.6 * frame, [6]) for frame in range(240, 900)]
+    [island] = told_of(lab, grid, snapshots, "island")
+    promise((late := time_of(island) - (1.8e9 + 5)) < 0.5, f"its time is {late:.1f} s late")

@@ -77,6 +77,10 @@ export function withCorrection({ grid, estimate: before }: Picture, correction: 
         ...[...before.movedEnds].filter(([branch]) => !inCell(grid.branches.from[branch])),
         ...[...correction.movedEnds].map(([branch, ends]) => [branch, ends.map(renumbered)] as const),
       ]),
+      couplers: [
+        ...before.couplers.filter(({ ends }) => !ends.some(inCell)),
+        ...correction.couplers.filter(({ ends }) => ends.some(inCell)),
+      ],
       islands: [
         ...islandsElsewhere,
         ...before.islands.filter(

@@ -16,18 +16,21 @@ export function loadingOf({ grid, estimate }: Picture, branch: number) {
 
 const islandsByPicture = new WeakMap<Picture, Record<"byClosed" | "byShown" | "byVouched", Int32Array>>();
 
-/** For each bus, the first one that the branches which `joins` picks lead to, by their present ends. */
-function islandsBy({ grid, estimate }: Picture, joins: (branch: number) => boolean) {
+/** For each bus, the first one that closed couplers and the branches which `joins` picks now lead to. */
+function islandsBy({ grid, estimate }: Picture, joins: (branch: number) => boolean, takesReports = false) {
   const parents = grid.buses.number.map((_, row) => row);
   const find = (bus: number) => {
     while ((parents[bus] ??= bus) !== bus) bus = parents[bus] = parents[parents[bus]];
     return bus;
   };
-  grid.branches.from.forEach((from, branch) => {
-    const ends = estimate.movedEnds.get(branch) ?? [from, grid.branches.to[branch]];
-    if (!joins(branch) || Math.min(...ends) < 0) return;
+  const join = (ends: number[]) => {
     const roots = ends.map(find);
     parents[Math.max(...roots)] = Math.min(...roots);
+  };
+  for (const { ends, isOnlyReported } of estimate.couplers) if (takesReports || !isOnlyReported) join(ends);
+  grid.branches.from.forEach((from, branch) => {
+    const ends = estimate.movedEnds.get(branch) ?? [from, grid.branches.to[branch]];
+    if (joins(branch) && Math.min(...ends) >= 0) join(ends);
   });
   return Int32Array.from(grid.buses.number, (_, row) => find(row));
 }
@@ -42,7 +45,7 @@ function islandsOf(picture: Picture) {
       statusOf(estimate.flows.status[branch]) < Status.contested &&
       !lostCellAt(picture, grid.branches.from[branch]);
     islandsByPicture.set(picture, {
-      byClosed: islandsBy(picture, closed),
+      byClosed: islandsBy(picture, closed, true),
       byShown: islandsBy(picture, shown),
       byVouched: islandsBy(
         picture,

@@ -50,6 +50,8 @@ export interface Estimate {
   taps: Map<number, { ratio: number; shiftDeg: number }>;
   /** By branch: the rows of its ends, if switches have moved one. Sections count on from the buses. */
   movedEnds: Map<number, number[]>;
+  /** The rows of buses that switches join. Anyone may have forged what only SCADA reports. */
+  couplers: { ends: number[]; isOnlyReported: boolean }[];
   findings: Finding[];
   /** Only on a site of several cells. A correction is then of one cell, and has only that one's rows. */
   cells: CellOutcome[];
@@ -80,6 +82,7 @@ const kinds = {
   looseBounds: 0x96,
   islands: 0x9c,
   taps: 0x9d,
+  couplers: 0xb7,
   movedEnds: 0xbe,
 };
 const utf8 = new TextDecoder();
@@ -180,6 +183,11 @@ export class FeedDecoder {
     } else if (kind === kinds.movedEnds) {
       const [branches, from, to] = [read.i32s(), read.i32s(), read.i32s()];
       branches.forEach((branch, row) => this.awaitingFlows?.movedEnds.set(branch, [from[row], to[row]]));
+    } else if (kind === kinds.couplers && this.awaitingFlows) {
+      this.awaitingFlows.couplers = read.list(() => ({
+        ends: [read.i32(), read.i32()],
+        isOnlyReported: read.u8() !== 0,
+      }));
     } else if (kind === kinds.flows && this.awaitingFlows) {
       estimates.push({
         ...this.awaitingFlows,
@@ -207,6 +215,7 @@ export class FeedDecoder {
       islands: this.islands,
       taps: this.taps,
       movedEnds: new Map(),
+      couplers: [],
       findings: this.distinct(
         read.list(() => ({
           subject: subjects[read.u8()],

@@ -16,7 +16,7 @@ function withoutValues(grid: Grid): Picture {
     estimate: {
       ...{ timeMs: Date.now(), version: 0, digest: "", estimator: "", model: "" },
       ...{ counts: [], frequencies: [], islands: [], findings: [], cells: [] },
-      ...{ taps: new Map(), movedEnds: new Map() },
+      ...{ taps: new Map(), movedEnds: new Map(), couplers: [] },
       busNumbers: Int32Array.from(grid.buses.number),
       buses: {
         ...{ status: unobservable(buses), vm: none(buses), va: none(buses) },

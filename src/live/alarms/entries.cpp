@@ -104,7 +104,10 @@ std::string body_of(std::vector<analytics::RunningDelays> delays) {
   // The note must fit even if 70,000 buses are outside. Some of them then raise the alarm in time.
   std::string body = text_of(delays);
   for (; body.size() > logbook::Entry::bytes_max - 1024; body = text_of(delays)) {
-    for (analytics::RunningDelays& one : delays) one.returns.clear();
+    for (analytics::RunningDelays& one : delays) {
+      one.returns.clear();
+      one.held.resize((one.held.size() + 1) / 2);
+    }
     auto& starts =
         std::ranges::max_element(delays, {}, [](const auto& one) { return one.starts.size(); })->starts;
     starts.size() > 1 ? starts.resize(starts.size() / 2) : delays.resize(delays.size() * 9 / 10);

@@ -65,15 +65,16 @@ class RunNotes {
         interval_(interval),
         run_{.topic = topic, .until = {}} {}
 
-  // `describe` gives the entry's body.
-  void add(Instant time, logbook::Mirror& mirror, const std::function<std::string()>& describe = {}) {
+  // `describe` gives the entry's body. If that `has_news`, it doesn't wait for the interval's end.
+  void add(Instant time, logbook::Mirror& mirror, const std::function<std::string()>& describe = {},
+           bool has_news = false) {
     if (!std::exchange(is_open_, true)) {
       run_.name = gateway_ + " " + format_time(time);
       run_.from = time + left_out_;
     }
     // On the same beat for every topic, so that the stores sync once.
     const auto beat_of = [this](Instant at) { return at.time_since_epoch() / interval_; };
-    if (beat_of(std::exchange(run_.until, time)) == beat_of(time)) return;
+    if (beat_of(std::exchange(run_.until, time)) == beat_of(time) && !has_news) return;
     if (describe) run_.body = describe();
     flush(mirror);
   }
@@ -203,6 +204,8 @@ class Watch::Duty {
       if (reporter_) reporter_->on_logged(*event);
     }
     read_note(entry);
+    if (entry.topic == logbook::Topic::duty && reporter_)
+      reporter_->detectors().leave_to({entry.from, entry.until});
     if (entry.topic == logbook::Topic::duty && reporter_ && entry.until >= newest_note_) {
       newest_note_ = entry.until;
       reporter_->detectors().resume(delays_in(entry), {entry.from, entry.until});
@@ -233,7 +236,10 @@ class Watch::Duty {
   }
 
   void note_duty(Instant time) {
-    looked_at_.add(time, mirror_, [this] { return body_of(reporter_->detectors().running_delays()); });
+    const std::size_t held = reporter_->detectors().held_count();
+    looked_at_.add(
+        time, mirror_, [this] { return body_of(reporter_->detectors().running_delays()); },
+        std::exchange(held_count_, held) < held);
   }
 
   void on_estimate(const client::Estimate& estimate) {
@@ -312,6 +318,7 @@ class Watch::Duty {
   RunNotes looked_at_{logbook::Topic::duty, watch_.gateway_, 0s, duty_note_interval},
       watched_{logbook::Topic::watch, watch_.gateway_, warm_up, watch_note_interval};
   Instant newest_note_, compares_since_;
+  std::size_t held_count_ = 0;
   EventMetrics metrics_{watch_.metrics_};
   node::Metric& watched_until_ =
       metrics_.gauge("watched_seconds", "The last timestamp in which it looked for events, since 1970");

@@ -77,6 +77,8 @@ bool cannot_be_idle(const grid::BranchAdmittance& y, const estimation::BusState&
   return must_flow(y.ff, y.ft) && must_flow(y.tf, y.tt);
 }
 
+}  // namespace
+
 // Working out the switching state is dear, and few models have a switch between two of their buses.
 grid::Structure closed_couplers(const grid::Model& model, const Bytes& code) {
   const auto& equipment = model.network.equipment;
@@ -88,8 +90,6 @@ grid::Structure closed_couplers(const grid::Model& model, const Bytes& code) {
   const grid::ArrangementPtr arrangement = wire::Switched{.code = code}.arrangement_of(model);
   return arrangement ? arrangement->structure : grid::Structure{};
 }
-
-}  // namespace
 
 FlowCalculator::FlowCalculator(grid::ModelPtr model) : model_(std::move(model)), topology_(model_->network) {
   const auto& branches = model_->network.branches;

@@ -33,6 +33,9 @@ struct FlowColumns {
 // cells have no value.
 wire::BusColumns in_model_order(const Estimate& estimate, const grid::Model& model);
 
+// Its `merged` and `said_joined` are the model's buses that switches join, by an estimate's switching code.
+grid::Structure closed_couplers(const grid::Model& model, const Bytes& code);
+
 // Each bus's island, as an estimate has the branches and their ends.
 struct Islands {
   std::vector<std::int32_t> by_closed;

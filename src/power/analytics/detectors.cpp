@@ -31,7 +31,11 @@ struct Detectors::Parts {
   void watch_islands_and_limits(Bulletin& bulletin) {
     islands.on_tick(history, bulletin);
     Gauges gauges(history, islands);
-    for (auto& [name, limit] : limits) limit.on_tick(gauges, bulletin);
+    held_count = 0;
+    for (auto& [name, limit] : limits) {
+      limit.on_tick(gauges, bulletin);
+      held_count += limit.held_count();
+    }
   }
 
   void find_steps(Bulletin& bulletin) {
@@ -50,11 +54,18 @@ struct Detectors::Parts {
 
   void take_up_others_work(Bulletin& bulletin) {
     for (const auto& [all, vigil] : std::exchange(to_resume, {})) {
+      holding.clear();
       for (auto& [name, watch] : limits) watch.resume({}, vigil);
       for (const RunningDelays& delays : all) {
         if (const auto watch = limits.find(delays.limit); watch != limits.end())
           watch->second.resume(delays, vigil);
+        if (!delays.held.empty()) holding.push_back(delays.limit);
       }
+    }
+    for (const std::string& name : holding) {
+      const auto watch = limits.find(name);
+      if (watch == limits.end()) continue;
+      for (const auto& [from, until] : vigils) watch->second.leave_to({from, until});
     }
     std::vector<Event> events = std::exchange(to_adopt, {});
     std::map<std::string, const Event*> newest;
@@ -92,6 +103,9 @@ struct Detectors::Parts {
   Team* team = &alone;
   std::vector<Event> to_adopt;
   std::vector<std::pair<std::vector<RunningDelays>, Vigil>> to_resume;
+  std::vector<std::string> holding;   // The limits of which the last of those had an alarm held back.
+  std::map<Instant, Instant> vigils;  // The recent ones, each from and until.
+  std::size_t held_count = 0;
   AlarmTable table;
   double model_error = 0;
   std::optional<Digest> table_fitted_to;  // A model.
@@ -127,7 +141,8 @@ void Detectors::adopt(const Event& event) { parts_->to_adopt.push_back(event); }
 std::vector<RunningDelays> Detectors::running_delays() const {
   std::vector<RunningDelays> all;
   for (const auto& [name, limit] : parts_->limits) {
-    if (RunningDelays delays = limit.running_delays(); !delays.starts.empty() || !delays.returns.empty())
+    if (RunningDelays delays = limit.running_delays();
+        !delays.starts.empty() || !delays.returns.empty() || !delays.held.empty())
       all.push_back(std::move(delays));
   }
   return all;
@@ -135,6 +150,14 @@ std::vector<RunningDelays> Detectors::running_delays() const {
 
 void Detectors::resume(std::vector<RunningDelays> delays, Vigil vigil) {
   parts_->to_resume.emplace_back(std::move(delays), vigil);
+}
+
+std::size_t Detectors::held_count() const { return parts_->held_count; }
+
+void Detectors::leave_to(Vigil vigil) {
+  std::erase_if(parts_->vigils, [&](const auto& one) { return one.second < parts_->last - 2min; });
+  Instant& until = parts_->vigils[vigil.from];
+  until = std::max(until, vigil.until);
 }
 
 void Detectors::set_measured_hz(Column hz) { parts_->next_hz = std::move(hz); }

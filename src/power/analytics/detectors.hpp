@@ -23,6 +23,10 @@ class Detectors {
   // So that a limit's delay runs on when another gateway takes over, or this one restarts.
   [[nodiscard]] std::vector<RunningDelays> running_delays() const;
   void resume(std::vector<RunningDelays> delays, Vigil vigil = {});
+  // How many alarms are due, and await word of what other watchers saw in a gap.
+  [[nodiscard]] std::size_t held_count() const;
+  // A watcher had every estimate then, so an alarm that was held for a gap in that time is its to tell.
+  void leave_to(Vigil vigil);
   [[nodiscard]] Instant compares_since() const;  // No estimate is compared with any before that.
 
   // By bus of the next estimate's model. Under three estimates a second, angles alone give no frequency.

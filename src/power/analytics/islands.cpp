@@ -152,13 +152,26 @@ class Partition {
     return median(drifts);
   }
 
+  // Since when all these branches have been seen open, or now if that wasn't seen to begin. It looks no
+  // further back than an earlier island must have been gone, so that the two never get one id.
+  [[nodiscard]] Instant open_since(const std::vector<BranchIndex>& branches) const {
+    const Ticks ticks = history_.aged(rejoined_after * tick_rate.per_second / 1s);
+    const auto last_joined = std::find_if(ticks.rbegin(), ticks.rend(), [&](const Tick& tick) {
+      return !std::ranges::all_of(branches,
+                                  [&](BranchIndex one) { return tick.has(one, branch_flag::open); });
+    });
+    return last_joined == ticks.rend() || last_joined == ticks.rbegin() ? now_.first
+                                                                        : last_joined.base()->first;
+  }
+
   // Doubted branches alone don't make an island: they must all be open, or it must have its own frequency.
   [[nodiscard]] std::optional<Island> judge(const Part& part, const Part& mainland,
                                             const std::vector<std::int32_t>& labels,
                                             const std::vector<std::int32_t>& flocks) const {
-    bool are_all_open = true, are_all_signed = true, is_any_parted = false;
+    bool are_all_open = true, are_all_signed = true, is_any_parted = false, has_coupler = false;
     Instant began = now_.first;
     std::vector<std::string> border;
+    std::vector<BranchIndex> opened;
     const auto crosses = [&, own = labels[part.buses.front()]](Wiring::Node one, Wiring::Node other) {
       return (labels[one] == own) != (labels[other] == own);
     };
@@ -168,6 +181,7 @@ class Partition {
       const bool is_open = now_.state_of(index) == branch_flag::open;
       are_all_open &= is_open;
       if (is_open) border.push_back(equipment_.name_of(index));
+      if (is_open) opened.push_back(index);
       are_all_signed &= now_.has(index, branch_flag::signed_open);
       is_any_parted |= is_open || has_parted(index, flocks);
       const Ticks ticks = history_.aged(drift_ticks);
@@ -186,11 +200,14 @@ class Partition {
                  has_split = other >= equipment_.bus_count();
       are_all_open &= is_open;
       are_all_signed &= !has_split;
+      has_coupler = true;
       is_any_parted |= has_split && (is_open || flocks[part.live.front()] != flocks[mainland.buses.front()]);
     }
     const double hz = frequency_of(part);
     const double slip_hz = std::abs(hz - frequency_of(mainland));
     if (std::isnan(hz) || !(are_all_open || (is_any_parted && slip_hz > 0.05))) return std::nullopt;
+    // Its buses may have had no values for a while after it was cut off.
+    if (are_all_open && !has_coupler) began = std::min(began, open_since(opened));
     const bool is_confirmed = (are_all_open && are_all_signed && slip_hz > 0.02) ||
                               std::abs(anchored_drift_of(part) - anchored_drift_of(mainland)) > drift_gap_rad;
     return Island{{.kind = Kind::island,

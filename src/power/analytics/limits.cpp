@@ -50,9 +50,40 @@ void LimitWatch::on_tick(Gauges& gauges, Bulletin& bulletin) {
   }
   looked_at_ = now;
   resume_delays(now);
+  raise_inherited(equipment, now);
   raise(now);
+  held_count_ = std::ranges::count_if(breaches_, [&](const auto& entry) { return is_held(entry.second); });
   for (Event& event : open_) revise(history, event, bulletin);
   std::erase_if(open_, [](const Event& event) { return event.ended.has_value(); });
+}
+
+bool LimitWatch::is_held(const Breach& breach) const {
+  return !breach.is_raised && breach.gap && breach.excess > 0 &&
+         breach.back_since.value_or(looked_at_) - breach.began >= limit_.delay;
+}
+
+// Each is raised when the watcher that held it would have done so, wherever its value is by then.
+void LimitWatch::raise_inherited(const Equipment& equipment, Instant now) {
+  leave_to({looks_since_, now});
+  for (const RunningDelays::Held& held : std::exchange(inherited_held_, {})) {
+    const auto own = breaches_.find(held.bus);
+    if ((own != breaches_.end() && own->second.is_raised) || equipment.topology.find_bus(held.bus) < 0 ||
+        exempt_.contains(held.bus) || (!limit_.terms.empty() && limit_.terms.front().bus != held.bus))
+      continue;
+    if (now - held.gap_until < others_word_within) {
+      inherited_held_.push_back(held);
+    } else {
+      breaches_[held.bus] = {.began = held.began,
+                             .gauge = {held.value, held.forgeable, held.is_contested, held.section},
+                             .excess = held.excess};
+    }
+  }
+}
+
+void LimitWatch::leave_to(Vigil vigil) {
+  std::erase_if(inherited_held_, [&](const RunningDelays::Held& held) {
+    return vigil.from <= held.gap_from && vigil.until >= held.gap_until;
+  });
 }
 
 // Another watcher's word counts only for a bus that was as it says when this one began to look.
@@ -81,8 +112,13 @@ void LimitWatch::resume_delays(Instant now) {
 }
 
 RunningDelays LimitWatch::running_delays() const {
-  RunningDelays delays{limit_.name, limit_.low, limit_.high};
+  RunningDelays delays{.limit = limit_.name, .low = limit_.low, .high = limit_.high, .held = inherited_held_};
+  std::set<BusNumber> listed;
+  for (const RunningDelays::Held& held : inherited_held_) listed.insert(held.bus);
   for (const auto& [bus, breach] : breaches_) {
+    if (const Gauge& gauge = breach.gauge; breach.gap && is_held(breach) && !listed.contains(bus))
+      delays.held.push_back({bus, breach.began, breach.gap->from, breach.gap->until, gauge.value,
+                             breach.excess, gauge.forgeable, gauge.is_contested, gauge.section});
     if (!breach.is_raised) delays.starts.push_back({bus, breach.began});
     if (breach.is_raised && breach.back_since) delays.returns.push_back({bus, *breach.back_since});
   }
@@ -92,7 +128,9 @@ RunningDelays LimitWatch::running_delays() const {
 void LimitWatch::resume(const RunningDelays& delays, Vigil vigil) {
   vigil_ = vigil;
   inherited_.clear();
+  inherited_held_.clear();
   if (delays.low != limit_.low || delays.high != limit_.high) return;
+  inherited_held_ = delays.held;
   for (const auto& [bus, time] : delays.starts) inherited_[bus] = time;
   for (const auto& [bus, time] : delays.returns) seen_inside_.emplace(bus, Vigil{time, vigil.until});
 }

@@ -14,10 +14,20 @@ struct RunningDelays {
     Instant time;
     MERIDIAN_FIELDS(bus, time)
   };
+  // One that stayed outside for the delay, unless another watcher saw it inside during the gap.
+  struct Held {
+    BusNumber bus = 0;
+    Instant began, gap_from, gap_until;
+    double value = 0, excess = 0, forgeable = 0;  // When it was last seen outside.
+    bool is_contested = false;
+    std::optional<BusNumber> section;
+    MERIDIAN_FIELDS(bus, began, gap_from, gap_until, value, excess, forgeable, is_contested, section)
+  };
   std::string limit;
   double low = 0, high = 0;
   std::vector<Start> starts, returns;
-  MERIDIAN_FIELDS(limit, low, high, starts, returns)
+  std::vector<Held> held;
+  MERIDIAN_FIELDS(limit, low, high, starts, returns, held)
 };
 
 // When the watcher that gives some delays had every estimate. They are as of its end.
@@ -35,10 +45,12 @@ class LimitWatch {
   void exempt(std::set<BusNumber> buses);  // They have limits of their own.
   void on_tick(Gauges& gauges, Bulletin& bulletin);
   void end_all(Instant now, Bulletin& bulletin);  // The limit is gone from the table.
-  // These three are as those of Detectors.
+  // These are as those of Detectors.
   void adopt(const Event& event);
   [[nodiscard]] RunningDelays running_delays() const;
+  [[nodiscard]] std::size_t held_count() const { return held_count_; }
   void resume(const RunningDelays& delays, Vigil vigil);
+  void leave_to(Vigil vigil);
 
  private:
   // A bus that is outside, or hasn't yet been back for long enough. A limit with terms has its first one's.
@@ -56,6 +68,8 @@ class LimitWatch {
     std::optional<Gap> gap;
   };
 
+  [[nodiscard]] bool is_held(const Breach& breach) const;
+  void raise_inherited(const Equipment& equipment, Instant now);
   void resume_delays(Instant now);
   void look_at(const Gauges& gauges, BusNumber number, Gauge gauge, grid::Range range);
   void raise(Instant now);
@@ -70,6 +84,8 @@ class LimitWatch {
   std::map<BusNumber, Instant> inherited_;
   std::optional<Vigil> vigil_;                   // Of those.
   std::multimap<BusNumber, Vigil> seen_inside_;  // By other watchers.
+  std::vector<RunningDelays::Held> inherited_held_;
+  std::size_t held_count_ = 0;
   std::map<BusNumber, Breach> breaches_;
   std::vector<Event> open_;        // Each one's `buses` are those that it has ever had.
   std::set<std::string> adopted_;  // By id.

@@ -136,6 +136,7 @@ void TickBuilder::read_findings(CellId cell, const estimation::State& state) {
     } else if (finding.subject == Subject::channel) {
       note_witness(model.channels.at(finding.index), finding);
       note_channel(finding.index, finding);
+      if (finding.reason == Reason::branch_in_doubt) tick_.doubted_though_heard.push_back(finding.index);
     } else if (names_a_bus(finding)) {
       if (finding.reason == Reason::switches_disagree) tick_.bus_flags.at(finding.index) |= bus_flag::split;
     } else if (finding.subject == Subject::breaker) {

@@ -58,6 +58,9 @@ struct Tick {
   // By branch: the power into it, which is zero while it is open.
   Column p_from_pu, q_from_pu, p_to_pu;
   std::vector<std::uint8_t> branch_flags;
+  // The currents of doubted ones that came and that no test named, once for each such estimate. It holds only
+  // in the newest tick.
+  std::vector<grid::ChannelIndex> doubted_though_heard;
 
   // The power into each branch's from end in each single estimate, which shows what is too fast for the mean.
   struct Flows {

@@ -9,6 +9,9 @@ constexpr Slot open_ticks_least = 4;
 constexpr float carrying_pu = 0.05F;  // A signed meter on an idle line reads the same, open or closed.
 constexpr float loaded_pu = 0.3F;
 constexpr float transfer_within = 0.2F;  // Loads and machines at its ends give way a little.
+// A line is also doubted when a load beyond it leaps, but only for 2 s, and a little more among slow
+// stations.
+constexpr Duration passing_doubt_max = 3s;
 
 int count_ends_near(const Equipment& equipment, BranchIndex index, const auto& counts) {
   const grid::Branch& branch = equipment.network.branches[index];
@@ -42,6 +45,55 @@ bool has_parted(const FlowChanges& changes, BranchIndex index, const Tick& onset
   for (const grid::BranchEnd& end : places.ends_leaving(places.buses_of(places.of(branch.from))))
     (changes.at(end) < 0 ? brought_pu : taken_pu) += std::abs(changes.at(end));
   return more_pu > 1.5 * std::max(brought_pu, taken_pu);
+}
+
+// It is in a mesh, one end has gone dark, and other branches now bring the buses there just what it used to.
+// The flow of a branch that is in no mesh also stops when the plant or load behind it is lost.
+bool is_bypassed(const FlowChanges& changes, BranchIndex index) {
+  const Equipment& equipment = changes.equipment();
+  const grid::Branch& branch = equipment.network.branches[index];
+  const auto is_dark = [&](BusIndex bus) {
+    return std::ranges::all_of(changes.window().after, [&](const Tick& tick) {
+      return tick.is_dark(bus) || (tick.bus_flags[bus] & bus_flag::contested) != 0;
+    });
+  };
+  if (is_dark(branch.from) == is_dark(branch.to)) return false;
+  const grid::End far_end = is_dark(branch.to) ? grid::End::to : grid::End::from;
+  const Places sides(equipment,
+                     [&](BranchIndex one) { return one == index || !std::isnan(changes.at({one})); });
+  if (sides.of(branch.from) == sides.of(branch.to)) return false;
+  const float sent_pu = median(
+      flow_into(std::array{grid::BranchEnd{.branch = index, .end = far_end}}, changes.window().before));
+  float more_pu = 0;
+  for (const grid::BranchEnd& end :
+       sides.ends_leaving(sides.buses_of(sides.of(grid::bus_at(branch, far_end))))) {
+    if (end.branch != index) more_pu += changes.at(end);
+  }
+  if (!(std::abs(more_pu / sent_pu - 1) < transfer_within)) return false;
+  grid::DisjointSets rest(equipment.bus_count());
+  for (BranchIndex one = 0; one < equipment.branch_count(); ++one) {
+    if (one != index && !changes.window().after.back().has(one, branch_flag::open))
+      rest.join(equipment.network.branches[one].from, equipment.network.branches[one].to);
+  }
+  return rest.find(branch.from) == rest.find(branch.to);
+}
+
+// The time that this tick's frames of a doubted branch stand for. An estimator's doubt wears off only in the
+// frames that come, so each one that is lost draws it out.
+Duration time_heard(const Equipment& equipment, const Tick& tick, BranchIndex index) {
+  const Duration tick_length = Duration(1s) / tick_rate.per_second;
+  if (tick.has(index, branch_flag::open)) return tick_length;
+  const grid::Model& model = *equipment.model;
+  std::optional<Duration> least;
+  for (const grid::ChannelIndex channel : tick.doubted_though_heard) {
+    if (model.channels[channel].branch != index) continue;
+    const int rate = model.stations[model.channels[channel].station].rate;
+    const Duration frame =
+        std::max(tick_length / tick.estimates, rate > 0 ? Duration(1s) / rate : Duration{});
+    const Duration heard = frame * std::ranges::count(tick.doubted_though_heard, channel);
+    least = std::min(least.value_or(heard), heard);
+  }
+  return least.value_or(Duration{});
 }
 
 // When the branch's ends seemed to begin sending that much over it, if they did.
@@ -117,12 +169,38 @@ void TripDetector::on_tick(const History& history, const SwitchingWord& word, Bu
                                                     last_closed.base()->has(index, branch_flag::doubted));
     if (!is_shown && word.is_reported_open(index)) continue;
     const bool is_confirmed = newest.has(index, branch_flag::signed_open) && carried > carrying_pu;
-    note(equipment, *last_closed, index,
-         {.began = last_closed.base()->first,
-          .evidence = weigh_evidence(is_confirmed, equipment, since, {branch.from, branch.to}),
-          .mw = carried * equipment.network.base_mva,
-          .buses = equipment.numbers_of(std::array{branch.from, branch.to})},
-         "opened");
+    open_[name] =
+        trip_of(equipment, *last_closed, index,
+                {.began = last_closed.base()->first,
+                 .evidence = weigh_evidence(is_confirmed, equipment, since, {branch.from, branch.to}),
+                 .mw = carried * equipment.network.base_mva,
+                 .buses = equipment.numbers_of(std::array{branch.from, branch.to})},
+                "opened");
+  }
+  follow_suspects(history, word);
+}
+
+bool TripDetector::has_found(Instant began, std::span<const BusNumber> among) const {
+  return std::ranges::any_of(open_, [&](const auto& told) {
+    return abs(told.second.event.began - began) < 1s &&
+           std::ranges::find_first_of(among, told.second.event.buses) != among.end();
+  });
+}
+
+void TripDetector::follow_suspects(const History& history, const SwitchingWord& word) {
+  const Tick& now = history.newest();
+  for (auto& [name, suspect] : std::exchange(suspects_, {})) {
+    const Event& event = suspect.trip.event;
+    const std::optional<grid::BranchEnd> end = history.equipment().find_end(*event.bus, name);
+    if (!end || now.has(end->branch, branch_flag::closed) ||
+        !can_trip(history.equipment(), word, end->branch) || has_found(event.began, suspect.near))
+      continue;
+    suspect.heard_for += time_heard(history.equipment(), now, end->branch);
+    if (suspect.heard_for >= passing_doubt_max) {
+      open_.try_emplace(name, std::move(suspect.trip));
+    } else {
+      suspects_.emplace(name, std::move(suspect));
+    }
   }
 }
 
@@ -148,15 +226,12 @@ void TripDetector::search_doubted(const FlowChanges& changes, const SwitchingWor
     if (onset.index > window.middle) continue;
     const std::vector<BusIndex> buses = changes.places().buses_of(place);
     const std::vector<BusNumber> near = equipment.numbers_of(equipment.around(buses, 2));
-    const bool is_explained = std::ranges::any_of(open_, [&](const auto& told) {
-      return abs(told.second.event.began - onset.first) < 1s &&
-             std::ranges::find_first_of(near, told.second.event.buses) != near.end();
-    });
+    const std::string name = equipment.name_of(index);
     const bool has_split = std::ranges::any_of(buses, [&](BusIndex bus) {
       return ((window.after.back().bus_flags[bus] ^ window.before.front().bus_flags[bus]) &
               bus_flag::split) != 0;
     });
-    if (is_explained || has_split || open_.contains(equipment.name_of(index))) continue;
+    if (has_found(onset.first, near) || has_split || open_.contains(name)) continue;
     const FlowChanges::Witnesses witnesses = changes.witnesses(buses, onset, carried / 4);
     // If an injection has changed as much, a plant or a load was lost, unless a machine only answers.
     const bool is_near_a_loss = has_parted(changes, index, onset)
@@ -164,14 +239,19 @@ void TripDetector::search_doubted(const FlowChanges& changes, const SwitchingWor
                                     : std::ranges::any_of(equipment.around(buses, 2), [&](BusIndex bus) {
                                         return std::abs(changes.of_place(bus)) > entry.first / 2;
                                       });
-    if (!witnesses.any || is_near_a_loss) continue;
-    note(equipment, window.before.back(), index,
-         {.began = onset.first,
-          .evidence = weigh_evidence(witnesses.any_signed, equipment, window.after, buses),
-          .mw = carried * equipment.network.base_mva,
-          .buses = equipment.numbers_of(buses)},
-         equipment.network.equipment ? "or a branch or bus coupler near it opened"
-                                     : "or a branch near it opened");
+    if (!witnesses.any) continue;
+    Trip trip = trip_of(equipment, window.before.back(), index,
+                        {.began = onset.first,
+                         .evidence = weigh_evidence(witnesses.any_signed, equipment, window.after, buses),
+                         .mw = carried * equipment.network.base_mva,
+                         .buses = equipment.numbers_of(buses)},
+                        equipment.network.equipment ? "or a branch or bus coupler near it opened"
+                                                    : "or a branch near it opened");
+    if (!is_near_a_loss) {
+      open_[name] = std::move(trip);
+    } else if (!suspects_.contains(name) && is_bypassed(changes, index)) {
+      suspects_[name] = {std::move(trip), near};
+    }
   }
 }
 
@@ -200,13 +280,14 @@ void TripDetector::search_undoubted(const FlowChanges& changes, const SwitchingW
     losses.explain(onset->first, equipment.numbers_of(ends));
     const auto known = open_.find(equipment.name_of(index));
     if (opens && known == open_.end()) {
-      note(equipment, window.before.back(), index,
-           {.began = onset->first,
-            .evidence = weigh_evidence(witnesses.any_signed, equipment, window.after, ends),
-            .mw = carried * equipment.network.base_mva,
-            .buses = equipment.numbers_of(ends),
-            .addenda = {.seems_closed = true}},
-           "opened, to judge by the flows around it");
+      open_[equipment.name_of(index)] =
+          trip_of(equipment, window.before.back(), index,
+                  {.began = onset->first,
+                   .evidence = weigh_evidence(witnesses.any_signed, equipment, window.after, ends),
+                   .mw = carried * equipment.network.base_mva,
+                   .buses = equipment.numbers_of(ends),
+                   .addenda = {.seems_closed = true}},
+                  "opened, to judge by the flows around it");
     } else if (!opens && known != open_.end() && known->second.event.addenda.seems_closed) {
       Event& event = known->second.event;
       event.ended = onset->first;
@@ -217,15 +298,15 @@ void TripDetector::search_undoubted(const FlowChanges& changes, const SwitchingW
   }
 }
 
-void TripDetector::note(const Equipment& equipment, const Tick& before, BranchIndex index, Event event,
-                        std::string_view verb) {
+TripDetector::Trip TripDetector::trip_of(const Equipment& equipment, const Tick& before, BranchIndex index,
+                                         Event event, std::string_view verb) {
   const grid::Branch& branch = equipment.network.branches[index];
   event.kind = Kind::line_trip;
   event.bus = equipment.number_of(branch.from);
   event.branch = equipment.name_of(index);
   event.text = fmt::format("{} {} {}.", branch.transformer ? "Transformer" : "Line", event.branch, verb);
   if (!std::isnan(event.mw)) event.text += fmt::format(" It carried {:.0f} MW.", event.mw);
-  open_[event.branch] = {event, count_read_near(equipment, before, index)};
+  return {event, count_read_near(equipment, before, index)};
 }
 
 void TripDetector::tell_new(IslandDetector& islands, Bulletin& bulletin) {

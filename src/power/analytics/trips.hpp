@@ -31,11 +31,20 @@ class TripDetector {
     std::optional<int> read_before;  // How many branch ends near it were read. Unknown if it was adopted.
   };
 
-  static void judge(const History& history, const SwitchingWord& word, Trip& trip);
-  void note(const Equipment& equipment, const Tick& before, BranchIndex index, Event event,
-            std::string_view verb);
+  struct Suspect {
+    Trip trip;
+    std::vector<BusNumber> near;
+    Duration heard_for{};
+  };
 
-  std::map<std::string, Trip> open_;  // By branch.
+  static void judge(const History& history, const SwitchingWord& word, Trip& trip);
+  static Trip trip_of(const Equipment& equipment, const Tick& before, BranchIndex index, Event event,
+                      std::string_view verb);
+  [[nodiscard]] bool has_found(Instant began, std::span<const BusNumber> among) const;
+  void follow_suspects(const History& history, const SwitchingWord& word);
+
+  std::map<std::string, Trip> open_;         // By branch.
+  std::map<std::string, Suspect> suspects_;  // Each is a trip if the doubt of its branch lasts.
 };
 
 }  // namespace meridian::analytics

@@ -34,6 +34,13 @@ MovedBranches moved_branches(const client::FlowColumns& flows, const grid::Netwo
   return moved;
 }
 
+ClosedCouplers couplers_in(const grid::Structure& structure) {
+  ClosedCouplers couplers;
+  for (const auto [first, second] : structure.merged) couplers.entries.push_back({first, second, false});
+  for (const auto [first, second] : structure.said_joined) couplers.entries.push_back({first, second, true});
+  return couplers;
+}
+
 }  // namespace
 
 Rendering::Rendering(const Request& request)
@@ -108,6 +115,10 @@ std::string Rendering::render(const client::Estimate& whole, const grid::ModelPt
   adopt(model);
   if ((with_flows_ || !angle_rows_.empty()) && !calculator_) calculator_.emplace(model);
   client::Estimate part = gateway::narrow(whole, selection_, *model, filter_.findings);
+  if (binary_ && with_flows_ && couplers_of_ != std::tie(model->hash, whole.switched.code)) {
+    couplers_of_ = {model->hash, whole.switched.code};
+    couplers_ = couplers_in(client::closed_couplers(*model, whole.switched.code));
+  }
   if (binary_) return render_binary(whole, std::move(part));
   std::string line = client::to_json(part);
   line.pop_back();
@@ -134,6 +145,7 @@ std::string Rendering::render_binary(const client::Estimate& whole, client::Esti
   if (with_flows_) {
     client::FlowColumns flows = calculator_->flows(whole);
     if (!whole.switched.moved_ends.empty()) bytes += framed(moved_branches(flows, model_->network));
+    if (!couplers_.entries.empty()) bytes += framed(couplers_);
     bytes += framed(Flows{std::move(flows)});
   }
   return relisted ? bytes + framed(wire::BusList{selection_.numbers}) : bytes;

@@ -36,6 +36,19 @@ struct MovedBranches {
   MERIDIAN_FIELDS(branches, from, to)
 };
 
+// In a binary answer, precedes flows while switches join some of the model's buses.
+struct ClosedCouplers {
+  struct Entry {
+    grid::BusIndex first = 0, second = 0;
+    bool is_only_reported = false;  // By SCADA.
+    MERIDIAN_FIELDS(first, second, is_only_reported)
+  };
+
+  static constexpr std::uint8_t kind = 0xB7;
+  std::vector<Entry> entries;
+  MERIDIAN_FIELDS(entries)
+};
+
 // In a binary answer, precedes a delivery that has tap settings.
 struct TapColumns {
   static constexpr std::uint8_t kind = 0x9D;
@@ -103,6 +116,8 @@ class Rendering {
   gateway::Selection selection_;
   std::vector<grid::BusIndex> angle_rows_;  // -1 for a bus that this model lacks.
   std::optional<client::FlowCalculator> calculator_;
+  ClosedCouplers couplers_;
+  std::tuple<Digest, Bytes> couplers_of_;  // A model and a switching code.
 };
 
 }  // namespace meridian::web

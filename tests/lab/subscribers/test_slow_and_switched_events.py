@@ -1,16 +1,21 @@
 """Events and alarms are as right with slow stations, couplers and a standby gateway as without."""
 
+import json
+import shutil
 import time
 from dataclasses import replace
 
 import pytest
 from asking import await_estimate, await_watching, events, report, running, scada_api, set_limits
-from circuit import LINE, Circuit, chain, polar, tripped
-from harness import wait_for
+from circuit import LINE, Circuit, chain, estimate, polar, tripped
+from harness import read_rows, wait_for
+from http_client import Api
 from lab import estimates, following, promise, soon, time_of
 from substations import Substations
 
 from .test_alarms import LOW, sagged
+from .test_console import open_console
+from .test_false_events import ring, told_of, turned
 
 FAST = {"name": "Fast", "kind": "frequency", "high": 60.2, "delay_s": 1}
 APART = {"name": "Apart", "kind": "angle", "bus": 1, "to_bus": 5, "low": -40, "high": 40}
@@ -267,3 +272,103 @@ def test_a_trip_during_a_rolling_restart_is_told(lab):
     site.start("gateway-1")
     site.run("restart", *site.role("gateway"), "--pause", 0)
     promise(soon(lambda: events(site, kind="line trip"), 20), "it is untold")
+
+
+def test_an_island_among_slow_stations_has_its_true_time(lab):
+    grid = Circuit(dict.fromkeys([(1, 2), (2, 3), (3, 4), (3, 5), (4, 5), (5, 6), (6, 7)], LINE / 4),
+                   {2: 20 + 3j, 3: 20 + 3j, 4: 150 + 9j, 5: 80 + 9j, 6: 400}, {1: 1.03, 7: polar(1.03, -5)},
+                   {1: [2], 3: [2, 4, 5], 4: [3, 5], 6: [5, 7]})
+    apart = tripped(grid, (5, 6)).snapshot()
+    snapshots = [grid.snapshot()] * 300 + [turned(apart, -0.6 * frame, [6]) for frame in range(1200)]
+
+    def seconds_late(rate):
+        tables = grid.write(folder := lab.folder / str(rate), lambda one: {"rate": 60 if one == 1 else rate})
+        estimate(folder, tables, [{key: one[key] for key in one if key[0] == 1 or frame % (60 // rate) == 0}
+                                  for frame, one in enumerate(snapshots)])
+        [island] = [one for one in read_rows(folder / "out" / "events.csv") if one["kind"] == "island"]
+        return time_of(island) - (1.8e9 + 5)
+
+    assert seconds_late(60) < 0.5
+    promise((late := seconds_late(20)) < 0.5, f"its time is {late:.1f} s late")
+
+
+def test_a_metered_trip_is_told_while_its_other_ends_station_is_silent(lab):
+    grid = ring()
+    grid = replace(grid, meters=grid.meters | {3: [4]})
+
+    def is_told(absent):
+        snapshots = [grid.snapshot(absent)] * 300 + [tripped(grid, (1, 2)).snapshot(absent)] * 600
+        told = told_of(lab, grid, snapshots, "line trip")
+        shutil.rmtree(lab.folder / "out")
+        return told
+
+    assert is_told(absent=[])
+    promise(is_told(absent=[2]), "it is untold")
+
+
+@pytest.mark.parametrize("falls_silent", [False, True])
+def test_a_load_that_leaps_at_a_silent_station_is_no_trip(lab, falls_silent):
+    grid = ring()
+    grid = replace(grid, meters=grid.meters | {3: [4]})
+    # Bus 4 then sends as much more as if line 1-2 had tripped.
+    leapt = replace(grid, loads=grid.loads | {2: 420 + 9j})
+    snapshots = [grid.snapshot([2])] * 300 + [leapt.snapshot([2])] * 100
+    assert not told_of(lab, grid, snapshots + [leapt.snapshot([2] + [1] * falls_silent)] * 500, "line trip")
+
+
+@pytest.mark.parametrize("trips", [False, True])
+def test_a_meter_that_loses_most_frames_tells_a_trip_from_a_load_that_leaps(lab, trips):
+    grid = ring()
+    grid = replace(grid, meters=grid.meters | {3: [4]})
+    after = tripped(grid, (1, 2)) if trips else replace(grid, loads=grid.loads | {2: 420 + 9j})
+    snapshots = [grid.snapshot([2])] * 300 + [after.snapshot([2])] * 70
+    snapshots += ([after.snapshot([2])] + [after.snapshot([1, 2])] * 3) * 250
+    told = told_of(lab, grid, snapshots, "line trip")
+    assert [one["branch"] for one in told] == ["1-2/1"] * trips
+
+
+def has_angle(record):
+    return record["angles"][0]["status"] != "unobservable"
+
+
+def test_the_console_gives_an_angle_across_a_closed_coupler(lab):
+    grid = coupled(lines={(2, 4): LINE / 2},
+                   meters={1: [2, 3], 2: [1, 3, 4], 3: [1, 2], 4: [2, 5], 5: [4], 103: []})
+    site = running(lab, tripped(grid, (3, 103)))
+    site.become(tripped(grid, (2, 4)))
+    report(scada_api(site), *({"id": name, "closed": name == "C3"} for name in ("C3", "CB2-4", "CB4-2")))
+    await_estimate(site, lambda one: "switching" in one and has_angle(one), angles="1,5")
+    browser = open_console(lab, site)
+    browser.type("#angles input", "1, 5\n")
+    browser.wait_text("#angles", "1 less 5")
+    promise(not soon(lambda: "grid split" in browser.text("#angles").lower(), 20), "it says grid split")
+
+
+def test_an_alarm_that_is_held_back_after_a_gap_outlasts_a_restart(lab):
+    grid = chain(3)
+    site = running(lab, grid, rate=30)
+    await_watching(site)
+    set_limits(site, LOW | {"delay_s": 10})
+
+    def await_watched(until):
+        def is_watched():
+            watched = json.load(Api(site).open("events")).get("watched_until")
+            return watched and time_of({"time": watched}) > until
+
+        wait_for(is_watched, "the logbook to have that time as watched")
+
+    gateways = site.role("gateway")
+    site.become(sagged(grid))
+    began = time.time()
+    await_watched(began + 3)  # Running delays are noted every 2 s.
+    site.kill(*gateways)
+    # The alarm falls due in a gap of over 2 s, and is then held back for 10 s.
+    time.sleep(max(2.5, began + 10.5 - time.time()))
+    site.start(*gateways)
+    await_watched(time.time())
+    site.become(grid)
+    await_watched(time.time() + 0.5)
+    site.kill(*gateways)
+    site.start(*gateways)
+    promise(soon(lambda: events(site, limit="Low", severity="alarm"), 20), "it is never raised")
+    assert len(events(site, limit="Low", severity="alarm")) == 1

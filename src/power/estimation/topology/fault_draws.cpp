@@ -11,6 +11,8 @@ namespace {
 
 // Protection clears any short circuit sooner. A step that lasts is a load's or a generator's.
 constexpr Duration fault_length_max = 2s;
+// Every station is due once a second. A solver that has waited longer has missed some of its frames.
+constexpr float awaited_max_s = 1;
 // The usual injection follows a swing, but not the few frames over which a meter's filter spreads a fault.
 constexpr float draw_memory_s = 0.06F;
 constexpr float draw_unrest_memory_s = 0.5;
@@ -110,19 +112,39 @@ bool FaultDraws::is_put_down_to_trips(BusIndex bus, const Solved& solved, const 
                              fits_beyond);
 }
 
+bool FaultDraws::awaits_slow_station(BusIndex bus, const Selection& selection) const {
+  // A file doesn't say why a frame is lacking, and its stamps may be cut to milliseconds.
+  const auto is_not_due = [&](ChannelIndex viewer) {
+    const SlotRate rate{layout_.model->stations[layout_.meters[viewer].station].rate};
+    return selection.standing(viewer) == Standing::missing && rate.per_second > 0 &&
+           abs(rate.time_of(rate.nearest(time_)) - time_) > 1ms;
+  };
+  const auto is_awaited = [&](BusIndex at) {
+    return std::ranges::any_of(layout_.viewers_of[at], is_not_due);
+  };
+  return is_awaited(bus) || std::ranges::any_of(layout_.neighbours_of[bus], [&](BusIndex far) {
+           return layout_.rows->zero_injection_row(far) >= 0 && is_awaited(far);
+         });
+}
+
 bool FaultDraws::has_stepped(BusIndex bus, const Solved& solved, const Selection& selection) {
   solver::fetch_ahead(&memories_[bus], 1);
   solver::fetch_ahead(&seen_[bus], 1);
   if (solved.solution.variances[bus] == solver::absent) {
     // It keeps its memory while it has no value, as its line may be closed onto the fault again.
-    seen_[bus] = recall(bus, memories_[bus].gaps);
-    seen_[bus].seen = time_;
+    Memory& memory = seen_[bus] = recall(bus, memories_[bus].gaps);
+    const Duration gap = std::max(Duration{}, time_ - std::exchange(memory.seen, time_));
+    // But a step that two frames of a slow station both show has lasted from one to the other.
+    const bool runs_on =
+        memory.stepped_s > 0 && layout_.revision >= Revision::v0_5 && awaits_slow_station(bus, selection);
+    memory.awaited_s = runs_on ? memory.awaited_s + static_cast<float>(to_seconds(gap)) : 0;
     return false;
   }
   const BusInjections::Entry& now = solved_injections_[bus];
   Memory& memory = seen_[bus] = recall(bus, now.gaps);
   const float gap_s =
       std::max(0.0F, static_cast<float>(to_seconds(time_ - std::exchange(memory.seen, time_))));
+  const float awaited_s = std::min(std::exchange(memory.awaited_s, 0.0F), awaited_max_s);
   double least_pu = fault_current_min_pu;
   // Unlike a swing that sets in, it comes at once.
   if (const std::complex<float> jump_pu = now.injection_pu - memory.last_pu;
@@ -145,7 +167,7 @@ bool FaultDraws::has_stepped(BusIndex bus, const Solved& solved, const Selection
   }
   const Balance::Part sum = balance_at(layout_, solved, selection, model_error_, bus).sum;
   const bool fits = is_within(sum, usual_of(bus, memory, solved, selection), step_min_pu);
-  memory.stepped_s += gap_s;
+  memory.stepped_s += gap_s + awaited_s;
   if (from_seconds(memory.stepped_s) <= fault_length_max + 1ms && (memory.has_usual() || !fits))
     return !fits && !is_put_down_to_trips(bus, solved, selection);
   memory = {

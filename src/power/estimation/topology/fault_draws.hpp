@@ -38,6 +38,7 @@ class FaultDraws {
     float stepped_s = 0;  // For how long it has been seen away from the usual.
     Instant seen = Instant::min();
     std::complex<float> last_pu{NAN, NAN};  // When it was last near the usual.
+    float awaited_s = 0;  // Since it was last seen away, if only slow stations' frames have been lacking.
 
     [[nodiscard]] bool has_usual() const { return !std::isnan(usual_pu.real()); }
   };
@@ -49,6 +50,7 @@ class FaultDraws {
                                               const Selection& selection) const;
   [[nodiscard]] bool is_put_down_to_trips(BusIndex bus, const Solved& solved,
                                           const Selection& selection) const;
+  [[nodiscard]] bool awaits_slow_station(BusIndex bus, const Selection& selection) const;
   bool has_stepped(BusIndex bus, const Solved& solved, const Selection& selection);
   [[nodiscard]] std::vector<BusIndex> exposed_to(std::vector<BusIndex> buses,
                                                  const Selection& selection) const;
