@@ -45,7 +45,7 @@ test-timed: programs
 	MERIDIAN_TIMED=1 MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $$((2 * $(CLUSTERS))) tests/lab/timed
 
 test-sanitized: programs-sanitized
-	ctest --test-dir $(BUILD)-sanitized --parallel $(JOBS) --output-on-failure
+	ctest --test-dir $(BUILD)-sanitized --parallel $(JOBS) --output-on-failure $(ARGS)
 
 bench:
 	tools/install-packages build

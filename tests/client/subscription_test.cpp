@@ -330,6 +330,44 @@ TEST(Subscription, ALateRecordThatNeverComesIsSkippedThoughLaterOnesDo) {
   EXPECT_TRUE(mock.run_until([&] { return served; }));
 }
 
+// The program has other work on the subscription's loop, which takes 30 ms of every turn.
+struct OnABusyLoop : ::testing::Test {
+  OnABusyLoop() { work.start_in(0ms); }
+
+  MockSite mock;
+  net::Timer work{mock.loop, [this] {
+                    work.start_in(0ms);
+                    std::this_thread::sleep_for(30ms);
+                  }};
+};
+
+TEST_F(OnABusyLoop, ALateRecordThatNeverComesIsSkipped) {
+  mock.add(true);
+  bool served = false;
+  const Subscription subscription(mock.loop, mock.site, mock.credentials.tls(Role::viewer, "viewer"),
+                                  {.from_slot = SlotRate{}.at_or_before(wall_clock() - 1s)},
+                                  {.on_estimate = [&](const Estimate&) { served = true; }});
+  EXPECT_TRUE(mock.run_until([&] { return served; }));
+}
+
+TEST_F(OnABusyLoop, ASilentGatewayIsDialledAgainAndItsTimestampsAreSkipped) {
+  std::list<net::Stream> links;
+  const net::Listener silent(mock.loop, {"127.0.0.1", 0}, mock.credentials.tls(Role::gateway, "gateway-1"),
+                             [&](const net::ConnectionPtr& made) {
+                               links
+                                   .emplace_back(mock.loop, made,
+                                                 net::Stream::Handlers{.on_message = [](ByteView) {}},
+                                                 net::Stream::Limits{})
+                                   .send(encode(wire::Welcome{.now = wall_clock()}));
+                             });
+  mock.site->nodes.push_back({1, "gateway-1", Role::gateway, "", "", "127.0.0.1", silent.port()});
+  bool skipped = false;
+  const Subscription subscription(mock.loop, mock.site, mock.credentials.tls(Role::viewer, "viewer"), {},
+                                  {.on_skip = [&](const Skipped&) { skipped = true; }});
+  EXPECT_TRUE(mock.run_until([&] { return skipped; }));
+  EXPECT_TRUE(mock.run_until([&] { return links.size() > 1; }));
+}
+
 // Its word of each timestamp comes at once, and its estimates some timestamps after they were sent.
 class QueueingGateway {
  public:

@@ -30,6 +30,8 @@ constexpr Duration reading_span = 8ms;  // Records may still be in the socket th
 constexpr Duration catching_up_span = 500ms;
 // Later records alone don't keep it waiting for longer. A gateway has dropped the one that is due by then.
 constexpr Duration stuck_max = 2s;
+// So even the slowest loop reads its sockets over ten times before a record or a link is given up.
+constexpr Duration pause_counted_max = 100ms;
 constexpr Duration trial_span = 1s;  // What a gateway is given to show that it has estimates.
 // A handshake isn't hurried: in a crowd, giving one up wastes what the gateway has spent on it.
 constexpr Duration handshake_trial_span = 4s;
@@ -387,13 +389,20 @@ class Subscription::Links {
     advance(needed && link.subscribed ? &link : nullptr);
   }
 
-  // Having overslept, in a handler or anywhere else on the loop, we don't know what the sockets hold.
+  // Having overslept, in a handler or anywhere else on the loop, we don't know what the sockets hold. But
+  // they are read between any two firings of the timer, so a little of each such span counts as waiting. Or a
+  // loop that is often busy would wait for ever.
   void excuse_own_pause(Duration steady) {
     if (timer_due_ >= steady - 2 * reading_span) return;
-    last_read_ = stuck_since_ = steady;
-    if (lacking_since_) lacking_since_ = std::min(*lacking_since_ + (steady - timer_due_), steady);
-    last_news_ = std::min(last_news_ + (steady - std::exchange(timer_due_, steady)), steady);
-    for (Link& link : links_) link.last_heard = steady;
+    const Duration pause = steady - std::exchange(timer_due_, steady);
+    const Duration counted = std::min(pause, pause_to_count_);
+    pause_to_count_ -= counted;
+    const auto put_off = [steady](Duration& since, Duration by) { since = std::min(since + by, steady); };
+    last_read_ = steady;
+    put_off(stuck_since_, pause - counted);
+    for (Link& link : links_) put_off(link.last_heard, pause - counted);
+    if (lacking_since_) put_off(*lacking_since_, pause);
+    put_off(last_news_, pause);
   }
 
   // Whether records may be on their way, so that it mustn't skip in its own name. A timestamp whose deadline
@@ -412,6 +421,7 @@ class Subscription::Links {
     const Duration steady = net::steady_clock();
     excuse_own_pause(steady);
     timer_due_ = Duration::max();
+    pause_to_count_ = pause_counted_max;
     for (Link& link : links_) {
       const Duration limit = link.welcomed ? silence_max : welcome_wait;
       if (link.channel && link.channel->is_open() && steady - link.last_heard > limit) give_up(link);
@@ -775,6 +785,7 @@ class Subscription::Links {
   bool catching_up_ = options_.from_slot > 0;
   bool reached_back_ = false;
   Duration timer_due_ = started_;
+  Duration pause_to_count_{};  // What is left of pause_counted_max since the timer last fired.
   net::Timer timer_;
 };
 
