@@ -2,6 +2,7 @@
 
 #include "agreement/replicas.hpp"
 #include "agreement/timing.hpp"
+#include "support/known.hpp"
 
 namespace meridian::agreement {
 namespace {
@@ -274,6 +275,27 @@ TEST(Fence, AnOldSnapshotIsNotVouchedForIfEveryAnswerHasAnotherReplicasFloor) {
       EXPECT_EQ(fence.disk_known_from() > 0, seat == 3) << "seed " << seed << ", seat " << int{seat};
     }
   }
+}
+
+TEST(Fence, DISABLED_AnotherReplicasOlderFloorMakesNoSoundDiskCountAsOld) {
+  Replicas cell;
+  cell.world.run_for(20s);
+  for (world::SimulatedHost* host : cell.hosts) host->kill();
+  cell.world.run_for(30s);
+  // Only the first hears three others. It settles, and the next two take its floor over.
+  for (const Seat seat : {1, 2}) {
+    cell.world.cut(*cell.hosts[seat], *cell.hosts[4]);
+    cell.world.cut(*cell.hosts[4], *cell.hosts[seat]);
+  }
+  for (const Seat seat : {0, 1, 2, 4}) cell.hosts[seat]->start();
+  cell.world.run_for(8s);
+  ASSERT_TRUE(cell.replica(0).member.fence().settled());
+  cell.hosts[3]->start();
+  cell.world.run_for(5s);
+  const Fence& fence = cell.replica(3).member.fence();
+  ASSERT_TRUE(fence.settled() && fence.began_together());
+  PROMISE();
+  EXPECT_FALSE(fence.has_old_disk());
 }
 
 // The last horizons are then still so far ahead that they look like floors.

@@ -403,6 +403,20 @@ TEST(DeviceClock, NoFrameGetsARemarkWhileTheClustersClockIsSlightlyOff) {
   }
 }
 
+TEST(DeviceClock, DISABLED_NoFrameGetsARemarkWhileTheClustersClockIsSlightlyBehindForMinutes) {
+  Trial trial(true, 3);
+  trial.world.run_for(4s);
+  trial.step_clusters_clocks(-45ms);
+  for (const StationId id : {1, 2, 3}) trial.station(id).measuring = false;
+  trial.world.run_for(4min);
+  for (const StationId id : {1, 2, 3}) trial.station(id).measuring = true;
+  trial.world.run_for(10s);
+  trial.step_clusters_clocks(45ms);
+  trial.world.run_for(5s);
+  PROMISE();
+  trial.expect_true_verdicts();
+}
+
 TEST(DeviceClock, NoFrameIsBlamedWhileTheClustersClockIsAheadForLong) {
   Trial trial(true, 3);
   trial.step_clusters_clocks(5min);

@@ -172,6 +172,28 @@ TEST_F(Unmoved, ACorrectionTakesNoSecondFreezeForAThaw) {
   }
 }
 
+TEST_F(Unmoved, DISABLED_AStationThatReturnsFrozenWithAnUnsignedNeighbourLeavesNoBusTrusted) {
+  sketch_.station();
+  sketch_.voltage(0);
+  for (int sound = 0; sound < 2; ++sound) {  // So that most signed stations are seen to move.
+    sketch_.station(grid::Signing::ed25519);
+    sketch_.voltage(1);
+  }
+  solver_.emplace(model_ = grid::seal(sketch_.draft), EstimatorOptions{});
+  const auto status_of_pair = [&](int frame, std::optional<int> read_at) {
+    Readings readings = read(frame, truth_at(read_at.value_or(0)));
+    readings.values_pu[1] = readings.values_pu[0];
+    readings.values_pu[2] = readings.values_pu[3] = truth_at(frame);
+    if (!read_at) readings.stations[0].unusable = readings.stations[1].unusable = Reason::no_frame;
+    return solve(*solver_, frame, readings).status;
+  };
+  rad_per_frame_ = 0.002;
+  for (int frame = 0; frame < 30; ++frame) status_of_pair(frame, frame);
+  for (int frame = 30; frame < 200; ++frame) status_of_pair(frame, std::nullopt);
+  PROMISE();
+  EXPECT_GE(status_of_pair(200, 100), BusStatus::contested);
+}
+
 TEST_F(Unmoved, DISABLED_AValueThatFrozeJustBeforeAStepGivesNoBound) {
   rad_per_frame_ = 1e-4;
   const auto solve_with = [&](int frame, Complex value_pu) {

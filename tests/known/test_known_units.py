@@ -45,6 +45,34 @@ def test_stores_have_nothing_to_repair_after_other_shortages(lab):
     unit(lab, "world", "AsAllEstimatorsPause")
 
 
+def test_a_station_that_returns_frozen_with_an_unsigned_neighbour_leaves_no_bus_trusted(lab):
+    unit(lab, "estimation", "AStationThatReturnsFrozenWithAnUnsignedNeighbourLeavesNoBusTrusted")
+
+
+def test_cells_that_see_nothing_of_a_split_share_no_frequency(lab):
+    unit(lab, "replica", "AreNotSharedByCellsThatSeeNothingOfTheSplit")
+
+
+def test_no_switch_goes_back_while_distant_estimators_freeze(lab):
+    unit(lab, "replica", "NoSwitchGoesBackWhileProposalsAreOnTheirWay")
+
+
+def test_clocks_that_stay_a_little_behind_through_a_silence_get_no_frame_blamed(lab):
+    unit(lab, "concentrator", "NoFrameGetsARemarkWhileTheClustersClockIsSlightlyBehindForMinutes")
+
+
+def test_an_old_summary_of_deleted_frames_gives_no_forgery(lab):
+    unit(lab, "store", "ThatWereMadeWithoutTheSecretGiveNoForgeryOnceTheirFramesAreDeleted")
+
+
+def test_replay_notices_a_status_that_only_a_second_path_would_earn(lab):
+    unit(lab, "replay", "NoticesAStatusThatOnlyASecondPathWouldEarn")
+
+
+def test_an_estimator_that_starts_late_does_not_take_its_sound_disk_for_old(lab):
+    unit(lab, "agreement", "AnotherReplicasOlderFloorMakesNoSoundDiskCountAsOld")
+
+
 def test_late_frames_make_corrections_under_overload(lab):
     unit(lab, "replica", "StillLetsLateFramesMakeCorrections")
 

@@ -3,6 +3,7 @@
 #include "estimation/state_estimator.hpp"
 #include "grid/base_values.hpp"
 #include "store/rig.hpp"
+#include "support/known.hpp"
 #include "wire/estimate_record.hpp"
 
 namespace meridian::testing {
@@ -186,6 +187,20 @@ TEST_F(ReplayOfOnePath, ConfirmsAnEstimateThatHadItsFramesByTwo) {
   archive_frames(first);
   publish(first, 2, {signed_station});
   EXPECT_EQ(confirm().at(0).outcome, Verdict::confirmed);
+}
+
+// Even a record that says so isn't held to the one concentrator that brought all its frames.
+TEST_F(ReplayOfOnePath, DISABLED_NoticesAStatusThatOnlyASecondPathWouldEarn) {
+  archive_frames(first);
+  lone_copies = {{rig.concentrators[0]->self(), {}}};
+  for (StationId id = 1; id <= Rig::station_count; ++id) {
+    if (id != signed_station) lone_copies[0].stations.push_back(id);
+  }
+  false_status = estimation::BusStatus::checked;
+  publish(first, 1, {signed_station});
+  const Verdict outcome = confirm().at(0).outcome;
+  PROMISE();
+  EXPECT_EQ(to_string(outcome), "differs");
 }
 
 TEST_F(Replay, HoldsAnOlderReleasesEstimateToItsSigmas) {

@@ -3,6 +3,7 @@
 #include "client/joiner.hpp"
 #include "grid/cell_model.hpp"
 #include "replica/solve/area_frequencies.hpp"
+#include "support/known.hpp"
 
 namespace meridian::estimator {
 namespace {
@@ -134,6 +135,24 @@ TEST_F(IslandFrequencies, StayWithTheirBusesWhereverTwoCellsDivideTheArea) {
         ASSERT_EQ(at(joined, bus), checked(bus > cut ? hz : 60)) << "bus " << bus << ", cut after " << cut;
     }
   }
+}
+
+TEST_F(IslandFrequencies, DISABLED_AreNotSharedByCellsThatSeeNothingOfTheSplit) {
+  for (int bus = 0; bus < size; ++bus) {
+    ring.network.buses[bus].substation = bus;
+    ring.network.buses[bus].cell = bus < 5 ? 1 : bus < size - 5 ? 2 : 3;
+  }
+  ring.network.branches.back().in_service = false;
+  const grid::ModelPtr whole = grid::seal(ring);
+  const auto expect_apart = [&](const client::Estimate& joined) {
+    PROMISE();
+    EXPECT_TRUE(at(joined, 1).first != at(joined, size).first || at(joined, size).second == "contested")
+        << "both have " << at(joined, size).first << " Hz as " << at(joined, size).second;
+  };
+  expect_apart(client::Joiner().join({part_of(whole, 1, 20, 60.09F), part_of(whole, 3, 20, 60.09F)}, {}));
+  const float hz = 60.015F;
+  expect_apart(client::Joiner().join(
+      {part_of(whole, 1, 20, hz), part_of(whole, 2, 20, hz), part_of(whole, 3, 20, hz)}, {}));
 }
 
 TEST_F(IslandFrequencies, AreNotTrustedAcrossCellsThatSeeNothingOfTheSplit) {

@@ -7,6 +7,7 @@
 
 #include "base/log.hpp"
 #include "logbook/messages.hpp"
+#include "support/known.hpp"
 #include "switching/points.hpp"
 #include "wire/estimate_record.hpp"
 #include "world/cluster/cluster.hpp"
@@ -88,9 +89,10 @@ TEST_F(FollowingScada, NoEstimateIsInDoubtOrGoesBackThroughTwoLostMachines) {
   EXPECT_TRUE(fits(watch(), "[nN]*N")) << "a third store restarts, perhaps on an old disk";
 }
 
-TEST(FollowingScadaAt60, ATimestampThatIsTakenOverHasNoLaterReportsThanTheNext) {
+void expect_no_state_to_return_as_replicas_freeze(std::optional<Duration> latency = {}) {
   log::configure("test", log::Level::silent);
   Cluster cluster{1, {.frames_per_second = 60, .stations = 8, .substations = true}};
+  if (latency) cluster.world.network.within_zone = cluster.world.network.between_zones = *latency;
   ASSERT_TRUE(cluster.await_ready(10s));
   const Slot first = cluster.present();
   const grid::Network& network = cluster.site->model_at(0)->network;
@@ -121,10 +123,19 @@ TEST(FollowingScadaAt60, ATimestampThatIsTakenOverHasNoLaterReportsThanTheNext) 
   cluster.reader().read_estimates({first, until}, [&](Slot slot, std::uint32_t version, ByteView bytes) {
     const Bytes code = wire::decode_without_buses(bytes).switched.code;
     if (version > 1 || (!states.empty() && states.back() == code)) return;
+    PROMISE();
     EXPECT_EQ(std::ranges::count(states, code), 0) << "a state came back after " << slot - first << " slots";
     states.push_back(code);
   });
   EXPECT_GT(states.size(), 30U);
+}
+
+TEST(FollowingScadaAt60, ATimestampThatIsTakenOverHasNoLaterReportsThanTheNext) {
+  expect_no_state_to_return_as_replicas_freeze();
+}
+
+TEST(FollowingScadaAt60, DISABLED_NoSwitchGoesBackWhileProposalsAreOnTheirWay) {
+  expect_no_state_to_return_as_replicas_freeze(15ms);
 }
 
 TEST_F(FollowingScada, ReportsThatAllStoresLostHoldNoLaterOneBack) {

@@ -1,5 +1,6 @@
 #include "store/summaries/summary_files.hpp"
 #include "store/summarized_past.hpp"
+#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -46,9 +47,8 @@ TEST_F(Summaries, AreNotMadeOfFramesThatNoStoreCanCheck) {
   EXPECT_EQ(viewed(rig, past, 2), std::pair(count, std::set<std::string>{}));
 }
 
-TEST_F(Summaries, ThatAnEarlierReleaseMadeWithoutTheSecretAreMadeAgain) {
-  rig.change_site([](site::Site& site) { site.release = site::Release::v0_4; });
-  await_summaries();
+// Restarts the stores with a first summary that counts one forged frame.
+void plant_unverified_summary(Rig& rig, archive::SlotRange past) {
   const store::FamilyPage key{Family::of_shard(rig.site->shard_of(mac_station)),
                               archive::page_start(window_of(past.from))};
   for (SimulatedHost* store : rig.stores) store->shut_down();
@@ -66,6 +66,27 @@ TEST_F(Summaries, ThatAnEarlierReleaseMadeWithoutTheSecretAreMadeAgain) {
     rig.world.run_for(store->disk().take_time_spent());
   }
   for (SimulatedHost* store : rig.stores) store->start();
+}
+
+TEST_F(Summaries, DISABLED_ThatWereMadeWithoutTheSecretGiveNoForgeryOnceTheirFramesAreDeleted) {
+  rig.change_site([](site::Site& site) { site.release = site::Release::v0_4; });
+  await_summaries();
+  keep(15s, {}, 0s);
+  rig.flow(120s, 60);
+  ASSERT_EQ(frames_and_estimates().first, -1);
+  ASSERT_EQ(viewed(rig, past, 2).first, count);
+  plant_unverified_summary(rig, past);
+  ASSERT_TRUE(rig.wait_for("caught_up"));
+  rig.world.run_for(30s);
+  const int used = viewed(rig, past, 2).first;
+  PROMISE();
+  EXPECT_LE(used, count);
+}
+
+TEST_F(Summaries, ThatAnEarlierReleaseMadeWithoutTheSecretAreMadeAgain) {
+  rig.change_site([](site::Site& site) { site.release = site::Release::v0_4; });
+  await_summaries();
+  plant_unverified_summary(rig, past);
   ASSERT_TRUE(rig.wait_for("caught_up"));
   await_summaries();
   EXPECT_EQ(viewed(rig, past, 2), std::pair(count, std::set<std::string>{}));
