@@ -3,19 +3,9 @@
 import time
 
 from asking import running
-from circuit import LINE, Circuit, estimate, is_misleading, polar
+from circuit import Circuit, estimate, is_misleading, polar
 from harness import wait_for
-from lab import estimates, following, let_pass, promise, soon
-
-
-def test_json_gives_the_flow_on_a_very_short_branch(lab):
-    grid = Circuit({(1, 2): LINE, (2, 3): 1e-5j}, {3: 100 + 10j}, {1: 1.03})
-    site = running(lab, grid, hz=60.213)
-    truth = 100 * abs(grid.voltage[2] * grid.current(2, 3))
-    for record in (one for _ in range(15) for one in estimates(following(site.feed, 2))):
-        near, far = (polar(bus["vm"], bus["va"]) if "vm" in bus else 0 for bus in record["buses"][1:])
-        mva = 100 * abs(near * (near - far) / 1e-5j)
-        promise(not near * far or abs(mva - truth) <= 1, f"{truth:.1f} MVA come out as {mva:.1f}")
+from lab import let_pass, promise, soon
 
 
 def test_a_short_circuit_of_five_seconds_leaves_no_unchecked_bus_wrong(lab):

@@ -85,8 +85,13 @@ void append_buses(const Estimate& estimate, fmt::memory_buffer& text) {
     fmt::format_to(out, FMT_COMPILE(R"({}{{"bus":{},"status":"{}")"), row == 0 ? "" : ",",
                    (*estimate.bus_numbers)[row], to_string(buses.status_at(row)));
     if (buses.status_at(row) != BusStatus::unobservable) {
-      fmt::format_to(out, FMT_COMPILE(R"(,"vm":{},"va":{},"sigma":{})"), buses.magnitude_pu[row],
-                     buses.angle_deg[row], wire::widen(buses.sigma_pu[row]));
+      const auto append = [&](auto magnitude_pu, auto angle_deg) {
+        fmt::format_to(out, FMT_COMPILE(R"(,"vm":{},"va":{},"sigma":{})"), magnitude_pu, angle_deg,
+                       wire::widen(buses.sigma_pu[row]));
+      };
+      !buses.needs_rests.empty() && buses.needs_rests[row] != 0
+          ? append(buses.whole_magnitude_pu(row), buses.whole_angle_deg(row))
+          : append(buses.magnitude_pu[row], buses.angle_deg[row]);
     }
     if (const float bound = wire::widen(buses.bound_pu[row]); std::isfinite(bound)) {
       fmt::format_to(out, FMT_COMPILE(R"(,"bound":{})"), bound);

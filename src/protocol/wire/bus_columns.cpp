@@ -2,17 +2,21 @@
 
 namespace meridian::wire {
 
+double BusColumns::whole_magnitude_pu(std::size_t row) const {
+  return double{magnitude_pu[row]} + (magnitude_rest_pu.empty() ? 0 : magnitude_rest_pu[row]);
+}
+
+double BusColumns::whole_angle_deg(std::size_t row) const {
+  return double{angle_deg[row]} + (angle_rest_deg.empty() ? 0 : angle_rest_deg[row]);
+}
+
 float BusColumns::loose_bound_at(std::size_t row) const {
   return widen(loose_bound_pu.empty() ? no_claim : loose_bound_pu[row]);
 }
 
 estimation::BusState BusColumns::at(std::size_t row) const {
-  const auto whole = [row](const std::vector<float>& rounded, const std::vector<float>& rests) {
-    return double{rounded[row]} + (rests.empty() ? 0 : rests[row]);
-  };
-  const double angle_rad = to_radians(whole(angle_deg, angle_rest_deg));
-  const Complex voltage =
-      whole(magnitude_pu, magnitude_rest_pu) * Complex{std::cos(angle_rad), std::sin(angle_rad)};
+  const double angle_rad = to_radians(whole_angle_deg(row));
+  const Complex voltage = whole_magnitude_pu(row) * Complex{std::cos(angle_rad), std::sin(angle_rad)};
   return {status_at(row),       (status[row] & dead_bit) != 0, voltage,
           widen(sigma_pu[row]), widen(bound_pu[row]),          loose_bound_at(row)};
 }
@@ -23,8 +27,9 @@ BusColumns BusColumns::take(std::span<const std::int32_t> rows) const {
     for (std::size_t i = 0; i < taken.size(); ++i) taken[i] = column[rows[i]];
     return taken;
   };
-  return {gather(status),   gather(magnitude_pu),   gather(angle_deg),         gather(sigma_pu),
-          gather(bound_pu), gather(loose_bound_pu), gather(magnitude_rest_pu), gather(angle_rest_deg)};
+  return {gather(status),     gather(magnitude_pu),   gather(angle_deg),         gather(sigma_pu),
+          gather(bound_pu),   gather(loose_bound_pu), gather(magnitude_rest_pu), gather(angle_rest_deg),
+          gather(needs_rests)};
 }
 
 void BusColumns::put(const BusColumns& source, std::span<const std::int32_t> rows) {
@@ -44,12 +49,14 @@ void BusColumns::put(const BusColumns& source, std::span<const std::int32_t> row
   scatter(&BusColumns::loose_bound_pu);
   scatter(&BusColumns::magnitude_rest_pu);
   scatter(&BusColumns::angle_rest_deg);
+  scatter(&BusColumns::needs_rests);
 }
 
 void BusColumns::resize(std::size_t count) {
   status.resize(count, static_cast<std::uint8_t>(estimation::BusStatus::unobservable));
   for (auto* column : {&magnitude_pu, &angle_deg}) column->resize(count, no_value);
   for (auto* column : {&magnitude_rest_pu, &angle_rest_deg}) column->resize(count);
+  needs_rests.resize(count);
   for (auto* column : {&sigma_pu, &bound_pu, &loose_bound_pu}) column->resize(count, no_claim);
 }
 

@@ -19,6 +19,7 @@ struct BusColumns {
   // pu that is a flow of 2 MVA.
   std::vector<float> magnitude_rest_pu;
   std::vector<float> angle_rest_deg;
+  std::vector<std::uint8_t> needs_rests;  // The bus is on a branch so short that floats would spoil its flow.
   MERIDIAN_FIELDS(status, magnitude_pu, angle_deg, sigma_pu, bound_pu)
 
   static constexpr std::uint8_t dead_bit = 0x80;
@@ -28,6 +29,8 @@ struct BusColumns {
   [[nodiscard]] estimation::BusStatus status_at(std::size_t row) const {
     return static_cast<estimation::BusStatus>(status[row] & ~dead_bit);
   }
+  [[nodiscard]] double whole_magnitude_pu(std::size_t row) const;
+  [[nodiscard]] double whole_angle_deg(std::size_t row) const;
   [[nodiscard]] float loose_bound_at(std::size_t row) const;
   [[nodiscard]] estimation::BusState at(std::size_t row) const;
   [[nodiscard]] BusColumns take(std::span<const std::int32_t> rows) const;

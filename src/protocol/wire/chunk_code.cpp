@@ -271,6 +271,9 @@ void scatter(const ChunkLayout& layout, const Scratch& work, BusColumns& columns
       std::tuple(columns.sigma_pu.data(), columns.bound_pu.data(), columns.loose_bound_pu.data());
   const auto [magnitude_rests, angle_rests] =
       std::tuple(columns.magnitude_rest_pu.data(), columns.angle_rest_deg.data());
+  const auto [steps, needs_rests] = std::tuple(layout.steps.data(), columns.needs_rests.data());
+  // From this step on, which is that of a branch of 0.0002 pu, a float adds less than the step takes off.
+  constexpr auto coarse_step = static_cast<std::uint16_t>(2 * float_error_pu / ChunkLayout::unit_pu);
   for (std::size_t i = 0, count = layout.rows.size(); i < count; ++i) {
     const std::int32_t row = rows[i];
     if (row < 0) continue;
@@ -279,6 +282,7 @@ void scatter(const ChunkLayout& layout, const Scratch& work, BusColumns& columns
     angles[row] = work.floats[1][i];
     magnitude_rests[row] = work.floats[2][i];
     angle_rests[row] = work.floats[3][i];
+    needs_rests[row] = steps[i] < coarse_step;
     if constexpr (decoded < column_count) continue;
     sigmas[row] = work.numbers[sigma][i];
     bounds[row] = work.numbers[bound][i];

@@ -6,7 +6,7 @@ from itertools import combinations
 import pytest
 from asking import flow_of, frequency_of, promise_estimates_lack, report, running, scada_api
 from circuit import LINE, TRUSTED, Circuit, chain, edit_branches, polar, tripped
-from lab import edit_rows, following, promise
+from lab import edit_rows, estimates, following, promise
 from meridian import Estimate, Site, Subscription
 from substations import Substations
 
@@ -129,6 +129,16 @@ def test_a_cells_correction_does_not_call_other_cells_flows_unobservable(lab):
     promise_estimates_lack(site, lambda one: one.get("correction") and [
         flow for flow in one["flows"] if flow["bus"] == 38 and flow["status"] == "unobservable"],
         corrections="true")
+
+
+def test_json_gives_the_flow_on_a_very_short_branch(lab):
+    grid = Circuit({(1, 2): LINE, (2, 3): 1e-5j}, {3: 100 + 10j}, {1: 1.03})
+    site = running(lab, grid, hz=60.213)
+    truth = 100 * abs(grid.voltage[2] * grid.current(2, 3))
+    for record in (one for _ in range(15) for one in estimates(following(site.feed, 2))):
+        near, far = (polar(bus["vm"], bus["va"]) if "vm" in bus else 0 for bus in record["buses"][1:])
+        mva = 100 * abs(near * (near - far) / 1e-5j)
+        promise(not near * far or abs(mva - truth) <= 1, f"{truth:.1f} MVA come out as {mva:.1f}")
 
 
 def test_python_can_work_out_the_flow_on_a_very_short_branch(lab):
