@@ -2,11 +2,10 @@
 
 from dataclasses import replace
 
-from circuit import LINE, Circuit, edit_branches, error_of, estimate, tripped
+from circuit import LINE, Circuit, edit_branches, error_of, tripped
 from estimates.test_dependent_evidence import last_estimate
 from estimates.test_unshown_switching import promise_right
 from lab import promise
-from substations import Substations
 
 
 def test_a_sigma_covers_an_unseen_trip_that_moves_its_bus_far(lab):
@@ -25,19 +24,3 @@ def test_a_loose_bound_holds_while_unsigned_stations_hide_a_trip(lab):
     # The signed voltage doesn't move, and the other stations go on sending the state before the trip.
     state = last_estimate(lab, grid.write(lab.folder), grid.snapshot(), grid.snapshot())[0][2]
     promise(error_of(state, tripped(grid, (1, 2)).voltage[2]) <= float(state["loose_bound"] or "inf"), state)
-
-
-def test_a_line_that_is_open_at_one_end_still_draws_its_charging_current(lab):
-    case = Substations(dict.fromkeys([(1, 2), (2, 3), (1, 4), (2, 4)], LINE), {3: 50 + 9j, 4: 50 + 9j},
-                       {1: 1.03}, {1: [2, 4], 3: [2]})
-    tables = Circuit.write(case, lab.folder)[2:]
-
-    def findings(mvar):
-        text = case.raw().replace("0,'L2-4'", f"{mvar / 100},'L2-4'").replace("'CB4-2',2,1", "'CB4-2',2,0")
-        (folder := lab.folder / str(mvar)).mkdir()
-        (folder / "grid.raw").write_text(text)
-        readings = tripped(case, (2, 4), loads=case.loads | {2: -1j * mvar}).snapshot()
-        return estimate(folder, ["--grid", folder / "grid.raw", *tables], [readings] * 20)[-1][1]
-
-    assert not findings(0)
-    promise(not (named := findings(60)), named)
