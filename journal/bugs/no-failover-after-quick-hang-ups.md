@@ -12,4 +12,4 @@
 
 **Cost.** A device that does serve its newest client again loses a few frames at each try of a reader that has given way and is cut off.
 
-**Tests.** `test_a_device_that_has_hung_up_a_few_times_fails_over_from_a_stand_in_that_is_cut_off` shows this bug, and `test_a_stand_in_that_is_cut_off_does_not_give_way_to_its_own_second_connection` the earlier one. `OneThatHasGivenWayStillStepsAside` replaces a unit test that asserted the wrong rule.
+**Tests.** `test_a_device_that_has_hung_up_a_few_times_fails_over_from_a_stand_in_that_is_cut_off` shows this bug, and `test_a_stand_in_that_is_cut_off_does_not_give_way_to_its_own_second_connection` the earlier one. That second test guards the new rule: it passes with the old rule, and fails with neither. `OneThatHasGivenWayStillStepsAside` replaces a unit test that asserted the wrong rule.

@@ -410,20 +410,41 @@ TEST(PlainFrames, ThoseThatWaitForAClockOutliveTheirConcentrator) {
   }
 }
 
-TEST(PlainFrames, ThoseThatWaitedForAWrongClockAreNotBlamedAfterAReboot) {
-  PlainSite site(3);
+// Its frames wait for a verdict, as its clock is an hour behind and no estimator answers.
+std::vector<Slot> keep_unjudged(PlainSite& site, Duration span) {
   for (world::SimulatedHost* estimator : site.region.hosts[Role::estimator]) estimator->kill();
   site.host().kill();
   site.host().step_clock(-1h);
   site.host().start();
   site.clock_error = -1h;
-  const std::vector<Slot> slots = site.stream(0s, 2s);
+  std::vector<Slot> slots = site.stream(0s, span);
   site.region.world.run_for(100ms);
   site.host().shut_down();
   site.host().step_clock(1h);
   ++site.boot;
   for (world::SimulatedHost* estimator : site.region.hosts[Role::estimator]) estimator->start();
   site.host().start();
+  return slots;
+}
+
+TEST(PlainFrames, NoneIsLostAfterAQuarterOfAnHoursWaitForAVerdict) {
+  PlainSite site(1);
+  const std::vector<Slot> slots = keep_unjudged(site, 15min);
+  ASSERT_TRUE(site.drain(10min));
+  EXPECT_EQ(site.count("over_station_limit"), 0);
+  EXPECT_EQ(site.count("saved"), slots.size());
+}
+
+TEST(PlainFrames, ThoseThatHaveJustGotAVerdictCountAsSpooledUntilTheStoresAnswer) {
+  PlainSite site(1);
+  const std::vector<Slot> slots = keep_unjudged(site, 2s);
+  ASSERT_TRUE(site.region.world.run_until([&] { return !site.saver().has_spooled_frames(); }, 60s));
+  EXPECT_EQ(site.count("saved"), slots.size());
+}
+
+TEST(PlainFrames, ThoseThatWaitedForAWrongClockAreNotBlamedAfterAReboot) {
+  PlainSite site(3);
+  const std::vector<Slot> slots = keep_unjudged(site, 2s);
   site.region.world.run_for(15s);
   ASSERT_EQ(site.count("saved"), 3 * slots.size());
   for (const Slot slot : slots) ASSERT_EQ(site.last_offered.at(slot), wire::delay_of_unconfirmed_time);

@@ -9,6 +9,7 @@ from circuit import LINE
 from harness import wait_for
 from lab import promise, soon
 from substations import Substations, mesh
+from operating.test_restores import back_up, lose_and_restore
 
 
 def test_an_order_for_a_line_overrules_no_coupler_of_a_bar_with_only_that_bay(lab):
@@ -36,3 +37,21 @@ def test_a_gateway_that_wakes_does_not_date_a_large_report_by_the_present(lab):
         time.sleep(0.5)
         site.resume("gateway-1")
         promise(not soon(lambda: open_points(other), 6), "the earlier report has undone the later one")
+
+
+def test_a_second_feeder_is_asked_for_a_scan_after_a_restore(lab):
+    def is_asked_for_a_scan(api, **body):
+        request = json.dumps({"points": []} | body).encode(), {"Content-Type": "application/json"}
+        return "needs_scan" in wait_for(
+            lambda: (got := api.open("topology", *request)).status == 200 and json.load(got), "an answer")
+
+    site = running(lab, mesh())
+    first, second = scada_api(site), scada_api(site)
+    report(first, line(1, 2, True))
+    report(second, line(4, 5, False))
+    back_up(site)
+    lose_and_restore(site)
+    assert is_asked_for_a_scan(first)
+    assert not is_asked_for_a_scan(first, points=[line(1, 2, True)], ends_scan=True)
+    assert [one["quality"] for one in wait_for(lambda: open_points(second), "its point")] == ["doubtful"]
+    promise(is_asked_for_a_scan(second), "its point stays as the backup has it")

@@ -198,13 +198,23 @@ class Concentrator final : public node::Node {
             {"estimators", feed_.replicas_reached(now)},
             {"releasing", (devices_ && devices_->awaits_a_successor()) || intake_.saver().is_spool_behind() ||
                               (devices_ && devices_->frames_released() > 0)},
+            {"holding", (devices_ && devices_->holds_frames()) || intake_.saver().has_unanswered_backfill()},
             {"spooling", intake_.saver().has_spooled_frames()},
+            {"spool_losses", spool_losses()},
             {"spool_bytes", intake_.saver().spool_bytes()},
             {"backlog_bytes", intake_.saver().backlog_bytes()}};
   }
 
  private:
   [[nodiscard]] SlotRate rate() const { return site_->settings.rate; }
+
+  [[nodiscard]] nlohmann::json spool_losses() const {
+    nlohmann::json list = nlohmann::json::array();
+    for (const auto& [kind, frames] : intake_.saver().spool_losses())
+      list.push_back(
+          {{"station", kind.first}, {"too_old", kind.second == Loss::too_old}, {"frames", frames}});
+    return list;
+  }
 
   Station* find(StationId id) { return id < by_id_.size() ? by_id_[id] : nullptr; }
 
@@ -336,7 +346,7 @@ class Concentrator final : public node::Node {
         lost_keys_.must_wait(*site_, intake_.verifier(), station, **configuration, frame))
       return;
     intake_.take(now, station, *configuration, frame.frame, frame.proof, frame.way != wire::FrameWay::resent,
-                 age, {station.id, station.link->number(), frame.sequence});
+                 age, {.station = station.id, .link = station.link->number(), .sequence = frame.sequence});
     wake_if_complete(now);
   }
 

@@ -207,7 +207,7 @@ bool Intake::take_again(Instant now, const SpoolRecord& kept) {
               .most = waited + reading.doubt,
               .archive_only = reading.archive_only,
               .by_proven_time = by_time_of_day ? std::optional(kept.time_was_proven) : std::nullopt},
-      .origin = {station.id}};
+      .origin = origin_of(kept)};
   const TimeVerdict verdict = judge(now, steady, arrival);
   if (verdict.route != Route::wait) send_on(now, arrival, verdict);
   return verdict.route != Route::wait;
@@ -218,8 +218,8 @@ void Intake::send_on(Instant now, const Arrival& arrival, const TimeVerdict& ver
   const std::optional<Slot> slot = verdict.route == Route::by_birth
                                        ? slot_of_birth(now, settings_.rate, placement.slot, verdict.lead)
                                        : placement.slot;
-  if (!slot || (!placement.on_grid && is_too_fast(station, configuration->shape)))
-    return saver_.refuse(station, origin);
+  if (!slot) return saver_.refuse(station, origin, Loss::too_old);
+  if (!placement.on_grid && is_too_fast(station, configuration->shape)) return saver_.refuse(station, origin);
   const std::uint16_t code = wire::code_of(verdict.timing, *slot >= upgraded_from_);
   const bool is_disputed = verdict.timing.is_disputed();
   const Judged judged{station,

@@ -12,7 +12,11 @@ namespace meridian::concentrator {
 
 // A frame's name on the connection that brought it. `link` is 0 for a plain device.
 struct Origin {
+  // What it is, if it was taken out of the spool.
+  enum class Spooled : std::uint8_t { no, frame, sighting };
+
   StationId station = 0;
+  Spooled spooled = Spooled::no;
   std::uint64_t link = 0;
   wire::Sequence sequence = 0;
 

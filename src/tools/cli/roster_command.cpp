@@ -90,8 +90,8 @@ const Command roster("roster", "Add and remove nodes, and replace machines", [](
       "salvage", "Save the frames that wait on a removed or replaced concentrator's disk", [options] {
         const auto [frames, left] = operations::salvage_frames(changes::open_change_client(options->folder),
                                                                options->name, options->data_folder);
-        fmt::print("Handed {} frames to the stores.\n", frames);
-        if (!left.empty()) throw Error("these were left out: {}", fmt::join(left, "; "));
+        fmt::print("The stores have saved {} frames.\n", frames);
+        if (!left.empty()) throw Error("keep the folder, as these were not saved: {}", fmt::join(left, "; "));
       });
   options->add_site(salvaging);
   salvaging.add_option("NODE", options->name, "Its name")->required();

@@ -1,12 +1,16 @@
 """A concentrator that is cut off or down costs its plain devices no frame that could have been kept."""
 
+import re
 import time
 
 import pytest
 from asking import running
+from circuit import iso
 from harness import basis_of, meridian, wait_for
-from lab import is_whole, let_pass, next_second, promise, soon
+from lab import is_whole, let_pass, next_second, promise, rows_of, soon, time_of
 from shelves import saved_span
+from devices.test_devices import always, never
+from devices.test_readers import edit_station
 
 
 def test_a_device_with_one_path_loses_no_frame_while_its_concentrators_are_cut_off(lab):
@@ -69,8 +73,8 @@ def test_a_stand_in_that_is_cut_off_does_not_give_way_to_its_own_second_connecti
     promise(soon(lambda: not site.lacking(1, *span), 30), "nobody read the device")
 
 
-def strand_frames(lab):
-    site = running(lab, paths=1)
+def strand_frames(lab, **options):
+    site = running(lab, paths=1, **options)
     wait_for(lambda: not any(site.report(f"concentrator-{n}")["stations"] for n in (2, 3)),
              "the first alone to read the device")
     site.kill(*site.role("store"))
@@ -148,3 +152,84 @@ def test_only_an_administrator_salvages_frames_and_none_of_a_banned_concentrator
     for _ in range(2):
         site.run("roster salvage", "concentrator-1", disk)
         promise(soon(lambda: not any(site.lacking(one, *span) for one in (1, 2, 3)), 8), "frames are lacking")
+
+
+def test_a_salvage_tells_of_the_frames_that_the_stores_refuse_as_too_old(lab):
+    site, span, disk = strand_frames(lab, rate=60)  # Retention goes by 512 timestamps at a time.
+    later = wait_for(lambda: not site.lacking(1, *(second := let_pass(1))) and second, "a stand-in")
+    site.run("retention", 5)
+    wait_for(lambda: not rows_of(site.query("export", *later)), "the deletion")
+    done = site.run("roster salvage", "concentrator-1", disk, check=False)
+    assert site.lacking(1, *span)
+    told = re.search(r"keep the folder.* (\d+) frames that are too old", done.stderr)
+    promise(done.returncode == 1 and told, "it reports success for frames that the stores refused")
+    assert int(told[1]) >= 3 * site.rate and "saved 0 frames" in done.stdout
+    site.run("hold", "salvage", "--from", iso(span[0] - 180), "--to", iso(later[1]))
+    assert f"saved {told[1]} frames" in site.run("roster salvage", "concentrator-1", disk).stdout
+    promise(soon(lambda: not site.lacking(1, *span), 8), "its waiting frames never reach the archive")
+
+
+def has_all_frames(site, start, end):
+    """Of the first station, even if they can't be decoded."""
+    rows = rows_of(site.query("export", start, end, "--stations", 1, "--format", "frames"))
+    return {round(time_of(row) * site.rate) for row in rows} >= set(range(start * site.rate, end * site.rate))
+
+
+def await_only_reader(site, reader):
+    wait_for(lambda: [name for name in site.role("concentrator")
+                      if 1 in site.report(name)["station_ids"]] == [reader], "one reader")
+
+
+def hold_frames(meter):
+    """It is edited, and doesn't describe itself. Gives a span whose frames its reader then holds."""
+    meter.describes, meter.analogs = never, [(5, 1)]
+    span = let_pass(1)
+    time.sleep(1)
+    return span
+
+
+@pytest.mark.parametrize("case", ["a stand-in is killed", "a stand-in hangs", "the station is moved"])
+def test_held_frames_are_archived_though_their_concentrator_does_not_read_the_device_again(lab, case):
+    site = running(lab, None, "--concentrators", 4, apart=[1], paths=1)
+    meter, reader = site.meters[1], "concentrator-1" if "moved" in case else "concentrator-2"
+    if "stand-in" in case:
+        site.run("drain", "concentrator-1")
+    await_only_reader(site, reader)
+    meter.clients_max = 1
+    if "hangs" in case:
+        start = next_second() + 1
+        span = start, start + 1
+        time.sleep(0.8)
+        site.pause(reader)
+        site.running[reader].wait(20)
+    else:
+        span = hold_frames(meter)
+        site.kill(reader)
+        meter.describes = always
+    if "stand-in" in case:
+        site.run("drain", "concentrator-1", "--undo")
+    else:
+        others = " ".join(name for name in site.role("concentrator") if name != reader)
+        site.stage("moved", edit_station(1, lambda row: {"concentrators": others}))
+        site.change_model("model activate", "moved")
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "another reader")
+    time.sleep(3)
+    assert not has_all_frames(site, *span)
+    site.start(reader)
+    promise(soon(lambda: has_all_frames(site, *span), 40), "they stay on its disk")
+
+
+@pytest.mark.parametrize("pushes", [True, False])
+def test_a_removal_waits_for_the_frames_that_a_concentrator_holds(lab, pushes):
+    wiring = {"pushing": [1]} if pushes else {"apart": [1], "paths": 1}
+    site = lab.wired(None, "--concentrators", 4, **wiring)
+    meter = site.meters[1]
+    del meter.push_to[1:]
+    site.begin()
+    await_only_reader(site, "concentrator-1")
+    span = hold_frames(meter)
+    removal = site.spawn("roster remove", "concentrator-1")
+    soon(lambda: removal.poll() is not None, 15)
+    meter.describes = always
+    assert removal.wait(120) == 0
+    promise(soon(lambda: has_all_frames(site, *span), 8), "the frames that it held are lost")

@@ -64,6 +64,14 @@ devices::Session::Memory HeldFrames::take_left(const std::string& stream) {
   return std::exchange(streams_[stream].left, {});
 }
 
+std::vector<std::string> HeldFrames::streams_with_left_frames() const {
+  std::vector<std::string> names;
+  for (const auto& [name, stream] : streams_) {
+    if (!stream.left.held.empty()) names.push_back(name);
+  }
+  return names;
+}
+
 void HeldFrames::follow(const std::string& stream, const devices::DeviceReader* reader) {
   Stream& followed = streams_[stream];
   followed.reader = reader;

@@ -24,6 +24,8 @@ constexpr Duration device_stamp_age_max = wire::feed_late_max + 1s;
 // Twice as long as the other nodes wait before they give this one up.
 constexpr Duration freeze_max = 2s;
 constexpr Duration configuration_wait_max = 130s;  // A device that pushes may send one only once a minute.
+// Long enough for the drain of a restart to be undone. A reader could then ask for their configuration.
+constexpr Duration left_frames_wait = 15s;
 constexpr std::size_t released_bytes_max = 256 << 20;
 constexpr int released_in_turn_max = 2000;  // So that live frames wait a millisecond or two at most.
 
@@ -79,7 +81,8 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
   const site::NodeSpec* self = site.find_node(self_);
   const auto versions =
       site.models.between(earliest - rate_.slots_in(linger), latest + rate_.slots_in(publishers_lead));
-  if (self != nullptr && !unread_) unread_.emplace(site.data_folder(*self), freeze_max + 1s);
+  const bool is_first_roster = self != nullptr && !unread_;
+  if (is_first_roster) unread_.emplace(site.data_folder(*self), freeze_max + 1s);
   bad_addresses_.clear();
   cells_.clear();
   for (auto& [name, stream] : streams_) stream.stations.clear();
@@ -96,6 +99,7 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
       add_to_stream(site, *self, station, *std::move(address));
     }
   }
+  if (is_first_roster) look_for_left_frames(site, *self, latest);
   for (auto& [name, stream] : streams_) {
     if (stream.stations.empty() == stream.dropped.has_value()) continue;
     stream.is_read_out = false;
@@ -104,6 +108,67 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
     if (stream.dropped && stream.reader) stream.reader->confirm();
   }
   if (self != nullptr) bind_streams(site, *self, earliest, latest);
+}
+
+void PlainDevices::look_for_left_frames(const site::Site& site, const site::NodeSpec& self, Slot now) {
+  for (const std::string& name : memories_.streams_with_left_frames()) {
+    if (streams_.contains(name) || bring_back_stream(site, self, name, now)) {
+      streams_.at(name).left_frames_wait_until = net::steady_clock() + left_frames_wait;
+    } else {
+      log::warn("device {}: its held frames stay on the disk, as no model says whose they are", name);
+    }
+  }
+}
+
+// For one that was moved or removed while no process ran. It gets the bindings that the last process had.
+// This blocks, as it reads earlier models.
+bool PlainDevices::bring_back_stream(const site::Site& site, const site::NodeSpec& self,
+                                     const std::string& name, Slot now) {
+  if (!site.history) return false;
+  const site::ModelHistory& history = *site.history->models;
+  const std::vector<site::ActivateModel> activations = history.activations_from(0);
+  const auto visit_stations = [&](std::ptrdiff_t index, const auto& visit) {
+    const grid::ModelPtr model = history.staged_model(activations[index].hash);
+    if (!model) return;
+    for (const grid::Station& station : model->stations) {
+      const std::optional<devices::DeviceAddress> address = address_of(station, self, false);
+      if (address && devices::name_of_stream(*address) == name) visit(station, *address);
+    }
+  };
+  std::set<StationId> ours;
+  const auto note_ours = [&](const grid::Station& station, const devices::DeviceAddress& address) {
+    if (std::ranges::count(station.concentrators, self.name) == 0) return;
+    if (ours.empty()) streams_[name].address = address;
+    ours.insert(station.id);
+  };
+  auto last =
+      std::ranges::upper_bound(activations, now, {}, &site::ActivateModel::from_slot) - activations.begin();
+  while (ours.empty() && last > 0) visit_stations(--last, note_ours);
+  if (ours.empty()) return false;
+  // With the model that took it away.
+  const std::ptrdiff_t end = std::min(last + 2, std::ssize(activations));
+  for (auto index = std::max<std::ptrdiff_t>(end - old_bindings_max, 0); index < end; ++index) {
+    visit_stations(index, note_ours);
+    Binding& binding = streams_[name].bindings.emplace_back(Binding{activations[index].from_slot});
+    visit_stations(index, [&](const grid::Station& station, const devices::DeviceAddress& address) {
+      if (ours.contains(station.id)) binding.stations.push_back(wanted_at(address, station, site));
+    });
+  }
+  return true;
+}
+
+// The reader goes before it has dialled, as the device may be another concentrator's by now.
+void PlainDevices::give_up_left_frames(const std::string& name, Stream& stream) {
+  log::warn("device {}: it is no longer read here, so its held frames go by its last configuration", name);
+  start_reading(name, stream);
+  stop_reading(name, stream);
+}
+
+bool PlainDevices::holds_frames() const {
+  return std::ranges::any_of(streams_, [](const auto& entry) {
+    const Stream& stream = entry.second;
+    return stream.left_frames_wait_until || (stream.reader && stream.reader->frames_held() > 0);
+  });
 }
 
 // A frame may be held up or held for minutes, so bindings outlast their models.
@@ -262,6 +327,9 @@ void PlainDevices::tick(Instant now, Reach reach, bool is_spool_behind) {
   ticked_at_ = now;
   release();
   for (auto& [name, stream] : streams_) {
+    if (stream.left_frames_wait_until &&
+        (stream.dropped || net::steady_clock() > *stream.left_frames_wait_until))
+      give_up_left_frames(name, stream);
     if (stream.dropped && !may_owe_frames(stream)) stop_reading(name, stream);
   }
   std::erase_if(streams_, [](const auto& entry) { return entry.second.dropped && !entry.second.reader; });
@@ -440,6 +508,7 @@ void PlainDevices::update_subscription(Stream& stream) const {
 }
 
 void PlainDevices::start_reading(const std::string& name, Stream& stream) {
+  stream.left_frames_wait_until.reset();
   if (stream.address.transport == devices::Transport::sttp) return start_subscribing(name, stream);
   stream.reader = std::make_unique<devices::DeviceReader>(
       loop_, ports_, stream.address,

@@ -56,6 +56,8 @@ class PlainDevices {
   void finish() { memories_.finish(); }  // After that, when the spool has been written. It blocks.
 
   [[nodiscard]] std::size_t frames_released() const { return released_.size(); }  // And waiting for room.
+  // Whether any frames wait for a configuration, be they an earlier process's.
+  [[nodiscard]] bool holds_frames() const;
   // Whether it is drained, but is still some device's only reader. A restart waits for that to end.
   [[nodiscard]] bool awaits_a_successor() const;
   // The streams that it should read and can't, as a JSON array.
@@ -88,6 +90,8 @@ class PlainDevices {
     std::optional<std::pair<Duration, Instant>> dropped;
     bool is_read_out = false;  // A later stamp than that has come.
     bool hands_over = false;
+    // An earlier process held frames of it. They wait for a reader until then, by the steady clock.
+    std::optional<Duration> left_frames_wait_until;
     bool may_shut_others_out = false;  // Over TCP with one path, as a device that takes one client is set.
     std::optional<Instant> wish_changed_at;
     bool was_asked_last = false;  // For its configuration, as it is about to be let go.
@@ -119,6 +123,10 @@ class PlainDevices {
   std::optional<devices::DeviceAddress> address_of(const grid::Station& station, const site::NodeSpec& self,
                                                    bool complains);
   void bind_streams(const site::Site& site, const site::NodeSpec& self, Slot earliest, Slot latest);
+  void look_for_left_frames(const site::Site& site, const site::NodeSpec& self, Slot now);
+  bool bring_back_stream(const site::Site& site, const site::NodeSpec& self, const std::string& name,
+                         Slot now);
+  void give_up_left_frames(const std::string& name, Stream& stream);
   void add_to_stream(const site::Site& site, const site::NodeSpec& self, const grid::Station& station,
                      devices::DeviceAddress address);
   const Binding& binding_for(Stream& stream, Instant stamp, const devices::Arrival& arrival);

@@ -2,6 +2,7 @@
 
 #include "base/prefetch.hpp"
 #include "concentrator/timing/verdict.hpp"
+#include "frames/sighting.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -32,6 +33,11 @@ node::Metric& outcomes(node::Host& host, const char* outcome) {
 
 }  // namespace
 
+Origin origin_of(const SpoolRecord& record) {
+  return {record.configuration->station,
+          frames::is_sighting(record.frame) ? Origin::Spooled::sighting : Origin::Spooled::frame};
+}
+
 Saver::Saver(node::Host& host, const site::SitePtr& site, std::function<Station*(StationId)> find)
     : host_(host),
       rate_(site->settings.rate),
@@ -56,11 +62,25 @@ void Saver::on_stop() {
   spool_->finish();
 }
 
+bool Saver::has_spooled_frames() const {
+  const auto was_spooled = [&](const Copy& copy) {
+    return copy.ticket && tickets_[*copy.ticket].origin.spooled != Origin::Spooled::no;
+  };
+  return spool_ && (spool_->has_frames() || std::ranges::any_of(copies_, was_spooled));
+}
+
+bool Saver::has_unanswered_backfill() const {
+  return std::ranges::any_of(
+      copies_, [&](const Copy& copy) { return copy.ticket && !tickets_[*copy.ticket].live_since; });
+}
+
 void Saver::save_extra(Instant now, const Judged& frame) {
+  // It was paid for as it went in. A long wait's frames come out at once, and no allowance would cover them.
+  if (frame.origin.spooled != Origin::Spooled::no) return save(now, frame);
   Station& station = frame.station;
   if (station.frames_held < Station::extra_held_max && station.pay_for_extra_frame(*frame.configuration))
     return save(now, frame);
-  frame.origin.is_plain() ? lose(over_limit_, station.id) : count(over_limit_);
+  frame.origin.is_plain() ? lose(over_limit_, frame.origin) : count(over_limit_);
 }
 
 bool Saver::has_room_for_extra(const Station& station) {
@@ -110,7 +130,7 @@ void Saver::save_plain(Instant now, const Judged& frame, Urgency urgency) {
                                                         {record.frame.begin(), record.frame.end()},
                                                         filing});
   } else if (spool_->is_full()) {
-    lose(turned_away_, record.station);
+    lose(turned_away_, frame.origin);
   } else {
     spool_->add({frame.configuration, record.frame, filing});
   }
@@ -118,8 +138,8 @@ void Saver::save_plain(Instant now, const Judged& frame, Urgency urgency) {
 
 void Saver::keep(Station& station, const SpoolRecord& record) {
   station.is_plain = true;
-  if (!station.pay_for_extra_frame(*record.configuration)) return lose(over_limit_, station.id);
-  spool_->is_full() ? lose(turned_away_, station.id) : spool_->add(record);
+  if (!station.pay_for_extra_frame(*record.configuration)) return lose(over_limit_, {station.id});
+  spool_->is_full() ? lose(turned_away_, {station.id}) : spool_->add(record);
 }
 
 bool Saver::take_salvaged(ByteView records, int format) {
@@ -204,7 +224,7 @@ Spool::Answer Saver::take_from_spool(Instant now, const SpoolRecord& record, Spo
   const bool is_sent =
       credit-- > 0 && replicate(now, {configuration.station, slot, configuration.tag, delay_ms, record.frame},
                                 SharedBytes(record.configuration, &configuration.frame), Urgency::backfill,
-                                {.origin = {configuration.station}, .lead = lead, .place = place});
+                                {.origin = origin_of(record), .lead = lead, .place = place});
   return is_sent ? taken : no_room;
 }
 
@@ -246,11 +266,12 @@ std::optional<Outcome> Saver::file_by_birth(Instant now, const archive::Receipt&
 void Saver::answer_plain(Outcome outcome, Held held) {
   if (outcome == Outcome::try_later) {
     if (held.copy != nullptr && !spool_->is_full()) spool_copy(held);
-    if (held.copy != nullptr || !spool_->put_back(held.place)) lose(over_limit_, held.origin.station);
+    if (held.copy != nullptr || !spool_->put_back(held.place)) lose(over_limit_, held.origin);
     return;
   }
   if (held.copy == nullptr) spool_->settle(held.place);
-  outcome == Outcome::saved ? count(saved_) : lose(refused_, held.origin.station);
+  if (outcome == Outcome::saved) return count(saved_);
+  lose(refused_, held.origin, outcome == Outcome::too_old ? Loss::too_old : Loss::over_a_limit);
 }
 
 // The only place that acknowledges a frame.
@@ -279,14 +300,15 @@ Station* Saver::let_go(Origin origin) {
   return station;
 }
 
-void Saver::refuse(Station& station, Origin origin) {
-  origin.is_plain() ? lose(refused_, station.id) : count(refused_);
+void Saver::refuse(Station& station, Origin origin, Loss loss) {
+  origin.is_plain() ? lose(refused_, origin, loss) : count(refused_);
   if (StationLink* link = station.link_of(origin)) link->refuse(origin.sequence);
 }
 
-void Saver::lose(node::Metric& outcome, StationId station) {
+void Saver::lose(node::Metric& outcome, Origin origin, Loss loss) {
   count(outcome);
-  ++frames_lost_[station];
+  ++frames_lost_[origin.station];
+  if (origin.spooled == Origin::Spooled::frame) ++spool_losses_[{origin.station, loss}];
 }
 
 }  // namespace meridian::concentrator

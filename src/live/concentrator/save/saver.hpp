@@ -25,6 +25,11 @@ struct Judged {
   bool came_live = false;
 };
 
+Origin origin_of(const SpoolRecord& record);
+
+// Why a plain device's frame was given up.
+enum class Loss : std::uint8_t { over_a_limit, too_old };
+
 // Takes frames to the stores, and answers for each. A linked station's frame that can't be saved now is left
 // to be resent. A plain device's is saved or in the spool on disk within a second.
 class Saver {
@@ -48,7 +53,7 @@ class Saver {
   void keep(Station& station, const SpoolRecord& record);
   // The content of a file of another concentrator's spool. False if there is no room for it now.
   [[nodiscard]] bool take_salvaged(ByteView records, int format);
-  void refuse(Station& station, Origin origin);  // For good.
+  void refuse(Station& station, Origin origin, Loss loss = Loss::over_a_limit);  // For good.
   void note_over_limit() { count(over_limit_); }
 
   // Every 20 ms or so. Linked stations' frames that waited for their stores go to them, or are left to be
@@ -60,7 +65,10 @@ class Saver {
 
   [[nodiscard]] std::size_t backlog_bytes() const { return replicator_.backlog_bytes() + waiting_.bytes(); }
   [[nodiscard]] std::size_t spool_bytes() const { return spool_ ? spool_->disk_bytes() : 0; }
-  [[nodiscard]] bool has_spooled_frames() const { return spool_ && spool_->has_frames(); }
+  // Those count that have left the spool for a verdict, until the stores have answered.
+  [[nodiscard]] bool has_spooled_frames() const;
+  // Whether a plain device's old frame, such as one that was held, is on its way to the stores.
+  [[nodiscard]] bool has_unanswered_backfill() const;
   // Whether a plain device's frame has been only in memory for over a second, as the disk fails.
   [[nodiscard]] bool is_spool_behind() const { return spool_ && spool_->is_behind(); }
   [[nodiscard]] bool is_spool_pressed() const { return spool_ && spool_->is_over_half_full(); }
@@ -76,6 +84,9 @@ class Saver {
 
   // Plain devices' frames that were given up since the last call.
   std::map<StationId, int> take_losses() { return std::exchange(frames_lost_, {}); }
+  // Since the start, only those that came out of the spool, and no sightings.
+  using SpoolLosses = std::map<std::pair<StationId, Loss>, std::size_t>;
+  [[nodiscard]] const SpoolLosses& spool_losses() const { return spool_losses_; }
 
   Tempo& tempo() { return tempo_; }
   archive::Replicator& replicator() { return replicator_; }
@@ -113,7 +124,7 @@ class Saver {
   void answer_plain(archive::Outcome outcome, Held held);
   void answer_linked(Instant now, archive::Outcome outcome, const Held& held);
   Station* let_go(Origin origin);
-  void lose(node::Metric& outcome, StationId station);
+  void lose(node::Metric& outcome, Origin origin, Loss loss = Loss::over_a_limit);
 
   node::Host& host_;
   SlotRate rate_;
@@ -127,6 +138,7 @@ class Saver {
   bool has_news_ = false, has_pressing_news_ = false;
   Duration credit_wanted_until_{};
   std::map<StationId, int> frames_lost_;
+  SpoolLosses spool_losses_;
 
   std::vector<Held> tickets_;  // The frames that the replicator holds; it bounds their number.
   std::vector<archive::Ticket> free_tickets_;

@@ -131,8 +131,9 @@ class PlainFramesWatch {
     if (!node_.banned && may_have_frames_) ask_patiently();
   }
 
-  // Until one status says none of `states`, or the node is given up. They are "releasing" for frames that are
-  // only in its memory, and "spooling" for those on its disk.
+  // Until one status says none of `states`, or the node is given up. They are "holding" for frames that wait
+  // for a configuration, "releasing" for those that are only in its memory, and "spooling" for those on its
+  // disk.
   void wait_while(std::initializer_list<const char*> states) {
     constexpr Duration release_time_max = 5min;
     if (node_.banned) return;  // No store takes them.
@@ -262,7 +263,7 @@ void remove_node(changes::ChangeClient& change_client, const std::string& name, 
     });
     watch.await_answer();
     take_off_paths(change_client, node, note, progress);
-    watch.wait_while({"releasing", "spooling"});
+    watch.wait_while({"holding", "releasing", "spooling"});
   }
   if (node.role == Role::store) relieve_store(change_client, node, note, progress);
   changes::Draft draft{revocations_for(*change_client.site(), name), note};

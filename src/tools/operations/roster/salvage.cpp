@@ -25,6 +25,10 @@ bool was_left_banned(const site::Site& site, const std::string& name) {
   return is_banned;
 }
 
+struct Refusals {
+  std::size_t too_old = 0, over_a_limit = 0;  // Frames.
+};
+
 // The running concentrators that take the frames to the stores.
 class Carriers {
  public:
@@ -37,8 +41,8 @@ class Carriers {
     for (const std::string& name : last_listed_by(station)) {
       const site::NodeSpec* node = site_->find_node(name);
       if (node == nullptr || node->banned) continue;
-      if (!starts_.contains(node)) starts_[node] = ask(change_client_, *node).value("started", "");
-      if (!starts_[node].empty()) return by_station_[station] = node;
+      if (!first_status_.contains(node)) first_status_[node] = ask(change_client_, *node);
+      if (first_status_[node].contains("started")) return by_station_[station] = node;
     }
     return by_station_[station] = nullptr;
   }
@@ -57,15 +61,15 @@ class Carriers {
     // Their spools' room is for their own devices, which can't resend.
     constexpr std::size_t unsaved_bytes_max = 4 << 20;
     unsaved_bytes_ += message.records.size();
-    if (unsaved_bytes_ >= unsaved_bytes_max) wait_until_saved();
+    if (unsaved_bytes_ >= unsaved_bytes_max) wait_for_answers();
   }
 
-  void wait_until_saved() {
+  void wait_for_answers() {
     for (const site::NodeSpec* node : std::exchange(laden_, {})) {
       wait_until_no(
           [&]() -> site::Fault {
-            const nlohmann::json status = ask(change_client_, *node);
-            if (status.value("started", starts_[node]) != starts_[node])
+            const nlohmann::json& status = last_status_[node] = ask(change_client_, *node);
+            if (status.contains("started") && status["started"] != first_status_[node]["started"])
               throw Error("{} has restarted, and may have lost some of them: run this again", node->name);
             if (!status.value("spooling", true)) return {};
             return fmt::format("{} has frames that the stores have yet to take: run this again later",
@@ -76,7 +80,30 @@ class Carriers {
     unsaved_bytes_ = 0;
   }
 
+  // Of the frames that the stores have answered for. A carrier's own waiting frames of those stations count
+  // too.
+  [[nodiscard]] Refusals refusals() const {
+    Refusals sum;
+    for (const auto& [node, status] : last_status_) {
+      const Refusals before = refusals_in(first_status_.at(node), node), after = refusals_in(status, node);
+      sum.too_old += after.too_old - before.too_old;
+      sum.over_a_limit += after.over_a_limit - before.over_a_limit;
+    }
+    return sum;
+  }
+
  private:
+  [[nodiscard]] Refusals refusals_in(const nlohmann::json& status, const site::NodeSpec* node) const {
+    Refusals sum;
+    for (const nlohmann::json& loss : status.at("spool_losses")) {
+      const auto carried = by_station_.find(loss.at("station").get<StationId>());
+      if (carried == by_station_.end() || carried->second != node) continue;
+      (loss.at("too_old").get<bool>() ? sum.too_old : sum.over_a_limit) +=
+          loss.at("frames").get<std::size_t>();
+    }
+    return sum;
+  }
+
   [[nodiscard]] std::vector<std::string> last_listed_by(StationId id) const {
     if (const grid::Station* station = site_->models.station_from(id, site_->slot_at(wall_clock())))
       return station->concentrators;
@@ -92,7 +119,7 @@ class Carriers {
   const changes::ChangeClient& change_client_;
   site::SitePtr site_;
   std::map<StationId, const site::NodeSpec*> by_station_;
-  std::map<const site::NodeSpec*, std::string> starts_;  // Empty for one that didn't answer.
+  std::map<const site::NodeSpec*, nlohmann::json> first_status_, last_status_;
   std::set<const site::NodeSpec*> laden_;
   std::size_t unsaved_bytes_ = 0;
 };
@@ -152,7 +179,19 @@ Salvaged salvage_frames(const changes::ChangeClient& change_client, const std::s
     }
     for (auto& [carrier, load] : loads) carriers.hand_to(*carrier, std::move(load.first));
   });
-  carriers.wait_until_saved();
+  carriers.wait_for_answers();
+  const auto [too_old, over_a_limit] = carriers.refusals();
+  salvaged.frames -= std::min(salvaged.frames, too_old + over_a_limit);
+  if (too_old > 0) {
+    salvaged.left.insert(fmt::format(
+        "{} frames that are too old for the stores, which take none that is past the retention time unless a "
+        "hold covers it, and none that is older than 30 days",
+        too_old));
+  }
+  if (over_a_limit > 0) {
+    salvaged.left.insert(fmt::format(
+        "{} frames that are over a limit on a station's frames or on the room for them", over_a_limit));
+  }
   return salvaged;
 }
 

@@ -8,8 +8,8 @@
 namespace meridian::operations {
 
 struct Salvaged {
-  std::size_t frames = 0;      // The stores have answered for each.
-  std::set<std::string> left;  // What couldn't be handed on, and why.
+  std::size_t frames = 0;      // Those that are saved.
+  std::set<std::string> left;  // What isn't, and why.
 };
 
 // `folder` is the data folder of the concentrator `name`, and is only read. Throws Error.
