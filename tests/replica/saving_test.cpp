@@ -576,6 +576,32 @@ TEST_F(History, MarksWhatWentWithThreeDisksThatWereReplacedInTurn) {
   }
 }
 
+// Their last horizons are then so recent that they could be the floor of one that has just settled.
+TEST_F(History, MarksWhatWentWithThreeDisksThatWereEmptiedInAMoment) {
+  start();
+  run_for(18s);
+  const std::span replicas = cluster_->with(Role::estimator);
+  all(Role::store, &SimulatedHost::shut_down);
+  std::ranges::for_each(replicas.last(2), &SimulatedHost::shut_down);
+  const Slot away = cluster_->present();
+  run_for(6s);
+  std::ranges::for_each(replicas.last(2), &SimulatedHost::start);
+  run_for(20s);
+  for (SimulatedHost* replica : replicas.first(3)) {
+    replica->cut_power();
+    replica->disk().restore({});
+  }
+  std::ranges::for_each(replicas.first(3), &SimulatedHost::start);
+  run_for(7s);
+  const Slot back = cluster_->present();
+  recover(20s);
+  const Read got = read(away + 60, away + 120);
+  EXPECT_GT(got.lacking.size(), 0U);
+  EXPECT_FALSE(got.doubts.empty());
+  expect_whole(from_, from_ + 60);
+  expect_whole(back, cluster_->present() - 180);
+}
+
 TEST_F(History, IsWholeAfterEveryDiskIsReplacedInQuickTurn) {
   for (const std::size_t stores_away : {0, 2}) {
     start();

@@ -287,7 +287,10 @@ void Saver::look_back() {
     next_review_at_ = {};
     add_gap({spool_.unkept_before()});
     earlier_doubt_ = spool_.doubt_before();
-    disk_ = spool_.disk_past_before().value_or(DiskPast{member_.fence().life_known_from()});
+    // An empty disk in a site with a past is a lost one, even if no horizon that was heard proves that.
+    const Slot known_from = member_.fence().life_known_from();
+    const bool is_lost = known_from > 0 && member_.fence().stored_horizon() == 0;
+    disk_ = spool_.disk_past_before().value_or(DiskPast{known_from, is_lost});
     disk_.known_from = std::max(disk_.known_from, member_.fence().disk_known_from());
     disk_.is_lost |= member_.fence().has_old_disk();
   }
