@@ -8,4 +8,4 @@
 
 **Test.** `CatchUp.CountsNoCopyThatAPowerCutWouldTakeBack`, on simulated disks. It wasn't run with a true power cut.
 
-**Cost.** On a shared disk, a catch-up waits for others' writes. That took 0.1 s in one try on a busy build machine.
+**Cost.** On a shared disk, a catch-up waits for others' writes. That took 0.1 s in one try on a busy build machine. A small folder is [now synced file by file](catch-up-waited-for-other-programs.md).

@@ -84,3 +84,21 @@ def test_three_estimators_disks_hide_no_loss_before_the_upgrade_to_0_5(lab):
         return done.returncode == 0 and not done.stdout
 
     promise(not soon(hides_them, 45), "history lacks them, and exits with 0")
+
+
+def test_five_estimators_empty_disks_hide_no_loss(lab):
+    site = running(lab)
+    estimators, stores = site.role("estimator"), site.role("store")
+    time.sleep(3)  # Until the stores have an account on their disks.
+    site.kill(*stores)
+    published = wait_for(lambda: estimates(following(site.feed, 2), time.time() - 1), "estimates")
+    site.wipe(*estimators)
+    site.start(*estimators)
+    wait_for(lambda: site.says("voting", *estimators), "their votes")
+    site.start(*stores)
+
+    def hides_them():
+        done = site.query("history", time_of(published[0]), time_of(published[-1]))
+        return done.returncode == 0 and not done.stdout
+
+    promise(not soon(hides_them, 45), "history lacks them, and exits with 0")

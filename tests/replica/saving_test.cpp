@@ -613,6 +613,23 @@ TEST_F(History, IsWholeAfterEveryDiskIsReplacedInQuickTurn) {
   }
 }
 
+TEST_F(History, IsWholeAfterAQuickRestartWithAReplicaThatMissedTheOneBefore) {
+  start();
+  const std::span replicas = cluster_->with(Role::estimator);
+  replicas.back()->shut_down();
+  run_for(6s);
+  std::ranges::for_each(replicas.first(4), &SimulatedHost::shut_down);
+  run_for(3s);
+  std::ranges::for_each(replicas.first(4), &SimulatedHost::start);
+  run_for(8s);
+  const Slot from = cluster_->present();
+  run_for(10s);
+  std::ranges::for_each(replicas.first(4), &SimulatedHost::shut_down);
+  all(Role::estimator, &SimulatedHost::start);
+  recover(20s);
+  expect_whole(from, from + 8 * 60);
+}
+
 TEST_F(History, TellsOfUnsavedEstimatesThatCannotBeReadAndGetsThemOnceTheyCan) {
   start();
   all(Role::store, &SimulatedHost::shut_down);

@@ -9,6 +9,7 @@
 #include <bit>
 #include <cerrno>
 #include <cstdio>
+#include <set>
 #include <system_error>
 #include <utility>
 
@@ -126,14 +127,14 @@ class PosixDisk final : public Disk {
     std::error_code error;
     const bool is_new = fs::create_directories(folder_, error);
     if (error) throw DiskError("{}: can't create: {}", folder_.string(), error.message());
-    if (!is_new) return;
-    // A new folder's own name must outlast a power cut too, or its synced files go with it.
-    for (fs::path child = folder_; child.has_relative_path(); child = child.parent_path()) {
-      if (::access(child.parent_path().c_str(), W_OK) == 0) sync_folder(child.parent_path());
-    }
+    if (is_new) sync_own_name(folder_);
   }
 
   std::shared_ptr<File> create(const std::string& name) override {
+    // Emptying it would empty a hard-linked copy too.
+    if (struct stat old{};
+        ::lstat((folder_ / name).c_str(), &old) == 0 && S_ISREG(old.st_mode) && old.st_nlink > 1)
+      remove(name);
     return std::make_shared<PosixFile>(folder_ / name, O_RDWR | O_CREAT | O_TRUNC);
   }
 
@@ -176,7 +177,10 @@ class PosixDisk final : public Disk {
 
   void sync_names(const std::string& folder) override { sync_folder(folder_ / folder); }
 
-  void sync_all() override { PosixFile(folder_, O_RDONLY | O_DIRECTORY).sync_file_system(); }
+  // A sync of the file system also waits for all that other programs have written to it, however much.
+  void sync_all() override {
+    if (!sync_one_by_one()) PosixFile(folder_, O_RDONLY | O_DIRECTORY).sync_file_system();
+  }
 
   std::uint64_t free_bytes() override {
     struct statvfs status{};
@@ -187,6 +191,45 @@ class PosixDisk final : public Disk {
  private:
   static void sync_folder(const fs::path& folder) {
     PosixFile(folder, O_RDONLY | O_DIRECTORY).sync_metadata();
+  }
+
+  // A folder's own name must outlast a power cut too, or its synced files go with it.
+  static void sync_own_name(const fs::path& folder) {
+    for (fs::path child = folder; child.has_relative_path(); child = child.parent_path()) {
+      if (::access(child.parent_path().c_str(), W_OK) == 0) sync_folder(child.parent_path());
+    }
+  }
+
+  // False if there are too many files, or one fails.
+  [[nodiscard]] bool sync_one_by_one() const {
+    constexpr std::size_t names_max = 256;  // Each costs a flush of the device.
+    try {
+      // A file may be renamed meanwhile, so it goes on until a listing has no news.
+      for (std::set<fs::path> listed;;) {
+        std::vector<fs::path> news;
+        for (const fs::directory_entry& entry :
+             fs::recursive_directory_iterator(folder_, fs::directory_options::follow_directory_symlink)) {
+          if ((entry.is_regular_file() || entry.is_directory()) && listed.insert(entry).second)
+            news.push_back(entry);
+          if (listed.size() > names_max) return false;
+        }
+        if (news.empty()) break;
+        std::ranges::for_each(news, sync_unless_gone);
+      }
+      sync_folder(folder_);
+      sync_own_name(fs::canonical(folder_));
+      return true;
+    } catch (const std::runtime_error&) {
+      return false;
+    }
+  }
+
+  static void sync_unless_gone(const fs::path& path) {
+    try {
+      PosixFile(path, O_RDONLY).sync_metadata();
+    } catch (const DiskError&) {
+      if (fs::exists(path)) throw;
+    }
   }
 
   fs::path folder_;

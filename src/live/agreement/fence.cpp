@@ -199,6 +199,7 @@ bool Fence::take_in(Seat from, const Witnessed& answer) {
     const Slot heard = answer.ledger.lives[peers_.self()].horizon;
     horizons_heard_.insert(heard);
     if (!is_news_to_the_disk(heard)) disk_witnesses_.set(from);
+    if (!answer.settled && !first_ledgers_[from]) first_ledgers_[from] = answer.ledger;
   }
   if (ledger_.lives[peers_.self()].boot != claim_.boot) {
     if (settled_) log::warn("another start of this replica has registered since ours: starting over");
@@ -239,10 +240,18 @@ void Fence::note_unwitnessed() {
       too_late == horizons_heard_.begin() ? stored_horizon_ : std::max(stored_horizon_, *std::prev(too_late));
   const Slot own = std::max(heard_horizon_, stalled_lives_.lives[peers_.self()].horizon);
   for (Seat seat = 0; seat < replica_count; ++seat) merge(ledger.lives[seat], stalled_lives_.lives[seat]);
-  const auto outlived_it = [&](const Life& life) {
-    return life.horizon > own + rate_.slots_in(horizon_lead) && life.horizon < claimed_below;
-  };
-  if (std::ranges::count_if(ledger.lives, outlived_it) < majority) unwitnessed_below_ = own;
+  int outlived_it = 0;
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    Slot horizon = ledger.lives[seat].horizon;
+    if (horizon >= claimed_below) {
+      // A floor takes the place of all five horizons, so a ledger that has our earlier one has no floor.
+      const std::optional<Ledger>& its_own = first_ledgers_[seat];
+      const bool has_no_floor = its_own && its_own->lives[peers_.self()].horizon < claimed_below;
+      horizon = has_no_floor ? its_own->lives[seat].horizon : 0;
+    }
+    outlived_it += horizon > own + rate_.slots_in(horizon_lead) ? 1 : 0;
+  }
+  if (outlived_it < majority) unwitnessed_below_ = own;
 }
 
 bool Fence::is_news_to_the_disk(Slot horizon) const {

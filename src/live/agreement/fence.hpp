@@ -131,7 +131,8 @@ class Fence {
   Slot heard_horizon_ = 0;   // The same, as the other replicas had it.
   // Every such word until the roll call. The first replica to settle puts its floor in the place of them all.
   std::set<Slot> horizons_heard_;
-  std::bitset<replica_count> disk_witnesses_;  // Those whose word was no news to its disk.
+  std::bitset<replica_count> disk_witnesses_;    // Those whose word was no news to its disk.
+  BySeat<std::optional<Ledger>> first_ledgers_;  // Of the others that answered before they had settled.
   Slot unwitnessed_below_ = 0;
   std::optional<Instant> began_together_at_;  // The time of the roll call, once it is believed.
   Slot first_floor_ = 0;

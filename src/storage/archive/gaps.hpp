@@ -47,7 +47,7 @@ struct DatedAccount {
   std::vector<Gap> overdue;
   Slot known_from = 0;  // Earlier estimates may have waited on a disk that this estimator has lost.
   Instant as_of;
-  // The others' ledgers prove that loss, and no store has yet said what it may have cost.
+  // That loss is proven, and no store has yet said what it may have cost.
   bool has_lost_disk = false;
   MERIDIAN_FIELDS(overdue, known_from, as_of, has_lost_disk)
 };

@@ -29,7 +29,7 @@ void copy_what_can_be_read(Disk& from, const std::string& name, Disk& to) {
 }  // namespace
 
 SummaryCopy::SummaryCopy(const BackupFolder& folder, SlotRate rate)
-    : folder_(folder), files_(folder.disk(), rate) {
+    : folder_(folder), files_(folder.disk(), rate, store::SummaryFiles::Tail::kept) {
   files_.open();
   for (const StoreCopy& store : folder.manifest().stores) {
     if (store.name != StoreCopy::spare_indexes) continue;

@@ -284,11 +284,20 @@ int count_taps_differing(const wire::EstimateRecord& record, const grid::Model& 
   return count;
 }
 
-// A station of one path resends its last frames to its next concentrator, so a correction may have had both.
-estimation::Readings as_after_failovers(const Job& job) {
+// A station of one path resends its unanswered frames to its next concentrator. So an estimate may have had
+// one by both, or by another than the archive did. The paths only decide whether a bus is `checked`, so the
+// best case and the worst cover all between.
+enum class Paths : std::uint8_t { as_archived, two_each, all_the_same };
+
+estimation::Readings as_if_by(Paths paths, const Job& job) {
   estimation::Readings readings = job.input->readings;
-  for (std::size_t station = 0; station < readings.stations.size(); ++station) {
-    if (job.model->stations[station].paths == 1) readings.stations[station].via = 0;
+  NodeId shared = 0;
+  for (std::size_t station = 0; station < readings.stations.size() && paths != Paths::as_archived;
+       ++station) {
+    if (job.model->stations[station].paths != 1) continue;
+    NodeId& via = readings.stations[station].via;
+    if (paths == Paths::all_the_same && shared == 0) shared = via;
+    via = shared;
   }
   return readings;
 }
@@ -306,13 +315,12 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
   };
   const estimation::State state = recompute(job.input->readings, true);
   const std::vector<estimation::BusState>& again = state.buses;
-  // A bus claims less where its author had not seen a current steady, and more where a station of one path
-  // came by two. The estimate records neither.
-  std::map<std::pair<bool, bool>, std::vector<estimation::BusState>> variants;
-  const auto variant = [&](bool by_two_paths, bool all_steady) -> const std::vector<estimation::BusState>& {
-    std::vector<estimation::BusState>& buses = variants[{by_two_paths, all_steady}];
-    if (buses.empty())
-      buses = recompute(by_two_paths ? as_after_failovers(job) : job.input->readings, all_steady).buses;
+  // A bus claims less where its author had not seen a current steady. The estimate records neither that nor
+  // the paths of a station that has only one.
+  std::map<std::pair<Paths, bool>, std::vector<estimation::BusState>> variants;
+  const auto variant = [&](Paths paths, bool all_steady) -> const std::vector<estimation::BusState>& {
+    std::vector<estimation::BusState>& buses = variants[{paths, all_steady}];
+    if (buses.empty()) buses = recompute(as_if_by(paths, job), all_steady).buses;
     return buses;
   };
   const std::vector<double> rounding_errors_pu = wire::rounding_errors_pu(record, whole);
@@ -333,10 +341,13 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
              same_claim(before.bound_pu, other.bound_pu, rounding_pu, share) &&
              (record.revision < estimation::Revision::v0_5 || claims_no_more(before, other));
     };
-    result.buses_differing += is_same(after) || is_same(variant(false, false)[row]) ||
-                                      is_same(variant(true, true)[row]) || is_same(variant(true, false)[row])
-                                  ? 0
-                                  : 1;
+    const auto is_same_by = [&](Paths paths) {
+      return (paths != Paths::as_archived && is_same(variant(paths, true)[row])) ||
+             is_same(variant(paths, false)[row]);
+    };
+    const bool agrees = is_same(after) || is_same_by(Paths::as_archived) || is_same_by(Paths::two_each) ||
+                        is_same_by(Paths::all_the_same);
+    result.buses_differing += agrees ? 0 : 1;
     valued_in_one += std::isnan(before.sigma_pu) != std::isnan(after.sigma_pu) ? 1 : 0;
     is_near = is_near && !(difference > older_release_sigmas * before.sigma_pu + voltage_tolerance_pu);
   }

@@ -1,7 +1,9 @@
 """Freeing room in a backup needs no free room."""
 
 import os
+import shutil
 import subprocess
+import time
 
 import pytest
 from asking import running
@@ -40,3 +42,27 @@ def test_a_backup_can_be_pruned_on_a_disk_that_other_files_have_filled(lab, has_
     disk, done = prune_on_a_full_disk(lab, has_reserve)
     promise(done.returncode != 1 or "No space left" not in done.stderr, done.stderr)
     assert "All of it is sound" in meridian("backup", "verify", disk / "backup").stdout
+
+
+def test_a_run_overwrites_nothing_in_a_hard_linked_copy(lab):
+    site = running(lab, rate=RATE)
+    backup, copy = lab.folder / "backup", lab.folder / "copy"
+    sealed_window(site)
+    site.run("backup", backup)
+
+    def adds_to_shared_tables():
+        (backup / "manifest.draft").write_text("Left by a run that was cut short")
+        shutil.rmtree(copy, ignore_errors=True)
+        subprocess.run(["cp", "-al", backup, copy], check=True)
+        tables = list(copy.glob("summaries/*/*.tables"))
+        for file in tables:  # As later runs into the copy do.
+            file.write_bytes(file.read_bytes() + b"The copy's own tables")
+        before = {file: file.read_bytes() for file in copy.rglob("*") if file.is_file()}
+        time.sleep(2)
+        site.run("backup", backup)
+        spoilt = [file for file, content in before.items() if not file.read_bytes().startswith(content)]
+        promise(not spoilt, spoilt)
+        return any(file.read_bytes() != before[file] for file in tables)
+
+    wait_for(adds_to_shared_tables, "more summaries")
+    assert "All of it is sound" in meridian("backup", "verify", backup).stdout

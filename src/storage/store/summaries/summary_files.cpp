@@ -382,6 +382,7 @@ void SummaryFiles::write_page(FamilyPage key, PageIndex next, const Edit& edit) 
     if (!next.tables().empty()) throw;
   }
   if (!file) file = disk_.create(tables_of(key, ++next.head.generation));
+  if (tail_ == Tail::kept) next.head.table_bytes = std::max(next.head.table_bytes, file->size());
   edit(next, *file);
   file->sync();
   compact(key, next, *file);

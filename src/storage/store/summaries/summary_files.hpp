@@ -75,7 +75,11 @@ struct PageIndex {
 // meanwhile. Any number of threads may read, and one may change.
 class SummaryFiles {
  public:
-  SummaryFiles(Disk& disk, SlotRate rate) : disk_(disk), rate_(rate) {}
+  // What lies past the tables that an index names. In a store, a failed write has left it. In a backup, it
+  // may be the tables of a later copy that has the file by a hard link.
+  enum class Tail : std::uint8_t { reused, kept };
+
+  SummaryFiles(Disk& disk, SlotRate rate, Tail tail = Tail::reused) : disk_(disk), rate_(rate), tail_(tail) {}
 
   // These don't block.
   [[nodiscard]] bool is_open() const { return is_open_; }
@@ -135,6 +139,7 @@ class SummaryFiles {
 
   Disk& disk_;
   SlotRate rate_;
+  Tail tail_;
   std::atomic<bool> is_open_{false};
   std::atomic<std::uint64_t> bytes_{0};
   std::optional<FamilyPage> scrubbing_;
