@@ -198,7 +198,7 @@ class Concentrator final : public node::Node {
             {"estimators", feed_.replicas_reached(now)},
             {"releasing", (devices_ && devices_->awaits_a_successor()) || intake_.saver().is_spool_behind() ||
                               (devices_ && devices_->frames_released() > 0)},
-            {"holding", (devices_ && devices_->holds_frames()) || intake_.saver().has_unanswered_backfill()},
+            {"holding", (devices_ && devices_->owes_frames()) || intake_.saver().has_unanswered_backfill()},
             {"spooling", intake_.saver().has_spooled_frames()},
             {"spool_losses", spool_losses()},
             {"spool_bytes", intake_.saver().spool_bytes()},

@@ -10,6 +10,7 @@ from harness import basis_of, meridian, wait_for
 from lab import is_whole, let_pass, next_second, promise, rows_of, soon, time_of
 from shelves import saved_span
 from devices.test_devices import always, never
+from devices.test_publishers import archived_second, publisher, reading
 from devices.test_readers import edit_station
 
 
@@ -39,6 +40,15 @@ def test_a_concentrator_that_is_cut_off_lets_go_of_a_device_that_leaves_other_cl
     promise(soon(lambda: not site.lacking(1, *let_pass(1)), 40), "no frame of the device is archived")
 
 
+def make_give_way(site, reader):
+    def gives_way():
+        site.meters[1].hangs_up = True
+        time.sleep(0.5)
+        return "only its newest client, and is left" in (site.logs / f"{reader}.log").read_text()
+
+    wait_for(gives_way, "the stand-in to give way")
+
+
 def stand_in_that_has_given_way(lab, serves_newest):
     """The device takes one client. A few quick hang-ups make its reader guess that it serves its newest."""
     site = lab.wired(paths=1)
@@ -46,13 +56,7 @@ def stand_in_that_has_given_way(lab, serves_newest):
     meter.clients_max, meter.serves_newest = 1, serves_newest
     site.begin().kill("concentrator-1", "concentrator-3")
     wait_for(lambda: not site.lacking(1, *let_pass(1)), "the stand-in")
-
-    def gives_way():
-        meter.hangs_up = True
-        time.sleep(0.5)
-        return "only its newest client, and is left" in (site.logs / "concentrator-2.log").read_text()
-
-    wait_for(gives_way, "the stand-in to give way")
+    make_give_way(site, "concentrator-2")
     wait_for(lambda: not site.lacking(1, *let_pass(1)), "it to read again")
     site.start("concentrator-3")
     return site
@@ -233,3 +237,25 @@ def test_a_removal_waits_for_the_frames_that_a_concentrator_holds(lab, pushes):
     meter.describes = always
     assert removal.wait(120) == 0
     promise(soon(lambda: has_all_frames(site, *span), 8), "the frames that it held are lost")
+
+
+def test_a_removal_loses_no_frame_of_a_publisher_that_is_slow_to_take_a_successor(lab):
+    source = publisher(lab)
+    site = reading(lab, source, "--concentrators", 4, paths=1)
+    archived_second(site, 1)
+    await_only_reader(site, "concentrator-1")
+    source.metadata_s, start = 10, next_second()
+    site.run("roster remove", "concentrator-1")
+    end = archived_second(site, 1)[1]
+    promise(soon(lambda: not site.lacking(1, start, end), 5), "nobody read the publisher for a while")
+
+
+def test_a_stand_in_that_hears_no_estimators_dials_again_after_it_has_given_way(lab):
+    site = running(lab, apart=[1], paths=1)
+    await_only_reader(site, "concentrator-1")
+    site.kill("concentrator-1", "concentrator-3")
+    wait_for(lambda: not site.lacking(1, *let_pass(1)), "the stand-in")
+    site.kill(*site.role("estimator"))
+    time.sleep(3)  # Their last wishes lapse.
+    make_give_way(site, "concentrator-2")
+    promise(soon(lambda: not site.lacking(1, *let_pass(1)), 45), "it has left the device to nobody")

@@ -96,6 +96,8 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
       const grid::Station* today = site.models.station_from(station.id, earliest);
       const std::vector<CellId>& cells = (today != nullptr ? *today : station).cells;
       cells_[station.id] = cells.empty() ? std::vector<CellId>{1} : cells;
+      streams_[devices::name_of_stream(*address)].listed_until =
+          site.models.next_change_after(version.from_slot);
       add_to_stream(site, *self, station, *std::move(address));
     }
   }
@@ -164,10 +166,12 @@ void PlainDevices::give_up_left_frames(const std::string& name, Stream& stream) 
   stop_reading(name, stream);
 }
 
-bool PlainDevices::holds_frames() const {
-  return std::ranges::any_of(streams_, [](const auto& entry) {
+bool PlainDevices::owes_frames() const {
+  return std::ranges::any_of(streams_, [&](const auto& entry) {
     const Stream& stream = entry.second;
-    return stream.left_frames_wait_until || (stream.reader && stream.reader->frames_held() > 0);
+    return stream.left_frames_wait_until ||
+           (stream.reader &&
+            (stream.dropped || is_publisher_moving(stream) || stream.reader->frames_held() > 0));
   });
 }
 
@@ -255,6 +259,11 @@ void PlainDevices::add_to_stream(const site::Site& site, const site::NodeSpec& s
   stream.address = std::move(address);
 }
 
+// From about then, the estimators no longer tell this concentrator whether a successor delivers it.
+bool PlainDevices::is_publisher_moving(const Stream& stream) const {
+  return stream.sttp_reader() != nullptr && rate_.at_or_before(ticked_at_ + linger) >= stream.listed_until;
+}
+
 bool PlainDevices::stays_read(const std::string& name) const {
   const auto found = streams_.find(name);
   return found != streams_.end() && found->second.reader && !found->second.dropped &&
@@ -275,8 +284,8 @@ bool PlainDevices::is_asked_for(const Stream& stream) const {
     if (asked.value_or(false)) return true;
     known |= asked.has_value();
   }
-  // Without its estimators nothing is known, so nothing changes.
-  return !known && stream.reader != nullptr;
+  // Without its estimators nothing is known, so nothing changes but that a guess is tried again.
+  return !known && (stream.reader != nullptr || (stream.was_let_go_on_a_guess && !stream.tenure.gives_way()));
 }
 
 // A publisher may take long over a new subscription. But a device that serves one reader gives the successor
@@ -339,7 +348,8 @@ void PlainDevices::tick(Instant now, Reach reach, bool is_spool_behind) {
     review_tenure(name, stream, reach);
     if (stream.tenure.yields()) continue;
     const int place = stream.tenure.gives_way() ? stream.rank : stream.place;
-    const bool wanted = !stream.hands_over && (place == 0 || is_asked_for(stream));
+    const bool wanted =
+        is_publisher_moving(stream) || (!stream.hands_over && (place == 0 || is_asked_for(stream)));
     if (wanted == (stream.reader != nullptr)) {
       stream.wish_changed_at.reset();
       stream.was_asked_last = false;
@@ -430,8 +440,12 @@ void PlainDevices::review_tenure(const std::string& name, Stream& stream, Reach 
                   : "it seems to serve only its newest client, and is left to one concentrator");
     stop_reading(name, stream);
     reader = nullptr;
+    stream.was_let_go_on_a_guess = true;
   }
-  if (reach.estimators) stream.second_client.reset();
+  if (reach.estimators) {
+    stream.second_client.reset();
+    stream.was_let_go_on_a_guess = false;
+  }
   if (!reader) return;
   reader->dial_often(stream.may_shut_others_out);
   if (step == Tenure::Step::step_aside) {

@@ -56,8 +56,8 @@ class PlainDevices {
   void finish() { memories_.finish(); }  // After that, when the spool has been written. It blocks.
 
   [[nodiscard]] std::size_t frames_released() const { return released_.size(); }  // And waiting for room.
-  // Whether any frames wait for a configuration, be they an earlier process's.
-  [[nodiscard]] bool holds_frames() const;
+  // Whether frames wait for a configuration, be they an earlier process's, or it reads on after a move.
+  [[nodiscard]] bool owes_frames() const;
   // Whether it is drained, but is still some device's only reader. A restart waits for that to end.
   [[nodiscard]] bool awaits_a_successor() const;
   // The streams that it should read and can't, as a JSON array.
@@ -82,10 +82,12 @@ class PlainDevices {
     int place = 0;  // How far past the first `paths` this concentrator is on their lists: 0 if among them.
     int rank = 0;   // How many come before it on those lists.
     Tenure tenure;
+    bool was_let_go_on_a_guess = false;  // And the estimators haven't been heard since.
     Duration stand_in_waits_until{};
     // While it is about to step aside. It waits for this one's outcome and a last configuration first.
     std::unique_ptr<devices::SecondClient> second_client;
     Duration steps_aside_by{};
+    Slot listed_until = 0;  // The end of the last model that gives it to this concentrator.
     // No model has it any more: since when by the steady clock, and the last stamp that one had.
     std::optional<std::pair<Duration, Instant>> dropped;
     bool is_read_out = false;  // A later stamp than that has come.
@@ -147,6 +149,7 @@ class PlainDevices {
   void leave_unread_frames();
   void confirm_all();
   [[nodiscard]] bool awaits_successor(const Stream& stream) const;
+  [[nodiscard]] bool is_publisher_moving(const Stream& stream) const;
   [[nodiscard]] bool stays_read(const std::string& name) const;
   [[nodiscard]] bool is_asked_for(const Stream& stream) const;
 

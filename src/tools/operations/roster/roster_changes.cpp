@@ -132,8 +132,8 @@ class PlainFramesWatch {
   }
 
   // Until one status says none of `states`, or the node is given up. They are "holding" for frames that wait
-  // for a configuration, "releasing" for those that are only in its memory, and "spooling" for those on its
-  // disk.
+  // for a configuration or are still read after a move, "releasing" for those that are only in its memory,
+  // and "spooling" for those on its disk.
   void wait_while(std::initializer_list<const char*> states) {
     constexpr Duration release_time_max = 5min;
     if (node_.banned) return;  // No store takes them.
