@@ -119,9 +119,15 @@ bool FaultDraws::awaits_slow_station(BusIndex bus, const Selection& selection) c
     return selection.standing(viewer) == Standing::missing && rate.per_second > 0 &&
            abs(rate.time_of(rate.nearest(time_)) - time_) > 1ms;
   };
-  const auto is_awaited = [&](BusIndex at) {
-    return std::ranges::any_of(layout_.viewers_of[at], is_not_due);
+  // A bus that has no value though a meter of it is heard may be on a dead line.
+  const auto is_heard = [&](BusIndex at) {
+    return std::ranges::any_of(layout_.viewers_of[at],
+                               [&](ChannelIndex viewer) { return selection.was_delivered(viewer); });
   };
+  const auto is_awaited = [&](BusIndex at) {
+    return std::ranges::any_of(layout_.viewers_of[at], is_not_due) && !is_heard(at);
+  };
+  if (is_heard(bus)) return false;
   return is_awaited(bus) || std::ranges::any_of(layout_.neighbours_of[bus], [&](BusIndex far) {
            return layout_.rows->zero_injection_row(far) >= 0 && is_awaited(far);
          });
