@@ -1,5 +1,6 @@
 """A dispute about a signed sensor lasts while its opponent is silent, and no longer."""
 
+import pytest
 from circuit import LINE, Circuit
 from harness import wait_for
 from lab import bus_of, estimates, following, promise, soon, time_of
@@ -11,16 +12,29 @@ def is_steadily(site, status):
     return {bus_of(one, SIGNED)["status"] for one in estimates(following(site.feed, 2))} == {status}
 
 
-def dispute_with_a_silent_opponent(lab):
+def dispute(lab, hz=None):
     """Returns the site, and the time since which the signed voltage is known to be bad."""
     grid = Circuit({(bus, bus + 1): LINE for bus in range(1, 5)}, {2: 10 + 1j, 4: 10 + 1j, 5: 20 + 2j},
                    {1: 1.04}, {1: [2], OPPONENT: [1, 3], BROKEN: [], SIGNED: [4]}, signed=(SIGNED,))
-    site = lab.wired(grid, apart=[OPPONENT, BROKEN]).begin()
+    site = lab.wired(grid, apart=[OPPONENT, BROKEN])
+    for meter in site.meters.values():
+        meter.hz = hz or meter.hz
+    site.begin()
     site.meters[BROKEN].silent = True
     wait_for(lambda: is_steadily(site, "anchored"), "an anchor")
     site.meters[SIGNED].forge = lambda station, read: read | {"V": 0.9 * read["V"]}
     wait_for(lambda: is_steadily(site, "contested"), "the dispute")
-    since = time_of(estimates(site.feed.records())[-1])
+    return site, time_of(estimates(site.feed.records())[-1])
+
+
+def promise_never_believed(site, since):
+    believed = [one for one in estimates(site.feed.records(), since)
+                if bus_of(one, SIGNED)["status"] not in ("contested", "unobservable")]
+    promise(not believed, believed[:1])
+
+
+def dispute_with_a_silent_opponent(lab):
+    site, since = dispute(lab)
     site.meters[OPPONENT].silent = True
     site.feed.next(lambda one: any(entry["reason"] == "quarantined" and entry["verdict"] == "flagged"
                                    for entry in one.get("measurements", [])))
@@ -34,10 +48,23 @@ def test_a_dispute_outlasts_a_restart_of_all_and_ends_though_a_bystander_stays_s
     site.kill(*names)
     site.start(*names)
     wait_for(lambda: len(estimates(following(site.feed, 2))) > site.rate, "estimates")
-    believed = [one for one in estimates(site.feed.records(), since)
-                if bus_of(one, SIGNED)["status"] not in ("contested", "unobservable")]
-    promise(not believed, believed[:1])
+    promise_never_believed(site, since)
 
     site.meters[SIGNED].forge = lambda station, read: read
+    site.meters[OPPONENT].silent = False
+    promise(soon(lambda: is_steadily(site, "anchored"), 30), "the mended sensor stays in dispute")
+
+
+@pytest.mark.parametrize("fault", ["hangs", "sends zeros"])
+def test_a_dispute_outlasts_a_fault_of_its_opponent_and_ends_when_both_are_mended(lab, fault):
+    site, since = dispute(lab, hz=60.01)  # Phasors that turn show a hang at once.
+    site.meters[OPPONENT].forge = {"hangs": {}.setdefault,
+                                   "sends zeros": lambda station, read: dict.fromkeys(read, 0j)}[fault]
+    following(site.feed, 3)
+    site.meters[OPPONENT].silent = True
+    wait_for(lambda: estimates(following(site.feed, 2)), "estimates")
+    promise_never_believed(site, since)
+
+    site.meters[SIGNED].forge = site.meters[OPPONENT].forge = lambda station, read: read
     site.meters[OPPONENT].silent = False
     promise(soon(lambda: is_steadily(site, "anchored"), 30), "the mended sensor stays in dispute")

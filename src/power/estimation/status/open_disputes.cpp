@@ -45,13 +45,22 @@ void flag_open_disputes(const Layout& layout, std::span<const DisputedChannel> d
             ? is_borne_out(layout, selection, one.channel)
             : agrees_with_a_neighbour(layout, selection, layout.owners[one.channel]))
       continue;
-    const auto has_fallen_silent = [&](ChannelIndex other) {
-      return !selection.was_delivered(other) && selection.reason(other) <= Reason::stamp_far_from_now &&
-             !was_unheard(*layout.model, one, other);
-    };
-    if (std::ranges::any_of(buses_that_test(layout, one.channel), [&](BusIndex bus) {
-          return std::ranges::any_of(layout.channels_touching[bus], has_fallen_silent);
-        }))
+    // The misfit may have been laid on its own branches instead, and nothing is tested across those then.
+    bool has_lost_a_witness = std::ranges::any_of(
+        layout.topology.ends_at(layout.meters[one.channel].seen_bus),
+        [&](const grid::BranchEnd& end) { return selection.branch(end.branch) == BranchState::in_doubt; });
+    bool has_an_outcast = false, has_a_witness = false;
+    for (const BusIndex bus : buses_that_test(layout, one.channel)) {
+      for (const ChannelIndex other : layout.channels_touching[bus]) {
+        if (!selection.was_delivered(other)) {
+          has_lost_a_witness |= !was_unheard(*layout.model, one, other);
+        } else if (layout.owners[other] != layout.owners[one.channel]) {
+          (selection.in_use(other) ? has_a_witness : has_an_outcast) = true;
+        }
+      }
+    }
+    // One that a test throws out is most often the liar that began the dispute, so any other's word ends it.
+    if (has_lost_a_witness || (has_an_outcast && !has_a_witness))
       selection.demote(one.channel, Standing::flagged, Reason::quarantined);
   }
 }

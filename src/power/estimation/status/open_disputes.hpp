@@ -5,9 +5,10 @@
 
 namespace meridian::estimation {
 
-// A signed channel that was in dispute passes every test once its opponents fall silent. This flags it as
-// `quarantined` if a reading that could have spoken against it has gone missing since, and none bears it out.
-// It changes no solve.
+// A signed channel that was in dispute passes every test once its opponents fall silent or break. Unless a
+// neighbour bears it out, this flags it as `quarantined` if a reading that could have spoken against it has
+// lost its value since, if all such readings are thrown out, or if a branch to them is in doubt. It changes
+// no solve.
 void flag_open_disputes(const Layout& layout, std::span<const DisputedChannel> disputed,
                         Selection& selection);
 
