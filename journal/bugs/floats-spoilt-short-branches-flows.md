@@ -12,6 +12,6 @@
 
 **Cost.** Eight more bytes for each bus in a Python record.
 
-**JSON** kept a float's digits for longer. Nine decimals for every bus were written and taken out again: they change the text of every stored estimate, so that it no longer equals what release 0.4 prints for it. The decoder now marks the buses whose step is under 0.000001 pu, and only those get all 64 bits. A fixed number of decimals was a wrong guess there too, as a small angle then has fewer digits than its float. `test_json_gives_the_flow_on_a_very_short_branch` was an expected failure, and passes unchanged. In three alternate runs of `format_bench` on crowded cores, decoding a whole estimate took 351 to 390 µs, against 318 to 343.
+**JSON** kept a float's digits for longer. Nine decimals for every bus were written and taken out again: they change the text of every stored estimate, so that it no longer equals what release 0.4 prints for it. The decoder now marks the buses whose step is under 0.000001 pu, and only those get all 64 bits. At first they got them in old estimates too, which failed both tests of upgrades; earlier revisions now keep their text. A fixed number of decimals was a wrong guess there too, as a small angle then has fewer digits than its float. `test_json_gives_the_flow_on_a_very_short_branch` was an expected failure, and passes unchanged. In three alternate runs of `format_bench` on crowded cores, decoding a whole estimate took 351 to 390 µs, against 318 to 343.
 
 **Still open.** Tables and split sections have 32-bit floats in released formats. From a table, a third of the flows across 0.00001 pu were over 1 MVA off.

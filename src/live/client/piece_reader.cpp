@@ -141,7 +141,7 @@ Estimate PieceReader::read(wire::Piece piece) {
     throw Malformed("an estimate doesn't fit its plan");
   estimate.buses.resize(row_count);
   for (const auto& [section, layout] : cell.chunks)
-    wire::decode_chunk(layout, next_body(section), estimate.buses);
+    wire::decode_chunk(layout, head.revision, next_body(section), estimate.buses);
   if (record.is_extended()) {
     wire::IslandSection section = wire::decode_island_section(next_body(record.island_section()), head.cell);
     estimate.islands = std::move(section.islands);

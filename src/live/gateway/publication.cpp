@@ -54,7 +54,7 @@ void Publication::decode_ahead(const std::vector<bool>& chunks, const net::Loop&
   const wire::Layout& layout = catalogue_->layout(cell());
   loop.in_parallel(static_cast<int>(due.size()), [&](int task) {
     try {
-      wire::decode_chunk(layout[due[task]], sections_[due[task] + 1], record_.buses);
+      wire::decode_chunk(layout[due[task]], record_.revision, sections_[due[task] + 1], record_.buses);
       decoded_[due[task]] = 1;
     } catch (const Malformed&) {
       return;  // Whoever needs it meets that again.
@@ -74,7 +74,8 @@ wire::BusColumns Publication::take(const FeedPlan::Cell& plan, std::size_t row_c
     record_.buses.resize(catalogue_->model().cells.buses_of(cell()).size());
     for (const std::uint32_t chunk : plan.chunks) {
       if (decoded_[chunk] == 0)
-        wire::decode_chunk(catalogue_->layout(cell())[chunk], sections_[chunk + 1], record_.buses);
+        wire::decode_chunk(catalogue_->layout(cell())[chunk], record_.revision, sections_[chunk + 1],
+                           record_.buses);
       decoded_[chunk] = 1;
     }
   }

@@ -262,7 +262,8 @@ void convert(std::size_t count, Scratch& __restrict work) {
 }
 
 template <int decoded>
-void scatter(const ChunkLayout& layout, const Scratch& work, BusColumns& columns) {
+void scatter(const ChunkLayout& layout, estimation::Revision revision, const Scratch& work,
+             BusColumns& columns) {
   // Bytes may alias anything, so all pointers are read once.
   const std::int32_t* rows = layout.rows.data();
   const auto [status, magnitudes, angles] =
@@ -273,7 +274,9 @@ void scatter(const ChunkLayout& layout, const Scratch& work, BusColumns& columns
       std::tuple(columns.magnitude_rest_pu.data(), columns.angle_rest_deg.data());
   const auto [steps, needs_rests] = std::tuple(layout.steps.data(), columns.needs_rests.data());
   // From this step on, which is that of a branch of 0.0002 pu, a float adds less than the step takes off.
-  constexpr auto coarse_step = static_cast<std::uint16_t>(2 * float_error_pu / ChunkLayout::unit_pu);
+  // An earlier release's estimate keeps the text that its release printed.
+  const int coarse_step =
+      revision < estimation::Revision::v0_5 ? 0 : static_cast<int>(2 * float_error_pu / ChunkLayout::unit_pu);
   for (std::size_t i = 0, count = layout.rows.size(); i < count; ++i) {
     const std::int32_t row = rows[i];
     if (row < 0) continue;
@@ -292,7 +295,8 @@ void scatter(const ChunkLayout& layout, const Scratch& work, BusColumns& columns
 
 // Of the first so many columns.
 template <int decoded>
-void decode_buses(const ChunkLayout& layout, ByteView bytes, BusColumns& columns) {
+void decode_buses(const ChunkLayout& layout, estimation::Revision revision, ByteView bytes,
+                  BusColumns& columns) {
   Scratch& work = scratch_of_thread();
   const std::size_t count = layout.rows.size();
   Reader in(bytes);
@@ -340,7 +344,7 @@ void decode_buses(const ChunkLayout& layout, ByteView bytes, BusColumns& columns
   }
   add_up<decoded>(layout, work);
   convert<decoded>(count, work);
-  scatter<decoded>(layout, work, columns);
+  scatter<decoded>(layout, revision, work, columns);
 }
 
 // Findings that differ only in their index. Each index is coded as its gap from the one before.
@@ -370,12 +374,14 @@ Bytes encode_chunk(const ChunkLayout& layout, std::span<const estimation::BusSta
   return bytes;
 }
 
-void decode_chunk(const ChunkLayout& layout, ByteView bytes, BusColumns& columns) {
-  with_best_instructions([&] { decode_buses<column_count>(layout, bytes, columns); });
+void decode_chunk(const ChunkLayout& layout, estimation::Revision revision, ByteView bytes,
+                  BusColumns& columns) {
+  with_best_instructions([&] { decode_buses<column_count>(layout, revision, bytes, columns); });
 }
 
-void decode_voltages(const ChunkLayout& layout, ByteView bytes, BusColumns& columns) {
-  with_best_instructions([&] { decode_buses<sigma>(layout, bytes, columns); });
+void decode_voltages(const ChunkLayout& layout, estimation::Revision revision, ByteView bytes,
+                     BusColumns& columns) {
+  with_best_instructions([&] { decode_buses<sigma>(layout, revision, bytes, columns); });
 }
 
 Bytes encode_findings(std::span<const estimation::Finding> findings) {

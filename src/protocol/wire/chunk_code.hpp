@@ -3,6 +3,7 @@
 // The compact code of a few hundred buses, and that of findings. docs/reference/estimate-format.md is the
 // reference.
 
+#include "estimation/revision.hpp"
 #include "wire/bus_columns.hpp"
 
 namespace meridian::wire {
@@ -26,9 +27,11 @@ struct ChunkLayout {
 // bounds are widened by that, and then rounded up.
 Bytes encode_chunk(const ChunkLayout& layout, std::span<const estimation::BusState> buses);
 // `columns` must have all its rows already. Throws Malformed.
-void decode_chunk(const ChunkLayout& layout, ByteView bytes, BusColumns& columns);
+void decode_chunk(const ChunkLayout& layout, estimation::Revision revision, ByteView bytes,
+                  BusColumns& columns);
 // The same in half the time, leaving the sigmas and bounds as they are.
-void decode_voltages(const ChunkLayout& layout, ByteView bytes, BusColumns& columns);
+void decode_voltages(const ChunkLayout& layout, estimation::Revision revision, ByteView bytes,
+                     BusColumns& columns);
 
 // They come back sorted by subject, verdict, reason and index.
 Bytes encode_findings(std::span<const estimation::Finding> findings);

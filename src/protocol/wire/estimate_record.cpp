@@ -233,7 +233,7 @@ EstimateRecord decode_estimate(ByteView bytes, const grid::Model& model) {
   compact.check_fit(*layout, taps);
   record.buses.resize(model.cells.buses_of(record.cell).size());
   for (std::size_t chunk = 0; chunk < layout->size(); ++chunk)
-    decode_chunk((*layout)[chunk], bodies[chunk + 1], record.buses);
+    decode_chunk((*layout)[chunk], record.revision, bodies[chunk + 1], record.buses);
   if (!compact.has_taps()) return record;
   record.taps = {taps.transformers, std::vector<TapSetting>(taps.transformers->size())};
   for (std::size_t number = 0; number < taps.sections.size(); ++number)

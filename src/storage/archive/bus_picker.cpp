@@ -106,7 +106,8 @@ PickedEstimate PickPlan::pick(ByteView estimate) const {
   picked.buses.resize(buses.size());
   const auto decode_chunk = with_claims_ ? wire::decode_chunk : wire::decode_voltages;
   for (std::size_t chunk = 0; chunk < layout_.size(); ++chunk) {
-    if (!layout_[chunk].rows.empty()) decode_chunk(layout_[chunk], sections[chunk + 1], picked.buses);
+    if (!layout_[chunk].rows.empty())
+      decode_chunk(layout_[chunk], record.summary.revision, sections[chunk + 1], picked.buses);
   }
   if (!with_flows_) {
     picked.buses.magnitude_rest_pu.clear();
