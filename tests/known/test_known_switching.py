@@ -1,15 +1,19 @@
 """Open bugs in how SCADA's reports are taken."""
 
 import json
+import socket
 import time
 from http.client import HTTPConnection
+from unittest.mock import patch
 
 from asking import line, open_points, report, running, scada_api
-from circuit import LINE
-from harness import wait_for
+from circuit import LINE, chain
+from harness import wait_for, write_rows
+from http_client import Api
 from lab import promise, soon
 from substations import Substations, mesh
 from operating.test_restores import back_up, lose_and_restore
+from test_scada import Server
 
 
 def test_an_order_for_a_line_overrules_no_coupler_of_a_bar_with_only_that_bay(lab):
@@ -55,3 +59,22 @@ def test_a_second_feeder_is_asked_for_a_scan_after_a_restore(lab):
     assert not is_asked_for_a_scan(first, points=[line(1, 2, True)], ends_scan=True)
     assert [one["quality"] for one in wait_for(lambda: open_points(second), "its point")] == ["doubtful"]
     promise(is_asked_for_a_scan(second), "its point stays as the backup has it")
+
+
+def test_a_second_feeder_on_a_trial_site_leaves_the_first_its_token(lab):
+    def feed_an_opening(bus, port=0):
+        listener = lab.enter_context(socket.create_server((f"127.0.0.{bus}", port)))
+        with patch("socket.create_server", return_value=listener):
+            server = Server({1: False})
+        write_rows(table := site.logs / f"points-{bus}.csv", [{"ioa": 1, "bus": bus, "to_bus": bus + 1}])
+        site.spawn("scada", "iec104://%s:%d" % listener.getsockname(), "--points", table)
+        wait_for(lambda: len(open_points(api)) == bus, "the opening")
+        return server, listener.getsockname()[1]
+
+    site = running(lab, chain(4))
+    api = Api(site)
+    first, port = feed_an_opening(1)
+    feed_an_opening(2, port)
+    time.sleep(3)  # Until every gateway knows of the second's token.
+    first.report(1, True)
+    promise(soon(lambda: len(open_points(api)) == 1, 6), "the first feeder's report is refused")
