@@ -5,11 +5,11 @@ import time
 
 import pytest
 from asking import running
-from circuit import iso
-from harness import basis_of, meridian, wait_for
-from lab import is_whole, let_pass, next_second, promise, rows_of, soon, time_of
+from circuit import chain, iso
+from harness import basis_of, meridian, read_rows, wait_for, write_rows
+from lab import edit_rows, is_whole, let_pass, next_second, promise, rows_of, soon, time_of
 from shelves import saved_span
-from devices.test_devices import always, never
+from devices.test_devices import always, announce_a_change, never
 from devices.test_publishers import archived_second, publisher, reading
 from devices.test_readers import edit_station
 
@@ -173,9 +173,9 @@ def test_a_salvage_tells_of_the_frames_that_the_stores_refuse_as_too_old(lab):
     promise(soon(lambda: not site.lacking(1, *span), 8), "its waiting frames never reach the archive")
 
 
-def has_all_frames(site, start, end):
-    """Of the first station, even if they can't be decoded."""
-    rows = rows_of(site.query("export", start, end, "--stations", 1, "--format", "frames"))
+def has_all_frames(site, start, end, station=1):
+    """Even if they can't be decoded."""
+    rows = rows_of(site.query("export", start, end, "--stations", station, "--format", "frames"))
     return {round(time_of(row) * site.rate) for row in rows} >= set(range(start * site.rate, end * site.rate))
 
 
@@ -221,6 +221,62 @@ def test_held_frames_are_archived_though_their_concentrator_does_not_read_the_de
     assert not has_all_frames(site, *span)
     site.start(reader)
     promise(soon(lambda: has_all_frames(site, *span), 40), "they stay on its disk")
+
+
+MODELS_KEPT_S = 30  # A node has a replaced model at hand for so long.
+OTHERS = {"concentrators": "concentrator-2 concentrator-3 concentrator-4"}
+
+
+@pytest.mark.parametrize("swaps", [0, 13])
+def test_held_frames_go_by_their_own_model_though_a_shared_stream_has_changed_meanwhile(lab, swaps):
+    def remove_one_and_move_one(folder):
+        edit_station(3, lambda row: OTHERS)(folder)
+        for table in folder / "stations.csv", folder / "channels.csv":
+            write_rows(table, [row for row in read_rows(table) if row["station"] != "2"])
+
+    site = running(lab, chain(4), "--concentrators", 4, paths=1)
+    meter = site.meters[1]
+    meter.forge = lambda station, readings: readings | {"V": 1 + station / 1000}
+    await_only_reader(site, "concentrator-1")
+    meter.describes = never
+    announce_a_change(meter, 1)
+    span = let_pass(1)
+    time.sleep(1)
+    site.kill("concentrator-1")
+    meter.describes = always
+    site.stage("fewer", remove_one_and_move_one)
+    site.change_model("model activate", "fewer")
+    back_at = time.time() + MODELS_KEPT_S + 3
+    site.stage("swapped", lambda folder: edit_rows(folder / "stations.csv", lambda row: {
+        "address": f"{row['address']}&pmu={5 - int(row['station'])}"} if row["station"] != "3" else {}))
+    for swap in range(swaps):
+        site.change_model("model activate", "fewer" if swap % 2 else "swapped")
+    time.sleep(max(0, back_at - time.time()))
+    assert not any(has_all_frames(site, *span, station) for station in site.meters)
+    site.start("concentrator-1")
+    for station in site.meters:
+        promise(soon(lambda: has_all_frames(site, *span, station), 25), f"station {station}'s are lost")
+        rows = rows_of(site.query("export", *span, "--stations", station, "--channels", "V"))
+        assert {round(float(row["magnitude"]) * 1000) for row in rows} == {1000 + station}
+
+
+def test_frames_that_were_held_just_after_a_move_outlast_a_long_absence(lab):
+    site = lab.wired(None, "--concentrators", 4, pushing=[1], paths=1)
+    meter = site.meters[1]
+    del meter.push_to[1:]
+    site.begin()
+    await_only_reader(site, "concentrator-1")
+    site.stage("moved", edit_station(1, lambda row: OTHERS))  # With one path, that is a whole list.
+    meter.describes = never
+    announce_a_change(meter, 1)
+    site.change_model("model activate", "moved")
+    span = let_pass(1)
+    time.sleep(1)
+    site.kill("concentrator-1")
+    time.sleep(MODELS_KEPT_S)
+    assert not has_all_frames(site, *span)
+    site.start("concentrator-1")
+    promise(soon(lambda: has_all_frames(site, *span), 25), "the frames that only it got are lost")
 
 
 @pytest.mark.parametrize("pushes", [True, False])

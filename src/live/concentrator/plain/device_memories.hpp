@@ -15,9 +15,9 @@ class DeviceMemories {
  public:
   explicit DeviceMemories(node::Host& host);  // It blocks.
 
-  // An earlier process held frames of these, which only `restore` brings back.
-  [[nodiscard]] std::vector<std::string> streams_with_left_frames() const {
-    return held_.streams_with_left_frames();
+  // An earlier process held frames of these streams, which only `restore` brings back.
+  [[nodiscard]] std::map<std::string, Instant> oldest_left_stamps() const {
+    return held_.oldest_left_stamps();
   }
   // For a new reader, which must last until `forget`. It blocks if an earlier process left files.
   void restore(const std::string& stream, devices::DeviceReader& reader, bool pushes);

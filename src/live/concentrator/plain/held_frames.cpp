@@ -64,12 +64,18 @@ devices::Session::Memory HeldFrames::take_left(const std::string& stream) {
   return std::exchange(streams_[stream].left, {});
 }
 
-std::vector<std::string> HeldFrames::streams_with_left_frames() const {
-  std::vector<std::string> names;
+std::map<std::string, Instant> HeldFrames::oldest_left_stamps() const {
+  std::map<std::string, Instant> stamps;
   for (const auto& [name, stream] : streams_) {
-    if (!stream.left.held.empty()) names.push_back(name);
+    if (stream.left.held.empty()) continue;
+    std::uint32_t oldest = std::numeric_limits<std::uint32_t>::max();
+    for (const devices::KeptFrame& kept : stream.left.held) {
+      if (const auto header = c37118::read_header(kept.frame))
+        oldest = std::min(oldest, header->stamp.second);
+    }
+    stamps[name] = Instant{std::chrono::seconds{oldest}};
   }
-  return names;
+  return stamps;
 }
 
 void HeldFrames::follow(const std::string& stream, const devices::DeviceReader* reader) {

@@ -14,7 +14,8 @@ class HeldFrames {
 
   // What an earlier process held of the stream, under the configuration that it had when the first came.
   devices::Session::Memory take_left(const std::string& stream);
-  [[nodiscard]] std::vector<std::string> streams_with_left_frames() const;
+  // For each stream that has such frames, rounded down to a second.
+  [[nodiscard]] std::map<std::string, Instant> oldest_left_stamps() const;
   // The reader must last until the next call for its stream. It may be null.
   void follow(const std::string& stream, const devices::DeviceReader* reader);
   // `is_releasing` while some frames that were held are only in memory.

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/log.hpp"
-#include "site/history/history.hpp"
+#include "concentrator/plain/stream_models.hpp"
 
 namespace meridian::concentrator {
 namespace {
@@ -35,33 +35,6 @@ bool is_over_tcp(const devices::DeviceAddress& address) {
 
 Duration lead_for(const devices::DeviceAddress& address) {
   return address.transport == devices::Transport::sttp ? PlainDevices::publishers_lead : PlainDevices::lead;
-}
-
-// In the site's first model, which is the same on all its machines, for ever.
-std::optional<devices::DeviceAddress> first_address_of(StationId id, const site::Site& site) {
-  const grid::Model& model = *(site.history ? site.history->origin->models : site.models).front().model;
-  const grid::StationIndex index = model.find_station(id);
-  if (index < 0 || model.stations[index].address.empty()) return std::nullopt;
-  try {
-    return devices::parse_address(model.stations[index].address);
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-}
-
-// Devices may share a stream's id. A station's first has no tag, so that its sightings of any release agree.
-devices::WantedStation wanted_at(const devices::DeviceAddress& address, const grid::Station& station,
-                                 const site::Site& site) {
-  devices::WantedStation wanted{station.id, address.pmu_id, address.acronym};
-  if (address.transport == devices::Transport::sttp) {
-    wanted.rate = station.rate;
-    return wanted;
-  }
-  const std::optional<devices::DeviceAddress> first = first_address_of(station.id, site);
-  if (const std::string device = address.device.text(); !first || first->device.text() != device)
-    wanted.device_tag = Reader(sha256(as_bytes(device))).read<std::uint16_t>();
-  wanted.first_pmu_id = first ? first->pmu_id.value_or(station.id) : station.id;
-  return wanted;
 }
 
 }  // namespace
@@ -101,7 +74,7 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
       add_to_stream(site, *self, station, *std::move(address));
     }
   }
-  if (is_first_roster) look_for_left_frames(site, *self, latest);
+  if (is_first_roster) look_for_left_frames(site, *self);
   for (auto& [name, stream] : streams_) {
     if (stream.stations.empty() == stream.dropped.has_value()) continue;
     stream.is_read_out = false;
@@ -112,51 +85,27 @@ void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest
   if (self != nullptr) bind_streams(site, *self, earliest, latest);
 }
 
-void PlainDevices::look_for_left_frames(const site::Site& site, const site::NodeSpec& self, Slot now) {
-  for (const std::string& name : memories_.streams_with_left_frames()) {
-    if (streams_.contains(name) || bring_back_stream(site, self, name, now)) {
+// Models may have come and gone while no process ran, so a stream gets the bindings of its frames' own time.
+void PlainDevices::look_for_left_frames(const site::Site& site, const site::NodeSpec& self) {
+  const std::map<std::string, Instant> left = memories_.oldest_left_stamps();
+  std::map<std::string, Slot> first_slots;
+  for (const auto& [name, stamp] : left) {
+    const Slot slot = rate_.at_or_before(stamp);
+    if (!streams_.contains(name) || slot < site.models.front().from_slot) first_slots[name] = slot;
+  }
+  for (auto& [name, history] : read_stream_histories(site, self, std::move(first_slots))) {
+    Stream& stream = streams_[name];
+    if (stream.stations.empty()) stream.address = history.address;
+    for (auto& [from_slot, stations] : history.periods)
+      stream.bindings.push_back({from_slot, std::move(stations)});
+  }
+  for (const auto& [name, stamp] : left) {
+    if (streams_.contains(name)) {
       streams_.at(name).left_frames_wait_until = net::steady_clock() + left_frames_wait;
     } else {
       log::warn("device {}: its held frames stay on the disk, as no model says whose they are", name);
     }
   }
-}
-
-// For one that was moved or removed while no process ran. It gets the bindings that the last process had.
-// This blocks, as it reads earlier models.
-bool PlainDevices::bring_back_stream(const site::Site& site, const site::NodeSpec& self,
-                                     const std::string& name, Slot now) {
-  if (!site.history) return false;
-  const site::ModelHistory& history = *site.history->models;
-  const std::vector<site::ActivateModel> activations = history.activations_from(0);
-  const auto visit_stations = [&](std::ptrdiff_t index, const auto& visit) {
-    const grid::ModelPtr model = history.staged_model(activations[index].hash);
-    if (!model) return;
-    for (const grid::Station& station : model->stations) {
-      const std::optional<devices::DeviceAddress> address = address_of(station, self, false);
-      if (address && devices::name_of_stream(*address) == name) visit(station, *address);
-    }
-  };
-  std::set<StationId> ours;
-  const auto note_ours = [&](const grid::Station& station, const devices::DeviceAddress& address) {
-    if (std::ranges::count(station.concentrators, self.name) == 0) return;
-    if (ours.empty()) streams_[name].address = address;
-    ours.insert(station.id);
-  };
-  auto last =
-      std::ranges::upper_bound(activations, now, {}, &site::ActivateModel::from_slot) - activations.begin();
-  while (ours.empty() && last > 0) visit_stations(--last, note_ours);
-  if (ours.empty()) return false;
-  // With the model that took it away.
-  const std::ptrdiff_t end = std::min(last + 2, std::ssize(activations));
-  for (auto index = std::max<std::ptrdiff_t>(end - old_bindings_max, 0); index < end; ++index) {
-    visit_stations(index, note_ours);
-    Binding& binding = streams_[name].bindings.emplace_back(Binding{activations[index].from_slot});
-    visit_stations(index, [&](const grid::Station& station, const devices::DeviceAddress& address) {
-      if (ours.contains(station.id)) binding.stations.push_back(wanted_at(address, station, site));
-    });
-  }
-  return true;
 }
 
 // The reader goes before it has dialled, as the device may be another concentrator's by now.
@@ -169,9 +118,7 @@ void PlainDevices::give_up_left_frames(const std::string& name, Stream& stream) 
 bool PlainDevices::owes_frames() const {
   return std::ranges::any_of(streams_, [&](const auto& entry) {
     const Stream& stream = entry.second;
-    return stream.left_frames_wait_until ||
-           (stream.reader &&
-            (stream.dropped || is_publisher_moving(stream) || stream.reader->frames_held() > 0));
+    return stream.holds_frames() || (stream.reader && (stream.dropped || is_publisher_moving(stream)));
   });
 }
 
@@ -193,7 +140,9 @@ void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& se
   for (const auto& [name, stream] : streams_) {
     const auto end =
         std::ranges::lower_bound(stream.bindings, versions.front().from_slot, {}, &Binding::from_slot);
-    for (auto old = end - std::min(end - stream.bindings.begin(), old_bindings_max); old != end; ++old)
+    const std::ptrdiff_t count = end - stream.bindings.begin();
+    for (auto old = end - (stream.holds_frames() ? count : std::min(count, old_bindings_max)); old != end;
+         ++old)
       bindings[name].push_back({old->from_slot, old->stations});
   }
   for (const site::ModelVersion& version : versions) {
@@ -207,6 +156,8 @@ void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& se
     }
   }
   for (auto& [name, stream] : streams_) {
+    if (stream.dropped && stream.left_frames_wait_until)
+      continue;  // Only those frames will go by its bindings.
     std::vector<Binding>& next = bindings[name];
     while (next.size() > 1 && next.back().from_slot > latest + rate_.slots_in(lead_for(stream.address)))
       next.pop_back();
@@ -231,11 +182,7 @@ std::optional<devices::DeviceAddress> PlainDevices::address_of(const grid::Stati
                                                                const site::NodeSpec& self, bool complains) {
   if (station.address.empty()) return std::nullopt;
   try {
-    devices::DeviceAddress address = devices::parse_address(station.address);
-    address.stream_id = address.stream_id.value_or(station.id);
-    if (address.transport == devices::Transport::push && address.data_port == 0)
-      address.data_port = self.c37118_port;
-    return address;
+    return full_address_of(station, self);
   } catch (const Error& error) {
     if (complains && bad_addresses_.emplace(station.id, error.what()).second)
       log::warn("station {}: {}", station.id, error.what());

@@ -107,6 +107,9 @@ class PlainDevices {
         subscribed_from;  // The first binding whose stations a publisher is asked for.
     std::unique_ptr<devices::Source> reader;
 
+    [[nodiscard]] bool holds_frames() const {
+      return left_frames_wait_until || (reader && reader->frames_held() > 0);
+    }
     // Each is null unless it is being read by that protocol.
     [[nodiscard]] auto* c37118_reader() const { return dynamic_cast<devices::DeviceReader*>(reader.get()); }
     [[nodiscard]] auto* sttp_reader() const { return dynamic_cast<devices::SttpReader*>(reader.get()); }
@@ -125,9 +128,7 @@ class PlainDevices {
   std::optional<devices::DeviceAddress> address_of(const grid::Station& station, const site::NodeSpec& self,
                                                    bool complains);
   void bind_streams(const site::Site& site, const site::NodeSpec& self, Slot earliest, Slot latest);
-  void look_for_left_frames(const site::Site& site, const site::NodeSpec& self, Slot now);
-  bool bring_back_stream(const site::Site& site, const site::NodeSpec& self, const std::string& name,
-                         Slot now);
+  void look_for_left_frames(const site::Site& site, const site::NodeSpec& self);
   void give_up_left_frames(const std::string& name, Stream& stream);
   void add_to_stream(const site::Site& site, const site::NodeSpec& self, const grid::Station& station,
                      devices::DeviceAddress address);
