@@ -46,6 +46,8 @@ class Place:
         """Another gateway may be a moment behind."""
         if (old := self.seen.get(event["id"])) is None:
             return not _ended_before(event, self.start)
+        if "ended" in old and "ended" not in event:
+            return False
         return event["updated"] > old["updated"] or any(
             name in event and name not in old for name in ("ended", "acknowledged"))
 

@@ -109,6 +109,27 @@ TEST(Limits, AStandbyThatSawABusInsideDropsTheAlarmThatAwaitedItsWord) {
   EXPECT_TRUE(ring.told.empty());
 }
 
+TEST(Limits, AStandbyTellsWhatFellDueBeforeTheOtherGatewayWasBack) {
+  const AlarmTable table("kind,bus,low,delay_s\nvoltage,20,0.9,9\n", "", nullptr);
+  for (const double until_s : {9.5, 11.0}) {
+    const Ring::Script sag = sagging(0.86, 1, until_s);
+    Ring ring;
+    Detectors first(table), restarted(table), standby(table);
+    ring.play(first, 0, 9, sag);
+    restarted.resume(first.running_delays(), {ring_start, ring_start + 9s});
+    ring.play(restarted, 12, 14, sag);
+    ASSERT_TRUE(ring.told.empty());
+    standby.resume(first.running_delays(), {ring_start, ring_start + 9s});
+    standby.resume(restarted.running_delays(), {ring_start + 12s, ring_start + 14s});
+    ring.play(standby, 5, 25, sag);
+    ASSERT_EQ(ring.told.size(), until_s > 10 ? 1U : 0U);
+    for (const auto& [id, event] : ring.told) {
+      EXPECT_NEAR(seconds_at(event.began), 1, 0.3);
+      EXPECT_NEAR(seconds_at(event.ended.value()), 20, 0.3);
+    }
+  }
+}
+
 TEST(Limits, TheTimeBackInsideRunsOnThroughATakeover) {
   const AlarmTable table("kind,bus,low,delay_s\nvoltage,20,0.9,12\n", "", nullptr);
   for (const double takeover_s : {20.0, 24.0}) {

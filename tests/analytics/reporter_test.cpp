@@ -104,6 +104,62 @@ TEST(Reporter, OfTwoIdsFromAnOutageOfTheStoresOneGoesOnAndBothEnd) {
   }
 }
 
+void short_sag(Ring::Moment& moment) {
+  if (moment.time_s >= 2 && moment.time_s < 12) moment.vm_pu[1] = 0.88;
+}
+
+// Gives the version that then stands.
+Event save(logbook::Book& book, const Event& event) {
+  book.merge(alarms::entry_of(event));
+  return alarms::event_in(*book.find({logbook::Topic::event, event.id})).value();
+}
+
+TEST(Reporter, EachCorrectionOfAnEndedEventStandsAndHasALaterUpdated) {
+  Ring late;
+  alarms::Reporter first(0);
+  late.play(first, 5, 20, short_sag);
+  logbook::Book book;
+  Event stands = save(book, late.told.begin()->second);
+  ASSERT_TRUE(stands.ended);
+  for (const double from_s : {4.0, 3.0}) {
+    Ring ring;
+    alarms::Reporter standby(1);
+    standby.on_logged(stands);
+    ring.play(standby, from_s, 20, short_sag);
+    const Event before = std::exchange(stands, save(book, ring.told.at(stands.id)));
+    EXPECT_NEAR(seconds_at(stands.began), from_s, 0.3);
+    EXPECT_GT(stands.updated, before.updated);
+    EXPECT_EQ(stands.ended, before.ended);
+    EXPECT_FALSE(book.merge(alarms::entry_of(before)));
+  }
+}
+
+TEST(Reporter, AnEndThatReplacesAnotherGetsALaterUpdated) {
+  for (const Duration sooner : {0s, 2s}) {
+    Ring ring;
+    alarms::Reporter gateway(0);
+    ring.play(gateway, 0, 20, short_sag);
+    logbook::Book book;
+    const Event own = save(book, std::exchange(ring.told, {}).begin()->second);
+    Event other = own;
+    other.updated -= sooner;
+    other.ended = own.ended.value() - sooner;
+    other.text.back() = '?';  // It wins a tie.
+    gateway.on_logged(save(book, other));
+    ring.play(gateway, 20, 21, short_sag);
+    ASSERT_EQ(ring.told.size(), 1U);
+    const Event stands = save(book, ring.told.at(own.id));
+    EXPECT_GT(stands.updated, own.updated);
+    EXPECT_EQ(stands.ended, other.ended);
+    EXPECT_EQ(stands.text, other.text);
+
+    ring.told.clear();
+    gateway.on_logged(stands);
+    ring.play(gateway, 21, 22, short_sag);
+    EXPECT_TRUE(ring.told.empty());
+  }
+}
+
 TEST(Reporter, TwoAlarmsThatShareABusBothOutlastARestart) {
   const auto sag_twice = [](Ring::Moment& moment) {
     moment.vm_pu[1] = 0.88;

@@ -42,6 +42,15 @@ def test_the_webhook_finds_such_an_event_after_a_restart_and_repeats_no_other(tm
     assert [next(news), next(news)] == [late, last]
 
 
+def test_a_gateway_that_is_behind_undoes_no_end_and_no_correction():
+    ended, last = fault("one", 3), fault("last", 0)
+    corrected = ended | {"updated": fault("one", 2)["updated"]}
+    still_open = {"id": "one", "raised": ended["raised"], "updated": last["updated"]}
+    answers = Scripted([ended], [still_open], [corrected], [ended], [still_open], [corrected, last])
+    news = answers.follow(datetime.now(UTC) - timedelta(hours=1), interval_s=0)
+    assert [next(news) for _ in range(3)] == [ended, corrected, last]
+
+
 @pytest.mark.parametrize("url, authorization", [
     ("http://127.0.0.1:sesame/", ""), ("http://127.0.0.1/open sesame", ""), ("sesame://127.0.0.1/", ""),
     ("http://127.0.0.1/", "Bearer sesame\nmore"), ("http://a:sesame@127.0.0.1/", "Bearer sesame")])

@@ -1,15 +1,12 @@
 """Open bugs that leave an event untold, or tell it wrongly."""
 
 import shutil
-import time
 from dataclasses import replace
 
 import pytest
-from asking import await_watching, events, running, set_limits
-from circuit import LINE, Circuit, chain, estimate, polar, tripped
+from circuit import LINE, Circuit, estimate, polar, tripped
 from harness import read_rows
-from lab import promise, soon, time_of
-from subscribers.test_alarms import LOW, sagged
+from lab import promise, time_of
 from subscribers.test_false_events import ring, swinging, texts, told_of, turned
 
 
@@ -95,18 +92,3 @@ def test_an_island_that_formed_in_the_dark_has_its_true_time(lab):
     snapshots += [turned(seen, -0.6 * frame, [6]) for frame in range(240, 900)]
     [island] = told_of(lab, grid, snapshots, "island")
     promise((late := time_of(island) - (1.8e9 + 5)) < 0.5, f"its time is {late:.1f} s late")
-
-
-def test_an_alarm_that_falls_due_in_one_gateways_quick_restart_is_told(lab):
-    site = running(lab, grid := chain(3), rate=30)
-    await_watching(site)
-    set_limits(site, LOW | {"delay_s": 9})
-    time.sleep(9)
-    for told in range(3):  # It depends on how soon the gateway is back.
-        start = time.time() // 2 * 2 + 2.3  # Running delays are noted at even seconds.
-        for after_s, step in [(0, lambda: site.become(sagged(grid))), (8, lambda: site.kill("gateway-1")),
-                              (10, lambda: site.become(grid)), (10.5, lambda: site.launch("gateway-1"))]:
-            time.sleep(max(0, start + after_s - time.time()))
-            step()
-        promise(soon(lambda: len(events(site, limit="Low", severity="alarm")) > told, 15), "it is untold")
-        time.sleep(15)  # Until it has ended, and the standby has stepped back.

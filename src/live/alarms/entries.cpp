@@ -75,7 +75,7 @@ logbook::Entry entry_of(const Event& event) {
           event.began,
           event.ended.value_or(Instant::max()),
           event.ended.has_value(),
-          event.updated,
+          event.updated - event.backdated,
           event.evidence == analytics::Evidence::confirmed,
           text_of(event, event.progress, event.addenda)};
 }
@@ -87,6 +87,7 @@ std::optional<Event> event_in(const logbook::Entry& entry) {
     auto event = reader.read<Event>();
     if (!reader.done()) reader(event.progress);
     if (!reader.done()) reader(event.addenda);
+    if (event.ended) event.backdated = event.updated - entry.updated;
     return is_understood(event) ? std::optional(std::move(event)) : std::nullopt;
   } catch (const Malformed&) {
     return std::nullopt;

@@ -1,5 +1,7 @@
 #include "alarms/reporter.hpp"
 
+#include "alarms/entries.hpp"
+
 namespace meridian::alarms {
 
 Event& Reporter::log(const Event& event) {
@@ -19,7 +21,12 @@ Reporter::Logged::iterator Reporter::find_beside(const Event& event,
 void Reporter::on_logged(const Event& event) {
   const auto [entry, is_new] = logged_.try_emplace(event.id);
   if (entry->second.is_duplicate) return;
+  // Readers may have had the version that this end replaces, and would take it for the later one.
+  const Instant replaced = entry->second.updated;
+  const bool seems_older =
+      event.ended && event.updated <= replaced && entry_of(event).supersedes(entry_of(entry->second));
   log(event);
+  if (seems_older) amend(entry->second, replaced);
   find_beside(event, [this](const Event& other) {
     if (other.is_duplicate) point_to(other);
     return false;
@@ -43,9 +50,12 @@ void Reporter::on_logged(const Event& event) {
   if (!ours_goes_on) detectors_.adopt(event);
 }
 
-// In the logbook the latest version stands, but of those that have ended, the earliest.
-void Reporter::amend(Event& event) {
-  event.updated += event.ended ? -1us : 1us;
+// Readers keep the version with the latest `updated`. So does the logbook, but of entries that have ended it
+// keeps the earliest. So an end's entry moves back as the event moves on.
+void Reporter::amend(Event& event, Instant after) {
+  const Duration step = std::max(event.updated, after) + 1us - event.updated;
+  event.updated += step;
+  if (event.ended) event.backdated += step + 1us;
   amended_.push_back(event);
 }
 

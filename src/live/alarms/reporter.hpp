@@ -40,7 +40,7 @@ class Reporter {
   Event& log(const Event& event);
   // The first logged event of the same limit, or of none, that fits.
   Logged::iterator find_beside(const Event& event, const std::function<bool(const Event&)>& fits);
-  void amend(Event& event);
+  void amend(Event& event, Instant after = {});
   void point_to(const Event& duplicate);
 
   Duration delay_;

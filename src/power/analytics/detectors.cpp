@@ -1,5 +1,7 @@
 #include "analytics/detectors.hpp"
 
+#include <span>
+
 #include "analytics/faults.hpp"
 #include "analytics/islands.hpp"
 #include "analytics/limits.hpp"
@@ -53,7 +55,11 @@ struct Detectors::Parts {
   }
 
   void take_up_others_work(Bulletin& bulletin) {
-    for (const auto& [all, vigil] : std::exchange(to_resume, {})) {
+    // A standby goes over past estimates. A vigil that began after them must not yet replace the one that
+    // knows how long their buses had been outside.
+    auto begun = to_resume.end();
+    while (begun != to_resume.begin() && std::prev(begun)->second.from > last) --begun;
+    for (const auto& [all, vigil] : std::span(to_resume.begin(), begun)) {
       holding.clear();
       for (auto& [name, watch] : limits) watch.resume({}, vigil);
       for (const RunningDelays& delays : all) {
@@ -62,6 +68,7 @@ struct Detectors::Parts {
         if (!delays.held.empty()) holding.push_back(delays.limit);
       }
     }
+    to_resume.erase(to_resume.begin(), begun);
     for (const std::string& name : holding) {
       const auto watch = limits.find(name);
       if (watch == limits.end()) continue;

@@ -93,6 +93,9 @@ struct Event {
     std::vector<Section> sections;  // Where it is a section of a bus that keeps a limit's event open.
     MERIDIAN_FIELDS(mw_error, seems_closed, sections)
   } addenda;
+
+  // How much earlier than `updated` its entry in the logbook is dated. Only an amended end has any.
+  Duration backdated{};
 };
 
 constexpr double one_oscillation_within_hz = 0.03;

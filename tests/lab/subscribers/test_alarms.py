@@ -11,6 +11,7 @@ import time
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 
+import pytest
 from asking import await_watching, events, limits_file, report, running, scada_api, set_limits
 from circuit import LINE, Circuit, chain, estimate, iso, polar, tripped
 from harness import ROOT, meridian, read_rows, wait_for
@@ -71,6 +72,21 @@ def test_a_limits_delay_runs_on_through_a_takeover(lab):
     time.sleep(6)
     site.become(chain(3))
     promise(soon(lambda: events(site, limit="Low", severity="alarm"), 4), "33 s outside raise no alarm")
+
+
+@pytest.mark.parametrize("attempt", [1, 2])  # It depends on how soon the gateway is back.
+def test_an_alarm_that_falls_due_in_one_gateways_quick_restart_is_told(lab, attempt):
+    site = running(lab, grid := chain(3), rate=30)
+    await_watching(site)
+    set_limits(site, LOW | {"delay_s": 9})
+    for told, rest_s in enumerate([9, 15]):
+        time.sleep(rest_s)  # Until the standby has stepped back, and any alarm has ended.
+        start = time.time() // 2 * 2 + 2.3  # Running delays are noted at even seconds.
+        for after_s, step in [(0, lambda: site.become(sagged(grid))), (8, lambda: site.kill("gateway-1")),
+                              (10, lambda: site.become(grid)), (10.5, lambda: site.launch("gateway-1"))]:
+            time.sleep(max(0, start + after_s - time.time()))
+            step()
+        promise(soon(lambda: len(events(site, limit="Low", severity="alarm")) > told, 15), "it is untold")
 
 
 def test_the_last_seconds_of_an_outage_are_not_called_watched(lab):
