@@ -1,45 +1,32 @@
 """Open bugs that take a restore of what retention had deleted."""
 
-import os
-import shutil
-import subprocess
-
-import pytest
 from asking import running
-from harness import meridian, wait_for
-from lab import promise, rows_of, soon
-from shelves import RATE, sealed_window
+from backups import insist, rescue_estimates, rescue_frames, restore
+from harness import wait_for
+from lab import let_pass, promise, soon
+from shelves import RATE
 
 
-def test_pruning_on_a_full_disk_spares_what_a_restored_site_keeps(lab):
-    def back_up():
-        wait_for(lambda: site.run("backup", disk / "backup", check=False).returncode == 0, "a backup")
-
-    def restore():
-        site.kill(*site.nodes)
-        shutil.rmtree(site.folder)
-        meridian("restore", disk / "backup", site.folder)
-        site.start(*site.nodes)
-        wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
-
-    (disk := lab.folder / "disk").mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=48m", "none", disk]).returncode:
-        pytest.skip("it takes the right to mount a small disk")
-    lab.callback(subprocess.run, ["umount", disk], check=True)
+def test_restored_estimates_are_deleted_again_once_their_hold_is_released(lab):
     site = running(lab, rate=RATE)
-    _, span = sealed_window(site)
-    back_up()
-    site.run("retention", 5)
-    wait_for(lambda: not rows_of(site.query("export", *span)), "the frames to go")
-    back_up()
-    restore()
-    wait_for(lambda: site.run("retention", 0, check=False).returncode == 0, "the change")
+    _, span, _ = rescue_estimates(site, lab.folder / "backup")
+    newer = wait_for(lambda: site.history(*(second := let_pass(1))) and second, "new estimates")
+    insist(site, "hold", "restored", "--release", "--all")
+    wait_for(lambda: not site.history(*newer), "the new estimates to go")
+    promise(soon(lambda: not site.history(*span), 5), "the restored estimates stay")
+
+
+def test_pruning_spares_restored_frames_that_the_stores_have_lost_since(lab):
+    site = running(lab, rate=RATE)
+    backup, stores = lab.folder / "backup", site.role("store")
+    window, span = rescue_frames(site, backup)
     assert (lacking := site.lacking(1, *span)) < RATE
-    (disk / "backup/reserve").unlink()  # Or it would have room to fetch them again.
-    room = os.statvfs(disk)
-    (disk / "other").write_bytes(bytes(room.f_bfree * room.f_frsize))
-    site.run("backup", disk / "backup", "--prune", check=False)
-    (disk / "other").unlink()
-    restore()
+    site.kill(*stores)
+    for store in stores:
+        for file in site.data_folder(store).glob(f"*{window}-*.segment"):
+            file.unlink()
+    site.start(*stores)
+    wait_for(lambda: site.run("backup", backup, "--prune", check=False).returncode != 1, "a backup")
+    restore(site, backup)
     promise(soon(lambda: site.lacking(1, *span) <= lacking, 2),
             f"it has lost {site.lacking(1, *span)} frames")

@@ -246,7 +246,7 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   await_first_receipts(site, dial, cluster_time);
   const Instant now = cluster_time();
   Sources sources(site, dial, options.bytes_per_second_max);
-  if (options.makes_room) make_room(folder, sources.ask_what_is_deleted(), options.on_damage);
+  if (options.makes_room) make_room(folder, sources, options.on_damage);
   const Manifest before = folder.manifest();
   Manifest after{site_id, before.run + 1, now, site->settings.rate.per_second};
   after.restored = restored;

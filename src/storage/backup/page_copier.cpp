@@ -13,14 +13,6 @@ constexpr Duration between_checkpoints = 2s;  // A run that is cut short loses n
 constexpr int listings_max = 4;               // Of one window.
 constexpr std::size_t keys_per_fetch = 256;   // A store gives as many as fit in a reply.
 
-// As repair asks, so it takes in every kind of stream.
-archive::ListBlocks all_blocks_of(Window window) {
-  return {.range = {archive::first_slot_of(window), archive::first_slot_of(window + 1)},
-          .frames = true,
-          .estimates = true,
-          .sealed_only = true};
-}
-
 // False if a block didn't come.
 bool fetch_into(WindowCopy& copy, Window window, Sources& sources,
                 std::map<NodeId, std::deque<archive::BlockInfo>> wanted) {
@@ -203,36 +195,22 @@ bool PageCopier::copy_receipt(Window window, WindowCopy& copy) {
 
 // Whether it now has all that was saved. Nothing if the window must be listed again.
 std::optional<bool> PageCopier::copy_blocks(Window window, WindowCopy& copy) {
-  const auto began = std::chrono::steady_clock::now();
-  const auto listings = sources_.ask_all<archive::Listing>(all_blocks_of(window));
-  // A copy could have moved from a store that was listed late to one that was listed early.
-  if (std::chrono::steady_clock::now() - began > archive::listing_spread_max) return std::nullopt;
-
-  std::map<archive::Stream, std::map<archive::Fingerprint, std::vector<NodeId>>> holders;
-  std::set<NodeId> damaged;
-  for (const auto& [store, listing] : listings) {
-    for (const archive::WindowListing& listed : listing.windows) {
-      if (listed.damaged) damaged.insert(store);
-      for (const archive::BlockInfo& block : listed.blocks) {
-        // One without a fingerprint only marks damage.
-        if (!block.open()) holders[block.stream][block.fingerprint].push_back(store);
-      }
-    }
-  }
+  const std::optional<SealedBlocks> held = sources_.ask_what_is_held(window);
+  if (!held) return std::nullopt;
   for (const archive::Stream stream : copy.streams()) {
     if (pruned_[store::kind_of_stream(stream)].contains(window) && stream != receipt_stream &&
-        !holders.contains(stream))
+        !held->holders.contains(stream))
       copy.forget(stream);
   }
   std::map<NodeId, std::deque<archive::BlockInfo>> wanted;
-  for (const auto& [stream, versions] : holders) {
+  for (const auto& [stream, versions] : held->holders) {
     for (const auto& [print, stores] : versions) {
       if (copy.fingerprint_of(stream) != print)
         wanted[stores[print.low % stores.size()]].push_back({stream, print});
     }
   }
   if (!fetch_into(copy, window, sources_, std::move(wanted))) return std::nullopt;
-  return sources_.have_all_despite(damaged);
+  return sources_.have_all_despite(held->damaged);
 }
 
 }  // namespace meridian::backup

@@ -9,6 +9,13 @@
 
 namespace meridian::backup {
 
+archive::ListBlocks all_blocks_of(archive::Window window) {
+  return {.range = {archive::first_slot_of(window), archive::first_slot_of(window + 1)},
+          .frames = true,
+          .estimates = true,
+          .sealed_only = true};
+}
+
 Sources::Sources(site::SitePtr site, const archive::Dial& dial, double bytes_per_second_max)
     : site_(std::move(site)), bytes_per_second_max_(bytes_per_second_max) {
   for (const NodeId store : site_->nodes_with(Role::store)) links_[store] = dial(*site_->find_node(store));
@@ -57,6 +64,25 @@ Deleted Sources::ask_what_is_deleted() {
     deleted.summaries.add(archive::WindowSet(reply.without_summaries));
   }
   return deleted;
+}
+
+std::optional<SealedBlocks> Sources::ask_what_is_held(archive::Window window) {
+  const auto began = std::chrono::steady_clock::now();
+  const auto listings = ask_all<archive::Listing>(all_blocks_of(window));
+  // A copy could have moved from a store that was listed late to one that was listed early.
+  if (std::chrono::steady_clock::now() - began > archive::listing_spread_max) return std::nullopt;
+
+  SealedBlocks held;
+  for (const auto& [store, listing] : listings) {
+    for (const archive::WindowListing& listed : listing.windows) {
+      if (listed.damaged) held.damaged.insert(store);
+      for (const archive::BlockInfo& block : listed.blocks) {
+        // One without a fingerprint only marks damage.
+        if (!block.open()) held.holders[block.stream][block.fingerprint].push_back(store);
+      }
+    }
+  }
+  return held;
 }
 
 bool Sources::have_all_despite(const std::set<NodeId>& damaged) const {

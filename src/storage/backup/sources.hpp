@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "archive/messages.hpp"
 #include "archive/reader/reader.hpp"
@@ -9,12 +10,21 @@
 
 namespace meridian::backup {
 
-// What retention has taken from the stores.
+// What retention has taken from the stores at some time. A restore may have brought it back since.
 struct Deleted {
   archive::WindowSet expired;  // Every kind of block.
   store::ByKind<archive::WindowSet> blocks;
   archive::WindowSet summaries;
 };
+
+// The sealed blocks of one window.
+struct SealedBlocks {
+  std::map<archive::Stream, std::map<archive::Fingerprint, std::vector<NodeId>>> holders;
+  std::set<NodeId> damaged;
+};
+
+// As repair asks, so it takes in every kind of stream.
+archive::ListBlocks all_blocks_of(archive::Window window);
 
 // The stores that one run copies from. Each has sealed all that it held at the start, and has run since. One
 // that fails is left out from then on. Calls block, and throw Error once the rest may lack something saved.
@@ -39,6 +49,8 @@ class Sources {
   }
 
   Deleted ask_what_is_deleted();
+  // Nothing if the stores answered too far apart to show every block.
+  std::optional<SealedBlocks> ask_what_is_held(archive::Window window);
 
   // Whether they have every saved item of a window between them, in which these have damage.
   [[nodiscard]] bool have_all_despite(const std::set<NodeId>& damaged) const;

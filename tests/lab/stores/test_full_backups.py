@@ -1,23 +1,19 @@
 """Freeing room in a backup needs no free room."""
 
-import os
 import shutil
 import subprocess
 import time
 
 import pytest
 from asking import running
+from backups import fill, insist, rescue_estimates, rescue_frames, restore, small_disk
 from harness import meridian, wait_for
-from lab import promise, rows_of
+from lab import iso, promise, rows_of, soon
 from shelves import RATE, sealed_window
 
 
 def prune_on_a_full_disk(lab, has_reserve=True, has_linked_copy=False):
-    disk = lab.folder / "disk"
-    disk.mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16m", "none", disk]).returncode:
-        pytest.skip("it takes the right to mount a small disk")
-    lab.callback(subprocess.run, ["umount", disk], check=True)
+    disk = small_disk(lab, "16m")
     site = running(lab, rate=RATE)
     _, span = sealed_window(site)
     wait_for(lambda: site.run("backup", disk / "backup", check=False).returncode == 0, "a backup")
@@ -27,8 +23,7 @@ def prune_on_a_full_disk(lab, has_reserve=True, has_linked_copy=False):
         (disk / "backup/reserve").unlink()
     if has_linked_copy:
         subprocess.run(["cp", "-al", disk / "backup", disk / "copy"], check=True)
-    room = os.statvfs(disk)
-    (disk / "other").write_bytes(bytes(room.f_bfree * room.f_frsize))
+    fill(disk)
     return disk, site.run("backup", disk / "backup", "--prune", check=False)
 
 
@@ -41,6 +36,38 @@ def test_pruning_on_a_full_disk_spoils_no_hard_linked_copy(lab):
 def test_a_backup_can_be_pruned_on_a_disk_that_other_files_have_filled(lab, has_reserve):
     disk, done = prune_on_a_full_disk(lab, has_reserve)
     promise(done.returncode != 1 or "No space left" not in done.stderr, done.stderr)
+    assert "All of it is sound" in meridian("backup", "verify", disk / "backup").stdout
+
+
+def test_pruning_on_a_full_disk_spares_what_a_restored_site_keeps(lab):
+    disk = small_disk(lab, "48m")
+    site = running(lab, rate=RATE)
+    _, span = rescue_frames(site, disk / "backup")
+    assert (lacking := site.lacking(1, *span)) < RATE
+    (disk / "backup/reserve").unlink()  # Or it would have room to fetch them again.
+    fill(disk)
+    site.run("backup", disk / "backup", "--prune", check=False)
+    (disk / "other").unlink()
+    restore(site, disk / "backup")
+    promise(soon(lambda: site.lacking(1, *span) <= lacking, 2),
+            f"it has lost {site.lacking(1, *span)} frames")
+
+
+def test_erasing_in_place_spares_restored_estimates_that_are_held(lab):
+    disk = small_disk(lab, "48m")
+    site = running(lab, rate=RATE)
+    window, span, later = rescue_estimates(site, disk / "backup")
+    insist(site, "hold", "kept", "--from", iso(span[0]), "--to", iso(span[1]))
+    insist(site, "hold", "restored", "--release", "--all")
+    insist(site, "retention", 5)
+    wait_for(lambda: not rows_of(site.query("export", *later)), "the frames beside the hold to go")
+    held = {file: file.read_bytes() for file in disk.glob(f"backup/archive/*/*{window}-*.segment")}
+    assert held
+    (disk / "backup/reserve").unlink()
+    fill(disk)
+    assert "erased in place" in site.run("backup", disk / "backup", "--prune", check=False).stderr
+    spoilt = [file for file, content in held.items() if not file.exists() or file.read_bytes() != content]
+    promise(not spoilt, spoilt)
     assert "All of it is sound" in meridian("backup", "verify", disk / "backup").stdout
 
 
