@@ -21,4 +21,4 @@
 
 **Cost.** The fix changed none of those counts. A mended sensor that no neighbour sees stays `contested` while a station nearby is excluded as frozen.
 
-**What is left, by reading.** If the opponent is thrown out while another station nearby is in use, the dispute ends, even if that one can't test the sensor.
+**What is left.** If the opponent is thrown out while any other station's channel nearby is in use, the dispute ends, even if that one can't test the sensor. A model testing the fix showed that with a fault of just one of the opponent's channels. The bus was still wrong 20 s after that channel was mended. `test_a_dispute_outlasts_a_fault_of_one_of_its_opponents_channels` is expected to fail.
