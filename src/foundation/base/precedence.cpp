@@ -1,6 +1,5 @@
 #include "base/precedence.hpp"
 
-#include <linux/ioprio.h>
 #include <pthread.h>
 #include <sched.h>
 #include <sys/resource.h>
@@ -22,6 +21,12 @@
 
 namespace meridian {
 namespace {
+
+// From ioprio_set(2). Some kernels' <linux/ioprio.h> isn't valid C++.
+constexpr int ioprio_of_thread = 1;
+constexpr int ioprio_best_effort = 2;
+constexpr int ioprio_class_shift = 13;
+constexpr int ioprio_last_level = 7;
 
 // The first version of the kernel's sched_attr, which this C library doesn't declare.
 struct Scheduling {
@@ -185,7 +190,7 @@ void set_precedence(Precedence precedence) {
   threads.precedences[gettid()] = precedence;
   if (precedence == Precedence::background) {
     // The disk's idle class has no floor.
-    syscall(SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0, IOPRIO_PRIO_VALUE(IOPRIO_CLASS_BE, IOPRIO_BE_NR - 1));
+    syscall(SYS_ioprio_set, ioprio_of_thread, 0, ioprio_best_effort << ioprio_class_shift | ioprio_last_level);
     if (!std::exchange(threads.has_background, true)) std::thread(ration_background).detach();
   }
   threads.apply(gettid(), precedence);
