@@ -100,7 +100,7 @@ def test_a_limit_takes_effect_with_its_model_once_the_upgrade_is_finished(cluste
 
     config = cluster.folder / "meridian.toml"
     upgraded = config.read_text()
-    config.write_text(upgraded.replace("format = 5", "format = 1"))
+    config.write_text(upgraded.replace("format = 6", "format = 1"))
     assert "finish the upgrade" in cluster.run("model stage", files, "limited", check=False).stderr
     config.write_text(upgraded)
     assert f"+ limits of bus {bus}" in cluster.run("model stage", files, "limited").stdout

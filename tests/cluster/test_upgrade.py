@@ -76,7 +76,7 @@ def test_up_follows_its_nodes_into_a_new_program(make_cluster, tmp_path, monkeyp
 def test_a_node_that_has_not_heard_of_the_upgrade_learns_of_it(make_cluster, tmp_path):
     cluster = make_cluster("--buses", 400, "--rate", 10)
     config = cluster.folder / "meridian.toml"
-    config.write_text(config.read_text().replace("format = 5", "format = 1"))
+    config.write_text(config.read_text().replace("format = 6", "format = 1"))
     stale = shutil.copytree(cluster.folder, tmp_path / "stale")
     cluster.up()
     cluster.simulate()
@@ -106,7 +106,7 @@ def test_running_estimators_take_up_the_new_method_when_the_upgrade_is_finished(
     """The old method takes moved taps for bad readings, so among them it may never check a bus."""
     cluster = make_cluster("--buses", 100, "--rate", 10)
     config = cluster.folder / "meridian.toml"
-    config.write_text(config.read_text().replace("format = 5", "format = 3"))
+    config.write_text(config.read_text().replace("format = 6", "format = 3"))
     cluster.up()
     cluster.simulate(*flags)
     cluster.wait_ready()

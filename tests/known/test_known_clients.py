@@ -32,7 +32,7 @@ def test_a_program_of_release_0_4_drops_the_changes_that_a_restored_site_lacks(l
     meridian("hold", laptop, "blizzard", "--from", iso(time.time() - 2), "--to", iso(time.time()))
     lose_and_restore(site)
     config = laptop / "meridian.toml"  # As on a site that was upgraded.
-    config.write_text(config.read_text().replace("format = 5", "format = 4"))
+    config.write_text(config.read_text().replace("format = 6", "format = 4"))
     done = subprocess.run([old, "audit", laptop], capture_output=True, text=True, timeout=60)
     assert done.returncode == 0, done.stderr
     promise("blizzard" not in done.stdout, "it shows a hold that the site lacks")

@@ -242,7 +242,7 @@ Examination healthy(const site::Site& site) {
                                    {"machine_id", node.name},
                                    {"clock", format_time(test_time)},
                                    {"cluster_clock", format_time(test_time)},
-                                   {"version", "0.5.0"},
+                                   {"version", "0.6.0"},
                                    {"site",
                                     {{"first_model", site::abbreviate(site.models.front().model->hash)},
                                      {"settings", site::abbreviate(site::digest_of(site.settings))}}}});

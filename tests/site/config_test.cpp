@@ -33,7 +33,7 @@ TEST(Config, NamesTheLineAndCause) {
            {"wait_ms = 80", "wait_ms = nan", "wait_ms must be a number"},
            {"rate = 60", "rate = 59.9", "rate must be a whole number"},
            {"rate = 60", "rate = ", ""},
-           {"format = 5", "format = 6", "reads formats up to 5"},
+           {"format = 6", "format = 7", "reads formats up to 6"},
            {"role = \"store\"", "role = \"viewer\"", "role must be"},
            {"stores = [\"store-1\"", "stores = [\"store-9\"", "no node is named 'store-9'"}}) {
     std::string text = good;

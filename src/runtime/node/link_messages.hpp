@@ -14,7 +14,7 @@ constexpr std::uint8_t link_kind_max = 0x0F;
 struct Join {
   static constexpr std::uint8_t kind = 0x01;
   static constexpr std::uint32_t first_protocol = 3;
-  static constexpr std::uint32_t current_protocol = 5;
+  static constexpr std::uint32_t current_protocol = 6;
   std::uint32_t protocol = current_protocol;
   MERIDIAN_FIELDS(protocol)
 };
