@@ -18,7 +18,7 @@ class ScadaReports : public ::testing::Test {
   bool tell(NodeId store, const Report& held) {
     return saved.add(store, logbook::entries_of({held}).front());
   }
-  [[nodiscard]] bool is_open() const { return !positions_from({}, {}, points, saved.all(), true).empty(); }
+  [[nodiscard]] bool is_open() const { return !positions_from({}, {}, points, saved.all()).empty(); }
 
   const grid::Network network = grid::generate_network(100, 1);
   const std::vector<Point> points = points_of(network);

@@ -20,7 +20,6 @@ Poster::Poster(net::Loop& loop, const site::Site& site, PosterOptions options, P
     : loop_(loop),
       options_(std::move(options)),
       states_(states),
-      may_withhold_heartbeat_(site.allows(site::Release::v0_5)),
       deadline_(loop, [this] { try_another("it didn't answer in time"); }),
       pause_(loop, [this] {
         is_busy_ = false;
@@ -49,8 +48,7 @@ void Poster::post() {
   answer_.clear();
   // While rows are left waiting or the server is silent, the site's positions may be out of date, however
   // many requests reach it.
-  const Duration stale_after =
-      (states_.has_unsent() || !is_current_) && may_withhold_heartbeat_ ? 0s : options_.stale_after;
+  const Duration stale_after = states_.has_unsent() || !is_current_ ? 0s : options_.stale_after;
   const bool ends_scan = was_asked_for_scan_ && stale_after > 0s && states_.has_scanned_all();
   const auto on_open = [this, stale_after, ends_scan] {
     // Any node's certificate would pass the handshake, and a concentrator must not get the token.

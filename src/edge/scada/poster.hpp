@@ -34,7 +34,6 @@ class Poster {
   net::Loop& loop_;
   PosterOptions options_;
   PointStates& states_;
-  bool may_withhold_heartbeat_;           // Gateways before release 0.5 refuse such a request.
   std::vector<site::NodeSpec> gateways_;  // The one in use comes first.
 
   std::unique_ptr<net::Stream> stream_;

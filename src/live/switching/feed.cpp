@@ -7,8 +7,6 @@
 namespace meridian::switching {
 
 Feed::Feed(const site::SitePtr& site, const net::TlsPtr& tls) {
-  if (!site->allows(site::Release::v0_4))
-    throw Error("SCADA's reports need the upgrade to release 0.4 to be finished: see `meridian upgrade`");
   net::run_on(thread_.loop(), [&] {
     for (std::size_t shard = 0; shard < site->shards.size(); ++shard)
       shards_.emplace_back(thread_.loop(), site, tls, logbook::Span{}, nullptr, logbook::Volume::switching,

@@ -83,8 +83,7 @@ void Follower::on_mark(node::Peer from, std::uint64_t mark, Duration asked_at) {
 // A saved report is on three of five stores, and so on one of any three. The plans therefore have it, if they
 // have all that three stores had at some later time.
 void Follower::vouch() {
-  std::vector<Duration> times(logbook::copies,
-                              site_->allows(site::Release::v0_4) ? never : host_.steady_time());
+  std::vector<Duration> times(logbook::copies, never);
   for (const auto& [id, store] : stores_) times.push_back(std::min(store.read_until, store.settled_until));
   std::ranges::sort(times, std::greater{});
   const Duration until = std::max(times[logbook::copies - 1], whole_until(plans_.progress));
@@ -99,7 +98,6 @@ Duration Follower::whole_until(Progress progress) const {
 }
 
 void Follower::ask_stores() {
-  if (!site_->allows(site::Release::v0_4)) return void(is_whole_ = true);
   const std::vector<NodeId>& own = own_stores();
   std::erase_if(stores_, [&](const auto& one) { return std::ranges::count(own, one.first) == 0; });
   // A site without SCADA mustn't be in doubt for as long as its stores can't catch up.
@@ -123,7 +121,7 @@ void Follower::on_tick(Instant now, const std::vector<grid::ModelPtr>& models) {
   if (is_busy_) return;
   const Slot present = site_->slot_at(now - site_->settings.deadline);  // The oldest that may be unsolved.
   Bytes inputs;
-  Writer{inputs}(is_whole_, site_->allows(site::Release::v0_5));
+  Writer{inputs}(is_whole_);
   for (const grid::ModelPtr& model : models) {
     const Slot first = first_slot_for(*site_, *model, present);
     Writer{inputs}(model->hash, first == present ? 0 : first,

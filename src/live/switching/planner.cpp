@@ -25,10 +25,7 @@ std::vector<SettingPtr> Planner::plan(const site::Site& site, const SavedReports
                                       Slot last) {
   const grid::Model& whole = whole_of(*model_);
   if (points_.empty() && !reports.empty()) points_ = points_of(whole.network);
-  // Estimators of release 0.4 must come to the same state.
-  const bool is_upgraded = site.allows(site::Release::v0_5);
-  const std::vector<Report> reported =
-      is_upgraded ? lineage_.follow(site, first, reports.all()) : reports.all();
+  const std::vector<Report> reported = lineage_.follow(site, first, reports.all());
 
   std::vector<Slot> slots =
       site.history ? site.history->models->order_slots(first, last) : std::vector<Slot>{};
@@ -46,8 +43,8 @@ std::vector<SettingPtr> Planner::plan(const site::Site& site, const SavedReports
     }
     std::vector<grid::Position> positions = orders[lineage] = orders_[lineage];
     // With no orders, these are settings that the model has itself. They matter only against reports.
-    if (lineage == Digest{} && (!is_upgraded || reported.empty())) positions.clear();
-    positions = positions_from(whole.network, std::move(positions), points_, reported, is_upgraded);
+    if (lineage == Digest{} && reported.empty()) positions.clear();
+    positions = positions_from(whole.network, std::move(positions), points_, reported);
     std::erase_if(positions, [&](const grid::Position& position) { return !sees(position); });
     Setting setting{model_,
                     grid::SwitchingState(std::move(positions)),

@@ -90,8 +90,7 @@ void connect_ordered_branches(const grid::Network& network, std::vector<grid::Po
 }  // namespace
 
 std::vector<grid::Position> positions_from(const grid::Network& network, std::vector<grid::Position> orders,
-                                           std::span<const Point> points, std::span<const Report> reports,
-                                           bool relates_devices) {
+                                           std::span<const Point> points, std::span<const Report> reports) {
   std::vector<bool> has_word(network.equipment ? network.equipment->switches.size() : 0);
   for (const grid::Position& order : orders) {
     if (order.device == grid::Device::switch_) has_word[order.index] = true;
@@ -104,7 +103,7 @@ std::vector<grid::Position> positions_from(const grid::Network& network, std::ve
     if (point->kind == Kind::switch_) has_word[point->index] = true;
     if (const auto position = departure_of(*point, report)) positions.push_back(*position);
   }
-  if (!relates_devices || !network.equipment || positions.empty()) return positions;
+  if (!network.equipment || positions.empty()) return positions;
   doubt_terminals(network, has_word, positions);
   connect_ordered_branches(network, positions);
   return positions;

@@ -129,9 +129,7 @@ switching::ReportLineage& TopologyQueries::lineage_of(const grid::ModelPtr& mode
 
 void TopologyQueries::carry_over(const site::Site& site, const grid::ModelPtr& model, Slot slot,
                                  std::vector<switching::Report>& arriving) {
-  if (arriving.empty() || !site.allows(site::Release::v0_5) ||
-      switching::activations_until(site, slot).size() < 2)
-    return;
+  if (arriving.empty() || switching::activations_until(site, slot).size() < 2) return;
   require_reading(feed());
   const std::vector<switching::Report> beside = feed().read_beside(arriving, reading_patience);
   const std::scoped_lock lock(lineage_mutex_);
