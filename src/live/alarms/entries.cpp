@@ -150,7 +150,6 @@ Found find_events(const logbook::Mirror& mirror, const Search& search, Instant n
 
 Found read_events(const site::SitePtr& site, const Credential& credential, const Search& search,
                   Instant now) {
-  require_logbook(*site);
   if (search.span.until <= search.span.from) throw Error("the span must end after it begins");
   net::Loop loop;
   const Instant end = std::min(search.span.until, now);
@@ -174,11 +173,6 @@ std::optional<Instant> watched_until(const logbook::Mirror& mirror) {
 
 bool is_being_watched(const logbook::Mirror& mirror, Instant now) {
   return watched_until(mirror) >= now - watch_noted_within;
-}
-
-void require_logbook(const site::Site& site) {
-  if (!site.allows(site::Release::v0_4))
-    throw Error("events are told once the site's upgrade is finished: run `meridian upgrade`");
 }
 
 }  // namespace meridian::alarms

@@ -53,7 +53,4 @@ Found read_events(const site::SitePtr& site, const Credential& credential, const
 std::optional<Instant> watched_until(const logbook::Mirror& mirror);
 bool is_being_watched(const logbook::Mirror& mirror, Instant now);
 
-// Throws Error unless the site's upgrade is finished.
-void require_logbook(const site::Site& site);
-
 }  // namespace meridian::alarms

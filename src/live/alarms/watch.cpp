@@ -31,7 +31,7 @@ std::optional<int> rank_among_gateways(const site::Site& site, const std::string
   int rank = 0;
   for (const site::NodeSpec& node : site.nodes) {
     if (node.role != Role::gateway || node.relay || node.group != 0) continue;
-    if (node.name == name && rank < watching_gateways && site.allows(site::Release::v0_4)) return rank;
+    if (node.name == name && rank < watching_gateways) return rank;
     ++rank;
   }
   return std::nullopt;

@@ -13,7 +13,6 @@ constexpr Duration disk_retry_interval = 10s;
 
 std::vector<const site::Shard*> BookKeeper::own_shards() const {
   std::vector<const site::Shard*> shards;
-  if (!site_->allows(site::Release::v0_4)) return shards;
   for (const site::Shard& shard :
        std::span(site_->shards).first(volume_ == Volume::events ? 1 : site_->shards.size())) {
     if (std::ranges::count(shard.stores, host_.self()) > 0) shards.push_back(&shard);
@@ -39,14 +38,11 @@ void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
   const Identity* writer = host_.identity_of(from);
   const Role role = writer != nullptr ? writer->role : from.role;
   const Topic topic = put.entry.topic;
-  // From release 0.5 on, limits are a signed change of the site.
-  const bool may =
-      volume_ == Volume::switching
-          ? topic == Topic::reports && (role == Role::gateway || role >= Role::operator_)
-      : role == Role::gateway
-          ? topic == Topic::event || topic == Topic::watch || topic == Topic::duty ||
-                topic == Topic::dropped || topic == Topic::incident
-          : topic == Topic::limits && role >= Role::operator_ && !site_->allows(site::Release::v0_5);
+  const bool may = volume_ == Volume::switching
+                       ? topic == Topic::reports && (role == Role::gateway || role >= Role::operator_)
+                       : role == Role::gateway &&
+                             (topic == Topic::event || topic == Topic::watch || topic == Topic::duty ||
+                              topic == Topic::dropped || topic == Topic::incident);
   if (!may || put.entry.bytes() > Entry::bytes_max)
     throw Malformed("a {} may not write that in the logbook", to_string(role));
   if (topic == Topic::reports) {

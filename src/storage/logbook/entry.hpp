@@ -12,11 +12,11 @@ namespace meridian::logbook {
 enum class Topic : std::uint8_t {
   event,
   watch,     // A span in which a gateway looked for events in the whole grid.
-  limits,    // alarms.csv.
+  limits,    // alarms.csv, as release 0.4 kept it. Nothing writes it now.
   dropped,   // Entries up to its end may have gone for lack of room, or with three disks.
   duty,      // As `watch`, but of any part of the grid.
   reports,   // SCADA's: see reports.hpp.
-  incident,  // As one gateway has it. From release 0.5 on.
+  incident,  // As one gateway has it.
 };
 
 struct Entry {

@@ -1,7 +1,5 @@
 #pragma once
 
-// Only once the site's upgrade to release 0.4 is finished.
-
 #include "logbook/entry.hpp"
 #include "site/site.hpp"
 

@@ -28,7 +28,6 @@ Mirror::Mirror(net::Loop& loop, site::SitePtr site, net::TlsPtr tls, Span span,
 
 void Mirror::tend() {
   timer_.start_in(redial_interval);
-  if (!site_->allows(site::Release::v0_4)) return;
   const std::vector<NodeId>& keepers = site_->shards.at(shard_).stores;
   std::erase_if(links_, [&](const auto& entry) { return std::ranges::count(keepers, entry.first) == 0; });
   for (const NodeId keeper : keepers) {

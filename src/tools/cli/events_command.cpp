@@ -70,7 +70,6 @@ const Command events(
 int show_limits(const std::string& folder) {
   const changes::ChangeClient change_client = changes::open_change_client(folder);
   const site::Site& site = *change_client.site();
-  alarms::require_logbook(site);
   net::Loop loop;
   logbook::Mirror mirror(loop, change_client.site(), change_client.tls(), {Instant::max() - 1us});
   if (!site.history->limits && !mirror.run_until(10s, [&] { return mirror.is_whole(); }))

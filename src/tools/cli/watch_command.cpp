@@ -91,7 +91,6 @@ int watch(WatchArguments& arguments) {
   std::optional<client::Subscription> subscription;
   std::optional<logbook::Mirror> logbook;
   if (arguments.events) {
-    alarms::require_logbook(*site);
     logbook.emplace(loop, site, tls, logbook::Span{wall_clock() - alarms::watch_noted_within}, print_event);
   } else {
     subscription.emplace(loop, site, tls, arguments.options,

@@ -290,7 +290,6 @@ class Frontend final : public node::Frontend {
       throw HttpError(503, "this gateway is in touch with too few nodes to know who may read this");
     if (call == "GET /api/v1/incidents") return respond_with_incidents(*exchange);
     if (call == "GET /api/v1/events" && request.query.empty()) {
-      alarms::require_logbook(*site_);
       if (!board_) board_.emplace(loop_, site_, tls_);
       return board_->answer(exchange, request.asked_at.value_or(wall_clock()));
     }

@@ -16,7 +16,7 @@ std::string_view gateway_of(const logbook::Entry& entry) {
 
 void IncidentLog::poll(const site::SitePtr& site, Duration lacks_until) {
   const site::NodeSpec* self = site->find_node(self_);
-  if (self == nullptr || self->relay || !site->allows(site::Release::v0_5)) return;
+  if (self == nullptr || self->relay) return;
   if (!mirror_) mirror_.emplace(loop_, site, tls_, logbook::incidents_span);
   mirror_->set_site(site);
   const Duration now = net::steady_clock();
