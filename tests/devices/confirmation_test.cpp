@@ -49,7 +49,6 @@ class Substation {
         .on_configuration =
             [this, &reader](const c37118::Configuration& known) {
               reader.split.emplace(known, wanted_, [](const std::string&) {});
-              reader.split->rely_on_sightings();
             },
         .on_data =
             [this, &reader](const c37118::Header& header, ByteView frame, const Arrival& arrival) {

@@ -502,7 +502,6 @@ TEST_F(SessionTest, ASuccessorThatMayHaveMissedFramesWaitsForAPushedConfiguratio
     start(false);
     receive_data(1);
     EXPECT_EQ(session->frames_held(), reloads ? 0U : 1U);
-    EXPECT_TRUE(session->is_sighted());
   }
 }
 
@@ -603,6 +602,7 @@ TEST_F(SessionTest, ADeviceThatAnswersNoRoutineRequestIsStoppedOnceAMinute) {
 }
 
 TEST_F(SessionTest, ASuccessorKnowsThatTheStreamWasAPdcs) {
+  memory = Session::Memory{.needs_pmu_ids = false};
   start(false);
   for (const std::size_t count : {2, 1}) {
     stream.pmus.resize(count, sample_pmu(8));
@@ -713,8 +713,6 @@ TEST(StationSplit, AStationThatOnlyOneConfigurationHasIsMarkedAsInDoubt) {
   };
   EXPECT_EQ(doubts(Fit::second), (Doubts{{14, none}, {15, retraction}, {16, guess}}));
   EXPECT_EQ(doubts(Fit::guess), (Doubts{{14, guess}, {16, guess}}));
-  EXPECT_EQ(doubts(Fit::unsure), (Doubts{{14, guess}, {16, guess}}));
-  split.rely_on_sightings();
   EXPECT_EQ(doubts(Fit::unsure), (Doubts{{14, none}, {16, none}}));
   EXPECT_EQ(doubts(Fit::first), (Doubts{{14, none}, {16, none}}));
 }

@@ -2,7 +2,6 @@
 
 import time
 
-import pytest
 from circuit import iso
 from devices.test_devices import CONFIGURATION_CHANGING, always, never, promise_archived
 from devices.test_publishers import archived_second, publisher
@@ -28,19 +27,15 @@ def test_the_removal_of_a_concentrator_that_is_down_loses_no_held_frame(lab):
     promise_archived(site, 1, *span, patience_s=2)
 
 
-@pytest.mark.parametrize("before", ["a scheduled model", "the upgrade"])
-def test_a_model_that_cannot_wait_loses_no_frame_of_a_new_publisher(lab, before):
+def test_a_model_that_cannot_wait_loses_no_frame_of_a_new_publisher(lab):
     site, successor = lab.wired(addresses={1: publisher(lab).address(1)}), publisher(lab)
-    if before == "the upgrade":
-        site.set_format(4)
     site.start(*site.nodes)
     site.wait_ready()
     successor.metadata_s = 12
     site.stage("moved", edit_station(1, lambda row: {"address": successor.address(1)}))
     archived_second(site, 1)
     start = next_second()
-    if before == "a scheduled model":
-        site.run("model activate", "initial", "--at", iso(start + 11))
+    site.run("model activate", "initial", "--at", iso(start + 11))
     site.run("model activate", "moved")
     time.sleep(max(0, start + 11 - time.time()))
     archived_second(site, 1)

@@ -103,7 +103,6 @@ class Agent {
                             [this] { hand_over(net::steady_clock() + hand_over_patience); }),
         writing_("spool"),
         chores_("chores") {
-    if (began_upgraded_ || options.stations.size() > 1) reader_.require_pmu_ids();
     open_stations(start_time);
     session_file_->restore(reader_, reader_.has_inherited_a_port());
     timer_.start_in(sync_interval);
@@ -117,7 +116,7 @@ class Agent {
     if (running_sync_) running_sync_();
     net::run_on(writing_.loop(), [] {}).wait();
     for (auto& [id, station] : stations_) station.take_sync()();
-    take_session_save(true)();
+    session_file_->take_save(reader_, true)();
     report();
     return stops ? std::nullopt : std::move(handed_over_);
   }
@@ -148,19 +147,7 @@ class Agent {
     }
   }
 
-  [[nodiscard]] bool relies_on_sightings() const {
-    return began_upgraded_ || std::ranges::any_of(stations_, [](const auto& entry) {
-             return entry.second.has_saved_a_sighting();
-           });
-  }
-
-  std::function<void()> take_session_save(bool is_last) {
-    reader_.set_sightings_saved(relies_on_sightings());
-    return session_file_->take_save(reader_, is_last);
-  }
-
   void on_data(const c37118::Header& header, ByteView stream_frame, const devices::Arrival& arrival) {
-    if (relies_on_sightings() && reader_.is_sighted()) split_->rely_on_sightings();
     split_->split(header, stream_frame, arrival,
                   [&](const frames::ConfigurationPtr& configuration, ByteView frame) {
                     if (const auto served = stations_.find(configuration->station); served != stations_.end())
@@ -169,12 +156,10 @@ class Agent {
     hub_.socket().flush();
   }
 
-  // A site that isn't upgraded refuses them, and would take a live one for a fault of the station. They are
-  // sent all the same, as the bundle may be older than the upgrade: the first that is saved tells.
   void on_sighting(const devices::StreamSighting& sighting, const devices::Arrival& arrival) {
     split_->split(sighting, [&](const frames::ConfigurationPtr& configuration, ByteView frame) {
       if (const auto served = stations_.find(configuration->station); served != stations_.end())
-        served->second.submit_sighting(*configuration, frame, arrival, relies_on_sightings());
+        served->second.submit_sighting(*configuration, frame, arrival);
     });
   }
 
@@ -215,7 +200,7 @@ class Agent {
     }
     // Held frames are nowhere else. The spools come first, as they have those that have just been released.
     if (const bool holds = reader_.frames_held() > 0; std::exchange(session_changed_, holds) || holds)
-      syncs.push_back(take_session_save(false));
+      syncs.push_back(session_file_->take_save(reader_, false));
     running_sync_ = [syncs = std::move(syncs)] {
       for (const auto& sync : syncs) sync();
     };
@@ -272,8 +257,6 @@ class Agent {
   net::Loop& loop_;
   const AgentOptions& options_;
   site::SitePtr site_;
-  // Not by a bundle that comes later: the sightings that were sent until then may have been refused.
-  const bool began_upgraded_ = site_->allows(site::Release::v0_4);
   const std::vector<devices::WantedStation> wanted_;
   station::Hub hub_;
   std::map<StationId, ServedStation> stations_;

@@ -208,31 +208,26 @@ void ServedStation::submit_data(const frames::StationConfiguration& configuratio
   const auto placement = frames::place_frame_or_sighting(configuration, frame, site_->settings.rate);
   const Slot slot = placement ? placement->slot : 0;
   if (placement) devices_epoch_ = site_->settings.rate.time_of(slot) - arrival.at;
-  submit(configuration, slot, frame, warrant_.prover.prove_next(configuration, frame, last_link_), arrival,
-         true);
+  submit(configuration, slot, frame, warrant_.prover.prove_next(configuration, frame, last_link_), arrival);
 }
 
 void ServedStation::submit_sighting(const frames::StationConfiguration& configuration, ByteView frame,
-                                    const devices::Arrival& arrival, bool may_be_live) {
+                                    const devices::Arrival& arrival) {
   submit(configuration, frames::place_sighting(frame, site_->settings.rate).value().slot, frame,
-         warrant_.prover.prove(configuration, frame), arrival, may_be_live);
+         warrant_.prover.prove(configuration, frame), arrival);
 }
 
 void ServedStation::submit(const frames::StationConfiguration& configuration, Slot slot, ByteView frame,
-                           ByteView proof, const devices::Arrival& arrival, bool may_be_live) {
+                           ByteView proof, const devices::Arrival& arrival) {
   if (std::exchange(config_, configuration.tag) != configuration.tag)
     sender_.set_configuration(configuration);
   const bool is_fresh = arrival.live || net::steady_clock() - arrival.at < held_live_max;
-  sender_.submit(wall_clock(), slot, frame, proof, may_be_live && is_fresh,
+  sender_.submit(wall_clock(), slot, frame, proof, is_fresh,
                  birth_of(sender_, site_->settings.rate.time_of(slot), arrival));
 }
 
 void ServedStation::on_outcome(const station::SpooledFrame& spooled, station::Outcome outcome) {
-  if (frames::is_sighting(spooled.frame)) {
-    has_saved_a_sighting_ |= outcome == station::Outcome::acknowledged;
-  } else {
-    ++outcomes_.at(static_cast<std::size_t>(outcome));
-  }
+  if (!frames::is_sighting(spooled.frame)) ++outcomes_.at(static_cast<std::size_t>(outcome));
 }
 
 std::optional<Bytes> ServedStation::prove_anew(const station::SpooledFrame& spooled) const {

@@ -48,15 +48,13 @@ class ServedStation {
 
   [[nodiscard]] StationId id() const { return warrant_.id; }
   [[nodiscard]] Disk& disk() const { return *disk_; }
-  // Whether the archive is known to take sightings.
-  [[nodiscard]] bool has_saved_a_sighting() const { return has_saved_a_sighting_; }
   // By which a model is chosen. Any one of the machine, the device and the concentrator may be wrong.
   [[nodiscard]] Instant present() const;
 
   void submit_data(const frames::StationConfiguration& configuration, ByteView frame,
                    const devices::Arrival& arrival);
   void submit_sighting(const frames::StationConfiguration& configuration, ByteView frame,
-                       const devices::Arrival& arrival, bool may_be_live);
+                       const devices::Arrival& arrival);
   // Without a `prover` it keeps its key.
   void set_site(site::SitePtr site, const std::optional<frames::Prover>& prover);
   // Returns whether its paths have changed since the last call.
@@ -67,7 +65,7 @@ class ServedStation {
 
  private:
   void submit(const frames::StationConfiguration& configuration, Slot slot, ByteView frame, ByteView proof,
-              const devices::Arrival& arrival, bool may_be_live);
+              const devices::Arrival& arrival);
   [[nodiscard]] std::optional<Bytes> prove_anew(const station::SpooledFrame& spooled) const;
   void on_outcome(const station::SpooledFrame& spooled, station::Outcome outcome);
 
@@ -84,7 +82,6 @@ class ServedStation {
   station::Route route_;
   station::Sender sender_;
   std::optional<wire::ConfigTag> config_;
-  bool has_saved_a_sighting_ = false;
   std::array<std::uint64_t, 3> outcomes_{};  // By station::Outcome.
   std::vector<NodeId> paths_;
   std::map<NodeId, std::string> failures_;

@@ -64,10 +64,7 @@ class DeviceReader final : public Source {
   [[nodiscard]] Session::Memory memory(std::uint64_t skipped = 0) const { return session_.memory(skipped); }
   void recall(const Session::Memory& memory, bool unbroken) { session_.recall(memory, unbroken); }
   [[nodiscard]] bool has_inherited_a_port() const { return inherited_.datagrams.descriptor() >= 0; }
-  void require_pmu_ids() { session_.require_pmu_ids(); }
   [[nodiscard]] bool needs_pmu_ids() const { return session_.needs_pmu_ids(); }
-  [[nodiscard]] bool is_sighted() const { return session_.is_sighted(); }
-  void set_sightings_saved(bool saved) { session_.set_sightings_saved(saved); }
   [[nodiscard]] std::size_t frames_held() const override { return session_.frames_held(); }
   [[nodiscard]] std::uint64_t frames_ever_held() const { return session_.frames_ever_held(); }
 

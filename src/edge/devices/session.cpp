@@ -47,9 +47,7 @@ void Session::leave(Duration now, bool may_stop) {
 }
 
 Session::Memory Session::memory(std::uint64_t skipped) const {
-  const c37118::Stamp stamp =
-      is_sighted_ && are_sightings_saved_ ? frames::stamp_for_sighted_stream(stream_id_) : c37118::Stamp{};
-  return {configuration_ ? c37118::encode_configuration_frames(*configuration_, stamp) : Bytes{},
+  return {configuration_ ? c37118::encode_configuration_frames(*configuration_, {}) : Bytes{},
           held_.frames(skipped), needs_pmu_ids_};
 }
 
@@ -59,8 +57,7 @@ void Session::recall(const Memory& memory, bool unbroken) {
   }
   needs_pmu_ids_ = memory.needs_pmu_ids;
   c37118::ConfigurationReader reader;
-  c37118::Splitter().feed(memory.configuration, [&](const c37118::Header& header, ByteView frame) {
-    is_sighted_ = header.stamp == frames::stamp_for_sighted_stream(stream_id_);
+  c37118::Splitter().feed(memory.configuration, [&](const c37118::Header&, ByteView frame) {
     if (const auto configuration = reader.read(frame)) adopt(*configuration);
   });
   for (const auto& [frame, arrival] : memory.held) hold(frame, arrival);
@@ -104,7 +101,7 @@ void Session::give_up_held() {
 }
 
 void Session::offer_stranded_frames(Duration now) {
-  if (!is_sighted_ || !are_sightings_saved_ || (data_at_ && now - *data_at_ < stranded_after)) return;
+  if (data_at_ && now - *data_at_ < stranded_after) return;
   std::vector<KeptFrame> frames = held_.frames(std::exchange(offered_, held_.pushed()));
   for (KeptFrame& kept : frames) kept.arrival.may_be_misread = true;
   hand_on_those_that_fit(frames, Fit::unsure);
@@ -149,7 +146,6 @@ bool Session::is_early(const c37118::Configuration& next) const {
 
 void Session::take_up(Duration now, const c37118::Configuration& next) {
   flowed_at_ = now;
-  is_sighted_ = true;
   early_.reset();
   const bool changed = !configuration_ || !c37118::mean_the_same(*configuration_, next);
   const std::size_t bytes_before = data_frame_bytes_;

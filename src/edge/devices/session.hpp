@@ -25,7 +25,7 @@ class Session {
 
   // What a session of another process needs in order to go on from this one.
   struct Memory {
-    // As a frame, whose stamp says if there was a sighting of it. Empty if there is none yet.
+    // As a frame. Empty if there is none yet.
     Bytes configuration;
     std::vector<KeptFrame> held;
     bool needs_pmu_ids = false;
@@ -57,17 +57,13 @@ class Session {
 
   [[nodiscard]] bool awaits_an_answer() const { return conversation_.awaits_an_answer(); }
   [[nodiscard]] bool awaits_a_better_kind() const { return conversation_.awaits_a_better_kind(); }
-  // False while it goes by a configuration that was left by a process that saved no sightings.
-  [[nodiscard]] bool is_sighted() const { return is_sighted_; }
-  void set_sightings_saved(bool saved) { are_sightings_saved_ = saved; }
   [[nodiscard]] bool owes_a_sighting() const { return !sightings_.is_at_rest(); }
   // No data has come through for so long that it is time to connect afresh.
   [[nodiscard]] bool is_stuck(Duration now) const;
   [[nodiscard]] bool is_silent(Duration now) const;
   // On this connection.
   [[nodiscard]] bool is_configured() const { return conversation_.is_configured(); }
-  // As StationSplit takes it. It is set once the stream has had several PMUs, and `recall` replaces it.
-  void require_pmu_ids() { needs_pmu_ids_ = true; }
+  // As StationSplit takes it. Only a memory can unset it, and only until the stream has several PMUs.
   [[nodiscard]] bool needs_pmu_ids() const { return needs_pmu_ids_; }
   // Of a data frame that is being handed on.
   [[nodiscard]] Instant time_of(const c37118::Header& header) const {
@@ -104,9 +100,7 @@ class Session {
   std::optional<c37118::Configuration> early_;
   std::size_t data_frame_bytes_ = 0;
   bool goes_on_unbroken_ = false;
-  bool needs_pmu_ids_ = false;
-  bool is_sighted_ = false;
-  bool are_sightings_saved_ = true;
+  bool needs_pmu_ids_ = true;
   bool is_confirming_ = false;
 
   Sign hold_ = Sign::change;  // Why frames are held. A new connection counts as a change.

@@ -79,16 +79,12 @@ void StationSplit::split(const c37118::Header& header, ByteView frame, const Arr
               : body.subspan(part.offset, part.configuration->shape.bytes - c37118::frame_bytes_min));
       c37118::finish_frame(frame_);
     }
-    on_frame(marked                 ? part.doubtful
-             : relies_on_sightings_ ? part.sighted
-                                    : part.configuration,
-             part.untouched ? frame : ByteView(frame_));
+    on_frame(marked ? part.doubtful : part.sighted, part.untouched ? frame : ByteView(frame_));
   };
   const Fit fit = arrival.fit;
   for (Part& part : parts_) {
     if (fit == Fit::none) return pass(part, frames::Doubt::guess);
-    const bool is_guess = fit == Fit::guess || (fit == Fit::second && part.is_new) ||
-                          (fit == Fit::unsure && !relies_on_sightings_);
+    const bool is_guess = fit == Fit::guess || (fit == Fit::second && part.is_new);
     pass(part, is_guess ? frames::Doubt::guess : frames::Doubt::none);
   }
   if (fit != Fit::second) return;

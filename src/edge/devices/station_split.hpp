@@ -19,8 +19,8 @@ class StationSplit {
   // `before` is the stream's configuration before this one, if it had any.
   //
   // Releases before 0.4 gave a stream's only PMU to the station with the stream's id, though it may be the
-  // last that is left of a PDC's. Without `needs_pmu_ids` that is still done, for readers that were set up
-  // then.
+  // last that is left of a PDC's. Without `needs_pmu_ids` that is still done, for an agent whose spool dates
+  // from then.
   StationSplit(const c37118::Configuration& stream, std::span<const WantedStation> stations,
                const std::function<void(const std::string& cause)>& on_trouble,
                const std::optional<c37118::Configuration>& before = {}, bool needs_pmu_ids = true);
@@ -32,10 +32,7 @@ class StationSplit {
   // call. A frame's second copy shows a doubt only for a station that both configurations have. Any other
   // gets a copy whose configuration says so, as does a guess.
   void split(const c37118::Header& header, ByteView frame, const Arrival& arrival, const OnFrame& on_frame);
-  // Sightings always go under the configurations that say that their reader records them.
   void split(const StreamSighting& sighting, const OnFrame& on_frame) const;
-  // From now on data frames do too. Call it only once the archive takes sightings.
-  void rely_on_sightings() { relies_on_sightings_ = true; }
 
  private:
   struct Part {
@@ -51,7 +48,6 @@ class StationSplit {
   std::vector<Part> departed_;  // Of the configuration before, if its frames had this size.
   std::optional<WantedStation> unnamed_pmu_;
   Bytes frame_;
-  bool relies_on_sightings_ = false;
 };
 
 }  // namespace meridian::devices

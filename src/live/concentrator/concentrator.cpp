@@ -194,7 +194,6 @@ class Concentrator final : public node::Node {
             {"stations_on_time", awaited},
             {"troubled_stations", troubles},
             {"troubled_devices", devices_ ? devices_->troubles() : nlohmann::json::array()},
-            {"unnamed_pmus", devices_ ? devices_->unnamed_pmus() : nlohmann::json::array()},
             {"estimators", feed_.replicas_reached(now)},
             {"releasing", (devices_ && devices_->awaits_a_successor()) || intake_.saver().is_spool_behind() ||
                               (devices_ && devices_->frames_released() > 0)},

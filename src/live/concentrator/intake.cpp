@@ -31,7 +31,6 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, CellFeeds& feed,
     : host_(host),
       settings_(site->settings),
       upgraded_from_(site::first_slot_under(*site, site::Release::v0_4)),
-      is_of_release_0_5_(site->allows(site::Release::v0_5)),
       feed_(feed),
       find_(std::move(find)),
       find_plain_(std::move(find_plain)),
@@ -54,7 +53,6 @@ void Intake::open_spool(std::uint32_t boot, Spool::FreeMemory free_memory) {
 
 void Intake::on_site(Instant now, const site::SitePtr& site) {
   upgraded_from_ = site::first_slot_under(*site, site::Release::v0_4);
-  is_of_release_0_5_ = site->allows(site::Release::v0_5);
   rivals_.on_site(site);
   replicator().on_site(now, site);
 }
@@ -90,8 +88,7 @@ TimeVerdict Intake::judge(Instant now, Duration steady, const Arrival& arrival) 
                   .can_be_resent = !arrival.origin.is_plain(),
                   .may_span_a_leap_second = !arrival.live && may_have_a_leap_second(stamp, now)},
                  clock_.at(now, steady), settings_.wait);
-  if (verdict.timing.quality == wire::TimeQuality::presumed &&
-      (!is_of_release_0_5_ || arrival.placement.slot < upgraded_from_))
+  if (verdict.timing.quality == wire::TimeQuality::presumed && arrival.placement.slot < upgraded_from_)
     verdict.timing.quality = wire::TimeQuality::good;
   return verdict;
 }
@@ -103,15 +100,11 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   const bool on_time = placement && sockets_read_at_ < stamp + settings_.wait;
   if (!frames::is_sighting(frame)) {
     count(!live ? resent_ : on_time ? on_time_ : late_);
-  } else if (upgraded_from_ != std::numeric_limits<Slot>::max()) {
+  } else {
     live = false;  // It says nothing of its station's health.
     age.archive_only = true;
-  } else {
-    return saver_.refuse(station, origin);
   }
-  // Earlier releases would count a misfit as forged, and couldn't take it out of a spool.
-  const bool is_misfit = !frames::is_sighting(frame) && frame.size() != configuration->shape.bytes;
-  if (!placement || (is_misfit && !is_of_release_0_5_)) {
+  if (!placement) {
     if (live) station.note_trouble(Reason::undecodable_frame, settings_.rate.at_or_before(now));
     return saver_.refuse(station, origin);
   }

@@ -83,8 +83,7 @@ class Intake {
 
   node::Host& host_;
   site::Settings settings_;
-  Slot upgraded_from_;  // To release 0.4.
-  bool is_of_release_0_5_;
+  Slot upgraded_from_;  // To release 0.4. The archive's codes for a frame's time go by it.
   std::uint32_t boot_ = 0;
   CellFeeds& feed_;
   std::function<Station*(StationId)> find_;

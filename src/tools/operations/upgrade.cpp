@@ -6,7 +6,6 @@
 #include "node/status_links.hpp"
 #include "operations/access/bundles.hpp"
 #include "operations/models/model_changes.hpp"
-#include "operations/pmu_ids.hpp"
 #include "site/exact_phasors.hpp"
 #include "site/folder.hpp"
 
@@ -79,7 +78,6 @@ site::Fault fault_in_program(const site::Site& site, const site::NodeSpec& node,
 void finish_upgrade(changes::ChangeClient& change_client, const std::string& note, const Progress& progress) {
   if (!change_client.site()->allows(site::Release::current)) {
     require_no_old_node(change_client);
-    name_lone_pmus(change_client, note, progress);
     change_client.commit({{site::FinishUpgrade{version()}}, note});
     refresh_bundles(*change_client.site());
     // An older release may have left a rollback waiting that would undo a later model.

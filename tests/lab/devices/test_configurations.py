@@ -1,17 +1,12 @@
 """Which configuration, and which PMU, a device's frames are taken for."""
 
-import signal
 import time
-from pathlib import Path
 
-import harness
 import pytest
 from circuit import chain
-from harness import BINARY, wait_for
+from harness import wait_for
 from lab import edit_rows, let_pass, promise, rows_of, time_of
 from devices.test_devices import always, never, promise_archived
-
-RELEASED = Path(BINARY).parent / "released" / "0.3.0" / "build" / "meridian"
 
 
 def settled_remarks(site, station, start, end, sent_late=()):
@@ -99,37 +94,3 @@ def test_a_fresh_reader_takes_no_pdcs_last_pmu_for_the_station_with_its_stream_i
     kept = (end - start) * site.rate - site.lacking(1, start, end)
     promise(not kept, f"{kept} of another PMU's frames are archived as station 1's")
     assert "put pmu=4 in its address" in str(site.report("concentrator-1")["troubled_devices"])
-
-
-@pytest.mark.skipif(not RELEASED.exists(), reason="release 0.3.0 isn't built: run `make released`")
-def test_lone_devices_with_other_pmu_ids_are_read_through_an_upgrade_with_no_remark(lab, monkeypatch):
-    program = lab.folder / "meridian"
-    program.symlink_to(RELEASED)
-    monkeypatch.setattr(harness, "BINARY", program)
-    grid = chain(4)
-    site = lab.wired(grid, apart=[1], by_agent=[2], pushing=[3])
-    for station in 1, 2:
-        site.meters[station].pmu_ids = {station: 70}
-    site.agents[2].kill()
-    agent = site.spawn("agent", 2, site.meters[2].address)
-    site.begin()
-    start, _ = let_pass(1)
-    program.unlink()
-    program.symlink_to(BINARY)
-    for name in site.nodes:
-        site.running[name].terminate()
-        site.running[name].wait()
-        site.start(name)
-        site.wait_ready()
-    assert "&pmu=70" in site.run("upgrade").stdout
-    agent.send_signal(signal.SIGTERM)
-    agent.wait()
-    site.spawn("agent", 2, site.meters[2].address)
-    site.kill("concentrator-1")
-    site.start("concentrator-1")
-    site.kill("concentrator-2")
-    wait_for(lambda: not site.lacking(1, *let_pass(1)), "frames")
-    span = let_pass(1)
-    for station in 1, 2, 3:
-        promise_archived(site, station, *span)
-        assert settled_remarks(site, station, start, span[1]) <= {"", "late"}

@@ -42,14 +42,10 @@ Duration lead_for(const devices::DeviceAddress& address) {
 void PlainDevices::set_roster(const site::Site& site, Slot earliest, Slot latest) {
   rate_ = site.settings.rate;
   site_folder_ = site.folder;
-  // Release 0.4's readers say 60 Hz on any grid, and it takes a copy that says otherwise for a conflict.
-  if (site.allows(site::Release::v0_5))
-    nominal_hz_ = static_cast<int>(site.model_at(latest)->network.nominal_hz);
+  nominal_hz_ = static_cast<int>(site.model_at(latest)->network.nominal_hz);
   for (const auto& [name, stream] : streams_) {
     if (auto* reader = stream.sttp_reader()) reader->set_nominal_hz(nominal_hz_);
   }
-  is_upgraded_ = site.allows(site::Release::v0_4);
-  stores_tell_of_stand_ins_ = site.allows(site::Release::v0_5);
   earliest_ = earliest < latest ? std::optional(rate_.time_of(earliest)) : std::nullopt;
   const site::NodeSpec* self = site.find_node(self_);
   const auto versions =
@@ -173,8 +169,7 @@ void PlainDevices::bind_streams(const site::Site& site, const site::NodeSpec& se
     stream.bindings = std::move(next);
     stream.subscribed_from.reset();
     if (stream.configuration) bind_stations(name, stream);
-    // An old sighting is saved later than live frames, so it mustn't be the first that they rely on.
-    if (stream.relies_on_sightings) save_sighting(stream);
+    save_sighting(stream);
   }
 }
 
@@ -321,7 +316,7 @@ void PlainDevices::tick(Instant now, Reach reach, bool is_spool_behind) {
 }
 
 std::optional<wire::StandInWaits> PlainDevices::take_word_for_stores(Reach reach) {
-  if (!stores_tell_of_stand_ins_ || net::steady_clock() < next_word_for_stores_) return std::nullopt;
+  if (net::steady_clock() < next_word_for_stores_) return std::nullopt;
   next_word_for_stores_ = net::steady_clock() + wire::StandInWaits::interval;
   wire::StandInWaits waits;
   for (const auto& [name, stream] : streams_) {
@@ -368,8 +363,7 @@ void PlainDevices::confirm_all() {
 void PlainDevices::review_tenure(const std::string& name, Stream& stream, Reach reach) {
   const Duration steady = net::steady_clock();
   devices::DeviceReader* reader = stream.c37118_reader();  // A publisher serves any number.
-  const bool may_be_awaited =
-      !reach.stores || !stores_tell_of_stand_ins_ || steady < stream.stand_in_waits_until;
+  const bool may_be_awaited = !reach.stores || steady < stream.stand_in_waits_until;
   const Tenure::Step step =
       stream.tenure.review(steady, {.is_read = reader != nullptr,
                                     .is_connected = reader && reader->is_connected(),
@@ -479,9 +473,6 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
                 memories_.note_configuration(name);
                 stream.configuration_before = std::exchange(stream.configuration, configuration);
                 stream.sighting.reset();
-                // One that is remembered from before the site's upgrade has no sighting in the archive.
-                stream.relies_on_sightings &= stream.c37118_reader()->is_sighted();
-                stream.needs_pmu_ids |= is_upgraded_ || stream.c37118_reader()->needs_pmu_ids();
                 bind_stations(name, stream);
               },
           .on_data = [this, &stream](
@@ -494,9 +485,7 @@ void PlainDevices::start_reading(const std::string& name, Stream& stream) {
                 save_sighting(stream);
               },
           .takes_misfits = true});
-  stream.relies_on_sightings = is_upgraded_;
   devices::DeviceReader& reader = *stream.c37118_reader();
-  reader.set_sightings_saved(is_upgraded_);
   if (is_over_tcp(stream.address)) reader.keep_trying_for(lead + linger + 1s);
   memories_.restore(name, reader, stream.address.transport == devices::Transport::push);
 }
@@ -533,13 +522,8 @@ void PlainDevices::on_data(Stream& stream, const c37118::Header& header, ByteVie
 }
 
 void PlainDevices::save_sighting(Stream& stream) {
-  if (!is_upgraded_ || !stream.sighting) return;
-  if (!std::exchange(stream.relies_on_sightings, true) && stream.reader) {
-    stream.c37118_reader()->set_sightings_saved(true);
-    memories_.note_configuration(devices::name_of_stream(stream.address));
-  }
+  if (!stream.sighting) return;
   for (auto binding = stream.bindings.begin(); binding != stream.bindings.end(); ++binding) {
-    binding->split->rely_on_sightings();
     const auto next = std::next(binding);
     if (binding->is_past && rate_.time_of(next->from_slot) < ticked_at_ - read_after_removal) continue;
     binding->split->split(stream.sighting->first,
@@ -567,21 +551,9 @@ void PlainDevices::bind_stations(const std::string& name, Stream& stream) {
     const auto complain = [&](const std::string& cause) {
       if (!binding.is_past) log::warn("device {}: {}", name, stream.split_trouble = cause);
     };
-    binding.split = std::make_shared<devices::StationSplit>(
-        *stream.configuration, binding.stations, complain, stream.configuration_before, stream.needs_pmu_ids);
-    if (stream.relies_on_sightings) binding.split->rely_on_sightings();
+    binding.split = std::make_shared<devices::StationSplit>(*stream.configuration, binding.stations, complain,
+                                                            stream.configuration_before);
   }
-}
-
-nlohmann::json PlainDevices::unnamed_pmus() const {
-  nlohmann::json list = nlohmann::json::array();
-  for (const auto& [name, stream] : streams_) {
-    const auto binding = std::ranges::find(stream.bindings, false, &Binding::is_past);
-    if (binding == stream.bindings.end() || !binding->split) continue;
-    if (const auto& unnamed = binding->split->unnamed_pmu())
-      list.push_back({{"station", unnamed->station}, {"pmu", unnamed->pmu_id.value()}});
-  }
-  return list;
 }
 
 nlohmann::json PlainDevices::troubles() const {

@@ -62,8 +62,6 @@ class PlainDevices {
   [[nodiscard]] bool awaits_a_successor() const;
   // The streams that it should read and can't, as a JSON array.
   [[nodiscard]] nlohmann::json troubles() const;
-  // As {station, pmu}, those that are read from a lone PMU with another id, which their address doesn't name.
-  [[nodiscard]] nlohmann::json unnamed_pmus() const;
 
  private:
   // Whose frames a stream carries under one model.
@@ -98,10 +96,8 @@ class PlainDevices {
     std::optional<Instant> wish_changed_at;
     bool was_asked_last = false;  // For its configuration, as it is about to be let go.
     std::optional<c37118::Configuration> configuration, configuration_before;
-    bool needs_pmu_ids = false;  // As any of its readers here knew, or since the upgrade.
     // The last of that configuration. A station that joins the stream needs it too.
     std::optional<std::pair<devices::StreamSighting, devices::Arrival>> sighting;
-    bool relies_on_sightings = false;  // From its first after the site's upgrade.
     std::string split_trouble;
     std::optional<std::ptrdiff_t>
         subscribed_from;  // The first binding whose stations a publisher is asked for.
@@ -160,8 +156,6 @@ class PlainDevices {
   std::filesystem::path site_folder_;
   int nominal_hz_ = 60;
   Instant ticked_at_;
-  bool is_upgraded_ = false;  // To release 0.4.
-  bool stores_tell_of_stand_ins_ = false;
   Duration next_word_for_stores_{};
   bool is_stopping_ = false;
   std::optional<Instant> earliest_;  // While the clock is in doubt.

@@ -199,8 +199,6 @@ Outcome Admission::check_new_frame(Instant now, Route& route, const wire::FrameR
                                    bool live) {
   if (record.frame.size() > frames::data_frame_bytes_max) return Outcome::over_cap;
   if (record.slot >= route.until) return Outcome::try_later;  // This store may lack a newer model.
-  // Stores of earlier releases couldn't copy its stream.
-  if (frames::is_sighting(record.frame) && !site_->allows(site::Release::v0_4)) return Outcome::try_later;
   const std::size_t versions = block != nullptr ? versions_from(*block, route.concentrator, record.slot) : 0;
   const bool new_configuration = block == nullptr || block->find_configuration(record.config) == nullptr;
   // A faster device's frames between two slots are kept with the first. The credits bound their bytes.

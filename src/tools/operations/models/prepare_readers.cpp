@@ -40,8 +40,7 @@ bool is_done(node::Session& session, const std::string& name) {
 
 bool must_prepare_readers(const site::Site& site, const grid::Model& model, Slot from_slot) {
   const Duration notice = site.settings.rate.time_of(from_slot) - wall_clock();
-  return site.allows(site::Release::v0_5) && notice > 0s && notice < wire::PrepareModel::patience &&
-         !new_readers_in(model, site).empty();
+  return notice > 0s && notice < wire::PrepareModel::patience && !new_readers_in(model, site).empty();
 }
 
 void prepare_readers(const changes::ChangeClient& change_client, const grid::Model& model, Slot from_slot) {
