@@ -86,7 +86,7 @@ def test_a_model_is_compared_tried_activated_and_rolled_back(cluster, tmp_path):
     assert wait_for_model(watch, cluster.run("model rollback", user="operator").stdout)["model"] == first
 
 
-def test_a_limit_takes_effect_with_its_model_once_the_upgrade_is_finished(cluster, tmp_path):
+def test_a_limit_takes_effect_with_its_model(cluster, tmp_path):
     watch = cluster.watch()
     record = watch.next(lambda record: record["type"] == "estimate" and record["counts"]["checked"] > 0)
     assert all(("bound" in bus) != ("loose_bound" in bus) for bus in record["buses"] if "vm" in bus)
@@ -98,11 +98,6 @@ def test_a_limit_takes_effect_with_its_model_once_the_upgrade_is_finished(cluste
     bus = next(row["bus"] for row in read_rows(files / "channels.csv") if row["bus"] in loads)
     write_rows(files / "limits.csv", [{"bus": bus, "p_min": "500"}])
 
-    config = cluster.folder / "meridian.toml"
-    upgraded = config.read_text()
-    config.write_text(upgraded.replace("format = 6", "format = 1"))
-    assert "finish the upgrade" in cluster.run("model stage", files, "limited", check=False).stderr
-    config.write_text(upgraded)
     assert f"+ limits of bus {bus}" in cluster.run("model stage", files, "limited").stdout
     record = wait_for_model(watch, cluster.run("model activate", "limited").stdout)
     assert "impossible injection" in {entry["reason"] for entry in record["measurements"]}

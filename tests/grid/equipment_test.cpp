@@ -39,9 +39,9 @@ TEST(Equipment, IsPartOfTheStoredModel) {
   EXPECT_EQ(read->channels[0].node, 4);
   EXPECT_EQ(read->channels[1].terms, model->channels[1].terms);
 
-  const SplitModel split = split_model(*model);
-  EXPECT_EQ(decode_model(split.older)->hash, model->older_hash);
-  EXPECT_EQ(decode_model(split.older, split.added)->hash, model->hash);
+  const Bytes whole = encode_model(*model), older = encode_older_part(*model);
+  EXPECT_EQ(decode_model(older)->hash, model->older_hash);
+  EXPECT_EQ(decode_model(older, ByteView(whole).subspan(older.size()))->hash, model->hash);
   EXPECT_NE(model->older_hash, model->hash);
 }
 

@@ -1,7 +1,9 @@
 #include <gtest/gtest.h>
+#include <zstd.h>
 
 #include <random>
 
+#include "grid/model_codec.hpp"
 #include "site/config_file.hpp"
 #include "site/small_site.hpp"
 #include "support/files.hpp"
@@ -38,6 +40,22 @@ class Changes : public ::testing::Test {
   SitePtr site = with_history(small_site());
   const Slot now = site->settings.rate.nearest(test_time);
 };
+
+TEST_F(Changes, AModelThatWasStoredInTwoFramesKeepsItsHash) {
+  grid::Model ranged = *site->models.front().model;
+  ranged.network.buses.front().shunt_range_pu = {0, 0.5};
+  const grid::ModelPtr model = grid::seal(std::move(ranged));
+  const auto frame_of = [](ByteView plain) {
+    Bytes frame(ZSTD_compressBound(plain.size()));
+    frame.resize(ZSTD_compress(frame.data(), frame.size(), plain.data(), plain.size(), 1));
+    return frame;
+  };
+  const Bytes whole = grid::encode_model(*model), older = grid::encode_older_part(*model);
+  Bytes stored = frame_of(older);
+  Writer{stored}(std::uint32_t{ZSTD_MAGIC_SKIPPABLE_START}, frame_of(ByteView(whole).subspan(older.size())));
+  EXPECT_EQ(unpack_model(stored)->hash, model->hash);
+  EXPECT_EQ(unpack_model(pack_model(*model))->hash, model->hash);
+}
 
 TEST_F(Changes, ASpanHasEveryModelThatHeldInItAndNoOther) {
   grid::Model renamed = *site->models.front().model;

@@ -205,7 +205,7 @@ TEST(ExtendedRecord, NamesItsRevisionAndItsModelAsEachReleaseKnowsIt) {
             std::tuple(extended_format, estimation::Revision::v0_4, model->hash));
   EXPECT_EQ(record.islands.at(0).buses, (std::vector{7, 8}));
   EXPECT_EQ(bytes.front(), compact_format);
-  EXPECT_EQ(CompactRecord(bytes).planned_model, grid::decode_model(grid::split_model(*model).older)->hash);
+  EXPECT_EQ(CompactRecord(bytes).planned_model, grid::decode_model(grid::encode_older_part(*model))->hash);
 }
 
 }  // namespace

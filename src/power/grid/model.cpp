@@ -176,7 +176,7 @@ ModelPtr seal(Model model) {
   // The same rows under another whole are another model: its estimates name that whole, by its positions.
   if (model.part) Writer{content}(model.part->whole->hash, model.part->cell);
   model.hash = sha256(content);
-  model.older_hash = !model.part && needs_format_3(model) ? sha256(split_model(model).older) : model.hash;
+  model.older_hash = !model.part && needs_format_3(model) ? sha256(encode_older_part(model)) : model.hash;
   content.clear();
   Writer{content}(model.stations, model.channels, model.breakers, model.network.base_mva,
                   model.network.nominal_hz);

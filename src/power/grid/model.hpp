@@ -111,7 +111,7 @@ struct Model {
   std::vector<Breaker> breakers;
   std::vector<InjectionLimit> limits;  // By increasing bus, and never at a zero injection.
   Digest hash{};                       // Of everything above, and in a cell's model of its whole too.
-  Digest older_hash{};  // The same without format 3's sections. Release 0.3 knows the model by this.
+  Digest older_hash{};  // The same without format 3's sections. Subscriber protocol 2 names it so.
   Digest lineage{};     // Which of a site's changes it was built from: see site::ModelHistory.
   Digest wiring{};      // Of all that decoding a frame depends on, which no switch or tap changes.
   CellMap cells;

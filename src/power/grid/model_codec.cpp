@@ -145,10 +145,7 @@ Bytes encode_model(const Model& model) {
   return encode_with(model, sections);
 }
 
-SplitModel split_model(const Model& model) {
-  const std::vector<Section> added = sections_of_format_3(model);
-  return {encode_with(model, sections_of(model)), added.empty() ? Bytes{} : encode(added)};
-}
+Bytes encode_older_part(const Model& model) { return encode_with(model, sections_of(model)); }
 
 ModelPtr decode_model(ByteView bytes, ByteView added) {
   Reader reader(bytes);

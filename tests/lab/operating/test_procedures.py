@@ -309,17 +309,6 @@ def test_a_backup_from_before_a_node_and_a_station_were_added_can_issue_credenti
         assert list((backup / "bundles").rglob(name))
 
 
-def test_a_model_with_limits_is_hidden_from_the_first_releases_subscribers(lab):
-    """They stop at a model that they can't read, but pass over a change that finishes an upgrade."""
-    site = lab.simulated("--buses", 300)
-    site.set_format(1)
-    site.begin().run("upgrade")
-    site.stage("limited", lambda model: write_rows(model / "limits.csv", [{"bus": 6, "p_max": 500}]))
-    changes = [file.read_bytes() for file in (site.folder / "changes").iterdir()]
-    [staging] = [change for change in changes if b"limited" in change]
-    assert b"0.2.x" in staging
-
-
 def test_a_staged_model_undoes_no_station_that_was_added_or_removed_since(lab):
     site = lab.simulated().begin()
 

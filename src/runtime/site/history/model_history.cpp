@@ -19,12 +19,6 @@ constexpr std::ptrdiff_t past_versions_max = 3;
 constexpr std::size_t quick_tries = 24;
 constexpr std::size_t thorough_tries = 5'000;
 
-Bytes pack_part(ByteView plain) {
-  Bytes packed(ZSTD_compressBound(plain.size()));
-  packed.resize(ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), packing_level));
-  return packed;
-}
-
 Bytes unpack_part(ByteView packed) {
   const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());
   if (size > model_bytes_max)
@@ -38,13 +32,13 @@ Bytes unpack_part(ByteView packed) {
 }  // namespace
 
 Bytes pack_model(const grid::Model& model) {
-  const auto [plain, added] = grid::split_model(model);
-  Bytes packed = pack_part(plain);
-  // Subscribers and agents of release 0.3 unpack staged models too, and so get the part that they know.
-  if (!added.empty()) Writer{packed}(std::uint32_t{ZSTD_MAGIC_SKIPPABLE_START}, pack_part(added));
+  const Bytes plain = grid::encode_model(model);
+  Bytes packed(ZSTD_compressBound(plain.size()));
+  packed.resize(ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), packing_level));
   return packed;
 }
 
+// Releases 0.4 and 0.5 stored format 3's sections apart, in a skippable frame after the rest.
 grid::ModelPtr unpack_model(ByteView packed) {
   const Bytes plain = unpack_part(packed);
   Reader skipped(packed.subspan(ZSTD_findFrameCompressedSize(packed.data(), packed.size())));

@@ -5,7 +5,6 @@
 
 #include "cells/cut.hpp"
 #include "grid/cell_table.hpp"
-#include "grid/model_codec.hpp"
 #include "operations/access/access.hpp"
 #include "operations/access/bundles.hpp"
 #include "operations/access/station_keys.hpp"
@@ -137,18 +136,7 @@ void commit_with_credentials(changes::ChangeClient& change_client, changes::Draf
   refresh_bundles(*change_client.site());
 }
 
-bool needs_second_release(const grid::Model& model) {
-  return !model.limits.empty() || model.cells.count() > 1;
-}
-
 void require_stageable(const site::Site& site, const grid::Model& model) {
-  if (needs_second_release(model) && !site.allows(site::Release::v0_2))
-    throw Error("nodes of release 0.1 can't read a model with limits.csv or cells; finish the upgrade first");
-  if (grid::needs_format_3(model) && !site.allows(site::Release::v0_4)) {
-    throw Error(
-        "nodes of release 0.3 can't use a model with ranges of taps or shunts, confirmed zero injections, "
-        "switches or sums of CTs; finish the upgrade first");
-  }
   const Slot present = soon(site);
   const grid::ModelPtr active = active_model(site);
   require_no_sums(model, *active);
@@ -162,13 +150,6 @@ void require_stageable(const site::Site& site, const grid::Model& model) {
     const grid::Station* today = site.models.station_from(station.id, present);
     if (today == nullptr || !today->is_signed() || today->address.empty()) require_able_to_sign(station);
   }
-}
-
-// Release 0.1's subscribers and simulator stop at a model that they can't read, but pass over a change with
-// an action that they don't know. This one changes nothing, since only an upgraded site takes such a model.
-void hide_from_first_release(changes::Draft& draft, const grid::Model& model) {
-  if (!needs_second_release(model)) return;
-  draft.actions.emplace_back(site::FinishUpgrade{"0.2.x"});
 }
 
 // "add-stations-17" for a change's first model, and "add-stations-17-2" for its second.
@@ -207,7 +188,6 @@ void stage_into(changes::Draft& draft, const changes::ChangeClient& change_clien
   }
   require_stageable(site, model);
   draft.actions.emplace_back(site::StageModel{name_of_model(site, "rollback", index), model.hash, packed});
-  hide_from_first_release(draft, model);
 }
 
 // Tells the nodes these steps of a plan. The `returning` stations' removal is undone by them.
@@ -267,7 +247,7 @@ grid::ModelPtr read_candidate(const site::Site& site, const std::filesystem::pat
   std::erase_if(cases, [&](const char* name) { return !std::filesystem::exists(folder / name); });
   if (cases.size() > 1) throw Error("{} has both {} and {}; remove one", folder.string(), cases[0], cases[1]);
   grid::Model model = site::read_model_files(folder, cases.empty() ? site::case_name : cases.front(),
-                                             active_model(site)->network, site.allows(site::Release::v0_4));
+                                             active_model(site)->network, true);
   if (!std::filesystem::exists(folder / site::cells_name))
     grid::inherit_cells(model.network, active_model(site)->network);
   // Their agents' bundles name those.
@@ -284,7 +264,6 @@ void stage_model(changes::ChangeClient& change_client, const grid::Model& model,
   require_stageable(*change_client.site(), model);
   const Bytes packed = site::pack_model(model);
   changes::Draft draft{{site::StageModel{name, model.hash, packed}}, note};
-  hide_from_first_release(draft, model);
   commit_with_credentials(change_client, std::move(draft),
                           needs_of(*change_client.site(), stations_of(model)));
 }
@@ -317,7 +296,6 @@ Slot edit_models(changes::ChangeClient& change_client, const ModelEdit& edit, ch
         site::StageModel{name_of_model(*site, edit.purpose, i), models[i]->hash, packed[i]});
     draft.actions.emplace_back(
         site::ActivateModel{std::max(activations[i].from_slot, from_slot), models[i]->hash});
-    hide_from_first_release(draft, *models[i]);
     for (const grid::Station& station : models[i]->stations) {
       if (site->models.station_from(station.id, present) == nullptr) newcomers.emplace(station.id, &station);
     }
@@ -440,8 +418,7 @@ Slot remove_stations(changes::ChangeClient& change_client, const std::vector<Sta
   changes::Draft draft{.note = note};
   for (const StationId id : leaving) {
     if (site->models.station_from(id, soon(*site)) == nullptr) throw Error("the model has no station {}", id);
-    if (site->allows(site::Release::v0_4))
-      draft.actions.emplace_back(site::RemoveHolder{fmt::format("station-{}", id)});
+    draft.actions.emplace_back(site::RemoveHolder{fmt::format("station-{}", id)});
   }
   end_credentials_into(draft, *site, leaving, soon(*site, edit.notice));
   return edit_models(change_client, edit, std::move(draft));
