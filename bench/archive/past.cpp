@@ -86,9 +86,8 @@ void fill_archive(const FillOptions& options) {
                          {estimation::BusStatus::checked, false, phasor_at(slot, dip), 1e-3});
       for (estimation::BusState& bus : state.buses) bus.voltage_pu += noise_from(random);
       archive::Block block({window, archive::estimate_stream(slot)});
-      block.insert({slot, 1,
-                    encoder.encode({.format = wire::extended_format, .slot = slot}, state, alone,
-                                   [] { return wire::Frequencies{}; })});
+      block.insert(
+          {slot, 1, encoder.encode({.slot = slot}, state, alone, [] { return wire::Frequencies{}; })});
       blocks.push_back(addition_of(block));
     }
     return blocks;

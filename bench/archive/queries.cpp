@@ -187,9 +187,8 @@ void fill_past(const site::Site& site, Duration span, const std::vector<StationI
   estimates.reserve(distinct_estimates);
   for (int index = 0; index < distinct_estimates; ++index) {
     estimates.push_back(
-        encoder.encode({.format = wire::extended_format},
-                       estimator.estimate(take_snapshot(world, testing::trial_start + index).readings), alone,
-                       [] { return wire::Frequencies{}; }));
+        encoder.encode({}, estimator.estimate(take_snapshot(world, testing::trial_start + index).readings),
+                       alone, [] { return wire::Frequencies{}; }));
   }
   const Window until = archive::window_of(site.slot_at(wall_clock() - 1min));
   shelve_past(site, until, span + 10s, [&](Window window) {

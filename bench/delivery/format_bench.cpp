@@ -75,22 +75,21 @@ void run(const grid::ModelPtr& model, const simulation::Scenario& scenario,
   fmt::print("{} buses, {} with a loose bound; {} findings\n", model->network.buses.size(), loose,
              states.back().findings.size());
   fmt::print(
-      "format  bytes a bus, most  µs: encode and digest, on 3 threads  decode  without buses  flow error, "
+      "  taps  bytes a bus, most  µs: encode and digest, on 3 threads  decode  without buses  flow error, "
       "MVA; stiff\n");
 
   const wire::EstimateEncoder encoder(model);
   std::vector<estimation::State> without_taps = states;
   for (estimation::State& state : without_taps) state.inner_voltages_pu.clear();
   std::vector<double> sizes;
-  for (const std::uint8_t format : {wire::plain_format, wire::compact_format, wire::extended_format}) {
-    const auto& carried = format == wire::extended_format ? states : without_taps;
+  for (const bool has_taps : {false, true}) {
+    const auto& carried = has_taps ? states : without_taps;
     std::vector<Bytes> records(timestamps);
     const auto encode_us = [&](int threads) {
       Team team(threads);
       return median_us([&](int index) {
-        records[index] = encoder.encode({.format = format}, carried[index], team, [] {
-          return wire::Frequencies{std::vector<wire::AreaFrequency>(16)};
-        });
+        records[index] = encoder.encode(
+            {}, carried[index], team, [] { return wire::Frequencies{std::vector<wire::AreaFrequency>(16)}; });
         sha256(records[index]);
       });
     };
@@ -98,13 +97,13 @@ void run(const grid::ModelPtr& model, const simulation::Scenario& scenario,
     const double team_us = encode_us(3);
     const auto errors = flow_errors_mva(*model, states.back(), wire::decode_estimate(records.back(), *model));
     fmt::print(
-        "{:6}{:19.2f}{:23.0f}{:14.0f}{:8.0f}{:15.0f}{:17.2f}{:7.2f}\n", format,
+        "{:>6}{:19.2f}{:23.0f}{:14.0f}{:8.0f}{:15.0f}{:17.2f}{:7.2f}\n", has_taps ? "with" : "none",
         sizes.emplace_back(std::ranges::max(records, {}, &Bytes::size).size()) / model->network.buses.size(),
         alone_us, team_us, median_us([&](int index) { wire::decode_estimate(records[index], *model); }),
         median_us([&](int index) { wire::decode_without_buses(records[index]); }), errors[0], errors[1]);
   }
   fmt::print("{} tap changers, at {:.2f} bytes each\n", model->tap_changers.size(),
-             (sizes[2] - sizes[1]) / model->tap_changers.size());
+             (sizes[1] - sizes[0]) / model->tap_changers.size());
 }
 
 }  // namespace

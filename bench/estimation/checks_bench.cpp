@@ -51,7 +51,6 @@ struct Options {
   double late_concentrators = 0;
   int every = 0;
   int recompute_every = 12;
-  estimation::Revision revision = estimation::Revision::current;
   bool cold = false;
   bool weather = false;
   bool baseline = false;
@@ -142,8 +141,7 @@ estimation::StatePtr conclude(estimation::StateEstimator& estimator, const wire:
                               const estimation::Readings& readings, const estimation::Remembered* shared,
                               Digest& digest) {
   estimation::StatePtr state = estimator.conclude(readings, shared);
-  const Digest own = sha256(encoder.encode({.format = wire::compact_format}, *state, estimator.team(),
-                                           [] { return wire::Frequencies{}; }));
+  const Digest own = sha256(encoder.encode({}, *state, estimator.team(), [] { return wire::Frequencies{}; }));
   std::ranges::transform(digest, own, digest.begin(), std::bit_xor<>());
   return state;
 }
@@ -248,8 +246,7 @@ void run_all(const Options& options) {
     for (const std::string& scenario : options.scenarios) {
       const simulation::World world(model, scenario_for(options, scenario),
                                     {.seed = seed, .start = options.start(), .grid = truth});
-      estimation::StateEstimator estimator(
-          model, {.threads = options.threads, .revision = options.revision, .is_steady = !options.cold});
+      estimation::StateEstimator estimator(model, {.threads = options.threads, .is_steady = !options.cold});
       Result result =
           run(model, world, estimator, options, options.cold ? 0 : -std::max(20, 4 * options.every),
               std::max<long>({5, options.every, std::lround(options.seconds * 60)}));
@@ -305,7 +302,6 @@ int main(int argc, char** argv) {
   app.add_option("--recompute-every", options.recompute_every,
                  "One estimate in so many is worked out again (12), or none")
       ->check(CLI::NonNegativeNumber);
-  app.add_option("--revision", options.revision, "The method of an earlier release, such as 4 for 0.4");
   app.add_flag("--cold", options.cold,
                "As a replica that has just started: no warm-up, and nothing declared steady");
   app.add_flag("--weather", options.weather, "Add a swing, and 14% of the stations silent or late");

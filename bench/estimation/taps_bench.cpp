@@ -1,4 +1,4 @@
-// Moves a grid's taps and shunts, lets honest stations read it, and grades each revision of the estimator.
+// Moves a grid's taps and shunts, lets honest stations read it, and grades the estimator.
 
 #include <fmt/format.h>
 
@@ -34,11 +34,11 @@ double median_of(const estimation::State& state, double estimation::BusState::* 
   return values.empty() ? no_value : values[values.size() / 2];
 }
 
-void run(const Options& options, const grid::ModelPtr& model, double share, estimation::Revision revision) {
+void run(const Options& options, const grid::ModelPtr& model, double share) {
   std::mt19937_64 random(options.seed);
   const auto truth =
       testing::solved_truth(testing::with_moved_controls(*model, {share, options.tap}, random));
-  estimation::StateEstimator estimator(model, {.revision = revision, .is_steady = true});
+  estimation::StateEstimator estimator(model, {.is_steady = true});
   testing::ControlScore score;
   estimation::State state;
   std::vector<double> cpu_ms;
@@ -58,7 +58,7 @@ void run(const Options& options, const grid::ModelPtr& model, double share, esti
   }
   std::ranges::sort(cpu_ms);
   const auto mean = [&](double sum) { return sum / options.timestamps; };
-  fmt::print("{:5.2f} 0.{}", share, static_cast<int>(revision));
+  fmt::print("{:5.2f}", share);
   for (const int count : score.buses)
     fmt::print(" {:5.1f}", 100 * mean(count) / static_cast<double>(state.buses.size()));
   fmt::print(" {:7.2f} {:7.2f} {:8.1f} {:6.0f} {:6.2f} {:6.4f} {:6.4f} {:6.3f} {:6.2f}\n", mean(score.wrong),
@@ -80,12 +80,9 @@ void run_all(const Options& options) {
       "medians.\n",
       model->network.buses.size(), model->tap_changers.size());
   fmt::print(
-      "moved rev  anch check  unch  cont unobs   wrong outside  accused  flows  wrong  sigma  bound  loose "
+      "moved  anch check  unch  cont unobs   wrong outside  accused  flows  wrong  sigma  bound  loose "
       "cpu ms\n");
-  for (const double share : {0.0, 0.25, 1.0}) {
-    for (const auto revision : {estimation::Revision::v0_3, estimation::Revision::current})
-      run(options, model, share, revision);
-  }
+  for (const double share : {0.0, 0.25, 1.0}) run(options, model, share);
 }
 
 }  // namespace

@@ -95,9 +95,8 @@ class PlayedReplica final : public node::Node {
   void propose(agreement::Key key) {
     if (member_.line().place(key.slot) != 0) return;
     const estimation::State& state = recording_[(key.slot + key.version) % recording_.size()][self_.cell - 1];
-    const Bytes record = encoder_.encode(
-        {.format = wire::compact_format, .slot = key.slot, .version = key.version, .estimator = self_.name},
-        state, team_, [] { return wire::Frequencies{}; });
+    const Bytes record = encoder_.encode({.slot = key.slot, .version = key.version, .estimator = self_.name},
+                                         state, team_, [] { return wire::Frequencies{}; });
     member_.voter().offer(key, agreement::copy_value(sha256(record), record), 0);
   }
 

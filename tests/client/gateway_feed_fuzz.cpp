@@ -24,10 +24,9 @@ std::vector<Bytes> sound_messages(Slot slot) {
   grid::Model model{.network = {.buses = {{.number = 7}, {.number = 8}}}};
   model.cells = grid::CellMap(model.network);
   Team team(1);
-  const Bytes record =
-      wire::EstimateEncoder(std::make_shared<grid::Model>(model))
-          .encode({.format = wire::compact_format, .slot = slot}, {{{}, first.buses.at(1)}, {{}}}, team,
-                  [&] { return wire::Frequencies{first.frequencies}; });
+  const Bytes record = wire::EstimateEncoder(std::make_shared<grid::Model>(model))
+                           .encode({.slot = slot}, {{{}, first.buses.at(1)}, {{}}}, team,
+                                   [&] { return wire::Frequencies{first.frequencies}; });
   const wire::CellPlan cell{1, {7, 8}, {0, 1}, 2, {{1, wire::layout_of(model, 1)->front()}}};
   return {encode(wire::Offer{}),
           encode(wire::Plan{{}, 1, {cell}}),

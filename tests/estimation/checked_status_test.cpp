@@ -149,13 +149,12 @@ TEST(CheckedStatus, AtTheDefaultSigmas) {
 
 // For pairs of unsigned neighbours in turn: every station near them is absent, and so is a share of the rest.
 // The first `liars` of the pair turn their readings, as a replay does.
-testing::Score score_of_isolated_pairs(int liars, double absent_share,
-                                       Revision revision = Revision::current) {
+testing::Score score_of_isolated_pairs(int liars, double absent_share) {
   const grid::ModelPtr& model = testing::trial_grid();
   const Layout layout(model);
   const simulation::Snapshot truth =
       take_snapshot(simulation::World(model, {}, {.start = testing::trial_start}), testing::trial_start);
-  StateEstimator estimator(model, {.revision = revision, .is_steady = true});
+  StateEstimator estimator(model, {.is_steady = true});
   estimator.estimate(truth.readings);
   std::mt19937_64 random(1);
   testing::Score score;
@@ -190,7 +189,6 @@ testing::Score score_of_isolated_pairs(int liars, double absent_share,
 TEST(CheckedStatus, BehindGapsItTakesATieToASignedStation) {
   EXPECT_EQ(score_of_isolated_pairs(1, 0).far_checked, 0);
   EXPECT_EQ(score_of_isolated_pairs(2, 0).far_checked, 0);
-  EXPECT_GT(score_of_isolated_pairs(2, 0, Revision::v0_4).far_checked, 0) << "the forgery must be a real one";
 }
 
 TEST(CheckedStatus, OnAThinTimestampItTakesATieToASignedStation) {

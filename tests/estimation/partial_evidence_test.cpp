@@ -10,13 +10,11 @@
 namespace meridian::estimation {
 namespace {
 
-// Release 0.4's method makes each mistake, and must go on making it so that its estimates can be replayed.
-class PartialEvidence : public ::testing::TestWithParam<Revision> {
+class PartialEvidence : public ::testing::Test {
  protected:
   static constexpr Complex impedance_pu{0.005, 0.05};  // Of Sketch's lines.
 
-  static bool is_mended() { return GetParam() >= Revision::v0_5; }
-  static EstimatorOptions options() { return {.revision = GetParam(), .is_steady = true}; }
+  static EstimatorOptions options() { return {.is_steady = true}; }
   static grid::BranchIndex tap_changer(testing::Sketch& sketch, grid::BusIndex from, grid::BusIndex to) {
     const grid::BranchIndex branch = sketch.line(from, to);
     sketch.draft.network.branches[branch].transformer = true;
@@ -76,29 +74,24 @@ class PartialEvidence : public ::testing::TestWithParam<Revision> {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(, PartialEvidence, ::testing::Values(Revision::v0_4, Revision::current),
-                         [](const auto& one) {
-                           return one.param == Revision::v0_4 ? "Released" : "Current";
-                         });
-
-TEST_P(PartialEvidence, ChargingIsNoFlowBesideADeadOrDetachedVoltage) {
+TEST_F(PartialEvidence, ChargingIsNoFlowBesideADeadOrDetachedVoltage) {
   testing::Sketch sketch({1, 1});
   sketch.draft.network.branches[sketch.line(0, 1)].charging_pu = 0.1;
   sketch.station();
   sketch.voltage(0);
   sketch.voltage(0);
   sketch.current(0, 0);
-  const Layout layout(grid::seal(sketch.draft), GetParam());
+  const Layout layout(grid::seal(sketch.draft));
   for (const Complex first_pu : {Complex{}, std::polar(1.0, 0.6)}) {
     const auto flow_of = [&](Complex current_pu) {
       return flow_at(layout, Selection(layout), std::vector<Complex>{first_pu, 1, current_pu}, 2);
     };
-    EXPECT_EQ(flow_of({0, 0.1}) == Flow::like_open, is_mended());
+    EXPECT_EQ(flow_of({0, 0.1}), Flow::like_open);
     EXPECT_EQ(flow_of(0.1), Flow::flowing);
   }
 }
 
-TEST_P(PartialEvidence, AClosedBitOutweighsAGuessedTrip) {
+TEST_F(PartialEvidence, AClosedBitOutweighsAGuessedTrip) {
   testing::Sketch sketch({1, 1.0 - 0.5 * impedance_pu});
   sketch.draft.network.generators.resize(1);
   sketch.draft.network.buses[1].load_pu = 0.5;
@@ -114,10 +107,10 @@ TEST_P(PartialEvidence, AClosedBitOutweighsAGuessedTrip) {
     if (frame == 30) sketch.voltages_pu[1] = 1;
     state = estimator.estimate(sketch.read(*model, frame * 20ms));
   }
-  EXPECT_NE(state.buses[1].dead, is_mended());
+  EXPECT_FALSE(state.buses[1].dead);
 }
 
-TEST_P(PartialEvidence, AnIdleLineTiesDownNoBusBehindATapChanger) {
+TEST_F(PartialEvidence, AnIdleLineTiesDownNoBusBehindATapChanger) {
   testing::Sketch sketch({1.04, 1.04 - 0.3 * impedance_pu, 1.01 - 0.3 * impedance_pu});
   sketch.station();
   sketch.voltage(0);
@@ -128,10 +121,10 @@ TEST_P(PartialEvidence, AnIdleLineTiesDownNoBusBehindATapChanger) {
   sketch.current(2, open);
   const grid::ModelPtr model = grid::seal(sketch.draft);
   const BusState bus = StateEstimator(model, options()).estimate(sketch.read(*model, {}, open)).buses[1];
-  EXPECT_EQ(std::abs(bus.voltage_pu - sketch.voltages_pu[1]) < 5 * bus.sigma_pu, is_mended());
+  EXPECT_LT(std::abs(bus.voltage_pu - sketch.voltages_pu[1]), 5 * bus.sigma_pu);
 }
 
-TEST_P(PartialEvidence, ACurrentProvesOnlyItsOwnEndJoined) {
+TEST_F(PartialEvidence, ACurrentProvesOnlyItsOwnEndJoined) {
   for (const grid::BusIndex metered : {0, 1}) {
     testing::Sketch sketch({1, 1.0 + impedance_pu});
     sketch.draft.network.generators.resize(1);
@@ -153,14 +146,13 @@ TEST_P(PartialEvidence, ACurrentProvesOnlyItsOwnEndJoined) {
     equipment.generators.resize(1);
     sketch.draft.network.equipment = std::make_shared<grid::Equipment>(equipment);
     const grid::ModelPtr model = grid::seal(sketch.draft);
-    const Layout layout(model, GetParam());
+    const Layout layout(model);
     const Yards yards(layout, *model, {}, {}, false);
-    EXPECT_EQ(yards.show(0, Selection(layout), sketch.read(*model).values_pu).reference == 0,
-              metered == 0 || !is_mended());
+    EXPECT_EQ(yards.show(0, Selection(layout), sketch.read(*model).values_pu).reference == 0, metered == 0);
   }
 }
 
-TEST_P(PartialEvidence, AMovedTapFeedsNoDeadBus) {
+TEST_F(PartialEvidence, AMovedTapFeedsNoDeadBus) {
   constexpr double tap = 0.95;
   constexpr double current_pu = 2.5;
   const Complex middle_pu = 1.04 - current_pu * impedance_pu;
@@ -176,11 +168,11 @@ TEST_P(PartialEvidence, AMovedTapFeedsNoDeadBus) {
   sketch.current(2, tap_changer(sketch, 1, 2));
   const grid::ModelPtr model = grid::seal(sketch.draft);
   const State state = StateEstimator(model, options()).estimate(read_with_taps_at(sketch, *model, tap));
-  EXPECT_EQ(state.buses[3].status == BusStatus::contested, is_mended());
+  EXPECT_EQ(state.buses[3].status, BusStatus::contested);
   EXPECT_EQ(state.buses[2].status, BusStatus::anchored);
 }
 
-TEST_P(PartialEvidence, QuarantineClearsNoSignedStation) {
+TEST_F(PartialEvidence, QuarantineClearsNoSignedStation) {
   testing::Sketch sketch = signed_station_behind_a_balance();
   const grid::ModelPtr model = grid::seal(sketch.draft);
   StateEstimator estimator(model, options());
@@ -194,11 +186,11 @@ TEST_P(PartialEvidence, QuarantineClearsNoSignedStation) {
             ? 1
             : 0;
   }
-  EXPECT_EQ(outside == 0, is_mended());
+  EXPECT_EQ(outside, 0);
 }
 
 // Each frame has a new solver, which knows only the others' estimates.
-TEST_P(PartialEvidence, AnOpponentsSilenceClearsNoSignedStation) {
+TEST_F(PartialEvidence, AnOpponentsSilenceClearsNoSignedStation) {
   testing::Sketch sketch = signed_station_behind_a_balance();
   const grid::ModelPtr model = grid::seal(sketch.draft);
   Memory memory(3s);
@@ -216,8 +208,8 @@ TEST_P(PartialEvidence, AnOpponentsSilenceClearsNoSignedStation) {
   EXPECT_EQ(estimate(2s, 0.9, 2).status, BusStatus::unobservable);
   for (const Duration time : {3s, 4s, 30s}) {
     const BusState bus = estimate(time, 0.9, 1);
-    EXPECT_EQ(bus.status == BusStatus::contested, is_mended());
-    EXPECT_EQ(std::abs(bus.voltage_pu - sketch.voltages_pu[4]) < bus.bound_pu, is_mended());
+    EXPECT_EQ(bus.status, BusStatus::contested);
+    EXPECT_LT(std::abs(bus.voltage_pu - sketch.voltages_pu[4]), bus.bound_pu);
   }
   EXPECT_EQ(estimate(31s, 1).status, BusStatus::anchored);
   EXPECT_EQ(estimate(32s, 1, 1).status, BusStatus::anchored);
@@ -226,13 +218,12 @@ TEST_P(PartialEvidence, AnOpponentsSilenceClearsNoSignedStation) {
   EXPECT_EQ(estimate(33s, 0.9, 0).status, BusStatus::contested);
   EXPECT_EQ(estimate(34s, 1, 0).status, BusStatus::anchored);
   EXPECT_EQ(estimate(35s, 0.9).status, BusStatus::contested);
-  const BusStatus unopposed = is_mended() ? BusStatus::contested : BusStatus::anchored;
-  EXPECT_EQ(estimate(96s, 1, 1).status, unopposed);
-  EXPECT_EQ(estimate(99h, 0.9, 1).status, unopposed);
+  EXPECT_EQ(estimate(96s, 1, 1).status, BusStatus::contested);
+  EXPECT_EQ(estimate(99h, 0.9, 1).status, BusStatus::contested);
   EXPECT_EQ(estimate(100h, 1).status, BusStatus::anchored);
 }
 
-TEST_P(PartialEvidence, ADisputeReachesANewcomerAndEndsWithItsOpponentsReturn) {
+TEST_F(PartialEvidence, ADisputeReachesANewcomerAndEndsWithItsOpponentsReturn) {
   testing::Sketch sketch = signed_station_behind_a_balance();
   sketch.station();  // It never works, and so is no opponent.
   sketch.voltage(3);
@@ -252,11 +243,11 @@ TEST_P(PartialEvidence, ADisputeReachesANewcomerAndEndsWithItsOpponentsReturn) {
   EXPECT_EQ(status_by(witness, 1s, 0.9, true), BusStatus::contested);
   Memory& newcomer = replicas.emplace_back(3s);
   status_by(witness, 2s, 0.9, false);
-  EXPECT_EQ(status_by(newcomer, 3s, 0.9, false) == BusStatus::contested, is_mended());
+  EXPECT_EQ(status_by(newcomer, 3s, 0.9, false), BusStatus::contested);
 
   sketch.draft.network.buses[0].load_pu = 0.2;
   model = grid::seal(sketch.draft);
-  EXPECT_EQ(status_by(witness, 4s, 0.9, false) == BusStatus::contested, is_mended());
+  EXPECT_EQ(status_by(witness, 4s, 0.9, false), BusStatus::contested);
   EXPECT_EQ(status_by(witness, 5s, 1, true), BusStatus::anchored);
   EXPECT_EQ(status_by(newcomer, 6s, 1, true), BusStatus::anchored);
 }
@@ -291,19 +282,18 @@ TEST(StarPoint, ItsSigmaCoversAWindingsRatioWhileTheOtherWindingsSensorIsSilent)
   EXPECT_LT(StateEstimator(model, {}).estimate(sketch.read(*model)).buses[star].sigma_pu, 0.004);
 }
 
-TEST_P(PartialEvidence, TapsThatMoveTogetherNarrowNoSigma) {
+TEST_F(PartialEvidence, TapsThatMoveTogetherNarrowNoSigma) {
   for (const bool share_a_bus : {true, false}) {
     const auto [state, truth_pu] = after_a_sag(false, share_a_bus);
-    EXPECT_EQ(std::abs(state.buses[0].voltage_pu - truth_pu) < 5 * state.buses[0].sigma_pu, is_mended())
-        << share_a_bus;
+    EXPECT_LT(std::abs(state.buses[0].voltage_pu - truth_pu), 5 * state.buses[0].sigma_pu) << share_a_bus;
   }
 }
 
-TEST_P(PartialEvidence, TapsThatMoveTogetherOutvoteNoReading) {
+TEST_F(PartialEvidence, TapsThatMoveTogetherOutvoteNoReading) {
   for (const bool share_a_bus : {true, false}) {
     const auto [state, truth_pu] = after_a_sag(true, share_a_bus);
-    EXPECT_EQ(std::ranges::count(state.findings, Verdict::excluded, &Finding::verdict) == 0, is_mended());
-    EXPECT_EQ(std::abs(state.buses[0].voltage_pu - truth_pu) < 0.01, is_mended()) << share_a_bus;
+    EXPECT_EQ(std::ranges::count(state.findings, Verdict::excluded, &Finding::verdict), 0);
+    EXPECT_LT(std::abs(state.buses[0].voltage_pu - truth_pu), 0.01) << share_a_bus;
   }
 }
 

@@ -6,10 +6,10 @@ namespace meridian::estimation {
 namespace {
 
 testing::ControlScore score_with_moved_controls(const grid::ModelPtr& model, double share,
-                                                double absent_share, Revision revision = Revision::current) {
+                                                double absent_share) {
   std::mt19937_64 random(1);
   const auto truth = testing::solved_truth(testing::with_moved_controls(*model, {share}, random));
-  CellEstimators estimator(model, {.revision = revision, .is_steady = true});
+  CellEstimators estimator(model, {.is_steady = true});
   testing::ControlScore score;
   for (int slot = 0; slot < 5; ++slot) {
     Readings readings = read_truth(*model, truth, random);
@@ -50,10 +50,7 @@ TEST(TapChangers, MoveInAGridOfSeveralCells) {
   expect_right_with_moved_controls(grid::seal(std::move(model)));
 }
 
-TEST(TapChangers, AreFixedForTheEarlierRevisionAndForAnExactModel) {
-  const testing::ControlScore score = score_with_moved_controls(testing::trial_grid(), 1, 0, Revision::v0_3);
-  EXPECT_EQ(score.flows, 0);
-  EXPECT_GT(score.accused, 500);
+TEST(TapChangers, AreFixedInAnExactModel) {
   const State exact =
       StateEstimator(testing::trial_grid(), {.model_error = 0}).estimate(Readings(*testing::trial_grid()));
   EXPECT_TRUE(exact.inner_voltages_pu.empty());

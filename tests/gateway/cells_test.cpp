@@ -49,9 +49,9 @@ Bytes record_of(CellId cell, Slot slot, std::uint32_t version, int finding_count
         {estimation::Subject::zero_injection, static_cast<std::int32_t>(slot - cells_start) + one});
   if (moves_taps) testing::move_taps(*part, state);
   Team team(1);
-  return wire::EstimateEncoder(part).encode(
-      {.format = wire::extended_format, .slot = slot, .version = version}, state, team,
-      [] { return wire::Frequencies{std::vector<wire::AreaFrequency>(1)}; });
+  return wire::EstimateEncoder(part).encode({.slot = slot, .version = version}, state, team, [] {
+    return wire::Frequencies{std::vector<wire::AreaFrequency>(1)};
+  });
 }
 
 struct Client {

@@ -4,7 +4,7 @@
 #include "grid/base_values.hpp"
 #include "store/rig.hpp"
 #include "support/known.hpp"
-#include "wire/estimate_record.hpp"
+#include "wire/older_records.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -41,9 +41,14 @@ class Replay : public ::testing::Test {
     if (false_status) state.buses.back().status = *false_status;
     state.lone_copies = lone_copies;
     Team alone(1);
-    const Bytes record = wire::EstimateEncoder(model).encode(
-        {.format = format, .slot = slot, .version = version, .revision = options.revision}, state, alone,
-        [] { return wire::Frequencies{}; });
+    Bytes record = wire::EstimateEncoder(model).encode({.slot = slot, .version = version}, state, alone,
+                                                       [] { return wire::Frequencies{}; });
+    record = format == wire::compact_format ? in_format_two(record) : labelled_as(revision, record);
+    if (format == wire::plain_format) {
+      wire::EstimateRecord plain = wire::pack_state(state);
+      std::tie(plain.slot, plain.version, plain.model) = std::tie(slot, version, model->hash);
+      record = encode(plain);
+    }
     SimulatedHost& host = *rig.estimators[0];
     if (!host.running()) rig.start_estimators();
     rig.offered.push_back({{}, rig.world.now()});
@@ -66,6 +71,7 @@ class Replay : public ::testing::Test {
   Rig rig;
   std::optional<estimation::BusStatus> false_status;
   std::uint8_t format = wire::extended_format;
+  estimation::Revision revision = estimation::Revision::current;
   estimation::EstimatorOptions options;
   std::vector<estimation::LoneCopies> lone_copies;
   double noted_model_error = rig.site->settings.model_error;
@@ -205,7 +211,6 @@ TEST_F(ReplayOfOnePath, DISABLED_NoticesAStatusThatOnlyASecondPathWouldEarn) {
 
 TEST_F(Replay, HoldsAnOlderReleasesEstimateToItsSigmas) {
   format = wire::plain_format;
-  options.revision = estimation::Revision::v0_3;
   const std::array errors_pu{0.0F, 1e-5F, 0.05F};
   for (std::size_t i = 0; i < errors_pu.size(); ++i) {
     archive_frames(first + static_cast<Slot>(i));
@@ -221,24 +226,30 @@ TEST_F(Replay, HoldsAnOlderReleasesEstimateToItsSigmas) {
   EXPECT_EQ(results[2].outcome, Verdict::differs);
 }
 
-TEST_F(Replay, ConfirmsEachReleasesEstimateByItsOwnRules) {
-  for (const Slot slot : {first, first + 1, first + 2, first + 3}) archive_frames(slot);
-  publish(first, 1);
+TEST_F(Replay, GivesOnlyOlderReleasesTheTolerance) {
+  for (Slot slot = first; slot < first + 5; ++slot) archive_frames(slot);
+  publish(first, 1, {}, 1e-3F);
+  revision = estimation::Revision::v0_5;
+  publish(first + 1, 1, {}, 1e-3F);
+  publish(first + 2, 1, {}, 0.05F);
   format = wire::compact_format;
-  options.revision = estimation::Revision::v0_3;
-  publish(first + 3, 1);
-  options.revision = estimation::Revision::v0_2;
-  publish(first + 1, 1);
-  publish(first + 2, 1, {}, 1e-3F);
-  const auto results = confirm();
-  ASSERT_EQ(results.size(), 4U);
-  EXPECT_EQ(results[3].outcome, Verdict::confirmed);
-  EXPECT_TRUE(results[3].older_release);
-  EXPECT_EQ(results[0].outcome, Verdict::confirmed);
-  EXPECT_FALSE(results[0].older_release);
-  EXPECT_EQ(results[1].outcome, Verdict::confirmed);
-  EXPECT_TRUE(results[1].older_release);
-  EXPECT_EQ(results[2].outcome, Verdict::differs);
+  publish(first + 3, 1, {}, 1e-3F);
+  publish(first + 4, 1, {}, 0.05F);
+  std::vector<std::pair<Verdict, bool>> outcomes;
+  for (const replay::Confirmation& result : confirm())
+    outcomes.emplace_back(result.outcome, result.older_release);
+  EXPECT_EQ(outcomes, (std::vector<std::pair<Verdict, bool>>{{Verdict::differs, false},
+                                                             {Verdict::within_tolerance, true},
+                                                             {Verdict::differs, true},
+                                                             {Verdict::within_tolerance, true},
+                                                             {Verdict::differs, true}}));
+}
+
+TEST_F(Replay, RefusesALaterReleasesEstimate) {
+  archive_frames(first);
+  revision = static_cast<estimation::Revision>(static_cast<int>(estimation::Revision::current) + 1);
+  publish(first, 1);
+  EXPECT_THROW(confirm(), Error);
 }
 
 TEST_F(Replay, EstimatesAfreshWithoutAFrameOfADoubtfulConfiguration) {

@@ -25,15 +25,9 @@ TEST(SolverLane, TheSolverOfANewLayoutKeepsTheQuarantine) {
   estimator::StepStore steps(host);
   node::Worker& worker = host.make_worker("solve", 1, node::Priority::live);
   node::Metric checks;
-  const SolverLane::Setup setup{worker,
-                                worker,
-                                "one",
-                                0.02,
-                                recollection,
-                                steps,
-                                wire::extended_format,
-                                [](Slot, const switching::Setting&) { return true; },
-                                checks};
+  const SolverLane::Setup setup{
+      worker, worker, "one", 0.02, recollection, steps, [](Slot, const switching::Setting&) { return true; },
+      checks};
   std::vector<wire::FindingRecord> findings;
   SolverLane lane(worker, setup, 1, [&](Instant, agreement::Key, const agreement::Value& value) {
     findings = wire::decode_without_buses(*value.record).findings;

@@ -69,8 +69,8 @@ TEST_F(Recomputing, TheRecordSaysWhoseCopyWasUsed) {
   const estimation::Readings readings = take_snapshot(world, slot, 20ms, is_honest_copy).readings;
   const estimation::State state = estimation::StateEstimator(model, {}).estimate(readings);
   Team alone(1);
-  const Bytes record = wire::EstimateEncoder(model).encode({.format = wire::extended_format}, state, alone,
-                                                           [] { return wire::Frequencies{}; });
+  const Bytes record =
+      wire::EstimateEncoder(model).encode({}, state, alone, [] { return wire::Frequencies{}; });
   Answer answer(state, *model);
   answer.lone_copies = wire::decode_without_buses(record).lone_copies;
   EXPECT_EQ(check(world, answer).recomputed_differing, 0);

@@ -34,9 +34,8 @@ class SwitchedFlows : public ::testing::Test {
     estimation::Readings readings = take_snapshot(world, slot).readings;
     const grid::ArrangementPtr arrangement = readings.arrangement = arrange(*model, switching);
     estimation::State state = estimation::StateEstimator(model, {}, arrangement).estimate(readings);
-    const wire::EstimateRecord label{
-        .format = wire::extended_format,
-        .switched = wire::describe_switched(*model, switching, *arrangement, state)};
+    const wire::EstimateRecord label{.switched =
+                                         wire::describe_switched(*model, switching, *arrangement, state)};
     wire::restate_for_model(*model, *arrangement, state);
     Team alone(1);
     const Bytes record =

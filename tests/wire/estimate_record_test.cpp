@@ -5,6 +5,7 @@
 #include "grid/generator.hpp"
 #include "grid/model_codec.hpp"
 #include "wire/made_up_state.hpp"
+#include "wire/older_records.hpp"
 
 namespace meridian::wire {
 namespace {
@@ -20,8 +21,9 @@ const grid::ModelPtr& sample_model() {
 Bytes encode_as(std::uint8_t format, const estimation::State& state, int threads = 1,
                 const grid::ModelPtr& model = sample_model()) {
   Team team(threads);
-  return EstimateEncoder(model).encode({.format = format, .slot = 77, .version = 2, .estimator = "e"}, state,
-                                       team, [] { return Frequencies{{{3, {}, 60, 0}}}; });
+  const Bytes bytes = EstimateEncoder(model).encode({.slot = 77, .version = 2, .estimator = "e"}, state, team,
+                                                    [] { return Frequencies{{{3, {}, 60, 0}}}; });
+  return format == compact_format ? testing::in_format_two(bytes) : bytes;
 }
 
 void expect_covers(const BusState& kept, const BusState& exact) {
@@ -38,7 +40,7 @@ void expect_covers(const BusState& kept, const BusState& exact) {
 TEST(CompactRecord, KeepsStatusesAndFindingsAndNeverTightensAClaim) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     const estimation::State state = testing::made_up_state(*sample_model(), seed);
-    const Bytes bytes = encode_as(compact_format, state);
+    const Bytes bytes = encode_as(extended_format, state);
     const EstimateRecord record = decode_estimate(bytes, *sample_model());
     const std::vector<double> errors_pu = rounding_errors_pu(record, *sample_model());
     for (std::size_t row = 0; row < state.buses.size(); ++row) {
@@ -65,13 +67,13 @@ TEST(CompactRecord, CoversValuesThatNoGridCouldHave) {
   for (std::size_t row = 0; row < state.buses.size(); row += 3)
     state.buses[row] = {BusStatus::contested, false, absurd[row % absurd.size()], row % 2 == 0 ? 0 : 1e6,
                         row % 5 == 0 ? 0 : 1e20};
-  const EstimateRecord record = decode_estimate(encode_as(compact_format, state), *sample_model());
+  const EstimateRecord record = decode_estimate(encode_as(extended_format, state), *sample_model());
   for (std::size_t row = 0; row < state.buses.size(); ++row)
     ASSERT_NO_FATAL_FAILURE(expect_covers(record.buses.at(row), state.buses[row]));
 }
 
 void expect_true_flows(const grid::ModelPtr& model, const estimation::State& state) {
-  const BusColumns kept = decode_estimate(encode_as(compact_format, state, 1, model), *model).buses;
+  const BusColumns kept = decode_estimate(encode_as(extended_format, state, 1, model), *model).buses;
   for (const grid::Branch& branch : model->network.branches) {
     const auto flow_mva = [admittance = grid::admittance_of(branch)](const BusState& from,
                                                                      const BusState& to) {
@@ -99,11 +101,12 @@ TEST(CompactRecord, MovesNoFlowOnABusTieByOneMva) {
   expect_true_flows(grid::seal({ties}), state);
 }
 
-TEST(CompactRecord, IsTheSameOnAnyNumberOfThreadsAndFormatOneIsStillWritten) {
+TEST(CompactRecord, IsTheSameOnAnyNumberOfThreadsAndFormatOneIsStillRead) {
   const estimation::State state = testing::made_up_state(*sample_model(), 2);
-  EXPECT_EQ(encode_as(compact_format, state), encode_as(compact_format, state, 3));
-  const Bytes plain = encode_as(plain_format, state, 2);
-  EXPECT_EQ(encode(decode<EstimateRecord>(plain).buses), encode(pack_state(state).buses));
+  EXPECT_EQ(encode_as(extended_format, state), encode_as(extended_format, state, 3));
+  EstimateRecord record = pack_state(state);
+  record.frequencies = {{3, {}, 60, 0}};
+  const Bytes plain = encode(record);
   EXPECT_EQ(decode_estimate(plain, *sample_model()).frequencies.size(), 1);
   EXPECT_EQ(decode_without_buses(plain).findings.size(), state.findings.size());
 }
@@ -197,12 +200,14 @@ TEST(ExtendedRecord, NamesItsRevisionAndItsModelAsEachReleaseKnowsIt) {
   network.buses[5].shunt_range_pu = {0, 0.5};
   const grid::ModelPtr model = grid::seal({network});
   Team team(1);
-  const Bytes bytes = EstimateEncoder(model).encode(
-      {.format = extended_format, .revision = estimation::Revision::v0_4}, testing::made_up_state(*model, 1),
-      team, [] { return Frequencies{{}, {{{3, {}, 61, 0}, {7, 8}}}}; });
+  const Bytes bytes = EstimateEncoder(model).encode({}, testing::made_up_state(*model, 1), team, [] {
+    return Frequencies{{}, {{{3, {}, 61, 0}, {7, 8}}}};
+  });
   const EstimateRecord record = decode_estimate(bytes, *model);
   EXPECT_EQ(std::tuple(record.format, record.revision, record.model),
-            std::tuple(extended_format, estimation::Revision::v0_4, model->hash));
+            std::tuple(extended_format, estimation::Revision::current, model->hash));
+  EXPECT_EQ(decode_estimate(testing::labelled_as(estimation::Revision::v0_4, bytes), *model).revision,
+            estimation::Revision::v0_4);
   EXPECT_EQ(record.islands.at(0).buses, (std::vector{7, 8}));
   EXPECT_EQ(bytes.front(), compact_format);
   EXPECT_EQ(CompactRecord(bytes).planned_model, grid::decode_model(grid::encode_older_part(*model))->hash);

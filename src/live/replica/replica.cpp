@@ -50,16 +50,6 @@ int solver_threads(const site::Site& site) {
   return std::clamp(std::min(by_size, by_cores), 1, 8);
 }
 
-std::uint8_t format_for(const site::Site& site) {
-  if (site.allows(site::Release::v0_4)) return wire::extended_format;
-  return site.allows(site::Release::v0_2) ? wire::compact_format : wire::plain_format;
-}
-
-estimation::Revision revision_for(const site::Site& site) {
-  if (site.allows(site::Release::v0_5)) return estimation::Revision::v0_5;
-  return site.allows(site::Release::v0_4) ? estimation::Revision::v0_4 : estimation::Revision::v0_3;
-}
-
 class Estimator final : public node::Node {
  public:
   Estimator(node::Host& host, site::SitePtr site)
@@ -85,17 +75,16 @@ class Estimator final : public node::Node {
         peer_solvers_(host, member_),
         steps_(host),
         // The solver's threads start on this one, and take its priority.
-        setup_{host.make_worker("models", 1, node::Priority::live),
-               host.make_worker("splits", 1, node::Priority::normal),
-               site_->find_node(host.self())->name,
-               settings_.model_error,
-               recollection_,
-               steps_,
-               format_for(*site_),
-               [this](Slot slot, const switching::Setting& setting) { return is_confirmed(slot, setting); },
-               host.metric(node::MetricType::counter, "meridian_estimator_solves_total",
-                           "Versions that this replica solved and checked, whether or not they were decided"),
-               revision_for(*site_)},
+        setup_{
+            host.make_worker("models", 1, node::Priority::live),
+            host.make_worker("splits", 1, node::Priority::normal),
+            site_->find_node(host.self())->name,
+            settings_.model_error,
+            recollection_,
+            steps_,
+            [this](Slot slot, const switching::Setting& setting) { return is_confirmed(slot, setting); },
+            host.metric(node::MetricType::counter, "meridian_estimator_solves_total",
+                        "Versions that this replica solved and checked, whether or not they were decided")},
         bases_(host, member_, slots_),
         first_versions_(host, settings_, member_, feeds_, intake_, slots_, bases_, setup_,
                         solver_threads(*site_)),
@@ -163,8 +152,6 @@ class Estimator final : public node::Node {
   void on_site(Instant now, site::SitePtr site) override {
     member_.advance(now);
     site_ = site;
-    setup_.format = format_for(*site);
-    setup_.revision = revision_for(*site);
     member_.on_site(*site);
     feeds_.on_site(site);
     intake_.on_site(site);
@@ -222,7 +209,7 @@ class Estimator final : public node::Node {
     share_shed_ = static_cast<double>(member_.given_up().shed().eighths) / wire::Shed::period;
     const bool is_due = pressure != wire::Pressure::calm &&
                         member_.watch().since(reported_at_) >= wire::PressureReport::interval;
-    if ((pressure == reported_ && !is_due) || !site_->allows(site::Release::v0_4)) return;
+    if (pressure == reported_ && !is_due) return;
     reported_ = pressure;
     reported_at_ = member_.watch().steady();
     for (const NodeId store : site_->nodes_with(Role::store))
@@ -247,7 +234,7 @@ class Estimator final : public node::Node {
     const bool is_due = site_->model_at(slot)->hash == setting.model->hash &&
                         setting.orders == site::lineage_of_orders(*site_, slot) && setting.has_all_reports &&
                         is_fresh;
-    return slot <= last_confirmed_ && (is_due || !site_->allows(site::Release::v0_4));
+    return slot <= last_confirmed_ && is_due;
   }
 
   [[nodiscard]] switching::SettingPtr between_decided(switching::SettingPtr own, Slot slot) {

@@ -17,16 +17,16 @@ solver::RowsPtr series_rows_of(grid::Model model, std::span<const solver::InnerN
   return std::make_shared<solver::Rows>(model, std::vector(inner_nodes.begin(), inner_nodes.end()));
 }
 
-Analysis::Analysis(grid::ModelPtr sealed, double model_error, Revision revision, grid::Structure arranged)
+Analysis::Analysis(grid::ModelPtr sealed, double model_error, grid::Structure arranged)
     : model(std::move(sealed)),
       structure(std::move(arranged)),
       unsplit(structure.key() == grid::Structure{.settings = structure.settings}.key()
                   ? nullptr
-                  : analysis_of(model, model_error, revision, {.settings = structure.settings})),
+                  : analysis_of(model, model_error, {.settings = structure.settings})),
       layout(structure.key() == Digest{}
                  ? model
                  : std::make_shared<grid::Model>(grid::restructured(*model, structure)),
-             revision, model_error == 0),
+             model_error == 0),
       feeds(unsplit ? unsplit->feeds : fault_feeds(layout)),
       spurs(spur_widths(layout, joinable_buses(*model))),
       signed_part(unsplit ? unsplit->signed_part
@@ -38,11 +38,10 @@ Analysis::Analysis(grid::ModelPtr sealed, double model_error, Revision revision,
 
 // An analysis keeps its model alive, so the address can't be another model's while it lasts.
 std::shared_ptr<const Analysis> analysis_of(const grid::ModelPtr& model, double model_error,
-                                            Revision revision, const grid::Structure& structure) {
-  static SharedResults<std::tuple<const grid::Model*, double, Revision, Digest>, Analysis> in_use;
-  return in_use.get({model.get(), model_error, revision, structure.key()}, [&] {
-    return std::make_shared<const Analysis>(model, model_error, revision, structure);
-  });
+                                            const grid::Structure& structure) {
+  static SharedResults<std::tuple<const grid::Model*, double, Digest>, Analysis> in_use;
+  return in_use.get({model.get(), model_error, structure.key()},
+                    [&] { return std::make_shared<const Analysis>(model, model_error, structure); });
 }
 
 }  // namespace meridian::estimation

@@ -18,7 +18,7 @@ solver::RowsPtr series_rows_of(grid::Model model, std::span<const solver::InnerN
 // What follows from a model and its structure. It is immutable, so all of a process's estimators for them
 // share it.
 struct Analysis {
-  Analysis(grid::ModelPtr sealed, double model_error, Revision revision, grid::Structure arranged);
+  Analysis(grid::ModelPtr sealed, double model_error, grid::Structure arranged);
 
   // The same with no bus split or joined. The signed solve and the loose bounds go by that, whatever SCADA
   // says.
@@ -39,7 +39,7 @@ struct Analysis {
 
 // The one that is in use already, or else a new one. From any thread.
 std::shared_ptr<const Analysis> analysis_of(const grid::ModelPtr& model, double model_error,
-                                            Revision revision = Revision::current,
+
                                             const grid::Structure& structure = {});
 
 }  // namespace meridian::estimation

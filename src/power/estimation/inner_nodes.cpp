@@ -30,7 +30,7 @@ double sigma_for_reach(double reach) {
   return high_voltage_pu * reach / alarm_sigmas;
 }
 
-std::vector<solver::InnerNode> inner_nodes_of(const grid::Model& model, Revision revision) {
+std::vector<solver::InnerNode> inner_nodes_of(const grid::Model& model) {
   // Units in parallel move together, so their weak rows must together say no more than one would.
   std::map<std::pair<std::int32_t, std::int32_t>, int> units;
   for (const grid::TapChanger& changer : model.tap_changers) ++units[bank_of(model.network, changer)];
@@ -38,7 +38,7 @@ std::vector<solver::InnerNode> inner_nodes_of(const grid::Model& model, Revision
   // speak of that bus. The others only give their own far bus a value.
   std::vector<bool> is_read(model.network.buses.size());
   for (const grid::Channel& channel : model.channels) {
-    if (channel.kind == grid::ChannelKind::voltage && revision >= Revision::v0_5) is_read[channel.bus] = true;
+    if (channel.kind == grid::ChannelKind::voltage) is_read[channel.bus] = true;
   }
   std::vector<int> speakers(is_read.size());
   for (const grid::TapChanger& changer : model.tap_changers) {

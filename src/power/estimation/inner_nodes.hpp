@@ -1,6 +1,5 @@
 #pragma once
 
-#include "estimation/revision.hpp"
 #include "solver/rows.hpp"
 
 namespace meridian::estimation {
@@ -11,7 +10,6 @@ double reach_of(const grid::TapChanger& changer, const grid::Branch& branch);
 double sigma_for_reach(double reach);
 
 // One for each of the model's tap changers, with the whole of its range within five sigmas.
-std::vector<solver::InnerNode> inner_nodes_of(const grid::Model& model,
-                                              Revision revision = Revision::current);
+std::vector<solver::InnerNode> inner_nodes_of(const grid::Model& model);
 
 }  // namespace meridian::estimation

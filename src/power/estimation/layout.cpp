@@ -75,9 +75,9 @@ void describe_branches(Layout& layout) {
   layout.neighbours_of = Lists(neighbours);
 }
 
-solver::RowsPtr rows_of(const grid::Model& model, Revision revision, bool controls_move) {
+solver::RowsPtr rows_of(const grid::Model& model, bool controls_move) {
   return std::make_shared<solver::Rows>(
-      model, controls_move ? inner_nodes_of(model, revision) : std::vector<solver::InnerNode>{});
+      model, controls_move ? inner_nodes_of(model) : std::vector<solver::InnerNode>{});
 }
 
 void describe_controls(Layout& layout) {
@@ -88,13 +88,12 @@ void describe_controls(Layout& layout) {
     branch.shifts_phase = !changer.shift_rad.is_fixed();
     branch.tap_reach = static_cast<float>(reach_of(changer, network.branches[changer.branch]));
     branch.tap_sigma = static_cast<float>(std::sqrt(layout.rows->inner_nodes()[index].variance));
-    if (layout.revision < Revision::v0_5) continue;
     constexpr double flow_growth = 2;
     branch.impedance_reach = static_cast<float>(changer.impedance_reach);
     branch.drop_variance = static_cast<float>(square(flow_growth * changer.impedance_reach / alarm_sigmas) *
                                               branch.usual_flow_squared / branch.series_squared);
   }
-  for (std::size_t index = 0; index < network.branches.size() && layout.revision >= Revision::v0_5; ++index) {
+  for (std::size_t index = 0; index < network.branches.size(); ++index) {
     BranchModel& branch = layout.branches[index];
     if (!branch.has_fixed_tap() || network.branches[index].tap_range) continue;
     branch.unstated_reach = static_cast<float>(1 / (1 - grid::default_tap_reach) - 1);
@@ -237,14 +236,13 @@ BranchWords BranchWords::with(const grid::Model& model, std::span<const BranchIn
   return words;
 }
 
-Layout::Layout(const grid::ModelPtr& sealed, Revision method, bool is_exact)
-    : Layout(sealed, stored_solution_pu(sealed->network), method, is_exact) {}
+Layout::Layout(const grid::ModelPtr& sealed, bool is_exact)
+    : Layout(sealed, stored_solution_pu(sealed->network), is_exact) {}
 
-Layout::Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, Revision method, bool is_exact)
+Layout::Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, bool is_exact)
     : model(std::move(part)),
-      revision(method),
-      controls_move(method >= Revision::v0_4 && !is_exact),
-      rows(rows_of(*model, revision, controls_move)),
+      controls_move(!is_exact),
+      rows(rows_of(*model, controls_move)),
       topology(model->network),
       bus_count(rows->bus_count()),
       channel_count(rows->channel_count()),
@@ -268,7 +266,7 @@ Layout::Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, Revisio
     if (model->network.buses[bus].load_pu.real() < 0) may_have_source[bus] = 1;
   }
   for (const grid::InjectionLimit& limit : model->limits) {
-    if (revision >= Revision::v0_5 && limit.p_max_mw > 0) may_have_source[limit.bus] = 1;
+    if (limit.p_max_mw > 0) may_have_source[limit.bus] = 1;
   }
 }
 

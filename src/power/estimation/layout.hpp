@@ -6,7 +6,6 @@
 
 #include "estimation/limits.hpp"
 #include "estimation/readings.hpp"
-#include "estimation/revision.hpp"
 #include "grid/model.hpp"
 #include "grid/topology.hpp"
 #include "solver/memory.hpp"
@@ -153,11 +152,10 @@ struct BranchWords {
 // Look-ups on a model, shared by all the checks. Immutable.
 struct Layout {
   // In a model that `is_exact`, no tap or shunt moves.
-  explicit Layout(const grid::ModelPtr& sealed, Revision method = Revision::current, bool is_exact = false);
-  Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, Revision method, bool is_exact);
+  explicit Layout(const grid::ModelPtr& sealed, bool is_exact = false);
+  Layout(grid::ModelPtr part, std::vector<Complex> usual_voltages, bool is_exact);
 
   grid::ModelPtr model;
-  Revision revision;
   bool controls_move;  // Tap changers and switched shunts may be anywhere in their ranges.
   solver::RowsPtr rows;
   grid::Topology topology;

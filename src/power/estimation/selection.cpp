@@ -153,8 +153,7 @@ void Selection::append_findings(const std::function<bool(RowIndex)>& in_signed_s
       if (standings_[channel] != Standing::used) continue;
       // An open branch's currents are used, as they show it open. Unsigned data may have put a branch in
       // doubt, and then the signed solve still has a signed current.
-      const bool is_used = layout_->meters[channel].is_signed ||
-                           (reason == Reason::branch_open && layout_->revision >= Revision::v0_4);
+      const bool is_used = layout_->meters[channel].is_signed || reason == Reason::branch_open;
       const Verdict verdict = is_used ? Verdict::flagged : Verdict::excluded;
       findings.push_back({Subject::channel, channel, verdict, reason});
     }

@@ -17,7 +17,7 @@ bool is_about_delivery(const Finding& finding) {
 struct StateEstimator::Parts {
   Parts(const grid::ModelPtr& model, const EstimatorOptions& given, const grid::ArrangementPtr& arrangement)
       : options(given),
-        analysis(analysis_of(model, options.model_error, options.revision,
+        analysis(analysis_of(model, options.model_error,
                              arrangement ? arrangement->structure : grid::Structure{})),
         team(options.threads),
         check(*analysis, options.model_error, team),
@@ -48,7 +48,6 @@ struct StateEstimator::Parts {
   Remembered recall(const Remembered* shared, const Readings& readings) {
     if (shared != nullptr) {
       Remembered all = *shared;
-      if (options.revision < Revision::v0_5) all.unmoved.clear();
       add_frozen_among(all.unmoved, all.frozen);
       return all;
     }

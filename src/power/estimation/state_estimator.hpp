@@ -7,7 +7,6 @@
 #include "estimation/memory/learnt_steps.hpp"
 #include "estimation/pipeline/stages.hpp"
 #include "estimation/readings.hpp"
-#include "estimation/revision.hpp"
 #include "estimation/signed/signed_state.hpp"
 #include "estimation/state.hpp"
 #include "estimation/topology/branch_memory.hpp"
@@ -17,7 +16,6 @@ namespace meridian::estimation {
 struct EstimatorOptions {
   double model_error = 0.02;  // Share of each branch flow; 0 is textbook WLS.
   int threads = 1;
-  Revision revision = Revision::current;
   // The caller's word that no frame's window straddles a switching or a short circuit. Otherwise a circle
   // crosses only with a current that has been watched for a second.
   bool is_steady = false;

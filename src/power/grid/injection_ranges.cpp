@@ -50,8 +50,8 @@ std::pair<double, double> overridden(double least, double most, double given_lea
 }
 
 // By bus.
-std::vector<InjectionRange> ranges_of_loads(const Network& network, LoadRule rule) {
-  const double growth_pu = rule == LoadRule::doubles ? 0 : usual_load_growth_pu(network);
+std::vector<InjectionRange> ranges_of_loads(const Network& network) {
+  const double growth_pu = usual_load_growth_pu(network);
   std::map<double, double> largest_by_kv_pu;
   double largest_pu = 0;
   for (const Bus& bus : network.buses) {
@@ -71,8 +71,7 @@ std::vector<InjectionRange> ranges_of_loads(const Network& network, LoadRule rul
     const double at_kv_pu = largest_by_kv_pu[bus.base_kv];
     if (bus.load_pu != 0.0) {
       ranges.push_back(range_of_load(bus.load_pu, growth_pu));
-    } else if (bus.zero_injection || (terminals[ranges.size()] && !bus.lists_load && largest_pu > 0) ||
-               rule != LoadRule::idle_ones_start) {
+    } else if (bus.zero_injection || (terminals[ranges.size()] && !bus.lists_load && largest_pu > 0)) {
       ranges.push_back(range_of_load(bus.load_pu, 0));
     } else if (largest_pu == 0) {
       ranges.push_back({{-any, -any}, {any, any}});
@@ -86,9 +85,9 @@ std::vector<InjectionRange> ranges_of_loads(const Network& network, LoadRule rul
 
 }  // namespace
 
-std::vector<InjectionRange> injection_ranges(const Model& model, LoadRule rule) {
+std::vector<InjectionRange> injection_ranges(const Model& model) {
   const Network& network = model.network;
-  std::vector<InjectionRange> ranges = ranges_of_loads(network, rule);
+  std::vector<InjectionRange> ranges = ranges_of_loads(network);
   for (const Generator& generator : network.generators) {
     const InjectionRange own = range_of_generator(generator);
     ranges[generator.bus].least_pu += own.least_pu;

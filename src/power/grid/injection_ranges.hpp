@@ -19,17 +19,11 @@ struct InjectionRange {
   }
 };
 
-// Each adds to the one before, which earlier revisions of the estimator use.
-enum class LoadRule : std::uint8_t {
-  doubles,          // A load may grow by its own size.
-  small_ones_grow,  // Or by 10 MW, or by the case's mean load if that is less.
-  // A load of nothing tells nothing of its size. It may draw as much as the largest at its voltage, and
-  // anything in a case without loads. Beside a generator it counts as a small one.
-  idle_ones_start,
-};
-
-// By bus: the operator's limits, and where there are none, from the bus's own loads and generators.
-std::vector<InjectionRange> injection_ranges(const Model& model, LoadRule rule = LoadRule::idle_ones_start);
+// By bus: the operator's limits, and where there are none, from the bus's own loads and generators. A load
+// may grow by its own size, or by 10 MW, or by the case's mean load if that is less than 10 MW. A load of
+// nothing tells nothing of its size. It may draw as much as the largest at its voltage, and anything in a
+// case without loads. Beside a generator it counts as a small one.
+std::vector<InjectionRange> injection_ranges(const Model& model);
 
 // A limit is for a bus as the case has it. Where the feeders from `first` on have parted such a bus, each
 // part gets what that limit leaves it while the others are anywhere in their ranges. A feeder's own limit

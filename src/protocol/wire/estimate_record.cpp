@@ -53,19 +53,13 @@ void AreaFrequency::hold_against(const AreaFrequency& other) {
 }
 
 EstimateRecord pack_state(const estimation::State& state) {
-  Team alone(1);
-  return pack_state(state, alone);
-}
-
-EstimateRecord pack_state(const estimation::State& state, Team& team) {
   EstimateRecord record;
   const std::size_t count = state.buses.size();
   record.buses.resize(count);
-  team.run_ranges(static_cast<int>(count), 1024, [&](int begin, int end) {
-    for (int row = begin; row < end; ++row) pack_bus(state.buses[row], record.buses, row);
-  });
-  for (std::size_t row = 0; row < count; ++row)
+  for (int row = 0; row < static_cast<int>(count); ++row) {
+    pack_bus(state.buses[row], record.buses, row);
     ++record.counts.at(static_cast<std::size_t>(record.buses.status_at(row)));
+  }
   record.findings.reserve(state.findings.size());
   for (const estimation::Finding& finding : state.findings) record.findings.push_back({finding});
   return record;
@@ -85,20 +79,8 @@ EstimateEncoder::EstimateEncoder(grid::ModelPtr model)
 Bytes EstimateEncoder::encode(EstimateRecord label, const estimation::State& state, Team& team,
                               const std::function<Frequencies()>& frequencies) const {
   const grid::Model& whole = grid::whole_of(*model_);
-  label.model = whole.hash;
-  if (label.format == plain_format && !model_->part) {
-    EstimateRecord packed;
-    team.run(2, [&](int task) {
-      task == 0 ? void(packed = pack_state(state, team)) : void(label.frequencies = frequencies().areas);
-    });
-    label.counts = packed.counts;
-    label.findings = std::move(packed.findings);
-    label.buses = std::move(packed.buses);
-    return meridian::encode(label);
-  }
-
-  const bool extended =
-      std::exchange(label.format, compact_format) == extended_format || whole.older_hash != whole.hash;
+  label.format = compact_format;
+  label.model = whole.older_hash;
   label.cell = grid::cell_of(*model_);
   label.lineage = whole.lineage;
   const estimation::State of_cell =
@@ -109,7 +91,7 @@ Bytes EstimateEncoder::encode(EstimateRecord label, const estimation::State& sta
   const bool has_taps = !published.inner_voltages_pu.empty();
   const std::size_t mark = layout_->size() + 1;
   const std::size_t islands = mark + CompactRecord::empty_sections;
-  const std::size_t tap_count = extended && has_taps ? taps_.section_count() : 0;
+  const std::size_t tap_count = has_taps ? taps_.section_count() : 0;
   std::vector<Bytes> bodies(islands + 1 + tap_count);
   std::vector<CompactRecord::Section> sections(bodies.size());
   const auto make_body = [&](std::size_t section) -> Bytes {
@@ -135,15 +117,9 @@ Bytes EstimateEncoder::encode(EstimateRecord label, const estimation::State& sta
     bodies[section] = make_body(section);
     sections[section] = CompactRecord::Section::of(bodies[section]);
   });
-  if (extended) {
-    sections[mark].hash = extended_format | static_cast<unsigned>(label.revision) << 8;
-    Reader hash(whole.hash);
-    for (std::size_t section = mark + 1; section < islands; ++section) hash(sections[section].hash);
-    label.model = whole.older_hash;
-  } else {
-    bodies.resize(mark);
-    sections.resize(mark);
-  }
+  sections[mark].hash = extended_format | static_cast<unsigned>(estimation::Revision::current) << 8;
+  Reader hash(whole.hash);
+  for (std::size_t section = mark + 1; section < islands; ++section) hash(sections[section].hash);
   Bytes bytes;
   bytes.reserve(4 * (published.buses.size() + published.inner_voltages_pu.size()) + 4096);
   Writer writer(bytes);

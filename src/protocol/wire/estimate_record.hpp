@@ -89,7 +89,6 @@ struct EstimateRecord {
 };
 
 // Fills in the counts, findings and buses.
-EstimateRecord pack_state(const estimation::State& state, Team& team);
 EstimateRecord pack_state(const estimation::State& state);
 
 // Encodes a state that was solved on `model`, which may be a cell's.
@@ -97,9 +96,8 @@ class EstimateEncoder {
  public:
   explicit EstimateEncoder(grid::ModelPtr model);  // Takes milliseconds.
 
-  // `label` gives the format, revision, slot, version, estimator and `switched`. `frequencies` runs on the
-  // team beside the rest. A cell's estimate is always compact, and a compact one of a model of format 3
-  // always extended.
+  // In format 3, as of the current revision. `label` gives the slot, version, estimator and `switched`.
+  // `frequencies` runs on the team beside the rest.
   [[nodiscard]] Bytes encode(EstimateRecord label, const estimation::State& state, Team& team,
                              const std::function<Frequencies()>& frequencies) const;
 

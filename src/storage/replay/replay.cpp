@@ -25,7 +25,7 @@ using Outcome = Confirmation::Outcome;
 
 constexpr std::size_t slots_per_round = 64;
 constexpr Duration look_back = 5s;           // For estimates from before a span: past a short run of skips.
-constexpr std::size_t model_errors_max = 3;  // Each has solvers of its own.
+constexpr std::size_t model_errors_max = 3;  // Each has a solver of its own.
 constexpr int rival_trials_max = 16;         // For one estimate. Each reads its whole timestamp again.
 // Beyond what the record's format rounds away.
 constexpr double voltage_tolerance_pu = 2e-6;
@@ -338,8 +338,7 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
     const auto is_same = [&](const estimation::BusState& other) {
       return !(std::abs(before.voltage_pu - other.voltage_pu) > voltage_tolerance_pu + rounding_pu) &&
              same_claim(before.sigma_pu, other.sigma_pu, rounding_pu, share) &&
-             same_claim(before.bound_pu, other.bound_pu, rounding_pu, share) &&
-             (record.revision < estimation::Revision::v0_5 || claims_no_more(before, other));
+             same_claim(before.bound_pu, other.bound_pu, rounding_pu, share) && claims_no_more(before, other);
     };
     const auto is_same_by = [&](Paths paths) {
       return (paths != Paths::as_archived && is_same(variant(paths, true)[row])) ||
@@ -353,34 +352,22 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
   }
   for (const wire::BusSection& section : record.switched.sections) {
     const auto found = std::ranges::find(state.sections, section.number, &estimation::SectionState::number);
-    result.buses_differing +=
-        found == state.sections.end() || std::abs(section.state().voltage_pu - found->state.voltage_pu) >
-                                             voltage_tolerance_pu + wire::float_error_pu
-            ? 1
-            : 0;
+    const double difference = found == state.sections.end()
+                                  ? std::numeric_limits<double>::infinity()
+                                  : std::abs(section.state().voltage_pu - found->state.voltage_pu);
+    result.buses_differing += difference > voltage_tolerance_pu + wire::float_error_pu ? 1 : 0;
+    is_near =
+        is_near && !(difference > older_release_sigmas * section.state().sigma_pu + voltage_tolerance_pu);
   }
   if (result.buses_differing == 0) result.buses_differing = count_taps_differing(record, whole, state);
   return is_near && valued_in_one <= std::max(1.0, older_release_share * static_cast<double>(again.size()));
 }
 
-class Revisions {
- public:
-  explicit Revisions(double model_error) : model_error_(model_error) {}
-
-  Solver& operator[](estimation::Revision revision) {
-    return solvers_
-        .try_emplace(revision,
-                     estimation::EstimatorOptions{.model_error = model_error_, .revision = revision})
-        .first->second;
-  }
-
- private:
-  double model_error_;
-  std::map<estimation::Revision, Solver> solvers_;
-};
-
-Confirmation judge(const Archived& archived, const Job& job, Revisions& solvers) {
+Confirmation judge(const Archived& archived, const Job& job, Solver& solver) {
   const wire::EstimateRecord& head = archived.head;
+  if (head.revision > estimation::Revision::current)
+    throw Error(
+        "a later release of Meridian made the estimates of this span, so only its program can replay them");
   Confirmation result{.slot = head.slot,
                       .version = head.version,
                       .outcome = Outcome::model_unknown,
@@ -392,20 +379,10 @@ Confirmation judge(const Archived& archived, const Job& job, Revisions& solvers)
     result.stations = job.not_saved;
     return result;
   }
-  bool is_near = compare(archived, job, solvers[head.revision], result);
-  const bool is_plain = head.format == wire::plain_format;
-  // Formats 1 and 2 name no revision, so only its narrower bounds give an estimate of release 0.2 away.
-  if (result.buses_differing > 0 && head.format != wire::extended_format) {
-    Confirmation as_older = result;
-    const bool is_near_older = compare(archived, job, solvers[estimation::Revision::v0_2], as_older);
-    if (as_older.buses_differing == 0 || (is_plain && is_near_older)) {
-      result = as_older;
-      is_near = is_near_older;
-    }
-  }
+  const bool is_near = compare(archived, job, solver, result);
   if (result.buses_differing == 0) {
     result.outcome = Outcome::confirmed;
-  } else if (is_plain && is_near) {
+  } else if (result.older_release && is_near) {
     result.outcome = Outcome::within_tolerance;
   } else if (!job.rival_not_saved.empty()) {
     result.outcome = Outcome::frames_not_saved;
@@ -444,22 +421,22 @@ class Trials {
   }
 
  private:
-  Revisions& solvers_for(double model_error) {
+  Solver& solver_for(double model_error) {
     if (!solvers_.contains(model_error) && solvers_.size() == model_errors_max) solvers_.clear();
-    return solvers_.try_emplace(model_error, model_error).first->second;
+    return solvers_.try_emplace(model_error, estimation::EstimatorOptions{model_error}).first->second;
   }
 
   // A wrong pick shows around its station, so each is put right by itself.
   Confirmation with_rivals(const Archived& archived, const Job& job, std::span<const Block> blocks,
                            double model_error) {
-    Confirmation best = judge(archived, job, solvers_for(model_error));
+    Confirmation best = judge(archived, job, solver_for(model_error));
     std::map<StationId, std::size_t> picks;
     for (const auto& [station, pick] : job.other_picks | std::views::take(rival_trials_max)) {
       if (best.outcome != Outcome::ambiguous) break;
       Job other{job.slot, job.model, job.findings, job.had, picks, job.lone_paths, job.setting};
       other.picks[station] = pick;
       gatherer_.gather(blocks, {&other, 1});
-      const Confirmation result = judge(archived, other, solvers_for(model_error));
+      const Confirmation result = judge(archived, other, solver_for(model_error));
       const auto distance = [](const Confirmation& any) {
         return std::pair(any.buses_differing, any.largest_difference_pu);
       };
@@ -474,7 +451,7 @@ class Trials {
   Gatherer& gatherer_;
   double usual_;
   std::set<double> noted_;
-  std::map<double, Revisions> solvers_;
+  std::map<double, Solver> solvers_;
 };
 
 }  // namespace

@@ -14,7 +14,7 @@ struct Confirmation {
     ambiguous,  // It differs, but the archive has conflicting frames and can't tell which the estimate had.
     differs,
     model_unknown,
-    within_tolerance,  // Only for one of format 1, whose estimator weighed and claimed otherwise.
+    within_tolerance,  // Only for one of an older release, whose estimator weighed and claimed otherwise.
   };
 
   Slot slot = 0;
@@ -24,8 +24,7 @@ struct Confirmation {
   int buses_differing = 0;          // Or tap changers, if all the buses agree.
   double largest_difference_pu = 0;
   CellId cell = 1;
-  // The record is of an earlier estimation::Revision, as it also is until a site's upgrade is finished.
-  bool older_release = false;
+  bool older_release = false;  // The record is of an earlier estimation::Revision.
 };
 
 // The tolerance for an older release: every voltage is within this many of its published sigmas,

@@ -47,19 +47,18 @@ int confirm(Options& options) {
   table.finish();
   fmt::print(stderr, "meridian: {} of the span's {} archived estimates are confirmed\n", agreeing, total);
   if (older > 0) {
-    fmt::print(stderr,
-               "meridian: {} were made by an older release, or before the upgrade was finished. {} of them "
-               "agree only "
-               "within the tolerance: each voltage to {:g} of its published sigmas, and {:g}% of the buses "
-               "may gain or lose a value\n",
-               older, tolerated, replay::older_release_sigmas, 100 * replay::older_release_share);
+    fmt::print(
+        stderr,
+        "meridian: {} were made by an older release, whose method this one lacks. {} of them agree "
+        "only within the tolerance: each voltage to {:g} of its published sigmas, and {:g}% of the buses "
+        "may gain or lose a value. That release's own program checks them exactly\n",
+        older, tolerated, replay::older_release_sigmas, 100 * replay::older_release_share);
   }
   const int exit_code = report(completeness);
   return exit_code == 0 && (total == 0 || agreeing < total) ? 1 : exit_code;
 }
 
 bool may_have_reports(const site::SitePtr& site) {
-  if (!site->allows(site::Release::v0_4)) return false;
   const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
   for (std::size_t shard = 0; shard < site->shards.size(); ++shard) {
     net::Loop loop;

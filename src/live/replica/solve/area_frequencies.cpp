@@ -130,8 +130,7 @@ std::set<std::int32_t> areas_of_other_cells(const grid::Model& model) {
 
 }  // namespace
 
-AreaFrequencies::AreaFrequencies(const grid::Model& model, const grid::Structure& structure,
-                                 estimation::Revision revision)
+AreaFrequencies::AreaFrequencies(const grid::Model& model, const grid::Structure& structure)
     : model_(model), voltages_(model.stations.size()), islands_(model, structure) {
   const std::vector<grid::Bus>& buses = model.network.buses;
   const auto is_own = [&](grid::BusIndex bus) {
@@ -148,8 +147,7 @@ AreaFrequencies::AreaFrequencies(const grid::Model& model, const grid::Structure
     // The few stations that a halo has of another cell's area must not speak for it.
     if (is_own(channel.bus)) areas_.try_emplace(buses[channel.bus].area);
   }
-  const std::set<std::int32_t> shared =
-      revision >= estimation::Revision::v0_5 ? areas_of_other_cells(model) : std::set<std::int32_t>{};
+  const std::set<std::int32_t> shared = areas_of_other_cells(model);
   const auto add_bus = [&](std::int32_t number, grid::BusIndex in_model) {
     const auto area = areas_.find(buses[in_model].area);
     if (area != areas_.end() && is_own(in_model))

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "estimation/revision.hpp"
 #include "replica/gather/slot_readings.hpp"
 #include "replica/solve/synchronous_islands.hpp"
 #include "wire/estimate_record.hpp"
@@ -24,8 +23,7 @@ class AreaFrequencies {
   };
 
   // The model must outlive it. Its states must have been solved with this structure.
-  explicit AreaFrequencies(const grid::Model& model, const grid::Structure& structure = {},
-                           estimation::Revision revision = estimation::Revision::v0_5);
+  explicit AreaFrequencies(const grid::Model& model, const grid::Structure& structure = {});
 
   [[nodiscard]] wire::Frequencies of(const SlotInput& input, const estimation::State& state);
 

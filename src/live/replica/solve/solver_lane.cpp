@@ -24,10 +24,8 @@ estimation::StatePtr with_unconfirmed_model(estimation::State state) {
 // Used only on the lane's worker, but for the head start of the signed solve.
 struct SolverLane::Engine {
   Engine(const switching::Setting& setting, estimation::EstimatorOptions options)
-      : revision(options.revision),
-        estimator(setting.model, options, setting.arrangement),
-        frequencies(*setting.model, setting.arrangement ? setting.arrangement->structure : grid::Structure{},
-                    revision),
+      : estimator(setting.model, options, setting.arrangement),
+        frequencies(*setting.model, setting.arrangement ? setting.arrangement->structure : grid::Structure{}),
         encoder(setting.model) {}
 
   // The value of `state`. One that was made ahead serves again, if nothing in it has changed.
@@ -36,7 +34,6 @@ struct SolverLane::Engine {
     const auto measured = std::as_bytes(std::span(input.frequencies));
     if (state == packed_state && key == packed_key && std::ranges::equal(measured, packed_frequencies))
       return packed;
-    label.revision = revision;
     label.slot = key.slot;
     label.version = key.version;
     std::optional<estimation::State> restated;
@@ -60,7 +57,6 @@ struct SolverLane::Engine {
     if (const StepStore::Steps steps = store.newest()) estimator.adopt_steps(*steps, time);
   }
 
-  const estimation::Revision revision;
   estimation::StateEstimator estimator;
   AreaFrequencies frequencies;
   wire::EstimateEncoder encoder;
@@ -79,15 +75,7 @@ SolverLane::SolverLane(node::Worker& worker, const Setup& setup, int threads, On
       threads_(threads),
       on_solved_(std::move(on_solved)) {}
 
-estimation::EstimatorOptions SolverLane::options() const {
-  return {setup_.model_error, threads_, setup_.revision};
-}
-
-bool SolverLane::is_outdated(const EngineKey& key) const {
-  const auto entry = engines_.find(key);
-  return entry != engines_.end() && entry->second && entry->second->revision != options().revision &&
-         !renewing_.contains(key);
-}
+estimation::EstimatorOptions SolverLane::options() const { return {setup_.model_error, threads_}; }
 
 void SolverLane::drop_unless(const std::function<bool(const EngineKey&)>& is_wanted) {
   for (auto entry = engines_.begin(); entry != engines_.end();) {
@@ -119,11 +107,7 @@ void SolverLane::keep_solvers(const std::vector<switching::SettingPtr>& settings
       [&](const EngineKey& key) { return std::ranges::count(settings, key, &switching::Setting::key) > 0; });
   for (const switching::SettingPtr& setting : settings) {
     const EngineKey key = setting->key();
-    if (is_outdated(key)) {
-      renewing_.insert(key);
-    } else if (!engines_.try_emplace(key).second) {
-      continue;
-    }
+    if (!engines_.try_emplace(key).second) continue;
     if (std::ranges::none_of(engines_,
                              [&](const auto& one) { return one.first.first == key.first && one.second; })) {
       build(setting, nullptr);
@@ -133,8 +117,9 @@ void SolverLane::keep_solvers(const std::vector<switching::SettingPtr>& settings
     const auto analysis = std::make_shared<std::shared_ptr<const estimation::Analysis>>();
     setup_.analyser.submit(
         [analysis, setting, options = options()] {
-          *analysis = analysis_of(setting->model, options.model_error, options.revision,
-                                  setting->arrangement ? setting->arrangement->structure : grid::Structure{});
+          *analysis = estimation::analysis_of(
+              setting->model, options.model_error,
+              setting->arrangement ? setting->arrangement->structure : grid::Structure{});
         },
         [this, analysis, setting](Instant) { build(setting, std::move(*analysis)); });
   }
@@ -157,8 +142,7 @@ void SolverLane::build(const switching::SettingPtr& setting, std::shared_ptr<con
       },
       [this, built, key = setting->key()](Instant) {
         const auto entry = engines_.find(key);
-        const bool renews = renewing_.erase(key) > 0;
-        if (entry != engines_.end() && (!entry->second || renews)) std::swap(entry->second, *built);
+        if (entry != engines_.end() && !entry->second) std::swap(entry->second, *built);
         if (*built) builder_.submit([built] { built->reset(); }, {});
       });
 }
@@ -173,8 +157,7 @@ void SolverLane::change_over_to(const EngineKey& key) {
   if (!*former) return;
   worker_.submit(
       [former, heir = is_same_model ? next : nullptr] {
-        if (heir && heir->revision == (*former)->revision)
-          heir->estimator.take_over_from((*former)->estimator);
+        if (heir) heir->estimator.take_over_from((*former)->estimator);
       },
       [this, former](Instant) { setup_.analyser.submit([former] { former->reset(); }, {}); });
 }
@@ -229,7 +212,6 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
     agreement::Value value;
     estimation::StatePtr state;
   };
-  if (is_outdated(input->setting->key())) drop_models_except({});
   EnginePtr former =
       !is_ready_for(*input->setting) && last_used_.first == input->model->hash ? last_engine_ : nullptr;
   change_over_to(input->setting->key());
@@ -241,8 +223,7 @@ void SolverLane::solve(agreement::Key key, std::shared_ptr<const SlotInput> inpu
        is_confirmed = setup_.is_confirmed(key.slot, *job->input->setting)] {
         const SlotInput& slot = *job->input;
         if (!job->engine) job->engine = std::make_shared<Engine>(*slot.setting, options());
-        if (const EnginePtr before = std::move(job->former);
-            before && before->revision == job->engine->revision)
+        if (const EnginePtr before = std::move(job->former))
           job->engine->estimator.take_over_from(before->estimator);
         job->engine->catch_up(setup_.steps, slot.readings.time);
         job->state = job->engine->estimator.conclude(slot.readings, &remembered, stop);

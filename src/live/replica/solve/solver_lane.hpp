@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "agreement/messages.hpp"
 #include "estimation/state_estimator.hpp"
@@ -26,10 +25,8 @@ class SolverLane {
     double model_error;
     Recollection& recollection;
     StepStore& steps;
-    std::atomic<std::uint8_t> format;  // Of its records. It changes when the site's upgrade is finished.
     std::function<bool(Slot, const switching::Setting&)> is_confirmed;  // As the site's for that slot.
     node::Metric& checks;
-    std::atomic<estimation::Revision> revision = estimation::Revision::current;  // Changes as `format` does.
   };
 
   // `setup` must outlive it.
@@ -62,11 +59,8 @@ class SolverLane {
   estimation::Remembered recall_for(const SlotInput& input) {
     return recollection_.recall(*input.model, input.readings);
   }
-  [[nodiscard]] wire::EstimateRecord label() const {
-    return {.format = setup_.format, .estimator = setup_.author};
-  }
+  [[nodiscard]] wire::EstimateRecord label() const { return {.estimator = setup_.author}; }
   [[nodiscard]] estimation::EstimatorOptions options() const;
-  [[nodiscard]] bool is_outdated(const EngineKey& key) const;
   void drop_unless(const std::function<bool(const EngineKey&)>& is_wanted);
   void build(const switching::SettingPtr& setting, std::shared_ptr<const void> analysis);
   void change_over_to(const EngineKey& key);
@@ -80,7 +74,6 @@ class SolverLane {
   int threads_;
   OnSolved on_solved_;
   std::map<EngineKey, EnginePtr> engines_;  // Null while being built.
-  std::set<EngineKey> renewing_;  // Those of an older revision, which serve until their successors are built.
   EngineKey last_used_;
   std::shared_ptr<const SlotInput> last_input_;
   EnginePtr last_engine_;  // Kept until the next one has taken its history over.

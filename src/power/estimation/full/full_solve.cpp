@@ -17,11 +17,10 @@ constexpr int solves_max = 5;
 constexpr int impatient_from = 3;  // From this solve on, one remedy no longer waits to see if another works.
 
 // The tests ask for the covariance across branches that are in no row. Outside the pattern, each takes a walk
-// to the root. Older revisions keep their pattern, and so their rounding.
+// to the root.
 std::vector<std::vector<NodeIndex>> ends_of_branches(const Layout& layout) {
   std::vector<std::vector<NodeIndex>> pairs;
-  for (BranchIndex branch = 0; branch < layout.rows->branch_count() && layout.revision >= Revision::v0_4;
-       ++branch) {
+  for (BranchIndex branch = 0; branch < layout.rows->branch_count(); ++branch) {
     const auto [from, to] = layout.rows->ends_of(branch);
     if (layout.currents_on[branch].empty() && layout.rows->zero_injection_row(from) < 0 &&
         layout.rows->zero_injection_row(to) < 0)
@@ -163,7 +162,7 @@ Culprits FullSolve::convictions(std::span<const Complex> values_pu, const Select
       if (selection.reason(channel) == quarantined) list.push_back(channel);
     }
   });
-  if (layout_.revision >= Revision::v0_5) spare_opponents(selection, found);
+  spare_opponents(selection, found);
   return found;
 }
 
@@ -233,7 +232,7 @@ void FullSolve::blame(const ResidualTest::Suspect& suspect, std::span<const Comp
     return selection.demote_station(layout_.meters[suspect.row].station, Standing::excluded,
                                     Reason::residual);
   if (blame_plot(suspect, selection)) return;
-  if (layout_.revision >= Revision::v0_5 && blame_odd_currents(suspect, selection)) return;
+  if (blame_odd_currents(suspect, selection)) return;
   if (residual_test_.blame_branch(suspect, values_pu, selection)) return;
   if (blame_taps(suspect, selection)) return;
   if (layout_.is_channel(suspect.row) && layout_.meters[suspect.row].is_signed)

@@ -218,9 +218,8 @@ const std::vector<ResidualTest::Suspect>& ResidualTest::find(const solver::Probl
     if (score > candidate_score) candidates_.push_back({row, score});
   }
   allow_for_shared_errors(problem, solution, solver);
-  if (layout_.revision >= Revision::v0_5)
-    std::erase_if(candidates_,
-                  [&](const Suspect& one) { return is_explained_by_taps(one, problem, solution, solver); });
+  std::erase_if(candidates_,
+                [&](const Suspect& one) { return is_explained_by_taps(one, problem, solution, solver); });
   for (const solver::InnerNode& inner : layout_.rows->inner_nodes())
     score_tap_changer(inner.branch, problem, solution);
   if (!candidates_.empty()) {

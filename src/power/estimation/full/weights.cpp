@@ -134,9 +134,7 @@ void Weights::sum_currents(const Selection& selection, std::span<const Complex> 
     }
     if (lines_[branch].tap_slot != 0) flows_[lines_[branch].tap_slot].variance = 0;
     // It may still be live from one end, even if the model or the operator has it open.
-    if (layout_.revision >= Revision::v0_5 || !selection.as_modelled(branch) ||
-        layout_.words.open[branch] == 0)
-      flow.variance = layout_.branches[branch].charging_squared;
+    flow.variance = layout_.branches[branch].charging_squared;
   }
 }
 

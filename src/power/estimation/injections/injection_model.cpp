@@ -7,12 +7,8 @@
 namespace meridian::estimation {
 namespace {
 
-void describe_buses(const grid::Model& source, Revision revision, InjectionModel& model) {
-  using enum grid::LoadRule;
-  const std::vector<grid::InjectionRange> ranges =
-      grid::injection_ranges(source, revision >= Revision::v0_5   ? idle_ones_start
-                                     : revision == Revision::v0_4 ? small_ones_grow
-                                                                  : doubles);
+void describe_buses(const grid::Model& source, InjectionModel& model) {
+  const std::vector<grid::InjectionRange> ranges = grid::injection_ranges(source);
   for (std::size_t bus = 0; bus < ranges.size(); ++bus) {
     const auto& [least, most] = ranges[bus];
     model.buses.push_back({ranges[bus], -source.network.buses[bus].load_pu});
@@ -101,7 +97,7 @@ void order_nodes(const Layout& layout, InjectionModel& model) {
 }  // namespace
 
 InjectionModel::InjectionModel(const Layout& layout) {
-  describe_buses(*layout.model, layout.revision, *this);
+  describe_buses(*layout.model, *this);
   mark_unbalanced(layout, *this);
   for (const grid::InjectionLimit& limit : layout.model->limits)
     buses[limit.bus].is_firm = std::isfinite(limit.p_min_mw) || std::isfinite(limit.p_max_mw) ||

@@ -22,7 +22,7 @@ Check::Check(const Analysis& analysis, double model_error, Team& team)
       intake_(layout_, team, model_error),
       frozen_readings_(layout_),
       lost_flows_(layout_, analysis.spurs),
-      signed_solve_(analysis, model_error, model_error > 0 && layout_.revision >= Revision::v0_3, team),
+      signed_solve_(analysis, model_error, team),
       branches_(layout_),
       history_(layout_),
       usual_steps_(layout_, analysis.model->network),
@@ -35,7 +35,7 @@ Check::Check(const Analysis& analysis, double model_error, Team& team)
       trips_(past_trips_),
       loose_bounds_(analysis, team),
       ties_(layout_),
-      bus_states_(analysis, ties_, model_error, layout_.revision >= Revision::v0_3),
+      bus_states_(analysis, ties_, model_error),
       hidden_splits_(layout_, model_error),
       untouched_(layout_),
       delivered_(layout_),
@@ -95,7 +95,7 @@ void Check::solve(const SignedSolve::Verdicts& verdicts, const std::atomic<bool>
   doubt_faulted_lines(layout_, analysis_.feeds, intake_.values_pu(), model_error_, selection_);
   lost_flows_.blame(intake_.values_pu(), selection_);
   full_solve_.begin(intake_.values_pu(), history_.quarantined(time_), usual_steps_, selection_);
-  if (layout_.revision >= Revision::v0_4) branches_.doubt_if_opened_by_liars(intake_.bits(), selection_);
+  branches_.doubt_if_opened_by_liars(intake_.bits(), selection_);
   full_solve_.solve_first(intake_.values_pu(), is_anchored.load() ? &signed_solve_ : nullptr, selection_);
   flag_frozen(frozen_, selection_);
   if (!full_solve_.bends_have_ended()) history_.flag_fringes(selection_);
@@ -191,7 +191,7 @@ BusStates::Evidence Check::examine_buses() {
                                      signed_solve_.state(),   *undisputed,
                                      intake_.sole_paths(),    intake_.values_pu(),
                                      injection_test_.named(), suspects_among(layout_, remembered_.unmoved)};
-  team_.run(layout_.revision >= Revision::v0_3 && model_error_ > 0 ? 2 : 1, [&](int task) {
+  team_.run(model_error_ > 0 ? 2 : 1, [&](int task) {
     if (task == 0) return bus_states_.examine(evidence, selection_, team_);
     quarrels_ = find_quarrels(layout_, analysis_.injections, last_solve(), injections_, ties_, selection_,
                               intake_.values_pu(), model_error_, team_);
@@ -213,7 +213,7 @@ void Check::list_findings() {
 void Check::grade_selection() {
   flag_unread_last_words(layout_, remembered_.unread, full_solve_.solution(), signed_solve_.state(),
                          selection_);
-  if (layout_.revision >= Revision::v0_5) flag_open_disputes(layout_, remembered_.disputed, selection_);
+  flag_open_disputes(layout_, remembered_.disputed, selection_);
   const BusStates::Evidence evidence = examine_buses();
   bus_states_.flag_contradicted(evidence, selection_, team_);
   team_.run(was_solved_again_ ? 2 : 3, [&](int task) {
@@ -233,12 +233,12 @@ void Check::grade() {
 
 void Check::complete(State& state) {
   loose_bounds_.fill(state.buses);
-  if (layout_.revision >= Revision::v0_5) widen_contested_beside(quarrels_, state.buses);
+  widen_contested_beside(quarrels_, state.buses);
   widen_beside(quarrels_, state.buses);
-  if (layout_.revision >= Revision::v0_3)
-    bus_states_.widen_untied(full_solve_.problem(), full_solve_.solution(), selection_, state.buses, team_);
-  if (layout_.revision >= Revision::v0_4)
-    widen_bounds_on_frozen(layout_, selection_, remembered_.unmoved, state.buses);
+
+  bus_states_.widen_untied(full_solve_.problem(), full_solve_.solution(), selection_, state.buses, team_);
+
+  widen_bounds_on_frozen(layout_, selection_, remembered_.unmoved, state.buses);
   hidden_splits_.claim_less(state.buses);
   bus_states_.widen_doubtful_sigmas(state.buses);
   // These go by the final sigmas.
@@ -279,7 +279,7 @@ State Check::conclude() {
   }
   loose_bounds_.enclose_as_estimated(signed_solve_, *positions_, full_solve_.problem().branch_open);
   team_.run(2, [&](int task) { task == 0 ? complete(state_) : name_suspect_branches(); });
-  if (layout_.revision >= Revision::v0_4) name_stray_flows();
+  name_stray_flows();
   return std::move(state_);
 }
 
@@ -333,11 +333,10 @@ State Check::recompute(const Readings& readings, PositionsPtr positions, const s
 
   // The findings don't say which solve gave up a branch or a zero injection, and the signed solve may only go
   // by its own verdicts. It reaches them again, as they follow from the signed readings alone.
-  const SignedSolve::Verdicts& verdicts = signed_solve_.run(
-      signed_solve_.pick(intake_.values_pu(), intake_.bits(), silent_breakers,
-                         without_unmoved(remembered_.unmoved, selection_), std::move(nearby), *positions_));
+  signed_solve_.run(signed_solve_.pick(intake_.values_pu(), intake_.bits(), silent_breakers,
+                                       without_unmoved(remembered_.unmoved, selection_), std::move(nearby),
+                                       *positions_));
   // The full solve goes by the findings alone: later evidence may have settled a doubt of the signed solve's.
-  if (layout_.revision < Revision::v0_4) verdicts.apply_to(selection_);
   // The currents of a branch that is not closed are named with it, though no test has demoted them.
   const auto only_follows_branch = [&](const Finding& finding) {
     return finding.subject == Subject::channel &&

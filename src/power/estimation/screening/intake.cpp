@@ -138,7 +138,6 @@ void Intake::note_delivery(const Readings& readings, Selection& selection) {
         selection);
   }
   for (const Finding& remark : readings.remarks) {
-    if (remark.reason == Reason::one_phase && layout_.revision < Revision::v0_4) continue;
     const bool on_values = remark.subject == Subject::station || remark.subject == Subject::channel;
     if (on_values && !concerns_refused_copy(remark)) {
       apply_or_note(remark, selection);
@@ -190,8 +189,7 @@ void Intake::ask_neighbours(std::vector<Dispute>& disputes, const Readings& read
     if (dispute.settled()) continue;
     const auto [first, last] = layout_.channels_of(dispute.station);
     const auto is_witness = [&](StationIndex station) {
-      return station != dispute.station &&
-             (!dispute.has_party(sole_paths_[station]) || layout_.revision < Revision::v0_4);
+      return station != dispute.station && !dispute.has_party(sole_paths_[station]);
     };
     std::size_t contradicted = 0;
     for (Dispute::Copy& copy : dispute.copies) {

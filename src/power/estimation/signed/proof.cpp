@@ -69,8 +69,7 @@ Proof::Proof(const SignedPart& part, double model_error)
   // A bus that is only empty in the case may have a load that the case lacks.
   for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
     const grid::Bus& place = layout_.model->network.buses[bus];
-    const bool is_sure =
-        layout_.revision < Revision::v0_4 || place.zero_injection_confirmed || place.is_star();
+    const bool is_sure = place.zero_injection_confirmed || place.is_star();
     is_surely_empty_.push_back(layout_.rows->zero_injection_row(bus) >= 0 && is_sure ? 1 : 0);
   }
 }

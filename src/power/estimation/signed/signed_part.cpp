@@ -97,7 +97,7 @@ Layout SignedPart::extract(const Layout& whole, const Flags& joinable) {
     breakers.push_back(index);
     part->breakers.push_back(std::move(breaker));
   }
-  return {std::move(part), std::move(usual_voltages_pu), whole.revision, !whole.controls_move};
+  return {std::move(part), std::move(usual_voltages_pu), !whole.controls_move};
 }
 
 }  // namespace meridian::estimation

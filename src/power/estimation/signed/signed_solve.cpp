@@ -42,14 +42,14 @@ SignedState unknown_state(const Layout& whole) {
 
 }  // namespace
 
-SignedSolve::SignedSolve(const Analysis& analysis, double model_error, bool proves, Team& team)
+SignedSolve::SignedSolve(const Analysis& analysis, double model_error, Team& team)
     : model_error_(model_error),
       team_(team),
       part_(*analysis.signed_part),
       layout_(part_.layout),
       branches_(layout_),
       empty_stubs_(empty_stubs(layout_)),
-      variances_min_(proves ? shared_variances(layout_) : std::vector<double>(layout_.bus_count)),
+      variances_min_(model_error > 0 ? shared_variances(layout_) : std::vector<double>(layout_.bus_count)),
       words_(layout_.words),
       untouched_(layout_, words_),
       selection_(layout_),
@@ -80,7 +80,7 @@ SignedSolve::SignedSolve(const Analysis& analysis, double model_error, bool prov
     if (section >= 0 && analysis.structure.sections[section].node == grid::node_of(*analysis.model, original))
       read_sections_.emplace_back(bus, row);
   }
-  if (proves) {
+  if (model_error > 0) {
     proof_.emplace(part_, model_error);
     state_.circles.resize(whole.bus_count);
   }

@@ -23,8 +23,8 @@ namespace meridian::estimation {
 // members take and give the whole model's indices.
 class SignedSolve {
  public:
-  // Unless it `proves`, its state has no circles, and takes every channel's error as its own.
-  SignedSolve(const Analysis& analysis, double model_error, bool proves, Team& team);
+  // With no model error, its state has no circles, and takes every channel's error as its own.
+  SignedSolve(const Analysis& analysis, double model_error, Team& team);
 
   // What the signed data holds against its own rows and branches.
   struct Verdicts {

@@ -67,17 +67,17 @@ bool is_disputed_from_afar(const Layout& layout, const Selection& selection, Bus
 
 }  // namespace
 
-BusStates::BusStates(const Analysis& analysis, const ShownTies& ties, double model_error, bool asks_for_ties)
+BusStates::BusStates(const Analysis& analysis, const ShownTies& ties, double model_error)
     : layout_(analysis.layout),
       ties_(ties),
       spurs_(analysis.spurs),
-      witnesses_(layout_, analysis.witnesses, ties, asks_for_ties ? spurs_ : spurs_.first(0)),
+      witnesses_(layout_, analysis.witnesses, ties, spurs_),
       taps_(analysis.taps),
       observability_(analysis.series_rows),
       sharp_(analysis.series_rows, {}, solver::Observability::WeakRows::left_out),
       sharp_unflagged_(analysis.series_rows, {}, solver::Observability::WeakRows::left_out),
       stray_max_pu_(model_error > 0 ? anchored_sigma_max_pu / 2 : solver::absent),
-      contests_untied_(model_error > 0 && layout_.revision >= Revision::v0_4),
+      contests_untied_(model_error > 0),
       crowds_(layout_, contests_untied_),
       tap_floors_(layout_),
       empty_stubs_(empty_stubs(layout_)),
@@ -107,15 +107,14 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
 
   rests_on_flagged_.assign(layout_.bus_count, 0);
   const bool has_taps = !layout_.rows->inner_nodes().empty();
-  const bool has_floors = has_taps && layout_.revision >= Revision::v0_5;
-  if (!any_flagged && !has_floors) return;
+  if (!any_flagged && !has_taps) return;
   Flags present(layout_.rows->size());
   std::ranges::transform(std::span(evidence.problem.variances).first(present.size()), present.begin(),
                          [](double variance) { return variance != solver::absent; });
   const Flags& open = evidence.problem.branch_open;
   const auto find_sharp = [&] {
     const solver::FlagsView is_sharp = sharp_.analyse(present, open);
-    if (has_floors) tap_floors_.find(evidence.problem, evidence.full, is_sharp);
+    if (has_taps) tap_floors_.find(evidence.problem, evidence.full, is_sharp);
     return is_sharp;
   };
   if (!any_flagged) {
@@ -212,9 +211,8 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
     const auto has_silent_opponents = [&](ChannelIndex viewer) {
       return is_in_open_dispute(selection, viewer);
     };
-    if (layout_.revision >= Revision::v0_5 &&
-        (std::ranges::any_of(layout_.viewers_of[bus], has_silent_opponents) ||
-         (!determines(evidence.full, bus) && is_disputed_from_afar(layout_, selection, bus))))
+    if (std::ranges::any_of(layout_.viewers_of[bus], has_silent_opponents) ||
+        (!determines(evidence.full, bus) && is_disputed_from_afar(layout_, selection, bus)))
       quarrel = std::max(quarrel, size_of(states[bus].voltage_pu) + voltage_max_pu);
     for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
       const Meter& meter = layout_.meters[viewer];
@@ -368,8 +366,7 @@ void BusStates::widen_doubtful_sigmas(std::span<BusState> states) const {
   for (BusState& state : states) {
     if (state.status != BusStatus::contested) continue;
     const double any_voltage_pu = size_of(state.voltage_pu) + voltage_max_pu;
-    widen(state,
-          layout_.revision >= Revision::v0_5 ? any_voltage_pu / alarm_sigmas : observable_sigma_max_pu);
+    widen(state, any_voltage_pu / alarm_sigmas);
   }
 }
 

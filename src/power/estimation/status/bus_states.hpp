@@ -27,7 +27,7 @@ class BusStates {
   };
 
   // The caller keeps `ties` up to date.
-  BusStates(const Analysis& analysis, const ShownTies& ties, double model_error, bool asks_for_ties);
+  BusStates(const Analysis& analysis, const ShownTies& ties, double model_error);
 
   void examine(const Evidence& evidence, const Selection& selection, Team& team);
   // Flags the stations whose buses contradict their witnesses. That is rare, and what went by the flags is

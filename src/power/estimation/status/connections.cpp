@@ -63,9 +63,7 @@ class KnownCurrents {
   // setting changes it, for all that the voltages on both sides show of that.
   [[nodiscard]] double scaled_by_tap_pu(const grid::BranchEnd& end) const {
     const BranchModel& branch = layout_.branches[end.branch];
-    if (layout_.revision < Revision::v0_5 || !branch.is_tap_changer() ||
-        problem_.branch_open[end.branch] != 0)
-      return 0;
+    if (!branch.is_tap_changer() || problem_.branch_open[end.branch] != 0) return 0;
     const NodeIndex inner = layout_.rows->from_node(end.branch);
     const Complex from_pu = solution_.voltages_pu[branch.from];
     const double move_pu =

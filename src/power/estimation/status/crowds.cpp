@@ -36,14 +36,6 @@ void list_tested_branches(const Layout& layout, const solver::Solution& full, co
   }
 }
 
-// With a third of the channels absent, many liars can go unaccused, as none of them meets an honest station.
-bool is_too_thin_to_accuse(const Layout& layout, const Selection& selection) {
-  int absent = 0;
-  selection.for_each_demoted(
-      [&](RowIndex row) { absent += layout.is_channel(row) && !selection.was_delivered(row) ? 1 : 0; });
-  return 3 * absent > layout.channel_count;
-}
-
 // Whatever is missing, left out or in doubt may be just what would have given liars away.
 bool has_set_aside(const Selection& selection) {
   bool is_any = false;
@@ -108,7 +100,7 @@ void Crowds::allow_for_bends(std::span<const BusIndex> plotted, std::span<const 
   const int lines = 4 * std::ssize(accused_) > layout_.channel_count ? everywhere_lines : crowd_fringe_lines;
   // Liars survive the tests just where the expectation errs their way, so its error there is larger than
   // usual.
-  const double expectation_sigmas = layout_.revision >= Revision::v0_5 ? 2 : 1;
+  constexpr double expectation_sigmas = 2;
   for (const auto& [bus, lines_away, is_ringed, value, expected] : fringe_.find(
            plotted, lines, {evidence.full, evidence.undisputed, case_steps_, selection}, unsettled)) {
     const View miss = expected.exists() ? miss_without_taps(value, expected) : View{{}, lie_variance};
@@ -189,9 +181,7 @@ void Crowds::find(const Evidence& evidence, const Selection& selection, Team& te
   near_crowds_.assign(layout_.bus_count, 0);
   has_pockets_ = false;
   if (selection.accused_stations() < 2) {
-    has_pockets_ = layout_.revision >= Revision::v0_5
-                       ? !evidence.absurd.empty() || has_set_aside(selection)
-                       : layout_.revision == Revision::v0_4 && is_too_thin_to_accuse(layout_, selection);
+    has_pockets_ = !evidence.absurd.empty() || has_set_aside(selection);
     return mark_adrift(evidence, selection);
   }
   accused_.clear();

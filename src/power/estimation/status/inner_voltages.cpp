@@ -18,10 +18,9 @@ std::optional<Complex> metered_inner_current(const Layout& layout, const Solved&
   const Complex to_pu = solved.solution.voltages_pu[to.node];
   // The tap takes up what a false current would otherwise miss by, so the solve doesn't test these. A signed
   // reading alone gives the flow that it anchors, and two that contradict each other give none.
-  const bool is_wary = layout.revision >= Revision::v0_5;
   const auto is_used = [&](ChannelIndex channel) { return solved.solution.used[channel] != 0; };
   const auto is_signed = [&](ChannelIndex one) { return is_used(one) && layout.meters[one].is_signed; };
-  const bool has_signed = is_wary && std::ranges::any_of(layout.currents_on[branch], is_signed);
+  const bool has_signed = std::ranges::any_of(layout.currents_on[branch], is_signed);
   Complex sum;
   double weight = 0;
   for (const ChannelIndex channel : layout.currents_on[branch]) {
@@ -31,7 +30,7 @@ std::optional<Complex> metered_inner_current(const Layout& layout, const Solved&
         layout.meters[channel].end == grid::End::from
             ? read * std::conj(gain) / std::norm(gain)
             : from.own * (to.per_current * read + to.per_voltage * to_pu) + from.mutual * to_pu;
-    if (is_wary && weight > 0 && flow_misses(sum / weight, current)) return Complex{no_value, no_value};
+    if (weight > 0 && flow_misses(sum / weight, current)) return Complex{no_value, no_value};
     sum += current / solved.problem.variances[channel];
     weight += 1 / solved.problem.variances[channel];
   }

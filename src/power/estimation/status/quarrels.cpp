@@ -48,9 +48,8 @@ double miss_of(const Layout& layout, std::span<const Complex> voltages_pu, const
 void find_misses(const Layout& layout, const Solved& solved, const Selection& selection,
                  std::span<const Complex> delivered_pu, std::span<const ChannelIndex> rejected,
                  const auto& reach) {
-  const bool is_current_revision = layout.revision >= Revision::v0_4;
   // An honest reading may itself be off by the standard's 1%.
-  const double own_error_pu = is_current_revision ? 0.01 : 0;
+  constexpr double own_error_pu = 0.01;
   prefetch_entries(rejected, layout.meters, delivered_pu);
   for (const ChannelIndex row : rejected) {
     if (layout.meters[row].is_current()) solver::prefetch(&layout.end_model(layout.meters[row]));
@@ -58,8 +57,7 @@ void find_misses(const Layout& layout, const Solved& solved, const Selection& se
   for (const ChannelIndex row : rejected) {
     const Meter& meter = layout.meters[row];
     if (meter.is_current() && !selection.closed(meter.branch)) continue;
-    const bool has_voltage =
-        is_current_revision && meter.voltage >= 0 && selection.was_delivered(meter.voltage);
+    const bool has_voltage = meter.voltage >= 0 && selection.was_delivered(meter.voltage);
     double miss_pu = miss_of(layout, solved.solution.voltages_pu, meter, delivered_pu[row],
                              has_voltage ? std::optional(delivered_pu[meter.voltage]) : std::nullopt);
     miss_pu = std::sqrt(square(miss_pu) + square(own_error_pu));
@@ -131,8 +129,7 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
                                    const Solved& solved, const BusInjections& solved_injections,
                                    const ShownTies& ties, const Selection& selection,
                                    std::span<const Complex> delivered_pu, double model_error, Team& team) {
-  const auto idle =
-      ties.idle_branches().first(layout.revision >= Revision::v0_4 ? ties.idle_branches().size() : 0);
+  const auto idle = ties.idle_branches();
   constexpr double well_seen = solver::absent;  // In place of a shift, so that none is greater.
   std::vector<double> shifts_pu(layout.bus_count);
   std::vector<std::pair<BusIndex, double>> ring;
@@ -156,7 +153,7 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
   constexpr std::size_t pieces = 4;
   std::array<std::vector<Quarrel>, pieces> seeds;
   std::vector<Quarrel> unseen;
-  team.run(pieces + (layout.revision >= Revision::v0_5 ? 1 : 0), [&](std::size_t piece) {
+  team.run(pieces + 1, [&](std::size_t piece) {
     if (piece == pieces) {
       unseen = shifts_by_unseen_trips(layout, solved, ties, selection);
       return;

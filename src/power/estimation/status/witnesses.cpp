@@ -20,10 +20,8 @@ class Witnesses::Hearing {
         views_(sharp ? owner.sharp_views_ : owner.views_),
         solution_(solution),
         sharp_(sharp),
-        keeps_searches_(owner.layout_.revision >= Revision::v0_4),
-        search_(owner.layout_, owner.speakers_, problem.branch_open,
-                keeps_searches_ ? owner.usual_.views : views_,
-                keeps_searches_ ? owner.usual_.variances : problem_.variances) {}
+        search_(owner.layout_, owner.speakers_, problem.branch_open, owner.usual_.views,
+                owner.usual_.variances) {}
 
   // One witness serves against everyone that it doesn't rely on, and each of the others needs its own.
   Outcome examine(BusIndex bus) {
@@ -140,8 +138,7 @@ class Witnesses::Hearing {
     }
     // Searching round so many gaps would take longer than the solve, and failing only withholds the status.
     if (any_whole || owner_.lies_are_widespread_) return Outcome::unchecked;
-    last_sum_ = keeps_searches_ ? owner_.searches_[bus_].derive(search_, bus_, suspect)
-                                : search_.derive(bus_, suspect);
+    last_sum_ = owner_.searches_[bus_].derive(search_, bus_, suspect);
     return judge(evaluate(last_sum_, suspect));
   }
 
@@ -150,7 +147,6 @@ class Witnesses::Hearing {
   const Stream<View>& views_;
   const solver::Solution& solution_;
   bool sharp_;
-  bool keeps_searches_;  // Earlier revisions steered them by each timestamp's own variances.
   WitnessSearch search_;
   BusIndex bus_ = 0;
   bool leaves_room_ = false;  // For a move of 0.02 pu, in some sharp test of this bus.
@@ -256,7 +252,7 @@ void Witnesses::examine(const solver::Problem& problem, const solver::Solution& 
         const Outcome sharp = sharp_hearing.examine(bus);
         if (sharp == Outcome::contradicted || grade_ == Fleet::Grade::good) outcome = sharp;
       }
-      const bool guessed = outcome == Outcome::checked && !spurs_.empty() && !ties_.is_sound(bus) &&
+      const bool guessed = outcome == Outcome::checked && !ties_.is_sound(bus) &&
                            tie_of(layout_, spurs_, selection, problem, solution, bus) != Tie::sound;
       outcomes_[bus] = guessed ? Outcome::unchecked : outcome;
     }

@@ -16,7 +16,7 @@ namespace meridian::estimation {
 // this is under 0.02 pu. Failing to find a witness only withholds the status.
 class Witnesses {
  public:
-  // `spurs` are spur_widths(). With none it asks for no tie to the grid, like release 0.2.
+  // `spurs` are spur_widths().
   Witnesses(const Layout& layout, const UsualWitnesses& usual, const ShownTies& ties,
             std::span<const std::int32_t> spurs);
 

@@ -47,7 +47,7 @@ std::vector<BranchIndex> overruled_reports(const Layout& layout, const Injection
     const auto is_read = [&](ChannelIndex current) { return selection.in_use(current); };
     // Doubt from any other cause doesn't silence the branch's own currents.
     const auto shows_flow = [&](ChannelIndex current) {
-      return layout.revision >= Revision::v0_5 && selection.standing(current) <= Standing::disputed &&
+      return selection.standing(current) <= Standing::disputed &&
              flow_at(layout, selection, values_pu, current) == Flow::flowing;
     };
     const auto seems_closed = [&] {

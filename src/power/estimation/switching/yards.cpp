@@ -125,7 +125,7 @@ Yards::Shown Yards::show(BusIndex bus, const Selection& selection, std::span<con
   const auto flows = [&](BranchIndex branch) {
     return std::ranges::any_of(layout_.currents_on[branch], [&](ChannelIndex current) {
       // What enters at the far end may be charging, or feed a short circuit, while this end is open.
-      if (layout_.revision >= Revision::v0_5 && layout_.meters[current].bus != bus) return false;
+      if (layout_.meters[current].bus != bus) return false;
       return (!signed_only_ || layout_.meters[current].is_signed) && selection.in_use(current) &&
              flow_at(layout_, selection, values_pu, current) == Flow::flowing;
     });

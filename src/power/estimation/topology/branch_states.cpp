@@ -68,10 +68,6 @@ Flow flow_by_angle(const Layout& layout, const Selection& selection, std::span<c
   const auto is_charging_by = [&](ChannelIndex voltage) {
     return idle.score_from_charging(values_pu[channel], values_pu[voltage]) <= alarm_score;
   };
-  if (layout.revision < Revision::v0_5) {
-    if (!selection.in_use(idle.voltage)) return Flow::unclear;
-    return is_charging_by(idle.voltage) ? Flow::like_open : Flow::flowing;
-  }
   Flow flow = Flow::unclear;
   for (const ChannelIndex voltage : layout.viewers_of[layout.meters[channel].bus]) {
     if (layout.meters[voltage].is_current()) break;
@@ -315,7 +311,7 @@ bool BranchReader::decide(Bits bits, std::span<const grid::BreakerIndex> silent,
         .reads_open = is_witnessed(layout_, selection, values_pu, branch, Flow::like_open),
         .has_open_bit =
             selection.words().said_open[branch] != 0 || std::ranges::any_of(breakers_on_[branch], shows_open),
-        .closed_ends = layout_.revision >= Revision::v0_5 ? closed_ends(branch) : 0,
+        .closed_ends = closed_ends(branch),
         .had_open_bit = std::ranges::any_of(breakers_on_[branch], is_silent),
         .ends_differ =
             has_ends_apart(layout_, solved, branch) && !may_have_split(from) && !may_have_split(to),

@@ -31,7 +31,7 @@ double harmful_draw_min_pu(const Layout& layout, std::span<const std::int32_t> s
   for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) {
     const BranchModel& branch = layout.branches[end.branch];
     const bool is_to_spur = spurs[2 * end.branch] + spurs[2 * end.branch + 1] > 0;
-    if (!branch.transformer && !is_to_spur && layout.revision >= Revision::v0_5)
+    if (!branch.transformer && !is_to_spur)
       least_pu = std::min(least_pu, checked_shift_max_pu * std::sqrt(branch.series_squared));
   }
   return least_pu;
@@ -141,8 +141,7 @@ bool FaultDraws::has_stepped(BusIndex bus, const Solved& solved, const Selection
     Memory& memory = seen_[bus] = recall(bus, memories_[bus].gaps);
     const Duration gap = std::max(Duration{}, time_ - std::exchange(memory.seen, time_));
     // But a step that two frames of a slow station both show has lasted from one to the other.
-    const bool runs_on =
-        memory.stepped_s > 0 && layout_.revision >= Revision::v0_5 && awaits_slow_station(bus, selection);
+    const bool runs_on = memory.stepped_s > 0 && awaits_slow_station(bus, selection);
     memory.awaited_s = runs_on ? memory.awaited_s + static_cast<float>(to_seconds(gap)) : 0;
     return false;
   }

@@ -163,8 +163,8 @@ void LostFlows::remember(Instant time, const Intake& intake, const Selection& de
   for (const ChannelIndex small : intake.small_currents())
     seen[small] = classify(small, intake.values_pu(), delivered);
   tested.for_each_demoted([&](RowIndex row) {
-    if (layout_.revision >= Revision::v0_5 && layout_.is_channel(row) &&
-        tested.standing(row) == Standing::excluded && seen[row] == FlowMemories::Seen::flowing &&
+    if (layout_.is_channel(row) && tested.standing(row) == Standing::excluded &&
+        seen[row] == FlowMemories::Seen::flowing &&
         (!flows_[row].is(FlowMemories::carried) || flows_[row].is(FlowMemories::lost)))
       seen[row] = FlowMemories::Seen::unread;
   });

@@ -168,7 +168,7 @@ void Taps::find_exposures(const std::vector<std::vector<solver::Term>>& pulls, c
     exposures_[bus] = {static_cast<float>(sigma_pu / usual.variances[bus]), static_cast<float>(sigma_pu),
                        static_cast<float>(std::max(sigma_pu, tap_sigma)),
                        static_cast<float>(2 * std::max(sensor_variance, usual.variances[bus]))};
-    if (layout_.revision >= Revision::v0_5 && is_star_with_fixed_winding(layout_, bus))
+    if (is_star_with_fixed_winding(layout_, bus))
       exposures_[bus].untested_sigma_pu =
           static_cast<float>(tap_sigma * untested_tap_error / unseen_tap_error);
   }

@@ -48,8 +48,7 @@ TripDiagnosis::Pocket TripDiagnosis::pocket_at(BusIndex entrance, BusIndex acros
       return {.entrance = entrance, .cut_off = false, .live = true, .lost_another = pocket.lost_another};
     pocket.has_source |= layout_.may_have_source[bus] != 0;
     const grid::Bus& place = layout_.model->network.buses[bus];
-    pocket.has_load |= place.load_pu != 0.0 || (layout_.revision >= Revision::v0_5 && !place.zero_injection &&
-                                                layout_.may_have_source[bus] == 0);
+    pocket.has_load |= place.load_pu != 0.0 || (!place.zero_injection && layout_.may_have_source[bus] == 0);
     pocket.has_shed |= std::ranges::binary_search(selection_.words().shed, bus);
     if (const auto voltage = voltage_at(bus, Precision::rough))
       (std::norm(*voltage) > square(live_voltage_min_pu) ? pocket.live : pocket.shows_dead) = true;
@@ -153,7 +152,7 @@ BranchState TripDiagnosis::beside_unlit(BranchIndex branch, const Pocket& unlit,
                                                                   : BranchState::closed;
   if (lacks_charging(layout_, selection_, values_pu_, branch)) return BranchState::open;
   // No current then shows the buses beyond to be connected, so they are contested.
-  if (unlit.has_shed && !unlit.shows_dead && layout_.revision >= Revision::v0_5) return BranchState::closed;
+  if (unlit.has_shed && !unlit.shows_dead) return BranchState::closed;
   if (unlit.has_source && !unlit.shows_dead) return BranchState::in_doubt;
   return layout_.rows->zero_injection_row(unlit.entrance) < 0 ? BranchState::open : BranchState::in_doubt;
 }
