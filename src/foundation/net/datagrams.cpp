@@ -10,6 +10,8 @@ namespace meridian::net {
 namespace {
 
 constexpr int batch_max = 64;
+// Beyond its bytes, each datagram takes more than this of its socket's room.
+constexpr std::size_t kernel_overhead_bytes = 256;
 constexpr std::size_t header_bytes = 16;
 constexpr std::uint64_t replay_window = 64;
 // The top bits of the counter's field. They are part of the nonce, so they can't be altered.
@@ -67,9 +69,11 @@ void DatagramSocket::read() {
         {.msg_name = &senders[i], .msg_namelen = sizeof(Endpoint), .msg_iov = &parts[i], .msg_iovlen = 1}};
   }
   // A bounded number of batches, so that a flood leaves time for timers and other sockets.
-  for (int round = 0, count = batch; round < 8 && count == batch; ++round) {
+  std::size_t room_freed = 0;
+  int count = batch;
+  for (int round = 0; round < 8 && count == batch; ++round) {
     count = recvmmsg(socket_.descriptor(), headers.data(), batch, 0, nullptr);
-    if (count <= 0) return;
+    if (count <= 0) break;
     std::array<ByteView, batch_max> datagrams;
     std::size_t bytes = 0;
     for (int i = 0; i < count; ++i) {
@@ -77,11 +81,13 @@ void DatagramSocket::read() {
       bytes += headers[i].msg_len;
     }
     traffic_in.add(bytes);
+    room_freed += bytes + count * kernel_overhead_bytes;
     if (preview) preview(std::span(datagrams).first(count));
     for (int i = 0; i < count; ++i) {
       if ((headers[i].msg_hdr.msg_flags & MSG_TRUNC) == 0) handler_(datagrams[i], senders[i]);
     }
   }
+  backlog_.note(loop_, room_freed, count == batch ? socket_.receiving_room_bytes() : 0);
 }
 
 DatagramSeal::Keys::Keys(const Stream& stream, Side side, std::string_view use)

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "net/backlog.hpp"
 #include "net/stream.hpp"
 
 namespace meridian::net {
@@ -39,6 +40,7 @@ class DatagramSocket {
   Socket socket_;
   Handler handler_;
   std::size_t bytes_max_;
+  Backlog backlog_;
   Event readable_;
 };
 

@@ -38,6 +38,7 @@ Event::Event(Loop& loop, On on, int descriptor, std::function<void()> callback)
     : callback_(std::make_shared<std::function<void()>>(std::move(callback))) {
   const auto fire = [](evutil_socket_t, short, void* self) {
     const auto held = static_cast<Event*>(self)->callback_;
+    ++running_loop->events_in_turn_;
     try {
       (*held)();
     } catch (...) {
@@ -71,7 +72,8 @@ void Timer::stop() {
 Loop::Loop()
     : base_(make_base(), event_base_free),
       doorbell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
-      alarm_(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)) {
+      alarm_(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC)),
+      read_through_(steady_clock()) {
   if (doorbell_ < 0 || alarm_ < 0) {
     close(std::max(doorbell_, alarm_));
     throw Error("can't make an event loop: too many open files");
@@ -100,12 +102,22 @@ void Loop::run() {
 void Loop::run_turn() {
   const bool had_work = !deferred_.empty() || !outputs_.empty();
   run_deferred();
-  Loop* outer = std::exchange(running_loop, this);
-  event_base_loop(base(), had_work || !set_alarm() ? EVLOOP_ONCE | EVLOOP_NONBLOCK : EVLOOP_ONCE);
-  running_loop = outer;
-  if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
+  serve_sockets(!had_work && set_alarm());
   run_timers();
   run_deferred();
+}
+
+void Loop::serve_sockets(bool may_wait) {
+  // Before the kernel is asked, as the process may stand still at any moment after that.
+  turn_began_ = turn_read_through_ = steady_clock();
+  events_in_turn_ = 0;
+  Loop* outer = std::exchange(running_loop, this);
+  event_base_loop(base(), may_wait ? EVLOOP_ONCE : EVLOOP_ONCE | EVLOOP_NONBLOCK);
+  running_loop = outer;
+  if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
+  // libevent's list of ready sockets grows only once it has been full, so a record turn may have missed some.
+  if (events_in_turn_ > events_in_turn_most_) return void(events_in_turn_most_ = events_in_turn_);
+  read_through_ = std::max(read_through_, turn_read_through_);
 }
 
 // False if a timer is due already. libevent's own precise timers would cost a system call in every turn.

@@ -93,6 +93,12 @@ class Loop {
   // Optional: calls the task with every index below the count, on several threads, and waits for them all.
   std::function<void(int count, const std::function<void(int)>& task)> in_parallel;
 
+  // By the steady clock: all that had reached its sockets by then has been read, and handed to its handlers.
+  [[nodiscard]] Duration read_through() const { return read_through_; }
+  // For Backlog.
+  [[nodiscard]] Duration turn_began() const { return turn_began_; }
+  void note_unread(Duration since) { turn_read_through_ = std::min(turn_read_through_, since); }
+
   // run() sleeps this long after each turn, so that one wake-up serves many sockets.
   std::function<Duration()> nap;
 
@@ -107,6 +113,7 @@ class Loop {
   friend class Event;
   friend class Timer;
   bool set_alarm();
+  void serve_sockets(bool may_wait);
   void run_timers();
   void run_posted();
   void run_deferred();
@@ -117,6 +124,8 @@ class Loop {
   Timer::Agenda timers_;
   std::optional<Duration> alarm_at_;
   std::uint64_t timer_round_ = 0;
+  Duration read_through_, turn_began_{}, turn_read_through_{};
+  int events_in_turn_ = 0, events_in_turn_most_ = 0;
   std::vector<std::unique_ptr<Event>> signal_events_;
   std::mutex posted_mutex_;
   std::vector<std::function<void()>> posted_;

@@ -121,6 +121,19 @@ std::size_t Socket::unsent_bytes() const {
   return bytes;
 }
 
+std::size_t Socket::unread_bytes() const {
+  int bytes = 0;
+  ioctl(descriptor_, SIOCINQ, &bytes);
+  return bytes;
+}
+
+std::size_t Socket::receiving_room_bytes() const {
+  int bytes = 0;
+  socklen_t size = sizeof bytes;
+  getsockopt(descriptor_, SOL_SOCKET, SO_RCVBUF, &bytes, &size);
+  return bytes;
+}
+
 bool Socket::is_unanswered_for(Duration span) const {
   tcp_info info{};
   socklen_t size = sizeof info;

@@ -7,6 +7,7 @@
 
 #include "base/codec.hpp"
 #include "base/log.hpp"
+#include "net/backlog.hpp"
 #include "net/lookup.hpp"
 
 namespace meridian::net {
@@ -219,6 +220,8 @@ class Stream::State final : public Loop::Output, public std::enable_shared_from_
     if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
     if (count <= 0) return fail(count == 0 ? "closed by the other end" : describe_errno(errno));
     traffic_in.add(count);
+    backlog_.note(loop_, count,
+                  std::cmp_equal(count, limits_.read_bytes) ? connection_.socket.unread_bytes() : 0);
     wire_.in = ByteView(loop_.cipher_buffer).first(count);
     std::string failure;
     const ByteView plain = connection_.session ? unseal(failure) : wire_.in;
@@ -283,6 +286,7 @@ class Stream::State final : public Loop::Output, public std::enable_shared_from_
   Ciphertext wire_;
   Connection connection_;
   std::optional<Event> readable_, writable_;
+  Backlog backlog_;
   Bytes partial_;
   Bytes unsealed_;
   SharedBytes shared_;  // Unsealed too. It belongs at shared_at_ in unsealed_.

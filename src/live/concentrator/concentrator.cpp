@@ -27,6 +27,7 @@ constexpr int frames_a_look_max = 200;
 constexpr int intervals_a_loss_report = 10s / wire::link_receipt_interval;
 constexpr Duration look_with_no_station = 40ms;
 constexpr Duration look_under_attack = 500us;
+constexpr Duration look_while_held_up = 500us;
 constexpr Duration look_for_stand_in =
     4ms;  // Its answer is the last thing that an acknowledgement has time for.
 constexpr int intervals_a_metrics_update = 10;
@@ -138,14 +139,18 @@ class Concentrator final : public node::Node {
   }
 
   void on_wake(Instant now) override {
-    // Only here, after the sockets have been read: frames that waited in them still count as on time.
     latest_wake_ = std::max(latest_wake_, now - wake_asked_);
-    const Slot before = std::exchange(complete_through_, watermark_.advance(now));
+    const Instant sockets_read_through = now - unread_for();
+    const Duration devices_behind = devices_ ? devices_->unread_for() : 0us;
+    const Instant read_before =
+        std::exchange(read_through_, std::min(sockets_read_through, now - devices_behind));
+    const Slot before = std::exchange(complete_through_, watermark_.advance(now, read_through_));
     const bool completed = complete_through_ > before;
     if (completed) pacer_.note_completion(now - rate().time_of(complete_through_));
     const Instant next_slot_time = rate().time_of(complete_through_ + 1);
     feed_.send_due(now, complete_through_, completed ? Flush::none : pacer_.flush_at(now, next_slot_time));
-    intake_.note_sockets_read(now);
+    // Frames that have waited in the sockets still count as on time.
+    intake_.note_sockets_read(sockets_read_through);
     intake_.replicator().send_due(now);
     const bool was_hurried = std::exchange(awaits_stand_in_, intake_.replicator().is_in_a_hurry(now));
     if (pacer_.is_lull(now, next_slot_time, completed) || intake_.saver().has_pressing_news()) {
@@ -155,7 +160,9 @@ class Concentrator final : public node::Node {
     }
     // A burst must not overflow the sockets.
     const bool busy = std::exchange(frames_since_wake_, 0) > frames_a_look_max;
-    wake_asked_ = std::min(pacer_.next_look(now, next_slot_time),
+    const bool is_held_up =
+        read_through_ - read_before < look_while_held_up / 2 && now >= next_slot_time + site_->settings.wait;
+    wake_asked_ = std::min(is_held_up ? now + look_while_held_up : pacer_.next_look(now, next_slot_time),
                            now + (busy                              ? 0ms
                                   : intake_.is_under_attack(now)    ? look_under_attack
                                   : awaits_stand_in_ || was_hurried ? look_for_stand_in
@@ -206,6 +213,11 @@ class Concentrator final : public node::Node {
 
  private:
   [[nodiscard]] SlotRate rate() const { return site_->settings.rate; }
+
+  // How long a frame may have been waiting in a socket. A simulated host hands each over as it comes.
+  [[nodiscard]] Duration unread_for() const {
+    return host_.loop() != nullptr ? net::steady_clock() - host_.loop()->read_through() : 0us;
+  }
 
   [[nodiscard]] nlohmann::json spool_losses() const {
     nlohmann::json list = nlohmann::json::array();
@@ -361,7 +373,7 @@ class Concentrator final : public node::Node {
 
   void wake_if_complete(Instant now) {
     ++frames_since_wake_;
-    if (watermark_.advance(now) != complete_through_) host_.wake_by(now);
+    if (watermark_.advance(now, read_through_) != complete_through_) host_.wake_by(now);
   }
 
   void do_chores(Instant now) {
@@ -470,6 +482,7 @@ class Concentrator final : public node::Node {
   std::optional<PlainDevices> devices_;  // Only on real sockets.
   Watermark watermark_;
   Pacer pacer_;
+  Instant read_through_;       // All frames that had come by then have been taken in.
   Slot complete_through_ = 0;  // As last given to the feed.
 
   int frames_since_wake_ = 0;

@@ -57,8 +57,8 @@ void Intake::on_site(Instant now, const site::SitePtr& site) {
   replicator().on_site(now, site);
 }
 
-void Intake::note_sockets_read(Instant now) {
-  sockets_read_at_ = now;
+void Intake::note_sockets_read(Instant through) {
+  sockets_read_at_ = through;
   pauses_.note_running(host_.steady_time());
   rivals_.start_checks();
 }

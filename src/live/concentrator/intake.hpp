@@ -23,8 +23,8 @@ class Intake {
 
   void take(Instant now, Station& station, const frames::ConfigurationPtr& configuration, ByteView frame,
             ByteView proof, bool live, FrameAge age, Origin origin);
-  // Sockets are read in turns, so a frame may have waited in one since the last.
-  void note_sockets_read(Instant now);
+  // Sockets are read in turns, so a frame may have waited in one since then.
+  void note_sockets_read(Instant through);
   // For each message from an estimator.
   void note_heard() { silences_.note_running(host_.steady_time()); }
   // Every 50 ms or so.

@@ -23,9 +23,9 @@ SttpReader::SttpReader(net::Loop& loop, const PublisherLink::Settings& settings,
           },
       .on_state =
           [this](bool is_connected, const std::string& trouble) {
-            const State state{is_connected, trouble};
-            if (std::exchange(unsent_.state, state) != state || !unsent_.frames.empty())
-              reports_->post(std::make_shared<Report>(std::exchange(unsent_, {state})));
+            unsent_.state = {is_connected, trouble};
+            unsent_.read_through = thread_.loop().read_through();
+            reports_->post(std::make_shared<Report>(std::exchange(unsent_, {})));
           },
       .has_room = [this] { return waiting_bytes_ < waiting_bytes_max; }};
   thread_.loop().post(
@@ -54,6 +54,7 @@ void SttpReader::take(Report& report) {
   const State before = std::exchange(state_, report.state);
   if (!trouble().empty() && trouble() != before.second) handlers_.on_trouble(trouble());
   std::ranges::move(report.frames, std::back_inserter(frames_));
+  marks_.emplace_back(handed_on_ + frames_.size(), report.read_through);
   timer_.start_in(0ms);
 }
 
@@ -61,7 +62,10 @@ void SttpReader::hand_on_some() {
   for (int count = 0; count < handed_on_in_turn_max && !frames_.empty(); ++count, frames_.pop_front()) {
     waiting_bytes_ -= bytes_taken_by(frames_.front());
     handlers_.on_frame(frames_.front());
+    ++handed_on_;
   }
+  for (; !marks_.empty() && marks_.front().first <= handed_on_; marks_.pop_front())
+    read_through_ = marks_.front().second;
   if (!frames_.empty()) timer_.start_in(0ms);
 }
 

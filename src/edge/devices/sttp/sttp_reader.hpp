@@ -26,12 +26,15 @@ class SttpReader final : public Source {
 
   [[nodiscard]] bool is_connected() const override { return state_.first; }
   [[nodiscard]] std::string trouble() const override { return state_.second; }
+  // As in net::Loop, for the frames that the caller has been given.
+  [[nodiscard]] Duration read_through() const { return read_through_; }
 
  private:
   using State = std::pair<bool, std::string>;
   struct Report {
     State state;
     std::vector<StationFrames::Frame> frames;
+    Duration read_through{};
   };
   using Reports = net::Mailbox<std::shared_ptr<Report>>;
 
@@ -41,6 +44,9 @@ class SttpReader final : public Source {
   Handlers handlers_;
   State state_;
   std::deque<StationFrames::Frame> frames_;
+  Duration read_through_{};
+  std::deque<std::pair<std::uint64_t, Duration>> marks_;  // It moves there once so many are handed on.
+  std::uint64_t handed_on_ = 0;
   net::Timer timer_;
 
   std::shared_ptr<Reports> reports_ = std::make_shared<Reports>();

@@ -2,9 +2,10 @@
 
 namespace meridian::concentrator {
 
-Slot Watermark::advance(Instant now) {
+Slot Watermark::advance(Instant now, Instant read_through) {
   const Slot current = rate_.at_or_before(now);
-  const Slot bounded = std::min(std::max(complete_through_, rate_.at_or_before(now - wait_)), current);
+  const Slot bounded =
+      std::min(std::max(complete_through_, rate_.at_or_before(read_through - wait_)), current);
   if (std::exchange(complete_through_, bounded) != bounded) restart_slot();
   for (; complete_through_ < current && is_complete(complete_through_ + 1); ++complete_through_)
     restart_slot();

@@ -14,7 +14,8 @@ class Watermark {
       : stations_(stations), rate_(rate), wait_(wait) {}
 
   // Cheap enough to call after every frame: it resumes at the station that it last waited for.
-  Slot advance(Instant now);
+  // All that had come by `read_through` has been read, so only a wait that was over by then is given up.
+  Slot advance(Instant now, Instant read_through);
   // Call it when stations have been removed.
   void restart_slot() { checked_ = punctual_balance_ = 0; }
 

@@ -111,6 +111,15 @@ void PlainDevices::give_up_left_frames(const std::string& name, Stream& stream) 
   stop_reading(name, stream);
 }
 
+Duration PlainDevices::unread_for() const {
+  Duration longest{};
+  for (const devices::SttpReader* publisher : publishers_) {
+    if (publisher->is_connected())
+      longest = std::max(longest, net::steady_clock() - publisher->read_through());
+  }
+  return longest;
+}
+
 bool PlainDevices::owes_frames() const {
   return std::ranges::any_of(streams_, [&](const auto& entry) {
     const Stream& stream = entry.second;
@@ -344,6 +353,7 @@ void PlainDevices::on_stop() {
   confirm_all();
   // A slow disk mustn't keep stand-ins from the devices.
   watchdog_.reset();
+  publishers_.clear();
   streams_.clear();
   release();
 }
@@ -444,6 +454,7 @@ void PlainDevices::start_subscribing(const std::string& name, Stream& stream) {
     stream.reader = std::make_unique<devices::SttpReader>(
         loop_, devices::PublisherLink::Settings{stream.address, site_folder_}, handlers);
   }
+  publishers_.push_back(stream.sttp_reader());
   stream.sttp_reader()->set_nominal_hz(nominal_hz_);
   stream.subscribed_from.reset();
   update_subscription(stream);
@@ -495,6 +506,7 @@ void PlainDevices::stop_reading(const std::string& name, Stream& stream) {
   memories_.forget(name);
   stream.sighting.reset();
   stream.second_client.reset();
+  std::erase(publishers_, stream.sttp_reader());
   stream.reader.reset();
 }
 

@@ -55,6 +55,8 @@ class PlainDevices {
   void on_stop();                        // As in Node. It runs the loop for a moment more.
   void finish() { memories_.finish(); }  // After that, when the spool has been written. It blocks.
 
+  // How long a frame may have been waiting for a reader that has a thread of its own.
+  [[nodiscard]] Duration unread_for() const;
   [[nodiscard]] std::size_t frames_released() const { return released_.size(); }  // And waiting for room.
   // Whether frames wait for a configuration, be they an earlier process's, or it reads on after a move.
   [[nodiscard]] bool owes_frames() const;
@@ -170,6 +172,7 @@ class PlainDevices {
   DeviceMemories memories_;
   ComingPublishers coming_;
   std::map<std::string, Stream> streams_;
+  std::vector<const devices::SttpReader*> publishers_;  // The readers of those streams that are such.
   std::map<StationId, std::string> bad_addresses_;
   std::map<StationId, std::vector<CellId>> cells_;  // Those that use each device.
   StandInVotes votes_;
