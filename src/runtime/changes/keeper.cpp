@@ -206,7 +206,7 @@ class Keeper final : public node::Node {
         role_.started() != nullptr
             ? role_.started()->status(now)
             : nlohmann::json{{"ready", false},
-                             {"waiting_for", view_ && view_->models.empty()
+                             {"waiting_for", awaits_upgrade() ? "`meridian upgrade`" : view_ && view_->models.empty()
                                                  ? "a model that is cut for its cell"
                                                  : "other nodes, to learn the current model"}};
     const site::Site& origin = *site_->history->origin;
@@ -222,7 +222,7 @@ class Keeper final : public node::Node {
     answer["site"] = {
         {"changes", site_->history->changes.size()},
         {"unsaved", exchange_.unsaved_count()},
-        {"upgraded", site_->allows(site::Release::current)},
+        {"upgraded", site_->release == site::Release::current},
         {"current", is_in_touch()},
         {"sure", recall_.is_sure()},
         {"digest", site::abbreviate(exchange_.digest())},
@@ -370,7 +370,11 @@ class Keeper final : public node::Node {
     if (const auto until = leave_.take(*site_)) role_.started()->on_leave_to_delete(*until);
   }
 
+  // Stored frames are read by whether they came before the upgrade to 0.5, so none is stored until then.
+  [[nodiscard]] bool awaits_upgrade() const { return site_->release < site::Release::v0_5; }
+
   void consider_starting(Instant now, bool current) {
+    if (awaits_upgrade()) return;
     if (self_.role == Role::estimator) {
       if (!current || view_->models.empty()) return;
       const bool heard_all = std::ranges::count_if(view_->nodes, [&](const site::NodeSpec& node) {

@@ -40,7 +40,6 @@ void run_afresh(const std::filesystem::path& program, std::span<const int> kept)
 
 ProcessHooks hooks_of_this_process() {
   const std::string boot_id = site::read_marker("/proc/sys/kernel/random/boot_id");
-  // To the cluster a restart is a crash and a start, which it bears at any time.
   return {.restart = [program = std::filesystem::read_symlink("/proc/self/exe")] { run_afresh(program); },
           .retire = [] { kill(getpid(), SIGTERM); },
           .steady_clock = [] { return net::steady_clock(); },

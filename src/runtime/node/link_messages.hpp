@@ -8,12 +8,9 @@ namespace meridian::node {
 
 constexpr std::uint8_t link_kind_max = 0x0F;
 
-// The first message, each way, on a link between two nodes. A release hangs up on any protocol later than its
-// own, so the site's release is spoken until its upgrade is finished. A node answers an earlier protocol with
-// its site's, and waits to hear it back: a node that merely missed the news then repeats it.
+// The first message, each way, on a link between two nodes. A node speaks only its own release's protocol.
 struct Join {
   static constexpr std::uint8_t kind = 0x01;
-  static constexpr std::uint32_t first_protocol = 3;
   static constexpr std::uint32_t current_protocol = 6;
   std::uint32_t protocol = current_protocol;
   MERIDIAN_FIELDS(protocol)
@@ -26,7 +23,7 @@ struct JoinControl {
   MERIDIAN_FIELDS(link)
 };
 
-// From release 0.4, on both of a link's connections. It does what hanging up and dialling again would,
+// On both of a link's connections. It does what hanging up and dialling again would,
 // without the handshake: the sender's Node has lost the link, and what follows is of the link's next life. A
 // node that is still in the former life loses the link too, and says the same.
 struct Relink {

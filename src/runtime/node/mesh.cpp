@@ -42,10 +42,6 @@ bool carries_votes(Role from, Role to) {
 
 static_assert(Join::current_protocol == static_cast<std::uint32_t>(site::Release::current));
 
-Join greeting(const site::Site& site) {
-  return {std::max(Join::first_protocol, static_cast<std::uint32_t>(site.release))};
-}
-
 Digest name_of(const net::Stream& stream) { return stream.export_key("meridian control"); }
 
 }  // namespace
@@ -243,7 +239,7 @@ net::Stream::Handlers Mesh::handlers_for(Link& link) {
                 if (link.is_control && !link.partner->stream->is_open()) return;  // Both are about to go.
                 link.last_heard = net::steady_clock();
                 link.stream->send(link.is_control ? encode(JoinControl{name_of(*link.partner->stream)})
-                                                  : encode(greeting(*site_)));
+                                                  : encode(Join{}));
               },
           .on_message =
               [this, &link](ByteView message) {
@@ -278,7 +274,7 @@ void Mesh::join_control(Link& control, const JoinControl& join) {
   control.is_control = true;
   control.partner = link;
   link->partner = &control;
-  control.stream->send(encode(Join{Join::first_protocol}));
+  control.stream->send(encode(Join{}));
   bring_up(control);
 }
 
@@ -307,17 +303,17 @@ void Mesh::on_first_message(Link& link, ByteView message) {
 }
 
 void Mesh::on_join(Link& link, const Join& join) {
-  // A control connection has its link's protocol, whatever number comes on it.
-  if (!link.is_control && (join.protocol < Join::first_protocol || join.protocol > Join::current_protocol))
-    throw Malformed("it speaks protocol {}, and this node {}", join.protocol, Join::current_protocol);
   if (!link.dialled && !dials(link.peer.role, self_.role)) throw Malformed("its role has no business here");
-  if (!link.is_control && join.protocol < greeting(*site_).protocol) {
-    if (link.dialled || std::exchange(link.may_be_old, true)) return link.close("the upgrade is finished");
-    return link.stream->send(encode(greeting(*site_)));
+  if (!link.dialled) link.stream->send(encode(Join{}));  // Also to another release, so that it can say why.
+  if (join.protocol != Join::current_protocol) {
+    if (refused_.insert(link.peer.id).second) {
+      log::warn("refused {}: it runs {} release than {}. See `meridian upgrade`", link.stream->peer().name,
+                join.protocol < Join::current_protocol ? "an older" : "a later", version());
+    }
+    link.stream->flush();
+    return link.close("it runs another release");
   }
-  // A link that is up ignores a Join, so it does no harm if the first one said the same.
-  link.stream->send(encode(join));
-  refused_as_old_.erase(link.peer.id);
+  refused_.erase(link.peer.id);
   link.stream->send(encode(Ping{unslewed_.now()}));
   bring_up(link);
 }
@@ -425,7 +421,7 @@ void Mesh::bring_up(Link& link) {
 // A connection that loses them is given up, as TCP would try again ever more seldom.
 void Mesh::on_silence(Link& connection, Duration steady) {
   Link& link = connection.main();
-  if (!link.up || !connection.up || !site_->allows(site::Release::v0_4) ||
+  if (!link.up || !connection.up ||
       connection.stream->socket().is_unanswered_for(node_silence_max - tick_interval) ||
       steady - link.suspect_since.value_or(steady) > suspect_max) {
     connection.close("silent for too long");
@@ -472,12 +468,6 @@ void Mesh::drop(LinkId id, const std::string& cause) {
   user_turns_.forget(id);
   if (link.dialled) dialled_.erase(link.peer.id);
   if (link.seal) by_session_.erase(link.seal->session());
-  if (!link.up && link.may_be_old && refused_as_old_.insert(link.peer.id).second) {
-    log::warn(
-        "refused {}: it runs an older release, and this site's upgrade is finished. Install {} on its "
-        "machine",
-        link.stream->peer().name, version());
-  }
   if (!link.up) return;
   up_.erase(link.peer);
   if (link.suspect_since) return;

@@ -66,7 +66,6 @@ class Mesh {
         false;  // Until the stream reports it. Asking the stream would cost a frame two cache misses.
     bool is_control = false;
     bool told_time = false;
-    bool may_be_old = false;  // It greeted as a release does that the site has left behind.
     Link* partner = nullptr;  // A link's control connection, and the other way round.
     Duration last_heard{};
     std::uint32_t life = 0;                 // See Relink. A control connection goes by its link's.
@@ -145,7 +144,7 @@ class Mesh {
   tsl::robin_map<std::uint64_t, Link*> by_session_;
   std::vector<NodeId> to_dial_;
   std::map<NodeId, LinkId> dialled_;
-  std::set<NodeId> refused_as_old_;  // Each is logged once.
+  std::set<NodeId> refused_;  // For their release. Each is logged once.
   Duration last_tick_{};
   std::uint64_t ticks_ = 0;
   net::Tls::Version judged_by_{};  // The credential that the open links were last checked against.

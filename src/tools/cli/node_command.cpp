@@ -8,6 +8,7 @@
 #include "concentrator/concentrator.hpp"
 #include "gateway/gateway.hpp"
 #include "node/process.hpp"
+#include "operations/upgrade/succession.hpp"
 #include "replica/replica.hpp"
 #include "store/store.hpp"
 #include "web/frontend.hpp"
@@ -36,6 +37,7 @@ const Command command("node", "Run one node", [](CLI::App& app) -> Command::Run 
   app.add_option("name", *name, "The node's name, such as store-1")->required();
   return [folder, name] {
     const site::SitePtr site = site::open_site_for_node(*folder, *name);
+    operations::defer_to_earlier_program(*site, *name);
     const auto door = std::make_shared<net::LocalDoor>();
     changes::ProcessHooks hooks = changes::hooks_of_this_process();
     node::Program program{[&](node::Host& host, site::SitePtr current) {
@@ -51,20 +53,19 @@ const Command command("node", "Run one node", [](CLI::App& app) -> Command::Run 
         return web::make_frontend(loop, std::move(its), self, std::move(tls), door);
       };
     }
-    // A concentrator first ends in good order, or its successor couldn't go on with pushing devices.
+    // A restart is an orderly stop, so that no history is left unknown, and pushing devices are read on.
     const std::function<void()> run_afresh = hooks.restart;
     std::atomic<bool> restarts = false;
-    if (node != nullptr && node->role == Role::concentrator) {
-      hooks.restart = [&] {
-        if (!restarts.exchange(true)) kill(getpid(), SIGTERM);
-      };
-      // To its files this is a kill, which they bear at any time.
-      program.on_stalled_stop = [&] {
-        log::warn("its disk doesn't answer, so it ends without saving what it knows of its devices");
-        if (restarts) run_afresh();
-        _exit(1);
-      };
-    }
+    hooks.restart = [&] {
+      if (!restarts.exchange(true)) kill(getpid(), SIGTERM);
+    };
+    // To its files this is a kill, which they bear at any time.
+    program.on_stalled_stop = [&] {
+      if (!restarts && node->role != Role::concentrator) return;
+      log::warn("its disk doesn't answer, so it ends without saving what it knows");
+      if (restarts) run_afresh();
+      _exit(1);
+    };
     node::run_node(site, *name, program);
     while (restarts.exchange(false)) {
       run_afresh();

@@ -1,6 +1,7 @@
 #include "base/log.hpp"
 #include "cli/command.hpp"
 #include "operations/local/local_nodes.hpp"
+#include "operations/upgrade/succession.hpp"
 #include "site/folder.hpp"
 
 namespace meridian::cli::up_command {
@@ -9,10 +10,12 @@ namespace {
 struct Options {
   std::filesystem::path folder;
   std::filesystem::path data_root;
+  std::string succeeded;
   operations::UpOptions up;
 };
 
 int run(const Options& options) {
+  if (!options.succeeded.empty()) return operations::succeed_earlier_program(options.folder, options.succeeded);
   if (!options.data_root.empty()) setenv(site::data_folder_variable, options.data_root.c_str(), 1);
   site::SitePtr site = site::open_site(options.folder);
   operations::Children children;
@@ -38,6 +41,7 @@ const Command up("up", "Run this machine's nodes, each in its own process",
                                 "Start a node again a second after it fails");
                    app.add_flag("--log-files", options->up.log_to_files,
                                 "Log to SITE/logs/NODE.log, not to standard error");
+                   app.add_option("--succeed", options->succeeded)->group("");  // Only nodes give it.
                    return [options] { return run(*options); };
                  });
 

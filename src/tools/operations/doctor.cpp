@@ -14,7 +14,7 @@
 #include "operations/roster/rebalance.hpp"
 #include "operations/setup/machines.hpp"
 #include "operations/status.hpp"
-#include "operations/upgrade.hpp"
+#include "operations/upgrade/upgrade.hpp"
 #include "site/cell_view.hpp"
 #include "site/config_file.hpp"
 #include "site/folder.hpp"
@@ -241,7 +241,7 @@ class Doctor {
     }
     std::string finding = fmt::format("the nodes run {}", fmt::join(running, " and "));
     if (running.size() > 1) note(Severity::warning, "{}", finding);
-    if (!site_.allows(site::Release::current))
+    if (site_.release < site::Release::current)
       note(Severity::warning, "the upgrade is not finished: see `meridian upgrade`");
     return finding;
   }

@@ -37,7 +37,6 @@ void release_hold(changes::ChangeClient& change_client, const std::string& name,
     throw Error("nothing was changed: {} spans have that name. Give the --id of one, or --all:{}",
                 ids_by_span.size(), lines);
   }
-  if (id.empty() && !site.allows(site::Release::v0_4)) draft.actions = {site::ReleaseHold{name}};
   change_client.commit(draft);
 }
 

@@ -1,7 +1,7 @@
 #include "operations/status.hpp"
 
 #include "operations/models/late_models.hpp"
-#include "operations/upgrade.hpp"
+#include "operations/upgrade/upgrade.hpp"
 #include "site/roster.hpp"
 
 namespace meridian::operations {
@@ -137,7 +137,7 @@ json gather_status(const site::Site& site, node::StatusLinks& links) {
   json status{{"ready", false},
               {"awaits_a_station", excuse_gateways(site, answers)},
               {"trial", site.trial},
-              {"upgraded", site.allows(site::Release::current)},
+              {"upgraded", site.release == site::Release::current},
               {"nodes", json::array()}};
   int best_gateway = -1;
   for (std::size_t i = 0; i < site.nodes.size(); ++i) {

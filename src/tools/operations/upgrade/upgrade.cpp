@@ -1,4 +1,4 @@
-#include "operations/upgrade.hpp"
+#include "operations/upgrade/upgrade.hpp"
 
 #include <fmt/format.h>
 
@@ -6,6 +6,7 @@
 #include "node/status_links.hpp"
 #include "operations/access/bundles.hpp"
 #include "operations/models/model_changes.hpp"
+#include "operations/upgrade/switch_over.hpp"
 #include "site/exact_phasors.hpp"
 #include "site/folder.hpp"
 
@@ -26,21 +27,25 @@ std::vector<std::string> nodes_where(const site::Site& site, const std::vector<j
   return names;
 }
 
-void require_no_old_node(const changes::ChangeClient& change_client) {
+void replace_earlier_programs(const changes::ChangeClient& change_client, const Progress& progress) {
   const site::Site& site = *change_client.site();
   const std::vector<json> answers = node::query_status(site, site.nodes, change_client.tls());
   const auto down = nodes_where(site, answers, [](const json& answer) { return answer.contains("error"); });
-  const auto old = nodes_where(site, answers, [](const json& answer) {
-    return !answer.contains("error") && site::release_of(version_in(answer)) < site::Release::current;
-  });
-  std::string causes;
-  if (!old.empty())
-    causes += fmt::format("\nInstall {} for these, which run an older release, and restart them: {}",
-                          version(), fmt::join(old, " "));
-  if (!down.empty())
-    causes += fmt::format("\nStart, replace or remove these, which don't answer: {}", fmt::join(down, " "));
-  if (!causes.empty())
-    throw Error("nothing was changed, as not every node is known to run {}.{}", version(), causes);
+  if (!down.empty()) {
+    throw Error("nothing was changed. Start, replace or remove these nodes, which don't answer: {}",
+                fmt::join(down, " "));
+  }
+  std::vector<site::NodeSpec> old;
+  for (const std::string& name : nodes_where(site, answers, runs_earlier_release))
+    old.push_back(node_named(site, name));
+  if (old.empty()) return;
+  if (site.release < site::Release::v0_5) {
+    throw Error(
+        "nothing was changed: only a site of release 0.5 is upgraded while it runs. Install {}, stop every "
+        "node, start them all again, and then run this once more",
+        version());
+  }
+  switch_over(change_client, old, progress);
 }
 
 // A site of an earlier release has none. They must be those that its archived estimates name.
@@ -65,19 +70,24 @@ void give_exact_phasors(const site::Site& site, const std::vector<json>& answers
 
 std::string version_in(const json& answer) { return answer.value("version", first_version); }
 
+bool runs_earlier_release(const json& answer) {
+  return site::release_of(version_in(answer)) < site::Release::current;
+}
+
 site::Fault fault_in_program(const site::Site& site, const site::NodeSpec& node, const json& answer) {
   if (site::release_of(version_in(answer)) < site.release) {
     return fmt::format("{} runs {}, which the others refuse: install {} on {}, and restart it", node.name,
                        version_in(answer), version(), node.machine);
   }
-  if (!answer.value("older_up", false)) return {};
+  if (!answer.value("older_up", false) || site.release < site::Release::current) return {};
   return fmt::format("`meridian up` on {} runs an older program than its nodes: restart the service",
                      site.trial ? "this machine" : node.machine);
 }
 
-void finish_upgrade(changes::ChangeClient& change_client, const std::string& note, const Progress& progress) {
-  if (!change_client.site()->allows(site::Release::current)) {
-    require_no_old_node(change_client);
+void upgrade(changes::ChangeClient& change_client, const std::string& note, const Progress& progress) {
+  if (change_client.site()->release < site::Release::current) {
+    replace_earlier_programs(change_client, progress);
+    wait_until_no([&] { return change_client.try_refresh() ? site::Fault{} : "the nodes aren't in touch"; }, 1min);
     change_client.commit({{site::FinishUpgrade{version()}}, note});
     refresh_bundles(*change_client.site());
     // An older release may have left a rollback waiting that would undo a later model.
