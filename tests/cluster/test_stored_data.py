@@ -4,7 +4,7 @@ import csv
 import json
 import re
 import tarfile
-from datetime import datetime, timedelta
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
 
 import pytest
@@ -52,7 +52,7 @@ def expect_the_old_reads(cluster, old):
     plan = json.loads((old / "reads.json").read_text())
     wait_for(lambda: not PASSING_DOUBT.search(cluster.run("history", *plan["span"], check=False).stderr),
              "the estimators to account for their estimates")
-    reads = {name: cluster.run(command, *plan["span"], *options, check=command != "history")
+    reads = {name: cluster.run(command, *plan["span"], *options, check=command == "export")
              for name, (command, *options) in plan["reads"].items()}
     # A fixture ends with a kill of all estimators, so they mark their last seconds.
     if (history := reads["history.jsonl"]).returncode != 0:
@@ -70,6 +70,12 @@ def expect_the_old_reads(cluster, old):
     assert len(printed["history.jsonl"]) == len(records)
     for line, record in zip(printed["history.jsonl"], records):
         assert includes(json.loads(line), record), (line, record)
+
+    if "events.jsonl" in printed:
+        told = {event["id"]: event for event in map(json.loads, printed["events.jsonl"])}
+        for event in map(json.loads, (old / "events.jsonl").read_text().splitlines()):
+            lasting = "id", "kind", "time", "raised", "bus", "limit", "acknowledged"
+            assert includes(told[event["id"]], {key: event[key] for key in lasting})
 
     replayed = list(csv.DictReader(cluster.run("replay", *plan["span"], check=False).stdout.splitlines()))
     assert len(replayed) == len(records) and {row["release"] for row in replayed} == {"older"}
@@ -89,16 +95,30 @@ def take_place_of(cluster, folder):
     extend_certificates(cluster.folder / "credentials")
 
 
+def unpack(commit, tmp_path):
+    with tarfile.open(FIXTURES[0].with_name(f"{commit}.tar.xz")) as archive:
+        archive.extractall(tmp_path / "old")
+    return tmp_path / "old"
+
+
+def start_and_upgrade(cluster):
+    up = cluster.spawn("up")
+    wait_for(lambda: all(node["up"] for node in cluster.status()["nodes"]), "every node to answer")
+    wait_for(lambda: all(node["detail"]["site"]["current"] for node in cluster.status()["nodes"]), "links")
+    cluster.run("upgrade")
+    cluster.wait_up()
+    return up
+
+
+@pytest.mark.parametrize("commit", ["87462669", "0cfec84e"])
 @pytest.mark.parametrize("folder", ["site", "restored"])
-def test_a_released_site_and_its_backup_have_the_last_frames(make_cluster, tmp_path, folder):
-    old = tmp_path / "old"
-    with tarfile.open(FIXTURES[0].with_name("87462669.tar.xz")) as archive:
-        archive.extractall(old)
+def test_a_released_site_and_its_backup_have_the_last_frames(make_cluster, tmp_path, folder, commit):
+    old = unpack(commit, tmp_path)
     assert "All of it is sound" in meridian("backup", "verify", old / "backup").stdout
     meridian("restore", old / "backup", old / "restored")
     cluster = make_cluster("--grid", old / "ring.m")
     take_place_of(cluster, old / folder)
-    cluster.up()
+    start_and_upgrade(cluster)
     span = json.loads((old / "reads.json").read_text())["with_logs"]
     wait_for(lambda: all(cluster.report(name)["caught_up"] for name in cluster.names("store")), "catch-up")
     expected = (old / "with-logs.csv").read_text()
@@ -109,26 +129,38 @@ def test_a_released_site_and_its_backup_have_the_last_frames(make_cluster, tmp_p
     assert exported.returncode == 3 and "unknown whether more frames were saved" in doubt
 
 
-@pytest.mark.parametrize("fixture", FIXTURES, ids=lambda path: path.name.split(".")[0])
-def test_a_released_site_opens_and_reads_as_it_did(make_cluster, tmp_path, fixture):
-    old = tmp_path / "old"
-    with tarfile.open(fixture) as archive:
-        archive.extractall(old)
+@pytest.mark.parametrize("commit", [path.name.split(".")[0] for path in FIXTURES])
+def test_a_released_site_opens_and_reads_as_it_did(make_cluster, tmp_path, commit):
+    old = unpack(commit, tmp_path)
     for kind in "*.segment", "*.log", "expired", "ledger", "change-*":
         assert list((old / "site" / "data").glob(f"*/{kind}")), kind
 
     cluster = make_cluster("--grid", old / "ring.m")
     take_place_of(cluster, old / "site")
 
-    up = cluster.up()
+    up = start_and_upgrade(cluster)
     expect_the_old_reads(cluster, old)
     simulator = cluster.simulate()
     cluster.wait_ready()
-
-    cluster.run("upgrade")
     cluster.watch().next(lambda record: record["type"] == "estimate")
     expect_the_old_reads(cluster, old)
     end(simulator)
     end(up)
     cluster.up()
     expect_the_old_reads(cluster, old)
+
+
+def test_the_frames_that_a_released_concentrator_held_or_kept_waiting_are_archived(make_cluster, tmp_path):
+    old = unpack("0cfec84e", tmp_path) / "devices"
+    cluster = make_cluster("--grid", old / "grid.m")
+    take_place_of(cluster, old / "site")
+    start_and_upgrade(cluster)
+
+    def archived(start, until):
+        span = (datetime.fromtimestamp(time, timezone.utc).isoformat() for time in (start, until))
+        done = cluster.run("export", "--from", next(span), "--to", next(span), check=False)
+        return len({(row["time"], row["station"]) for row in csv.DictReader(done.stdout.splitlines())})
+
+    stations, rate = 3, 10
+    for kind, (start, until) in json.loads((old / "spans.json").read_text()).items():
+        wait_for(lambda: archived(start, until) == stations * rate * (until - start), f"the {kind} frames")

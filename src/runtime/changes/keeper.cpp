@@ -206,7 +206,8 @@ class Keeper final : public node::Node {
         role_.started() != nullptr
             ? role_.started()->status(now)
             : nlohmann::json{{"ready", false},
-                             {"waiting_for", awaits_upgrade() ? "`meridian upgrade`" : view_ && view_->models.empty()
+                             {"waiting_for", awaits_upgrade() ? "`meridian upgrade`"
+                                             : view_ && view_->models.empty()
                                                  ? "a model that is cut for its cell"
                                                  : "other nodes, to learn the current model"}};
     const site::Site& origin = *site_->history->origin;

@@ -15,7 +15,8 @@ struct Options {
 };
 
 int run(const Options& options) {
-  if (!options.succeeded.empty()) return operations::succeed_earlier_program(options.folder, options.succeeded);
+  if (!options.succeeded.empty())
+    return operations::succeed_earlier_program(options.folder, options.succeeded);
   if (!options.data_root.empty()) setenv(site::data_folder_variable, options.data_root.c_str(), 1);
   site::SitePtr site = site::open_site(options.folder);
   operations::Children children;

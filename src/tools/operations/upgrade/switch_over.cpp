@@ -135,8 +135,9 @@ class SwitchOver {
           const auto behind = std::ranges::find_if_not(answers, is_upgraded);
           if (behind == answers.end()) return {};
           const site::NodeSpec& node = nodes[behind - answers.begin()];
-          return fmt::format("{} doesn't run {}: see its log, and that {} has that release. Then run this again",
-                             node.name, version(), node.machine);
+          return fmt::format(
+              "{} doesn't run {}: see its log, and that {} has that release. Then run this again", node.name,
+              version(), node.machine);
         },
         return_patience);
   }
@@ -144,7 +145,8 @@ class SwitchOver {
   // Beforehand, so that no handshake lengthens the pause.
   void connect(const site::NodeSpec& node) {
     sessions_.erase(node.name);
-    node::Session& session = sessions_.try_emplace(node.name, site_, node, change_client_.tls()).first->second;
+    node::Session& session =
+        sessions_.try_emplace(node.name, site_, node, change_client_.tls()).first->second;
     session.send(node::StatusRequest{});
     session.receive();
     connected_.insert(node.name);

@@ -87,7 +87,8 @@ site::Fault fault_in_program(const site::Site& site, const site::NodeSpec& node,
 void upgrade(changes::ChangeClient& change_client, const std::string& note, const Progress& progress) {
   if (change_client.site()->release < site::Release::current) {
     replace_earlier_programs(change_client, progress);
-    wait_until_no([&] { return change_client.try_refresh() ? site::Fault{} : "the nodes aren't in touch"; }, 1min);
+    wait_until_no([&] { return change_client.try_refresh() ? site::Fault{} : "the nodes aren't in touch"; },
+                  1min);
     change_client.commit({{site::FinishUpgrade{version()}}, note});
     refresh_bundles(*change_client.site());
     // An older release may have left a rollback waiting that would undo a later model.
