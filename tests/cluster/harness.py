@@ -133,6 +133,7 @@ class Cluster:
         self.ports: dict[str, int] = {}  # Link ports, as of the last status.
         self._pids: dict[str, int] = {}
         self._paused: set[str] = set()
+        self._seeds = itertools.count(1)  # So that a test's disturbances strike the same places in every run.
         sized = "--buses" in init_options or "--grid" in init_options
         meridian("init", self.folder, *(() if sized else ("--buses", 120)), *init_options)
 
@@ -140,6 +141,8 @@ class Cluster:
         self, command: str, *arguments: object, check: bool = True, user: str | Path | None = None
     ) -> subprocess.CompletedProcess[str]:
         """Runs `meridian COMMAND SITE ARGUMENTS`; the command may be several words."""
+        if command == "disturb" and "--seed" not in arguments:
+            arguments += "--seed", next(self._seeds)
         return meridian(*command.split(), self.folder, *arguments, check=check, user=user)
 
     def spawn(

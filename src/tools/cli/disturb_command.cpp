@@ -12,14 +12,15 @@ struct Options {
   std::filesystem::path folder;
   std::string scenario;
   double seconds = 30;
+  std::optional<std::uint32_t> seed;
   simulation::GridChoice grid;
 };
 
 int run(const Options& options) {
   const site::SitePtr site = site::open_site(options.folder);
   const std::string text = simulation::scenario_text(options.scenario);
-  const auto plots =
-      simulation::disturb(*site, options.grid, text, options.scenario, from_seconds(options.seconds));
+  const auto plots = simulation::disturb(*site, options.grid, text, options.scenario,
+                                         from_seconds(options.seconds), options.seed);
   fmt::print("{}\n", simulation::parse_scenario(text, options.scenario).about);
   for (const auto& plot : plots) {
     const Instant from = site->settings.rate.time_of(plot->from);
@@ -40,6 +41,7 @@ const Command disturb(
       app.add_option("--for", options->seconds, "Whatever lasts longer ends after this many seconds")
           ->check(CLI::Range(0.1, 86'400.0))
           ->capture_default_str();
+      app.add_option("--seed", options->seed, "Chooses where it strikes; without it, that differs each time");
       add_grid_options(app, options->grid);
       return [options] { return run(*options); };
     });

@@ -25,10 +25,11 @@ constexpr Shipped shipped[] = {
 #include "shipped_scenarios.inc"
 };
 
-std::vector<Event> as_disturbance(std::vector<Event> events, Slot start, Slot end, SlotRate rate) {
+std::vector<Event> as_disturbance(std::vector<Event> events, Slot start, Slot end, SlotRate rate,
+                                  std::optional<std::uint32_t> seed) {
   const double end_s = static_cast<double>(end - start) / rate.per_second;
   for (Event& event : events) {
-    event.salt = Dice(event.salt)(start).bits();  // So that it strikes somewhere else each time.
+    event.salt = Dice(event.salt)(seed ? Slot{*seed} : start).bits();  // Or somewhere else each time.
     event.for_s = std::min(event.for_s, end_s - event.at_s);
   }
   std::erase_if(events, [](const Event& event) { return event.for_s <= 0; });
@@ -74,7 +75,7 @@ bool Script::read_disturbances() {
   const std::set<fs::path> files(fs::directory_iterator(folder_, no_folder), {});
   const WorldPtr before = world_;
   for (const fs::path& file : files) {
-    static const std::regex form(R"((\d{1,12})-(\d{1,12})-\w+\.toml)");
+    static const std::regex form(R"((\d{1,12})-(\d{1,12})-[0-9a-z]+(?:_(\d{1,10}))?\.toml)");
     const std::string name = file.filename();
     std::smatch parts;
     if (!seen_.insert(file).second || !std::regex_match(name, parts, form)) continue;
@@ -83,7 +84,9 @@ bool Script::read_disturbances() {
     if (end + world_->rate().slots_in(ringing_span) < since_) continue;
     try {
       auto world = std::make_shared<World>(*world_);
-      world->add(as_disturbance(read_scenario(file).events, start, end, world->rate()), start);
+      std::optional<std::uint32_t> seed;
+      if (parts[3].matched) seed = std::stoul(parts[3]);
+      world->add(as_disturbance(read_scenario(file).events, start, end, world->rate(), seed), start);
       world_ = std::move(world);
     } catch (const Error& error) {
       log::warn("{}", error.what());
@@ -94,7 +97,7 @@ bool Script::read_disturbances() {
 
 std::vector<std::shared_ptr<const Plot>> disturb(const site::Site& site, const GridChoice& grid,
                                                  const std::string& scenario_text, const std::string& name,
-                                                 Duration span) {
+                                                 Duration span, std::optional<std::uint32_t> seed) {
   const Scenario scenario = parse_scenario(scenario_text, name);
   if (scenario.events.empty()) throw Error("{}: it has no events", name);
   const SlotRate rate = site.settings.rate;
@@ -103,9 +106,10 @@ std::vector<std::shared_ptr<const Plot>> disturb(const site::Site& site, const G
   const double first_s = std::ranges::min(scenario.events, {}, &Event::at_s).at_s;
   const Slot end = start + rate.slots_in(from_seconds(first_s) + span);
   World world = *script.world();
-  world.add(as_disturbance(scenario.events, start, end, rate), start);
+  world.add(as_disturbance(scenario.events, start, end, rate, seed), start);
   open_disk(site.folder / disturbances_name)
-      ->replace_whole(fmt::format("{}-{}-{:.8}.toml", start, end, to_hex(sha256(as_bytes(scenario_text)))),
+      ->replace_whole(fmt::format("{}-{}-{:.8}{}.toml", start, end, to_hex(sha256(as_bytes(scenario_text))),
+                                  seed ? fmt::format("_{}", *seed) : ""),
                       as_bytes(scenario_text));
   return world.plots();
 }

@@ -42,7 +42,7 @@ class Script {
 // `span` after its first event ends then. Returns its events, with their choices made. Throws Error.
 std::vector<std::shared_ptr<const Plot>> disturb(const site::Site& site, const GridChoice& grid,
                                                  const std::string& scenario_text, const std::string& name,
-                                                 Duration span);
+                                                 Duration span, std::optional<std::uint32_t> seed = {});
 
 // "replay at 71 stations of concentrator-3's region", "line-trip of 1204-1377 circuit 1"
 std::string describe(const Plot& plot, const grid::Model& model);

@@ -109,6 +109,7 @@ class SwitchOver {
 
   void restart_wave(const std::vector<std::string>& names, const PlainReaders& readers) {
     std::vector<site::NodeSpec> nodes;
+    nodes.reserve(names.size());
     for (const std::string& name : names) nodes.push_back(node_named(site_, name));
     tell(nodes, changes::RestartRequest{});
     node::StatusLinks links(change_client_.tls());
