@@ -61,6 +61,17 @@ TEST(Disk, SaysWhenTheFaultLiesWithOneFile) {
   EXPECT_THROW(open_disk(folder.path())->open("loop"), FileUnusable);
 }
 
+// A sync of the whole file system would succeed here, as it does after a failed write has once been told of.
+TEST(Disk, TellsOfAFileThatFailsToSync) {
+  const testing::ScratchFolder folder;
+  const auto disk = open_disk(folder.path());
+  std::filesystem::create_symlink("loop", folder.path() / "loop");
+  EXPECT_NO_THROW(disk->sync_all()) << "one that can't be opened is left to the file system";
+  disk->remove("loop");
+  std::filesystem::create_symlink("/proc/self/cmdline", folder.path() / "takes-no-sync");
+  EXPECT_THROW(disk->sync_all(), DiskError);
+}
+
 TEST(Disk, ReplacesWholeFiles) {
   const testing::ScratchFolder folder;
   const auto disk = open_disk(folder.path() / "new");

@@ -79,6 +79,8 @@ class PosixFile final : public File {
     if (::syncfs(descriptor_) != 0) fail(path_, "sync");
   }
 
+  void forget_cached() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
+
   void truncate(std::uint64_t size) override {
     if (::ftruncate(descriptor_, size) != 0) fail(path_, "truncate");
   }
@@ -179,7 +181,12 @@ class PosixDisk final : public Disk {
 
   // A sync of the file system also waits for all that other programs have written to it, however much.
   void sync_all() override {
-    if (!sync_one_by_one()) PosixFile(folder_, O_RDONLY | O_DIRECTORY).sync_file_system();
+    try {
+      if (!sync_one_by_one()) PosixFile(folder_, O_RDONLY | O_DIRECTORY).sync_file_system();
+    } catch (const DiskError&) {
+      forget_cached_files();
+      throw;
+    }
   }
 
   std::uint64_t free_bytes() override {
@@ -200,35 +207,55 @@ class PosixDisk final : public Disk {
     }
   }
 
-  // False if there are too many files, or one fails.
+  // False if there are too many files, or one can't be listed or opened. A failed sync throws: Linux tells of
+  // a failed write only once, so a sync of the file system would then succeed.
   [[nodiscard]] bool sync_one_by_one() const {
     constexpr std::size_t names_max = 256;  // Each costs a flush of the device.
-    try {
-      // A file may be renamed meanwhile, so it goes on until a listing has no news.
-      for (std::set<fs::path> listed;;) {
-        std::vector<fs::path> news;
+    // A file may be renamed meanwhile, so it goes on until a listing has no news.
+    for (std::set<fs::path> listed;;) {
+      std::vector<fs::path> news;
+      try {
         for (const fs::directory_entry& entry :
              fs::recursive_directory_iterator(folder_, fs::directory_options::follow_directory_symlink)) {
           if ((entry.is_regular_file() || entry.is_directory()) && listed.insert(entry).second)
             news.push_back(entry);
           if (listed.size() > names_max) return false;
         }
-        if (news.empty()) break;
-        std::ranges::for_each(news, sync_unless_gone);
+      } catch (const fs::filesystem_error&) {
+        return false;
       }
-      sync_folder(folder_);
-      sync_own_name(fs::canonical(folder_));
-      return true;
-    } catch (const std::runtime_error&) {
-      return false;
+      if (news.empty()) break;
+      if (!std::ranges::all_of(news, sync_unless_gone)) return false;
+    }
+    sync_folder(folder_);
+    std::error_code error;
+    sync_own_name(fs::canonical(folder_, error));
+    return !error;
+  }
+
+  static std::unique_ptr<PosixFile> try_to_open(const fs::path& path) {
+    try {
+      return std::make_unique<PosixFile>(path, O_RDONLY);
+    } catch (const DiskError&) {
+      return nullptr;
     }
   }
 
-  static void sync_unless_gone(const fs::path& path) {
-    try {
-      PosixFile(path, O_RDONLY).sync_metadata();
-    } catch (const DiskError&) {
-      if (fs::exists(path)) throw;
+  // False if it is there, and can't be opened.
+  static bool sync_unless_gone(const fs::path& path) {
+    const auto file = try_to_open(path);
+    if (file) file->sync_metadata();
+    return file || (::access(path.c_str(), F_OK) != 0 && errno == ENOENT);
+  }
+
+  // After a failed write, Linux keeps the bytes in memory as if the disk had them.
+  void forget_cached_files() const {
+    std::error_code error;
+    constexpr auto options =
+        fs::directory_options::follow_directory_symlink | fs::directory_options::skip_permission_denied;
+    for (fs::recursive_directory_iterator entry(folder_, options, error), end; entry != end;
+         entry.increment(error)) {
+      if (const auto file = entry->is_regular_file(error) ? try_to_open(*entry) : nullptr) file->forget_cached();
     }
   }
 

@@ -62,7 +62,8 @@ class Disk {
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& name) = 0;        // A file, or an empty folder.
   virtual void sync_names(const std::string& folder) = 0;  // Makes creations, renames and removals durable.
-  virtual void sync_all() = 0;                             // Every file and name, whoever wrote it.
+  // Every file and name, whoever wrote it. After a failure, reads give only what the disk really has.
+  virtual void sync_all() = 0;
   virtual std::uint64_t free_bytes() = 0;
 
   std::vector<std::string> list() { return list(""); }

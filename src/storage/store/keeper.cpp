@@ -150,7 +150,7 @@ void Keeper::study_next() {
         if (measures) return segment_store_.measure(from);
         // Segments that someone has copied into the folder may be only in memory. No catch-up counts them
         // before this, as it needs the summaries.
-        if (from == 0 && segment_store_.oldest() != archive::window_end) host_.disk().sync_all();
+        if (from == 0 && segment_store_.oldest() != archive::window_end) sync_folder();
         return segment_store_.summarize_a_page(from);
       },
       [this, &progress](Instant now, const Result<Window>& result) {
@@ -163,6 +163,17 @@ void Keeper::study_next() {
         if (summarized_until_ < archive::window_end) return study_next();
         for (const auto& then : std::exchange(awaiting_summaries_, {})) then();
       });
+}
+
+// A sync that follows a failed one succeeds whatever was lost, so only reading the blocks shows that.
+void Keeper::sync_folder() {
+  const bool has_failed_before = std::exchange(is_folder_sync_unfinished_, true);
+  host_.disk().sync_all();
+  if (has_failed_before) {
+    for (const Window window : segment_store_.windows(0, archive::window_end, SIZE_MAX))
+      segment_store_.scrub(window);
+  }
+  is_folder_sync_unfinished_ = false;
 }
 
 void Keeper::when_summarized(std::function<void()> then) {

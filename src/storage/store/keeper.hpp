@@ -103,6 +103,7 @@ class Keeper {
   [[nodiscard]] std::optional<Instant> retention_time(Duration retention) const;
   void advance_retention(Instant now);
   void study_next();
+  void sync_folder();  // On the inspector.
   void mend(Window window, std::function<void()> work);
   void scrub_next(Instant now);
 
@@ -145,6 +146,7 @@ class Keeper {
   Window measured_until_ = 0;
   Window summarized_until_ = 0;
   bool studying_ = false;
+  bool is_folder_sync_unfinished_ = false;  // Only the inspector uses it.
   archive::Deadline next_study_;
   std::vector<std::function<void()>> awaiting_summaries_;
   archive::Deadline next_clock_saving_;
