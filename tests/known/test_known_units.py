@@ -155,7 +155,3 @@ def test_a_value_that_froze_just_before_a_step_gives_no_bound(lab):
 
 def test_stores_on_recent_snapshots_hide_no_loss(lab):
     unit(lab, "store", "HideNoLossOfFramesThatCloselyFollowedSnapshots")
-
-
-def test_old_disks_hide_no_loss_before_the_upgrade_from_0_3(lab):
-    unit(lab, "store", "HideNoLossBeforeTheUpgradeFromRelease03")

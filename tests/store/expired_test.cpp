@@ -32,10 +32,7 @@ class Expired : public ::testing::Test {
   }
   void upgrade_with_lists_of_an_earlier_release() {
     for (SimulatedHost* store : rig.stores) write_list_of_an_earlier_release(store);
-    rig.change_site([](site::Site& site) { site.release = site::Release::v0_2; });
     start_and_settle();
-    EXPECT_TRUE(says_deleted());
-    rig.change_site([](site::Site& site) { site.release = site::Release::current; });
     rig.world.run_for(10s);
   }
   bool says_deleted() { return rig.read_all().completeness.doubts.contains(archive::Completeness::deleted); }
@@ -57,11 +54,8 @@ TEST_F(Expired, AStoreThatDeletedWhatOthersKeptGetsItBack) {
   EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U);
 }
 
-TEST_F(Expired, DisksThatAreReplacedBeforeAnUpgradeFromTheFirstReleaseLearnWhatWasDeleted) {
-  rig.change_site([](site::Site& site) {
-    site.release = site::Release::v0_1;
-    site.settings.retention = 30s;
-  });
+TEST_F(Expired, DisksThatAreReplacedLearnWhatWasDeleted) {
+  rig.change_site([](site::Site& site) { site.settings.retention = 30s; });
   rig.flow(50s, 30);
   const auto says_first_deleted = [&] {
     return rig.reader()

@@ -3,7 +3,7 @@
 #include <random>
 
 #include "archive/record_file.hpp"
-#include "store/coverage/origins.hpp"
+#include "legacy/origin_file.hpp"
 #include "store/receipts/coverage_file.hpp"
 #include "store/rig.hpp"
 #include "support/known.hpp"
@@ -807,28 +807,17 @@ TEST(Losses, OfSegmentsThatVanishedAfterABackupHadReadCoverageAreKnown) {
   rewrite_segments_during_a_backup(true);
 }
 
-void set_release(Rig& rig, site::Release release) {
-  rig.change_site([&](site::Site& site) { site.release = release; });
-}
-
-site::Site site_of(site::Release release) {
-  site::Site site = sample_site(Rig::station_count);
-  site.release = release;
-  return site;
-}
-
 // Release 0.3 shortened a loss as far as a backup vouched for it.
 TEST(Losses, ThatAnEarlierReleaseRecordedKeepTheirSpanThroughTheUpgradeAndEveryDisk) {
-  Rig rig(1, site_of(site::Release::v0_3));
+  Rig rig;
   rig.shelve_past(4);
   const archive::Window last = archive::window_of(std::get<Slot>(rig.offered.front().identity));
   const std::vector three{rig.stores[0]->self(), rig.stores[1]->self(), rig.stores[2]->self()};
-  const store::Voucher backup{three[0], last - 1, std::vector(rig.site->shards.size(), archive::window_end)};
+  const legacy::Voucher backup{three[0], last - 1, std::vector(rig.site->shards.size(), archive::window_end)};
+  rig.stop_as_release_0_3();
   for (SimulatedHost* host : rig.stores) {
-    host->kill();
-    auto origin = archive::read_record_file<store::Origin>(host->disk(), "origin", 6).content.value();
-    origin.wipes.push_back({last, 77, three, {backup}});
-    archive::write_record_file(host->disk(), "origin", 6, origin);
+    archive::write_record_file(host->disk(), "origin", 6,
+                               legacy::OriginFile{.wipes = {{last, 77, three, {backup}}}});
     host->start();
   }
   const auto expect_only_that_window_in_doubt = [&] {
@@ -841,86 +830,11 @@ TEST(Losses, ThatAnEarlierReleaseRecordedKeepTheirSpanThroughTheUpgradeAndEveryD
       EXPECT_TRUE(Rig::status(host).contains("lost_with_disks_until"));
   };
   expect_only_that_window_in_doubt();
-  set_release(rig, site::Release::v0_4);
   ASSERT_TRUE(rig.wait_for("receipts_done"));
   expect_only_that_window_in_doubt();
-  rig.world.on_send = [](auto&, auto, ByteView message) { EXPECT_NE(kind_of(message), store::Origin::kind); };
   renew_each_store(rig, true);
   expect_only_that_window_in_doubt();
   EXPECT_FALSE(rig.stores[0]->disk().open("origin"));
-}
-
-TEST(Losses, OfBackupsThatArePutBackBeforeTheUpgradeIsFinishedAreKnown) {
-  for (const std::size_t count : {3, 5}) {
-    Rig rig(1, site_of(site::Release::v0_3));
-    rig.estimators[0]->start();
-    put_back_from_backups(rig, count);
-    const archive::SlotRange lost{rig.slot_now() - 300, rig.slot_now()};
-    ASSERT_TRUE(rig.wait_for("caught_up"));
-    EXPECT_FALSE(rig.reader().read_frames(lost, {}, [](auto) {}).complete());
-    set_release(rig, site::Release::v0_4);
-    ASSERT_TRUE(rig.wait_for("receipts_done"));
-    EXPECT_FALSE(rig.reader().read_frames(lost, {}, [](auto) {}).complete());
-  }
-}
-
-TEST(Losses, OfThreeDisksInAnUpgradeAreKnownOnceItIsFinished) {
-  for (const bool are_in_turn : {false, true}) {
-    Rig rig(1, site_of(site::Release::v0_2));
-    rig.shelve_past(2);
-    for (SimulatedHost* store : rig.stores) {
-      store->kill();
-      store->disk().remove("origin");  // Release 0.2 has none.
-      store->start();
-    }
-    ASSERT_TRUE(rig.wait_for("caught_up"));
-    are_in_turn ? renew_each_store(rig, true) : start_with_empty_disks(rig, 3);
-    ASSERT_TRUE(rig.wait_for("caught_up"));
-    set_release(rig, site::Release::v0_3);
-    rig.flow(20s, 60);
-    renew_each_store(rig, false);
-    EXPECT_EQ(read_the_past(rig).complete(), are_in_turn);
-    EXPECT_TRUE(rig.reader().read_frames({rig.slot_now() - 600, rig.slot_now()}, {}, [](auto) {}).complete());
-  }
-}
-
-TEST(Losses, AreNotMadeOfOneNewDiskOnASiteThatFirstStartedInAnUpgrade) {
-  Rig rig(1, site_of(site::Release::v0_2));
-  rig.flow(20s, 60);
-  set_release(rig, site::Release::v0_3);
-  rig.flow(20s, 60);
-  start_with_empty_disks(rig, 1);
-  ASSERT_TRUE(rig.wait_for("caught_up"));
-  rig.flow(10s, 60);
-  EXPECT_TRUE(rig.read_all().completeness.complete());
-  rig.stores[4]->kill();
-  rig.stores[4]->disk().replace_whole("origin", Bytes(100));
-  rig.stores[4]->start();
-  ASSERT_TRUE(rig.wait_for("caught_up"));
-  rig.flow(10s, 60);
-  EXPECT_TRUE(rig.read_all().completeness.complete()) << "with a damaged record of its origin";
-}
-
-// Their bundles are from before the upgrade, of which the estimators bring word.
-TEST(Losses, OfAllFiveDisksAreKnownThoughTheStoresCatchUpAsOfAnEarlierRelease) {
-  for (const site::Release release : {site::Release::v0_3, site::Release::v0_4}) {
-    Rig rig(1, site_of(release));
-    rig.estimators[0]->start();
-    rig.flow(40s, 30);
-    rig.estimators[0]->cut_power();
-    set_release(rig, site::Release::v0_2);
-    start_with_empty_disks(rig, 5);
-    ASSERT_TRUE(rig.wait_for("caught_up"));
-    rig.world.run_for(5s);
-    set_release(rig, release);
-    rig.estimators[0]->start();
-    rig.world.run_for(5s);
-    EXPECT_FALSE(rig.read_all().completeness.complete());
-    rig.flow(20s, 60);
-    renew_each_store(rig, false);
-    EXPECT_TRUE(
-        rig.reader().read_frames({rig.slot_now() - 1800, rig.slot_now()}, {}, [](auto) {}).complete());
-  }
 }
 
 TEST(Losses, OfThreeDisksOutlastTheRecordOnOneThatReplacedThem) {

@@ -1,5 +1,6 @@
 // A read is whole only where receipts, or stores that can't have lost three disks, vouch for it.
 
+#include "archive/receipts/messages.hpp"
 #include "store/receipts/receipt_files.hpp"
 #include "store/rig.hpp"
 #include "support/known.hpp"
@@ -19,10 +20,7 @@ class ReceiptRig : public Rig {
     machines.insert(machines.end(), estimators.begin(), estimators.end());
   }
 
-  static void start(SimulatedHost* host) {
-    host->start();
-    if (host->peer().role == Role::estimator) client(*host).ignores_sightings = true;
-  }
+  static void start(SimulatedHost* host) { host->start(); }
   void start_all() {
     std::ranges::for_each(machines, start);
     ASSERT_TRUE(wait_for("caught_up"));
@@ -258,17 +256,6 @@ TEST(Receipts, RecentSnapshotsThatLoseAFrameLeaveTheVeryDisksOfAPlainPowerCut) {
   EXPECT_TRUE(disks_after(true) == disks_after(false));
 }
 
-TEST(Receipts, DISABLED_HideNoLossBeforeTheUpgradeFromRelease03) {
-  site::Site earlier = sample_site(Rig::station_count);
-  earlier.release = site::Release::v0_3;
-  ReceiptRig rig(1, earlier);
-  lose_what_follows_snapshots(rig, 5s);
-  std::ranges::for_each(rig.stores, ReceiptRig::start);
-  ASSERT_TRUE(rig.wait_for("caught_up"));
-  PROMISE();
-  rig.expect_no_loss_hidden();
-}
-
 TEST(Receipts, LeaveNoDoubtWhenTheNetworkFailsLongBeforeThePower) {
   ReceiptRig rig;
   rig.save_for(12s);
@@ -346,18 +333,12 @@ TEST(Receipts, DoubtOnlyStationsOfWhichADueFrameIsMissing) {
 }
 
 TEST(Receipts, AreMadeOfAnOldArchiveAtItsUpgrade) {
-  site::Site site = sample_site(Rig::station_count);
-  site.release = site::Release::v0_3;
-  ReceiptRig rig(1, site);
-  rig.world.on_send = [](auto&, auto, ByteView message) {
-    EXPECT_FALSE(kind_of(message) >= archive::Trails::kind && kind_of(message) < archive::AskOutline::kind);
-  };
+  ReceiptRig rig;
   rig.shelve_past(100, 7);
   rig.save_for(15s);
-  rig.expect_exactly_the_saved();
-  EXPECT_TRUE(store::list_receipts(rig.stores[0]->disk()).empty() && !rig.stores[0]->disk().open("coverage"));
-  rig.world.on_send = nullptr;
-  rig.change_site([](site::Site& changed) { changed.release = site::Release::v0_4; });
+  rig.stop_as_release_0_3();
+  EXPECT_TRUE(store::list_receipts(rig.stores[0]->disk()).empty());
+  rig.start_all();
   rig.expect_exactly_the_saved();
   ASSERT_TRUE(rig.wait_for("receipts_done"));
   std::ranges::for_each(std::span(rig.stores).first(4), Rig::destroy);
@@ -366,17 +347,20 @@ TEST(Receipts, AreMadeOfAnOldArchiveAtItsUpgrade) {
   EXPECT_TRUE(doubts.size() == 1 && has_doubt(doubts, Completeness::missing));
 }
 
-TEST(Receipts, MakeNothingWholeThatWasLostBeforeTheUpgrade) {
-  site::Site site = sample_site(Rig::station_count);
-  site.release = site::Release::v0_3;
-  Rig rig(1, site);
-  rig.shelve_past(3);
-  std::ranges::for_each(std::span(rig.stores).first(3), Rig::destroy);
-  std::ranges::for_each(rig.stores, &SimulatedHost::start);
-  rig.flow(20s, 60);
-  rig.change_site([](site::Site& changed) { changed.release = site::Release::v0_4; });
-  ASSERT_TRUE(rig.wait_for("receipts_done"));
-  EXPECT_TRUE(has_doubt(rig.read_all().completeness.doubts, Completeness::unknown_frames));
+TEST(Receipts, AreRefusedToAProgramOfAnEarlierRelease) {
+  Rig rig;
+  SimulatedHost& user = rig.add_client({Role::viewer, 99});
+  const node::Peer store = rig.stores[0]->peer();
+  user.start();
+  user.dial(store);
+  rig.world.run_for(1s);
+  const archive::ListBlocks listing{.id = 7, .range = {0, 1}, .frames = true};
+  user.send(store, archive::AskReceipts{listing});
+  user.send(store, listing);
+  rig.world.run_for(1s);
+  ASSERT_EQ(Rig::client(user).inbox[store].size(), 2U);
+  for (const Bytes& reply : Rig::client(user).inbox[store])
+    EXPECT_TRUE(decode<archive::Unable>(reply).reason.ends_with("upgrade this program"));
 }
 
 TEST(Receipts, GoWithRetentionUnlessTheyAreHeld) {

@@ -232,23 +232,6 @@ TEST(Retention, ADeletedSpanStaysIncompleteWhenEveryDiskIsReplaced) {
       rig.reader().read_frames({rig.first_slot + 60, rig.first_slot + 120}, {}, [](auto) {}).complete());
 }
 
-TEST(Retention, ADeletedSpanStaysIncompleteWhenEveryDiskIsReplacedBeforeAnUpgrade) {
-  Rig rig(1, sample_site(Rig::station_count, {.retention = 20s}));
-  const auto is_complete = [&] {
-    return rig.reader().read_frames({rig.first_slot + 60, rig.first_slot + 120}, {}, [](auto) {}).complete();
-  };
-  rig.flow(50s, 10);
-  rig.change_site([](site::Site& site) { site.release = site::Release::v0_1; });
-  ASSERT_FALSE(is_complete());
-  for (SimulatedHost* store : rig.stores) {
-    Rig::destroy(store);
-    store->start();
-    rig.flow(1s, 10);
-    ASSERT_TRUE(rig.wait_for("caught_up"));
-  }
-  EXPECT_FALSE(is_complete());
-}
-
 TEST(RetentionClock, ADriftingClockNeitherGrowsItsRecordNorHoldsItBack) {
   const SlotRate rate;
   store::RetentionClock clock(rate);

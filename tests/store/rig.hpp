@@ -11,7 +11,6 @@
 #include "archive/reader/reader.hpp"
 #include "archive/receipts/trails.hpp"
 #include "archive/sample_frames.hpp"
-#include "archive/sighting.hpp"
 #include "archive/writer/replicator.hpp"
 #include "base/log.hpp"
 #include "store/segments/segment_store.hpp"
@@ -45,7 +44,6 @@ class Client final : public node::Node {
     replicator.on_link_down(now, peer);
   }
   void on_message(Instant now, node::Peer from, ByteView message) override {
-    if (ignores_sightings && kind_of(message) == archive::Sighting::kind) return;
     if (!replicator.on_message(now, from, message)) inbox[from].emplace_back(message.begin(), message.end());
   }
   void on_wake(Instant now) override { replicator.on_wake(now); }
@@ -53,7 +51,6 @@ class Client final : public node::Node {
   [[nodiscard]] nlohmann::json status(Instant /*now*/) const override { return {{"ready", true}}; }
 
   archive::Replicator replicator;
-  bool ignores_sightings = false;
   std::set<node::Peer> linked;
   std::map<node::Peer, std::deque<Bytes>> inbox;
 };
@@ -101,7 +98,6 @@ class Rig {
     for (SimulatedHost* host : std::span(estimators).last(3)) {
       host->tells_time = false;
       host->start();
-      client(*host).ignores_sightings = true;
     }
     for (SimulatedHost* host : {concentrators[0], concentrators[1]}) host->start();
     EXPECT_TRUE(wait_for("caught_up"));
@@ -251,15 +247,27 @@ class Rig {
     }
     for (SimulatedHost* store : stores) store->start();
     EXPECT_TRUE(wait_for("caught_up"));
-    if (site->allows(site::Release::v0_4)) {
-      // As a store would that had been sent them.
-      const archive::LateWrite write{{1, world.now()}, {newest - count * step, newest + 1}};
-      for (const SimulatedHost* store : stores)
-        estimators.back()->send(store->peer(), archive::Trails{{{.late = {write}}}});
-      world.run_for(10ms);
-      EXPECT_TRUE(wait_for("receipts_done"));
-    }
+    // As a store would that had been sent them.
+    const archive::LateWrite write{{1, world.now()}, {newest - count * step, newest + 1}};
+    for (const SimulatedHost* store : stores)
+      estimators.back()->send(store->peer(), archive::Trails{{{.late = {write}}}});
+    world.run_for(10ms);
+    EXPECT_TRUE(wait_for("receipts_done"));
     EXPECT_TRUE(wait_for("three_copies"));
+  }
+
+  // Stops the stores, and leaves the disks as release 0.3 did: with no receipts and no trails.
+  void stop_as_release_0_3() {
+    for (SimulatedHost* store : stores) {
+      store->shut_down();
+      auto files = store->disk().image();
+      std::erase_if(files, [](const auto& file) {
+        return file.first == "coverage" || file.first.starts_with("receipts");
+      });
+      store->disk().restore(files);
+    }
+    for (SimulatedHost* estimator : estimators) destroy(estimator);
+    for (SimulatedHost* estimator : std::span(estimators).last(3)) estimator->start();
   }
 
   // Its calls run the world while they wait.
@@ -356,6 +364,7 @@ class Rig {
 
     void send(ByteView message, Duration patience) override {
       rig_.world.run_until([&] { return client(host_).linked.contains(store_); }, patience);
+      if (!std::exchange(has_greeted_, true)) host_.send(store_, archive::ReaderGreeting{});
       if (!host_.send(store_, message)) throw Error("store {} can't be reached", store_.id);
     }
     Bytes receive(Duration patience) override {
@@ -371,6 +380,7 @@ class Rig {
     Rig& rig_;
     SimulatedHost& host_;
     node::Peer store_;
+    bool has_greeted_ = false;
   };
 
   std::uint32_t last_user_ = 1000;

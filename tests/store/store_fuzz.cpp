@@ -72,6 +72,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   for (Slot slot = rig.first_slot; slot < rig.first_slot + 3; ++slot)
     rig.offer(0, rig.station(5).frame(slot));
   MERIDIAN_CHECK(rig.wait_all_saved());
+  viewer.send(rig.stores[0]->peer(), archive::ReaderGreeting{});
   try {
     Reader input({data, size});
     for (int step = 0; step < 16; ++step) act(rig, viewer, input);

@@ -97,6 +97,8 @@ TEST(Surplus, AReadThatListedItBeforeTheDropIsWhole) {
   viewer.start();
   const node::Peer store = rig.stores[3]->peer();
   viewer.dial(store);
+  rig.world.run_for(500ms);
+  viewer.send(store, archive::ReaderGreeting{});
   const auto ask = [&](const auto& request) {
     rig.world.run_for(500ms);
     viewer.send(store, ByteView(encode(request)));

@@ -61,7 +61,7 @@ Route route_of(const site::Site& site, StationId station, Instant now) {
   const grid::Station* today = site.models.station_from(station, site.slot_at(now));
   if (today == nullptr) return {};
   const grid::Station* soon = site.models.station_from(station, site.slot_at(now + model_lead));
-  Route route{{}, today->paths, site.allows(site::Release::v0_5)};
+  Route route{{}, today->paths, true};
   for (const std::string& name :
        bridge(today->concentrators, (soon != nullptr ? soon : today)->concentrators)) {
     const site::NodeSpec* node = site.find_node(name);

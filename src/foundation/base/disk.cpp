@@ -255,7 +255,8 @@ class PosixDisk final : public Disk {
         fs::directory_options::follow_directory_symlink | fs::directory_options::skip_permission_denied;
     for (fs::recursive_directory_iterator entry(folder_, options, error), end; entry != end;
          entry.increment(error)) {
-      if (const auto file = entry->is_regular_file(error) ? try_to_open(*entry) : nullptr) file->forget_cached();
+      if (const auto file = entry->is_regular_file(error) ? try_to_open(*entry) : nullptr)
+        file->forget_cached();
     }
   }
 

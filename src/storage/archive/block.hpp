@@ -33,7 +33,7 @@ using Stream = std::uint32_t;
 constexpr Stream estimate_streams = 1 << 16;
 // After those, one for each cell's gaps: see gaps.hpp.
 constexpr Stream gap_streams = estimate_streams + grid::cells_max * window_slots;
-// And one for each station's sightings: see frames/sighting.hpp. Only from release 0.4.
+// And one for each station's sightings: see frames/sighting.hpp.
 constexpr Stream sighting_streams = 1 << 18;
 static_assert(gap_streams + grid::cells_max <= sighting_streams);
 constexpr Stream stream_end = sighting_streams + estimate_streams;

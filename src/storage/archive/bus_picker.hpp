@@ -27,7 +27,7 @@ struct Picks {
 std::set<CellId> cells_of(const Picks& picks, const grid::Model& model);
 
 // The reply is Blocks, in which each estimate is a PickedEstimate, or whole if the store doesn't have its
-// model at hand. The fingerprints are those of the whole blocks. Only from release 0.4.
+// model at hand. The fingerprints are those of the whole blocks.
 struct FetchPicks {
   static constexpr std::uint8_t kind = 0xBC;
   FetchBlocks blocks;

@@ -1,6 +1,6 @@
 #pragma once
 
-// How an estimator that has lost its disk finds what its cell last published. Only once the site is upgraded.
+// How an estimator that has lost its disk finds what its cell last published.
 
 #include "archive/block.hpp"
 

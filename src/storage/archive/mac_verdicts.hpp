@@ -1,7 +1,7 @@
 #pragma once
 
 // A reader without the MAC secret takes a store's word on a block's frames. The store judges only what it
-// holds, so nobody can use it to try out guesses of a tag. Only from release 0.5.
+// holds, so nobody can use it to try out guesses of a tag.
 
 #include "archive/messages.hpp"
 #include "frames/proof.hpp"

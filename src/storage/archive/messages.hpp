@@ -16,7 +16,7 @@ constexpr std::size_t configurations_kept = wire::link_configurations_kept;
 
 struct StationConfiguration {
   StationId station = 0;
-  ByteView bytes;  // From release 0.3 only its ConfigTag, if it is kept. No configuration is so short.
+  ByteView bytes;  // Only its ConfigTag, if it is kept. No configuration is so short.
   MERIDIAN_FIELDS(station, bytes)
 };
 
@@ -24,11 +24,9 @@ enum class Content : std::uint8_t {
   frames,          // Frame records, one after another.
   estimate,        // One Item.
   estimate_query,  // One Item without its body: "have you got this?"
-  // Only once the site is upgraded:
-  packed_frames,  // Packed, without tags: each frame has the last configuration sent for its station.
-  frame_query,    // One FrameQuery.
-  // Only from release 0.3:
-  gap,  // One Item, as gaps.hpp has it.
+  packed_frames,   // Packed, without tags: each frame has the last configuration sent for its station.
+  frame_query,     // One FrameQuery.
+  gap,             // One Item, as gaps.hpp has it.
 };
 
 // "Have you got these, from their stations' other path?" The answer has a Holding.
@@ -113,6 +111,14 @@ struct WrittenWithHoldings {
 
 // Reads, from users, gateways and other stores. Each request gets one reply with the same id: its own
 // kind, or Unable.
+
+// First on a user's link, and never answered. A program of an earlier release would misread the archive, so
+// without this every request gets Unable. That, and the kind and id of each first request, must not change.
+struct ReaderGreeting {
+  static constexpr std::uint8_t kind = 0x4C;
+  site::Release release = site::Release::current;
+  MERIDIAN_FIELDS(release)
+};
 
 struct Unable {
   static constexpr std::uint8_t kind = 0x42;

@@ -53,7 +53,7 @@ struct Loss {
   MERIDIAN_FIELDS(id, window, made_good)
 };
 
-// All that the sender knows of: first on every link, and then when there is news. Only from release 0.3.
+// All that the sender knows of: first on every link, and then when there is news.
 struct KnownLosses {
   static constexpr std::uint8_t kind = 0x5D;
   std::vector<Loss> losses;

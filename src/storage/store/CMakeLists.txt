@@ -1,1 +1,1 @@
-meridian_library(store meridian_agreement meridian_archive meridian_logbook nlohmann_json::nlohmann_json)
+meridian_library(store meridian_agreement meridian_archive meridian_legacy meridian_logbook nlohmann_json::nlohmann_json)

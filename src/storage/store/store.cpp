@@ -43,10 +43,9 @@ class Store final : public node::Node {
         keeper_(host, site_, segment_store_, open_, log_),
         intake_(host, site_, segment_store_, open_, log_, keeper_),
         writers_(host, segment_store_, keeper_),
-        origins_(host, site_),
         loss_teller_(host, segment_store_.losses()),
         coverage_(host, site_, [this] { return reads_.lost_windows(); }),
-        reads_(host, site_, segment_store_, open_, keeper_, origins_, coverage_, standing_),
+        reads_(host, site_, segment_store_, open_, keeper_, coverage_, standing_),
         auditor_(host, site_, segment_store_, keeper_, reads_, coverage_),
         surplus_(host, site_, keeper_, reads_),
         repair_(host, site_, segment_store_, open_, keeper_, reads_, surplus_, standing_),
@@ -84,8 +83,6 @@ class Store final : public node::Node {
     if (far_links_.has(peer)) return;
     if (peer.role == Role::store) repair_.on_link_up(now, static_cast<NodeId>(peer.id));
     if (peer.role == Role::store) loss_teller_.on_link_up(peer);
-    if (peer.role == Role::store) origins_.on_link_up(static_cast<NodeId>(peer.id));
-    if (peer.role == Role::estimator) origins_.on_estimator_link_up();
     coverage_.on_link_up(peer);
     if (Writers::includes(peer)) writers_.on_round(peer, 0);
   }
@@ -141,6 +138,9 @@ class Store final : public node::Node {
                                 decode<wire::PressureReport>(message).pressure);
         }
         break;
+      case archive::ReaderGreeting::kind:
+        if (decode<archive::ReaderGreeting>(message).release >= site::Release::v0_6) greeted_.insert(from);
+        return;
       case archive::ListEstimates::kind:
         if (may_read || from.role == Role::estimator) return serve(now, from, message);
         break;
@@ -200,14 +200,6 @@ class Store final : public node::Node {
       case archive::KnownLosses::kind:
         if (from_store) return loss_teller_.on_message(decode<archive::KnownLosses>(message));
         break;
-      case Origin::kind:
-        if (from_store)
-          return origins_.on_message(now, static_cast<NodeId>(from.id), decode<Origin>(message));
-        break;
-      case archive::Sighting::kind:
-        if (from.role == Role::estimator)
-          return origins_.on_sighting(now, decode<archive::Sighting>(message));
-        break;
       case SlowFrame::kind:
         if (const Slot slot = decode<SlowFrame>(message).slot;
             from_store && slot >= 0 && slot < archive::first_slot_of(archive::window_end))
@@ -246,12 +238,11 @@ class Store final : public node::Node {
     coverage_.on_writes(now, open_.take_newly_written(), log_.salt());
     intake_.on_wake(now);
     if (next_tick_.passed(now)) {
-      origins_.on_tick(now, keeper_.is_open() && repair_.is_caught_up());
       open_coverage();
       coverage_.on_damage(segment_store_.damaged_windows());
       coverage_.on_expired(segment_store_.expired().windows());
       coverage_.on_tick(now, standing_, keeper_.retention().unkept());
-      if (!origins_.is_loaded() || !coverage_.is_loaded()) return host_.wake_by(now + Keeper::tick);
+      if (!coverage_.is_loaded()) return host_.wake_by(now + Keeper::tick);
       next_tick_ = {now, Keeper::tick};
       tell_of_slow_frames(now);
       keeper_.note_accounted_log(coverage_.log_salt_at_start());
@@ -276,8 +267,8 @@ class Store final : public node::Node {
       if (keeper_.is_open()) auditor_.on_tick(now);
       if (keeper_.is_open()) inventory_.on_tick(now);
       // Readers have their own rule for what a restore may lack.
-      if (const Statement& own = coverage_.statements().own(); site_->allows(site::Release::v0_5))
-        summaries_.on_wipe(WindowSet(WindowSpan{0, own.wiped_until}).without(WindowSet(own.restored)));
+      const Statement& own = coverage_.statements().own();
+      summaries_.on_wipe(WindowSet(WindowSpan{0, own.wiped_until}).without(WindowSet(own.restored)));
       summaries_.on_tick(now, pressure_.read(host_.steady_time()));
       event_spans_.on_tick(logbook_.whole_book());
       for (const auto& [metric, value] : gauges_) *metric = value();
@@ -327,8 +318,7 @@ class Store final : public node::Node {
       status["retention_waits_from"] = format_time(start_of(*waiting));
     if (const auto until = wiped_until()) status["lost_with_disks_until"] = format_time(start_of(*until));
     if (problem) status["problem"] = *problem;
-    for (const std::string& failure :
-         {origins_.start_failure(), coverage_.start_failure(), keeper_.start_failure()}) {
+    for (const std::string& failure : {coverage_.start_failure(), keeper_.start_failure()}) {
       if (!failure.empty()) status["problem"] = failure;
     }
     if (const Window oldest = segment_store_.oldest(); oldest != archive::window_end) {
@@ -356,10 +346,7 @@ class Store final : public node::Node {
     if (keeper_.is_open()) coverage_.on_open(keeper_.has_lost_files());
   }
 
-  void note_old_disks() {
-    repair_.note_lost_disks(origins_.is_retired() ? coverage_.statements().with_old_disks()
-                                                  : origins_.still_behind());
-  }
+  void note_old_disks() { repair_.note_lost_disks(coverage_.statements().with_old_disks()); }
 
   void tell_of_slow_frames(Instant now) {
     const std::optional<Slot> oldest = keeper_.clock().oldest_live();
@@ -377,7 +364,7 @@ class Store final : public node::Node {
   // The end of what three empty disks may have cost, unless retention has deleted that far and no hold keeps
   // any.
   [[nodiscard]] std::optional<Window> wiped_until() const {
-    WindowSet wiped = origins_.wiped(coverage_.doubted());
+    WindowSet wiped = coverage_.recorded_wipes();
     wiped.add({0, coverage_.statements().wiped_until()});
     const auto last = wiped.before(archive::window_end);
     if (!last ||
@@ -393,9 +380,7 @@ class Store final : public node::Node {
     return count;
   }
   // An operator goes on to the next disk at this word, which must not then make a third.
-  [[nodiscard]] bool has_caught_up() const {
-    return repair_.is_caught_up() && origins_.has_saved_catch_up() && coverage_.is_ready();
-  }
+  [[nodiscard]] bool has_caught_up() const { return repair_.is_caught_up() && coverage_.is_ready(); }
   // Or at this one. Until it has caught up, its disk counts as lost even if it has every frame.
   [[nodiscard]] bool has_three_copies() const {
     return has_caught_up() && has_saved_other_records() && repair_.has_three_copies() && !wiped_until() &&
@@ -434,6 +419,7 @@ class Store final : public node::Node {
 
   void forget(node::Peer peer) {
     reads_by_peer_.erase(peer);
+    greeted_.erase(peer);
     if (peer.role == Role::store) summaries_.on_link_down(static_cast<NodeId>(peer.id));
     if (peer.role == Role::store) event_spans_.on_link_down(static_cast<NodeId>(peer.id));
     if (far_links_.has(peer)) return;
@@ -445,18 +431,19 @@ class Store final : public node::Node {
     if (peer.role == Role::estimator) keeper_.accounts().linked.erase(static_cast<NodeId>(peer.id));
     if (peer.role != Role::store) return;
     loss_teller_.on_link_down(peer);
-    origins_.on_link_down(static_cast<NodeId>(peer.id));
     for (Exchange* exchange : exchanges()) exchange->on_link_down(static_cast<NodeId>(peer.id));
     surplus_.void_evidence();
   }
 
   void serve(Instant now, node::Peer from, ByteView request) {
     open_coverage();  // A store that repairs by this one's answers must first hear whether its disk is new.
-    std::shared_ptr<Reads>& reads = reads_by_peer_[from];
-    if (!reads) {
-      reads = std::make_shared<Reads>();
-      reads->askers.own.may_be_of_release_0_3 = is_user(from.role);
+    if (is_user(from.role) && !greeted_.contains(from)) {
+      host_.send(from, archive::Unable{archive::request_id_of(request),
+                                       "only release 0.6 or later can read this site: upgrade this program"});
+      return;
     }
+    std::shared_ptr<Reads>& reads = reads_by_peer_[from];
+    if (!reads) reads = std::make_shared<Reads>();
     if (++reads->waiting > reads_per_peer_max || host_.queued_bytes(from) > unread_reply_bytes_max) {
       throw Malformed("a reader asks without reading the replies");
     }
@@ -483,7 +470,6 @@ class Store final : public node::Node {
   Intake intake_;
   Writers writers_;
   WaitingStandIns stand_ins_{host_};
-  Origins origins_;
   LossTeller loss_teller_;
   Coverage coverage_;
   ReadService reads_;
@@ -503,6 +489,7 @@ class Store final : public node::Node {
   Slot slow_told_ = 0;
   archive::Deadline next_slow_telling_;
   std::map<node::Peer, std::shared_ptr<Reads>> reads_by_peer_;
+  std::set<node::Peer> greeted_;
   std::vector<std::pair<node::Metric*, std::function<double()>>> gauges_;
 };
 

@@ -133,14 +133,6 @@ def test_files_that_cannot_be_read_are_not_written_anew(lab):
     assert [file for file in files if not file.is_symlink()] == []
 
 
-def test_doctor_promises_no_pause_of_retention_during_an_upgrade(lab):
-    site = lab.wired()
-    site.set_format(4)
-    start_archive(site)
-    lines = site.run("doctor", check=False).stdout.splitlines()
-    assert ["retention" in line for line in lines if "upgrade is not finished" in line] == [False]
-
-
 def test_a_trend_shows_no_forgery(lab):
     site = lab.simulated("--signed-share", 1).begin()
     (site.logs / "forge.toml").write_text(

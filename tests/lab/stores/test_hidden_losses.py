@@ -22,11 +22,9 @@ def test_an_archive_whose_disks_were_all_emptied_does_not_read_as_complete(lab):
             "a saved second is gone, and `export` exits with 0")
 
 
-@pytest.mark.parametrize("witness, release", [("gateways", 5), ("folder", 5), ("folder", 3)])
-def test_one_kind_of_witness_shows_that_an_emptied_archive_had_a_past(lab, witness, release):
-    site = lab.wired()
-    site.set_format(release)
-    span = saved_span(site.begin())
+@pytest.mark.parametrize("witness", ["gateways", "folder"])
+def test_one_kind_of_witness_shows_that_an_emptied_archive_had_a_past(lab, witness):
+    span = saved_span(site := lab.wired().begin())
     time.sleep(4)
     if witness == "folder":
         site.wipe(*(emptied := list(site.nodes)))
@@ -64,13 +62,3 @@ def test_a_site_that_was_restored_in_part_cannot_spoil_its_backup(lab):
     manifest = (site.logs / "backup/manifest").read_bytes()
     promise("new folder" in site.run("backup", site.logs / "backup", check=False).stderr, "it isn't refused")
     assert (site.logs / "backup/manifest").read_bytes() == manifest
-
-
-def test_a_backup_just_after_the_upgrade_vouches_for_a_short_archive(lab):
-    site = lab.wired(rate=RATE)
-    site.set_format(3)
-    sealed_window(site.begin())
-    site.run("upgrade")
-    done = wait_for(lambda: (run := site.run("backup", site.logs / "backup", check=False)).returncode != 1
-                    and run, "a backup")
-    promise(done.returncode == 0, done.stderr)

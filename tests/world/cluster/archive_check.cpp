@@ -29,6 +29,7 @@ class SimulatedStoreLink final : public archive::StoreLink {
     host_.start();
     host_.dial(store_);
     await([this] { return mailbox().up; }, 1s);
+    host_.send(store_, archive::ReaderGreeting{});
   }
   ~SimulatedStoreLink() override { host_.kill(); }
 

@@ -17,7 +17,6 @@ bool are_enough(std::uint8_t holders) { return holders >= archive::copies; }
 void Witness::on_audit(const site::Site& site, StationId station, const wire::LinkAudit& audit) {
   audit.check_limits();
   Inquiry& inquiry = inquiries_[station] = {audit.salt, host_.steady_time(), {}, Bytes(audit.entries.size())};
-  if (!site.allows(site::Release::v0_5)) return;
   for (const NodeId store : site.shards[site.shard_of(station)].stores) {
     if (host_.send({Role::store, store}, wire::StoreAudit{station, audit})) inquiry.awaited.insert(store);
   }

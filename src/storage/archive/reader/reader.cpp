@@ -36,7 +36,10 @@ class TlsLink final : public StoreLink {
       : session_(site, store, std::move(tls)), name_(store.name), rate_(site.settings.rate.per_second) {}
 
   void send(ByteView message, Duration patience) override {
-    if (!std::exchange(has_asked_rate_, true)) session_.send(node::StatusRequest{}, patience);
+    if (!std::exchange(has_greeted_, true)) {
+      session_.send(ReaderGreeting{}, patience);
+      session_.send(node::StatusRequest{}, patience);
+    }
     session_.send(message, patience);
   }
 
@@ -54,7 +57,7 @@ class TlsLink final : public StoreLink {
   node::Session session_;
   std::string name_;
   int rate_;
-  bool has_asked_rate_ = false;
+  bool has_greeted_ = false;
 };
 
 // One content of one block, and who has it. Open blocks can't be compared, so each is a version of its own.
@@ -109,7 +112,7 @@ class ArchiveReader::State {
   Completeness read(ListBlocks request, Batches batches, const OnFetched& visit,
                     const std::set<CellId>& cells = {}, UnknownSpans* unknown = nullptr,
                     const Picks* picks = nullptr) {
-    picks_ = site_->allows(site::Release::v0_4) ? picks : nullptr;
+    picks_ = picks;
     Completeness completeness;
     cells_ = cells;
     asks_for_gaps_ = unknown != nullptr;
@@ -121,7 +124,7 @@ class ArchiveReader::State {
     patience_ = short_patience;
     batches_ = batches;
     visited_.reset();
-    asks_for_receipts_ = (request.frames || request.estimates) && site_->allows(site::Release::v0_4);
+    asks_for_receipts_ = request.frames || request.estimates;
     ReceiptCheck check(site_, request, shards_, cells_);
 
     for (int attempt = 1; request.range.from < request.range.until; ++attempt) {

@@ -40,10 +40,10 @@ void ReceiptCheck::expect(WindowSpan span, const std::map<NodeId, Receipts>& ans
     settled_ =
         settled_.shared_with(WindowSet::in_at_least(copies, settled)).without(unvouched_[Cause::doubted]);
   }
-  WindowSet& lost = lost_.emplace();
-  for (const auto& [store, answer] : answers) lost.add(asked.shared_with(WindowSet(answer.lost)));
+  lost_ = {};
+  for (const auto& [store, answer] : answers) lost_.add(asked.shared_with(WindowSet(answer.lost)));
   // A listing gives only the first window of a long loss as damaged.
-  if (!lost.without(settled_).empty()) doubts_.insert(Completeness::past_repair);
+  if (!lost_.without(settled_).empty()) doubts_.insert(Completeness::past_repair);
   for (const auto& [store, answer] : answers) {
     for (const auto& [window, blocks] : answer.receipts) {
       if (window < span.from || window >= span.until) continue;
@@ -57,7 +57,7 @@ void ReceiptCheck::expect(WindowSpan span, const std::map<NodeId, Receipts>& ans
 }
 
 void ReceiptCheck::on_damage_in(Window window) {
-  const char* doubt = !lost_ || lost_->contains(window) ? Completeness::past_repair : Completeness::damaged;
+  const char* doubt = lost_.contains(window) ? Completeness::past_repair : Completeness::damaged;
   if (settled_.contains(window)) {
     doubts_if_short_[window] = doubt;
   } else {

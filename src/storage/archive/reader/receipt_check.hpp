@@ -53,7 +53,7 @@ class ReceiptCheck {
   std::set<BlockKey> seen_;  // Of the last window.
   // Of the last span:
   WindowSet settled_;  // The receipts list all that was saved, so they tell whether damage has cost any.
-  std::optional<WindowSet> lost_;  // Stores say so only from release 0.4.
+  WindowSet lost_;
   std::set<std::string> doubts_;
   std::map<Window, const char*> doubts_if_short_;
   Shortfall shortfall_;

@@ -141,8 +141,7 @@ class Scanner {
   Block decode(const FetchedBlock& fetched, int thread) {
     Block block = fetched.decode(site_.get());
     checkers_[thread].follow_chain(block, query_.range);
-    if (query_.asks_for_verdicts && site_->allows(site::Release::v0_5))
-      ask_for_verdicts(block, checkers_[thread].verifier());
+    if (query_.asks_for_verdicts) ask_for_verdicts(block, checkers_[thread].verifier());
     return block;
   }
 

@@ -22,8 +22,7 @@ Intervals choose_intervals(const site::Site& site, const TrendQuery& query, Slot
       (!query.buses.empty() &&
        (until - from) * std::ssize(model.network.buses) / model.cells.count() > unsummarized_bus_values_max);
   const bool gains_little = until - from < 2 * window_slots || 2 * step < window_slots;
-  if (!site.allows(site::Release::v0_4) || from == until || (gains_little && !needs_summaries))
-    return {from, step};
+  if (from == until || (gains_little && !needs_summaries)) return {from, step};
   Slot width = window_slots;
   // Rounding up to these then costs a fifth of the points at most.
   for (const Window wider : summary_widths)

@@ -1,6 +1,6 @@
 #pragma once
 
-// Only from release 0.4. Each request gets Receipts or Unable.
+// Each request gets Receipts or Unable.
 
 #include "archive/receipts/counts.hpp"
 #include "archive/upkeep_messages.hpp"

@@ -38,7 +38,7 @@ struct Trail {
   void add(const Trail& other);
 };
 
-// Between stores and estimators, only from release 0.4, and from 0.5 gateways too. An estimator answers the
+// Between stores, estimators and gateways. An estimator answers the
 // first on each link with all that it knows.
 struct Trails {
   static constexpr std::uint8_t kind = 0x50;

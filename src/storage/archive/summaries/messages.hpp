@@ -1,6 +1,6 @@
 #pragma once
 
-// Only from release 0.4. Each request gets the reply that follows it here, or Unable.
+// Each request gets the reply that follows it here, or Unable.
 
 #include "archive/summaries/family.hpp"
 #include "archive/summaries/summary.hpp"

@@ -67,9 +67,8 @@ class FamilyRead {
   // Returns the windows whose summaries it took from a restored archive.
   WindowSet run(SlotRange range, PatientJudge& judge, Completeness& completeness) {
     next_ = range.from;
-    const bool can_use_summaries = intervals_.origin % window_slots == 0 &&
-                                   intervals_.step % window_slots == 0 &&
-                                   reader_.site()->allows(site::Release::v0_4);
+    const bool can_use_summaries =
+        intervals_.origin % window_slots == 0 && intervals_.step % window_slots == 0;
     for (int attempt = 0; can_use_summaries && attempt < summary_attempts_max; ++attempt) {
       const WindowSet whole_windows(
           WindowSpan{window_of(next_ + window_slots - 1), std::min(window_of(range.until), window_end)});
@@ -170,12 +169,11 @@ std::map<std::size_t, std::set<StationId>> stations_by_shard(const site::Site& s
 
 WindowSet only_summarized_in(ArchiveReader& reader, VouchingWait& wait, std::span<const Family> families,
                              const WindowSet& windows) {
-  const site::Site& site = *reader.site();
   WindowSet found;
   PatientJudge judge(reader, wait);
   for (const Family family : families) {
     const WindowSet left = windows.shared_with(WindowSet(WindowSpan{0, window_end})).without(found);
-    if (left.empty() || !site.allows(site::Release::v0_4)) break;
+    if (left.empty()) break;
     const Currency currency = judge.judge(family, left);
     found.add(left.shared_with(currency.expired).shared_with(made_anywhere(currency)));
   }

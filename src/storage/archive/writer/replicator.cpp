@@ -13,7 +13,6 @@
 #include "archive/shards.hpp"
 #include "archive/writer/shard_health.hpp"
 #include "archive/writer/station_route.hpp"
-#include "archive/writer/store_witness.hpp"
 #include "archive/writer/writer_link.hpp"
 #include "base/prefetch.hpp"
 #include "frames/sighting.hpp"
@@ -61,9 +60,7 @@ class Replicator::State {
         queues_(site_->shards.size()),
         healths_(site_->shards.size()) {
     const site::NodeSpec* self = site_->find_node(host.self());
-    if (self == nullptr || self->role != Role::estimator) return;
-    if (!site_->allows(site::Release::v0_4)) witness.emplace(host, site_);
-    trails.emplace(host);
+    if (self != nullptr && self->role == Role::estimator) trails.emplace(host);
   }
 
   bool add_frame(Instant now, const wire::FrameRecord& record, const SharedBytes& configuration,
@@ -147,13 +144,11 @@ class Replicator::State {
   void on_link_up(NodeId store) {
     on_link_down(store);
     links_.emplace(store, queues_.size());
-    if (witness) witness->on_link_up(store);
   }
 
   // Even its answers are forgotten: it may come back with an old disk.
   void on_link_down(NodeId store) {
     links_.erase(store);
-    if (witness) witness->on_link_down(store);
     if (trails) trails->on_link_down(store);
     forget_attempts(store);
     count_accepting();
@@ -256,7 +251,6 @@ class Replicator::State {
 
   std::optional<double> backfill_per_second;
   std::size_t backfill_waiting = 0;
-  std::optional<StoreWitness> witness;
   std::optional<TrailKeeper> trails;
 
  private:
@@ -567,9 +561,6 @@ bool Replicator::on_message(Instant now, node::Peer from, ByteView message) {
     state_->on_written(now, static_cast<NodeId>(from.id), answers.written, answers.holdings);
   } else if (kind_of(message) == StoreState::kind) {
     state_->on_state(now, static_cast<NodeId>(from.id), decode<StoreState>(message));
-  } else if (kind_of(message) == Sighting::kind) {
-    if (state_->witness)
-      state_->witness->on_sighting(static_cast<NodeId>(from.id), decode<Sighting>(message));
   } else if (kind_of(message) == Trails::kind && state_->trails) {
     state_->trails->on_trails(now, static_cast<NodeId>(from.id), decode<Trails>(message));
   } else {

@@ -6,9 +6,7 @@
 namespace meridian::store {
 namespace {
 
-std::string marker_of_store(NodeId store, KeptRecord record) {
-  return fmt::format("node-{}{}.has_run", store, record == KeptRecord::origin ? "-origin" : "");
-}
+std::string marker_of_store(NodeId store) { return fmt::format("node-{}.has_run", store); }
 
 }  // namespace
 
@@ -19,14 +17,12 @@ bool has_marker(const site::Site& site, const std::string& name) {
   return exists;
 }
 
-bool has_run(const site::Site& site, NodeId store, KeptRecord record) {
-  return has_marker(site, marker_of_store(store, record));
-}
+bool has_run(const site::Site& site, NodeId store) { return has_marker(site, marker_of_store(store)); }
 
-void mark_as_run(const site::Site& site, NodeId store, KeptRecord record) {
+void mark_as_run(const site::Site& site, NodeId store) {
   try {
-    if (!site.folder.empty() && !has_run(site, store, record))
-      open_disk(site.folder)->replace_whole(marker_of_store(store, record), {});
+    if (!site.folder.empty() && !has_run(site, store))
+      open_disk(site.folder)->replace_whole(marker_of_store(store), {});
   } catch (const DiskError& error) {
     log::warn("can't note in the site's folder that this store has run: {}", error.what());
   }

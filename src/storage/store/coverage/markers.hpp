@@ -7,11 +7,9 @@
 
 namespace meridian::store {
 
-enum class KeptRecord : std::uint8_t { origin, coverage };  // Before the upgrade to release 0.4, and since.
-
-void mark_as_run(const site::Site& site, NodeId store, KeptRecord record);  // Once that is saved.
+void mark_as_run(const site::Site& site, NodeId store);  // Once that is saved.
 // These throw DiskError.
-bool has_run(const site::Site& site, NodeId store, KeptRecord record);
+bool has_run(const site::Site& site, NodeId store);
 bool has_marker(const site::Site& site, const std::string& name);
 
 }  // namespace meridian::store

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "archive/block_codec.hpp"
-#include "site/history/history.hpp"
 #include "store/jobs.hpp"
 #include "store/read/last_estimates.hpp"
 #include "store/read/side_files.hpp"
@@ -91,14 +90,12 @@ Fingerprint fingerprint_of_shards(const site::Site& site) {
 }
 
 ReadService::ReadService(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store,
-                         OpenBlocks& open, Keeper& keeper, const Origins& origins, Coverage& coverage,
-                         const Standing& standing)
+                         OpenBlocks& open, Keeper& keeper, Coverage& coverage, const Standing& standing)
     : disk_(host.disk()),
       site_(site),
       segment_store_(segment_store),
       open_(open),
       keeper_(keeper),
-      origins_(origins),
       coverage_(coverage),
       standing_(standing),
       receipts_(host.disk(), segment_store, open, coverage),
@@ -145,7 +142,6 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
     case archive::AskReceipts::kind: {
       auto asked = decode<archive::AskReceipts>(request);
       require_sense(asked);
-      asker.may_be_of_release_0_3 = false;
       if (asked.sealed_only || !coverage_.expects_to_judge_soon() ||
           awaiting_judgement_.size() == awaiting_judgement_max)
         return receipts(asked, std::move(reply));
@@ -200,14 +196,6 @@ void ReadService::refuse(std::uint64_t id, std::string_view reason, Reply reply)
   run(id, [id, reason] { return encode(archive::Unable{id, std::string(reason)}); }, std::move(reply));
 }
 
-// It misreads what has been stored since the upgrade to 0.4, and can't be told what a restore has lost. It
-// can't open a site that was made later. A backup asks about slot 0 only for the estimators' accounts.
-bool ReadService::would_mislead_release_0_3(const archive::ListBlocks& request) const {
-  if (request.sealed_only || request.is_for_sightings() || request.range.until == 1) return false;
-  const Slot upgraded = site::first_slot_under(*site_, site::Release::v0_4);
-  return upgraded > 0 && (request.range.until > upgraded || !coverage_.statements().own().restored.empty());
-}
-
 // Memory is looked at before the segments, and a block leaves memory only once it is in a segment, so no item
 // slips between the two.
 void ReadService::list(Instant now, const archive::ListBlocks& request, bool with_gaps, Asker& asker,
@@ -215,11 +203,6 @@ void ReadService::list(Instant now, const archive::ListBlocks& request, bool wit
   const auto& [from, until] = request.range;
   require_sense(request);
   asker.drops_at_listing = segment_store_.drop_count();
-  if (asker.may_be_of_release_0_3 && would_mislead_release_0_3(request))
-    return refuse(request.id, "only release 0.4 or later can read this span: upgrade this program",
-                  std::move(reply));
-  if (!request.sealed_only && origins_.awaits_others())
-    return refuse(request.id, "it is starting", std::move(reply));
   archive::Listing listing{request.id};
   for (const archive::ShardStanding& shard : standing_) listing.caught_up.push_back(shard.caught_up ? 1 : 0);
   std::vector<Stream> streams(request.stations.begin(), request.stations.end());
@@ -230,8 +213,8 @@ void ReadService::list(Instant now, const archive::ListBlocks& request, bool wit
     unsealed = open_.list(archive::window_of(from), archive::window_of(until - 1) + 1, streams);
   run(
       request.id,
-      [this, request, streams, unsealed = std::move(unsealed), listing,
-       wiped = origins_.wiped(coverage_.doubted()), names_damage = request.sealed_only && streams.empty(),
+      [this, request, streams, unsealed = std::move(unsealed), listing, wiped = coverage_.recorded_wipes(),
+       names_damage = request.sealed_only && streams.empty(),
        add_gaps = with_gaps ? find_gaps(now, request.range, *site_, keeper_.accounts(), open_, segment_store_)
                             : nullptr] {
         archive::Listing listed =
@@ -242,7 +225,7 @@ void ReadService::list(Instant now, const archive::ListBlocks& request, bool wit
 }
 
 WindowSet ReadService::lost_windows() const {
-  WindowSet lost = origins_.wiped(coverage_.doubted());
+  WindowSet lost = coverage_.recorded_wipes();
   for (const Window window : segment_store_.losses().windows(0, archive::window_end))
     lost.add({window, window + 1});
   return lost;

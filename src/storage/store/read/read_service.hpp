@@ -1,7 +1,6 @@
 #pragma once
 
 #include "archive/bus_picker.hpp"
-#include "store/coverage/origins.hpp"
 #include "store/keeper.hpp"
 #include "store/read/estimate_gaps.hpp"
 #include "store/read/mac_judge.hpp"
@@ -24,12 +23,10 @@ class ReadService {
   // What is remembered of one link.
   struct Asker {
     std::uint64_t drops_at_listing = 0;
-    bool may_be_of_release_0_3 =
-        false;  // A user's program that hasn't asked for receipts, as later ones do first.
   };
 
   ReadService(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, OpenBlocks& open,
-              Keeper& keeper, const Origins& origins, Coverage& coverage, const Standing& standing);
+              Keeper& keeper, Coverage& coverage, const Standing& standing);
 
   // Throws Malformed. `reply` is called once, and never from inside this call.
   void serve(Instant now, Asker& asker, ByteView request, Reply reply);
@@ -42,7 +39,6 @@ class ReadService {
  private:
   void receipts(const archive::AskReceipts& request, Reply reply);
   void run(node::Worker& worker, std::uint64_t id, ReceiptService::Job job, Reply reply);
-  [[nodiscard]] bool would_mislead_release_0_3(const archive::ListBlocks& request) const;
   void list(Instant now, const archive::ListBlocks& request, bool with_gaps, Asker& asker, Reply reply);
   void fetch(const archive::FetchBlocks& request, std::optional<archive::Picks> picks, Asker asker,
              Reply reply);
@@ -59,7 +55,6 @@ class ReadService {
   SegmentStore& segment_store_;
   OpenBlocks& open_;
   Keeper& keeper_;
-  const Origins& origins_;
   Coverage& coverage_;
   const Standing& standing_;
   ReceiptService receipts_;

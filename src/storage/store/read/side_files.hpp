@@ -18,7 +18,7 @@ struct SideFile {
   bool operator==(const SideFile&) const = default;
 };
 
-// Both requests are an administrator's, and only from release 0.4. Either may get archive::Unable.
+// Both requests are an administrator's. Either may get archive::Unable.
 struct ListSideFiles {
   static constexpr std::uint8_t kind = 0xB8;
   std::uint64_t id = 0;

@@ -30,7 +30,7 @@ Auditor::Auditor(node::Host& host, const site::SitePtr& site, const SegmentStore
 
 void Auditor::on_tick(Instant now) {
   exchange_.on_tick(now);
-  if (is_busy_ || host_.steady_time() < next_step_ || !site_->allows(site::Release::v0_4)) return;
+  if (is_busy_ || host_.steady_time() < next_step_) return;
   is_busy_ = remove_expired() || take_over(now) || count(now);
   if (!is_busy_ && coverage_.is_ready()) next_step_ = host_.steady_time() + between_idle_looks;
 }

@@ -2,6 +2,7 @@
 
 #include "archive/quorum.hpp"
 #include "base/log.hpp"
+#include "legacy/origin_file.hpp"
 #include "site/groups.hpp"
 #include "store/coverage/markers.hpp"
 #include "store/jobs.hpp"
@@ -46,18 +47,20 @@ void Coverage::load() {
   run_job(
       worker_,
       [&disk = host_.disk(), site = site_, self = host_.self(), must_read = !others_have_read_theirs()] {
-        return load_coverage(disk, *site, self, must_read);
+        return std::pair(load_coverage(disk, *site, self, must_read),
+                         legacy::read_wipes(disk, site->shards.size()));
       },
-      [this](Instant now, Result<CoverageFile>& result) {
+      [this](Instant now, auto& result) {
         is_busy_ = false;
         start_failure_ = result.error;
         if (!result.value) return log::warn("can't read the store's folder: {}", result.error);
-        const Statement heard_meanwhile =
-            std::exchange(statements_.own(), std::move(result.value->statement));
+        CoverageFile& file = result.value->first;
+        recorded_wipes_ = result.value->second;
+        const Statement heard_meanwhile = std::exchange(statements_.own(), std::move(file.statement));
         statements_.own().run = host_.random();
-        log_salt_at_start_ = result.value->log_salt;
+        log_salt_at_start_ = file.log_salt;
         trails_at_start_ = statements_.own().trails;
-        receipts_ = WindowSet(result.value->receipts);
+        receipts_ = WindowSet(file.receipts);
         beat_ = now;
         is_loaded_ = true;
         next_saving_ = {};
@@ -71,11 +74,10 @@ bool Coverage::others_have_read_theirs() const {
   const auto may_lack = [this](NodeId store) {
     return store == host_.self() || !statements_.all().contains(store);
   };
-  return !site_->allows(site::Release::v0_4) ||
-         std::ranges::none_of(site_->shards, [&](const site::Shard& shard) {
-           return archive::is_member(shard, host_.self()) &&
-                  std::cmp_greater_equal(std::ranges::count_if(shard.stores, may_lack), archive::copies);
-         });
+  return std::ranges::none_of(site_->shards, [&](const site::Shard& shard) {
+    return archive::is_member(shard, host_.self()) &&
+           std::cmp_greater_equal(std::ranges::count_if(shard.stores, may_lack), archive::copies);
+  });
 }
 
 void Coverage::on_open(bool has_lost_records) {
@@ -103,13 +105,13 @@ void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> stan
   if (!is_loaded_ && steady >= next_saving_ && !std::exchange(is_busy_, true)) load();
   Statement& own = statements_.own();
   own.began_before = archive::window_of(site_->slot_at(now - (steady - started_at_) + frames_ahead_max)) + 1;
-  if (!is_in_use()) in_use_from_ = steady;
-  if (!is_in_use() || are_three(estimators_listening_) || is_cut_off()) last_listened_to_ = steady;
+  if (!is_open_) in_use_from_ = steady;
+  if (!is_open_ || are_three(estimators_listening_) || is_cut_off()) last_listened_to_ = steady;
 
   bool has_caught_up = true;
   for (std::size_t shard = 0; shard < standing.size(); ++shard) {
     if (standing[shard].caught_up) {
-      if (is_in_use() && !own.shards[shard].is_sure) try_to_be_sure(shard, unkept);
+      if (is_open_ && !own.shards[shard].is_sure) try_to_be_sure(shard, unkept);
       continue;
     }
     const bool is_member = archive::is_member(site_->shards[shard], host_.self());
@@ -124,9 +126,9 @@ void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> stan
     own.risked_at = {};
   }
   is_ready_ = has_caught_up &&
-              (is_ready_ || !is_in_use() || has_saved_as_sure_ ||
+              (is_ready_ || !is_open_ || has_saved_as_sure_ ||
                (!unsure.empty() && !expects_to_judge_soon() && std::ranges::none_of(unsure, is_judged)));
-  if (is_in_use() && steady >= next_saving_ && !std::exchange(is_busy_, true)) save();
+  if (is_open_ && steady >= next_saving_ && !std::exchange(is_busy_, true)) save();
 }
 
 // Nothing waits for a gateway. It only bears witness if the estimators have lost their disks too.
@@ -224,9 +226,18 @@ bool Coverage::is_cut_off() const {
 }
 
 std::optional<WindowSet> Coverage::doubted() const {
-  if (!is_in_use() || !unsure_shards().empty()) return std::nullopt;
+  if (!is_open_ || !unsure_shards().empty()) return std::nullopt;
   WindowSet windows;
   for (const ShardStatement& shard : statements_.own().shards) windows.add(WindowSet(shard.doubted));
+  return windows;
+}
+
+WindowSet Coverage::recorded_wipes() const {
+  const std::optional<WindowSet> doubts = doubted();
+  WindowSet windows;
+  for (const archive::WindowSpan span : recorded_wipes_) {
+    if (!doubts || doubts->overlaps(span)) windows.add(span);
+  }
   return windows;
 }
 
@@ -288,7 +299,7 @@ void Coverage::save() {
       [&disk = host_.disk(), file = file_with(step, is_heard ? Vouching::estimators : Vouching::nothing),
        site = site_, self = host_.self(), is_first = !has_saved_] {
         save_coverage(disk, file);
-        if (is_first) mark_as_run(*site, self, KeptRecord::coverage);
+        if (is_first) mark_as_run(*site, self);
         return true;
       },
       [this, step, is_sure = unsure_shards().empty()](Instant, const Result<bool>& saved) {
@@ -302,7 +313,7 @@ void Coverage::save() {
 
 void Coverage::on_stop() {
   try {
-    if (is_in_use()) save_coverage(host_.disk(), file_with(next_step(), Vouching::stop));
+    if (is_open_) save_coverage(host_.disk(), file_with(next_step(), Vouching::stop));
   } catch (const DiskError& error) {
     log::warn("{}", error.what());
   }
@@ -322,9 +333,7 @@ void Coverage::on_link_down(node::Peer peer) {
 }
 
 void Coverage::tell(node::Peer peer) {
-  if (!is_in_use() || told_gateways_.contains(peer) ||
-      (peer.role == Role::gateway && !site_->allows(site::Release::v0_5)))
-    return;
+  if (!is_open_ || told_gateways_.contains(peer)) return;
   const Statement& own = statements_.own();
   archive::Trail trail = own.trails.of(host_.self());
   trail.store = host_.self();
@@ -413,7 +422,7 @@ void Coverage::on_writes(Instant now, const WindowSet& windows, std::uint64_t lo
   // Until the next mark, a snapshot that lacks these writes would pass for this disk.
   next_saving_ = std::min(next_saving_, saved_at_ + between_marks_of_backfill);
   for (const node::Peer peer : linked_) {
-    if (is_in_use() && peer.role != Role::gateway) host_.send(peer, news);
+    if (is_open_ && peer.role != Role::gateway) host_.send(peer, news);
   }
 }
 

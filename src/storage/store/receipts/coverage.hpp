@@ -9,7 +9,7 @@
 namespace meridian::store {
 
 // Keeps a store's Statement: up to date, on its disk, and told to the other stores. It tells the estimators
-// and gateways the store's trail. Until the site allows release 0.4 it writes and sends nothing.
+// and gateways the store's trail.
 class Coverage {
  public:
   Coverage(node::Host& host, const site::SitePtr& site, std::function<WindowSet()> recorded_losses);
@@ -51,6 +51,10 @@ class Coverage {
   // In all its shards. Nothing until it is sure of them.
   [[nodiscard]] std::optional<WindowSet> doubted() const;
 
+  // The losses that release 0.3 recorded. It couldn't tell when a disk was old, and trails can. So once the
+  // doubted windows are known, a loss that reaches none of them is left out.
+  [[nodiscard]] WindowSet recorded_wipes() const;
+
   // From a backup until the site was restored from it, the last time that it was.
   [[nodiscard]] std::optional<archive::WindowSpan> last_outage() const;
 
@@ -66,7 +70,6 @@ class Coverage {
   [[nodiscard]] CoverageFile file_with(const archive::Trails& step, Vouching vouching) const;
   [[nodiscard]] archive::Trails next_step();
   [[nodiscard]] archive::Mark next_mark();
-  [[nodiscard]] bool is_in_use() const { return is_open_ && site_->allows(site::Release::v0_4); }
   [[nodiscard]] std::vector<std::size_t> unsure_shards() const;
   [[nodiscard]] bool are_three(const std::set<NodeId>& nodes) const;
   [[nodiscard]] bool is_cut_off() const;
@@ -86,6 +89,7 @@ class Coverage {
   Statements statements_;
   WindowSet receipts_;
   WindowSet reopened_;
+  std::vector<archive::WindowSpan> recorded_wipes_;
   std::set<node::Peer> linked_;         // Stores, estimators and gateways.
   std::set<node::Peer> told_gateways_;  // One mark of each run is enough for them.
   std::set<NodeId> gateways_heard_;

@@ -33,7 +33,7 @@ CoverageFile load_coverage(Disk& disk, const site::Site& site, NodeId self, bool
   if (must_read && !read_failure.empty()) throw DiskError("{}", read_failure);
   if (!file || file->statement.shards.size() != shards) {
     // A site whose stores are started without their data mustn't pass for a new one.
-    const bool is_emptied = !is_damaged && has_run(site, self, KeptRecord::coverage);
+    const bool is_emptied = !is_damaged && has_run(site, self);
     return {{.is_intact = !is_damaged && !is_emptied && !has_marker(site, site::restored_name),
              .shards = std::vector<ShardStatement>(shards),
              .is_known_old = is_emptied}};

@@ -29,7 +29,7 @@ struct ShardStatement {
   MERIDIAN_FIELDS(is_sure, was_sure, owed, doubted, at_risk)
 };
 
-// Between stores: first on every link, and then with each mark or other news. Only from release 0.4.
+// Between stores: first on every link, and then with each mark or other news.
 struct Statement {
   static constexpr std::uint8_t kind = 0x54;
   std::uint64_t run = 0;

@@ -21,7 +21,7 @@ struct Addition {
   Bytes encoded;
 };
 
-// A listing for repair. From release 0.3 it also names the damaged streams, as blocks without a fingerprint,
+// A listing for repair. It also names the damaged streams, as blocks without a fingerprint,
 // unless an index is damaged.
 struct RepairListing : archive::WindowListing {
   std::set<Stream> damaged_streams;

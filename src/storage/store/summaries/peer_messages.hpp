@@ -1,6 +1,6 @@
 #pragma once
 
-// Between stores, and only from release 0.4.
+// Between stores.
 
 #include "store/summaries/summary_files.hpp"
 
@@ -31,7 +31,7 @@ struct FetchedSummaries {
   MERIDIAN_FIELDS(id, summaries)
 };
 
-// An errand of a store that reaches too few keepers to count the copies itself. Only from release 0.5.
+// An errand of a store that reaches too few keepers to count the copies itself.
 struct AskSavedSummaries {
   static constexpr std::uint8_t kind = 0xCC;
   std::uint64_t id = 0;

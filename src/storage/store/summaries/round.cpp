@@ -191,7 +191,7 @@ void SummaryRound::note_summarized(FamilyPage key, bool is_on_three) {
   const std::uint64_t print = print_at(setting_.self, key.page);
   if (is_on_three) {
     files_.note_on_three(key, print, WindowSet(key.span()));
-  } else if (currency_.states.size() < archive::copies && site_.allows(site::Release::v0_5)) {
+  } else if (currency_.states.size() < archive::copies) {
     std::set<NodeId> others;
     for (const auto& [store, states] : currency_.states) {
       if (store != setting_.self && print_at(store, key.page) == print) others.insert(store);

@@ -51,8 +51,7 @@ const SummarySitePtr& Summaries::summary_site() {
 }
 
 bool Summaries::has_all() const {
-  return !site_->allows(site::Release::v0_4) ||
-         (summary_site_ && summary_site_->site == site_ && whole_families_.size() == duties_.size());
+  return summary_site_ && summary_site_->site == site_ && whole_families_.size() == duties_.size();
 }
 
 // Those that hear a store leave the making to it, so it must say when it reaches too few to read a shard.
@@ -117,9 +116,7 @@ void Summaries::on_changes(NodeId store, const ChangedPages& changes) {
 void Summaries::on_tick(Instant now, wire::Pressure pressure) {
   errands_.on_tick();
   summary_site();
-  if (is_busy_ || host_.steady_time() < std::max(next_look_, resting_until_) || !keeper_.is_open() ||
-      !site_->allows(site::Release::v0_4))
-    return;
+  if (is_busy_ || host_.steady_time() < std::max(next_look_, resting_until_) || !keeper_.is_open()) return;
   is_busy_ = true;
   next_look_ = host_.steady_time() + between_summary_looks;
   run_job(

@@ -8,7 +8,7 @@
 namespace meridian::store {
 
 // A store's part in the summaries. It tells the other stores which pages have changed, and
-// runs the rounds, at idle priority. Until the site allows release 0.4 it writes and sends nothing.
+// runs the rounds, at idle priority.
 class Summaries {
  public:
   Summaries(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, Keeper& keeper,

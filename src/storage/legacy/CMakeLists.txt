@@ -1,0 +1,1 @@
+meridian_library(legacy meridian_archive)
