@@ -106,9 +106,13 @@ TEST(NamedTables, AFeederCarriesItsEquipmentsCurrent) {
   const Complex current = current_into(network.branches[feeder.branch], feeder.end, voltages);
   EXPECT_LT(std::abs(voltages[feeder.bus] * std::conj(current) - Complex{0.4, 0.1}), 1e-5);
   EXPECT_LT(std::abs(voltages[3] - PowerFlow().solve(testing::four_buses()).voltages_pu[3]), 1e-4);
-  EXPECT_TRUE(network.buses[0].zero_injection && network.buses[2].zero_injection);
+  EXPECT_FALSE(network.buses[0].zero_injection);  // A load may be idle beside its generator.
+  EXPECT_TRUE(network.buses[2].zero_injection);
   expect_same_after_saving(*model);
   EXPECT_EQ(seal(parse_model(testing::four_buses(), format_tables(*model)))->hash, model->hash);
+  TableTexts confirmed = format_tables(*model);
+  confirmed.limits = "bus,p_min,p_max,q_min,q_max\n10,0,0,0,0\n";
+  EXPECT_TRUE(parse_model(testing::four_buses(), confirmed).network.buses[0].zero_injection_confirmed);
   EXPECT_REFUSED(with_channels(testing::four_buses(), "1,a,I,load,,20"),
                  "channels.csv:2: equipment is \"load\"");
 }

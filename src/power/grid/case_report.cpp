@@ -119,6 +119,15 @@ std::vector<std::int32_t> tied_groups(const Network& network) {
   return tied.labels();
 }
 
+std::vector<Complex> mismatches_of_tied_groups(const Network& network) {
+  std::vector<Complex> mismatches_pu = mismatches_at_stored_voltages(network);
+  const std::vector<std::int32_t> groups = tied_groups(network);
+  std::vector<Complex> by_group_pu(groups.size());
+  for (std::size_t bus = 0; bus < groups.size(); ++bus) by_group_pu[groups[bus]] += mismatches_pu[bus];
+  for (std::size_t bus = 0; bus < groups.size(); ++bus) mismatches_pu[bus] = by_group_pu[groups[bus]];
+  return mismatches_pu;
+}
+
 std::optional<std::string> note_on_mismatch(const Network& network) {
   if (!holds_a_solution(network)) return std::nullopt;
   const Mismatch worst = ranked_mismatches(network).front();
@@ -129,12 +138,11 @@ std::optional<std::string> note_on_mismatch(const Network& network) {
 }
 
 std::vector<Mismatch> ranked_mismatches(const Network& network) {
-  const std::vector<Complex> by_bus = mismatches_at_stored_voltages(network);
+  const std::vector<Complex> by_bus = mismatches_of_tied_groups(network);
   const std::vector<std::int32_t> groups = tied_groups(network);
   std::vector<Mismatch> ranked;
   for (BusIndex bus = 0; bus < std::ssize(groups); ++bus) {
-    if (groups[bus] == std::ssize(ranked)) ranked.push_back({bus});
-    ranked[groups[bus]].power_mva += by_bus[bus] * network.base_mva;
+    if (groups[bus] == std::ssize(ranked)) ranked.push_back({bus, by_bus[bus] * network.base_mva});
   }
   std::ranges::stable_sort(ranked, std::greater(),
                            [](const Mismatch& mismatch) { return std::abs(mismatch.power_mva); });

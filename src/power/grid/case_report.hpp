@@ -10,6 +10,8 @@ namespace meridian::grid {
 // For each bus, its group of those that ties of 0.0001 pu or less join. A power flow solves a group as one
 // bus.
 std::vector<std::int32_t> tied_groups(const Network& network);
+// By bus: the mismatch of its whole group, in per unit.
+std::vector<Complex> mismatches_of_tied_groups(const Network& network);
 
 // In a few words, if the case is solved and yet some bus is far out of balance.
 std::optional<std::string> note_on_mismatch(const Network& network);

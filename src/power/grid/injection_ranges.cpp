@@ -106,6 +106,18 @@ std::vector<InjectionRange> injection_ranges(const Model& model) {
   return ranges;
 }
 
+void lift_limits_of_free_buses(Model& model) {
+  for (BusIndex bus = 0; bus < std::ssize(model.network.buses); ++bus) {
+    if (!std::exchange(model.network.buses[bus].injects_freely, false)) continue;
+    auto limit = std::ranges::lower_bound(model.limits, bus, {}, &InjectionLimit::bus);
+    if (limit == model.limits.end() || limit->bus != bus) limit = model.limits.insert(limit, {bus});
+    for (const auto side : {&InjectionLimit::p_min_mw, &InjectionLimit::p_max_mw, &InjectionLimit::q_min_mvar,
+                            &InjectionLimit::q_max_mvar}) {
+      if (std::isnan(*limit.*side)) *limit.*side = InjectionLimit::none(bus).*side;
+    }
+  }
+}
+
 void share_limits_with_feeders(Model& model, BranchIndex first) {
   const Network& network = model.network;
   std::map<BusIndex, InjectionLimit> limits;

@@ -25,6 +25,9 @@ struct InjectionRange {
 // case without loads. Beside a generator it counts as a small one.
 std::vector<InjectionRange> injection_ranges(const Model& model);
 
+// Turns each Bus::injects_freely into a limit, which is none on every side that the operator hasn't given.
+void lift_limits_of_free_buses(Model& model);
+
 // A limit is for a bus as the case has it. Where the feeders from `first` on have parted such a bus, each
 // part gets what that limit leaves it while the others are anywhere in their ranges. A feeder's own limit
 // stays.

@@ -13,7 +13,19 @@ using tables::Column;
 using tables::CsvReader;
 using tables::CsvWriter;
 
-std::vector<InjectionLimit> limits_in(CsvReader table, Network& network) {
+namespace {
+
+// Its generators have just moved to a feeder, and only a load that the case leaves unsaid could be left.
+bool is_vacated(BusIndex bus, const Network& network, BranchIndex first_new_feeder) {
+  const Bus& host = network.buses[bus];
+  return !network.equipment && host.load_pu == Complex{} && !host.injects_freely &&
+         std::ranges::count(network.generators, bus, &Generator::bus) == 0 &&
+         std::ranges::count(std::span(network.branches).subspan(first_new_feeder), bus, &Branch::from) > 0;
+}
+
+}  // namespace
+
+std::vector<InjectionLimit> limits_in(CsvReader table, Network& network, BranchIndex first_new_feeder) {
   const BusNames buses(table, network);
   const Column bus = table.column("bus"), p_min = table.column("p_min"), p_max = table.column("p_max"),
                q_min = table.column("q_min"), q_max = table.column("q_max");
@@ -36,6 +48,8 @@ std::vector<InjectionLimit> limits_in(CsvReader table, Network& network) {
     Bus& limited = network.buses[limit.bus];
     const bool is_zero =
         limit.p_min_mw == 0 && limit.p_max_mw == 0 && limit.q_min_mvar == 0 && limit.q_max_mvar == 0;
+    if (is_zero && !(limited.lists_load && buses.is_carried()))
+      limited.zero_injection |= is_vacated(limit.bus, network, first_new_feeder);
     if (is_zero && !limited.zero_injection && buses.is_carried()) {
       buses.yield_to_case("a load or generator at this bus");
       continue;
@@ -51,21 +65,28 @@ std::vector<InjectionLimit> limits_in(CsvReader table, Network& network) {
 }
 
 void read_limits(const std::filesystem::path& file, Model& model) {
-  model.limits = limits_in(CsvReader(file, {"bus"}), model.network);
+  model.limits = limits_in(CsvReader(file, {"bus"}), model.network,
+                           static_cast<BranchIndex>(model.network.branches.size()));
 }
 
 std::string format_limits(const Model& model) {
   const std::vector<Bus>& buses = model.network.buses;
-  const bool confirms = std::ranges::any_of(buses, &Bus::zero_injection_confirmed);
+  // The case may have given such a row, so it must not hold up a case that lacks its bus.
+  const auto is_none = [](const InjectionLimit& limit) {
+    return std::isinf(limit.p_min_mw) && std::isinf(limit.p_max_mw) && std::isinf(limit.q_min_mvar) &&
+           std::isinf(limit.q_max_mvar);
+  };
+  const bool carries = std::ranges::any_of(buses, &Bus::zero_injection_confirmed) ||
+                       std::ranges::any_of(model.limits, is_none);
   std::vector<std::string_view> header{"bus", "p_min", "p_max", "q_min", "q_max"};
-  if (confirms) header.emplace_back("carried");
+  if (carries) header.emplace_back("carried");
   std::string text;
   CsvWriter table(CsvWriter::append_to(text), header);
   for (const InjectionLimit& limit : model.limits) {
     table.cell(buses[limit.bus].number);
     for (const double value : {limit.p_min_mw, limit.p_max_mw, limit.q_min_mvar, limit.q_max_mvar})
       std::isinf(value) ? table.cell("none") : table.cell(value);
-    if (confirms) table.cell("");
+    if (carries) table.cell(is_none(limit) ? "yes" : "");
     table.end_row();
   }
   for (const Bus& bus : buses) {

@@ -157,6 +157,7 @@ ModelPtr seal(Model model) {
   if (!model.part) note_listed_loads(model.network);
   index_stations(model);
   index_channels(model);
+  lift_limits_of_free_buses(model);
   check_limits(model);
   for (const Breaker& breaker : model.breakers) {
     if (!indexes(breaker.station, model.stations) ||

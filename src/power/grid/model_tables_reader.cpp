@@ -200,10 +200,10 @@ Model assemble_model(Network network, const Sources& sources, Open open) {
   if (!sources.breakers.empty()) {
     read_breakers(open(sources.breakers, "breakers.csv", {"station", "bit"}), model);
   }
-  if (!sources.limits.empty()) {
-    model.limits = limits_in(open(sources.limits, "limits.csv", {"bus"}), model.network);
-    share_limits_with_feeders(model, first_new_feeder);
-  }
+  if (!sources.limits.empty())
+    model.limits = limits_in(open(sources.limits, "limits.csv", {"bus"}), model.network, first_new_feeder);
+  lift_limits_of_free_buses(model);
+  if (!model.limits.empty()) share_limits_with_feeders(model, first_new_feeder);
   return model;
 }
 

@@ -51,6 +51,9 @@ struct Bus {
   bool zero_injection_confirmed = false;  // Model format 3. The operator's word that nothing is connected.
   // The case has a load here, if only of 0 MW. It isn't stored, so a sealed model has it from its equipment.
   bool lists_load = false;
+  // The case has something here that may carry any current, such as a converter. It isn't stored: a model
+  // takes it as a limit of `none`.
+  bool injects_freely = false;
 
   // The middle of a three-winding transformer, which cases give a base of 1 kV.
   [[nodiscard]] bool is_star() const { return base_kv == 1 && zero_injection; }

@@ -212,10 +212,7 @@ grid::Model read_model_files(const fs::path& folder, const char* case_file, cons
 }
 
 void write_model_files(const fs::path& folder, const grid::Model& model) {
-  // A model of buses and branches forgets which generators have an idle load beside them, so any may have.
-  grid::Network network = model.network;
-  for (grid::Bus& bus : network.buses) bus.lists_load |= !network.equipment && !bus.zero_injection;
-  grid::write_case(folder / case_name, network);
+  grid::write_case(folder / case_name, model.network);
   grid::write_tables(
       model, {folder / stations_name, folder / channels_name, folder / breakers_name, folder / limits_name});
   if (model.cells.count() > 1) grid::write_cells(folder / cells_name, model.network);

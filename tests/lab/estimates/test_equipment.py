@@ -58,7 +58,7 @@ def test_a_model_without_loads_has_no_limits(lab):
     assert furthest > abs(spur().voltage[3] - 1.03)
 
 
-@pytest.mark.parametrize("through", ["import", "site"])
+@pytest.mark.parametrize("through", ["import", "site", "a case without the mark"])
 def test_a_generators_feeder_leaves_an_idle_load_at_its_bus(lab, through):
     case = replace(spur(Substations), loads=spur().loads | {1: 0j})
     grid = replace(spur(), loads={1: 9 + 0j, 2: 5 + 0j, 3: 5 + 0j})
@@ -68,6 +68,8 @@ def test_a_generators_feeder_leaves_an_idle_load_at_its_bus(lab, through):
     if through == "site":
         meridian("init", lab.folder / "own", *tables)
         (lab.folder / "grid.m").write_text((lab.folder / "own/grid.m").read_text())
+    if through == "a case without the mark":
+        (lab.folder / "grid.m").write_text((lab.folder / "grid.m").read_text().split("mpc.bus_details")[0])
     add_feeder(lab, 1, "generator")
     into_unit = -grid.current(1, 2) - 0.09 * grid.voltage[1]
     assert not findings(lab, tables, grid.snapshot() | {(1, "F"): into_unit})

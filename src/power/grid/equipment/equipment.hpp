@@ -22,6 +22,9 @@ struct Label {
 // Of the branch from one winding of a three-winding transformer to its star. Windings count from 1.
 Label winding_label(const Label& unit, std::size_t winding);
 
+// Ends the id of the generator that stands for what is generated behind a load's terminal.
+constexpr std::string_view generation_id_suffix = "-generation";
+
 // Closed switches join nodes into a section, which takes the number and name of its first node. So nodes are
 // listed by precedence: the buses' anchors, then other bus bars, then the rest, whatever the export's order.
 // Node i is the anchor of bus i, and has its number.

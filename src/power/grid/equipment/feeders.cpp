@@ -34,7 +34,12 @@ class FeederBuilder {
     for (Generator& generator : network_.generators) {
       if (kind == EquipmentKind::generator && generator.bus == host) move(generator, own);
     }
-    settle(host, old.lists_load || old.load_pu != Complex{});
+    // Buses and branches don't say whether a load is idle here, so one is unless all the load has a feeder.
+    settle(host, old.lists_load || old.load_pu != Complex{} ||
+                     std::ranges::none_of(network_.branches, [&](const Branch& branch) {
+                       return branch.from == host && is_feeder(branch) &&
+                              branch.circuit == circuit_of(EquipmentKind::load);
+                     }));
   }
 
   void add(Feeder feeder) {
@@ -44,6 +49,7 @@ class FeederBuilder {
     } else if (kind == EquipmentKind::load) {
       const Branch& tie = add_for(equipment_.loads[index], kind);
       if (tie.in_service) pass(tie, &Bus::load_pu, equipment_.loads[index].power_pu);
+      move_generation_behind(equipment_.loads[index]);
     } else {
       const Steps<Complex>& sections = equipment_.shunts[index].sections;
       const Branch& tie = add_for(equipment_.shunts[index], kind);
@@ -123,11 +129,20 @@ class FeederBuilder {
     generator.bus = own;
   }
 
+  void move_generation_behind(const Load& load) {
+    const std::string id = load.label.id + std::string(generation_id_suffix);
+    for (std::size_t index = 0; index < network_.generators.size(); ++index) {
+      if (equipment_.generators[index].label.id != id) continue;
+      equipment_.generators[index].node = load.node;
+      network_.generators[index].bus = equipment_.nodes[load.node].bus;
+    }
+  }
+
   void settle(BusIndex host, bool has_load) {
     Bus& bus = network_.buses[host];
     if (!has_load) bus.load_pu = {};  // What rounding leaves would read back as a load.
     if (std::ranges::count(network_.generators, host, &Generator::bus) > 0) return;
-    bus.zero_injection = !has_load;
+    bus.zero_injection = !has_load && !bus.injects_freely;
     if (bus.type != BusType::isolated) bus.type = BusType::load;
   }
 

@@ -33,7 +33,7 @@ BusIndex CaseBuilder::add_bus(Bus bus) {
   if (!by_number_.emplace(bus.number, index).second) fail("bus {} is listed twice", bus.number);
   bus.name = clean_name(bus.name);
   bus.zero_injection = true;
-  bus.lists_load = false;
+  bus.lists_load = bus.injects_freely = false;
   buses.push_back(std::move(bus));
   return index;
 }

@@ -13,6 +13,7 @@ struct MatlabValue {
   std::vector<std::string> texts;  // Empty, or one for each number.
   std::vector<int> row_lines;      // Where each row was written, if it was written out.
   int line = 0;                    // Where it was assigned.
+  mutable bool was_read = false;   // By visit_rows().
 
   static MatlabValue scalar(double value) { return {1, 1, {value}}; }
   [[nodiscard]] bool is_scalar() const { return numbers.size() == 1; }

@@ -4,6 +4,8 @@
 #include "grid/file_precision.hpp"
 #include "grid/formats/equipment_tables.hpp"
 #include "grid/formats/matpower.hpp"
+#include "grid/formats/matpower_unread.hpp"
+#include "grid/formats/unread.hpp"
 #include "grid/topology.hpp"
 
 namespace meridian::grid {
@@ -44,6 +46,7 @@ class MatpowerReader {
     renumber_substations(imported.network);
     read_ranges(imported.network);
     read_equipment_tables(fields_, builder_, imported.network);
+    account_for_unread_tables(fields_, imported);
     return imported;
   }
 
@@ -150,7 +153,9 @@ class MatpowerReader {
     const double on = row[3] > 0 ? 1 : 0;
     builder_.add_load(builder_.bus_numbered(row[1]), on * per_unit({row[4], -row[6]}));
     builder_.add_load(builder_.bus_numbered(row[2]), on * per_unit({-row[5], -row[7]}));
-    builder_.note("a DC line became a load at each end");
+    for (const std::size_t end : {1, 2})
+      allow_any_current(builder_.network().buses[builder_.bus_numbered(row[end])]);
+    builder_.note("a DC line became a load at each end, which may carry any current");
   }
 
   // As with other details, a row whose bus or branch has gone from the main tables is passed over.
@@ -181,6 +186,9 @@ class MatpowerReader {
     for_each_row("confirmed_zero_injections", 1, [&](const Row& row) {
       if (const BusIndex bus = bus_in(row, 1); bus >= 0)
         network.buses[bus].zero_injection_confirmed = network.buses[bus].zero_injection;
+    });
+    for_each_row("free_injections", 1, [&](const Row& row) {
+      if (const BusIndex bus = bus_in(row, 1); bus >= 0) allow_any_current(network.buses[bus]);
     });
     round_ranges_to_file_precision(network);
   }

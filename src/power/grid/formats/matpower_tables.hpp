@@ -46,6 +46,7 @@ void visit_rows(const MatlabFields& fields, CaseBuilder& builder, std::string_vi
   const auto found = fields.find(field);
   if (found == fields.end()) return;
   const MatlabValue& table = found->second;
+  table.was_read = true;
   for (std::size_t row = 0; row < table.rows; ++row) {
     builder.set_line(table.line_of(row));
     if (table.columns < columns_min) {

@@ -123,6 +123,9 @@ class MatpowerWriter : TableWriter {
     table("confirmed_zero_injections", "bus", network_.buses, [&](const Bus& bus) {
       if (bus.zero_injection_confirmed) row(bus.number);
     });
+    table("free_injections", "bus", network_.buses, [&](const Bus& bus) {
+      if (bus.injects_freely) row(bus.number);
+    });
   }
 
   const Network& network_;

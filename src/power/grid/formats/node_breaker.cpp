@@ -1,6 +1,7 @@
 #include "grid/formats/node_breaker.hpp"
 
 #include "grid/disjoint_sets.hpp"
+#include "grid/formats/unread.hpp"
 
 namespace meridian::grid {
 namespace {
@@ -19,7 +20,9 @@ class BusFinder {
     place_stubs();
     add_nodes();
     add_branches();
+    turn_netted_loads_into_generators();
     add_injections();
+    free_buses();
     add_shunts();
     ImportedCase imported = builder_.finish(std::move(format));
     join_substations(imported.network);
@@ -220,6 +223,38 @@ class BusFinder {
       branch.from = bus_of(branch.from);
       branch.to = bus_of(branch.to);
       builder_.add_branch(std::move(branch));
+    }
+  }
+
+  void turn_netted_loads_into_generators() {
+    std::vector<PlacedLoad> placed;
+    placed.reserve(found_.loads.size());
+    for (const Load& load : found_.loads) placed.push_back({yards_.find(load.node), load.power_pu});
+    const std::vector<bool> sources = find_netted_sources(placed);
+    for (std::size_t index = 0; Load & load : std::exchange(found_.loads, {})) {
+      if (sources[index++]) {
+        found_.generators.push_back(
+            {std::move(load.label), generator_of_unknown_size(load.node, -load.power_pu)});
+      } else {
+        found_.loads.push_back(std::move(load));
+      }
+    }
+  }
+
+  void free_buses() {
+    std::vector<Bus>& buses = builder_.network().buses;
+    for (const NodeIndex node : found_.free_nodes) allow_any_current(buses[bus_of(node)]);
+    std::map<NodeIndex, std::vector<BusIndex>> by_yard;
+    for (const NodeIndex node : found_.guessed_nodes) by_yard[yards_.find(node)];
+    for (const NodeIndex anchor : anchors_) {
+      if (by_yard.contains(yards_.find(anchor))) by_yard[yards_.find(anchor)].push_back(bus_of(anchor));
+    }
+    for (const auto& [yard, sections] : by_yard) {
+      if (sections.size() < 2) continue;
+      for (const BusIndex bus : sections) allow_any_current(buses[bus]);
+      builder_.set_subject(equipment_.nodes[sections.front()].label);
+      builder_.note(
+          "this bus is split and has equipment at no node, so any current may flow at its sections");
     }
   }
 

@@ -36,6 +36,9 @@ struct NodeBreakerCase {
   std::vector<Load> loads;
   std::vector<Shunt> shunts;
   std::vector<Tap> taps;
+  std::vector<NodeIndex> free_nodes;  // Any current may flow at these.
+  // Equipment is at these for want of a better word, and may be at any bus of their yards.
+  std::vector<NodeIndex> guessed_nodes;
   // A branch that is open at one end still draws its charging current. If false, it is out of service.
   bool open_ends_are_buses = true;
 };

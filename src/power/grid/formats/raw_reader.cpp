@@ -7,7 +7,7 @@
 #include "grid/file_precision.hpp"
 #include "grid/formats/raw.hpp"
 #include "grid/formats/raw_transformers.hpp"
-#include "grid/power_flow.hpp"
+#include "grid/formats/unread.hpp"
 
 namespace meridian::grid {
 namespace {
@@ -26,6 +26,7 @@ class RawReader {
     section("fixed shunt", &RawReader::read_fixed_shunt);
     if (version_ >= 36) section("voltage droop control", &RawReader::pass_over_named);
     section("generator", &RawReader::read_generator);
+    add_loads();
     if (version_ >= 36) section("switching device rating set", &RawReader::pass_over_named);
     section("branch", &RawReader::read_branch);
     if (version_ >= 34) section("switching device", &RawReader::read_switch);
@@ -46,12 +47,19 @@ class RawReader {
     }
     transformers.build();
     if (!lines_.at_end()) substations_.read(lines_, version_);
+    while (!lines_.at_end()) section("last", &RawReader::read_unknown);
     add_switched_shunts();
     balance_terminals();
     return substations_.finish(fmt::format("PSS/E RAW v{}", version_));
   }
 
  private:
+  struct ListedLoad {
+    RawTerminal terminal;
+    BusIndex bus = 0;
+    Complex power_pu;
+    Generator generation;  // Distributed, behind the same terminal.
+  };
   struct SwitchedShunts {
     double initial_pu = 0;
     Range range_pu;
@@ -129,13 +137,31 @@ class RawReader {
     if (!record.in_service(3) && record.is_stray({1})) return;
     const BusIndex bus = record.bus(1);
     const double magnitude = std::abs(bus_at(bus).voltage_pu);
-    Complex power =
+    const Complex power =
         record.pair(6) + record.pair(8) * magnitude + std::conj(record.pair(10)) * magnitude * magnitude;
-    if (version_ >= 34 && record.number(17) == 1) power -= record.pair(15);  // Distributed generation.
     if (record.pair(8) != Complex{} || record.pair(10) != Complex{}) {
       builder_.note("a load that depends on voltage became constant power, as at the file's voltage");
     }
-    substations_.add_load(terminal_of(record, 'L'), bus, record.in_service(3) ? per_unit(power) : Complex{});
+    loads_.push_back({terminal_of(record, 'L'), bus, record.in_service(3) ? per_unit(power) : Complex{}});
+    if (version_ < 34) return;
+    loads_.back().generation = generator_of_unknown_size(bus, per_unit(record.pair(15)),
+                                                         record.in_service(3) && record.number(17) == 1);
+  }
+
+  // After the generators, which so keep the file's order.
+  void add_loads() {
+    std::vector<PlacedLoad> placed;
+    placed.reserve(loads_.size());
+    for (const ListedLoad& load : loads_) placed.push_back({load.bus, load.power_pu});
+    const std::vector<bool> sources = find_netted_sources(placed);
+    for (std::size_t index = 0; const auto& [terminal, bus, power_pu, generation] : loads_) {
+      if (sources[index++]) {
+        substations_.add_generator(terminal, generator_of_unknown_size(bus, -power_pu));
+      } else {
+        substations_.add_load(terminal, bus, power_pu);
+      }
+      if (generation.power_pu != Complex{}) substations_.add_generation(terminal, generation);
+    }
   }
 
   void read_fixed_shunt(const RawRecord& record) {
@@ -230,8 +256,10 @@ class RawReader {
   void add_terminal(const RawRecord& record, std::size_t field, bool in_service) {
     if (!in_service && record.is_stray({field})) return;
     terminals_[record.bus(field)] |= in_service;
+    allow_any_current(bus_at(record.bus(field)));
     builder_.note(
-        "a terminal of a DC line or other device became a load, of the size that the file's voltages imply");
+        "a terminal of a DC line or other device became a load, which may carry any current. Its size is "
+        "what the file's voltages imply");
   }
 
   void read_dc_line(const RawRecord& heading) {
@@ -265,18 +293,28 @@ class RawReader {
 
   void read_induction_machine(const RawRecord& record) { add_terminal(record, 1, record.number(3, 1) != 0); }
 
+  // A later version's, or another writer's.
+  void read_unknown(const RawRecord& record) {
+    for (std::size_t field = 1; field <= record.size(); ++field) {
+      const double number = std::abs(tables::parse_number(record.text(field)).value_or(no_value));
+      if (number <= std::numeric_limits<std::int32_t>::max() && number == std::floor(number) &&
+          builder_.has_bus(static_cast<std::int32_t>(number)))
+        allow_any_current(bus_at(record.bus(field)));
+    }
+    builder_.note(
+        "a record after the last section isn't read, so any current may flow at the buses that it may name");
+  }
+
   // The file's voltages tell only what a group of tied buses takes as a whole. Its terminals share that.
   void balance_terminals() {
     if (terminals_.empty()) return;
-    const std::vector<Complex> mismatches = mismatches_at_stored_voltages(builder_.network());
+    const std::vector<Complex> mismatches = mismatches_of_tied_groups(builder_.network());
     const std::vector<std::int32_t> groups = tied_groups(builder_.network());
-    std::vector<Complex> of_group(groups.size());
-    for (std::size_t bus = 0; bus < groups.size(); ++bus) of_group[groups[bus]] += mismatches[bus];
     std::vector<double> sharers(groups.size());
     for (const auto& [bus, in_service] : terminals_) sharers[groups[bus]] += in_service ? 1 : 0;
     for (const auto& [bus, in_service] : terminals_) {
       substations_.add_load(RawTerminal::of_devices_at(bus_at(bus).number), bus,
-                            in_service ? of_group[groups[bus]] / sharers[groups[bus]] : Complex{});
+                            in_service ? mismatches[bus] / sharers[groups[bus]] : Complex{});
       if (sharers[groups[bus]] > 1)
         builder_.note("terminals that ties without impedance join share their load equally");
     }
@@ -286,6 +324,7 @@ class RawReader {
   RawLines lines_;
   int version_ = 0;
   RawSubstations substations_;
+  std::vector<ListedLoad> loads_;
   std::map<BusIndex, bool> terminals_;  // And whether any device there is in service.
   std::map<BusIndex, SwitchedShunts> switched_;
 };

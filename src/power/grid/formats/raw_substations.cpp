@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "grid/formats/unread.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::grid {
@@ -75,7 +76,12 @@ void RawSubstations::add_load(const RawTerminal& terminal, BusIndex bus, Complex
 
 void RawSubstations::add_generator(const RawTerminal& terminal, const Generator& generator) {
   builder_.add_generator(generator);
-  generators_.push_back(terminal);
+  generators_.emplace_back(terminal, "");
+}
+
+void RawSubstations::add_generation(const RawTerminal& load, const Generator& generator) {
+  builder_.add_generator(generator);
+  generators_.emplace_back(load, generation_id_suffix);
 }
 
 void RawSubstations::add_branch(char letter, const std::string& name, Branch branch, double tap_positions) {
@@ -147,8 +153,11 @@ void RawSubstations::read_substation(const RawRecord& heading, RawLines& lines, 
                                       record->code(6, "the status", 0, 2, 1) != 0 &&
                                           from.record.in_service(4) && to.record.in_service(4)}});
   }
-  while (const auto record = lines.next_in("substation terminal"))
-    terminals_.emplace(terminal_in(*record, version), Placed{node_at(*record, 2).node, *record});
+  while (const auto record = lines.next_in("substation terminal")) {
+    const NodeIndex node = node_at(*record, 2).node;
+    const auto [first, fresh] = terminals_.emplace(terminal_in(*record, version), Placed{node, *record});
+    if (first->second.node != node) repeated_terminals_.emplace_back(first->first, node);
+  }
 }
 
 void RawSubstations::add_nodes_of_plain_buses(const Network& plain) {
@@ -164,6 +173,13 @@ void RawSubstations::add_nodes_of_plain_buses(const Network& plain) {
                             bus});
     found_.substations.push_back(label);
   }
+  std::set<std::int32_t> free_buses;
+  for (const Bus& bus : plain.buses) {
+    if (bus.injects_freely) free_buses.insert(bus.number);
+  }
+  for (NodeIndex node = 0; node < std::ssize(found_.nodes); ++node) {
+    if (free_buses.contains(found_.nodes[node].bus.number)) found_.free_nodes.push_back(node);
+  }
   for (auto& [node, bus] : found_.nodes) {
     bus.load_pu = bus.shunt_pu = {};
     bus.shunt_range_pu.reset();
@@ -175,13 +191,13 @@ NodeIndex RawSubstations::node_of(const RawTerminal& terminal) {
   const auto found = terminals_.find(terminal);
   if (found == terminals_.end()) {
     with_unplaced_.insert(terminal.bus);
-    return first_nodes_.at(terminal.bus);
+    return found_.guessed_nodes.emplace_back(first_nodes_.at(terminal.bus));
   }
   found->second.is_used = true;
   return found->second.node;
 }
 
-Label RawSubstations::label_of(const RawTerminal& terminal, std::string name) {
+Label RawSubstations::label_of(const RawTerminal& terminal, std::string name, std::string_view id_suffix) {
   static const std::map<char, std::string_view> words{
       {'L', "load"},   {'F', "shunt"},  {'S', "switched-shunt"}, {'M', "generator"},
       {'B', "branch"}, {'2', "branch"}, {'3', "winding"},        {'D', "devices"}};
@@ -189,7 +205,7 @@ Label RawSubstations::label_of(const RawTerminal& terminal, std::string name) {
   for (const double far_bus : {terminal.far_buses.first, terminal.far_buses.second}) {
     if (far_bus != 0) id += fmt::format("-{}", far_bus);
   }
-  id += '-' + tables::printable(terminal.id);
+  id += fmt::format("-{}{}", tables::printable(terminal.id), id_suffix);
   if (const int count = ++id_counts_[id]; count > 1) id += fmt::format("({})", count);
   return {std::move(id), std::move(name)};
 }
@@ -220,6 +236,21 @@ void RawSubstations::require_fitting_terminals() const {
   }
 }
 
+// A terminal record shows that something is connected, although no other record says what.
+void RawSubstations::add_spare_terminals() {
+  const auto add = [&](const RawTerminal& terminal, NodeIndex node) {
+    found_.loads.push_back({label_of(RawTerminal::of_devices_at(terminal.bus)), node});
+    found_.free_nodes.push_back(node);
+  };
+  for (const auto& [terminal, node] : repeated_terminals_) add(terminal, node);
+  for (const auto& [terminal, placed] : terminals_) {
+    if (placed.is_used) continue;
+    std::ignore = placed.record.number(1);  // For its line.
+    builder_.note("a terminal fits no equipment, so any current may flow at its node");
+    add(terminal, placed.node);
+  }
+}
+
 ImportedCase RawSubstations::finish(std::string format) {
   if (found_.nodes.empty()) return builder_.finish(std::move(format));
   Network plain = builder_.restart();
@@ -228,14 +259,17 @@ ImportedCase RawSubstations::finish(std::string format) {
   for (std::size_t index = 0; index < generators_.size(); ++index) {
     Generator generator = plain.generators[index];
     const BusType type = plain.buses[generator.bus].type;
-    generator.bus = node_of(generators_[index]);
-    found_.generators.push_back({label_of(generators_[index]), generator, type});
+    const auto& [terminal, id_suffix] = generators_[index];
+    generator.bus = node_of(terminal);
+    found_.generators.push_back(
+        {label_of(terminal, "", id_suffix), generator, terminal.type == 'M' ? type : BusType::load});
   }
   for (const auto& [terminal, power_pu] : loads_)
     found_.loads.push_back({label_of(terminal), node_of(terminal), power_pu});
   for (auto& [terminal, sections] : shunts_)
     found_.shunts.push_back({label_of(terminal), node_of(terminal), std::move(sections)});
   require_fitting_terminals();
+  add_spare_terminals();
   return build_buses(std::move(found_), builder_, std::move(format));
 }
 

@@ -38,6 +38,8 @@ class RawSubstations {
 
   void add_load(const RawTerminal& terminal, BusIndex bus, Complex power_pu);
   void add_generator(const RawTerminal& terminal, const Generator& generator);
+  // What is generated behind the terminal of that load.
+  void add_generation(const RawTerminal& load, const Generator& generator);
   void add_branch(char letter, const std::string& name, Branch branch, double tap_positions = 0);
   void add_winding(const RawTerminal& terminal, const std::string& name, Branch branch, double tap_positions);
   void list_shunt(const RawTerminal& terminal, Steps<Complex> sections);  // The caller adds it to its bus.
@@ -58,12 +60,13 @@ class RawSubstations {
   void add_nodes_of_plain_buses(const Network& plain);
   void place_branches(Network& plain);
   NodeIndex node_of(const RawTerminal& terminal);
-  Label label_of(const RawTerminal& terminal, std::string name = "");
+  Label label_of(const RawTerminal& terminal, std::string name = "", std::string_view id_suffix = "");
+  void add_spare_terminals();
   void require_fitting_terminals() const;
 
   CaseBuilder& builder_;
   std::vector<ListedBranch> branches_;
-  std::vector<RawTerminal> generators_;
+  std::vector<std::pair<RawTerminal, std::string_view>> generators_;  // With the end of its id.
   std::vector<std::pair<RawTerminal, Complex>> loads_;
   std::vector<std::pair<RawTerminal, Steps<Complex>>> shunts_;
 
@@ -74,6 +77,7 @@ class RawSubstations {
   };
   NodeBreakerCase found_{.open_ends_are_buses = false};  // PSS/E gives a live open end a bus number.
   std::map<RawTerminal, Placed> terminals_;
+  std::vector<std::pair<RawTerminal, NodeIndex>> repeated_terminals_;  // As of a bus's second device.
   std::map<double, NodeIndex> first_nodes_;  // By bus number. What has no terminal record is there.
   std::set<double> with_unplaced_;           // The buses that have such equipment.
   std::map<std::string, int> id_counts_;

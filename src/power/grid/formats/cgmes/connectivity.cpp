@@ -1,5 +1,7 @@
 #include "grid/formats/cgmes/connectivity.hpp"
 
+#include "grid/formats/cgmes/classes.hpp"
+
 namespace meridian::grid::cgmes {
 namespace {
 
@@ -16,12 +18,24 @@ const Object* container_of(const Object& node) {
   return either(follow(container, "Bay.VoltageLevel"), container);
 }
 
-// None of these carries current of the positive sequence.
-bool is_of_no_account(const Object* terminal) {
-  constexpr std::array<std::string_view, 5> types{"Junction", "Ground", "GroundDisconnector",
-                                                  "GroundingImpedance", "PetersenCoil"};
-  const Object* equipment = terminal->link("Terminal.ConductingEquipment");
-  return equipment != nullptr && std::ranges::count(types, equipment->type()) > 0;
+// A junction is part of its node, unless it joins several.
+bool is_of_no_account(const Connectivity::Connected& one) {
+  const auto node_of = [](const Object* terminal) {
+    return either(terminal->link("Terminal.ConnectivityNode"), terminal->link("Terminal.TopologicalNode"));
+  };
+  const auto is_elsewhere = [&](const Object* other) {
+    return node_of(other) != node_of(one.terminals.front());
+  };
+  return class_named(one.equipment->type()).role == Role::earthing ||
+         (one.equipment->type() == "Junction" && std::ranges::none_of(one.terminals, is_elsewhere));
+}
+
+// One that no EQ file describes is among them, so that it is refused.
+ObjectList terminals_in(const Objects& all) {
+  ObjectList terminals;
+  std::ranges::set_union(all.of_type("Terminal"), all.having("Terminal.ConductingEquipment"),
+                         std::back_inserter(terminals), {}, &Object::id, &Object::id);
+  return terminals;
 }
 
 class Places {
@@ -60,9 +74,7 @@ struct Connectivity::Point {
 
 Connectivity::Connectivity(const Objects& all, NodeBreakerCase& found, CaseBuilder& builder)
     : all_(all), found_(found), builder_(builder) {
-  ObjectList terminals = all.of_type("Terminal");
-  std::erase_if(terminals, is_of_no_account);
-  if (terminals.empty()) throw Error("{}: these files have no equipment; the EQ file is needed", all.name());
+  ObjectList terminals = terminals_in(all);
   std::unordered_map<const Object*, std::size_t> rows;
   for (const Object* terminal : terminals) {
     const Object* equipment = terminal->link("Terminal.ConductingEquipment");
@@ -74,6 +86,11 @@ Connectivity::Connectivity(const Objects& all, NodeBreakerCase& found, CaseBuild
     if (fresh) equipment_.push_back({equipment});
     equipment_[row->second].terminals.push_back(terminal);
   }
+  std::erase_if(terminals, [&](const Object* terminal) {
+    return is_of_no_account(equipment_[rows.at(terminal->link("Terminal.ConductingEquipment"))]);
+  });
+  std::erase_if(equipment_, is_of_no_account);
+  if (terminals.empty()) throw Error("{}: these files have no equipment; the EQ file is needed", all.name());
   for (Connected& one : equipment_) {
     std::ranges::stable_sort(one.terminals, {}, [](const Object* terminal) {
       return terminal->whole("ACDCTerminal.sequenceNumber", 0);
@@ -141,6 +158,7 @@ void Connectivity::add_nodes(std::vector<Point> points) {
     for (const Object* terminal : point.terminals)
       by_terminal_[terminal] = static_cast<NodeIndex>(sources_.size());
     sources_.push_back(point.source);
+    terminal_counts_.push_back(point.terminals.size());
     auto& [node, bus] = found_.nodes.emplace_back(NodeBreakerCase::NodeRow{{point.source->label()}, place});
     node.substation = static_cast<std::int32_t>(found_.substations.size() - 1);
     if (point.bus_bar != nullptr) {
@@ -263,6 +281,26 @@ NodeIndex Connectivity::node_at(const Object& terminal) const {
 std::optional<NodeIndex> Connectivity::node_of_bus(const Object* bus) const {
   const auto found = by_bus_.find(bus);
   return found == by_bus_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool Connectivity::is_at_edge(const Object& terminal) const {
+  const Object& node = *sources_[node_at(terminal)];
+  return node.type().empty() || !boundary_points_.to(&node).empty() ||
+         node.flag("ConnectivityNode.boundaryPoint", node.flag("TopologicalNode.boundaryPoint", false));
+}
+
+std::vector<NodeIndex> Connectivity::nodes_in(const ObjectList& containers) const {
+  std::unordered_set<const Object*> places;
+  for (const Object* container : containers)
+    places.insert(either(follow(container, "Bay.VoltageLevel"), container));
+  places.erase(nullptr);
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = 0; node < std::ssize(sources_) && !places.empty(); ++node) {
+    const Object* level = container_of(*sources_[node]);
+    if (places.contains(level) || places.contains(follow(level, "VoltageLevel.Substation")))
+      nodes.push_back(node);
+  }
+  return nodes;
 }
 
 NodeIndex Connectivity::connect(const Object& terminal) {

@@ -24,6 +24,14 @@ class Connectivity {
   NodeIndex connect(const Object& terminal);
   // One of a TopologicalNode's nodes, a bus bar if it has one. None if nothing is connected to it.
   [[nodiscard]] std::optional<NodeIndex> node_of_bus(const Object* bus) const;
+  // Whether no other terminal is at its node, apart from any to earth.
+  [[nodiscard]] bool is_alone(const Object& terminal) const {
+    return terminal_counts_[node_at(terminal)] == 1;
+  }
+  // Whether its node is on a border, or is one that no file describes.
+  [[nodiscard]] bool is_at_edge(const Object& terminal) const;
+  // Those of the files' nodes that are in any of these bays, voltage levels or substations.
+  [[nodiscard]] std::vector<NodeIndex> nodes_in(const ObjectList& containers) const;
   // A node that the files lack, with the place and base voltage of another.
   NodeIndex add_node_beside(NodeIndex other, Label label);
 
@@ -47,7 +55,9 @@ class Connectivity {
   CaseBuilder& builder_;
   std::vector<Connected> equipment_;
   std::unordered_map<const Object*, NodeIndex> by_terminal_, by_bus_;
-  ObjectList sources_;                                 // Of each node that the files have.
+  ObjectList sources_;                        // Of each node that the files have.
+  std::vector<std::size_t> terminal_counts_;  // Likewise.
+  Backlinks boundary_points_{all_, {"BoundaryPoint"}, "BoundaryPoint.ConnectivityNode"};
   std::unordered_map<const Object*, double> base_kv_;  // Of the base voltages that no file describes.
   std::optional<Backlinks> windings_;                  // By base voltage.
   bool is_solved_ = false;

@@ -6,6 +6,7 @@
 #include <pugixml.hpp>
 
 #include "grid/equipment/directory.hpp"
+#include "grid/formats/cgmes/classes.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::grid::cgmes {
@@ -78,26 +79,6 @@ void convert_code_page(std::string& text) {
   if (unread == 0) text = std::move(utf8);
 }
 
-// Other profiles than EQ may call an object by a class that its own derives from.
-bool is_abstract(std::string_view type) {
-  constexpr std::array<std::string_view, 15> types{"",
-                                                   "Description",
-                                                   "IdentifiedObject",
-                                                   "Equipment",
-                                                   "ConductingEquipment",
-                                                   "Conductor",
-                                                   "ACDCTerminal",
-                                                   "ACDCConverter",
-                                                   "RegulatingCondEq",
-                                                   "RotatingMachine",
-                                                   "ShuntCompensator",
-                                                   "TapChanger",
-                                                   "PhaseTapChanger",
-                                                   "PhaseTapChangerNonLinear",
-                                                   "OperationalLimit"};
-  return std::ranges::count(types, type) > 0;
-}
-
 }  // namespace
 
 std::string Document::place_of(std::ptrdiff_t offset) const {
@@ -168,12 +149,31 @@ const Object& Object::required_link(std::string_view property) const {
   return *target;
 }
 
+void Object::take_type(std::string_view type, bool defines, Place place) {
+  if (!type_.empty()) {
+    const CimClass before = class_named(type_), stated = class_named(type);
+    const std::pair old_claim(before.exactness(), is_defined_), claim(stated.exactness(), defines);
+    if (claim == old_claim && stated.role != before.role)
+      fail_at(place, fmt::format("it is a {} here; give the files of one export", type));
+    if (claim <= old_claim) return;
+  }
+  type_ = type;
+  is_defined_ = defines;
+  place_ = place;
+}
+
 void Object::fail_at(Place place, std::string_view cause) const {
   const std::string name = label().name;
   throw Error("{}: {} {}{}: {}",
               place.document != nullptr ? place.document->place_of(place.offset) : all_.name(),
               type().empty() ? "the missing object" : tables::printable(type()), id_,
               name.empty() ? "" : " (" + name + ')', cause);
+}
+
+Backlinks::Backlinks(const Objects& all, std::string_view property) {
+  for (const Object* source : all.having(property)) {
+    if (const Object* target = source->link(property)) sources_[target].push_back(source);
+  }
 }
 
 Backlinks::Backlinks(const Objects& all, std::initializer_list<std::string_view> types,
@@ -254,12 +254,11 @@ void Objects::read_element(const Document& document, const pugi::xml_node& eleme
                 document.place_of(element.offset_debug()));
   const std::string_view defined = attribute_of(element, "ID");
   const std::string_view id = defined.empty() ? attribute_of(element, "about") : defined;
+  if (id.empty() && *name_of(element) == "Terminal")
+    throw Error("{}: this Terminal has no mRID", document.place_of(element.offset_debug()));
   if (id.empty()) return;
   Object& object = named(id);
-  if (!defined.empty() || is_abstract(object.type_)) {
-    object.type_ = *name_of(element);
-    object.place_ = {&document, element.offset_debug()};
-  }
+  object.take_type(*name_of(element), !defined.empty(), {&document, element.offset_debug()});
   object.properties_.reserve(std::distance(element.begin(), element.end()));
   for (const pugi::xml_node child : element.children()) {
     const std::string_view tag = child.name();
@@ -308,6 +307,17 @@ ObjectList Objects::with_garbled_names() const {
       garbled.push_back(&object);
   }
   return garbled;
+}
+
+ObjectList Objects::having(std::string_view property) const {
+  ObjectList list;
+  const auto name = names_.find(property);
+  if (name == names_.end()) return list;
+  for (const Object& object : objects_) {
+    if (std::ranges::count(object.properties_, &*name, &Object::Property::name) > 0) list.push_back(&object);
+  }
+  std::ranges::sort(list, {}, &Object::id);
+  return list;
 }
 
 ObjectList Objects::of_type(std::string_view type) const {

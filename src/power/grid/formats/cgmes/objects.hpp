@@ -70,12 +70,14 @@ class Object {
   };
 
   [[nodiscard]] const Property& find(std::string_view property) const;  // An empty one if it has none.
+  void take_type(std::string_view type, bool defines, Place place);
   [[noreturn]] void fail_at(Place place, std::string_view cause) const;
 
   const Objects& all_;
   std::string id_;
   std::string_view type_;
-  Place place_;  // Where it is defined.
+  bool is_defined_ = false;  // The element that gave its type has an rdf:ID.
+  Place place_;              // Where it is defined.
   std::vector<Property> properties_;
 };
 
@@ -84,6 +86,7 @@ using ObjectList = std::vector<const Object*>;
 // The other way along a property: the objects that link to each one, by increasing mRID.
 class Backlinks {
  public:
+  Backlinks(const Objects& all, std::string_view property);  // Of any class.
   Backlinks(const Objects& all, std::initializer_list<std::string_view> types, std::string_view property);
 
   [[nodiscard]] std::span<const Object* const> to(const Object* target) const;
@@ -104,6 +107,7 @@ class Objects {
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] std::string_view version() const { return version_; }  // Of CGMES.
   [[nodiscard]] ObjectList of_type(std::string_view type) const;       // By increasing mRID.
+  [[nodiscard]] ObjectList having(std::string_view property) const;    // Likewise, and of any class.
   [[nodiscard]] ObjectList with_garbled_names() const;
 
  private:

@@ -2,87 +2,27 @@
 
 #include <numeric>
 
+#include "grid/formats/cgmes/classes.hpp"
 #include "grid/formats/cgmes/connectivity.hpp"
+#include "grid/formats/cgmes/solution.hpp"
 #include "grid/formats/cgmes/transformers.hpp"
-#include "grid/power_flow.hpp"
-#include "grid/topology.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::grid::cgmes {
 namespace {
 
-bool is_among(std::string_view type, std::initializer_list<std::string_view> types) {
-  return std::ranges::find(types, type) != types.end();
-}
-
-std::optional<SwitchKind> switch_kind_of(std::string_view type) {
-  if (is_among(type, {"Breaker", "DisconnectingCircuitBreaker", "Recloser"})) return SwitchKind::breaker;
-  if (type == "Disconnector") return SwitchKind::disconnector;
-  if (type == "LoadBreakSwitch") return SwitchKind::load_break;
-  if (is_among(type, {"Switch", "ProtectedSwitch", "Fuse", "Jumper", "Sectionaliser"}))
-    return SwitchKind::other;
-  return std::nullopt;
-}
-
-// An SV file has no voltage for a star or for the open end of a branch, and an old one lacks new buses.
-// Sweeps of Gauss and Seidel's method find those from their neighbours'.
-void complete_voltages(ImportedCase& imported) {
-  constexpr int sweeps = 100;
-  Network& network = imported.network;
-  std::map<BusIndex, Complex> injections_pu;
-  for (BusIndex bus = 0; bus < std::ssize(network.buses); ++bus) {
-    if (network.buses[bus].voltage_pu == Complex{}) injections_pu[bus] = -network.buses[bus].load_pu;
-  }
-  for (const Generator& generator : network.generators) {
-    if (generator.in_service && injections_pu.contains(generator.bus))
-      injections_pu[generator.bus] += generator.power_pu;
-  }
-  const Topology topology(network);
-  for (int sweep = 0; sweep < sweeps; ++sweep) {
-    for (const auto& [index, power_pu] : injections_pu) {
-      Bus& bus = network.buses[index];
-      Complex own = bus.shunt_pu;
-      Complex driven = std::abs(bus.voltage_pu) > 0.5 ? std::conj(power_pu / bus.voltage_pu) : Complex{};
-      for (const BranchEnd& end : topology.ends_at(index)) {
-        if (!network.branches[end.branch].in_service || network.buses[end.far_bus].voltage_pu == Complex{})
-          continue;
-        const BranchAdmittance y = admittance_of(network.branches[end.branch]);
-        own += end.end == End::from ? y.ff : y.tt;
-        driven -= (end.end == End::from ? y.ft : y.tf) * network.buses[end.far_bus].voltage_pu;
-      }
-      if (std::abs(driven / own) < 2) bus.voltage_pu = driven / own;
-    }
-  }
-  std::vector<std::string_view> lacking;
-  for (const auto& [index, power_pu] : injections_pu) {
-    Bus& bus = network.buses[index];
-    if (bus.voltage_pu == Complex{}) {
-      bus.voltage_pu = 1;
-    } else if (power_pu != Complex{}) {
-      lacking.push_back(bus.name);
-    }
-  }
-  if (lacking.empty()) return;
-  imported.notes.push_back(
-      fmt::format("the SV file lacks {} live buses, such as {}; it may be older than the EQ file",
-                  lacking.size(), lacking.front()));
-}
-
-// SV files often give a converter no flow, so it gets what the voltages imply.
-void balance_converters(Network& network, const std::vector<std::size_t>& converters) {
-  const std::vector<Complex> mismatches_pu = mismatches_at_stored_voltages(network);
-  std::vector<double> sharers(network.buses.size());
-  for (const std::size_t index : converters)
-    sharers[network.generators[index].bus] += network.generators[index].in_service ? 1 : 0;
-  for (const std::size_t index : converters) {
-    Generator& converter = network.generators[index];
-    if (converter.in_service) converter.power_pu -= mismatches_pu[converter.bus] / sharers[converter.bus];
-  }
-}
-
 class ModelReader {
  public:
-  explicit ModelReader(const Objects& all) : all_(all), builder_(all.name()) {}
+  ModelReader(const Objects& all, SolvedZeros& zeros) : all_(all), zeros_(zeros), builder_(all.name()) {}
+
+  [[nodiscard]] bool is_solved() const { return nodes_.is_solved(); }
+
+  // Once the zeros are settled.
+  void finish(ImportedCase& imported) const {
+    if (!is_solved()) return;
+    size_from_voltages(imported, converters_, idle_);
+    round_to_file_precision(imported.network);
+  }
 
   ImportedCase read() {
     const ObjectList frequencies = all_.of_type("BaseFrequency");
@@ -99,13 +39,10 @@ class ModelReader {
       add(*equipment, terminals);
     }
     for (const Object* injection : all_.of_type("SvInjection")) add_injection(*injection);
+    account_for_equipment_without_terminals();
     nodes_.number_nodes();
     ImportedCase imported = build_buses(std::move(found_), builder_, fmt::format("CGMES {}", all_.version()));
-    if (nodes_.is_solved()) {
-      complete_voltages(imported);
-      balance_converters(imported.network, converters_);
-      round_to_file_precision(imported.network);
-    }
+    if (is_solved()) complete_voltages(imported);
     if (!has_state_)
       imported.notes.emplace_back(
           "there is no SSH file, so switches, taps and shunts are at their normal positions");
@@ -116,55 +53,113 @@ class ModelReader {
   }
 
  private:
+  // Any current may flow at each terminal of equipment that has one which its model doesn't account for.
   void add(const Object& equipment, const ObjectList& terminals) {
-    const std::string_view type = equipment.type();
-    if (type == "BusbarSection") return;
     builder_.set_subject(equipment.label());
-    const auto with = [&](std::size_t count) {
-      if (terminals.size() != count)
-        equipment.fail("it has {} terminals, and should have {}", terminals.size(), count);
-      return terminals;
+    const ObjectList read = add_model_of(equipment, terminals);
+    // A second terminal that leads only to earth is the neutral's.
+    const auto is_accounted_for = [&](const Object* terminal) {
+      return std::ranges::count(read, terminal) > 0 || (!read.empty() && nodes_.is_alone(*terminal));
     };
-    if (const auto kind = switch_kind_of(type)) return add_switch(equipment, with(2), *kind);
-    if (is_among(type, {"ACLineSegment", "SeriesCompensator", "EquivalentBranch"}))
-      return add_conductor(equipment, with(2));
-    if (type == "PowerTransformer") return add_transformer(equipment);
-    // A second terminal of these is the neutral's.
-    const Object& terminal = *terminals.front();
-    if (is_among(type, {"LinearShuntCompensator", "NonlinearShuntCompensator", "EquivalentShunt"}))
-      return add_shunt(equipment, terminal);
-    if (is_among(type, {"EnergyConsumer", "ConformLoad", "NonConformLoad", "StationSupply"}))
-      return add_load(equipment, terminal, "EnergyConsumer");
-    if (type == "AsynchronousMachine") return add_load(equipment, terminal, "RotatingMachine");
-    if (type == "StaticVarCompensator") return add_load(equipment, terminal, type);
-    if (type == "SynchronousMachine") return add_generator(equipment, terminal, "RotatingMachine");
-    if (is_among(type, {"ExternalNetworkInjection", "EquivalentInjection", "PowerElectronicsConnection",
-                        "EnergySource"}))
-      return add_generator(equipment, terminal, type);
-    if (is_among(type, {"VsConverter", "CsConverter"})) {
-      builder_.note("a converter became a generator, and its DC side is left out");
-      converters_.push_back(found_.generators.size());
-      return add_generator(equipment, terminal, "ACDCConverter");
-    }
+    if (std::ranges::all_of(terminals, is_accounted_for)) return add_open_ends(terminals);
     builder_.note(
-        fmt::format("equipment of type {} isn't supported; any current may flow at each of its terminals",
-                    tables::excerpt(type)));
-    for (const Object* one : terminals) {
-      add_load(equipment, *one, type);
-      if (terminals.size() > 1) found_.loads.back().label.id = one->id();
+        fmt::format("equipment of type {} isn't supported{}; any current may flow at each of its terminals",
+                    tables::excerpt(equipment.type()), read.empty() ? "" : " with these terminals"));
+    for (const Object* terminal : terminals) {
+      const bool is_read = std::ranges::count(read, terminal) > 0;
+      if (!is_read) add_load(equipment, *terminal, equipment.type());
+      if (!is_read && terminals.size() > 1) found_.loads.back().label.id = terminal->id();
+      found_.free_nodes.push_back(nodes_.node_at(*terminal));
     }
   }
 
+  // Gives the terminals that this accounts for.
+  ObjectList add_model_of(const Object& equipment, const ObjectList& terminals) {
+    const CimClass kind = class_named(equipment.type());
+    const Object& first = *terminals.front();
+    const auto is_at_first_node = [&](const Object* other) {
+      return nodes_.node_at(*other) == nodes_.node_at(first);
+    };
+    if ((kind.role == Role::switching || kind.role == Role::conductor) && terminals.size() != 2)
+      equipment.fail("it has {} terminals, and should have 2", terminals.size());
+    if (kind.role == Role::converter || kind.role == Role::compensator)
+      found_.free_nodes.push_back(nodes_.node_at(first));
+    switch (kind.role) {
+      case Role::joint:
+        return std::ranges::all_of(terminals, is_at_first_node) ? terminals : ObjectList{};
+      case Role::switching:
+        add_switch(equipment, terminals, kind.switch_kind);
+        return terminals;
+      case Role::conductor:
+        add_conductor(equipment, terminals);
+        return terminals;
+      case Role::transformer:
+        return add_transformer(equipment);
+      case Role::shunt:
+        add_shunt(equipment, first);
+        return {&first};
+      case Role::load:
+      case Role::compensator:
+        add_load(equipment, first, kind.holder);
+        return {&first};
+      case Role::converter:
+        builder_.note(
+            "a converter became a generator that may carry any current, and its DC side is left out");
+        converters_.emplace(equipment.id());
+        [[fallthrough]];
+      case Role::generator:
+        add_generator(equipment, first, kind.holder);
+        return {&first};
+      default:
+        return {};
+    }
+  }
+
+  // The grid goes on beyond the model, although the files put nothing there.
+  void add_open_ends(const ObjectList& terminals) {
+    for (const Object* terminal : terminals) {
+      if (terminals.size() < 2 || !nodes_.is_alone(*terminal) || !nodes_.is_at_edge(*terminal)) continue;
+      const NodeIndex node = found_.free_nodes.emplace_back(nodes_.node_at(*terminal));
+      found_.loads.push_back(
+          {{fmt::format("{}-beyond", terminal->id()), found_.nodes[node].node.label.name}, node});
+      idle_.insert(found_.loads.back().label.id);
+      builder_.note("this leaves the model with no injection at its end, so any current may flow there");
+    }
+  }
+
+  void account_for_equipment_without_terminals() {
+    std::unordered_set<const Object*> connected;
+    for (const auto& [equipment, terminals] : nodes_.equipment()) connected.insert(equipment);
+    ObjectList containers;
+    for (const std::string_view type : classes_with_current()) {
+      for (const Object* equipment : all_.of_type(type)) {
+        if (connected.contains(equipment)) continue;
+        containers.push_back(equipment->link("Equipment.EquipmentContainer"));
+        builder_.set_subject(equipment->label());
+        builder_.note("this has no terminal, so any current may flow at the nodes of its container");
+      }
+    }
+    std::ranges::copy(nodes_.nodes_in(containers), std::back_inserter(found_.free_nodes));
+  }
+
+  // Some writers say this of a line without impedance too.
+  static bool is_open(const Object& equipment) {
+    return equipment.flag("Switch.open", equipment.flag("Switch.normalOpen", false));
+  }
+
+  static bool is_flagged_in_service(const Object& equipment) {
+    return equipment.flag("Equipment.inService", equipment.flag("Equipment.normallyInService", true));
+  }
+
   [[nodiscard]] bool is_in_service(const Object& equipment) const {
-    return !heeds_service_flags_ ||
-           equipment.flag("Equipment.inService", equipment.flag("Equipment.normallyInService", true));
+    return !is_open(equipment) && (!heeds_service_flags_ || is_flagged_in_service(equipment));
   }
 
   // Some converters from CGMES 2.4.15, which has no such flag, write false throughout.
   void judge_service_flags() {
     const ObjectList lines = all_.of_type("ACLineSegment");
     if (lines.size() < 10 ||
-        std::ranges::any_of(lines, [&](const Object* line) { return is_in_service(*line); }))
+        std::ranges::any_of(lines, [](const Object* line) { return is_flagged_in_service(*line); }))
       return;
     heeds_service_flags_ = false;
     builder_.set_subject({"Equipment.inService"});
@@ -174,8 +169,7 @@ class ModelReader {
   [[nodiscard]] double kv_at(NodeIndex node) const { return found_.nodes[node].bus.base_kv; }
 
   void add_switch(const Object& device, const ObjectList& terminals, SwitchKind kind) {
-    const bool closed = !device.flag("Switch.open", device.flag("Switch.normalOpen", false)) &&
-                        is_in_service(device) && is_connected(*terminals[0]) && is_connected(*terminals[1]);
+    const bool closed = is_in_service(device) && is_connected(*terminals[0]) && is_connected(*terminals[1]);
     found_.switches.push_back(
         {Switch{device.label(), nodes_.node_at(*terminals[0]), nodes_.node_at(*terminals[1]), kind, closed},
          device.flag("Switch.retained", false)});
@@ -210,7 +204,10 @@ class ModelReader {
   }
 
   void add_branch(Label label, NodeIndex from, NodeIndex to, Branch branch, std::vector<Tap> taps = {}) {
-    if (from == to) return builder_.note("a branch from a node to itself was left out");
+    if (from == to) {
+      found_.free_nodes.push_back(from);
+      return builder_.note("a branch from a node to itself was left out, so any current may flow there");
+    }
     branch.from = from;
     branch.to = to;
     for (Tap& tap : taps) {
@@ -272,7 +269,8 @@ class ModelReader {
     add_branch(line.label(), from, to, std::move(branch));
   }
 
-  void add_transformer(const Object& unit) {
+  // Gives the terminals of its windings.
+  ObjectList add_transformer(const Object& unit) {
     const ObjectList ends = transformers_.ends_of(unit);
     ObjectList terminals;
     std::vector<NodeIndex> nodes;
@@ -293,12 +291,16 @@ class ModelReader {
       add_branch(std::move(label), nodes[first], to, std::move(branch), std::move(taps));
     };
     const Label label = unit.label();
-    if (ends.size() == 2) return add_pair(label, 0, ends[1], nodes[1], rating_mva_at(terminals));
+    if (ends.size() == 2) {
+      add_pair(label, 0, ends[1], nodes[1], rating_mva_at(terminals));
+      return terminals;
+    }
     const NodeIndex star = nodes_.add_node_beside(nodes[0], {label.id + "-star", label.name + " star"});
     found_.nodes[star].bus.base_kv = 1;
     for (std::size_t winding = 0; winding < ends.size(); ++winding)
       add_pair(winding_label(label, winding + 1), winding, nullptr, star,
                rating_mva_at({terminals[winding]}));
+    return terminals;
   }
 
   // In siemens, for no section, one section and so on.
@@ -329,9 +331,10 @@ class ModelReader {
 
   [[nodiscard]] int sections_of(const Object& shunt) const {
     constexpr std::string_view solved_count = "SvShuntCompensatorSections.sections";
-    if (const Object* solved = solved_sections_.only(&shunt, solved_count))
-      return solved->whole(solved_count);
-    return shunt.whole("ShuntCompensator.sections", shunt.whole("ShuntCompensator.normalSections", 1));
+    const int scheduled =
+        shunt.whole("ShuntCompensator.sections", shunt.whole("ShuntCompensator.normalSections", 1));
+    const Object* solved = solved_sections_.only(&shunt, solved_count);
+    return solved != nullptr ? zeros_.choose(shunt, solved->whole(solved_count), scheduled) : scheduled;
   }
 
   void fit_to_solved_flow(Steps<Complex>& sections, const Object& terminal, Complex voltage_pu) {
@@ -361,13 +364,17 @@ class ModelReader {
   }
 
   // What it takes from the grid. `holder` is the class that has its p and q.
-  [[nodiscard]] Complex demand_pu_of(const Object& equipment, const Object& terminal,
-                                     std::string_view holder) const {
-    if (const std::optional<Complex> solved = solved_flow_pu(terminal)) return *solved;
+  Complex demand_pu_of(const Object& equipment, const Object& terminal, std::string_view holder) {
     const bool is_source = holder == "EnergySource";
-    return Complex{equipment.number(fmt::format("{}.{}", holder, is_source ? "activePower" : "p"), 0),
-                   equipment.number(fmt::format("{}.{}", holder, is_source ? "reactivePower" : "q"), 0)} /
-           base_mva_;
+    Complex demand_pu =
+        Complex{equipment.number(fmt::format("{}.{}", holder, is_source ? "activePower" : "p"), 0),
+                equipment.number(fmt::format("{}.{}", holder, is_source ? "reactivePower" : "q"), 0)} /
+        base_mva_;
+    if (const std::optional<Complex> solved_pu = solved_flow_pu(terminal))
+      demand_pu = {zeros_.choose(equipment, solved_pu->real(), demand_pu.real()),
+                   zeros_.choose(equipment, solved_pu->imag(), demand_pu.imag())};
+    if (demand_pu == Complex{}) idle_.emplace(equipment.id());
+    return demand_pu;
   }
 
   void add_load(const Object& load, const Object& terminal, std::string_view holder) {
@@ -409,8 +416,8 @@ class ModelReader {
       return source.number(fmt::format("{}.{}", holder, property), 0);
     };
     const Object* unit = source.link("RotatingMachine.GeneratingUnit");
-    const double most_mw = unit != nullptr ? unit->number("GeneratingUnit.maxOperatingP", 0)
-                                           : std::max({own("maxP"), own("ratedS"), own("baseS")});
+    const double unit_mw = unit != nullptr ? unit->number("GeneratingUnit.maxOperatingP", 0) : 0;
+    const double most_mw = unit_mw > 0 ? unit_mw : std::max({own("maxP"), own("ratedS"), own("baseS")});
     const bool regulates = source.flag("RegulatingCondEq.controlEnabled",
                                        source.flag("EquivalentInjection.regulationStatus", false));
     const bool is_reference = source.whole(fmt::format("{}.referencePriority", source.type()), 0) == 1;
@@ -423,11 +430,12 @@ class ModelReader {
   }
 
   const Objects& all_;
+  SolvedZeros& zeros_;
   CaseBuilder builder_;
   double base_mva_ = builder_.network().base_mva;
   NodeBreakerCase found_;
   Connectivity nodes_{all_, found_, builder_};
-  Transformers transformers_{all_, base_mva_};
+  Transformers transformers_{all_, base_mva_, zeros_};
   Backlinks limit_sets_{all_, {"OperationalLimitSet"}, "OperationalLimitSet.Terminal"};
   Backlinks equipment_limit_sets_{all_, {"OperationalLimitSet"}, "OperationalLimitSet.Equipment"};
   Backlinks limits_{all_, {"CurrentLimit", "ApparentPowerLimit"}, "OperationalLimit.OperationalLimitSet"};
@@ -436,17 +444,46 @@ class ModelReader {
   Backlinks solved_sections_{
       all_, {"SvShuntCompensatorSections"}, "SvShuntCompensatorSections.ShuntCompensator"};
   Backlinks solved_flows_{all_, {"SvPowerFlow"}, "SvPowerFlow.Terminal"};
-  std::vector<std::size_t> converters_;          // Among the generators.
+  Ids converters_, idle_;
   std::map<NodeIndex, std::size_t> injections_;  // Among the loads.
   bool has_state_ = false;
   bool heeds_service_flags_ = true;
 };
 
+// The doubted zeros with which their buses balance better than they do with the SSH file's values. A note
+// names one that the voltages refute.
+Ids zeros_borne_out(const Objects& all, const Network& without_them, const Ids& doubted,
+                    std::vector<std::string>& notes) {
+  constexpr double rounding_mva = 0.01, refuted_min_mva = 1;
+  SolvedZeros every{.believed = doubted};
+  auto with_mva = imbalances_beside_equipment(ModelReader(all, every).read().network);
+  auto without_mva = imbalances_beside_equipment(without_them);
+  Ids believed, refuted;
+  for (const std::string& id : doubted) {
+    if (with_mva[id] < without_mva[id] - rounding_mva) believed.insert(id);
+    if (with_mva[id] > without_mva[id] + refuted_min_mva) refuted.insert(id);
+  }
+  if (!refuted.empty())
+    notes.push_back(fmt::format(
+        "{}{}: the SV file's voltages refute its zero here, so the SSH file's value is used",
+        *refuted.begin(), refuted.size() > 1 ? fmt::format(" and {} more", refuted.size() - 1) : ""));
+  return believed;
+}
+
 }  // namespace
 
 ImportedCase read_model(std::vector<File> files, const std::string& name) {
   const Objects all(std::move(files), name);
-  return ModelReader(all).read();
+  SolvedZeros zeros;
+  std::optional<ModelReader> reader(std::in_place, all, zeros);
+  ImportedCase imported = reader->read();
+  std::vector<std::string> notes;
+  if (reader->is_solved() && !zeros.doubted.empty())
+    zeros.believed = zeros_borne_out(all, imported.network, zeros.doubted, notes);
+  if (!zeros.believed.empty()) imported = reader.emplace(all, zeros).read();
+  std::ranges::move(notes, std::back_inserter(imported.notes));
+  reader->finish(imported);
+  return imported;
 }
 
 }  // namespace meridian::grid::cgmes

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "grid/formats/cgmes/classes.hpp"
+
 namespace meridian::grid::cgmes {
 namespace {
 
@@ -38,14 +40,12 @@ struct Transformers::Changer {
   std::size_t side = 0;
 };
 
-Transformers::Transformers(const Objects& all, double base_mva)
+Transformers::Transformers(const Objects& all, double base_mva, SolvedZeros& zeros)
     : base_mva_(base_mva),
+      zeros_(zeros),
       ends_(all, {"PowerTransformerEnd"}, "PowerTransformerEnd.PowerTransformer"),
-      ratio_changers_(all, {"RatioTapChanger"}, "RatioTapChanger.TransformerEnd"),
-      phase_changers_(all,
-                      {"PhaseTapChangerLinear", "PhaseTapChangerSymmetrical", "PhaseTapChangerAsymmetrical",
-                       "PhaseTapChangerTabular"},
-                      "PhaseTapChanger.TransformerEnd"),
+      ratio_changers_(all, "RatioTapChanger.TransformerEnd"),
+      phase_changers_(all, "PhaseTapChanger.TransformerEnd"),
       ratio_points_(all, {"RatioTapChangerTablePoint"}, "RatioTapChangerTablePoint.RatioTapChangerTable"),
       phase_points_(all, {"PhaseTapChangerTablePoint"}, "PhaseTapChangerTablePoint.PhaseTapChangerTable"),
       solved_steps_(all, {"SvTapStep"}, "SvTapStep.TapChanger") {}
@@ -126,15 +126,21 @@ void Transformers::apply_formulas(const Object& changer, double reactance_ohms, 
 }
 
 Transformers::Changer Transformers::read_changer(const Object& changer, double reactance_ohms) const {
+  if (class_named(changer.type()).role != Role::part)
+    changer.fail("a tap changer of this class isn't supported");
   const auto [lowest, highest] =
       std::minmax({changer.whole("TapChanger.lowStep"), changer.whole("TapChanger.highStep")});
   if (highest - lowest >= steps_max) changer.fail("a tap changer can have at most {} steps", steps_max);
   Steps<Effect> steps{.lowest = lowest, .values = std::vector<Effect>(highest - lowest + 1)};
-  const Object* solved = solved_steps_.only(&changer, "SvTapStep.position");
-  steps.position =
-      solved != nullptr
-          ? solved->whole("SvTapStep.position")
-          : changer.whole(changer.has("TapChanger.step") ? "TapChanger.step" : "TapChanger.normalStep");
+  const std::string_view set = changer.has("TapChanger.step") ? "TapChanger.step" : "TapChanger.normalStep";
+  if (const Object* solved = solved_steps_.only(&changer, "SvTapStep.position")) {
+    const int step = solved->whole("SvTapStep.position"), scheduled = changer.whole(set, step);
+    steps.position = !steps.has(scheduled)        ? step
+                     : step == 0 && !steps.has(0) ? scheduled
+                                                  : zeros_.choose(changer, step, scheduled);
+  } else {
+    steps.position = changer.whole(set);
+  }
   if (!steps.has(steps.position))
     changer.fail("it is at step {}, and its steps run from {} to {}", steps.position, lowest, highest);
   if (!read_table(changer, steps)) apply_formulas(changer, reactance_ohms, steps);

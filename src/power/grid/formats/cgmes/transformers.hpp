@@ -1,6 +1,6 @@
 #pragma once
 
-#include "grid/formats/cgmes/objects.hpp"
+#include "grid/formats/cgmes/solution.hpp"
 
 namespace meridian::grid::cgmes {
 
@@ -19,7 +19,7 @@ struct Transformer {
 // As in IEC 61970-301, each winding has its tap changers at its terminal, and its impedance behind them.
 class Transformers {
  public:
-  Transformers(const Objects& all, double base_mva);
+  Transformers(const Objects& all, double base_mva, SolvedZeros& zeros);
 
   [[nodiscard]] ObjectList ends_of(const Object& unit) const;  // By their numbers.
   [[nodiscard]] Transformer between(Winding from, Winding to) const;
@@ -33,6 +33,7 @@ class Transformers {
   static void apply_formulas(const Object& changer, double reactance_ohms, Steps<Effect>& steps);
 
   double base_mva_;
+  SolvedZeros& zeros_;
   Backlinks ends_, ratio_changers_, phase_changers_, ratio_points_, phase_points_, solved_steps_;
 };
 
