@@ -116,13 +116,15 @@ class Rig {
           });
     });
   }
+  // It names nothing as overdue, and counts for as long as its link lasts.
+  static archive::DatedAccount lasting_account() { return {.as_of = Instant::max()}; }
   // Enough of them for history to be whole. They say that they have nothing overdue.
   void start_estimators() {
     const auto started = std::span(estimators).first(archive::accounts_needed);
     for (SimulatedHost* host : started) host->start();
     world.run_for(1s);
     for (SimulatedHost* host : started) {
-      for (const SimulatedHost* store : stores) host->send(store->peer(), archive::Account{});
+      for (const SimulatedHost* store : stores) host->send(store->peer(), lasting_account());
     }
   }
   static Client& client(SimulatedHost& host) { return dynamic_cast<Client&>(host.node()); }

@@ -19,7 +19,7 @@ using archive::window_of;
 // A store forgets them with its links.
 inline void renew_accounts(Rig& rig) {
   for (SimulatedHost* estimator : std::span(rig.estimators).last(3)) {
-    for (const SimulatedHost* store : rig.stores) estimator->send(store->peer(), archive::Account{});
+    for (const SimulatedHost* store : rig.stores) estimator->send(store->peer(), Rig::lasting_account());
   }
 }
 

@@ -39,7 +39,6 @@ class Learner::Impl {
         rate_(site.settings.rate),
         window_(site.settings.rate.slots_in(voting_window + 1s)),
         deadline_(site.settings.rate.slots_in(site.settings.deadline)),
-        may_fetch_several_(site.allows(site::Release::v0_4)),
         is_beside_groups_(std::ranges::any_of(site.nodes, &site::NodeSpec::group) &&
                           site.find_node(host.self())->group == 0),
         released_(site.settings.rate),
@@ -314,7 +313,7 @@ class Learner::Impl {
       if (is_old) break;
     }
     for (Seat seat = 0; seat < replica_count; ++seat) {
-      if (may_fetch_several_ && asks[seat].fetches.size() > 1) {
+      if (asks[seat].fetches.size() > 1) {
         host_.send_control(seats_.peer(seat), encode(asks[seat]));
         continue;
       }
@@ -328,7 +327,6 @@ class Learner::Impl {
   SlotRate rate_;
   Slot window_;
   Slot deadline_;
-  bool may_fetch_several_;  // A gateway that started before the upgrade goes on without.
   std::bitset<replica_count> unlinked_;
   bool is_beside_groups_;
   Duration allowance_ = whole_grid_allowance;

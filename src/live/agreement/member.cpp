@@ -37,7 +37,6 @@ void Member::advance(Instant now) {
 
 void Member::on_site(const site::Site& site) {
   relays_.set_site(site);
-  voter_.set_site(site);
   std::vector<std::vector<NodeId>> shards;
   for (const std::size_t shard : site::ledger_shards_of(site, site.find_node(host_.self())->cell))
     shards.push_back(site.shards.at(shard).stores);

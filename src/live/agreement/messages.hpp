@@ -110,7 +110,6 @@ struct Fetch {
   MERIDIAN_FIELDS(key, digest)
 };
 
-// Only once the site's upgrade to release 0.4 is finished.
 struct FetchSeveral {
   static constexpr std::uint8_t kind = 0x79;
   std::vector<Fetch> fetches;
@@ -126,25 +125,25 @@ struct Fetched {
   MERIDIAN_FIELDS(key, digest, record)
 };
 
-// To a gateway, from release 0.4: a correction, with the word that it is decided.
+// To a gateway: a correction, with the word that it is decided.
 struct Decided : Fetched {
   static constexpr std::uint8_t kind = 0x77;
 };
 
-// From release 0.4, to the replica whose round has outbid the sender's: a value that it may propose.
+// To the replica whose round has outbid the sender's: a value that it may propose.
 struct Offered : Fetched {
   static constexpr std::uint8_t kind = 0x78;
 };
 
 // To a gateway, from a replica that has started together with most others. The answer is a Fetched for each
-// of the last decisions before this slot that the gateway hasn't heard to be saved. Only from release 0.3.
+// of the last decisions before this slot that the gateway hasn't heard to be saved.
 struct AskReleased {
   static constexpr std::uint8_t kind = 0x7E;
   Slot before = 0;
   MERIDIAN_FIELDS(before)
 };
 
-// From a replica that never learnt what became of these votes of its own. Only from release 0.4.
+// From a replica that never learnt what became of these votes of its own.
 struct AskVotes {
   static constexpr std::uint8_t kind = 0x6E;
   std::vector<Key> keys;
@@ -167,9 +166,8 @@ struct Health {
   // Not 0 if its slots are thin while another hears more of them.
   std::int64_t lacks_stations = 0;
   std::int64_t strained = 0;         // Not 0 if its first versions have no time to spare.
-  std::int64_t eighths_to_shed = 0;  // Its wish. A replica of release 0.3 says 0 to both.
-  std::int64_t unused = 0;
-  MERIDIAN_FIELDS(floor, horizon, voting, strained, eighths_to_shed, unused, concentrators, lacks_stations)
+  std::int64_t eighths_to_shed = 0;  // Its wish.
+  MERIDIAN_FIELDS(floor, horizon, voting, strained, eighths_to_shed, concentrators, lacks_stations)
 
   [[nodiscard]] wire::Shed wish() const {
     return {static_cast<std::uint8_t>(std::clamp<std::int64_t>(eighths_to_shed, 0, wire::Shed::most))};
@@ -186,7 +184,7 @@ struct Demotion {
   MERIDIAN_FIELDS(seat, from, until)
 };
 
-// To a gateway whose link has come up, from release 0.3: these were decided, and the sender no longer holds
+// To a gateway whose link has come up: these were decided, and the sender no longer holds
 // their values. So the gateway can tell its subscribers exactly what it has missed.
 struct Bygones {
   static constexpr std::uint8_t kind = 0x70;
@@ -239,7 +237,7 @@ struct Witnessed {
   MERIDIAN_FIELDS(claim, boot, settled, ledger)
 };
 
-// From release 0.3, for when the replicas' disks have stalled. As a Claim, but also answered at once:
+// For when the replicas' disks have stalled. As a Claim, but also answered at once:
 struct HurriedClaim : Claim {
   static constexpr std::uint8_t kind = 0x71;
 };
@@ -265,7 +263,7 @@ struct StoreWitnessed {
   MERIDIAN_FIELDS(horizon, ledger)
 };
 
-// To the other replicas, from release 0.3: what the sender is making this version from. A record doesn't show
+// To the other replicas: what the sender is making this version from. A record doesn't show
 // that, and a concentrator may have given each replica other frames.
 struct Basis {
   static constexpr std::uint8_t kind = 0x75;

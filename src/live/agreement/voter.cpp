@@ -93,7 +93,7 @@ void Voter::offer(Key key, const Value& value, int rank) {
 // The replica that has outbid us may still be solving. To outbid it takes a round trip, and this a crossing.
 bool Voter::pass_to_leader(Key key, const Instance& instance) {
   const Round round = std::max(instance.promised, instance.highest_refusal);
-  if (!is_upgraded_ || round == no_round || instance.accepted.record) return false;
+  if (round == no_round || instance.accepted.record) return false;
   const Seat leader = seat_of(key.slot, round);
   return leader != peers_.self() && peers_.silence_of(leader) <= silence_suspect &&
          host_.queued_bytes(seats_.peer(leader)) <= queued_bytes_max &&

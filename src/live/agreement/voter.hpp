@@ -42,7 +42,6 @@ class Voter {
   void learn(const Outcome& outcome);
   void on_wake();
 
-  void set_site(const site::Site& site) { is_upgraded_ = site.allows(site::Release::v0_4); }
   void add_gateway(node::Peer gateway) { gateways_.insert(gateway); }
   void remove_gateway(node::Peer gateway) { gateways_.erase(gateway); }
   // On the control connections.
@@ -107,7 +106,7 @@ class Voter {
 
   // While all five are well, a gateway hears of a correction only once it is decided, and from one replica.
   [[nodiscard]] bool gateways_count_votes(Key key) const {
-    return key.version == 1 || !is_upgraded_ || !peers_.all_hear_all();
+    return key.version == 1 || !peers_.all_hear_all();
   }
   [[nodiscard]] Duration next_round_at(const Instance& instance) const;
   [[nodiscard]] bool another_leads(Key key, const Instance& instance) const;
@@ -122,7 +121,6 @@ class Voter {
   OnDecided on_decided_;
   OnVoteExpired on_vote_expired_;
   std::set<node::Peer> gateways_;
-  bool is_upgraded_ = false;  // Every node knows the messages of release 0.4.
 
   std::map<Key, Instance> instances_;              // Bounded by the fence and version_max.
   std::set<Key> unfinished_;                       // Undecided, and we have a value to propose.

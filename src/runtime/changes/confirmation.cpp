@@ -21,14 +21,11 @@ bool agrees_with(const site::Site& site, const ModelCheck& check) {
 }
 
 void Confirmation::ask(Instant now, const site::Site& site, const std::set<node::Peer>& compared) {
-  // Stores of an earlier release can't answer, and its gateways have no words for the finding.
-  if (!site.allows(site::Release::v0_4)) return void(last_slot_ = std::numeric_limits<Slot>::max());
   const Duration steady = host_.steady_time();
   if (steady >= next_check_) {
     next_check_ = steady + between_checks;
     const Slot slot = site.slot_at(now + site::confirmation_life);
-    last_slot_ =
-        std::min(last_slot_, slot);  // The upgrade may be just finished, or the time have stepped back.
+    last_slot_ = std::min(last_slot_, slot);  // The time may have stepped back.
     for (auto& [store, agreed] : agreed_) agreed = std::min(agreed, slot);
     for (const node::Peer peer : compared) {
       if (peer.role == Role::store) host_.send(peer, ModelCheck{slot, lineage_at(site, slot), steady});

@@ -154,7 +154,6 @@ class Keeper final : public node::Node {
       if (leave_.grants(request, *site_)) host_.send(from, LeaveGrant{request.asked_at});
     } else if (kind == LeaveGrant::kind && from.role == Role::store && self_.role == Role::store) {
       leave_.on_grant(from, decode<LeaveGrant>(message));
-      recall_.on_notice(from, {.is_sure = true});  // Stores of release 0.3 say it only this way.
     } else if (kind == LeaveShareRequest::kind && from.role == Role::store && self_.role == Role::store) {
       if (const auto share = leave_.share(decode<LeaveShareRequest>(message))) host_.send(from, *share);
     } else if (kind == LeaveShare::kind && from.role == Role::store && self_.role == Role::store) {
@@ -325,7 +324,7 @@ class Keeper final : public node::Node {
     if (!has_work) return;
     const bool current = !building_ && unapplied_.empty() && is_in_touch();
     if (role_.started() == nullptr) consider_starting(now, current);
-    if (std::ranges::any_of(submissions_, [&](const Submission& one) { return needs_floor(one); })) {
+    if (std::ranges::any_of(submissions_, needs_floor)) {
       const auto first = std::ranges::find(submissions_, Submission::announcing, &Submission::stage);
       lease_.seek(now, *site_, exchange_.compared(),
                   first == submissions_.end() ? std::nullopt : std::optional(first->change->id));
@@ -481,9 +480,8 @@ class Keeper final : public node::Node {
     host_.send(from, Outcome{change->id, Result::unconfirmed, "a concentrator can't tell what is saved"});
   }
 
-  // A history from before release 0.3 has no way to overrule a stranded change.
-  [[nodiscard]] bool needs_floor(const Submission& submission) const {
-    return site_->allows(site::Release::v0_3) && site::must_be_judged_in_turn(*submission.change);
+  static bool needs_floor(const Submission& submission) {
+    return site::must_be_judged_in_turn(*submission.change);
   }
 
   static std::string words_for_rival(const site::Change& rival) {

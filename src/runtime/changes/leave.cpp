@@ -30,7 +30,7 @@ void LeaveSeeker::ask(Instant now, const site::Site& site, const std::set<node::
   const Duration steady = host_.steady_time();
   if (steady >= next_request_) {
     next_request_ = steady + between_requests;
-    const bool lacks_grants = steady > taken_ + 2 * between_requests && site.allows(site::Release::v0_5);
+    const bool lacks_grants = steady > taken_ + 2 * between_requests;
     for (const node::Peer peer : compared) {
       if (peer.role != Role::store) continue;
       host_.send(peer, LeaveRequest{steady, site.settings.retention});

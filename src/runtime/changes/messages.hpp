@@ -28,7 +28,7 @@ struct Holdings {
   static constexpr std::uint8_t kind = 0x12;
   bool complete = false;
   // With `complete`: the sender knows of every saved change. Without it: the list is whole, but the sender is
-  // blank (see exchange.hpp). Older releases take that for news, and so don't count the sender either.
+  // blank (see exchange.hpp).
   bool current = false;
   std::vector<Digest> saved;    // On the sender's disk.
   std::vector<Digest> unsaved;  // So far only in its memory.
@@ -99,7 +99,7 @@ struct RetireRequest {
   MERIDIAN_FIELDS()
 };
 
-// Between stores, once the site allows release 0.3. Only one that is sure to have forgotten no change
+// Between stores. Only one that is sure to have forgotten no change
 // answers. It has by then told of all that it holds, on the same link.
 struct LeaveRequest {
   static constexpr std::uint8_t kind = 0x1B;
@@ -114,7 +114,7 @@ struct LeaveGrant {
   MERIDIAN_FIELDS(asked_at)
 };
 
-// From a store that gets too few grants, once the site allows release 0.5.
+// From a store that gets too few grants.
 struct LeaveShareRequest {
   static constexpr std::uint8_t kind = 0xA6;
   Duration asked_at{};  // The store's steady time.
@@ -130,7 +130,7 @@ struct LeaveShare {
   MERIDIAN_FIELDS(asked_at, left, terms)
 };
 
-// Between stores and estimators, once the site allows release 0.4: see recall.hpp. The sender has by then
+// Between stores and estimators: see recall.hpp. The sender has by then
 // told of all that it holds, on the same link.
 struct RecallNotice {
   static constexpr std::uint8_t kind = 0xA0;
@@ -139,7 +139,7 @@ struct RecallNotice {
   MERIDIAN_FIELDS(is_sure, began_blank)
 };
 
-// An estimator sends it to the stores, once the site allows release 0.4, and one that agrees sends it back:
+// An estimator sends it to the stores, and one that agrees sends it back:
 // see confirmation.hpp.
 struct ModelCheck {
   static constexpr std::uint8_t kind = 0xA1;
@@ -162,7 +162,7 @@ struct GroupsHolding {
 // What a RollCall wants of a store: see floor.hpp.
 enum class FloorWish : std::uint8_t { none, take, keep };
 
-// From a node that is to judge a change, once the site allows release 0.3. Whoever answers has by then told
+// From a node that is to judge a change. Whoever answers has by then told
 // of all that it holds, on the same link.
 struct RollCall {
   static constexpr std::uint8_t kind = 0x1E;

@@ -40,7 +40,7 @@ void Recall::advance(const site::Site& site, const std::set<node::Peer>& compare
     own_.is_sure = true;
     told_.clear();
   }
-  if (told_.size() == compared.size() || !site.allows(site::Release::v0_4)) return;
+  if (told_.size() == compared.size()) return;
   for (const node::Peer peer : compared) {
     if (told_.insert(peer).second && counts_as_holder(peer.role)) host_.send(peer, own_);
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-// How history tells "no estimate was published" from "it isn't known". Only from release 0.3.
+// How history tells "no estimate was published" from "it isn't known".
 //
 // Estimates are released before they are saved. What may never reach the stores is recorded there as a gap,
 // which is an item like any other. What is only overdue, the estimators tell the stores for as long as their
@@ -22,7 +22,7 @@ struct Gap {
   MERIDIAN_FIELDS(range.from, range.until, version)
   bool operator==(const Gap& other) const { return fields() == other.fields(); }
 
-  // From release 0.4, an empty gap says that its version was never decided, and so voids that version's gap.
+  // An empty gap says that its version was never decided, and so voids that version's gap.
   [[nodiscard]] bool is_withdrawal() const { return version != 0 && range.until == range.from; }
 };
 
@@ -31,15 +31,9 @@ inline Gap gap_in(const Item& item) {
   return {{item.slot, decode<Slot>(item.body)}, static_cast<std::uint32_t>(item.tag)};
 }
 
-// Estimator to store: first once it knows what its earlier starts left, and then whenever this changes.
-struct Account {
-  static constexpr std::uint8_t kind = 0x49;
-  std::vector<Gap> overdue;
-  MERIDIAN_FIELDS(overdue)
-};
 constexpr std::size_t account_gaps_max = 256;
 
-// It takes the place of an Account from release 0.5, and is sent twice a second. It can wait in a link
+// Estimator to store, twice a second, once it knows what its earlier starts left. It can wait in a link
 // behind the very estimates that it names, so an open link doesn't show that the last one still holds.
 struct DatedAccount {
   static constexpr std::uint8_t kind = 0x55;

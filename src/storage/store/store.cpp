@@ -115,12 +115,8 @@ class Store final : public node::Node {
       case archive::NewRound::kind:
         if (Writers::includes(from)) return writers_.on_round(from, decode<archive::NewRound>(message).round);
         break;
-      case archive::Account::kind:
       case archive::DatedAccount::kind:
-        if (auto account =
-                kind_of(message) == archive::DatedAccount::kind
-                    ? decode<archive::DatedAccount>(message)
-                    : archive::DatedAccount{decode<archive::Account>(message).overdue, 0, Accounts::undated};
+        if (auto account = decode<archive::DatedAccount>(message);
             from.role == Role::estimator && account.overdue.size() <= archive::account_gaps_max) {
           if (const site::NodeSpec* node = account.known_from > 0 ? site_->find_node(from.id) : nullptr) {
             const Slot until = keeper_.accounts().accounted_until(node->cell);

@@ -40,8 +40,6 @@ int take(Options& options) {
   if (!has_keys || change_client.identity().role != Role::administrator)
     throw Error(
         "a backup has the site's keys, so an administrator takes it from the folder that `init` made");
-  if (!change_client.site()->allows(site::Release::v0_4))
-    throw Error("finish the site's upgrade first, with `meridian upgrade`");
   std::size_t damaged = 0;
   options.copying.on_damage = printing_and_counting(damaged);
   options.copying.on_progress = [next = wall_clock() + 10s](Instant reached, std::uint64_t bytes) mutable {

@@ -248,7 +248,7 @@ void Saver::on_tick() {
   if (member_.watch().steady() < next_review_at_) return;
   next_review_at_ = member_.watch().steady() + between_reviews;
   note_undecided_votes();
-  if (site_->allows(site::Release::v0_4)) inquiry_.ask(*site_);
+  inquiry_.ask(*site_);
   note_unkept();
   give_account();
 }
@@ -410,9 +410,7 @@ void Saver::give_account() {
   if (std::exchange(overdue_, overdue) != overdue || abs(member_.now() - account_dated_) >= between_accounts)
     account_dated_ = member_.now();
   const Bytes account =
-      site_->allows(site::Release::v0_5)
-          ? encode(archive::DatedAccount{overdue, disk_.known_from, account_dated_, disk_.is_lost})
-          : encode(archive::Account{overdue});
+      encode(archive::DatedAccount{overdue, disk_.known_from, account_dated_, disk_.is_lost});
   if (std::exchange(account_, account) == account) return;
   for (const node::Peer store : stores_) host_.send(store, ByteView(account_));
 }

@@ -119,8 +119,7 @@ std::optional<archive::SlotRange> Accounts::lost_span(const site::Site& site, co
     const auto& [id, other] = entry;
     const site::NodeSpec* node = site.find_node(id);
     return node != nullptr && node->cell == estimator.cell && id != estimator.id && !other.has_lost_disk &&
-           other.as_of != undated && other.as_of >= now - archive::DatedAccount::life &&
-           site.slot_at(other.as_of) >= until &&
+           other.as_of >= now - archive::DatedAccount::life && site.slot_at(other.as_of) >= until &&
            std::ranges::none_of(other.overdue,
                                 [&](const archive::Gap& gap) { return gap.range.from < until; });
   };

@@ -15,8 +15,6 @@ namespace meridian::store {
 // therefore kept on the disk.
 class Accounts {
  public:
-  // That of a site whose upgrade isn't finished has no date, and counts for as long as its link lasts.
-  static constexpr Instant undated = Instant::max();
   std::map<NodeId, archive::DatedAccount> linked;
 
   // These two on a worker, and the rest on the node's thread.

@@ -234,8 +234,7 @@ void revoke(changes::ChangeClient& change_client, const std::vector<std::string>
     if (actions.empty()) throw Error("{} has no credential in force", holder);
     const auto* revocation = std::get_if<site::RevokeCertificate>(actions.data());
     const bool is_by_name = revocation == nullptr || revocation->holder.serial != holder;
-    if (is_by_name && change_client.site()->allows(site::Release::v0_4))
-      actions.emplace_back(site::RemoveHolder{holder});
+    if (is_by_name) actions.emplace_back(site::RemoveHolder{holder});
     std::ranges::move(actions, std::back_inserter(draft.actions));
   }
   change_client.commit(draft);

@@ -65,12 +65,12 @@ void write_agents_site(const site::Site& site, const std::vector<StationId>& sta
   site::Site part{.folder = folder,
                   .trial = site.trial,
                   .settings = site.settings,
-                  .release = site::Release::v0_1,
+                  .release = site::Release::v0_5,
                   .shards = site.shards,
                   .models = {{0, model_without_grid(site, stations, today, today)}}};
   for (const site::NodeSpec& node : site.nodes) {
     if (node.cell != 1) continue;
-    // Only the fields that release 0.1 knows.
+    // An agent needs only the addresses, and one cell makes a valid layout.
     part.nodes.push_back({node.id, node.name, node.role, node.machine, node.zone, node.host, node.link_port,
                           node.http_port, node.c37118_port});
   }
@@ -79,7 +79,6 @@ void write_agents_site(const site::Site& site, const std::vector<StationId>& sta
       [&](const site::StationKey& key) { return std::ranges::count(stations, key.station) > 0; });
   std::filesystem::create_directories(folder);
   site::write_site(part);
-  write_file(folder / site::release_name, fmt::format("0.{}.0\n", static_cast<int>(site.release)));
   site::write_change(*open_disk(folder / site::changes_name), *agents_change(site, stations, today));
 }
 
