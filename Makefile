@@ -2,11 +2,7 @@
 
 BUILD ?= build
 JOBS ?= $(shell nproc)
-# Each test cluster is 15 processes that keep time.
-CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 7) / 8 )))
-# Those of the lab and the known issues have a few buses each, and mostly wait.
-TINY_CLUSTERS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
-PYTEST = /usr/bin/python3 -m pytest -rfEs
+PYTEST = /usr/bin/python3 -m pytest -rfEs --durations=25
 
 .PHONY: build demo released programs programs-sanitized test test-timed test-sanitized bench lint package clean
 
@@ -36,13 +32,12 @@ test: programs
 	tools/install-packages test
 	failed=0; \
 	ctest --test-dir $(BUILD) --parallel $(JOBS) --output-on-failure || failed=1; \
-	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(CLUSTERS) --dist loadfile --ignore tests/lab --ignore tests/known tests || failed=1; \
-	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(TINY_CLUSTERS) tests/lab tests/known || failed=1; \
+	MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $(JOBS) tests || failed=1; \
 	exit $$failed
 
 # These hold real programs to their usual deadlines, so they need an idle machine.
 test-timed: programs
-	MERIDIAN_TIMED=1 MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $$((2 * $(CLUSTERS))) tests/lab/timed
+	MERIDIAN_TIMED=1 MERIDIAN_BINARY=$(abspath $(BUILD))/meridian $(PYTEST) --numprocesses $$((($(JOBS) + 3) / 4)) tests/lab/timed
 
 test-sanitized: programs-sanitized
 	ctest --test-dir $(BUILD)-sanitized --parallel $(JOBS) --output-on-failure $(ARGS)

@@ -1,7 +1,7 @@
 # What makes building quick. journal/build-time.md has each part's gain.
 
 # Most of a source's time goes into the headers that it shares with its neighbours, so several are compiled as one.
-# File-local names must therefore be unique within a target. clang-tidy still reads each source alone.
+# File-local names must therefore be unique within a target. clang-tidy reads the same batches.
 set(CMAKE_UNITY_BUILD ON CACHE BOOL "Compile several sources as one")
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 10)
 # GCC takes every source of such a unit for a header, in which a file-local type would be a mistake.

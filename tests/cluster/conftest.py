@@ -1,32 +1,21 @@
 from __future__ import annotations
 
-import os
 import shutil
 from pathlib import Path
 from typing import Callable, Iterator
 
+import cores
 import pytest
+from fixtures import isolate
 from harness import Cluster
 
-CORES_EACH = 4
 
-
-def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """The upgrades take longest, and would otherwise run on alone at the end."""
-    items.sort(key=lambda item: item.path.name != "test_upgrade.py")
-
-
-@pytest.fixture(scope="session", autouse=True)
-def own_cores() -> None:
-    """Keeps each of several test processes, and its sites, on a few cores of its own.
-
-    Spread thinly, a site's threads keep waking idle cores. A virtual machine waits for its host each time,
-    and with a busy host several sites together come to a standstill.
-    """
-    if worker := os.environ.get("PYTEST_XDIST_WORKER"):
-        first = CORES_EACH * int(worker.removeprefix("gw"))
-        if cores := sorted(os.sched_getaffinity(0))[first:first + CORES_EACH]:
-            os.sched_setaffinity(0, cores)
+@pytest.fixture(scope="module", autouse=True)
+def own_cores_and_network() -> Iterator[None]:
+    """For a module, as its tests may share a site."""
+    with cores.reserved(alone=True):
+        isolate()
+        yield
 
 
 @pytest.fixture

@@ -1,12 +1,12 @@
 """Gives each test a lab of its own, and a limit of time."""
 
 import ctypes
-import os
 import subprocess
 import threading
 from concurrent.futures import Future
 from inspect import signature
 
+import cores
 import pytest
 from lab import Lab
 
@@ -33,14 +33,11 @@ def pytest_pyfunc_call(pyfuncitem):
     return True
 
 
-@pytest.fixture(scope="session", autouse=True)
-def own_cores():
-    """As in tests/cluster, but these sites are smaller."""
-    if worker := os.environ.get("PYTEST_XDIST_WORKER"):
-        cores = sorted(os.sched_getaffinity(0))
-        if (each := len(cores) // int(os.environ["PYTEST_XDIST_WORKER_COUNT"])) >= 2:
-            first = each * int(worker.removeprefix("gw"))
-            os.sched_setaffinity(0, cores[first:first + each])
+@pytest.fixture(autouse=True)
+def own_cores(request):
+    """These sites have a few buses each and mostly wait, so they share cores, unless their tests are timed."""
+    with cores.reserved(alone=request.path.parent.name == "timed"):
+        yield
 
 
 def isolate():
