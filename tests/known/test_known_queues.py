@@ -1,30 +1,10 @@
 """Open bugs of records that wait in a gateway."""
 
-import json
 import subprocess
 import time
-from pathlib import Path
 
 from circuit import chain
-from http_client import Api
-from lab import USUAL_TIMES, estimates, promise, shell, time_of
-
-SOCKET_BYTES = 32_768
-
-
-def test_an_estimate_that_waited_in_a_gateways_queue_is_marked_overdue(lab):
-    lab.needs()
-    for buffers in "tcp_rmem", "tcp_wmem":  # Of the lab's own network namespace.
-        Path("/proc/sys/net/ipv4", buffers).write_text(f"4096 {SOCKET_BYTES} {SOCKET_BYTES}")
-    with Api(lab.simulated().begin()).open("live", flows="true") as stream:
-        time.sleep(8)
-        resumed = time.time()
-        stream.read(8 * SOCKET_BYTES)  # Far more than had left the gateway by then.
-        stream.readline()
-        records = [json.loads(stream.readline()) for _ in range(20)]
-    waits_s = [resumed - time_of(one) for one in records
-               if one["type"] == "estimate" and not one.get("late") and not one.get("overdue")]
-    promise((longest_s := max(waits_s, default=0)) < 2, f"one with no mark waited {longest_s:.1f} s there")
+from lab import USUAL_TIMES, estimates, promise, shell
 
 
 def test_a_subscriber_on_half_the_link_that_it_needs_gets_a_quarter_of_the_estimates(lab):

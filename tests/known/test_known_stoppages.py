@@ -3,22 +3,9 @@
 import time
 
 from asking import running
-from harness import wait_for
-from http_client import Api
-from lab import firsts, promise, soon, time_of
+from lab import promise, soon
 from operating.test_restores import back_up, lose_and_restore
 from shelves import WINDOW
-
-
-def test_an_http_stream_gets_no_skips_of_the_future_from_clocks_that_start_ahead(lab):
-    site = lab.wired()
-    site.meters[1].silent = True
-    site.give_clocks(*site.nodes)(600)
-    site.start(*site.nodes)
-    api = Api(site)
-    records = site.stream(wait_for(lambda: (got := api.open("live")).status == 200 and got, "a stream"))
-    promise(not soon(lambda: any(time_of(one) > time.time() + 60 for one in firsts(records)), 30),
-            "it skips timestamps that are ten minutes ahead")
 
 
 def test_a_restore_doubts_only_the_last_twenty_seconds_before_its_backup(lab):

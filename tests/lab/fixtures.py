@@ -35,7 +35,7 @@ def pytest_pyfunc_call(pyfuncitem):
 
 @pytest.fixture(autouse=True)
 def own_cores(request):
-    """These sites have a few buses each and mostly wait, so they share cores, unless their tests are timed."""
+    """These sites are tiny and mostly wait, so they share cores, unless their tests are timed."""
     with cores.reserved(alone=request.path.parent.name == "timed"):
         yield
 

@@ -190,19 +190,41 @@ void HttpExchange::begin(int status, const HttpFields& reply_headers) {
   evhttp_send_reply_start(request_, status, nullptr);
 }
 
-void HttpExchange::write(const SharedText& chunk) {
+void HttpExchange::write(Chunk chunk) {
   if (!is_open()) return;
+  waiting_bytes_ += chunk.text->size();
+  waiting_.push_back(std::move(chunk));
+  pass_on_waiting();
+}
+
+void HttpExchange::pass_on_waiting() {
+  while (is_open() && !waiting_.empty() && (!waiting_.front().mark_late || queued_bytes() == waiting_bytes_))
+    pass_on_first();
+}
+
+void HttpExchange::pass_on_first() {
+  const Chunk chunk = std::move(waiting_.front());
+  waiting_.pop_front();
+  waiting_bytes_ -= chunk.text->size();
   const std::unique_ptr<evbuffer, void (*)(evbuffer*)> buffer(evbuffer_new(), evbuffer_free);
-  add_reference(buffer.get(), chunk);
-  evhttp_send_reply_chunk(request_, buffer.get());
+  add_reference(buffer.get(), steady_clock() > chunk.due ? share(chunk.mark_late(*chunk.text)) : chunk.text);
+  // The end of the answer takes this callback's place, so it can't outlive this object.
+  const auto on_drained = [](evhttp_connection*, void* self) {
+    static_cast<HttpExchange*>(self)->pass_on_waiting();
+  };
+  evhttp_send_reply_chunk_with_cb(request_, buffer.get(), on_drained, this);
 }
 
 void HttpExchange::end() {
-  if (is_open()) evhttp_send_reply_end(release());
+  if (!is_open()) return;
+  // Nothing can say any more when these will leave.
+  for (Chunk& chunk : waiting_) chunk.due = chunk.mark_late ? Duration::min() : chunk.due;
+  while (!waiting_.empty()) pass_on_first();
+  evhttp_send_reply_end(release());
 }
 
 std::size_t HttpExchange::queued_bytes() const {
-  return is_open() ? evbuffer_get_length(bufferevent_get_output(socket_of(request_))) : 0;
+  return is_open() ? waiting_bytes_ + evbuffer_get_length(bufferevent_get_output(socket_of(request_))) : 0;
 }
 
 // libevent 2.1 has no hook between a request's headers and its body. This sees what has come before libevent

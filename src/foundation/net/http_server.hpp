@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "net/http_door.hpp"
@@ -18,6 +19,14 @@ inline SharedText share(std::string text) { return std::make_shared<const std::s
 
 // One request and its answer. Its methods are for the server's loop; another thread posts to that.
 // An exchange that is dropped unanswered gets a 500, and one dropped half answered is cut off.
+// Part of a chunked answer.
+struct Chunk {
+  SharedText text;
+  // If it leaves the answer's queue after this time by the steady clock, it goes as `mark_late` has it.
+  Duration due = Duration::max();
+  std::string (*mark_late)(std::string_view text) = nullptr;
+};
+
 class HttpExchange {
  public:
   HttpExchange(evhttp_request* request, HttpDoor& door);
@@ -42,7 +51,8 @@ class HttpExchange {
 
   // A chunked answer.
   void begin(int status, const HttpFields& reply_headers);
-  void write(const SharedText& chunk);
+  void write(const SharedText& text) { write(Chunk{text}); }
+  void write(Chunk chunk);
   void end();
   [[nodiscard]] std::size_t queued_bytes() const;
   [[nodiscard]] bool is_open() const { return request_ != nullptr; }  // False once the client has gone.
@@ -58,6 +68,11 @@ class HttpExchange {
   evhttp_request* release();
   void add_headers(const HttpFields& reply_headers);
 
+  void pass_on_waiting();
+  void pass_on_first();
+
+  std::deque<Chunk> waiting_;  // The first has a due time, and leaves once the socket has all before it.
+  std::size_t waiting_bytes_ = 0;
   evhttp_request* request_;
   HttpDoor& door_;
   bool admitted_ = false;

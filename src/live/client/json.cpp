@@ -145,10 +145,12 @@ std::string to_json(const Estimate& estimate) {
 std::string to_json(std::span<const wire::BusSection> sections) { return dump(describe(sections)); }
 
 std::string to_json(const Skipped& skipped) {
-  return dump({{"type", "skipped"},
-               {"time", format_time(skipped.time)},
-               {"by", skipped.by},
-               {"reason", skipped.reason}});
+  Json record{{"type", "skipped"},
+              {"time", format_time(skipped.time)},
+              {"by", skipped.by},
+              {"reason", skipped.reason}};
+  if (skipped.time_unproven) record["time_unproven"] = true;
+  return dump(record);
 }
 
 std::string to_json(wire::MissedCorrections missed) {

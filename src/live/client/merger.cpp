@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "net/loop.hpp"
+
 namespace meridian::client {
 namespace {
 
@@ -259,7 +261,9 @@ void Merger::release_first(const std::vector<CellId>& cells, std::vector<CellOut
   last_estimate_ = slot;
   Estimate estimate = joiner_.join(std::move(parts), std::move(skipped));
   estimate.mark = wire::Mark::first;
-  estimate.overdue = clock_() > rate_.time_of(slot) + deadline_;
+  const Duration time_left = rate_.time_of(slot) + deadline_ - clock_();
+  estimate.overdue = time_left < 0us;
+  estimate.due = net::steady_clock() + time_left;
   if (handlers_.on_estimate) handlers_.on_estimate(estimate);
 }
 

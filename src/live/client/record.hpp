@@ -40,6 +40,7 @@ struct Estimate : wire::Delivery {
   SharedBytes record;      // For a relay: one whole cell's bytes, and nothing but the summary is decoded.
   Digest planned_model{};  // How the feed's plans name its model.
   bool overdue = false;    // A first record that is handed over after its deadline.
+  Duration due = Duration::max();  // A first record's deadline, by net::steady_clock.
 
   [[nodiscard]] CellId first_cell() const { return cells.empty() ? CellId{1} : cells.front().cell; }
 
@@ -55,6 +56,8 @@ struct Skipped {
   Instant time;
   std::string by;  // A gateway's name, or "client".
   std::string reason;
+  // From a gateway's own HTTP interface: no station has borne out its time, so this may lie in the future.
+  bool time_unproven = false;
 };
 
 // The newest version of one cell's timestamp, which won't come.

@@ -69,7 +69,8 @@ class Subscription::Links {
         on_refusal_(handlers.on_refusal),
         on_local_restart_(handlers.on_local_restart),
         roster_(site_, options_.first_gateway),
-        merger_(site_->settings.rate, site_->settings.deadline, options_.filter, std::move(handlers),
+        merger_(site_->settings.rate, site_->settings.deadline, options_.filter,
+                marking_unproven(std::move(handlers)),
                 [this] { return clock_.latest(own_clock(), net::steady_clock()); }),
         timer_(loop, [this] { on_timer(); }) {
     if (!options_.cells.empty()) merger_.await_cells({}, options_.cells);  // Until a plan has come.
@@ -121,6 +122,15 @@ class Subscription::Links {
     bool is_prompt = false;         // Its last word met no long queue, so our own link has room.
     std::size_t preview_bytes = 0;  // Of its last.
   };
+
+  Handlers marking_unproven(Handlers handlers) {
+    if (!handlers.on_skip) return handlers;
+    handlers.on_skip = [this, on_skip = std::move(handlers.on_skip)](Skipped skipped) {
+      skipped.time_unproven = is_time_unproven_;
+      on_skip(skipped);
+    };
+    return handlers;
+  }
 
   [[nodiscard]] Instant own_clock() const { return options_.clock ? options_.clock() : wall_clock(); }
 
@@ -246,6 +256,8 @@ class Subscription::Links {
 
   // Skips of the future can't be taken back, while a feed that begins too early only jumps ahead.
   void on_unproven_time(Link& link, Instant its_time) {
+    // A gateway has no other clock to hold its own against, so it can only say so.
+    is_time_unproven_ = is_time_unproven_ || link.channel->is_local();
     if (link.channel->is_local() || its_time < own_clock() + future_max) return;
     clock_.forget(link.gateway.name);
     give_up(link);
@@ -370,6 +382,7 @@ class Subscription::Links {
     const Slot slot = estimate.slot;
     estimate.time = checked_time_of(slot);
     was_served_ = true;
+    is_time_unproven_ = false;
     const bool first = estimate.version == 1;
     // It may come before any clock shows that the feed began in the past.
     if (began_offset_ && estimate.time > Instant{net::steady_clock() + *began_offset_ + step_back_waited_max})
@@ -775,6 +788,7 @@ class Subscription::Links {
   Duration last_read_ = started_;
   Duration stuck_since_ = started_;  // The record that is due has been late since then.
   // A gateway has taken the filter, so a bus that is unknown now is one that the model has lost.
+  bool is_time_unproven_ = false;  // Until the first estimate.
   bool was_served_ = options_.from_slot > 0;
   std::set<std::string> refusers_;
   std::optional<std::uint64_t> refused_at_changes_;  // How many the best informed of them knew of.

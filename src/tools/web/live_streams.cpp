@@ -10,9 +10,9 @@ constexpr Duration correction_span = 20s;  // By then the last has come, or a no
 constexpr Duration last_chance = 4s;       // Before that span's end.
 constexpr std::size_t everything = std::numeric_limits<std::size_t>::max();
 
-std::size_t bytes_of(const std::vector<net::SharedText>& texts) {
+std::size_t bytes_of(const std::vector<net::Chunk>& chunks) {
   std::size_t bytes = 0;
-  for (const net::SharedText& text : texts) bytes += text->size();
+  for (const net::Chunk& chunk : chunks) bytes += chunk.text->size();
   return bytes;
 }
 
@@ -115,7 +115,7 @@ void LiveStreams::publish(const client::Estimate& whole, const grid::ModelPtr& m
 void LiveStreams::send(Audience& audience, const client::Estimate& whole, const grid::ModelPtr& model) {
   Rendering& rendering = audience.rendering;
   net::SharedText bus_list;
-  net::SharedText record;
+  net::Chunk record;
   for (Stream& stream : audience.streams) {
     const bool is_first = whole.mark == wire::Mark::first;
     // Before a stream began, a cut may have had its buses in other cells than these.
@@ -123,9 +123,9 @@ void LiveStreams::send(Audience& audience, const client::Estimate& whole, const 
     if (!has_room(stream, rendering, whole.slot, is_first)) continue;
     if (std::exchange(stream.model, model->hash) != model->hash) {
       if (!bus_list) bus_list = net::share(rendering.bus_list(model));
-      stream.held.push_back(bus_list);
+      stream.held.push_back({bus_list});
     }
-    if (!record) record = net::share(rendering.render(whole, model));
+    if (!record.text) record = rendering.render_live(whole, model);
     stream.held.push_back(record);
   }
   pace(audience);
@@ -184,7 +184,7 @@ void LiveStreams::publish(const std::vector<client::Missed>& missed, const LiveS
                (one.version == 0 || (one.slot >= *stream.first_slot && one.slot % filter.every == 0));
       });
       if (count > 0 && has_room(stream, audience.rendering, 0, false))
-        stream.held.push_back(net::share(audience.rendering.render(wire::MissedCorrections{count})));
+        stream.held.push_back({net::share(audience.rendering.render(wire::MissedCorrections{count}))});
     }
     send_held(audience, everything);
   }
@@ -193,7 +193,7 @@ void LiveStreams::publish(const std::vector<client::Missed>& missed, const LiveS
 void LiveStreams::send_skip(Audience& audience, const client::Skipped& skipped) {
   const net::SharedText record = net::share(audience.rendering.render(skipped, skipped.slot + 1));
   for (Stream& stream : audience.streams) {
-    if (has_room(stream, audience.rendering, skipped.slot, true)) stream.held.push_back(record);
+    if (has_room(stream, audience.rendering, skipped.slot, true)) stream.held.push_back({record});
   }
   send_held(audience, everything);
 }
@@ -217,7 +217,7 @@ void LiveStreams::send_held(Audience& audience, std::size_t bytes) {
     if (sent >= bytes) return;
     if (!stream.exchange) continue;
     sent += bytes_of(stream.held);
-    for (const net::SharedText& text : std::exchange(stream.held, {})) stream.exchange->write(text);
+    for (net::Chunk& chunk : std::exchange(stream.held, {})) stream.exchange->write(std::move(chunk));
   }
   audience.bytes_per_lull = 0;
 }
@@ -244,7 +244,7 @@ bool LiveStreams::has_room(Stream& stream, const Rendering& rendering, Slot slot
   if (stream.missed_from && first_record) {
     const Slot from = *std::exchange(stream.missed_from, std::nullopt);
     stream.held.push_back(
-        net::share(rendering.render({from, {}, "http", "the subscriber read too slowly"}, slot)));
+        {net::share(rendering.render({from, {}, "http", "the subscriber read too slowly"}, slot))});
   }
   return true;
 }

@@ -127,6 +127,13 @@ std::string Rendering::render(const client::Estimate& whole, const grid::ModelPt
   return line + "}\n";
 }
 
+net::Chunk Rendering::render_live(const client::Estimate& whole, const grid::ModelPtr& model) {
+  net::SharedText text = net::share(render(whole, model));
+  if (binary_ || whole.mark != wire::Mark::first || whole.overdue) return {std::move(text)};
+  return {std::move(text), whole.due,
+          [](std::string_view line) { return fmt::format(R"({{"overdue":true,{})", line.substr(1)); }};
+}
+
 // A first record fits the bus list that stands, with no value for a skipped cell's buses. A correction of one
 // cell has a list of its own.
 std::string Rendering::render_binary(const client::Estimate& whole, client::Estimate part) const {

@@ -1,0 +1,51 @@
+"""What an HTTP stream says of the time of its records."""
+
+import json
+import time
+from pathlib import Path
+
+from harness import wait_for
+from http_client import Api
+from lab import estimates, firsts, promise, soon, time_of
+
+SOCKET_BYTES = 32_768
+
+
+def test_an_estimate_that_waited_in_a_gateways_queue_is_marked_overdue(lab):
+    lab.needs()
+    for buffers in "tcp_rmem", "tcp_wmem":  # Of the lab's own network namespace.
+        Path("/proc/sys/net/ipv4", buffers).write_text(f"4096 {SOCKET_BYTES} {SOCKET_BYTES}")
+    with Api(lab.simulated().begin()).open("live", flows="true") as stream:
+        time.sleep(8)
+        resumed = time.time()
+        stream.read(8 * SOCKET_BYTES)  # Far more than had left the gateway by then.
+        stream.readline()
+        records = [json.loads(stream.readline()) for _ in range(20)]
+    waits_s = [resumed - time_of(one) for one in records
+               if one["type"] == "estimate" and not one.get("late") and not one.get("overdue")]
+    promise((longest_s := max(waits_s, default=0)) < 2, f"one with no mark waited {longest_s:.1f} s there")
+
+
+def test_an_http_stream_marks_its_skips_until_a_station_has_borne_out_the_time(lab):
+    site = lab.wired()
+    site.meters[1].silent = True
+    site.give_clocks(*site.nodes)(600)
+    site.start(*site.nodes)
+    api = Api(site)
+    records = site.stream(wait_for(lambda: (got := api.open("live")).status == 200 and got, "a stream"))
+
+    def is_unmarked_future(one):
+        return time_of(one) > time.time() + 60 and not one.get("time_unproven")
+
+    promise(not soon(lambda: any(map(is_unmarked_future, firsts(records))), 30),
+            "it skips timestamps that are ten minutes ahead, and doesn't say that they may be")
+    assert firsts(records)
+
+
+def test_an_http_stream_does_not_mark_the_skips_of_a_proven_time(lab):
+    site = lab.wired().begin()
+    records = site.stream(Api(site).open("live"))
+    wait_for(lambda: estimates(records), "an estimate")
+    site.kill(*site.role("estimator"))
+    skips = wait_for(lambda: [one for one in records if one["type"] == "skipped"], "a skip")
+    assert not any("time_unproven" in one for one in skips)
