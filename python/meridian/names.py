@@ -3,17 +3,33 @@
 from __future__ import annotations
 
 import ctypes
+import os
 import socket
 import threading
 import time
+from contextlib import suppress
 
 FRESH_ANSWER_PATIENCE_S = 0.2
 _CLASS_INTERNET, _TYPE_ADDRESS = 1, 1
 _HOST_NOT_FOUND, _NO_DATA = 1, 4
 
 
+def _forms_of(host: str) -> list[str]:
+    """Each full name that the resolver's search list may make of it."""
+    domains = [socket.gethostname().partition(".")[2]]
+    with suppress(OSError), open("/etc/resolv.conf", errors="replace") as settings:
+        for words in map(str.split, settings):
+            if words[:1] in (["search"], ["domain"]):
+                domains = words[1:]
+    if "LOCALDOMAIN" in os.environ:
+        domains = os.environ["LOCALDOMAIN"].split()
+    if host.endswith("."):
+        return [host]
+    return [f"{host}.{domain}".rstrip(".") + "." for domain in ["", *domains]]
+
+
 class _DirectQuestion:
-    """The resolver's "no such name" may be an outage, so only the name server's own denial counts."""
+    """The resolver's "no such name" may be an outage, so only a name server's denial of each form counts."""
 
     def __init__(self, host: str) -> None:
         self.is_denied = False
@@ -21,15 +37,16 @@ class _DirectQuestion:
         self.thread.start()
 
     def _ask(self, host: str) -> None:
-        try:
-            c_library = ctypes.CDLL(None)
-            search, place_of_error = c_library["res_search"], c_library["__h_errno_location"]
-        except (AttributeError, TypeError):  # Only Linux has them.
-            return
-        place_of_error.restype = ctypes.POINTER(ctypes.c_int)
-        answer = ctypes.create_string_buffer(512)
-        size = search(host.encode("idna"), _CLASS_INTERNET, _TYPE_ADDRESS, answer, len(answer))
-        self.is_denied = size < 0 and place_of_error()[0] in (_HOST_NOT_FOUND, _NO_DATA)
+        # Only Linux has these calls. Before glibc 2.34, the first is in a library of its own.
+        for library, name in (None, "res_search"), ("libresolv.so.2", "__res_search"):
+            with suppress(AttributeError, TypeError, OSError, UnicodeError):
+                search, place_of_error = ctypes.CDLL(library)[name], ctypes.CDLL(None)["__h_errno_location"]
+                place_of_error.restype = ctypes.POINTER(ctypes.c_int)
+                answer = ctypes.create_string_buffer(512)
+                self.is_denied = all(
+                    search(form.encode("idna"), _CLASS_INTERNET, _TYPE_ADDRESS, answer, len(answer)) < 0
+                    and place_of_error()[0] in (_HOST_NOT_FOUND, _NO_DATA) for form in _forms_of(host))
+                return
 
 
 class _Question:

@@ -24,7 +24,8 @@ inside = pytest.mark.skipif(INSIDE not in os.environ, reason="another test runs 
 
 
 @pytest.mark.skipif(INSIDE in os.environ, reason="it starts the others")
-@pytest.mark.parametrize("case", "concentrator agent reload watch python archive outage deleted".split())
+@pytest.mark.parametrize("case",
+                         "concentrator agent reload watch python archive outage deleted searched".split())
 def test_a_silent_name_server(case, tmp_path):
     unshare = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
     if subprocess.run([*unshare, "ip", "link", "set", "lo", "up"], capture_output=True).returncode != 0:
@@ -138,6 +139,35 @@ def test_inside_deleted(hosts, make_site, make_device):  # noqa: F811
              "the address to be forgotten")
     with pytest.raises(OSError, match="can't look up"):
         wait_for(lambda: not Lookup("listed.test").wait(PATIENCE_S), "Python to forget it too")
+
+
+@inside
+def test_inside_searched(hosts, make_site, make_device):  # noqa: F811
+    """The name as it is typed never existed, and the zone that the search list adds to it fails."""
+    server = socket.socket(type=socket.SOCK_DGRAM)
+    server.bind(("127.0.0.2", 53))
+
+    def fail_the_zone():
+        while True:
+            query, asker = server.recvfrom(512)
+            server.sendto(query[:2] + (b"\x81\x82" if b"grid" in query else b"\x81\x83") + query[4:], asker)
+
+    threading.Thread(target=fail_the_zone, daemon=True).start()
+    hosts.with_name("resolv.conf").write_text("nameserver 127.0.0.2\nsearch other.test grid.test\n")
+    hosts.write_text("127.0.0.1 localhost relay.north\n")
+    device = make_device(1, [1], clients_max=2)
+    cluster = make_site({1: {"address": device.address.replace("127.0.0.1", "relay.north")}})
+    cluster.up()
+    for reader in "concentrator-1", "concentrator-2":
+        wait_for(lambda: cluster.report(reader)["stations"] == 1, "the device to be read")
+    assert Lookup("relay.north").wait(PATIENCE_S) == "127.0.0.1"
+
+    hosts.write_text("127.0.0.1 localhost\n")
+    for _ in range(3):
+        before = device.connections
+        device.hang_up()
+        wait_for(lambda: device.connections > before, "the device to be dialled again")
+        assert Lookup("relay.north").wait(PATIENCE_S) == "127.0.0.1"
 
 
 @inside

@@ -1,4 +1,4 @@
-"""Open bugs in the look-up of host names."""
+"""How the Python library looks up host names."""
 
 import ctypes
 import socket
