@@ -173,6 +173,42 @@ TEST_F(SttpFrames, QualityFlagsReachTheStatusWord) {
   EXPECT_EQ(status_with(2, sttp::quality::bad_data, NAN), 0);
 }
 
+TEST_F(SttpFrames, AnotherProtocolsStatusGoesByThePublishersVerdicts) {
+  const std::string xml =
+      "<DataSet><DeviceDetail><ProtocolName>SEL Fast Message</ProtocolName></DeviceDetail></DataSet>";
+  sttp::Device device = testing::sample_device(1);
+  device.has_c37118_status = sttp::read_metadata({xml.begin(), xml.end()}).at(0)->has_c37118_status;
+  const auto status_with = [&](int frame, float word) {
+    Values values = values_at(frame);
+    values[0].number = word;
+    give(values);
+    return block(frame).status;
+  };
+  EXPECT_EQ(status_with(0, 0x2003), 0x2003);
+  frames.bind({std::make_shared<sttp::Device>(device)}, wanted);
+  EXPECT_EQ(status_with(1, 0x2003), 0);
+  EXPECT_EQ(status_with(2, 1 << 18 | 2), c37118::status::not_synchronised);
+  EXPECT_EQ(status_with(3, 1 << 19 | 1), c37118::status::invalid);
+}
+
+// The subscription's first second too, however many devices it has.
+TEST(SttpFleet, EveryFrameFromTheFirstOnIsMade) {
+  constexpr int devices = 3200, count = 70;
+  int live = 0;
+  StationFrames frames(60, [&](const StationFrames::Frame& frame) { live += frame.arrival.live ? 1 : 0; });
+  std::vector<WantedStation> wanted;
+  for (StationId id = 1; id <= devices; ++id) wanted.push_back({id});
+  const auto index =
+      std::make_shared<std::vector<sttp::Guid>>(frames.bind(*testing::sample_metadata(devices), wanted));
+  for (int frame = 0; frame < count; ++frame) {
+    for (Values values = values_at(frame); values[0].signal < 4 * devices;) {
+      frames.add_packet(0s, index, values);
+      for (sttp::Value& value : values) value.signal += 4;
+    }
+  }
+  EXPECT_EQ(live, devices * count);
+}
+
 TEST_F(SttpFrames, NewMetadataDisturbsOnlyTheDevicesThatChanged) {
   const Values values = values_at(0);
   give(std::span(values).first(2));

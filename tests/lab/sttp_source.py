@@ -78,9 +78,10 @@ class Source:
 
     def _metadata(self):
         text = self.more_metadata
+        stated = {"FramesPerSecond": self.stated_rate} if self.stated_rate else {}
         for station in self.circuit.meters:
             text += element("DeviceDetail", UniqueID=guid(station), Acronym=f"S{station}", AccessID=station,
-                            FramesPerSecond=self.stated_rate, Enabled="true")
+                            Enabled="true", **stated)
             for place, label in enumerate(self.circuit.readings(station), 1):
                 text += element("PhasorDetail", DeviceAcronym=f"S{station}", Label=label, Type=label[0],
                                 Phase="+", SourceIndex=place)

@@ -74,7 +74,8 @@ TEST(Packets, ACompactValueKeepsItsDoubtsAndMayCountFromABaseTime) {
                      3,    0x3F, 0xC0, 0, 0, /* offset */ 0,   0, 1, 0};
   PacketReader().read(packet, {1000, 2000}, read);
   EXPECT_TRUE(are_same(read.at(0), {2256, 3, 0, 1.5}));
-  EXPECT_THROW(PacketReader().read(packet, {1000, 0}, read), Malformed);
+  PacketReader().read(packet, {1000, 0}, read);
+  EXPECT_TRUE(read.empty()) << "its base time hasn't come";
 }
 
 TEST(Messages, PastTheirLimitsAreRefused) {

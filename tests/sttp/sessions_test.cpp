@@ -91,6 +91,27 @@ TEST_F(Sessions, ARefusedRequestLeavesTheSubscriptionAsItWas) {
   EXPECT_EQ(publisher.signal_count(), 8U);
 }
 
+TEST_F(Sessions, ASubscriberInUtf16IsReadAndAnsweredInIt) {
+  for (const std::uint32_t order : {modes::utf16_little_endian, modes::utf16_big_endian}) {
+    const auto wide = [&](std::string_view text) {
+      std::string units;
+      for (const char letter : text)
+        units += order == modes::utf16_big_endian ? std::string{'\0', letter} : std::string{letter, '\0'};
+      return units;
+    };
+    Bytes asked;
+    put(asked, 2 | order);
+    send_command([&](ByteView bytes) { publisher.receive(bytes); }, Command::define_modes, asked);
+    EXPECT_TRUE(as_text(down).ends_with(wide("Connected to Meridian.")));
+    known.clear();
+    ask(Command::refresh_metadata, wide("FILTER DeviceDetail WHERE AccessID = 2"));
+    EXPECT_EQ(known.at(0)->name, testing::sample_device(2).name);
+    ask(Command::subscribe, wide("filterExpression={SignalType = 'FREQ'}"));
+    EXPECT_EQ(publish().size(), 2U);
+  }
+  EXPECT_THROW(ask(Command::subscribe, "odd"), Malformed);
+}
+
 TEST_F(Sessions, AnUnknownVersionEndsTheConnection) {
   EXPECT_THROW(publisher.receive(Bytes{0, 0, 0, 5, 6, 0, 0, 2, 9}), Malformed);
   EXPECT_NE(as_text(down).find("version 9"), std::string::npos);

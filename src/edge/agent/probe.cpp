@@ -27,7 +27,8 @@ std::string describe_timing(const ProbeResult& result) {
   stamps.resize(stamps.size() - repeats);
   const double stated = result.configuration.frames_per_second();
   const double seconds = to_seconds(stamps.back() - stamps.front());
-  std::string text = fmt::format("Rate:  {:g} frames/s stated", stated);
+  std::string text =
+      fmt::format("Rate:  {:g} frames/s {}", stated, result.is_rate_stated ? "stated" : "by the stamps");
   if (seconds > 0) {
     text += fmt::format(", {:.2f} seen; {} frames came, {} missing, {} repeated",
                         (stamps.size() - 1) / seconds, result.stamps.size(),

@@ -15,6 +15,7 @@ struct ProbeResult {
 
   std::string address;  // As it should stand in stations.csv.
   c37118::Configuration configuration;
+  bool is_rate_stated = true;  // If not, the configuration has the rate that the stamps show.
   c37118::DataFrame latest;
   std::vector<bool> idle;  // For each PMU: it seems not to be wired up.
   std::vector<Instant> stamps;

@@ -1,3 +1,4 @@
+#include <numeric>
 #include <set>
 
 #include "agent/probe.hpp"
@@ -26,11 +27,26 @@ std::vector<devices::WantedStation> stations_to_probe(const sttp::Metadata& meta
     const int id = device->access_id;
     const bool is_free = id >= 1 && id <= grid::station_id_max && taken.insert(id).second;
     stations.push_back({static_cast<StationId>(is_free ? id : 0), {}, tables::lower_case(device->acronym)});
+    if (device->frames_per_second <= 0) stations.back().usual_rate = grid::station_rate_max;
   }
   for (StationId next = 1; devices::WantedStation & wanted : stations) {
     for (; wanted.station == 0; ++next) wanted.station = taken.contains(next) ? 0 : next;
   }
   return stations;
+}
+
+// From the gaps in which no frame is missing. Their mean isn't misled by stamps that are cut to milliseconds.
+int rate_shown_by(std::vector<Instant> stamps) {
+  std::ranges::sort(stamps);
+  std::vector<Duration> gaps;
+  for (std::size_t next = 1; next < stamps.size(); ++next) {
+    if (stamps[next] != stamps[next - 1]) gaps.push_back(stamps[next] - stamps[next - 1]);
+  }
+  if (gaps.empty()) return 1;
+  std::ranges::sort(gaps);
+  gaps.erase(std::ranges::upper_bound(gaps, gaps[gaps.size() / 2] * 3 / 2), gaps.end());
+  const double rate = static_cast<double>(gaps.size()) / to_seconds(std::reduce(gaps.begin(), gaps.end()));
+  return static_cast<int>(std::clamp<double>(std::round(rate), 1, grid::station_rate_max));
 }
 
 }  // namespace
@@ -65,6 +81,11 @@ PublisherProbe probe_publisher(const std::string& address_text, const std::files
     if (auto result = results.extract(station)) {
       result.mapped().address = fmt::format("{}{}device={}", devices::name_of_stream(address),
                                             address.partner.empty() ? '?' : '&', station.acronym);
+      if (station.usual_rate != 0) {
+        result.mapped().is_rate_stated = false;
+        result.mapped().configuration.data_rate =
+            static_cast<std::int16_t>(rate_shown_by(result.mapped().stamps));
+      }
       found.devices.push_back(std::move(result.mapped()));
     } else {
       found.silent.push_back(station.acronym);

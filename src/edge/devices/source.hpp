@@ -13,6 +13,7 @@ struct WantedStation {
   // These keep its sightings apart from those of a device or PMU that it had before.
   std::uint16_t device_tag = 0;
   std::optional<std::uint16_t> first_pmu_id;
+  int usual_rate = 0;  // For an STTP device whose rate neither the model nor the publisher states.
 
   auto operator<=>(const WantedStation&) const = default;
 };

@@ -15,7 +15,7 @@ StationSplit::StationSplit(const c37118::Configuration& stream, std::span<const 
       alone && !needs_pmu_ids && std::ranges::none_of(stations, [&](const WantedStation& other) {
         return !other.pmu_id && other.station == stream.pmus[0].id;
       });
-  for (const auto& [station, pmu_id, acronym, rate, device_tag, first_pmu_id] : stations) {
+  for (const auto& [station, pmu_id, acronym, rate, device_tag, first_pmu_id, usual_rate] : stations) {
     const std::uint16_t id =
         pmu_id.value_or(is_lone_device && stream.stream_id == station ? stream.pmus[0].id : station);
     if (const auto count = std::ranges::count(stream.pmus, id, &c37118::Pmu::id); count != 1) {

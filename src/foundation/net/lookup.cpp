@@ -15,11 +15,12 @@ constexpr Duration fresh_answer_patience = 200ms;
 // The resolver reports only the last of its sources, and only one of the forms that the search list gives a
 // name. So its "no such name" may hide an outage, and each form is asked by itself.
 bool is_denied_by_a_name_server(const std::string& host) {
-  struct __res_state resolver {};
+  struct __res_state resolver{};
   if (res_ninit(&resolver) != 0) return false;
   const auto is_denied_in = [&](const char* domain) {
     std::array<unsigned char, NS_PACKETSZ> answer{};
-    return res_nquerydomain(&resolver, host.c_str(), domain, ns_c_in, ns_t_a, answer.data(), answer.size()) < 0 &&
+    return res_nquerydomain(&resolver, host.c_str(), domain, ns_c_in, ns_t_a, answer.data(), answer.size()) <
+               0 &&
            (resolver.res_h_errno == HOST_NOT_FOUND || resolver.res_h_errno == NO_DATA);
   };
   bool is_denied = is_denied_in(nullptr);

@@ -85,14 +85,14 @@ Bytes gunzip(ByteView bytes) {
   return out;
 }
 
-Bytes encode_signal_index(std::span<const Signal* const> signals) {
+Bytes encode_signal_index(std::span<const Signal* const> signals, std::string_view source) {
   Bytes body(sizeof(Guid));  // The subscriber's id, which nothing needs.
   put(body, static_cast<std::uint32_t>(signals.size()));
   for (std::uint32_t number = 0; const Signal* signal : signals) {
     put(body, number++);
     Writer(body).raw(signal->id);
-    put(body, static_cast<std::uint32_t>(key_source.size()));
-    Writer(body).raw(as_bytes(key_source));
+    put(body, static_cast<std::uint32_t>(source.size()));
+    Writer(body).raw(as_bytes(source));
     put(body, key_number(signal->id));
   }
   put(body, std::uint32_t{0});  // The count of signals that were refused.
@@ -108,11 +108,11 @@ std::vector<Guid> decode_signal_index(ByteView bytes) {
   std::vector<Guid> ids;
   for (auto count = take<std::uint32_t>(reader); count > 0; --count) {
     const auto number = take<std::uint32_t>(reader);
-    if (number >= signals_max)
-      throw Malformed("it numbers a signal {}, and the limit is {}", number, signals_max);
-    if (number >= ids.size()) ids.resize(number + 1);
-    std::ranges::copy(reader.raw(sizeof(Guid)), ids[number].begin());
+    const ByteView id = reader.raw(sizeof(Guid));
     reader.raw(take<std::uint32_t>(reader) + sizeof(std::uint64_t));  // Its key.
+    if (number >= signals_max) continue;
+    if (number >= ids.size()) ids.resize(number + 1);
+    std::ranges::copy(id, ids[number].begin());
   }
   return ids;
 }

@@ -51,6 +51,8 @@ enum class Response : std::uint8_t {
 namespace modes {
 constexpr std::uint32_t version_mask = 0x1F;
 constexpr std::uint32_t encoding_mask = 0x300;
+constexpr std::uint32_t utf16_little_endian = 0;  // The default of openPDC's subscriber.
+constexpr std::uint32_t utf16_big_endian = 0x100;
 constexpr std::uint32_t utf8 = 0x200;
 constexpr std::uint32_t all_metadata = 0x0600'0000;  // The publisher's own, and what it has from others.
 // Each of these is a bit that asks for compression and one that names its method.
@@ -82,8 +84,9 @@ Bytes gzip(ByteView bytes);
 Bytes gunzip(ByteView bytes);  // Throws Malformed, also past response_bytes_max.
 
 // The signal index cache says which signal each number in the data stands for. Here that is its place.
-Bytes encode_signal_index(std::span<const Signal* const> signals);
-// By number, with zeros for those that aren't used. Throws Malformed.
+// `source` is that of their keys, in the connection's encoding.
+Bytes encode_signal_index(std::span<const Signal* const> signals, std::string_view source = key_source);
+// By number, with zeros for those that aren't used, and none past signals_max. Throws Malformed.
 std::vector<Guid> decode_signal_index(ByteView bytes);
 
 // Of "a=1; b={c=2; d=3}". Names are in lower case, and values lose their outer braces. Throws Error.

@@ -24,9 +24,8 @@ std::optional<Signal> read_signal(pugi::xml_node row) {
   const std::string reference = text_in(row, "SignalReference");
   const std::string_view suffix = std::string_view(reference).substr(reference.rfind('-') + 1);
   const auto* const kind = std::ranges::find(kind_codes, suffix.substr(0, 2));
-  if (kind == kind_codes.end()) return std::nullopt;
   const std::optional<Guid> id = parse_guid(text_in(row, "SignalID"));
-  if (!id) throw Malformed("its metadata gives the signal {} no SignalID", tables::excerpt(reference));
+  if (kind == kind_codes.end() || !id) return std::nullopt;
   Signal signal{.kind = static_cast<Kind>(kind - kind_codes.begin()),
                 .tag = text_in(row, "PointTag"),
                 .description = text_in(row, "Description"),
@@ -39,6 +38,15 @@ std::optional<Signal> read_signal(pugi::xml_node row) {
   if (signal.kind == Kind::magnitude || signal.kind == Kind::angle)
     signal.position = row.child("PhasorSourceIndex").text().as_int(signal.position);
   return signal;
+}
+
+// By openPDC's names. A device that has come through another publisher doesn't show its first protocol. Its
+// word is taken for C37.118's, as that errs towards leaving a frame out.
+bool has_status_of_its_own(const std::string& protocol) {
+  constexpr std::array marks{"sel fast", "1344", "pdcstream", "fnet", "f-net", "macrodyne"};
+  return std::ranges::any_of(marks, [name = tables::lower_case(protocol)](const char* mark) {
+    return name.find(mark) != name.npos;
+  });
 }
 
 // By their devices' acronyms, in lower case.
@@ -113,8 +121,11 @@ Metadata read_metadata(Bytes xml) {
     const auto device = std::make_shared<Device>(Device{text_in(row, "Acronym"), text_in(row, "Name"),
                                                         row.child("AccessID").text().as_int(),
                                                         row.child("FramesPerSecond").text().as_int()});
-    if (!by_acronym.emplace(tables::lower_case(device->acronym), device.get()).second)
-      throw Malformed("its metadata has two devices called {}", tables::excerpt(device->acronym));
+    device->has_c37118_status = !has_status_of_its_own(text_in(row, "ProtocolName"));
+    // Nothing says which of two namesakes a signal is of, so neither gets any.
+    if (const auto [named, is_first] = by_acronym.emplace(tables::lower_case(device->acronym), device.get());
+        !is_first)
+      named->second = nullptr;
     // The PMUs of one stream share its header, whose signal belongs to their parent.
     for (const char* owner : {"ParentAcronym", "Acronym"}) {
       const auto found = time_qualities.find(tables::lower_case(text_in(row, owner)));
@@ -126,7 +137,8 @@ Metadata read_metadata(Bytes xml) {
     for (std::uint32_t rows = 0; const pugi::xml_node row : root.children(table)) {
       count(rows);
       const auto device = by_acronym.find(tables::lower_case(text_in(row, "DeviceAcronym")));
-      if (device != by_acronym.end() && is_enabled(row)) take_row(*device->second, row);
+      if (device != by_acronym.end() && device->second != nullptr && is_enabled(row))
+        take_row(*device->second, row);
     }
   };
   for_rows_of_devices("PhasorDetail", [](Device& device, pugi::xml_node row) {

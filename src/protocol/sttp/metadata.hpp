@@ -55,6 +55,7 @@ struct Device {
   std::vector<Signal> signals;
   // openPDC's signal QF, which has the time quality from the headers of the device's frames. Zeros if none.
   Guid time_quality{};
+  bool has_c37118_status = true;  // False if the publisher reads it by a protocol with another status word.
 
   [[nodiscard]] const Phasor* phasor_of(const Signal& signal) const;  // Null if it is part of none.
   bool operator==(const Device&) const = default;
@@ -64,8 +65,8 @@ struct Device {
 using Metadata = std::vector<std::shared_ptr<const Device>>;
 using MetadataPtr = std::shared_ptr<const Metadata>;
 
-// Of a publisher's XML. It leaves out statistics, alarms, and whatever is disabled or belongs to no device.
-// Throws Malformed.
+// Of a publisher's XML. It leaves out statistics, alarms, and whatever is disabled,
+// has no id, or belongs to no one device. Throws Malformed.
 Metadata read_metadata(Bytes xml);
 
 }  // namespace meridian::sttp

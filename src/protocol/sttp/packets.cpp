@@ -29,7 +29,8 @@ void put_compact(Bytes& out, const Value& value, bool with_time) {
   if (with_time) put(out, value.ticks);
 }
 
-Value take_compact(Reader& reader, const BaseTimes& base_times) {
+// Nothing if it counts from a base time that hasn't come.
+std::optional<Value> take_compact(Reader& reader, const BaseTimes& base_times) {
   const auto flags = take<std::uint8_t>(reader);
   Value value{.signal = take<std::uint32_t>(reader), .number = take<float>(reader)};
   for (std::size_t bit = 0; bit < flag_groups.size(); ++bit) {
@@ -40,9 +41,8 @@ Value take_compact(Reader& reader, const BaseTimes& base_times) {
     return value;
   }
   const Ticks base = base_times[(flags & second_base_time) != 0 ? 1 : 0];
-  if (base == 0) throw Malformed("it counts from a base time that it hasn't sent");
   value.ticks = base + take<std::uint32_t>(reader);
-  return value;
+  return base != 0 ? std::optional(value) : std::nullopt;
 }
 
 }  // namespace
@@ -81,6 +81,7 @@ void PacketReader::read(ByteView packet, const BaseTimes& base_times, std::vecto
       (flags & (compact_packet | compressed_packet)) == 0)
     throw Malformed("it sent values in a form that wasn't asked for, with the flags {:#04x}", flags);
   const auto count = take<std::uint32_t>(reader);
+  std::size_t undated = 0;
   if ((flags & compressed_packet) != 0) {
     if (take<std::uint8_t>(reader) != tssc_version) throw Malformed("it uses an unknown version of TSSC");
     const auto sequence = take<std::uint16_t>(reader);
@@ -89,10 +90,13 @@ void PacketReader::read(ByteView packet, const BaseTimes& base_times, std::vecto
     sequence_ = sequence_after(sequence_);
     decoder_.decode(reader.rest(), values);
   } else {
-    while (!reader.done()) values.push_back(take_compact(reader, base_times));
+    while (!reader.done()) {
+      const std::optional<Value> value = take_compact(reader, base_times);
+      value ? values.push_back(*value) : void(++undated);
+    }
   }
-  if (values.size() != count)
-    throw Malformed("it sent {} values in a packet that counts {}", values.size(), count);
+  if (values.size() + undated != count)
+    throw Malformed("it sent {} values in a packet that counts {}", values.size() + undated, count);
 }
 
 }  // namespace meridian::sttp

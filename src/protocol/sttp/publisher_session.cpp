@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "sttp/filter.hpp"
+#include "tables/recode.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::sttp {
@@ -11,9 +12,30 @@ namespace {
 
 constexpr std::uint32_t version_max = 3;
 
-std::string_view take_text(Reader& reader) { return as_text(reader.raw(take<std::uint32_t>(reader))); }
-
 }  // namespace
+
+const char* PublisherSession::encoding() const {
+  const std::uint32_t asked = modes_.value_or(modes::utf8) & modes::encoding_mask;
+  return asked == modes::utf8 ? nullptr : asked == modes::utf16_big_endian ? "UTF-16BE" : "UTF-16LE";
+}
+
+std::string PublisherSession::take_text(Reader& reader) const {
+  const std::string_view text = as_text(reader.raw(take<std::uint32_t>(reader)));
+  if (encoding() == nullptr) return std::string(text);
+  if (std::optional<std::string> decoded = tables::recode(text, encoding(), "UTF-8"))
+    return *std::move(decoded);
+  throw Error("the request isn't in {}, as the operational modes say", encoding());
+}
+
+std::string PublisherSession::encoded(std::string_view text) const {
+  if (encoding() == nullptr) return std::string(text);
+  if (auto recoded = tables::recode(tables::printable(text), "UTF-8", encoding())) return *std::move(recoded);
+  throw Malformed("this machine can't write {}: ask for UTF-8", encoding());
+}
+
+void PublisherSession::answer(Response response, Command command, std::string_view text) {
+  send_response(send_, response, command, as_bytes(encoded(text)));
+}
 
 void PublisherSession::receive(ByteView bytes) {
   splitter_.feed(bytes, [this](Reader message) {
@@ -22,7 +44,7 @@ void PublisherSession::receive(ByteView bytes) {
       on_command(command, message);
     } catch (const Error& error) {
       refusal_ = error.what();
-      send_response(send_, Response::failed, command, as_bytes(refusal_));
+      answer(Response::failed, command, refusal_);
       if (dynamic_cast<const Malformed*>(&error) != nullptr) throw;
     }
   });
@@ -40,7 +62,7 @@ void PublisherSession::on_command(Command command, Reader payload) {
       return subscribe(take_text(payload));
     case Command::unsubscribe:
       writer_.reset();
-      return send_response(send_, Response::succeeded, command, as_bytes("Unsubscribed."));
+      return answer(Response::succeeded, command, "Unsubscribed.");
     case Command::confirm_notice:
     case Command::confirm_base_times:
     case Command::confirm_signal_index:
@@ -52,9 +74,9 @@ void PublisherSession::on_command(Command command, Reader payload) {
 void PublisherSession::define_modes(std::uint32_t asked) {
   if (const std::uint32_t version = asked & modes::version_mask; version < 1 || version > version_max)
     throw Malformed("STTP version {} is not supported: use 1 to {}", version, version_max);
-  if ((asked & modes::encoding_mask) != modes::utf8) throw Malformed("only the encoding UTF-8 is supported");
+  if ((asked & modes::encoding_mask) > modes::utf8) throw Malformed("only UTF-8 and UTF-16 are supported");
   modes_ = asked;
-  send_response(send_, Response::succeeded, Command::define_modes, as_bytes("Connected to Meridian."));
+  answer(Response::succeeded, Command::define_modes, "Connected to Meridian.");
 }
 
 void PublisherSession::send_metadata(std::string_view filter) {
@@ -68,6 +90,11 @@ void PublisherSession::send_metadata(std::string_view filter) {
     chosen.push_back(std::move(*rows));
   }
   Bytes xml = write_xml(tables, chosen);
+  if (encoding() != nullptr) {
+    const std::string marked =
+        encoded("\uFEFF" + std::string(as_text(xml)));  // XML in UTF-16 needs the mark.
+    xml.assign(marked.begin(), marked.end());
+  }
   if (has_mode(modes::gzip_metadata)) xml = gzip(xml);
   send_response(send_, Response::succeeded, Command::refresh_metadata, xml);
 }
@@ -92,8 +119,7 @@ void PublisherSession::subscribe(std::string_view settings_text) {
   choose_signals(request, true);
   request_ = std::move(request);
   owes_start_time_ = true;
-  send_response(send_, Response::succeeded, Command::subscribe,
-                as_bytes(fmt::format("Subscribed to {} signals.", chosen_.size())));
+  answer(Response::succeeded, Command::subscribe, fmt::format("Subscribed to {} signals.", chosen_.size()));
 }
 
 void PublisherSession::choose_signals(const Request& request, bool afresh) {
@@ -113,7 +139,7 @@ void PublisherSession::choose_signals(const Request& request, bool afresh) {
   if (!afresh && chosen_ == before) return;
 
   // TCP keeps the order, so values may follow the index without waiting for its confirmation.
-  Bytes index = encode_signal_index(signals);
+  Bytes index = encode_signal_index(signals, encoded(key_source));
   if (has_mode(modes::gzip_signal_index)) index = gzip(index);
   const bool keeps_two = (modes_.value_or(0) & modes::version_mask) > 1;
   index_place_ = keeps_two ? 1 - index_place_ : 0;
@@ -132,7 +158,7 @@ void PublisherSession::set_metadata(MetadataPtr metadata, Instant updated) {
   } catch (const Error& error) {
     writer_.reset();
     refusal_ = error.what();
-    send_response(send_, Response::failed, Command::subscribe, as_bytes(refusal_));
+    answer(Response::failed, Command::subscribe, refusal_);
   }
 }
 

@@ -39,6 +39,10 @@ class PublisherSession {
   void send_metadata(std::string_view filter);
   void subscribe(std::string_view settings_text);
   void choose_signals(const Request& request, bool afresh);
+  void answer(Response response, Command command, std::string_view text);
+  [[nodiscard]] std::string take_text(Reader& reader) const;
+  [[nodiscard]] std::string encoded(std::string_view text) const;
+  [[nodiscard]] const char* encoding() const;  // As iconv names it. Null for UTF-8.
   [[nodiscard]] bool has_mode(std::uint32_t bits) const { return (modes_.value_or(0) & bits) == bits; }
 
   MetadataPtr metadata_;

@@ -103,8 +103,8 @@ void SubscriberSession::on_data(ByteView packet) {
   // Until openPDC has had our confirmation of the first index, it marks its packets with the other.
   if (!channel.index) return;
   channel.reader.read(packet, base_times_, values_);
-  if (std::ranges::any_of(values_, [&](const Value& value) { return value.signal >= channel.index->size(); }))
-    throw Malformed("it sent a signal that isn't in its index");
+  // Until a new index is confirmed, openPDC sends a new signal under the old one, with the highest number.
+  std::erase_if(values_, [&](const Value& value) { return value.signal >= channel.index->size(); });
   handlers_.on_values(channel.index, values_);
 }
 

@@ -105,6 +105,15 @@ def test_a_signal_that_lags_splits_no_frame(lab):
     promise_no_conflicts(reading(lab, source))
 
 
+def test_a_publisher_that_states_no_rate_is_probed_and_read(lab):
+    source = publisher(lab, rate=20)
+    source.stated_rate = None
+    assert "device=s1,20\n" in meridian("probe", source.address(1), "--seconds", 1).stdout
+    source = publisher(lab)
+    source.stated_rate = None
+    archived_second(reading(lab, source), 1)
+
+
 def test_an_outdated_rate_in_the_metadata_makes_no_conflicts(lab):
     source = publisher(lab, rate=20)
     source.stated_rate = 10

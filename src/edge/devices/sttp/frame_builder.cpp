@@ -34,11 +34,38 @@ std::uint16_t status_for_quality(std::uint32_t flags) {
          ((flags & (calculated | up_sampled)) != 0 ? c37118::status::modified : 0);
 }
 
-// openPDC keeps flags of its own above the 16 bits of a status word.
 std::optional<std::uint16_t> word_of(const std::optional<sttp::Value>& value) {
   if (value && value->number >= 0 && value->number < 0x1p32F)
     return static_cast<std::uint32_t>(value->number);
   return std::nullopt;
+}
+
+// openPDC leaves the device's own word in the low 16 bits, whatever its protocol, and puts its verdicts
+// above.
+std::uint16_t status_in(float signal, bool has_c37118_word) {
+  using namespace c37118::status;  // NOLINT(google-build-using-namespace)
+  constexpr std::array<std::uint16_t, 6> from_bit_16{
+      device_error, placed_by_arrival, not_synchronised, invalid, 0, modified};
+  const auto bits = static_cast<std::uint32_t>(signal);
+  std::uint16_t status = has_c37118_word ? static_cast<std::uint16_t>(bits) : 0;
+  for (std::uint32_t bit = 1U << 16; const std::uint16_t verdict : from_bit_16)
+    status |= (bits & std::exchange(bit, bit << 1)) != 0 ? verdict : 0;
+  return status;
+}
+
+bool states_its_rate(const sttp::Device& device) {
+  return device.frames_per_second >= 1 && device.frames_per_second <= grid::station_rate_max;
+}
+
+// The metadata's rate is only a description. It stands if it has a place for each frame at the model's.
+int rate_of(const sttp::Device& device, const WantedStation& wanted) {
+  if (states_its_rate(device) && (wanted.rate == 0 || device.frames_per_second % wanted.rate == 0))
+    return device.frames_per_second;
+  // A faster device would put several frames in the place of one.
+  if (wanted.rate == 0 && (device.frames_per_second > 0 || wanted.usual_rate == 0))
+    throw Error("its FramesPerSecond is {}, and should be from 1 to {}", device.frames_per_second,
+                grid::station_rate_max);
+  return wanted.rate != 0 ? wanted.rate : wanted.usual_rate;
 }
 
 // openPDC leaves it in the top byte of 32 bits, as a C37.118 header has it.
@@ -48,16 +75,10 @@ std::uint8_t time_quality_in(const std::optional<sttp::Value>& flags) {
 
 }  // namespace
 
-FrameBuilder::FrameBuilder(const sttp::Device& device, const WantedStation& wanted, int nominal_hz) {
+FrameBuilder::FrameBuilder(const sttp::Device& device, const WantedStation& wanted, int nominal_hz)
+    : has_c37118_status_(device.has_c37118_status) {
   using enum sttp::Kind;
   const StationId station = wanted.station;
-  // The metadata's rate is only a description. It stands if it has a place for each frame at the model's.
-  const int described = device.frames_per_second <= grid::station_rate_max ? device.frames_per_second : 0;
-  const int rate =
-      wanted.rate == 0 || (described > 0 && described % wanted.rate == 0) ? described : wanted.rate;
-  if (rate < 1)
-    throw Error("its FramesPerSecond is {}, and should be from 1 to {}", device.frames_per_second,
-                grid::station_rate_max);
   if (std::max(device.signals.size(), device.phasors.size()) > device_signals_max)
     throw Error("it has more than {} signals", device_signals_max);
   // Sorted, as the order of a table's rows may differ from one answer to the next.
@@ -111,10 +132,11 @@ FrameBuilder::FrameBuilder(const sttp::Device& device, const WantedStation& want
     throw Error("it has no measured signals");
   signals_[time_quality_place_] = device.time_quality;
   configuration_ = frames::parse_configuration(
-      station, c37118::encode_configuration({.type = c37118::FrameType::cfg3,
-                                             .stream_id = station,
-                                             .pmus = {pmu},
-                                             .data_rate = static_cast<std::int16_t>(rate)}));
+      station,
+      c37118::encode_configuration({.type = c37118::FrameType::cfg3,
+                                    .stream_id = station,
+                                    .pmus = {pmu},
+                                    .data_rate = static_cast<std::int16_t>(rate_of(device, wanted))}));
   meanings_ = std::make_shared<const Meanings>(std::move(meanings));
   progress_.resize(signals_.size());
   expected_.resize(signals_.size());
@@ -327,7 +349,9 @@ void FrameBuilder::send(Draft& draft, bool archive_only, const OnFrame& on_frame
 
   c37118::begin_frame(frame_, {c37118::FrameType::data, configuration_->station, stamp});
   auto next = draft.values.begin();
-  std::uint16_t status = word_of(*next++).value_or(expected_[0] ? frames::status_of_absent_word : 0);
+  const std::optional<sttp::Value>& flags = *next++;
+  std::uint16_t status = expected_[0] ? frames::status_of_absent_word : 0;
+  if (word_of(flags)) status = status_in(flags->number, has_c37118_status_);
   // The verdict goes into the status and not the header. A reader that lacks this signal then makes the same
   // frame, or a part of it.
   const std::optional<sttp::Value>& time_quality = draft.values[time_quality_place_];

@@ -36,7 +36,8 @@ class FrameBuilder {
   // Hands on all that the builder of the device's former metadata has, so that a change loses no value.
   void succeed(FrameBuilder& former, const OnFrame& on_frame);
   [[nodiscard]] bool is_like(const FrameBuilder& other) const {
-    return signals_ == other.signals_ && configuration_->hash == other.configuration_->hash;
+    return signals_ == other.signals_ && configuration_->hash == other.configuration_->hash &&
+           has_c37118_status_ == other.has_c37118_status_;
   }
   // From its like on the last connection, so that values that lag still join their frames.
   void take_parts_of(FrameBuilder& former) { parts_ = std::move(former.parts_); }
@@ -84,6 +85,7 @@ class FrameBuilder {
   bool has_jumped(const Draft& draft);
   const frames::ConfigurationPtr& configuration_with(std::span<const std::optional<sttp::Value>> words);
 
+  bool has_c37118_status_;
   frames::ConfigurationPtr configuration_;
   frames::ConfigurationPtr reduced_;   // The last that was made without some digital words,
   std::vector<std::size_t> left_out_;  // and which those are, descending.

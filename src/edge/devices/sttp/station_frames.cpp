@@ -19,7 +19,9 @@ const sttp::Device& device_of(const sttp::Metadata& metadata, const WantedStatio
   };
   const auto count = std::ranges::count_if(metadata, is_it);
   if (count == 1) return **std::ranges::find_if(metadata, is_it);
-  if (!wanted.acronym.empty()) throw Error("the publisher has no device {}", tables::excerpt(wanted.acronym));
+  if (!wanted.acronym.empty())
+    throw Error("the publisher has {} device {}", count == 0 ? "no" : "more than one",
+                tables::excerpt(wanted.acronym));
   throw Error("the publisher has {} devices with the AccessID {}; put ?device=ACRONYM in its address", count,
               id);
 }

@@ -1,6 +1,7 @@
 #include "concentrator/plain/coming_publishers.hpp"
 
 #include "base/log.hpp"
+#include "concentrator/plain/stream_models.hpp"
 #include "site/history/history.hpp"
 #include "wire/model_preparation.hpp"
 
@@ -58,7 +59,7 @@ void ComingPublishers::subscribe(const site::Site& site, const std::vector<grid:
     if (!address) continue;
     const std::string stream = devices::name_of_stream(*address);
     if (is_read_(stream)) continue;
-    wanted[stream].push_back({station.id, address->pmu_id, address->acronym, station.rate});
+    wanted[stream].push_back(wanted_at(*address, station, site));
     if (readers_.contains(stream)) continue;
     readers_[stream] = std::make_unique<devices::SttpReader>(
         *host_.loop(), devices::PublisherLink::Settings{*address, site.folder},

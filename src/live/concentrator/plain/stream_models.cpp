@@ -79,6 +79,7 @@ devices::WantedStation wanted_at(const devices::DeviceAddress& address, const gr
   devices::WantedStation wanted{station.id, address.pmu_id, address.acronym};
   if (address.transport == devices::Transport::sttp) {
     wanted.rate = station.rate;
+    wanted.usual_rate = site.settings.rate.per_second;
     return wanted;
   }
   const std::optional<devices::DeviceAddress> first = first_address_of(station.id, site);

@@ -1,12 +1,11 @@
 #include "grid/formats/cgmes/objects.hpp"
 
-#include <iconv.h>
-
 #include <cmath>
 #include <pugixml.hpp>
 
 #include "grid/equipment/directory.hpp"
 #include "grid/formats/cgmes/classes.hpp"
+#include "tables/recode.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::grid::cgmes {
@@ -66,17 +65,7 @@ void convert_code_page(std::string& text) {
   head.load_buffer(text.data(), end + 2, pugi::parse_declaration | pugi::parse_fragment);
   const std::string page = tables::lower_case(head.first_child().attribute("encoding").value());
   if (!page.starts_with("windows-") && !page.starts_with("cp")) return;
-  auto* const converter = iconv_open("UTF-8", page.c_str());
-  if (std::bit_cast<std::intptr_t>(converter) == -1) return;
-  // No byte becomes more than three.
-  std::string utf8(text.size() + 2 * std::ranges::count_if(text, [](unsigned char c) { return c > 127; }),
-                   ' ');
-  char *from = text.data(), *to = utf8.data();
-  std::size_t unread = text.size(), room = utf8.size();
-  iconv(converter, &from, &unread, &to, &room);
-  iconv_close(converter);
-  utf8.resize(utf8.size() - room);
-  if (unread == 0) text = std::move(utf8);
+  if (auto utf8 = tables::recode(text, page.c_str(), "UTF-8")) text = *std::move(utf8);
 }
 
 }  // namespace
