@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection
 from . import wire
 from .pieces import Part, join
 from .records import Cell, Estimate, Skipped
-from .wire import Filter, Skip
+from .wire import Skip
 
 # Both count back from the deadline. One gateway's skip is passed on only at the last moment, because the
 # other may still have the estimate.
@@ -84,11 +84,9 @@ class Merger:
         """What a cell estimated before a new cut is still corrected."""
         return {*self.cells, *filter(self._versions_of, self._versions)}
 
-    def request(self, wanted: Filter, protocol: int) -> bytes:
+    def request(self) -> bytes:
         """What to ask of a gateway, so that it goes on from here."""
         held = {cell: self._versions_of(cell) for cell in sorted(self.cells_needed()) if self.next_slot}
-        if protocol == 1:
-            return wire.subscribe(wanted, bool(self._on_correction), self.next_slot or 0, held.get(1, []))
         places = []
         for cell, versions in held.items():
             slot = self.next_slot or 0

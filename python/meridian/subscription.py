@@ -79,7 +79,7 @@ class Source:
     link: Link | None = None
     on_trial_since: float = 0  # When it last had news, or was first in a position to.
     reasons: list[str] | None = None  # None until the welcome.
-    protocol: int = 0  # 0 until it is known whether the gateway makes an offer.
+    has_offered: bool = False
     subscribed: bool = False
     reader: PieceReader = field(default_factory=lambda: PieceReader(True))
     reports: dict[int, Report] = field(default_factory=dict)  # By slot.
@@ -249,7 +249,7 @@ class Subscription:
             if cause:
                 self._roster.note_failure(source.link.gateway)
                 log.warning("%s: %s", source.link.gateway.name, cause)
-        source.link, source.reasons, source.protocol, source.subscribed = None, None, 0, False
+        source.link, source.reasons, source.has_offered, source.subscribed = None, None, False, False
         source.offered, source.skipped_cells, source.named_missed = 0, [], False
         source.changes_known, source.of_groups = None, []
         if source is self._home:
@@ -314,14 +314,13 @@ class Subscription:
                 self._sample_clock(source, now_us)
             case Kind.TIME:
                 self._sample_clock(source, *read.take("<q"))
-                self._settle_protocol(source, 1)
             case Kind.TIME_UNPROVEN:
                 # Skips of the future can't be taken back. A feed that begins too early only jumps ahead.
                 if read.take("<q")[0] / 1e6 >= time.time() + FUTURE_MAX_S:
                     source.clock_offset_s = None
                     raise ConnectionError("its clock is ahead of ours, and no station has borne it out")
             case Kind.OFFER:
-                self._settle_protocol(source, 2)
+                self._on_offer(source)
             case Kind.PLAN:
                 plan = source.reader.add_plan(read)
                 if not self._merger.last_estimate:
@@ -390,7 +389,7 @@ class Subscription:
 
     def _is_last_word(self, refuser: Source) -> bool:
         """A gateway that is cut off refuses by a former model."""
-        if not refuser.link or refuser.protocol != 2 or refuser.changes_known is None:
+        if not refuser.link or not refuser.has_offered or refuser.changes_known is None:
             return True
         self._refusers.add(refuser.link.gateway.name)
         if len(self._refusers) >= len(self._roster):
@@ -406,13 +405,12 @@ class Subscription:
         has_waited = time.monotonic() - self._first_refused > SECOND_OPINION_WAIT_S
         return self._refusals >= REFUSALS_TO_END and (has_waited or not is_awaited)
 
-    def _settle_protocol(self, source: Source, protocol: int) -> None:
-        if source.link and source.reasons and not source.protocol:
-            source.protocol, source.reader = protocol, PieceReader(self._wanted.findings)
-            if protocol == 2:
-                # While a refusal stands, the gateway that took the filter may be the one that is behind.
-                resuming = self._was_served and self._refused_at_changes != self._roster.changes_known
-                source.link.send(wire.want(self._wanted, self._corrections, resuming))
+    def _on_offer(self, source: Source) -> None:
+        if source.link and source.reasons and not source.has_offered:
+            source.has_offered, source.reader = True, PieceReader(self._wanted.findings)
+            # While a refusal stands, the gateway that took the filter may be the one that is behind.
+            resuming = self._was_served and self._refused_at_changes != self._roster.changes_known
+            source.link.send(wire.want(self._wanted, self._corrections, resuming))
 
     def _on_estimate(self, source: Source, part: Part) -> None:
         slot, self._was_served = part.estimate.slot, True
@@ -528,8 +526,6 @@ class Subscription:
     def _trial_end(self, source: Source) -> float:
         if source is self._active and not self._overdue:
             return math.inf
-        if source.protocol == 1 and not self._overdue:
-            return time.monotonic() + TICK_S  # Such a standby has no way to show that it works.
         if not self._is_a_refuge(source) and not self._overdue and len(self._linked()) > LINKS_IN_CALM:
             return time.monotonic() + HANDSHAKE_MAX_S if self._could_be_home(source) else 0
         return source.on_trial_since + (self._interval_s + TRIAL_S if source.reasons else HANDSHAKE_TRIAL_S)
@@ -538,7 +534,7 @@ class Subscription:
         """While no gateway has news it holds more links, and gives the one that has done least to another."""
         # In a crowd the first handshakes take long, and more of them would take longer.
         is_joining = (self._merger.next_slot is None and len(self._linked()) == LINKS_IN_CALM
-                      and not any(one.protocol for one in self._sources))
+                      and not any(one.has_offered for one in self._sources))
         delay_s = self._interval_s + self._patience.search_delay_s(steady)
         searching = self._overdue and not is_joining and self._polled - self._last_news > delay_s
         if searching:
@@ -676,23 +672,22 @@ class Subscription:
             self._grace.note_copies(steady - self._raced_until, steady)
             self._raced_until = steady
         races = {}
-        for source in (one for one in self._sources if one.protocol):
+        for source in (one for one in self._sources if one.has_offered):
             races[source] = self._race_time(source, steady)
-            if started and not self._active.protocol:
+            if started and not self._active.has_offered:
                 self._active = source
             if races[source] <= steady and not source.subscribed and source is not self._active:
                 self._grace.note_copies(len(source.reports) * self._interval_s, steady)
                 self._lacking_since = self._raced_until = steady
         for source, race in races.items():
-            blind = self._overdue and (source.protocol == 1 or not started)
+            blind = self._overdue and not started
             wanted = source is self._active or self._two_gateways or race <= steady or blind
             wanted |= steady < source.shares_until
             # Before a plan it may take its buses to be in cell 1, and a group's gateway would send it away.
             wanted &= bool(source.reader.plans) or not source.is_of_a_group
             if source.link and wanted != source.subscribed:
                 source.subscribed = wanted
-                request = self._merger.request(self._wanted, source.protocol)
-                source.link.send(request if wanted else bytes([Kind.UNSUBSCRIBE]))
+                source.link.send(self._merger.request() if wanted else bytes([Kind.UNSUBSCRIBE]))
                 if wanted:
                     self._last_read = steady  # It gets a moment to answer.
         if sum(one.subscribed and steady >= one.shares_until for one in self._sources) < 2:

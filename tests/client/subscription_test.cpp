@@ -65,6 +65,7 @@ class MockGateway {
                     serials.push_back(link_->peer().serial);
                     link_->send(encode(wire::Welcome{.now = wall_clock() + ahead}));
                     link_->send(encode(wire::BusList{}));
+                    link_->send(encode(wire::Offer{}));
                   }),
         timer_(loop, [this, name, working] {
           timer_.start_in(10ms);

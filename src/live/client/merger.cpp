@@ -115,11 +115,6 @@ std::vector<std::uint32_t> Merger::versions_of(CellId cell) const {
   return versions;
 }
 
-Bytes Merger::request(const wire::Filter& filter) const {
-  const wire::Subscribe subscribe{filter, next_slot_.value_or(0)};
-  return corrections_ && next_slot_ ? encode(wire::Resume{subscribe, versions_of(1)}) : encode(subscribe);
-}
-
 wire::Start Merger::start() const {
   if (!next_slot_) return {};
   wire::Start start{*next_slot_};

@@ -34,8 +34,7 @@ class Merger {
   // had skipped them, and so gets each version or is told of it.
   void reach_back(CellId cell);
 
-  // What to ask of a gateway, so that it goes on from here: in protocol 1, and in protocol 2.
-  [[nodiscard]] Bytes request(const wire::Filter& filter) const;
+  // What to ask of a gateway, so that it goes on from here.
   [[nodiscard]] wire::Start start() const;
 
   void add(Estimate estimate);  // Of one cell.

@@ -107,7 +107,7 @@ class Subscription::Links {
     Duration on_trial_since{};             // When it last had news, or was first in a position to.
     std::unique_ptr<GatewayLink> channel;  // Null once it has been hung up.
     bool welcomed = false;
-    int protocol = 0;  // 0 until it is known whether the gateway makes an offer.
+    bool has_offered = false;
     bool subscribed = false;
     Numbers bus_numbers;
     std::deque<Report> reports;         // Of slots still to be handed over.
@@ -220,10 +220,9 @@ class Subscription::Links {
       case wire::TimeUnproven::kind:
         return on_unproven_time(link, decode<wire::TimeUnproven>(message).now);
       case wire::Offer::kind:
-        return settle_protocol(link, 2);
+        return on_offer(link);
       case wire::GatewayTime::kind:
-        sample_clock(link, decode<wire::GatewayTime>(message).now);
-        return settle_protocol(link, 1);
+        return sample_clock(link, decode<wire::GatewayTime>(message).now);
       case wire::SkippedCells::kind:
         link.skipped_cells = decode<wire::SkippedCells>(message).cells;
         return;
@@ -286,7 +285,7 @@ class Subscription::Links {
   // A gateway that is cut off refuses by a former model.
   bool is_last_word(const Link& refuser) {
     refusers_.insert(refuser.gateway.name);
-    if (refuser.protocol != 2 || !refuser.changes_known || refusers_.size() >= roster_.size()) return true;
+    if (!refuser.has_offered || !refuser.changes_known || refusers_.size() >= roster_.size()) return true;
     if (*refuser.changes_known < roster_.changes_known()) return false;
     if (std::exchange(refused_at_changes_, refuser.changes_known) != refuser.changes_known) refusals_ = 0;
     if (++refusals_ == 1) first_refused_ = refuser.last_heard;
@@ -300,11 +299,9 @@ class Subscription::Links {
     return was_served_ && refused_at_changes_ != roster_.changes_known();
   }
 
-  void settle_protocol(Link& link, int protocol) {
-    if (!link.welcomed || link.protocol != 0) return;
-    link.protocol = protocol;
-    if (protocol == 2)
-      link.channel->send(encode(wire::WantPreviews{{options_.filter, options_.cells, is_resuming()}}));
+  void on_offer(Link& link) {
+    if (!link.welcomed || std::exchange(link.has_offered, true)) return;
+    link.channel->send(encode(wire::WantPreviews{{options_.filter, options_.cells, is_resuming()}}));
     advance();
   }
 
@@ -631,12 +628,10 @@ class Subscription::Links {
     links_.remove_if([](const Link& link) { return !link.channel; });
 
     const auto trial_end = [&](const Link& link) {
-      // A standby of protocol 1 has no way to show that it works.
       if (link.channel->is_local() || (!searching && &link == active_)) return Duration::max();
-      if (!searching && link.protocol == 1) return steady;
       if (!searching && links_.size() > links_in_calm && !is_a_refuge(link))
         return could_be_home(link) ? Duration::max() - 1s : Duration{};
-      const bool is_admitted = link.welcomed && (link.protocol != 2 || link.has_planned);
+      const bool is_admitted = link.welcomed && (!link.has_offered || link.has_planned);
       return link.on_trial_since + (is_admitted ? interval_ + trial_span : handshake_trial_span);
     };
     const std::size_t wanted = std::min(searching ? links_max : links_in_calm, roster_.size());
@@ -717,9 +712,9 @@ class Subscription::Links {
     if (raced_until_) grace_.note_copies(steady - *std::exchange(raced_until_, steady), steady);
     const bool is_late = -until_overdue > site_->settings.deadline;
     for (Link& link : links_) {
-      if (link.protocol == 0) continue;
+      if (!link.has_offered) continue;
       const bool racing = race_time(link, is_late, steady) <= steady;
-      if (started && active_->protocol == 0) active_ = &link;
+      if (started && !active_->has_offered) active_ = &link;
       if (!racing || link.subscribed || &link == active_) continue;
       ++traffic_.races;
       grace_.note_copies(std::ssize(link.reports) * interval_, steady);
@@ -728,10 +723,10 @@ class Subscription::Links {
     }
     Duration next_race = Duration::max();
     for (Link& link : links_) {
-      if (link.protocol == 0) continue;
+      if (!link.has_offered) continue;
       const Duration race = race_time(link, is_late, steady);
       if (race > steady) next_race = std::min(next_race, race);
-      const bool blind = until_overdue <= 0ms && (link.protocol == 1 || !started);
+      const bool blind = until_overdue <= 0ms && !started;
       const bool wanted = &link == active_ || options_.hold_two_gateways || race <= steady || blind ||
                           steady < link.shares_until;
       // Before a plan it may take its buses to be in cell 1, and a group's gateway would send it elsewhere.
@@ -746,7 +741,7 @@ class Subscription::Links {
   void subscribe(Link& link, bool wanted) {
     link.subscribed = wanted;
     if (!wanted) return link.channel->send(encode(wire::Unsubscribe{}));
-    link.channel->send(link.protocol == 2 ? encode(merger_.start()) : merger_.request(options_.filter));
+    link.channel->send(encode(merger_.start()));
   }
 
   net::Loop& loop_;
