@@ -1,5 +1,7 @@
 # Finishing an upgrade
 
+[One protocol between nodes](one-node-protocol.md) has replaced the mixed sites that this describes.
+
 A node of 0.1 wedges on an estimate in a format that it doesn't know, so a site may change over only once all nodes are new.
 
 ## Where the switch lives
