@@ -20,7 +20,7 @@ namespace {
 struct Options {
   std::vector<std::string> scenarios;
   std::filesystem::path grid;
-  int buses = 1000, cells = 1, seconds = 30, repeat_s = 0;
+  int buses = 1000, cells = 1, seconds = 30, repeat_s = 0, rate = 60;
   std::uint64_t seed = 1;
   bool substations = false;
   simulation::GridChoice truth;
@@ -50,9 +50,11 @@ void print_truth(const grid::ModelPtr& model, const simulation::World& world) {
 
 void run(const Options& options, const grid::ModelPtr& model, const std::string& name) {
   const simulation::Scenario scenario = simulation::parse_scenario(simulation::scenario_text(name), name);
-  simulation::World world(
-      model, scenario,
-      {.seed = options.seed, .start = testing::trial_start, .grid = options.truth.options_for(*model)});
+  simulation::World world(model, scenario,
+                          {.seed = options.seed,
+                           .rate = {options.rate},
+                           .start = testing::trial_start,
+                           .grid = options.truth.options_for(*model)});
   const SlotRate rate = world.rate();
   estimation::CellEstimators estimators(model, {});
   analytics::Detectors detectors;
@@ -98,6 +100,7 @@ int main(int argc, char** argv) {
   app.add_flag("--substations", options.substations, "With switches, and SCADA's reports")
       ->excludes(app.add_option("--cells", options.cells));
   app.add_option("--seed", options.seed);
+  app.add_option("--rate", options.rate, "Frames a second");
   app.add_option("--seconds", options.seconds);
   app.add_option("--repeat", options.repeat_s,
                  "Set the scenario off again every so many seconds, with new draws");

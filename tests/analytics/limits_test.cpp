@@ -46,7 +46,7 @@ TEST(Limits, TimeWithNoEstimatesDoesNotCountAsTimeBackInside) {
   EXPECT_FALSE(event.ended);
 }
 
-TEST(Limits, ABreachThatEndsWhileItAwaitsWordOfAGapIsStillTold) {
+TEST(Limits, ADelayRunsOnThroughAGap) {
   for (const double until_s : {20.0, 23.0}) {
     const std::vector<Event> events = events_in(
         50,
@@ -60,86 +60,6 @@ TEST(Limits, ABreachThatEndsWhileItAwaitsWordOfAGapIsStillTold) {
       EXPECT_NEAR(event.value, 0.86, 0.01);
       EXPECT_NEAR(seconds_at(event.ended.value()), until_s + 20, 0.3);
     }
-  }
-}
-
-TEST(Limits, AnAlarmThatAwaitsWordOfAGapOutlastsRestarts) {
-  const AlarmTable table("kind,bus,low,delay_s\nvoltage,20,0.9,20\n", "", nullptr);
-  const auto told_after = [&](double outside_until_s, bool was_gap_watched) {
-    const auto script = [&](Ring::Moment& moment) {
-      sagging(0.86, 1, outside_until_s)(moment);
-      moment.is_skipped = moment.time_s > 16 && moment.time_s < 19;
-    };
-    Ring ring;
-    Detectors first(table), second(table), third(table);
-    ring.play(first, 0, 24, script);
-    second.resume(first.running_delays(), {ring_start + 19s, ring_start + 24s});
-    ring.play(second, 25, 27, script);
-    if (was_gap_watched) third.leave_to({ring_start + 12s, ring_start + 22s});
-    third.resume(second.running_delays(), {ring_start + 25s, ring_start + 27s});
-    ring.play(third, 28, 55, script);
-    std::vector<Event> events;
-    events.reserve(ring.told.size());
-    for (const auto& [id, event] : ring.told) events.push_back(event);
-    return events;
-  };
-  for (const double until_s : {23.0, 24.5}) {
-    const Event event = only(told_after(until_s, false));
-    EXPECT_NEAR(event.value, 0.86, 0.01);
-    EXPECT_NEAR(seconds_at(event.began), 1, 0.1);
-    EXPECT_TRUE(event.ended);
-  }
-  EXPECT_TRUE(told_after(20, false).empty());
-  EXPECT_TRUE(told_after(23, true).empty());
-}
-
-TEST(Limits, AStandbyThatSawABusInsideDropsTheAlarmThatAwaitedItsWord) {
-  const AlarmTable table("kind,bus,low,delay_s\nvoltage,20,0.9,20\n", "", nullptr);
-  const auto two_dips = [](Ring::Moment& moment) {
-    sagging(0.86, 1, 17)(moment);
-    sagging(0.86, 18, 23)(moment);
-  };
-  Ring ring;
-  Detectors first(table), standby(table);
-  ring.play(first, 0, 16, two_dips);
-  ring.play(first, 19, 24, two_dips);
-  ASSERT_EQ(first.held_count(), 1U);
-  standby.resume(first.running_delays(), {ring_start + 19s, ring_start + 24s});
-  ring.play(standby, 14, 40, two_dips);
-  EXPECT_TRUE(ring.told.empty());
-}
-
-TEST(Limits, AStandbyTellsWhatFellDueBeforeTheOtherGatewayWasBack) {
-  const AlarmTable table("kind,bus,low,delay_s\nvoltage,20,0.9,9\n", "", nullptr);
-  for (const double until_s : {9.5, 11.0}) {
-    const Ring::Script sag = sagging(0.86, 1, until_s);
-    Ring ring;
-    Detectors first(table), restarted(table), standby(table);
-    ring.play(first, 0, 9, sag);
-    restarted.resume(first.running_delays(), {ring_start, ring_start + 9s});
-    ring.play(restarted, 12, 14, sag);
-    ASSERT_TRUE(ring.told.empty());
-    standby.resume(first.running_delays(), {ring_start, ring_start + 9s});
-    standby.resume(restarted.running_delays(), {ring_start + 12s, ring_start + 14s});
-    ring.play(standby, 5, 25, sag);
-    ASSERT_EQ(ring.told.size(), until_s > 10 ? 1U : 0U);
-    for (const auto& [id, event] : ring.told) {
-      EXPECT_NEAR(seconds_at(event.began), 1, 0.3);
-      EXPECT_NEAR(seconds_at(event.ended.value()), 20, 0.3);
-    }
-  }
-}
-
-TEST(Limits, TheTimeBackInsideRunsOnThroughATakeover) {
-  const AlarmTable table("kind,bus,low,delay_s\nvoltage,20,0.9,12\n", "", nullptr);
-  for (const double takeover_s : {20.0, 24.0}) {
-    Ring ring;
-    Detectors first(table), second(table);
-    ring.play(first, 0, 22, sagging(0.86, 0, 14));
-    second.adopt(ring.told.begin()->second);
-    second.resume(first.running_delays(), {ring_start, ring_start + 22s});
-    ring.play(second, takeover_s, 40, sagging(0.86, 0, 14));
-    EXPECT_NEAR(seconds_at(ring.told.begin()->second.ended.value()), takeover_s < 22 ? 26 : 36, 0.3);
   }
 }
 

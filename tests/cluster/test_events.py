@@ -125,7 +125,10 @@ def test_a_trip_is_told_though_the_first_gateway_dies_as_it_happens(make_cluster
     wait_for(lambda: time.time() - last_watched() < 1, "the second gateway to watch")
     wait_for(lambda: not needless_gaps(cluster, trip["time"], feed), "no gap")
     cluster.start(first)
-    wait_for(lambda: time.time() - last_watched() > 5, "the second gateway to stand by again")
+    cluster.kill(second)
+    killed, api = time.time(), Api(cluster, first)
+    wait_for(lambda: last_watched() > killed + 5, "the first gateway to take over again")
+    wait_for(lambda: not needless_gaps(cluster, trip["time"], feed), "still no gap")
     assert [one["id"] for one in events(cluster, "--kinds", "line-trip")] == [trip["id"]]
 
 
@@ -151,12 +154,12 @@ def test_an_event_that_waits_for_the_stores_outlasts_its_gateways(make_cluster, 
     # At a bus that is drawn by the time of day, no other may sag with it, and then it is rightly untold.
     (tmp_path / "fault.toml").write_text((ROOT / "scenarios/fault.toml").read_text() + "bus = 274\n")
     cluster.run("disturb", tmp_path / "fault.toml")
-    outbox = cluster.data_folder(gateways[0]) / "logbook"
-    wait_for(lambda: outbox.exists() and b"short circuit" in outbox.read_bytes(), "the gateway to keep it")
+    [told] = wait_for(lambda: [one for one in Api(cluster).get("events")["events"] if one["kind"] == "fault"],
+                      "the gateway to tell of it")
     cluster.kill(*gateways)
     cluster.start(*gateways, *stores)
-    wait_for(lambda: events(cluster, "--kinds", "fault"), "the fault")
-    wait_for(lambda: b"short circuit" not in outbox.read_bytes(), "the gateway to let it go")
+    [fault] = wait_for(lambda: events(cluster, "--kinds", "fault"), "the fault")
+    assert fault["id"] == told["id"]
 
 
 def test_an_alarm_keeps_its_id_through_lost_disks_and_gateways(make_cluster):

@@ -1,9 +1,8 @@
-"""Open bugs that leave the grid or its stations unwatched."""
+"""Open bugs that leave stations unwatched."""
 
-import re
 import time
 
-from asking import await_watching, running
+from asking import running
 from harness import wait_for
 from http_client import Api
 from lab import lacks_a_station, let_pass, promise, soon, time_of
@@ -26,18 +25,3 @@ def test_a_station_that_was_silent_while_no_gateway_ran_has_an_incident(lab):
                 and time_of({"time": one["start"]}) > span[0] - 2]
 
     promise(soon(is_listed, 4), "none is listed")
-
-
-def test_a_restarted_gateway_watches_the_grid_while_all_stores_are_down(lab):
-    site = running(lab)
-    api = Api(site)
-    await_watching(site)
-    site.kill(*site.role("store"))
-    site.restart("gateway-1")
-    later = time.time()
-
-    def has_watched():
-        found = re.search(rb"\nmeridian_events_watched_seconds (.*)", api.open("/metrics").read())
-        return float(found[1]) > later
-
-    promise(soon(has_watched, 10), "it looks for no events")

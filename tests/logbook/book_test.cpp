@@ -47,7 +47,7 @@ TEST(Book, PagesHaveEachEntryOfTheSpanOnce) {
   for (int second = 0; second < 30'000; ++second) book.merge(event_at(second, second != 5));
   std::size_t count = 0;
   for (Page page; !page.is_last; count += page.entries.size())
-    page = book.page({Instant{20'000s}, Instant{22'000s}}, page.end.place);
+    page = book.page(Span{Instant{20'000s}, Instant{22'000s}}, page.end.place);
   EXPECT_EQ(count, 2001U);
 }
 

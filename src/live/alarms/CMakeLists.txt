@@ -1,1 +1,1 @@
-meridian_library(alarms meridian_analytics meridian_client meridian_gateway meridian_logbook nlohmann_json::nlohmann_json)
+meridian_library(alarms meridian_analytics meridian_client meridian_gateway meridian_logbook nlohmann_json::nlohmann_json PkgConfig::zstd)

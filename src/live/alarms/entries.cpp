@@ -3,6 +3,7 @@
 #include <bitset>
 #include <ranges>
 
+#include "alarms/packing.hpp"
 #include "site/history/history.hpp"
 #include "tables/text.hpp"
 
@@ -11,7 +12,9 @@ namespace {
 
 using logbook::Topic;
 
-constexpr int kind_count = static_cast<int>(analytics::Kind::oscillation) + 1;
+using analytics::kind_count;
+
+constexpr std::uint8_t blind_spots_format = 1;
 
 // A later release may add fields at the end.
 std::string text_of(const auto&... records) {
@@ -46,96 +49,155 @@ std::bitset<kind_count> kinds_named(const std::vector<std::string>& names) {
     while (kind < kind_count && to_string(static_cast<analytics::Kind>(kind)) != name) ++kind;
     if (kind == kind_count)
       throw Error(
-          "{} is no kind of event: give generation-loss, load-loss, line-trip, fault, island, limit or "
-          "oscillation",
+          "{} is no kind of event: give generation-loss, load-loss, line-trip, fault, island, limit, "
+          "oscillation or disturbance",
           tables::excerpt(name));
     kinds.set(kind);
   }
   return names.empty() ? ~kinds : kinds;
 }
 
-std::vector<logbook::Span> gaps_between(std::vector<logbook::Span> watched, logbook::Span span, Instant now) {
-  std::ranges::sort(watched, {}, &logbook::Span::from);
-  std::vector<logbook::Span> gaps;
-  Instant reached = span.from;
-  for (const logbook::Span& one : watched) {
-    if (one.until <= one.from) continue;
-    if (one.from > reached) gaps.push_back({reached, one.from});
-    reached = std::max(reached, one.until);
+// Throws Malformed.
+std::vector<analytics::BlindSpot> blind_spots_in(const logbook::Entry& entry) {
+  auto spots = decode<std::vector<analytics::BlindSpot>>(unpack(entry.body, blind_spots_format));
+  for (analytics::BlindSpot& spot : spots)
+    std::erase_if(spot.kinds, [](analytics::Kind kind) { return static_cast<int>(kind) >= kind_count; });
+  return spots;
+}
+
+void add_blind_spots(const logbook::Entry& entry, const Search& search, std::bitset<kind_count> kinds,
+                     std::optional<Instant> present, Found& found) {
+  try {
+    for (analytics::BlindSpot& spot : blind_spots_in(entry)) {
+      if (std::ranges::none_of(spot.kinds,
+                               [&](analytics::Kind kind) { return kinds[static_cast<int>(kind)]; }) ||
+          (!search.buses.empty() && std::ranges::find_first_of(spot.buses, search.buses) == spot.buses.end()))
+        continue;
+      const logbook::Span span{entry.from, entry.until == present ? Instant::max() : entry.until};
+      const auto same =
+          std::ranges::find(found.blind_spots, spot, [](const auto& one) { return one.second; });
+      if (same == found.blind_spots.end()) {
+        found.blind_spots.emplace_back(span, std::move(spot));
+      } else {
+        same->first = {std::min(same->first.from, span.from), std::max(same->first.until, span.until)};
+      }
+    }
+  } catch (const Malformed& error) {
+    found.doubts.push_back(fmt::format("a note of blind spots can't be read, as {}", error.what()));
   }
-  if (reached < span.until && reached < now) gaps.push_back({reached, std::min(span.until, now)});
-  return gaps;
 }
 
 }  // namespace
 
+std::vector<logbook::Span> watched_spans(const logbook::Book& book) {
+  std::vector<logbook::Span> watched;
+  for (const auto& [place, entry] : book.by_place()) {
+    if (tells_of_watching(entry) && entry.until - judged_after > entry.from)
+      watched.push_back({entry.from, entry.until - judged_after});
+  }
+  std::ranges::sort(watched, {}, &logbook::Span::from);
+  return watched;
+}
+
+std::vector<logbook::Span> gaps_between(std::span<const logbook::Span> watched, logbook::Span within) {
+  std::vector<logbook::Span> gaps;
+  Instant reached = within.from;
+  for (const logbook::Span& one : watched) {
+    if (one.from >= within.until) break;
+    if (one.from > reached) gaps.push_back({reached, one.from});
+    reached = std::max(reached, one.until);
+  }
+  if (reached < within.until) gaps.push_back({reached, within.until});
+  return gaps;
+}
+
+logbook::Entry entry_of(const Watched& watched) {
+  const bool is_partial = !watched.blind_spots.empty();
+  return {.topic = is_partial ? Topic::partial_watch : Topic::watch,
+          .name = format_time(watched.span.from),
+          .from = watched.span.from,
+          .until = watched.span.until,
+          .updated = watched.span.until,
+          .body = is_partial ? pack(encode(watched.blind_spots), blind_spots_format) : ""};
+}
+
+// A provisional end isn't final: its watcher may go on, and the saved run has yet to judge it.
 logbook::Entry entry_of(const Event& event) {
-  return {Topic::event,
+  return {event.caveats.is_provisional ? Topic::provisional : Topic::event,
           event.id,
           event.began,
           event.ended.value_or(Instant::max()),
-          event.ended.has_value(),
-          event.updated - event.backdated,
+          event.ended && !event.caveats.is_provisional,
+          event.updated,
           event.evidence == analytics::Evidence::confirmed,
-          text_of(event, event.progress, event.addenda)};
+          text_of(event, event.progress, event.addenda, event.caveats)};
 }
 
 std::optional<Event> event_in(const logbook::Entry& entry) {
-  if (entry.topic != Topic::event) return std::nullopt;
+  if ((entry.topic != Topic::event && entry.topic != Topic::provisional) || entry.body.empty())
+    return std::nullopt;
   try {
     Reader reader(as_bytes(entry.body));
     auto event = reader.read<Event>();
     if (!reader.done()) reader(event.progress);
     if (!reader.done()) reader(event.addenda);
-    if (event.ended) event.backdated = event.updated - entry.updated;
+    if (!reader.done()) reader(event.caveats);
     return is_understood(event) ? std::optional(std::move(event)) : std::nullopt;
   } catch (const Malformed&) {
     return std::nullopt;
   }
 }
 
-std::optional<StoredLimits> limits_in(const site::Site& site, const logbook::Book& book) {
-  if (const site::ChangePtr& change = site.history->limits)
-    return StoredLimits{change->by.user, change->all<site::SetLimits>().back().table, change->by.sequence};
+std::optional<Event> event_named(const logbook::Book& book, const std::string& id) {
+  const logbook::Entry *saved = book.find({Topic::event, id}), *other = book.find({Topic::provisional, id});
+  const bool may_be_news =
+      other != nullptr && (saved == nullptr || (!saved->is_final && other->updated > saved->updated));
+  std::optional<Event> provisional = may_be_news ? event_in(*other) : std::nullopt;
+  if (saved == nullptr || (provisional && !provisional->caveats.is_withdrawn)) return provisional;
+  return event_in(*saved);
+}
+
+std::optional<Event> standing_event(const logbook::Book& book, const logbook::Entry& entry) {
+  if (entry.topic != Topic::event && entry.topic != Topic::provisional) return std::nullopt;
+  std::optional<Event> event = event_named(book, entry.name);
+  return event && event->caveats.is_provisional == (entry.topic == Topic::provisional) ? event : std::nullopt;
+}
+
+Event ended_unseen(Event event, Instant now) {
+  event.caveats.ended_earliest = event.updated;
+  event.ended = event.updated = std::max(now, event.updated + 1us);
+  event.text += " No watcher has followed it since, so it may still go on.";
+  return event;
+}
+
+std::optional<StoredLimits> limits_in(const site::Site& site) {
+  const site::ChangePtr& change = site.history->limits;
+  if (!change) return std::nullopt;
+  return StoredLimits{change->by.user, change->all<site::SetLimits>().back().table, change->by.sequence};
+}
+
+std::optional<StoredLimits> limits_in(const logbook::Book& book) {
   const logbook::Entry* entry = book.find({Topic::limits, ""});
   return entry != nullptr ? record_in<StoredLimits>(*entry) : std::nullopt;
 }
 
-std::string body_of(std::vector<analytics::RunningDelays> delays) {
-  // The note must fit even if 70,000 buses are outside. Some of them then raise the alarm in time.
-  std::string body = text_of(delays);
-  for (; body.size() > logbook::Entry::bytes_max - 1024; body = text_of(delays)) {
-    for (analytics::RunningDelays& one : delays) {
-      one.returns.clear();
-      one.held.resize((one.held.size() + 1) / 2);
-    }
-    auto& starts =
-        std::ranges::max_element(delays, {}, [](const auto& one) { return one.starts.size(); })->starts;
-    starts.size() > 1 ? starts.resize(starts.size() / 2) : delays.resize(delays.size() * 9 / 10);
-  }
-  return body;
-}
-
-std::vector<analytics::RunningDelays> delays_in(const logbook::Entry& note) {
-  using Delays = std::vector<analytics::RunningDelays>;
-  return record_in<Delays>(note).value_or(Delays{});
-}
-
-Found find_events(const logbook::Mirror& mirror, const Search& search, Instant now) {
+Found find_events(const logbook::BookClient& mirror, const Search& search, Instant now) {
   const std::bitset<kind_count> kinds = kinds_named(search.kinds);
   Found found;
   if (!mirror.is_whole())
     found.doubts.emplace_back("fewer than three of the logbook's stores have answered and caught up");
-  std::vector<logbook::Span> watched;
+  const std::optional<Instant> present = is_being_watched(mirror, now) ? watched_until(mirror) : std::nullopt;
   for (const auto& [place, entry] : mirror.book().by_place()) {
     if (!search.span.touches(entry)) continue;
-    if (entry.topic == Topic::watch) watched.push_back({entry.from, entry.until - judged_after});
+    if (entry.topic == Topic::partial_watch) add_blind_spots(entry, search, kinds, present, found);
     if (entry.topic == Topic::dropped)
       found.doubts.push_back(
           fmt::format("events up to {} may be gone, as disks were lost or the logbook was full",
                       format_time(entry.until)));
-    std::optional<Event> event = event_in(entry);
-    if (!event || !kinds[static_cast<int>(event->kind)]) continue;
+    std::optional<Event> event = standing_event(mirror.book(), entry);
+    if (!event || !kinds[static_cast<int>(event->kind)] ||
+        (event->caveats.is_withdrawn && !search.with_withdrawn))
+      continue;
     const auto concerns = [&](analytics::BusNumber bus) {
       return event->bus == bus || std::ranges::binary_search(event->buses, bus) ||
              std::ranges::count(event->sources, bus, &analytics::Source::bus) > 0;
@@ -144,7 +206,8 @@ Found find_events(const logbook::Mirror& mirror, const Search& search, Instant n
       found.events.push_back(std::move(*event));
   }
   std::ranges::sort(found.events, {}, [](const Event& event) { return std::tie(event.began, event.id); });
-  found.unwatched = gaps_between(std::move(watched), search.span, now);
+  found.unwatched =
+      gaps_between(watched_spans(mirror.book()), {search.span.from, std::min(search.span.until, now)});
   return found;
 }
 
@@ -163,15 +226,15 @@ Found read_events(const site::SitePtr& site, const Credential& credential, const
   return find_events(mirror, search, now);
 }
 
-std::optional<Instant> watched_until(const logbook::Mirror& mirror) {
+std::optional<Instant> watched_until(const logbook::BookClient& mirror) {
   std::optional<Instant> last;
   for (const auto& [place, entry] : mirror.book().by_place()) {
-    if (entry.topic == Topic::watch && entry.until > last) last = entry.until;
+    if (tells_of_watching(entry) && entry.until > last) last = entry.until;
   }
   return last;
 }
 
-bool is_being_watched(const logbook::Mirror& mirror, Instant now) {
+bool is_being_watched(const logbook::BookClient& mirror, Instant now) {
   return watched_until(mirror) >= now - watch_noted_within;
 }
 

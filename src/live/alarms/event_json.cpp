@@ -36,7 +36,15 @@ json describe(const Event& event, const site::Site& site) {
               {"input", to_string(event.input)},
               {"buses", event.buses},
               {"text", event.text}};
-  if (event.ended) record["ended"] = format_time(*event.ended);
+  const Event::Caveats& caveats = event.caveats;
+  for (const auto& [name, time] : {std::pair("ended", event.ended),
+                                   {"time_earliest", caveats.began_earliest},
+                                   {"ended_earliest", caveats.ended_earliest},
+                                   {"rejoined", caveats.rejoined}}) {
+    if (time) record[name] = format_time(*time);
+  }
+  if (caveats.is_provisional) record["provisional"] = true;
+  if (caveats.is_withdrawn) record["withdrawn"] = true;
   if (event.bus) record["bus"] = *event.bus;
   if (!event.branch.empty()) record["branch"] = event.branch;
   if (!event.limit.empty()) record["limit"] = event.limit;
@@ -64,11 +72,18 @@ json describe(const Event& event, const site::Site& site) {
 json describe(const Found& found, const site::Site& site) {
   json answer{{"events", json::array()},
               {"unwatched", json::array()},
+              {"blind_spots", json::array()},
               {"complete", found.doubts.empty()},
               {"doubts", found.doubts}};
   for (const Event& event : found.events) answer["events"].push_back(describe(event, site));
   for (const logbook::Span& gap : found.unwatched)
     answer["unwatched"].push_back({{"from", format_time(gap.from)}, {"to", format_time(gap.until)}});
+  for (const auto& [span, spot] : found.blind_spots) {
+    json record{{"from", format_time(span.from)}, {"buses", spot.buses}, {"text", describe(spot)}};
+    if (span.until != Instant::max()) record["to"] = format_time(span.until);
+    for (const analytics::Kind kind : spot.kinds) record["kinds"].push_back(to_string(kind));
+    answer["blind_spots"].push_back(std::move(record));
+  }
   return answer;
 }
 
@@ -80,7 +95,21 @@ std::string to_line(const Event& event, const site::Site& site, bool as_json) {
                                  to_string(event.evidence), quoted.substr(1, quoted.size() - 2));
   if (event.input != analytics::Input::good && !event.buses.empty())
     line += fmt::format(" Its input is {}.", to_string(event.input));
-  if (event.ended) line += fmt::format(" Ended after {:.1f} s.", to_seconds(*event.ended - event.began));
+  const Event::Caveats& caveats = event.caveats;
+  if (caveats.began_earliest)
+    line += *caveats.began_earliest == Instant{}
+                ? " It may have begun at any earlier time."
+                : fmt::format(" It may have begun up to {:.1f} s sooner.",
+                              to_seconds(event.began - *caveats.began_earliest));
+  if (caveats.rejoined && !event.ended) line += " It seems to have rejoined.";
+  if (event.ended && caveats.ended_earliest) {
+    line += fmt::format(" Ended unseen, after {:.1f} to {:.1f} s.",
+                        to_seconds(*caveats.ended_earliest - event.began),
+                        to_seconds(*event.ended - event.began));
+  } else if (event.ended && !caveats.is_withdrawn) {
+    line += fmt::format(" Ended after {:.1f} s.", to_seconds(*event.ended - event.began));
+  }
+  if (caveats.is_provisional && !caveats.is_withdrawn) line += " Provisional.";
   if (record.contains("acknowledged")) line += " Acknowledged.";
   return fmt::format("{}  [{}]", line, event.id);
 }

@@ -16,6 +16,7 @@ std::string_view unit_of(Quantity quantity);
 struct Term {
   BusNumber bus = 0, to_bus = 0;
   std::string circuit;
+  MERIDIAN_FIELDS(bus, to_bus, circuit)
   static constexpr BusNumber unknown = -1;  // For a name that the network lacks.
 
   bool operator==(const Term&) const = default;
@@ -30,6 +31,7 @@ struct Limit {
   Duration delay{};     // How long it must stay outside, and then inside.
   Severity severity = Severity::warning;
   bool is_default = false;  // A default for voltage widens for a bus that the case has near it or beyond.
+  MERIDIAN_FIELDS(name, quantity, terms, low, high, deadband, delay, severity, is_default)
 
   bool operator==(const Limit&) const = default;
 };

@@ -2,7 +2,8 @@
 
 #include <memory>
 
-#include "analytics/limits.hpp"
+#include "analytics/alarm_table.hpp"
+#include "analytics/blind_spots.hpp"
 #include "base/team.hpp"
 #include "wire/switched.hpp"
 
@@ -12,28 +13,32 @@ namespace meridian::analytics {
 // the same events.
 class Detectors {
  public:
+  // What it tells depends only on its memory, and on the estimates of this last while.
+  static constexpr Duration looks_back = 27s;
+
   // `model_error` is the estimator's. A `team` must outlive it, and changes no result.
   explicit Detectors(AlarmTable table = {}, double model_error = usual_model_error, Team* team = nullptr);
   ~Detectors();
 
-  // These two hold from the next estimate on.
-  void set_table(AlarmTable table);
-  // Goes on from an event that was told elsewhere or before a restart, in place of any that is the same.
-  void adopt(const Event& event);
-  // So that a limit's delay runs on when another gateway takes over, or this one restarts.
-  [[nodiscard]] std::vector<RunningDelays> running_delays() const;
-  void resume(std::vector<RunningDelays> delays, Vigil vigil = {});
-  // How many alarms are due, and await word of what other watchers saw in a gap.
-  [[nodiscard]] std::size_t held_count() const;
-  // A watcher had every estimate then, so an alarm that was held for a gap in that time is its to tell.
-  void leave_to(Vigil vigil);
+  void set_table(AlarmTable table);  // It holds from the next estimate on.
+
+  // Between timestamps. It is stored, so a change of any detector's fields needs a new format of the head.
+  [[nodiscard]] Bytes memory() const;
+  // These two are for new detectors. The estimates that they are then given up to `last()` only fill their
+  // history. The first throws Malformed.
+  void restore(ByteView memory);
+  // For want of a memory: they go on with events that were open at that time, and with nothing else.
+  void reopen(std::vector<Event> open, Instant last);
+
+  [[nodiscard]] Instant last() const;            // The latest timestamp that it has judged.
   [[nodiscard]] Instant compares_since() const;  // No estimate is compared with any before that.
+  [[nodiscard]] const std::vector<BlindSpot>& blind_spots() const;
 
   // By bus of the next estimate's model. Under three estimates a second, angles alone give no frequency.
   void set_measured_hz(Column hz);
 
   // One cell's estimate, as estimation::published_state gives it, on the whole model. One whose time is
-  // before the last is passed over. The result has each event that is new or has changed.
+  // before the previous one's is passed over. The result has each event that is new or has changed.
   std::vector<Event> add(const grid::ModelPtr& model, Instant time, CellId cell,
                          const estimation::State& state, const wire::Switched& switched = {});
 

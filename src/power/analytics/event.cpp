@@ -5,6 +5,8 @@
 namespace meridian::analytics {
 namespace {
 
+constexpr Duration first_value_within = 1500ms;  // After a gap. A rate of change takes a second.
+
 // 20270105T120002.4-generation-loss-1204. It is safe in an address or a file's name.
 std::string id_of(const Event& event) {
   std::string time = format_time(event.began);
@@ -22,7 +24,8 @@ std::string id_of(const Event& event) {
 }  // namespace
 
 std::string_view to_string(Kind kind) {
-  return std::array{"generation loss", "load loss", "line trip", "fault", "island", "limit", "oscillation"}
+  return std::array{"generation loss", "load loss", "line trip",   "fault",
+                    "island",          "limit",     "oscillation", "disturbance"}
       .at(static_cast<std::size_t>(kind));
 }
 
@@ -38,35 +41,22 @@ std::string_view to_string(Input input) {
   return std::array{"good", "contested", "dark"}.at(static_cast<std::size_t>(input));
 }
 
-bool is_same(const Event& one, const Event& other) {
-  if (one.id == other.id) return true;
-  if (one.kind != other.kind || one.limit != other.limit) return false;
-  const bool began_together = abs(one.began - other.began) < 300ms;
-  const bool overlap =
-      one.began <= other.ended.value_or(Instant::max()) && other.began <= one.ended.value_or(Instant::max());
-  const bool share_a_bus = one.buses == other.buses || std::ranges::any_of(one.buses, [&](BusNumber bus) {
-                             return std::ranges::binary_search(other.buses, bus);
-                           });
-  switch (one.kind) {
-    case Kind::line_trip:
-      return overlap && one.branch == other.branch;
-    case Kind::island:
-    case Kind::limit:
-      return overlap && share_a_bus;
-    case Kind::oscillation:
-      return overlap && std::abs(one.hz - other.hz) < one_oscillation_within_hz;
-    default:
-      return began_together && share_a_bus;
-  }
-}
-
 void Bulletin::tell(Event& event) {
   if (event.id.empty()) {
     event.id = id_of(event);
     event.raised = now_;
+    if (event.began >= gap_.until && event.began - gap_.until < first_value_within)
+      event.caveats.began_earliest = std::min(event.caveats.began_earliest.value_or(gap_.from), gap_.from);
   }
   event.updated = now_;
   events_.push_back(event);
+}
+
+void Bulletin::end(Event& event, Instant ended, Duration unseen_for) {
+  event.ended = ended;
+  if (event.began < gap_.until && ended > gap_.from && ended - unseen_for - gap_.until < first_value_within)
+    event.caveats.ended_earliest = std::max(gap_.from, event.began);
+  tell(event);
 }
 
 }  // namespace meridian::analytics

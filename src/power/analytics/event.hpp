@@ -11,7 +11,17 @@ namespace meridian::analytics {
 using BusNumber = std::int32_t;
 
 // The numbers of these four enums are stored: append only.
-enum class Kind : std::uint8_t { generation_loss, load_loss, line_trip, fault, island, limit, oscillation };
+enum class Kind : std::uint8_t {
+  generation_loss,
+  load_loss,
+  line_trip,
+  fault,
+  island,
+  limit,
+  oscillation,
+  disturbance
+};
+constexpr int kind_count = static_cast<int>(Kind::disturbance) + 1;
 // What signed data says of it. Whoever forges unsigned readings can raise an event, but can't confirm one.
 enum class Evidence : std::uint8_t { unconfirmed, confirmed, contradicted };
 enum class Severity : std::uint8_t { info, warning, alarm };
@@ -68,20 +78,21 @@ struct Event {
   std::vector<Swing> shape;
   std::string text;
   std::string id;
-  bool is_duplicate = false;           // It has ended only because it goes on under another id.
-  std::vector<std::string> other_ids;  // Under which it was told too. They share acknowledgements.
+  // Only releases 0.4 and 0.5 set these two, when they told one event under several ids. Those share
+  // acknowledgements.
+  bool is_duplicate = false;
+  std::vector<std::string> other_ids;
   std::vector<HeldTrip> held_trips;
   MERIDIAN_FIELDS(id, kind, began, raised, updated, ended, severity, evidence, input, bus, branch, limit, mw,
                   hz, damping, value, buses, sources, shape, text, is_duplicate, other_ids, held_trips)
 
-  // What a limit's next watcher must know. It is stored after the rest, where release 0.4 passes over it.
+  // These three are stored after the rest, in this order. An earlier release's events may lack them.
   struct Progress {
     std::vector<BusNumber> back;  // Those of `buses` that no longer keep it open. Ascending.
-    std::uint64_t edition = 0;    // Of the AlarmTable that it was told under.
-    MERIDIAN_FIELDS(back, edition)
+    std::uint64_t unused = 0;
+    MERIDIAN_FIELDS(back, unused)
   } progress;
 
-  // These are stored after that.
   struct Addenda {
     double mw_error = no_value;  // How far a loss's size may be off.
     bool seems_closed = false;   // The estimates have the tripped branch in service, and don't doubt it.
@@ -94,26 +105,41 @@ struct Event {
     MERIDIAN_FIELDS(mw_error, seems_closed, sections)
   } addenda;
 
-  // How much earlier than `updated` its entry in the logbook is dated. Only an amended end has any.
-  Duration backdated{};
+  struct Caveats {
+    // If nothing was seen for a while: it began between this and `began`, or ended between that and `ended`.
+    std::optional<Instant> began_earliest, ended_earliest;
+    std::optional<Instant> rejoined;  // An island that is no longer seen apart, and will end if that lasts.
+    bool is_provisional = false;      // It was told while the stores couldn't save the watcher's progress.
+    bool is_withdrawn = false;        // It was provisional, and the saved run didn't tell it.
+    MERIDIAN_FIELDS(began_earliest, ended_earliest, rejoined, is_provisional, is_withdrawn)
+  } caveats;
 };
 
 constexpr double one_oscillation_within_hz = 0.03;
 
-// Whether they tell of one thing. Two gateways that missed different estimates may date or place it apart.
-bool is_same(const Event& one, const Event& other);
+// A time with no estimates.
+struct Gap {
+  static constexpr Duration length_least = 2s;
+  Instant from, until;
+  MERIDIAN_FIELDS(from, until)
+};
 
 // What the detectors have to tell after one estimate: new events, and new versions of earlier ones.
 class Bulletin {
  public:
-  explicit Bulletin(Instant now) : now_(now) {}
+  Bulletin(Instant now, Gap gap) : now_(now), gap_(gap) {}
 
   // The first time, this gives the event its id.
   void tell(Event& event);
+  // It went on until shortly before `ended`, for all that the estimates show: by `unseen_for` at most. If
+  // they were missing then, it may have ended at any time in their gap.
+  void end(Event& event, Instant ended, Duration unseen_for = {});
+  void pass_on(Bulletin& other) { std::ranges::move(other.take(), std::back_inserter(events_)); }
   std::vector<Event> take() { return std::move(events_); }
 
  private:
   Instant now_;
+  Gap gap_;
   std::vector<Event> events_;
 };
 

@@ -12,6 +12,9 @@ class FaultDetector {
  private:
   Slot judged_until_ = 0;
   std::vector<Event> recent_;
+
+ public:
+  MERIDIAN_FIELDS(judged_until_, recent_)
 };
 
 }  // namespace meridian::analytics

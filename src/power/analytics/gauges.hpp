@@ -12,6 +12,7 @@ struct Gauge {
   double forgeable = INFINITY;  // How far from the truth unsigned readings could have put it.
   bool is_contested = false;
   std::optional<BusNumber> section;  // If it is of one that has split from its bus.
+  MERIDIAN_FIELDS(value, forgeable, is_contested, section)
 
   [[nodiscard]] Input input() const {
     return std::isnan(value) ? Input::dark : is_contested ? Input::contested : Input::good;

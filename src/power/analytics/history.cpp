@@ -67,6 +67,7 @@ void History::add(Tick tick) {
   for (std::size_t at = 1; at < ticks_.size(); ++at)
     interval = std::min(interval, ticks_[at].first - ticks_[at - 1].first);
   const auto stride = static_cast<Slot>(std::ceil(to_seconds(interval - 2ms) * tick_rate.per_second));
+  ticks_per_second_ = std::min<double>(tick_rate.per_second, 1 / to_seconds(interval));
   stride_ = std::clamp<Slot>(stride, 1, tick_rate.per_second);
 }
 

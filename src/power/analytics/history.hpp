@@ -39,6 +39,10 @@ class History {
   [[nodiscard]] bool can_follow(const Tick& from, const Tick& to) const {
     return to.index - from.index <= std::min(std::max<Slot>(2, stride_) * (&to - &from), followed_stride_max);
   }
+  [[nodiscard]] bool follows_angles() const { return stride_ <= followed_stride_max; }
+  [[nodiscard]] double ticks_per_second() const {
+    return ticks_per_second_;
+  }                                                       // While no estimate is skipped.
   [[nodiscard]] Instant began() const { return began_; }  // When it last had no past.
 
  private:
@@ -55,6 +59,7 @@ class History {
 
   Instant began_;
   Slot stride_ = 1;  // Ticks from one estimate to the next.
+  double ticks_per_second_ = 1;
   EquipmentPtr equipment_;
   std::vector<Tick> ticks_;
 };

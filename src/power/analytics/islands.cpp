@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <ranges>
 
 #include "analytics/wiring.hpp"
 
@@ -17,6 +18,8 @@ constexpr float live_pu = 0.5F;
 constexpr Duration island_lasts_least = 120ms;
 constexpr std::size_t steady_ticks = 9;
 constexpr Duration rejoined_after = 10s;  // An island's frequency may pass through the grid's.
+constexpr Duration parted_within = 1s;
+constexpr Duration onset_within = 500ms;  // A wider range is told.
 
 struct Part {
   std::vector<BusIndex> buses, live;
@@ -164,6 +167,31 @@ class Partition {
                                                                         : last_joined.base()->first;
   }
 
+  // The last time at which the part is known to have been joined: a current was read on a closed branch of
+  // its border. With no meter there, it had kept its angle against the mainland for two seconds. With no sign
+  // of either, it is 1970.
+  [[nodiscard]] Instant last_joined(const Part& part, const Part& mainland,
+                                    const std::vector<BranchIndex>& border, double slip_hz) const {
+    const Ticks ticks = history_.aged(History::ticks_max);
+    for (const Tick& tick : ticks | std::views::reverse) {
+      if (std::ranges::any_of(border, [&](BranchIndex one) {
+            return tick.state_of(one) == branch_flag::closed && !tick.has(one, branch_flag::unread);
+          }))
+        return tick.first;
+    }
+    const std::ptrdiff_t span = std::lround(2 * history_.ticks_per_second());
+    for (std::ptrdiff_t at = std::ssize(ticks) - 1; !mainland.live.empty() && at >= span; --at) {
+      const auto apart_in = [&](const Tick& tick) {
+        return tick.angle_rad[part.live.front()] - tick.angle_rad[mainland.live.front()];
+      };
+      if (std::ranges::all_of(ticks.subspan(at - span, span), [&](const Tick& tick) {
+            return std::abs(wrapped(apart_in(tick) - apart_in(ticks[at]))) < std::min(slip_hz, 0.1);
+          }))
+        return ticks[at - span].first;
+    }
+    return Instant{};
+  }
+
   // Doubted branches alone don't make an island: they must all be open, or it must have its own frequency.
   [[nodiscard]] std::optional<Island> judge(const Part& part, const Part& mainland,
                                             const std::vector<std::int32_t>& labels,
@@ -171,13 +199,14 @@ class Partition {
     bool are_all_open = true, are_all_signed = true, is_any_parted = false, has_coupler = false;
     Instant began = now_.first;
     std::vector<std::string> border;
-    std::vector<BranchIndex> opened;
+    std::vector<BranchIndex> crossing, opened;
     const auto crosses = [&, own = labels[part.buses.front()]](Wiring::Node one, Wiring::Node other) {
       return (labels[one] == own) != (labels[other] == own);
     };
     for (BranchIndex index = 0; index < equipment_.branch_count(); ++index) {
       const auto [from, to] = wiring_.ends_of(index);
       if (!crosses(from, to) || !equipment_.network.branches[index].in_service) continue;
+      crossing.push_back(index);
       const bool is_open = now_.state_of(index) == branch_flag::open;
       are_all_open &= is_open;
       if (is_open) border.push_back(equipment_.name_of(index));
@@ -210,6 +239,7 @@ class Partition {
     if (are_all_open && !has_coupler) began = std::min(began, open_since(opened));
     const bool is_confirmed = (are_all_open && are_all_signed && slip_hz > 0.02) ||
                               std::abs(anchored_drift_of(part) - anchored_drift_of(mainland)) > drift_gap_rad;
+    const Instant earliest = last_joined(part, mainland, crossing, slip_hz);
     return Island{{.kind = Kind::island,
                    .began = began,
                    .severity = Severity::alarm,
@@ -217,7 +247,9 @@ class Partition {
                    .bus = equipment_.number_of(equipment_.host_of(std::ranges::max(
                        part.buses, {}, [&](BusIndex bus) { return equipment_.capacity_pu[bus]; }))),
                    .hz = hz,
-                   .buses = equipment_.numbers_of(part.buses)},
+                   .buses = equipment_.numbers_of(part.buses),
+                   .caveats = {.began_earliest =
+                                   began - earliest > onset_within ? std::optional(earliest) : std::nullopt}},
                   std::move(border),
                   slip_hz > 0.02};
   }
@@ -293,9 +325,15 @@ void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
   for (auto& [event, first_seen, last_seen, border, recent_hz, size] : watched_) {
     const Input input = is_in_the_dark(history, event.buses) ? Input::dark : Input::good;
     if (input == Input::dark || follows_a_gap) last_seen = now;
-    if (now - last_seen > rejoined_after) event.ended = last_seen;
-    if ((std::exchange(event.input, input) != input || event.ended) && !event.id.empty())
+    const std::optional rejoined = now - last_seen > parted_within ? std::optional(last_seen) : std::nullopt;
+    bool is_news = std::exchange(event.input, input) != input;
+    is_news |= std::exchange(event.caveats.rejoined, rejoined) != rejoined;
+    if (event.id.empty()) continue;
+    if (now - last_seen > rejoined_after) {
+      bulletin.end(event, last_seen);
+    } else if (is_news) {
       bulletin.tell(event);
+    }
   }
   std::erase_if(watched_, [](const Watched& one) { return one.event.ended.has_value(); });
 }
@@ -317,21 +355,10 @@ std::vector<HeldTrip> IslandDetector::hold(std::vector<HeldTrip> trips, Bulletin
 
 bool IslandDetector::are_apart(BusNumber one, BusNumber other) const {
   return std::ranges::any_of(watched_, [&](const Watched& island) {
-    return looked_at_ - island.last_seen <= 1s && std::ranges::binary_search(island.event.buses, one) !=
-                                                      std::ranges::binary_search(island.event.buses, other);
+    return looked_at_ - island.last_seen <= parted_within &&
+           std::ranges::binary_search(island.event.buses, one) !=
+               std::ranges::binary_search(island.event.buses, other);
   });
-}
-
-void IslandDetector::adopt(const Event& event) {
-  const auto own =
-      std::ranges::find_if(watched_, [&](const Watched& one) { return is_same(one.event, event); });
-  if (own == watched_.end()) {
-    if (!event.ended) watched_.push_back({event, event.began, std::max(event.updated, looked_at_)});
-  } else if (event.ended) {
-    watched_.erase(own);
-  } else {
-    own->event = event;
-  }
 }
 
 }  // namespace meridian::analytics

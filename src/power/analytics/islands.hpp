@@ -8,9 +8,9 @@ namespace meridian::analytics {
 class IslandDetector {
  public:
   void on_tick(const History& history, Bulletin& bulletin);
-  void adopt(const Event& event);  // As Detectors::adopt.
+  void reopen(const Event& event, Instant now) { watched_.push_back({event, event.began, now}); }
   // An island's event speaks for the trips at its border, if several branches are open there. It carries
-  // them, so that whoever adopts it has them too. This takes all untold trips, and gives back the rest.
+  // them, so that whoever reopens it has them too. This takes all untold trips, and gives back the rest.
   std::vector<HeldTrip> hold(std::vector<HeldTrip> trips, Bulletin& bulletin);
   [[nodiscard]] bool are_apart(BusNumber one, BusNumber other) const;
 
@@ -21,10 +21,14 @@ class IslandDetector {
     std::vector<std::string> border;
     Series recent_hz;  // In each tick for which its size and border have been as they are.
     std::size_t size = 0;
+    MERIDIAN_FIELDS(event, first_seen, last_seen, border, recent_hz, size)
   };
 
   Instant looked_at_;
   std::vector<Watched> watched_;
+
+ public:
+  MERIDIAN_FIELDS(looked_at_, watched_)
 };
 
 }  // namespace meridian::analytics

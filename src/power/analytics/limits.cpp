@@ -5,9 +5,6 @@ namespace {
 
 constexpr Duration joining_span = 5s;
 constexpr Duration blind_after = 5s;
-constexpr Duration gap_max = 2s;                 // In the estimates. A longer one counts as a dark input.
-constexpr Duration first_value_within = 1500ms;  // After a gap. A rate of change takes a second.
-constexpr Duration others_word_within = 10s;     // By then a standby has said what it saw in a gap.
 constexpr const char* changed_text = " The limit was then changed.";
 constexpr Slot all_buses_every_ticks = 3;
 
@@ -27,10 +24,6 @@ void LimitWatch::on_tick(Gauges& gauges, Bulletin& bulletin) {
   const History& history = gauges.history();
   const Equipment& equipment = history.equipment();
   const Instant now = history.newest().first;
-  if (now - looked_at_ > gap_max) {
-    looks_since_ = now;
-    for (auto& [bus, breach] : breaches_) breach.gap = breach.gap.value_or(Breach::Gap{looked_at_, now});
-  }
   if (limit_.terms.empty()) {
     if (tick_of(looked_at_) / all_buses_every_ticks == tick_of(now) / all_buses_every_ticks) return;
     for (BusIndex bus = 0; bus < equipment.bus_count(); ++bus) {
@@ -44,95 +37,14 @@ void LimitWatch::on_tick(Gauges& gauges, Bulletin& bulletin) {
   } else {
     const Gauge gauge = gauges.of(limit_);
     look_at(gauges, limit_.terms.front().bus, gauge, {limit_.low, limit_.high});
-    // An adopted event may be of another limit that had this name.
+    // A reopened event may be of another limit that had this name.
     std::erase_if(breaches_, [&](const auto& entry) { return entry.first != limit_.terms.front().bus; });
     report_blindness(open_.empty() ? gauge.input() : Input::good, now, bulletin);
   }
   looked_at_ = now;
-  resume_delays(now);
-  raise_inherited(equipment, now);
   raise(now);
-  held_count_ = std::ranges::count_if(breaches_, [&](const auto& entry) { return is_held(entry.second); });
   for (Event& event : open_) revise(history, event, bulletin);
   std::erase_if(open_, [](const Event& event) { return event.ended.has_value(); });
-}
-
-bool LimitWatch::is_held(const Breach& breach) const {
-  return !breach.is_raised && breach.gap && breach.excess > 0 &&
-         breach.back_since.value_or(looked_at_) - breach.began >= limit_.delay;
-}
-
-// Each is raised when the watcher that held it would have done so, wherever its value is by then.
-void LimitWatch::raise_inherited(const Equipment& equipment, Instant now) {
-  leave_to({looks_since_, now});
-  for (const RunningDelays::Held& held : std::exchange(inherited_held_, {})) {
-    const auto own = breaches_.find(held.bus);
-    if ((own != breaches_.end() && own->second.is_raised) || equipment.topology.find_bus(held.bus) < 0 ||
-        exempt_.contains(held.bus) || (!limit_.terms.empty() && limit_.terms.front().bus != held.bus))
-      continue;
-    if (now - held.gap_until < others_word_within) {
-      inherited_held_.push_back(held);
-    } else {
-      breaches_[held.bus] = {.began = held.began,
-                             .gauge = {held.value, held.forgeable, held.is_contested, held.section},
-                             .excess = held.excess};
-    }
-  }
-}
-
-void LimitWatch::leave_to(Vigil vigil) {
-  std::erase_if(inherited_held_, [&](const RunningDelays::Held& held) {
-    return vigil.from <= held.gap_from && vigil.until >= held.gap_until;
-  });
-}
-
-// Another watcher's word counts only for a bus that was as it says when this one began to look.
-void LimitWatch::resume_delays(Instant now) {
-  for (auto& [bus, breach] : breaches_) {
-    if (breach.gap && now - breach.gap->until >= others_word_within) breach.gap.reset();
-    for (auto [seen, end] = seen_inside_.equal_range(bus); seen != end; ++seen) {
-      if (breach.is_raised && breach.back_since && *breach.back_since <= seen->second.until)
-        breach.back_since = std::min(*breach.back_since, seen->second.from);
-    }
-    if (!vigil_ || breach.is_raised || breach.began - looks_since_ >= first_value_within) continue;
-    const Instant theirs = inherited_.contains(bus) ? inherited_.at(bus) : Instant::max();
-    const bool reaches_own = vigil_->until >= looks_since_;
-    if (breach.gap && reaches_own && vigil_->from <= breach.gap->from) {
-      breach.began = std::min(theirs, looks_since_);
-      breach.gap.reset();
-    } else if (theirs < breach.began) {
-      breach.began = theirs;
-      if (!reaches_own && !breach.gap) breach.gap = {vigil_->until, looks_since_};
-    }
-  }
-  if (now - looks_since_ < first_value_within) return;
-  inherited_.clear();
-  seen_inside_.clear();
-  vigil_.reset();
-}
-
-RunningDelays LimitWatch::running_delays() const {
-  RunningDelays delays{.limit = limit_.name, .low = limit_.low, .high = limit_.high, .held = inherited_held_};
-  std::set<BusNumber> listed;
-  for (const RunningDelays::Held& held : inherited_held_) listed.insert(held.bus);
-  for (const auto& [bus, breach] : breaches_) {
-    if (const Gauge& gauge = breach.gauge; breach.gap && is_held(breach) && !listed.contains(bus))
-      delays.held.push_back({bus, breach.began, breach.gap->from, breach.gap->until, gauge.value,
-                             breach.excess, gauge.forgeable, gauge.is_contested, gauge.section});
-    if (!breach.is_raised) delays.starts.push_back({bus, breach.began});
-    if (breach.is_raised && breach.back_since) delays.returns.push_back({bus, *breach.back_since});
-  }
-  return delays;
-}
-
-void LimitWatch::resume(const RunningDelays& delays, Vigil vigil) {
-  vigil_ = vigil;
-  inherited_.clear();
-  inherited_held_.clear();
-  if (delays.low != limit_.low || delays.high != limit_.high) return;
-  inherited_held_ = delays.held;
-  for (const auto& [bus, time] : delays.starts) inherited_[bus] = time;
-  for (const auto& [bus, time] : delays.returns) seen_inside_.emplace(bus, Vigil{time, vigil.until});
 }
 
 void LimitWatch::look_at(const Gauges& gauges, BusNumber number, Gauge gauge, grid::Range range) {
@@ -153,24 +65,17 @@ void LimitWatch::look_at(const Gauges& gauges, BusNumber number, Gauge gauge, gr
     }
   }
   const double excess = excess_of(gauge);
-  if (excess < -limit_.deadband) inherited_.erase(number);
   const auto found = excess > 0 ? breaches_.try_emplace(number, Breach{now}).first : breaches_.find(number);
   if (found == breaches_.end()) return;
   Breach& breach = found->second;
-  if (!breach.is_raised) {
-    // One that is due, and only awaits word of its gap, stays as it was last seen outside.
-    const bool was_due = breach.excess > 0 && looked_at_ - breach.began >= limit_.delay;
-    if (breach.gap && was_due && !(excess > 0)) breach.back_since = breach.back_since.value_or(looked_at_);
-    if (breach.back_since && breach.gap) return;
-    if (breach.back_since) breach = Breach{now};
-  }
   breach.gauge = gauge;
   breach.excess = excess;
   if (!breach.is_raised) {
     // Noise around the limit doesn't start the delay afresh, and nor does a short gap.
     if (excess < -limit_.deadband || (!(excess > 0) && now - breach.began > limit_.delay + 1s))
       breaches_.erase(found);
-  } else if (gauge.input() != Input::good || excess > -limit_.deadband || now - looked_at_ > gap_max) {
+  } else if (gauge.input() != Input::good || excess > -limit_.deadband ||
+             now - looked_at_ > Gap::length_least) {
     breach.back_since.reset();
   } else if (breach.back_since = breach.back_since.value_or(now); now - *breach.back_since >= limit_.delay) {
     breaches_.erase(found);
@@ -179,9 +84,7 @@ void LimitWatch::look_at(const Gauges& gauges, BusNumber number, Gauge gauge, gr
 
 void LimitWatch::raise(Instant now) {
   for (auto& [number, breach] : breaches_) {
-    const Instant until = breach.back_since.value_or(now);
-    if (breach.is_raised || !(breach.excess > 0) || until - breach.began < limit_.delay) continue;
-    if (breach.gap && until - looks_since_ < limit_.delay) continue;
+    if (breach.is_raised || !(breach.excess > 0) || now - breach.began < limit_.delay) continue;
     breach.is_raised = true;
     if (open_.empty() || breach.began - open_.back().began > joining_span)
       open_.push_back(new_event(breach.began));
@@ -213,12 +116,11 @@ void LimitWatch::revise(const History& history, Event& event, Bulletin& bulletin
     is_confirmed |= breach.excess > breach.gauge.forgeable;
   }
   if (worst == nullptr) {
-    event.ended = now;
     if (std::ranges::any_of(back, [&](BusNumber bus) {
           return exempt_.contains(bus) && !std::ranges::binary_search(event.progress.back, bus);
         }))
       event.text += changed_text;
-    return bulletin.tell(event);
+    return bulletin.end(event, now, limit_.delay);
   }
   const bool is_new = event.id.empty();
   if (!is_new && now - event.updated < 1s) return;
@@ -256,10 +158,7 @@ void LimitWatch::revise(const History& history, Event& event, Bulletin& bulletin
 
 void LimitWatch::report_blindness(Input input, Instant now, Bulletin& bulletin) {
   if (input == Input::good) {
-    if (blindness_ && !blindness_->id.empty()) {
-      blindness_->ended = now;
-      bulletin.tell(*blindness_);
-    }
+    if (blindness_ && !blindness_->id.empty()) bulletin.end(*blindness_, now);
     return blindness_.reset();
   }
   if (!blindness_) blindness_ = new_event(now);
@@ -276,46 +175,21 @@ void LimitWatch::report_blindness(Input input, Instant now, Bulletin& bulletin) 
 void LimitWatch::end_all(Instant now, Bulletin& bulletin) {
   report_blindness(Input::good, now, bulletin);
   for (Event& event : open_) {
-    event.ended = now;
     event.text += changed_text;
-    bulletin.tell(event);
+    bulletin.end(event, now);
   }
 }
 
-void LimitWatch::adopt(const Event& event) {
+// Of two that share a bus, the later one has it: the bus came back, and then passed the limit again.
+void LimitWatch::reopen(const Event& event) {
   if (event.buses.empty()) {
-    if (!event.ended) blindness_ = event;
-    if (event.ended && blindness_ && is_same(*blindness_, event)) blindness_.reset();
+    blindness_ = event;
     return;
   }
-  const auto is_outside = [&](BusNumber bus) {
-    return std::ranges::binary_search(event.buses, bus) &&
-           !std::ranges::binary_search(event.progress.back, bus);
-  };
-  // Two logged events can share a bus, if it came back and then passed the limit again.
-  auto own = std::ranges::find(open_, event.id, &Event::id);
-  if (own == open_.end()) {
-    own = std::ranges::find_if(
-        open_, [&](const Event& one) { return !adopted_.contains(one.id) && is_same(one, event); });
-  }
-  if (own != open_.end()) {
-    // A bus that is still outside, and isn't in an event that goes on, raises a new one.
-    std::erase_if(breaches_, [&](const auto& entry) {
-      return entry.second.began == own->began && (event.ended || !is_outside(entry.first));
-    });
-    open_.erase(own);
-  }
-  if (open_.empty()) adopted_.clear();
-  if (event.ended) return;
-  adopted_.insert(event.id);
-  open_.insert(std::ranges::upper_bound(open_, event.began, {}, &Event::began), event);
+  open_.push_back(event);
   for (const BusNumber bus : event.buses) {
-    if (!is_outside(bus)) continue;
+    if (std::ranges::binary_search(event.progress.back, bus)) continue;
     Breach& breach = breaches_[bus];
-    // Release 0.4 didn't note which buses were back.
-    if (breach.is_raised && breach.began > event.began &&
-        std::ranges::count(open_, breach.began, &Event::began) > 0)
-      continue;
     breach.began = event.began;
     const auto& sections = event.addenda.sections;
     if (const auto part = std::ranges::find(sections, bus, &Event::Addenda::Section::bus);

@@ -324,7 +324,8 @@ void LossDetector::follow_frequency(const History& history, Bulletin& bulletin) 
             static_cast<float>(frequency_hz(history, history.aged(8), bus) - equipment.network.nominal_hz));
     }
     const double hz = equipment.network.nominal_hz + median(offsets_hz);
-    event.hz = event.kind == Kind::generation_loss ? std::fmin(event.hz, hz) : std::fmax(event.hz, hz);
+    if (now - event.began < nadir_within + 1s)
+      event.hz = event.kind == Kind::generation_loss ? std::fmin(event.hz, hz) : std::fmax(event.hz, hz);
     if (event.id.empty()) {
       const Slot age = history.newest().index - tick_of(event.began);
       if (age < held_ticks) continue;
@@ -335,18 +336,13 @@ void LossDetector::follow_frequency(const History& history, Bulletin& bulletin) 
         continue;
       }
     }
-    if (now - event.began >= nadir_within) event.ended = now;
+    if (now - event.began >= nadir_within) event.ended = std::min(now, event.began + nadir_within + 1s);
     if (!event.ended && now - event.updated < 1s) continue;
     const std::string told = event.text;
     describe_loss(event);
     if (event.ended || event.id.empty() || event.text != told) bulletin.tell(event);
   }
   std::erase_if(open_, [](const Watched& one) { return one.event.ended.has_value(); });
-}
-
-void LossDetector::adopt(const Event& event) {
-  std::erase_if(open_, [&](const Watched& own) { return is_same(own.event, event); });
-  if (!event.ended) open_.push_back({event});
 }
 
 bool LossDetector::has_found(Instant began, std::span<const BusNumber> among) const {

@@ -9,7 +9,7 @@ class LossDetector {
  public:
   void search(const History& history, const FlowChanges& changes, double least_mw, Bulletin& bulletin);
   void follow_frequency(const History& history, Bulletin& bulletin);
-  void adopt(const Event& event);  // As Detectors::adopt.
+  void reopen(const Event& event) { open_.push_back({event}); }
   // The steps at these buses are no losses.
   void explain(Instant began, std::vector<BusNumber> buses) {
     explained_.emplace_back(began, std::move(buses));
@@ -20,10 +20,14 @@ class LossDetector {
   struct Watched {
     Event event;                       // It has no id while it may be an edge of an oscillation.
     float before_pu = 0, size_pu = 0;  // Of the step, by the flows that old ticks keep.
+    MERIDIAN_FIELDS(event, before_pu, size_pu)
   };
 
   std::vector<Watched> open_;
   std::vector<std::pair<Instant, std::vector<BusNumber>>> explained_;
+
+ public:
+  MERIDIAN_FIELDS(open_, explained_)
 };
 
 }  // namespace meridian::analytics

@@ -231,19 +231,14 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Team&
           has_lingered ? std::min(std::max(*one.calm_since, one.event.raised), last_end_) : last_end_;
     }
     const Input input = is_dark ? Input::dark : Input::good;
-    if (std::exchange(one.event.input, input) != input || one.event.ended) bulletin.tell(one.event);
+    const bool is_news = std::exchange(one.event.input, input) != input;
+    if (const std::optional<Instant> ended = one.event.ended) {
+      bulletin.end(one.event, *ended, std::max(*ended - one.last_seen, Duration{}));
+    } else if (is_news) {
+      bulletin.tell(one.event);
+    }
   }
   std::erase_if(watched_, [](const Watched& one) { return one.event.ended.has_value(); });
-}
-
-void OscillationDetector::adopt(const Event& event) {
-  std::erase_if(watched_, [&](const Watched& one) {
-    return std::abs(one.hz - event.hz) < one_oscillation_within_hz &&
-           (!event.ended || is_same(one.event, event));
-  });
-  const Instant last_look = tick_rate.time_of(looked_at_second_ * tick_rate.per_second);
-  const Instant seen = std::max(event.updated, last_look);
-  if (!event.ended) watched_.push_back({event, 1, event.hz, event.damping, seen, seen});
 }
 
 }  // namespace meridian::analytics

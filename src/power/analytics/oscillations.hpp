@@ -8,7 +8,9 @@ namespace meridian::analytics {
 class OscillationDetector {
  public:
   void on_tick(const History& history, double least_mw, Team& team, Bulletin& bulletin);
-  void adopt(const Event& event);  // As Detectors::adopt.
+  void reopen(const Event& event, Instant now) {
+    watched_.push_back({event, 1, event.hz, event.damping, event.updated, now});
+  }
 
  private:
   struct Watched {
@@ -19,6 +21,7 @@ class OscillationDetector {
     Instant upheld;  // It was last seen, or couldn't have been.
     std::optional<Instant> calm_since;
     std::vector<double> harmonics_hz;
+    MERIDIAN_FIELDS(event, looks, hz, damping, last_seen, upheld, calm_since, harmonics_hz)
   };
 
   std::vector<Oscillation> without_images(std::vector<Oscillation> found, Instant now);
@@ -29,6 +32,9 @@ class OscillationDetector {
   Instant last_end_;  // The history may reach back into an event that has ended.
   std::vector<Watched> watched_;
   std::vector<std::pair<Instant, double>> images_;  // When a fast swing seemed to have which frequency.
+
+ public:
+  MERIDIAN_FIELDS(looked_at_second_, last_end_, watched_, images_)
 };
 
 }  // namespace meridian::analytics

@@ -147,7 +147,12 @@ void TripDetector::on_tick(const History& history, const SwitchingWord& word, Bu
   for (auto& [name, trip] : open_) {
     const Input input = trip.event.input;
     judge(history, word, trip);
-    if (!trip.event.id.empty() && (trip.event.ended || trip.event.input != input)) bulletin.tell(trip.event);
+    if (trip.event.id.empty()) continue;
+    if (trip.event.ended) {
+      bulletin.end(trip.event, *trip.event.ended);
+    } else if (trip.event.input != input) {
+      bulletin.tell(trip.event);
+    }
   }
   std::erase_if(open_, [](const auto& entry) { return entry.second.event.ended.has_value(); });
 
@@ -319,23 +324,17 @@ void TripDetector::tell_new(IslandDetector& islands, Bulletin& bulletin) {
     bulletin.tell(open_.at(trip.branch).event);
 }
 
-void TripDetector::adopt(const Event& event) {
-  if (event.kind == Kind::island) {
-    if (event.ended) return;
-    for (const HeldTrip& held : event.held_trips)
-      open_.try_emplace(held.branch, Trip{{.kind = Kind::line_trip,
-                                           .began = held.began,
-                                           .evidence = held.evidence,
-                                           .bus = held.bus,
-                                           .branch = held.branch,
-                                           .mw = held.mw,
-                                           .buses = held.buses,
-                                           .text = held.text}});
-  } else if (event.ended) {
-    std::erase_if(open_, [&](const auto& own) { return is_same(own.second.event, event); });
-  } else {
-    open_[event.branch].event = event;
-  }
+void TripDetector::reopen(const Event& event) {
+  if (event.kind == Kind::line_trip) open_[event.branch].event = event;
+  for (const HeldTrip& held : event.held_trips)
+    open_.try_emplace(held.branch, Trip{{.kind = Kind::line_trip,
+                                         .began = held.began,
+                                         .evidence = held.evidence,
+                                         .bus = held.bus,
+                                         .branch = held.branch,
+                                         .mw = held.mw,
+                                         .buses = held.buses,
+                                         .text = held.text}});
 }
 
 }  // namespace meridian::analytics

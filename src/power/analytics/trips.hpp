@@ -23,18 +23,20 @@ class TripDetector {
   // Tells of those that the two have found. One at an island's border waits, and is told if it outlasts the
   // island.
   void tell_new(IslandDetector& islands, Bulletin& bulletin);
-  void adopt(const Event& event);  // As Detectors::adopt. Of an island, it takes the held trips.
+  void reopen(const Event& event);  // Of an island, it takes the held trips.
 
  private:
   struct Trip {
     Event event;
-    std::optional<int> read_before;  // How many branch ends near it were read. Unknown if it was adopted.
+    std::optional<int> read_before;  // How many branch ends near it were read. Unknown if it was reopened.
+    MERIDIAN_FIELDS(event, read_before)
   };
 
   struct Suspect {
     Trip trip;
     std::vector<BusNumber> near;
     Duration heard_for{};
+    MERIDIAN_FIELDS(trip, near, heard_for)
   };
 
   static void judge(const History& history, const SwitchingWord& word, Trip& trip);
@@ -45,6 +47,9 @@ class TripDetector {
 
   std::map<std::string, Trip> open_;         // By branch.
   std::map<std::string, Suspect> suspects_;  // Each is a trip if the doubt of its branch lasts.
+
+ public:
+  MERIDIAN_FIELDS(open_, suspects_)
 };
 
 }  // namespace meridian::analytics

@@ -33,14 +33,14 @@ const Entry* Book::find(const Entry::Key& key) const {
   return found != places_.end() ? &entries_.at(found->second) : nullptr;
 }
 
-Page Book::page(Span span, std::uint64_t after) const {
+Page Book::page(std::optional<Span> span, std::uint64_t after) const {
   constexpr std::size_t page_bytes = 128 << 10, looks_max = 10'000;  // A store's own thread does this.
   Page page{.end = {0, after}};
   auto next = entries_.upper_bound(after);
   for (std::size_t bytes = 0, looks = 0; next != entries_.end() && bytes < page_bytes && looks < looks_max;
        ++next, ++looks) {
     page.end.place = next->first;
-    if (span.touches(next->second)) bytes += page.entries.emplace_back(next->second).bytes();
+    if (!span || span->touches(next->second)) bytes += page.entries.emplace_back(next->second).bytes();
   }
   page.is_last = next == entries_.end();
   return page;
@@ -65,7 +65,6 @@ void Book::erase(std::uint64_t place) {
 
 // Forged readings can raise any number of events, but none that is precious.
 void Book::make_room() {
-  // Notes of duty matter only for a minute, and estimates with many holes make many of them.
   for (auto next = entries_.begin(); next != entries_.end() && bytes_ > bytes_max_ / 10 * 9;) {
     if (const auto& [place, entry] = *next++; entry.topic == Topic::duty) erase(place);
   }

@@ -24,7 +24,7 @@ class Book {
   [[nodiscard]] const std::map<std::uint64_t, Entry>& by_place() const { return entries_; }
   [[nodiscard]] std::uint64_t last_place() const { return last_place_; }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
-  [[nodiscard]] Page page(Span span, std::uint64_t after) const;
+  [[nodiscard]] Page page(std::optional<Span> span, std::uint64_t after) const;  // With none, every entry.
 
  private:
   void insert(const Entry& entry);

@@ -22,10 +22,13 @@ std::vector<const site::Shard*> BookKeeper::own_shards() const {
 
 void BookKeeper::on_message(Instant now, node::Peer from, ByteView message) {
   const std::uint8_t kind = kind_of(message);
-  if (kind == Ask::kind && (from.role == Role::store || from.role == Role::estimator || is_user(from.role))) {
+  if (kind == Ask::kind && (from.role == Role::store || from.role == Role::estimator ||
+                            from.role == Role::gateway || is_user(from.role))) {
     waiting_[from] = {decode<Ask>(message), host_.steady_time()};
   } else if (kind == Page::kind && from.role == Role::store) {
     on_page(static_cast<NodeId>(from.id), decode<Page>(message));
+  } else if (kind == Proposal::kind && role_of(from) == Role::gateway) {
+    on_proposal(from, decode<Proposal>(message));
   } else {
     const auto put = decode<Put>(message);
     on_put(now, from, put);
@@ -34,15 +37,45 @@ void BookKeeper::on_message(Instant now, node::Peer from, ByteView message) {
   on_tick();
 }
 
+Role BookKeeper::role_of(node::Peer peer) const {
+  const Identity* identity = host_.identity_of(peer);
+  return identity != nullptr ? identity->role : peer.role;
+}
+
+void BookKeeper::on_proposal(node::Peer from, Proposal proposal) {
+  Proposed& held = proposed_[from];
+  if (held.proposal.has_more && held.proposal.number == proposal.number)
+    proposal.head.insert(0, held.proposal.head);
+  if (proposal.head.size() > head_bytes_max) throw Malformed("a watcher's head is too large");
+  held = {std::move(proposal)};
+}
+
+// A store that hasn't caught up may have forgotten a term that it gave.
+void BookKeeper::answer_proposals() {
+  if (!is_caught_up_) return;
+  std::erase_if(proposed_, [this](auto& entry) {
+    auto& [proposal, taken_at] = proposed_.at(entry.first);
+    if (proposal.has_more) return false;
+    if (!taken_at) {
+      take_proposal(proposal, book_);
+      taken_at = book_.last_place();
+    }
+    if (saved_place_ < *taken_at) return false;
+    const bool is_claim = proposal.term != Term{} && proposal.head.empty();
+    host_.send(entry.first, Standing{proposal.number, term_in(book_), is_claim ? stored_head(book_) : ""});
+    return true;
+  });
+}
+
 void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
-  const Identity* writer = host_.identity_of(from);
-  const Role role = writer != nullptr ? writer->role : from.role;
+  const Role role = role_of(from);
   const Topic topic = put.entry.topic;
   const bool may = volume_ == Volume::switching
                        ? topic == Topic::reports && (role == Role::gateway || role >= Role::operator_)
-                       : role == Role::gateway &&
-                             (topic == Topic::event || topic == Topic::watch || topic == Topic::duty ||
-                              topic == Topic::dropped || topic == Topic::incident);
+                       : role == Role::gateway && (topic == Topic::event || topic == Topic::watch ||
+                                                   topic == Topic::partial_watch || topic == Topic::pulse ||
+                                                   topic == Topic::provisional || topic == Topic::dropped ||
+                                                   topic == Topic::incident);
   if (!may || put.entry.bytes() > Entry::bytes_max)
     throw Malformed("a {} may not write that in the logbook", to_string(role));
   if (topic == Topic::reports) {
@@ -73,6 +106,7 @@ void BookKeeper::on_page(NodeId from, const Page& page) {
 
 void BookKeeper::forget(node::Peer peer) {
   waiting_.erase(peer);
+  proposed_.erase(peer);
   told_caught_up_.erase(peer);
   unsaved_puts_.erase(peer);
   saving_puts_.erase(peer);
@@ -90,6 +124,7 @@ void BookKeeper::on_tick() {
   if (life_ == 0 || (awaits_file() && is_busy_)) return;
   follow();
   has_saved_catch_up_ |= is_caught_up_ && saved_place_ >= place_when_read_;
+  answer_proposals();
   answer();
   save();
 }
@@ -138,7 +173,9 @@ void BookKeeper::answer() {
     const auto one = next++;
     auto& [ask, since] = one->second;
     const bool is_first = ask.after.life != life_;
-    Page page = (shows_only_synced() ? synced_ : book_).page(ask.span, is_first ? 0 : ask.after.place);
+    Page page = (shows_only_synced() ? synced_ : book_)
+                    .page(one->first.role == Role::store ? std::nullopt : std::optional(ask.span),
+                          is_first ? 0 : ask.after.place);
     page.volume = volume_;
     page.end.life = life_;
     page.is_caught_up = is_caught_up_;
@@ -235,6 +272,7 @@ void BookKeeper::save() {
           answer();
         }
         for (const auto& [peer, number] : std::exchange(saving_puts_, {})) host_.send(peer, Synced{number});
+        answer_proposals();
         save();
       });
 }

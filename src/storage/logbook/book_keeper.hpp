@@ -4,6 +4,7 @@
 
 #include "logbook/book.hpp"
 #include "logbook/book_file.hpp"
+#include "logbook/terms.hpp"
 #include "node/node.hpp"
 
 namespace meridian::logbook {
@@ -16,6 +17,7 @@ class BookKeeper {
       : host_(host), site_(site), volume_(volume) {}
 
   [[nodiscard]] bool takes(ByteView message) const {
+    if (kind_of(message) == Proposal::kind) return volume_ == Volume::events;
     return kind_of(message) >= Ask::kind && kind_of(message) <= Put::kind &&
            Reader(message.subspan(1)).read<Volume>() == volume_;
   }
@@ -44,6 +46,10 @@ class BookKeeper {
     Ask ask;
     Duration since{};
   };
+  struct Proposed {
+    Proposal proposal;
+    std::optional<std::uint64_t> taken_at;  // The book's last place then.
+  };
 
   [[nodiscard]] std::vector<const site::Shard*> own_shards() const;  // That keep this volume.
   [[nodiscard]] bool is_keeper() const { return !own_shards().empty(); }
@@ -60,6 +66,9 @@ class BookKeeper {
   void load();
   void take_file(const BookFile& file);
   void on_put(Instant now, node::Peer from, Put put);
+  [[nodiscard]] Role role_of(node::Peer peer) const;  // A gateway's own connections come as a user's do.
+  void on_proposal(node::Peer from, Proposal proposal);
+  void answer_proposals();
   void on_page(NodeId from, const Page& page);
   void follow();
   void answer();
@@ -81,6 +90,7 @@ class BookKeeper {
   std::optional<std::size_t> file_bytes_;  // As Entry::bytes counts. Nothing if it must be written anew.
   std::map<node::Peer, std::uint64_t> unsaved_puts_, saving_puts_;
   std::map<node::Peer, Waiting> waiting_;
+  std::map<node::Peer, Proposed> proposed_;
   // On their present links. To any other peer it is news that this keeper has caught up, whenever it asks.
   std::set<node::Peer> told_caught_up_;
   std::map<NodeId, Followed> followed_;

@@ -2,7 +2,8 @@
 
 // The logbook holds the grid's events, and what they were looked for with. It is small, and must be searched
 // over months, so it is kept beside the archive's blocks, whole, by each of the first shard's five stores.
-// Of two entries with one key everybody keeps the same one, so it needs no consensus.
+// Of two entries with one key everybody keeps the same one, so they may come in any order. terms.hpp says how
+// the events come to have one writer.
 
 #include "base/codec.hpp"
 
@@ -14,9 +15,14 @@ enum class Topic : std::uint8_t {
   watch,     // A span in which a gateway looked for events in the whole grid.
   limits,    // alarms.csv, as release 0.4 kept it. Nothing writes it now.
   dropped,   // Entries up to its end may have gone for lack of room, or with three disks.
-  duty,      // As `watch`, but of any part of the grid.
+  duty,      // What releases 0.4 and 0.5 told their standbys. Nothing reads it now.
   reports,   // SCADA's: see reports.hpp.
   incident,  // As one gateway has it.
+  term,
+  head,
+  pulse,          // The watcher's sign of life.
+  provisional,    // An event that no saved head had when it was told. With no body, it is over and done with.
+  partial_watch,  // As `watch`, but with the blind spots that its body has.
 };
 
 struct Entry {
@@ -34,7 +40,7 @@ struct Entry {
   using Key = std::pair<Topic, std::string>;
   [[nodiscard]] Key key() const { return {topic, name}; }
   [[nodiscard]] std::size_t bytes() const { return 200 + name.size() + body.size(); }  // In memory, roughly.
-  // The first end stands. A later one comes from a writer that was away, and hadn't heard of it.
+  // An event now has one end. Releases 0.4 and 0.5 could write several, and meant the first to stand.
   [[nodiscard]] bool supersedes(const Entry& other) const {
     if (is_final && other.is_final && updated != other.updated) return updated < other.updated;
     return std::tie(is_final, updated, body) > std::tie(other.is_final, other.updated, other.body);

@@ -37,11 +37,13 @@ class FileEvents {
     if (count == 0) {
       detectors_.emplace(table_, model_error_);
       by_id_.clear();
+      blind_spots_.clear();
     }
     for (CellId cell = 1; cell <= static_cast<CellId>(states.size()); ++cell) {
       for (const analytics::Event& event : detectors_->add(model_, time, cell, states[cell - 1]))
         by_id_[event.id] = event;
     }
+    analytics::widen(blind_spots_, detectors_->blind_spots());
   }
 
   void write(const std::filesystem::path& path) const {
@@ -51,6 +53,8 @@ class FileEvents {
     write_file(path, analytics::event_table(events));
     if (!events.empty())
       fmt::print("{} has {} event{}.\n", path.string(), events.size(), events.size() == 1 ? "" : "s");
+    write_file(path.parent_path() / "blind_spots.csv", analytics::blind_spot_table(blind_spots_));
+    for (const analytics::BlindSpot& spot : blind_spots_) fmt::print("{}\n", describe(spot));
   }
 
  private:
@@ -59,6 +63,7 @@ class FileEvents {
   analytics::AlarmTable table_;
   std::optional<analytics::Detectors> detectors_;
   std::map<std::string, analytics::Event> by_id_;
+  std::vector<analytics::BlindSpot> blind_spots_;
 };
 
 int run(const Options& options) {

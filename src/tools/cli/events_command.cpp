@@ -17,7 +17,8 @@ struct Options {
 int acknowledge(const Options& options) {
   changes::ChangeClient change_client = changes::open_change_client(options.site);
   const alarms::Found all =
-      alarms::read_events(change_client.site(), site::user_credential(*change_client.site()), {}, Instant{});
+      alarms::read_events(change_client.site(), site::user_credential(*change_client.site()),
+                          {.with_withdrawn = true}, Instant{});
   if (std::ranges::count(all.events, options.acknowledge, &analytics::Event::id) == 0)
     throw Error("no store that answers has the event {}", tables::excerpt(options.acknowledge));
   change_client.commit({{alarms::acknowledgement_of(options.acknowledge)}, options.note});
@@ -44,6 +45,9 @@ int list(Options& options) {
                format_time(gap.from), format_time(gap.until));
   if (found.unwatched.size() > gaps_shown)
     fmt::print(stderr, "Nor in {} earlier spans.\n", found.unwatched.size() - gaps_shown);
+  for (const auto& [span, spot] : found.blind_spots)
+    fmt::print(stderr, "From {} {}: {}\n", format_time(span.from),
+               span.until == Instant::max() ? "on" : "to " + format_time(span.until), describe(spot));
   return report(archive::Completeness{{found.doubts.begin(), found.doubts.end()}});
 }
 
@@ -74,7 +78,8 @@ int show_limits(const std::string& folder) {
   logbook::Mirror mirror(loop, change_client.site(), change_client.tls(), {Instant::max() - 1us});
   if (!site.history->limits && !mirror.run_until(10s, [&] { return mirror.is_whole(); }))
     throw Error("fewer than three of the logbook's stores have answered and caught up");
-  const std::optional<alarms::StoredLimits> limits = alarms::limits_in(site, mirror.book());
+  const std::optional<alarms::StoredLimits> limits =
+      site.history->limits ? alarms::limits_in(site) : alarms::limits_in(mirror.book());
   if (limits) fmt::print("{}", limits->table);
   fmt::print(
       stderr, "{}\n",

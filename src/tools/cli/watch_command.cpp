@@ -81,17 +81,18 @@ int watch(WatchArguments& arguments) {
                               : fmt::format("{} corrections missed", count));
   };
   std::map<std::string, std::string> last_lines;  // By id.
-  const auto print_event = [&](const logbook::Entry& entry) {
-    const auto event = alarms::event_in(entry);
+  std::optional<logbook::Mirror> logbook;
+  const auto print_event = [&](const std::string& id) {
+    const auto event = alarms::event_named(logbook->book(), id);
     if (!event) return;
     const std::string line = alarms::to_line(*event, *site, arguments.json);
     if (std::exchange(last_lines[event->id], line) != line) print_line(line);
   };
   const auto tls = std::make_shared<net::Tls>(site::user_credential(*site));
   std::optional<client::Subscription> subscription;
-  std::optional<logbook::Mirror> logbook;
   if (arguments.events) {
-    logbook.emplace(loop, site, tls, logbook::Span{wall_clock() - alarms::watch_noted_within}, print_event);
+    logbook.emplace(loop, site, tls, logbook::Span{wall_clock() - alarms::watch_noted_within},
+                    [&](const logbook::Entry& entry) { print_event(entry.name); });
   } else {
     subscription.emplace(loop, site, tls, arguments.options,
                          client::Handlers{print, print, print, print_missed});
@@ -99,10 +100,7 @@ int watch(WatchArguments& arguments) {
   // An acknowledgement is a change of the site, and so is a new store.
   const auto adopt = [&](const site::SitePtr& newer) {
     logbook->set_site(site = newer);
-    for (const auto& [id, line] : last_lines) {
-      if (const logbook::Entry* entry = logbook->book().find({logbook::Topic::event, id}))
-        print_event(*entry);
-    }
+    for (const auto& [id, line] : last_lines) print_event(id);
   };
   std::jthread follower;
   if (logbook)

@@ -11,6 +11,8 @@ class EventBoard {
   EventBoard(net::Loop& loop, site::SitePtr site, net::TlsPtr tls);
 
   void set_site(site::SitePtr site);
+  // From this gateway's own watcher, so that it is told even if no store can be reached.
+  void take_provisional(const logbook::Entry& entry) { mirror_.take(entry); }
   void answer(const ExchangePtr& exchange, Instant now);
 
  private:

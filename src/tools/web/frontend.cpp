@@ -71,7 +71,14 @@ class Frontend final : public node::Frontend {
     if (!self.relay) monitor();
   }
 
-  void start(node::Metrics& metrics) override { watch_.emplace(site_, name_, tls_, door_, metrics); }
+  void start(node::Metrics& metrics) override {
+    watch_.emplace(site_, name_, tls_, door_, metrics,
+                   [this, alive = std::weak_ptr(alive_)](const logbook::Entry& entry) {
+                     loop_.post([this, alive, entry] {
+                       if (!alive.expired()) board().take_provisional(entry);
+                     });
+                   });
+  }
 
   void on_request(const ExchangePtr& exchange) override {
     try {
@@ -160,6 +167,8 @@ class Frontend final : public node::Frontend {
     if (group_ != 0) answer["only_cells"] = own_cells();
     return answer;
   }
+
+  EventBoard& board() { return board_ ? *board_ : board_.emplace(loop_, site_, tls_); }
 
   // For incidents and timeliness. It takes no buses, so that an idle port decodes none. A relay has to take
   // in every cell for it, so there it begins only when somebody asks.
@@ -289,10 +298,8 @@ class Frontend final : public node::Frontend {
     if (is_cut_off_)
       throw HttpError(503, "this gateway is in touch with too few nodes to know who may read this");
     if (call == "GET /api/v1/incidents") return respond_with_incidents(*exchange);
-    if (call == "GET /api/v1/events" && request.query.empty()) {
-      if (!board_) board_.emplace(loop_, site_, tls_);
-      return board_->answer(exchange, request.asked_at.value_or(wall_clock()));
-    }
+    if (call == "GET /api/v1/events" && request.query.empty())
+      return board().answer(exchange, request.asked_at.value_or(wall_clock()));
     if (call == "GET /api/v1/model") {
       QueryPool& pool = may_search_for_model(request) ? queries_ : models_;
       return pool.submit(exchange, std::move(request), get_model);
@@ -409,6 +416,7 @@ class Frontend final : public node::Frontend {
   bool is_cut_off_ = false;
   net::TlsPtr tls_;
   std::shared_ptr<net::LocalDoor> door_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // What the watch has posted can outlast it.
   std::optional<alarms::Watch> watch_;
   std::optional<EventBoard> board_;
   SlowStations slow_stations_;

@@ -1,0 +1,1 @@
+meridian_tests(alarms meridian_alarms meridian_store simulated_machines)
