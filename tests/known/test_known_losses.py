@@ -33,17 +33,6 @@ def test_a_false_acknowledgement_loses_no_frame_of_a_station_that_lists_one_conc
     promise(soon(lambda: not absent(site, span), 4), f"{absent(site, span)} frames are never sent again")
 
 
-def test_an_archive_whose_machines_were_all_installed_afresh_does_not_read_as_complete(lab):
-    site = running(lab)
-    span = saved_span(site)
-    site.wipe(*site.nodes)
-    for marker in site.folder.glob("*.has_run"):
-        marker.unlink()
-    site.start(*site.nodes)
-    promise(not soon(lambda: (done := site.query("export", *span)).returncode == 0 and not rows_of(done), 50),
-            "a saved second is gone, and `export` exits with 0")
-
-
 def test_a_device_with_one_path_loses_no_frame_to_a_concentrator_that_is_stuck_in_the_kernel(lab):
     site = lab.wired(paths=1)
     site.meters[1].clients_max = 1

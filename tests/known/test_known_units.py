@@ -151,7 +151,3 @@ def test_a_concentrator_cannot_fill_the_stores_with_made_up_frames(lab):
 
 def test_a_value_that_froze_just_before_a_step_gives_no_bound(lab):
     unit(lab, "estimation", "AValueThatFrozeJustBeforeAStepGivesNoBound")
-
-
-def test_stores_on_recent_snapshots_hide_no_loss(lab):
-    unit(lab, "store", "HideNoLossOfFramesThatCloselyFollowedSnapshots")

@@ -42,7 +42,7 @@ TEST(Handover, AnEmptyNewcomerProvesNothing) {
   rig.stores[0]->kill();
   EXPECT_EQ(rig.count_with_fewer_than_three_copies(20s), 0U);
   ASSERT_TRUE(rig.wait_all_saved());
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 TEST(Handover, AReadAsksTheStoreThatHasLeft) {
@@ -51,7 +51,7 @@ TEST(Handover, AReadAsksTheStoreThatHasLeft) {
   for (const int store : {1, 2, 3, 4, 5}) rig.stores[store]->disk().full = true;
   rig.stores[0]->start();
   rig.world.run_for(3s);
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 // As release 0.2 could leave an archive: the members all lack frames that one outside the shard has.
@@ -171,6 +171,16 @@ void run_handovers(std::uint64_t seed) {
     expect_whole_or_in_doubt();
   }
   ASSERT_TRUE(rig.wait_all_saved());
+  rig.expect_exactly_the_saved_after_a_break();
+}
+
+TEST(Handover, WithTwoMachinesLostMeanwhileLeavesNoDoubt) {
+  Rig rig(1, with_spare_stores());
+  rig.flow(20s, 30);
+  hand_over(rig, rig.stores[0], rig.stores[5]);
+  for (const int store : {1, 2}) Rig::destroy(rig.stores[store]);
+  for (const int store : {1, 2}) rig.stores[store]->start();
+  ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_all_saved());
   rig.expect_exactly_the_saved();
 }
 

@@ -102,7 +102,7 @@ TEST(Losses, AreNotMadeOfSoundBlocksWhoseIndexIsDamaged) {
     Rig rig;
     damage_the_last_index(rig, is_cut_short, is_cut_short);
     EXPECT_EQ(rig.count_with_fewer_than_three_copies(), 0U) << is_cut_short;
-    rig.expect_exactly_the_saved();
+    rig.expect_exactly_the_saved_after_a_break();
   }
 }
 
@@ -216,7 +216,7 @@ TEST(Losses, AreNotMadeOfASegmentWithNothingReadableBesideOneNewDisk) {
   blank_first_segment_and_catalogue(rig.stores[2]);
   for (SimulatedHost* store : rig.stores) store->start();
   ASSERT_TRUE(rig.wait_for("caught_up") && rig.wait_for("three_copies"));
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 void damage_a_block_with_an_unsaved_frame(bool has_a_saved_one) {
@@ -238,7 +238,7 @@ void damage_a_block_with_an_unsaved_frame(bool has_a_saved_one) {
   for (SimulatedHost* store : rig.stores) store->start();
   rig.world.run_for(60s);
   EXPECT_TRUE(rig.wait_for("three_copies"));
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 TEST(Losses, AreNotMadeOfADamagedBlockWithAFrameThatWasNeverSaved) {
@@ -263,7 +263,7 @@ TEST(Losses, AreNotMadeOfAStandInsDamagedPartBesideTwoNewDisks) {
   for (SimulatedHost* store : rig.stores) store->start();
   rig.world.run_for(60s);
   EXPECT_TRUE(rig.wait_for("three_copies"));
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 TEST(Losses, OfALastCopyWithNoIndexAreNotHiddenByAStandInsPart) {
@@ -1006,7 +1006,7 @@ void put_back_two_at_a_time(std::uint64_t seed, bool estimator_comes_and_goes = 
     ASSERT_TRUE(rig.wait_for("caught_up"));
   }
   ASSERT_TRUE(rig.wait_all_saved() && rig.wait_for("three_copies")) << seed;
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 TEST(Losses, AreNotSeenInOldDisksTwoAtATimeAmongPowerCuts) {
@@ -1040,7 +1040,7 @@ TEST(Losses, AreNotSeenAfterAPowerCutJustAsAnEstimatorTellsOfAnOldDisk) {
   ASSERT_TRUE(rig.wait_for("caught_up"));
   ASSERT_EQ(rig.read_all().frames, rig.saved());
   EXPECT_TRUE(rig.wait_for("three_copies"));
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 TEST(Losses, AreNotSeenInDisksReplacedInASitesFirstSeconds) { put_back_two_at_a_time(40); }
@@ -1097,9 +1097,10 @@ TEST(Layout, AStoreWithFramesRefusesAnotherRate) {
     for (SimulatedHost* store : rig.stores) store->kill();
     for (SimulatedHost* store : rig.stores) store->start();
     EXPECT_EQ(rig.wait_for("accepting", 5s), site == right);
-    EXPECT_EQ(rig.read_all().completeness.complete(), site == right);
+    archive::ArchiveReader reader = rig.reader();
+    EXPECT_EQ(but_for_breaks(reader, rig.read_all().completeness.doubts).empty(), site == right);
   }
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include "archive/receipts/messages.hpp"
 #include "store/receipts/receipt_files.hpp"
 #include "store/rig.hpp"
-#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -121,7 +120,7 @@ TEST(Receipts, ShowWithoutAReadThatSegmentsWentWhileTheStoresWereDown) {
   rig.expect_exactly_the_saved();
 }
 
-TEST(Receipts, LeaveNoDoubtAfterAStopOrAPowerCutOfTheWholeSite) {
+TEST(Receipts, TakeNoDiskForLostAfterAStopOrAPowerCutOfTheWholeSite) {
   for (const auto stop : {&SimulatedHost::shut_down, &SimulatedHost::kill, &SimulatedHost::cut_power}) {
     ReceiptRig rig;
     for (const bool loses_two_machines : {false, true, false}) {
@@ -134,7 +133,8 @@ TEST(Receipts, LeaveNoDoubtAfterAStopOrAPowerCutOfTheWholeSite) {
       rig.world.run_for(30s);
       std::ranges::for_each(rig.machines, ReceiptRig::start);
       rig.world.run_for(1s);
-      rig.expect_exactly_the_saved();
+      stop == &SimulatedHost::shut_down ? rig.expect_exactly_the_saved()
+                                        : rig.expect_exactly_the_saved_after_a_break();
     }
   }
 }
@@ -222,13 +222,12 @@ void lose_what_follows_snapshots(ReceiptRig& rig, Duration span) {
   for (const auto& put_back : snapshots) put_back();
 }
 
-TEST(Receipts, DISABLED_HideNoLossOfFramesThatCloselyFollowedSnapshots) {
+TEST(Receipts, HideNoLossOfFramesThatCloselyFollowedSnapshots) {
   ReceiptRig rig;
   lose_what_follows_snapshots(rig, 300ms);
   rig.start_all();
   rig.save_for(30s);
-  PROMISE();
-  rig.expect_no_loss_hidden();
+  EXPECT_GT(rig.expect_no_loss_hidden(), 0U);
 }
 
 // So no rule can doubt the one and not the other, unless acknowledgements wait for further disks.
@@ -256,7 +255,7 @@ TEST(Receipts, RecentSnapshotsThatLoseAFrameLeaveTheVeryDisksOfAPlainPowerCut) {
   EXPECT_TRUE(disks_after(true) == disks_after(false));
 }
 
-TEST(Receipts, LeaveNoDoubtWhenTheNetworkFailsLongBeforeThePower) {
+TEST(Receipts, TakeNoDiskForLostWhenTheNetworkFailsLongBeforeThePower) {
   ReceiptRig rig;
   rig.save_for(12s);
   for (const SimulatedHost* store : rig.stores) {
@@ -266,7 +265,7 @@ TEST(Receipts, LeaveNoDoubtWhenTheNetworkFailsLongBeforeThePower) {
   std::ranges::for_each(rig.machines, &SimulatedHost::cut_power);
   rig.world.mend_all();
   rig.start_all();
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 TEST(Receipts, HideNoLossOfStoresThatOnlyTheirWritersReached) {
@@ -455,7 +454,7 @@ void run_among_backups(std::uint64_t seed, bool beyond_the_promise) {
     }
     rig.world.run_for(3s);
     ASSERT_TRUE(rig.wait_for("caught_up"));
-    beyond_the_promise ? void(rig.expect_no_loss_hidden()) : rig.expect_exactly_the_saved();
+    beyond_the_promise ? void(rig.expect_no_loss_hidden()) : rig.expect_exactly_the_saved_after_a_break();
   }
 }
 
@@ -463,7 +462,7 @@ TEST(Receipts, HideNoLossAmongBackupsSnapshotsAndBackfill) {
   for (std::uint64_t seed = 1; seed <= seed_count(6) && !HasFailure(); ++seed) run_among_backups(seed, true);
 }
 
-TEST(Receipts, DoubtNothingWhileTwoDisksGoAtATime) {
+TEST(Receipts, TakeNoThirdDiskForLostWhileTwoGoAtATime) {
   for (std::uint64_t seed = 1; seed <= seed_count(6) && !HasFailure(); ++seed) run_among_backups(seed, false);
 }
 

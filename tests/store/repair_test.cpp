@@ -246,7 +246,7 @@ TEST(CatchUp, OfAThirdStoreWaitsUntilTheTwoThatAreGoneAreReplaced) {
   EXPECT_FALSE(contents.completeness.complete());
   for (const int store : {0, 1}) rig.stores[store]->start();
   ASSERT_TRUE(rig.wait_for("caught_up"));
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 TEST(Damage, ToThreeStoresLeavesNoDoubtIfNoFrameIsLost) {
@@ -307,7 +307,7 @@ TEST(CatchUp, AThirdStoreThatRestartsWhileTwoAreGoneProvesNothing) {
   EXPECT_FALSE(contents.completeness.complete());
   for (const int store : {0, 1}) rig.stores[store]->start();
   ASSERT_TRUE(rig.wait_for("caught_up"));
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 TEST(CatchUp, KeptComparisonsDoNotVouchForSegmentsThatAreGone) {
@@ -381,7 +381,7 @@ TEST(CatchUp, AfterATotalPowerCutKeepsItsProgressWhenAPeerGoesAway) {
   EXPECT_LE(windows_where(2), 1U);  // The one that was under way.
   rig.world.on_send = nullptr;
   ASSERT_TRUE(rig.wait_for("caught_up"));
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 TEST(CatchUp, IsNotPutOffByARepairPassWhileItMayNotAskForSealing) {
@@ -442,7 +442,7 @@ TEST(CatchUp, TwoPeersAreNotEnoughAndReadsSaySo) {
   for (const int store : {1, 2}) rig.stores[store]->start();
   ASSERT_TRUE(rig.wait_for("caught_up"));
   for (const int store : {1, 2}) Rig::destroy(rig.stores[store]);
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 TEST(CatchUp, CoversFramesThatPeersHaveNotSealedYet) {
@@ -511,7 +511,7 @@ TEST(CatchUp, TwoPowerCutsInARowLoseNothing) {
     }
     ASSERT_TRUE(rig.wait_for("caught_up", 5s));
     ASSERT_TRUE(rig.wait_all_saved());
-    rig.expect_exactly_the_saved();
+    rig.expect_exactly_the_saved_after_a_break();
   }
 }
 

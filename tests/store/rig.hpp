@@ -15,6 +15,7 @@
 #include "base/log.hpp"
 #include "store/segments/segment_store.hpp"
 #include "store/store.hpp"
+#include "support/breaks.hpp"
 #include "world/machines/world.hpp"
 
 namespace meridian::testing {
@@ -222,7 +223,7 @@ class Rig {
   // on its shard's first three.
   void shelve_past(archive::Window count, archive::Window step = 1) {
     const archive::Window newest = archive::window_of(slot_now()) - 20;
-    for (SimulatedHost* store : stores) store->kill();
+    for (SimulatedHost* store : stores) store->shut_down();
     std::map<NodeId, std::map<archive::Window, std::vector<store::Addition>>> additions;
     for (archive::Window window = newest; window > newest - count * step; window -= step) {
       for (StationId id = 1; id <= station_count; ++id) {
@@ -273,9 +274,9 @@ class Rig {
   }
 
   // Its calls run the world while they wait.
-  archive::ArchiveReader reader(Role role = Role::viewer) {
-    return {site,
-            [this, role](const site::NodeSpec& store) { return std::make_unique<Link>(*this, role, store); }};
+  archive::ArchiveReader reader(Role role = Role::viewer) { return {site, dial(role)}; }
+  archive::Dial dial(Role role = Role::viewer) {
+    return [this, role](const site::NodeSpec& store) { return std::make_unique<Link>(*this, role, store); };
   }
 
   Contents read_all() {
@@ -299,6 +300,14 @@ class Rig {
   void expect_exactly_the_saved() {
     const Contents contents = read_all();
     EXPECT_EQ(contents.completeness.doubts, std::set<std::string>{});
+    EXPECT_EQ(contents.frames.size(), saved().size());
+    EXPECT_TRUE(contents.frames == saved());
+  }
+
+  void expect_exactly_the_saved_after_a_break() {
+    const Contents contents = read_all();
+    archive::ArchiveReader archive = reader();
+    EXPECT_EQ(but_for_breaks(archive, contents.completeness.doubts), std::set<std::string>{});
     EXPECT_EQ(contents.frames.size(), saved().size());
     EXPECT_TRUE(contents.frames == saved());
   }

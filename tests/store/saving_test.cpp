@@ -256,7 +256,7 @@ TEST(Saving, FramesTakenAfterAFailedWriteAndBeforeTheSealingSurviveAPowerCut) {
   for (SimulatedHost* store : rig.stores) store->start();
   ASSERT_TRUE(rig.wait_for("caught_up"));
   ASSERT_TRUE(rig.wait_all_saved());
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 TEST(Saving, ACopyOfAFrameWhoseSyncFailedIsNotTakenForSaved) {
@@ -270,7 +270,7 @@ TEST(Saving, ACopyOfAFrameWhoseSyncFailedIsNotTakenForSaved) {
   for (SimulatedHost* store : rig.stores) store->cut_power();
   for (SimulatedHost* store : rig.stores) store->start();
   ASSERT_TRUE(rig.wait_for("caught_up"));
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 TEST(Saving, TheCapStopsAcknowledgementsAndDeletesNothing) {

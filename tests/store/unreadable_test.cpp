@@ -137,7 +137,7 @@ TEST(UnreadableLogs, OnEveryStoreAreAwaited) {
     EXPECT_NE(Rig::status(rig.stores[0]).value("problem", "").find(".log"), std::string::npos);
     for (SimulatedHost* store : rig.stores) (store->disk().*fault).clear();
     ASSERT_TRUE(rig.wait_for("three_copies"));
-    rig.expect_exactly_the_saved();
+    rig.expect_exactly_the_saved_after_a_break();
   }
 }
 

@@ -56,7 +56,7 @@ TEST(Verdicts, TheSameOneHoldsInEitherOrderThroughALogASealAndTheLossOfTwoStores
   rig.world.run_for(30s);
   for (const auto& [slot, code] : after_sealing) save_with_verdict(rig, 1, slot, code);
   EXPECT_EQ(read_verdicts(rig), expected);
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
   rig.world.run_for(30s);
   for (SimulatedHost* store : std::span(rig.stores).first(2)) {
     Rig::destroy(store);
@@ -64,7 +64,7 @@ TEST(Verdicts, TheSameOneHoldsInEitherOrderThroughALogASealAndTheLossOfTwoStores
   }
   ASSERT_TRUE(rig.wait_for("three_copies"));
   EXPECT_EQ(read_verdicts(rig), expected);
-  rig.expect_exactly_the_saved();
+  rig.expect_exactly_the_saved_after_a_break();
 }
 
 TEST(Verdicts, ABannedConcentratorsWordAgainstAFrameLapses) {

@@ -511,9 +511,8 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
       if (!model || !seen.insert(model).second) continue;
       for (const grid::Station& station : model->stations) stations.push_back(station.id);
     }
-    completeness.doubts.merge(
-        frames.read_frames({records.front().head.slot, records.back().head.slot + 1}, stations, judge_records)
-            .doubts);
+    completeness.add(frames.read_frames({records.front().head.slot, records.back().head.slot + 1}, stations,
+                                        judge_records));
     judge_records({});  // If the window has no frames at all.
   };
   const auto take = [&](const archive::Item& item) {
@@ -524,7 +523,7 @@ archive::Completeness confirm(archive::ArchiveReader& estimates, archive::Archiv
                        {item.body.begin(), item.body.end()},
                        archive::noted_model_error(item)});
   };
-  completeness.doubts.merge(estimates.read_estimate_items(range, take, cells).doubts);
+  completeness.add(estimates.read_estimate_items(range, take, cells));
   finish_window();
   return completeness;
 }

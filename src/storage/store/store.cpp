@@ -230,7 +230,6 @@ class Store final : public node::Node {
   }
 
   void on_wake(Instant now) override {
-    if (open_.take_any_written()) coverage_.on_any_write();
     coverage_.on_writes(now, open_.take_newly_written(), log_.salt());
     intake_.on_wake(now);
     if (next_tick_.passed(now)) {

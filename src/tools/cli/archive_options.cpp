@@ -86,7 +86,11 @@ Instant parse_time_option(std::string_view option, const std::string& text, Inst
 }
 
 int report(const archive::Completeness& completeness) {
-  if (completeness.complete()) return 0;
+  if (completeness.complete()) {
+    for (const std::string& assumption : completeness.assumptions)
+      fmt::print(stderr, "meridian: this assumes that {}\n", assumption);
+    return 0;
+  }
   fmt::print(stderr, "meridian: this may be incomplete:\n");
   for (const std::string& doubt : completeness.doubts) fmt::print(stderr, "  {}\n", doubt);
   return incomplete_exit_code;

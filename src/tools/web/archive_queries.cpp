@@ -167,7 +167,8 @@ void get_trend(const Request& request, Answer& answer) {
   std::string head = to_text({{"from", format_time(rate.time_of(trend.from_slot))},
                               {"step_s", static_cast<double>(trend.slots_per_point) / rate.per_second},
                               {"provisional_from", provisional_from(trend)},
-                              {"doubts", trend.completeness.doubts}});
+                              {"doubts", trend.completeness.doubts},
+                              {"assumptions", trend.completeness.assumptions}});
   head.pop_back();
   write(head + R"(,"series":[)");
   for (const archive::TrendSeries& series : trend.series) {
@@ -218,7 +219,8 @@ void get_completeness(const Request& request, Answer& answer) {
   }
   answer.write({{"stations", std::move(list)},
                 {"provisional_from", provisional_from(report)},
-                {"doubts", report.completeness.doubts}});
+                {"doubts", report.completeness.doubts},
+                {"assumptions", report.completeness.assumptions}});
 }
 
 }  // namespace meridian::web

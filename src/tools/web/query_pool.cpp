@@ -126,6 +126,7 @@ class QueryPool::Reply final : public Answer {
     reader->set_checkpoint([dropped = job_.dropped] {
       if (*dropped) throw revoked();
     });
+    reader->set_on_assumption([this](const std::string& assumption) { assumption_ = assumption; });
     return *reader;
   }
 
@@ -151,12 +152,11 @@ class QueryPool::Reply final : public Answer {
   }
 
   void finish(const std::exception_ptr& error) {
-    on_loop([error, begun = begun_, type = content_type_,
+    on_loop([error, begun = begun_, fields = headers(),
              rest = whole_ ? whole_ : net::share(std::move(pending_))](Shared::Caller& caller) {
       net::HttpExchange& exchange = *caller.exchange;
       caller.begun = true;
-      if (!begun)
-        return error ? respond_with_error(exchange, error) : exchange.respond(200, headers_for(type), rest);
+      if (!begun) return error ? respond_with_error(exchange, error) : exchange.respond(200, fields, rest);
       if (error) return;
       exchange.write(rest);
       exchange.end();
@@ -166,6 +166,12 @@ class QueryPool::Reply final : public Answer {
   }
 
  private:
+  [[nodiscard]] net::HttpFields headers() const {
+    net::HttpFields fields = headers_for(content_type_);
+    if (!assumption_.empty()) fields.insert(fields.end(), {"Meridian-Assumes", assumption_});
+    return fields;
+  }
+
   void on_loop(std::function<void(Shared::Caller&)> task) {
     shared_->loop.post([shared = shared_, number = job_.number, task = std::move(task)] {
       if (const auto found = shared->exchanges.find(number); found != shared->exchanges.end())
@@ -177,11 +183,11 @@ class QueryPool::Reply final : public Answer {
   std::size_t send_pending() {
     const auto queued = std::make_shared<std::promise<std::optional<std::size_t>>>();
     auto outcome = queued->get_future();
-    on_loop([queued, begun = std::exchange(begun_, true), type = content_type_,
+    on_loop([queued, begun = std::exchange(begun_, true), fields = headers(),
              chunk = net::share(std::exchange(pending_, {}))](Shared::Caller& caller) {
       net::HttpExchange& exchange = *caller.exchange;
       caller.begun = true;
-      if (!begun) exchange.begin(200, headers_for(type));
+      if (!begun) exchange.begin(200, fields);
       exchange.write(chunk);
       queued->set_value(exchange.is_open() ? std::optional(exchange.queued_bytes()) : std::nullopt);
     });
@@ -197,6 +203,7 @@ class QueryPool::Reply final : public Answer {
   const Job& job_;
   bool is_download_;
   std::string content_type_;
+  std::string assumption_;
   std::string pending_;
   net::SharedText whole_;
   bool begun_ = false;

@@ -22,6 +22,18 @@ def test_an_archive_whose_disks_were_all_emptied_does_not_read_as_complete(lab):
             "a saved second is gone, and `export` exits with 0")
 
 
+def test_an_archive_whose_machines_were_all_installed_afresh_does_not_read_as_complete(lab):
+    site = running(lab)
+    span = saved_span(site)
+    site.wipe(*site.nodes)
+    for marker in site.folder.glob("*.has_run"):
+        marker.unlink()
+    site.start(*site.nodes)
+    wait_for(lambda: site.query("export", *saved_span(site)).returncode == 0, "new frames to read as whole")
+    done = site.query("export", *span)
+    assert done.returncode == 3 and "unknown whether more frames were saved" in done.stderr
+
+
 @pytest.mark.parametrize("witness", ["gateways", "folder"])
 def test_one_kind_of_witness_shows_that_an_emptied_archive_had_a_past(lab, witness):
     span = saved_span(site := lab.wired().begin())

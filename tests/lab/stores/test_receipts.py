@@ -3,8 +3,11 @@
 import shutil
 import time
 
+from circuit import iso
 from harness import wait_for
+from http_client import Api
 from lab import let_pass, next_second, promise, rows_of
+from shelves import saved_span
 
 
 def stop(site):
@@ -42,7 +45,20 @@ def test_two_estimators_tell_that_all_other_disks_are_old(lab):
     promise(done.returncode == 3, "the export has none of the saved frames, and calls itself complete")
 
 
-def test_a_power_cut_that_takes_the_network_first_leaves_no_doubt_of_the_disks(lab):
+def test_a_read_across_an_orderly_stop_is_whole_and_says_what_that_assumes(lab):
+    site = lab.wired().begin()
+    first = saved_span(site)[0]
+    stop(site)
+    start(site, site.nodes)
+    last = saved_span(site)[1]
+    done = site.query("export", first, last)
+    assert done.returncode == 0 and "assumes that no disks of the stores were put back" in done.stderr
+    answer = Api(site).open(f"readings?from={iso(first)}&to={iso(last)}")
+    assert answer.status == 200 and "were put back" in answer.headers["Meridian-Assumes"]
+    assert "assumes" not in site.query("export", *saved_span(site)).stderr
+
+
+def test_a_power_cut_that_takes_the_network_first_doubts_only_frames_that_are_missing(lab):
     site = lab.wired().begin()
     first = let_pass(2)[0]
     site.cut(list(site.nodes), list(site.nodes))
@@ -53,5 +69,7 @@ def test_a_power_cut_that_takes_the_network_first_leaves_no_doubt_of_the_disks(l
     start(site, site.nodes)
     last = next_second()
     time.sleep(6)
+    assert site.query("export", first, first + 1).returncode == 0
     done = site.query("export", first, last)
-    promise(done.returncode == 0, done.stderr.splitlines()[-1])
+    assert done.returncode == 3 and "unknown whether more frames were saved" in done.stderr
+    assert not any("lost_with_disks_until" in site.report(name) for name in site.role("store"))

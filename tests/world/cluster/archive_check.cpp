@@ -1,4 +1,5 @@
 #include "archive/reader/reader.hpp"
+#include "support/breaks.hpp"
 #include "world/cluster/cluster.hpp"
 
 namespace meridian::world {
@@ -112,7 +113,8 @@ void Cluster::expect_archive_whole(Slot estimates_from) {
                     audit.name_of(key.second), copies[key]);
     break;
   }
-  for (const std::string& doubt : frames.doubts) audit.violation("progress: a read is in doubt: {}", doubt);
+  for (const std::string& doubt : testing::but_for_breaks(reader, frames.doubts))
+    audit.violation("progress: a read is in doubt: {}", doubt);
 
   std::map<agreement::Key, int> cells_read;
   reader.read_estimates(range, [&](Slot slot, std::uint32_t version, ByteView record) {

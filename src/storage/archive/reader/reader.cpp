@@ -98,6 +98,12 @@ Block FetchedBlock::decode(const site::Site* site) const {
   return block;
 }
 
+std::string assumption_of_joint_start(Instant time) {
+  return fmt::format(
+      "no disks of the stores were put back to an earlier state before they started together at {}",
+      format_time(std::chrono::floor<std::chrono::seconds>(time)));
+}
+
 Dial dial_with(const site::SitePtr& site, const Credential& credential) {
   return [site, tls = std::make_shared<const net::Tls>(credential)](const site::NodeSpec& store) {
     return std::make_unique<TlsLink>(*site, store, tls);
@@ -134,6 +140,7 @@ class ArchiveReader::State {
       Window next = window_end;
       for (const auto& [store, listing] : listings) next = std::min(next, listing.next);
       for (const auto& [store, receipts] : receipts_) next = std::min(next, receipts.next);
+      if (completeness.assumptions.empty()) note_joint_start(request.range.from, completeness);
       const WindowSpan span{window_of(request.range.from),
                             std::min(next, window_of(request.range.until - 1) + 1)};
       if (asks_for_receipts_ && is_covered(listings, {})) check.expect(span, receipts_);
@@ -168,6 +175,7 @@ class ArchiveReader::State {
   [[nodiscard]] int threads() const { return threads_; }
 
   std::function<void()> checkpoint = [] {};
+  std::function<void(const std::string&)> on_assumption = [](const std::string&) {};
   std::optional<NodeId> preferred;
   std::mutex turn;  // For one that threads share.
 
@@ -224,6 +232,15 @@ class ArchiveReader::State {
     if (!reply) return std::nullopt;
     std::ranges::move(reply->cells, std::back_inserter(gaps_));
     return std::move(reply->listing);
+  }
+
+  void note_joint_start(Slot from, Completeness& completeness) const {
+    Slot start = 0;
+    for (const auto& [store, receipts] : receipts_) start = std::max(start, receipts.unbroken_from);
+    if (from >= start) return;
+    on_assumption(
+        *completeness.assumptions.insert(assumption_of_joint_start(site_->settings.rate.time_of(start)))
+             .first);
   }
 
   // Leaves in `stores` those that answered.
@@ -495,6 +512,10 @@ void ArchiveReader::prefer(NodeId store) { state_->preferred = for_sightings_->p
 
 void ArchiveReader::set_checkpoint(std::function<void()> checkpoint) {
   state_->checkpoint = std::move(checkpoint);
+}
+
+void ArchiveReader::set_on_assumption(std::function<void(const std::string&)> tell) {
+  state_->on_assumption = std::move(tell);
 }
 
 ArchiveReader::OnFetched ArchiveReader::decoding_for(OnBlocks visit) const {

@@ -28,13 +28,22 @@ struct Completeness {
   // Particulars follow these.
   static constexpr const char* missing = "saved data is missing from the stores";
   static constexpr const char* unknown_frames =
-      "three disks may have been new or old, so it is unknown whether more frames were saved";
+      "three stores stopped together or had new or old disks, so it is unknown whether more frames were "
+      "saved";
   static constexpr const char* unknown = "it is unknown whether all published estimates were saved";
 
   std::set<std::string> doubts;  // In words: why something that was saved may be missing from the result.
+  std::set<std::string> assumptions{};  // In words: what a complete result rests on, and nothing can show.
 
   [[nodiscard]] bool complete() const { return doubts.empty(); }
+  void add(Completeness other) {
+    doubts.merge(other.doubts);
+    assumptions.merge(other.assumptions);
+  }
 };
+
+// Of a read that begins before the stores' last joint start. No disk can show that it is the latest.
+std::string assumption_of_joint_start(Instant time);
 
 // A blocking connection to one store. Both calls throw Error when it breaks or the store stays silent.
 class StoreLink {
@@ -119,6 +128,9 @@ class ArchiveReader {
 
   // It is called between the steps of every read, and may throw to stop it.
   void set_checkpoint(std::function<void()> checkpoint);
+
+  // It is called with a read's assumption about the stores' disks before anything is visited.
+  void set_on_assumption(std::function<void(const std::string&)> tell);
 
   [[nodiscard]] const site::SitePtr& site() const;
   [[nodiscard]] int threads() const;

@@ -186,8 +186,7 @@ struct TrendRead {
       for (const SignalSums& signal : part.signals) sums_of(bus)[interval].merge(signal.sums);
     };
     for (const auto& [cell, own] : cells)
-      trend.completeness.doubts.merge(
-          read_bus_summaries(reader, wait, query.range, cell, own, intervals, visit).doubts);
+      trend.completeness.add(read_bus_summaries(reader, wait, query.range, cell, own, intervals, visit));
     std::vector<std::int64_t> due(points);
     for (std::int64_t at = 0; at < points; ++at) {
       const Slot from = std::max({intervals.start_of(at), query.range.from, site_began});

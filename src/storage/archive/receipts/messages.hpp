@@ -37,10 +37,11 @@ struct Receipts {
   std::vector<CountedWindow> receipts;
   std::vector<WindowSpan> unreadable;  // Receipts that it should have had.
   std::vector<WindowSpan> lost;        // Listed as damaged, and past repair.
+  Slot unbroken_from = 0;              // Three stores of each shard have run ever since.
   // To AskCounts:
   std::vector<CountedWindow> held;
   std::vector<WindowSpan> uncounted;  // It may have had more: these are unsealed, damaged or deleted.
-  MERIDIAN_FIELDS(id, next, shards, receipts, unreadable, lost, held, uncounted)
+  MERIDIAN_FIELDS(id, next, shards, receipts, unreadable, lost, unbroken_from, held, uncounted)
 };
 
 }  // namespace meridian::archive

@@ -129,6 +129,7 @@ Currency judge_summaries(ArchiveReader& reader, const Basis& basis, Family famil
     states.vouches.resize(site.shards.size());
     currency.doubted.add(WindowSet(states.doubted));
     currency.restored.add(WindowSet(states.restored));
+    currency.unbroken_from = std::max(currency.unbroken_from, states.unbroken_from);
     currency.expired.add(WindowSet(states.expired));
     for (const PageState& state : states.pages) {
       if (state.page < 0 || state.page >= window_end) throw Malformed("a store's summaries make no sense");

@@ -23,6 +23,7 @@ struct Currency {
   std::map<NodeId, SummaryStates> states;  // Of the stores that answered.
   std::map<Window, Page> pages;
   WindowSet doubted, expired, restored;  // By any store's word.
+  Slot unbroken_from = 0;                // Likewise.
 };
 
 const PageState* find_page(const SummaryStates& states, Window page);  // Null if it has nothing of it.

@@ -50,8 +50,9 @@ struct SummaryStates {
   std::vector<WindowSpan> doubted;    // Saved items may have been lost.
   std::vector<WindowSpan> expired;    // Retention has deleted the family's blocks.
   std::vector<WindowSpan> restored;   // From a backup, so backfill that came after it is lost.
+  Slot unbroken_from = 0;             // As in Receipts.
   MERIDIAN_FIELDS(id, vouches, has_all_summaries, can_make, basis, pages, unsettled, doubted, expired,
-                  restored)
+                  restored, unbroken_from)
 };
 
 struct AskEditions {

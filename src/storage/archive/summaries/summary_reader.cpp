@@ -89,6 +89,10 @@ class FamilyRead {
     // Only a read of the blocks can tell whether a doubt touches these subjects.
     const WindowSet better_read = currency.doubted.without(currency.expired);
     const Window run_max = std::max<Window>(summaries_per_request / subject_count_, 1) * request_.step;
+    if (next_ < currency.unbroken_from) {
+      completeness.assumptions.insert(
+          assumption_of_joint_start(reader_.site()->settings.rate.time_of(currency.unbroken_from)));
+    }
     std::vector<Run> runs;
     for (const auto& [page, verdict] : currency.pages) {
       for (const WindowSpan span : verdict.current.without(better_read).spans()) {
@@ -228,7 +232,7 @@ QueryResult read_frame_summaries(ArchiveReader& reader, VouchingWait& wait, cons
     const auto summarize = [&](SlotRange range) {
       of_shard.range = range;
       QueryResult read = summarize_frames(reader, of_shard, detail, intervals, tally_and_visit);
-      result.completeness.doubts.merge(read.completeness.doubts);
+      result.completeness.add(std::move(read.completeness));
       result.tally.provisional_from = std::min(result.tally.provisional_from, read.tally.provisional_from);
     };
     std::vector<Subject> subjects;
@@ -250,7 +254,7 @@ Completeness read_bus_summaries(ArchiveReader& reader, VouchingWait& wait, SlotR
   Completeness completeness;
   PatientJudge judge(reader, wait);
   const auto summarize = [&](SlotRange part) {
-    completeness.doubts.merge(summarize_estimates(reader, part, cell, buses, intervals, visit).doubts);
+    completeness.add(summarize_estimates(reader, part, cell, buses, intervals, visit));
   };
   for (const Family family : Family::all_of_cell(cell, *reader.site())) {
     const auto [from, until] = FamilyHome(family, *reader.site()).windows;

@@ -6,7 +6,8 @@
 namespace meridian::store {
 namespace {
 
-std::string marker_of_store(NodeId store) { return fmt::format("node-{}.has_run", store); }
+std::string marker_of_a_run(NodeId store) { return fmt::format("node-{}.has_run", store); }
+std::string marker_of_a_new_store(NodeId store) { return fmt::format("node-{}.is_new", store); }
 
 }  // namespace
 
@@ -17,12 +18,23 @@ bool has_marker(const site::Site& site, const std::string& name) {
   return exists;
 }
 
-bool has_run(const site::Site& site, NodeId store) { return has_marker(site, marker_of_store(store)); }
+bool has_run(const site::Site& site, NodeId store) { return has_marker(site, marker_of_a_run(store)); }
+
+bool is_new(const site::Site& site, NodeId store) {
+  return site.folder.empty() || has_marker(site, marker_of_a_new_store(store));
+}
+
+void mark_stores_as_new(const site::Site& site) {
+  const std::unique_ptr<Disk> folder = open_disk(site.folder);
+  for (const NodeId store : site.nodes_with(Role::store)) folder->create(marker_of_a_new_store(store));
+}
 
 void mark_as_run(const site::Site& site, NodeId store) {
   try {
-    if (!site.folder.empty() && !has_run(site, store))
-      open_disk(site.folder)->replace_whole(marker_of_store(store), {});
+    if (site.folder.empty() || has_run(site, store)) return;
+    const std::unique_ptr<Disk> folder = open_disk(site.folder);
+    folder->remove(marker_of_a_new_store(store));
+    folder->replace_whole(marker_of_a_run(store), {});
   } catch (const DiskError& error) {
     log::warn("can't note in the site's folder that this store has run: {}", error.what());
   }

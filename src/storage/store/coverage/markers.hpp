@@ -1,7 +1,7 @@
 #pragma once
 
-// Empty files in the site's folder, by which a store misses a record that its own folder once had. Calls
-// block.
+// Empty files in the site's folder, which tell a store whose own folder is empty whether it has had a past.
+// With neither, nothing shows that it hasn't. Calls block.
 
 #include "site/site.hpp"
 
@@ -9,6 +9,8 @@ namespace meridian::store {
 
 void mark_as_run(const site::Site& site, NodeId store);  // Once that is saved.
 // These throw DiskError.
+void mark_stores_as_new(const site::Site& site);
+bool is_new(const site::Site& site, NodeId store);  // So is any store of a site that has no folder.
 bool has_run(const site::Site& site, NodeId store);
 bool has_marker(const site::Site& site, const std::string& name);
 

@@ -246,14 +246,16 @@ void ReadService::receipts(const archive::AskReceipts& request, Reply reply) {
             std::ranges::binary_search(request.stations, key.stream, std::less<Stream>{})) &&
            is_wanted(request, key.window, key.stream);
   };
+  auto shards = coverage_.of_shards(span, is_closed, request.frames && !request.sealed_only);
+  if (request.frames) coverage_.add_doubts_of_breaks(request.range, shards);
   run(
       worker_, request.id,
-      [lost = lost_windows().shared_with(WindowSet(span)).spans(),
-       shards = coverage_.of_shards(span, is_closed, request.frames && !request.sealed_only),
-       job = receipts_.receipts(request.id, span, is_asked_for)] {
+      [lost = lost_windows().shared_with(WindowSet(span)).spans(), shards = std::move(shards),
+       unbroken_from = coverage_.unbroken_from(), job = receipts_.receipts(request.id, span, is_asked_for)] {
         archive::Receipts answer = job();
         answer.lost = lost;
         answer.shards = shards;
+        answer.unbroken_from = unbroken_from;
         return answer;
       },
       std::move(reply));

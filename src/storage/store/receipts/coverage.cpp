@@ -37,9 +37,9 @@ Coverage::Coverage(node::Host& host, const site::SitePtr& site, std::function<Wi
       started_at_(host.steady_time()),
       beat_at_(started_at_),
       in_use_from_(started_at_),
-      last_listened_to_(started_at_),
       last_new_estimator_(started_at_) {
   statements_.own().shards.resize(site->shards.size());
+  statements_.own().breaks.unvouched.resize(site->shards.size());
 }
 
 void Coverage::load() {
@@ -58,6 +58,7 @@ void Coverage::load() {
         recorded_wipes_ = result.value->second;
         const Statement heard_meanwhile = std::exchange(statements_.own(), std::move(file.statement));
         statements_.own().run = host_.random();
+        statements_.own().breaks.unvouched.resize(site_->shards.size());
         log_salt_at_start_ = file.log_salt;
         trails_at_start_ = statements_.own().trails;
         receipts_ = WindowSet(file.receipts);
@@ -94,19 +95,14 @@ void Coverage::on_damage(const WindowSet& windows) {
   if (std::exchange(statements_.own().damaged, windows.spans()) != windows.spans()) tell_stores();
 }
 
-// A backup copies the stores' lists before the summaries, so it has the last summary of all that they name.
-void Coverage::on_expired(WindowSet windows) {
-  if (statements_.own().is_restored) statements_.spare(std::move(windows));
-}
-
 void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> standing,
                        const WindowSet& unkept) {
   const Duration steady = host_.steady_time();
   if (!is_loaded_ && steady >= next_saving_ && !std::exchange(is_busy_, true)) load();
   Statement& own = statements_.own();
-  own.began_before = archive::window_of(site_->slot_at(now - (steady - started_at_) + frames_ahead_max)) + 1;
+  own.breaks.began = site_->slot_at(now - (steady - started_at_) + frames_ahead_max);
+  own.began_before = archive::window_of(own.breaks.began) + 1;
   if (!is_open_) in_use_from_ = steady;
-  if (!is_open_ || are_three(estimators_listening_) || is_cut_off()) last_listened_to_ = steady;
 
   bool has_caught_up = true;
   for (std::size_t shard = 0; shard < standing.size(); ++shard) {
@@ -121,6 +117,7 @@ void Coverage::on_tick(Instant now, std::span<const archive::ShardStanding> stan
   const auto is_judged = [this](std::size_t shard) { return statements_.doubts_of(shard).has_value(); };
   const std::vector<std::size_t> unsure = unsure_shards();
   has_saved_as_sure_ &= unsure.empty();
+  own.breaks.is_orderly |= is_open_ && unsure.empty();
   if (unsure.empty() && has_heard_all_witnesses()) {
     for (ShardStatement& shard : own.shards) shard.at_risk.clear();
     own.risked_at = {};
@@ -173,6 +170,10 @@ void Coverage::try_to_be_sure(std::size_t shard, const WindowSet& unkept) {
     own.at_risk = statements_.at_stake_in(shard).spans();
     statement.risked_at = next_mark().beat;
   }
+  if (const std::optional<Break> found = statements_.present_break(shard)) {
+    statement.breaks.unbroken_from = std::max(statement.breaks.unbroken_from, found->until);
+    add_spans(found->unvouched.spans(), statement.breaks.unvouched[shard]);
+  }
   own.is_sure = own.was_sure = true;
   if (unsure_shards().empty()) {
     if (statement.is_restored) judge_restore();
@@ -210,19 +211,6 @@ bool Coverage::have_three_run_throughout(std::size_t shard) const {
       stores.insert(store);
   }
   return are_three(stores);
-}
-
-// With no writes, and no two others of any shard, it is as good as stopped, and the estimators hear of it
-// when it is back.
-bool Coverage::is_cut_off() const {
-  if (host_.steady_time() < last_write_ + unheard_max / 2) return false;
-  return std::ranges::none_of(site_->shards, [this](const site::Shard& shard) {
-    std::set<NodeId> reached;
-    for (const NodeId store : shard.stores) {
-      if (store == host_.self() || linked_.contains({Role::store, store})) reached.insert(store);
-    }
-    return reached.contains(host_.self()) && are_three(reached);
-  });
 }
 
 std::optional<WindowSet> Coverage::doubted() const {
@@ -283,21 +271,21 @@ archive::Trails Coverage::next_step() {
   return {{{host_.self(), is_final ? mark.beat : Instant{}, {mark}}}};
 }
 
-CoverageFile Coverage::file_with(const archive::Trails& step, Vouching vouching) const {
-  CoverageFile file{statements_.own(), receipts_.spans(), vouching, 0, log_salt_};
+CoverageFile Coverage::file_with(const archive::Trails& step, bool is_stopping) const {
+  CoverageFile file{statements_.own(), receipts_.spans(), 0, log_salt_};
   file.statement.trails.add(step);
+  file.statement.breaks.is_orderly &= is_stopping;
   return file;
 }
 
 void Coverage::save() {
   saved_at_ = host_.steady_time();
   next_saving_ = saved_at_ + between_marks;
-  const bool is_heard = host_.steady_time() < last_listened_to_ + unheard_max;
   const archive::Trails step = next_step();
   run_job(
       worker_,
-      [&disk = host_.disk(), file = file_with(step, is_heard ? Vouching::estimators : Vouching::nothing),
-       site = site_, self = host_.self(), is_first = !has_saved_] {
+      [&disk = host_.disk(), file = file_with(step, false), site = site_, self = host_.self(),
+       is_first = !has_saved_] {
         save_coverage(disk, file);
         if (is_first) mark_as_run(*site, self);
         return true;
@@ -313,7 +301,7 @@ void Coverage::save() {
 
 void Coverage::on_stop() {
   try {
-    if (is_open_) save_coverage(host_.disk(), file_with(next_step(), Vouching::stop));
+    if (is_open_) save_coverage(host_.disk(), file_with(next_step(), true));
   } catch (const DiskError& error) {
     log::warn("{}", error.what());
   }
@@ -329,7 +317,6 @@ void Coverage::on_link_down(node::Peer peer) {
   linked_.erase(peer);
   told_gateways_.erase(peer);
   if (peer.role == Role::store && peer.id != host_.self()) statements_.forget(static_cast<NodeId>(peer.id));
-  if (peer.role == Role::estimator) estimators_listening_.erase(static_cast<NodeId>(peer.id));
 }
 
 void Coverage::tell(node::Peer peer) {
@@ -348,7 +335,9 @@ void Coverage::tell_stores() {
 }
 
 void Coverage::on_statement(NodeId store, Statement statement) {
-  if (statement.shards.size() != site_->shards.size() || store == host_.self()) return;
+  if (statement.shards.size() != site_->shards.size() ||
+      statement.breaks.unvouched.size() != site_->shards.size() || store == host_.self())
+    return;
   hear(statement);
   statements_.set(store, std::move(statement));
 }
@@ -361,7 +350,6 @@ void Coverage::on_trails(node::Peer from, const archive::Trails& trails) {
   }
   hear(trails);
   if (from.role != Role::estimator) return;
-  estimators_listening_.insert(static_cast<NodeId>(from.id));
   if (estimators_heard_.insert(static_cast<NodeId>(from.id)).second)
     last_new_estimator_ = host_.steady_time();
   if (are_three(estimators_heard_) && !std::exchange(statements_.own().has_heard_estimators, true))
@@ -370,8 +358,12 @@ void Coverage::on_trails(node::Peer from, const archive::Trails& trails) {
 
 void Coverage::hear(const Statement& statement) {
   hear(statement.trails);
-  for (std::size_t shard = 0; shard < statement.shards.size(); ++shard)
+  Breaks& breaks = statements_.own().breaks;
+  for (std::size_t shard = 0; shard < statement.shards.size(); ++shard) {
     add_spans(statement.shards[shard].doubted, statements_.own().shards[shard].doubted);
+    add_spans(statement.breaks.unvouched[shard], breaks.unvouched[shard]);
+  }
+  breaks.unbroken_from = std::max(breaks.unbroken_from, statement.breaks.unbroken_from);
   on_wipe(statement.wiped_until);
   if (!statement.is_restored) add_spans(statement.restored, statements_.own().restored);
 }
@@ -441,6 +433,33 @@ std::vector<archive::ShardCoverage> Coverage::of_shards(archive::WindowSpan span
                      owed.spans()};
   }
   return shards;
+}
+
+void Coverage::add_doubts_of_breaks(archive::SlotRange range,
+                                    std::vector<archive::ShardCoverage>& shards) const {
+  const WindowSet asked(archive::WindowSpan{range.from, range.until});
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    if (!shards[shard].is_judged) continue;
+    WindowSet slots(statements_.own().breaks.unvouched[shard]);
+    if (const std::optional<Break> found = statements_.present_break(shard)) {
+      // One that it has yet to hear may show that there was none.
+      shards[shard].is_judged = statements_.has_heard_all_of(shard);
+      if (shards[shard].is_judged) slots.add(found->unvouched);
+    }
+    WindowSet doubted(shards[shard].doubted);
+    for (const auto [from, until] : asked.shared_with(slots).spans())
+      doubted.add({archive::window_of(from), archive::window_of(until - 1) + 1});
+    shards[shard].doubted = doubted.spans();
+  }
+}
+
+Slot Coverage::unbroken_from() const {
+  Slot from = statements_.own().breaks.unbroken_from;
+  for (const std::size_t shard : unsure_shards()) {
+    if (const std::optional<Break> found = statements_.present_break(shard))
+      from = std::max(from, found->until);
+  }
+  return from;
 }
 
 void Coverage::end_audit(const WindowSet& written, const std::vector<WindowSet>& settled_by_shard) {

@@ -30,10 +30,9 @@ class Coverage {
   // These windows have begun to get new items. Call it before those are acknowledged.
   void on_writes(Instant now, const WindowSet& windows, std::uint64_t log_salt);
   [[nodiscard]] std::uint64_t log_salt_at_start() const { return log_salt_at_start_; }  // As in CoverageFile.
-  void on_any_write() { last_write_ = host_.steady_time(); }
   void on_wipe(archive::Window until);       // As Statement::wiped_until.
   void on_damage(const WindowSet& windows);  // All that have any now.
-  void on_expired(WindowSet windows);        // Likewise.
+  void on_expired(WindowSet windows) { statements_.on_expired(std::move(windows)); }  // Likewise.
   // Once the store has accepted its folder. It writes nothing before.
   void on_open(bool has_lost_records);
 
@@ -43,6 +42,9 @@ class Coverage {
   // If nothing can be added to what is asked for, its receipts hold however old the disks are.
   [[nodiscard]] std::vector<archive::ShardCoverage> of_shards(archive::WindowSpan span, bool is_closed,
                                                               bool has_frames = true) const;
+  // For a read of frames. Unlike lost disks, breaks bear only on readers.
+  void add_doubts_of_breaks(archive::SlotRange range, std::vector<archive::ShardCoverage>& shards) const;
+  [[nodiscard]] Slot unbroken_from() const;
   // It can't judge some shard yet, but has only just begun to ask.
   [[nodiscard]] bool expects_to_judge_soon() const;
   // The store has caught up, and its disk says that it is sure, unless that waits for nodes that are away.
@@ -67,12 +69,11 @@ class Coverage {
  private:
   void load();
   void save();
-  [[nodiscard]] CoverageFile file_with(const archive::Trails& step, Vouching vouching) const;
+  [[nodiscard]] CoverageFile file_with(const archive::Trails& step, bool is_stopping) const;
   [[nodiscard]] archive::Trails next_step();
   [[nodiscard]] archive::Mark next_mark();
   [[nodiscard]] std::vector<std::size_t> unsure_shards() const;
   [[nodiscard]] bool are_three(const std::set<NodeId>& nodes) const;
-  [[nodiscard]] bool is_cut_off() const;
   [[nodiscard]] bool has_heard_all_witnesses() const;
   [[nodiscard]] bool have_three_run_throughout(std::size_t shard) const;
   void hear(const archive::Trails& trails);
@@ -94,7 +95,6 @@ class Coverage {
   std::set<node::Peer> told_gateways_;  // One mark of each run is enough for them.
   std::set<NodeId> gateways_heard_;
   std::set<NodeId> estimators_heard_;
-  std::set<NodeId> estimators_listening_;  // Those of them that still have that link.
   archive::Trails trails_at_start_;
   std::uint64_t log_salt_ = 0;
   std::uint64_t log_salt_at_start_ = 0;
@@ -103,9 +103,7 @@ class Coverage {
   Duration started_at_;
   Duration beat_at_;
   Duration in_use_from_;
-  Duration last_listened_to_;
   Duration last_new_estimator_;
-  Duration last_write_{};
   Duration saved_at_{}, next_saving_{};
   std::string start_failure_;
   bool is_loaded_ = false;

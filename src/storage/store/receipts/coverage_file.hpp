@@ -5,20 +5,12 @@
 
 namespace meridian::store {
 
-// What would show it if the store had run on after writing its file.
-enum class Vouching : std::uint8_t {
-  nothing,
-  estimators,  // Three heard its marks, so they would know of later ones.
-  stop,        // It wrote the file as it stopped.
-};
-
 struct CoverageFile {
   Statement statement;
   std::vector<archive::WindowSpan> receipts;  // The windows that have one.
-  Vouching vouching{};
-  std::uint64_t identity = 0;  // Of the file itself.
+  std::uint64_t identity = 0;                 // Of the file itself.
   std::uint64_t log_salt = 0;  // The statement allows for every write in the log's files before that one.
-  MERIDIAN_FIELDS(statement, receipts, vouching, identity, log_salt)
+  MERIDIAN_FIELDS(statement, receipts, identity, log_salt)
 };
 
 // Both block, and throw Error. What is loaded claims no more than the folder bears out, as it may be a

@@ -28,13 +28,59 @@ std::vector<NodeId> Statements::sure_members_of(std::size_t shard) const {
   return members;
 }
 
+// A backup copies the stores' lists before the summaries, so it has the last summary of all that they name.
+void Statements::on_expired(WindowSet windows) {
+  expired_ = std::move(windows);
+  if (own().is_restored) spared_ = expired_;
+}
+
+std::vector<NodeId> Statements::witnesses_in(std::size_t shard) const {
+  const std::vector<NodeId> sure = sure_members_of(shard);
+  return archive::witnesses_of(site_->shards[shard], [&](NodeId store) {
+    return std::ranges::count(sure, store) > 0 ? archive::Witness::sure : archive::Witness::unsure;
+  });
+}
+
+WindowSet Statements::owed_by_all_heard(std::size_t shard) const {
+  WindowSet owed(own().shards[shard].owed);
+  for (const NodeId store : site_->shards[shard].stores) {
+    if (all_.contains(store)) owed = owed.shared_with(owed_by(all_.at(store), shard));
+  }
+  return owed;
+}
+
+bool Statements::has_heard_all_of(std::size_t shard) const {
+  return std::ranges::all_of(site_->shards[shard].stores,
+                             [this](NodeId store) { return all_.contains(store); });
+}
+
+// A saved item is on three of its shard's stores. So once all but two have started, one that has it has run
+// ever since. And if all but two ran throughout or stopped in good order, one has each earlier item too.
+std::optional<Break> Statements::present_break(std::size_t shard) const {
+  if (own().shards[shard].is_sure || sure_members_of(shard).size() >= archive::copies) return std::nullopt;
+  const std::vector<NodeId> witnesses = witnesses_in(shard);
+  std::vector<Slot> starts;
+  archive::MachineCount unvouched(*site_);
+  for (const NodeId store : witnesses) {
+    const DiskState disk = disk_of(store, shard);
+    if (all_.contains(store)) starts.push_back(all_.at(store).breaks.began);
+    if (!all_.contains(store) || disk == DiskState::lost ||
+        !(all_.at(store).shards[shard].is_sure || all_.at(store).breaks.is_orderly))
+      unvouched.add(store);
+  }
+  std::ranges::sort(starts);
+  Break found{starts[std::min(witnesses.size() - (archive::copies - 1), starts.size()) - 1]};
+  if (!unvouched.enough()) return found;
+  for (const auto [from, until] : owed_by_all_heard(shard).without(expired_).spans())
+    found.unvouched.add({archive::first_slot_of(from), std::min(archive::first_slot_of(until), found.until)});
+  return found;
+}
+
 WindowSet Statements::at_stake_in(std::size_t shard) const {
-  WindowSet owed_by_all(own().shards[shard].owed);
+  WindowSet owed_by_all = owed_by_all_heard(shard);
   archive::Window until = 0;
   for (const NodeId store : site_->shards[shard].stores) {
-    if (!all_.contains(store)) continue;
-    owed_by_all = owed_by_all.shared_with(owed_by(all_.at(store), shard));
-    until = std::max(until, all_.at(store).began_before);
+    if (all_.contains(store)) until = std::max(until, all_.at(store).began_before);
   }
   owed_by_all.remove({until, archive::window_end});
   // Those that were sure sooner may have settled some since.
@@ -119,16 +165,13 @@ Statements::DiskState Statements::disk_of(NodeId store, std::size_t shard) const
 
 std::optional<WindowSet> Statements::doubts_of(std::size_t shard) const {
   const std::vector<NodeId> sure = sure_members_of(shard);
-  const auto witness_of = [&](NodeId store) {
-    return std::ranges::count(sure, store) > 0 ? archive::Witness::sure : archive::Witness::unsure;
-  };
   archive::MachineCount lost(*site_);
   archive::MachineCount perhaps_lost(*site_);
   bool are_all_known = true;
   WindowSet owed_by_all = WindowSet(own().shards[shard].owed).without(spared_);
   archive::Window until = 0;
   std::vector<WindowSet> damaged;
-  for (const NodeId store : archive::witnesses_of(site_->shards[shard], witness_of)) {
+  for (const NodeId store : witnesses_in(shard)) {
     const DiskState disk = disk_of(store, shard);
     if (disk != DiskState::intact) perhaps_lost.add(store);
     if (disk == DiskState::unknown) {

@@ -7,9 +7,13 @@
 // be ruled out, the windows that all owe become doubted, for good. In its own window, damage counts as a lost
 // disk.
 //
-// After a stop of most stores, three estimators' word is enough to go on. But those may have old disks too.
-// So the windows stay at risk until every estimator has been heard, and the start is judged again if one
-// knows of a run that came before it.
+// A *break* is a moment through which no three of a shard's stores ran. No disk can show that it is the
+// latest, so a read of anything before a break says what it assumes. Unless three of them had stopped in good
+// order, readers also doubt the frames of the windows that all owed then.
+//
+// Marks can prove that assumption false. Three estimators' word is enough to go on, but those may have old
+// disks too. So the windows stay at risk until every estimator has been heard, and the start is judged again
+// if one knows of a run that came before it.
 
 #include <map>
 
@@ -27,6 +31,22 @@ struct ShardStatement {
   std::vector<archive::WindowSpan> doubted{};
   std::vector<archive::WindowSpan> at_risk{};  // Doubted too, if three disks turn out to have been old.
   MERIDIAN_FIELDS(is_sure, was_sure, owed, doubted, at_risk)
+};
+
+struct Breaks {
+  // The store has recorded every break that came before this run, or else its disk is that of an orderly stop
+  // at which it had. On the disk it is true only after a stop.
+  bool is_orderly = false;
+  Slot began = 0;          // This run did. Live frames from this slot on came after it had.
+  Slot unbroken_from = 0;  // The end of the last break, in any shard.
+  // By shard, and in slots, so that no doubt reaches past a break's end.
+  std::vector<std::vector<archive::WindowSpan>> unvouched{};
+  MERIDIAN_FIELDS(is_orderly, began, unbroken_from, unvouched)
+};
+
+struct Break {
+  Slot until = 0;
+  WindowSet unvouched;  // Slots.
 };
 
 // Between stores: first on every link, and then with each mark or other news.
@@ -50,8 +70,9 @@ struct Statement {
   bool is_known_old = false;  // Somebody has known of a mark that its disk lacked.
   // Three disks of a shard have been known to be empty or old at once, before this window.
   archive::Window wiped_until = 0;
+  Breaks breaks{};
   MERIDIAN_FIELDS(run, began_before, has_heard_estimators, is_intact, trails, damaged, shards, risked_at,
-                  was_mistaken, lost_before, restored, is_restored, is_known_old, wiped_until)
+                  was_mistaken, lost_before, restored, is_restored, is_known_old, wiped_until, breaks)
 };
 
 // One store's view: its own statement, and those of the stores that it has a link to.
@@ -65,8 +86,8 @@ class Statements {
   void set(NodeId store, Statement statement);
   void forget(NodeId store) { all_.erase(store); }
 
-  // Retention had deleted these before the disks were lost. They stay owed, so reads of them say so.
-  void spare(WindowSet windows) { spared_ = std::move(windows); }
+  // Retention has deleted these. They stay owed, so reads of them say so.
+  void on_expired(WindowSet windows);
 
   // With those that a present loss of disks adds. Nothing while too few have been heard to tell.
   [[nodiscard]] std::optional<WindowSet> doubts_of(std::size_t shard) const;
@@ -75,6 +96,10 @@ class Statements {
   [[nodiscard]] std::vector<NodeId> sure_members_of(std::size_t shard) const;
   // What would be doubted if the disks of all that have been heard were old.
   [[nodiscard]] WindowSet at_stake_in(std::size_t shard) const;
+  // The break that this store is starting after, if any. Nothing once three members are sure: each of those
+  // either recorded it or met three that were sure, and so has told of every earlier one.
+  [[nodiscard]] std::optional<Break> present_break(std::size_t shard) const;
+  [[nodiscard]] bool has_heard_all_of(std::size_t shard) const;
   // The stores that are known to have started on an empty or old disk, and haven't made up for it.
   [[nodiscard]] std::set<NodeId> with_old_disks() const;
   [[nodiscard]] bool has_three_old_disks(std::size_t shard) const;  // Or has had, as is only now known.
@@ -93,12 +118,15 @@ class Statements {
   [[nodiscard]] bool is_known_old(NodeId store, std::size_t shard) const;
   [[nodiscard]] std::optional<WindowSet> doubts_in_hindsight(std::size_t shard) const;
   [[nodiscard]] WindowSet owed_by(const Statement& statement, std::size_t shard) const;
+  [[nodiscard]] std::vector<NodeId> witnesses_in(std::size_t shard) const;
+  [[nodiscard]] WindowSet owed_by_all_heard(std::size_t shard) const;
   [[nodiscard]] DiskState disk_of(NodeId store, std::size_t shard) const;
 
   const site::SitePtr& site_;
   NodeId self_;
   std::map<NodeId, Statement> all_;
-  WindowSet spared_;
+  WindowSet expired_;
+  WindowSet spared_;  // Those that had gone before the disks were lost.
   // All that each has told of in this run. One that is killed can forget damage that a catch-up has met.
   std::map<NodeId, WindowSet> damage_told_;
 };

@@ -82,7 +82,11 @@ SummaryService::Job SummaryService::states(const archive::AskSummaryStates& requ
   const WindowSet asked(request.spans);
   WindowSet doubted = reads_.lost_windows();
   doubted.add(inventory_.vanished(kind_of_family(request.family)));
-  for (const archive::ShardCoverage& shard : coverage_.of_shards({0, archive::window_end}, false, false)) {
+  auto shards = coverage_.of_shards({0, archive::window_end}, false, false);
+  if (!request.family.is_of_estimates())
+    coverage_.add_doubts_of_breaks({0, archive::first_slot_of(archive::window_end)}, shards);
+  states.unbroken_from = coverage_.unbroken_from();
+  for (const archive::ShardCoverage& shard : shards) {
     states.vouches.push_back(shard.is_judged && standing_[states.vouches.size()].caught_up ? 1 : 0);
     doubted.add(WindowSet(shard.doubted));
   }

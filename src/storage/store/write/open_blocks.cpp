@@ -97,7 +97,7 @@ bool OpenBlocks::insert(Instant now, Stream stream, const archive::Item& item,
     held.block = std::make_shared<Block>(held.block->copy_with_room());
   }
   held.block->insert(item);
-  held.dirty = is_any_written_ = true;
+  held.dirty = true;
   open.bytes += item_bytes + item_overhead_bytes;
   mark_dirty(now, window, open, log);
   if (configuration == nullptr || held.logged_configuration == configuration->tag) return false;

@@ -46,7 +46,6 @@ class OpenBlocks {
   // The windows that have had their first item since they were last sealed, or began to be.
   WindowSet take_newly_written() { return std::exchange(newly_written_, {}); }
   void forget_newly_written(const WindowSet& windows) { newly_written_ = newly_written_.without(windows); }
-  bool take_any_written() { return std::exchange(is_any_written_, false); }  // Since the last call.
   [[nodiscard]] Duration unsealed_for(Instant now) const;  // Of the item that has waited longest.
 
   // Sealing. A window is sealed by one job at a time.
@@ -113,7 +112,6 @@ class OpenBlocks {
   std::shared_ptr<WindowMemory::Spare> spare_memory_ = std::make_shared<WindowMemory::Spare>();
   Duration sealing_delay_{};
   WindowSet newly_written_;
-  bool is_any_written_ = false;
   std::vector<BlockPtr> retired_;  // Sealed ones on the heap, which are freed a share at a time.
 };
 

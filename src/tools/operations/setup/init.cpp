@@ -22,6 +22,7 @@
 #include "site/folder.hpp"
 #include "site/rules.hpp"
 #include "site/secrets.hpp"
+#include "store/coverage/markers.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -196,6 +197,7 @@ NewSite init_site(const InitOptions& options) {
       write_bundles(*made.site);
       file_system.sync();  // The authority's key can't be made again.
     }
+    store::mark_stores_as_new(site);  // No bundle says so, as one may be installed a second time.
   } catch (const std::exception&) {
     for (const char* entry : site_entries) fs::remove_all(site.folder / entry);
     throw;
