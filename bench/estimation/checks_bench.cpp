@@ -8,7 +8,9 @@
 #include <CLI/Formatter.hpp>
 #include <ctime>
 #include <map>
+#include <numeric>
 #include <random>
+#include <ranges>
 #include <thread>
 
 #include "base/precedence.hpp"
@@ -33,6 +35,8 @@ constexpr std::string_view weather =
     "[[event]]\nwhat='swing'\ndegrees=2\n[[event]]\nwhat='silence'\nstations='5%'\n"
     "[[event]]\nwhat='delay'\nstations='9%'";
 
+constexpr double wide_sigma_pu = 0.005;
+
 struct Options {
   std::vector<std::string> scenarios;
   std::filesystem::path grid;
@@ -46,6 +50,7 @@ struct Options {
   int threads = 1;
   double from_s = 2;
   double seconds = 1;
+  double warm_s = 1.0 / 3;
   double absent = 0;
   double lost_copies = 0;
   double late_concentrators = 0;
@@ -55,6 +60,7 @@ struct Options {
   bool weather = false;
   bool baseline = false;
   bool reasons = false;
+  bool list = false;
   bool digest = false;
   bool stages = false;
   std::optional<Instant> start_time;
@@ -70,6 +76,7 @@ struct Result {
   double cpu_ms = 0;
   std::array<double, estimation::stage_names.size()> stage_ms{};
   int solves = 0;
+  std::int64_t wide_sigmas = 0;
   Digest digest{};  // Of all its estimates.
   std::map<std::string, int> reasons;
 
@@ -79,6 +86,7 @@ struct Result {
     wall_ms.insert(wall_ms.end(), other.wall_ms.begin(), other.wall_ms.end());
     cpu_ms += other.cpu_ms;
     solves += other.solves;
+    wide_sigmas += other.wide_sigmas;
   }
 };
 
@@ -134,6 +142,25 @@ void count_reasons(const estimation::State& state, Result& result) {
     ++result.reasons[fmt::format("{} {}: {}", subjects.at(static_cast<int>(finding.subject)),
                                  to_string(finding.verdict), to_string(finding.reason))];
   }
+}
+
+void list_wrong(const simulation::Snapshot& truth, const estimation::State& state, Slot frame) {
+  for (std::size_t index = 0; index < state.buses.size(); ++index) {
+    const estimation::BusState& bus = state.buses[index];
+    const double error_pu = std::abs(bus.voltage_pu - truth.voltages_pu[index]);
+    if (error_pu > testing::Score::wrong_pu && error_pu > 6 * bus.sigma_pu)
+      fmt::print("    frame {}: {} bus {} is {:.3f} pu off, with sigma {:.4f}\n", frame,
+                 to_string(bus.status), index, error_pu, bus.sigma_pu);
+  }
+}
+
+std::string shares_text(const Result& result) {
+  const auto& buses = result.all.buses;
+  const auto percent = [all = static_cast<double>(std::reduce(buses.begin(), buses.end()))](
+                           std::int64_t count) { return 100 * static_cast<double>(count) / all; };
+  return fmt::format("{:.2f}% by status, {:.2f}% with a sigma over {} pu, and {} wrong values in all.",
+                     fmt::join(buses | std::views::transform(percent), ", "), percent(result.wide_sigmas),
+                     wide_sigma_pu, std::reduce(result.all.wrong.begin(), result.all.wrong.end()));
 }
 
 // What a replica does between a slot's close and its proposal.
@@ -202,6 +229,9 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, Estimato
     result.cpu_ms += 1e3 * static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC;
     result.wall_ms.push_back(took.count());
     result.solves += estimator.solves();
+    result.wide_sigmas +=
+        std::ranges::count_if(state.buses, [](const auto& bus) { return bus.sigma_pu > wide_sigma_pu; });
+    if (options.list) list_wrong(snapshot, state, slot - options.start());
     Answer answer(state, world.model());
     if (model->network.equipment) answer.switching = reported_state(world, slot);
     Grade grade = grader.grade(world, slot, answer);
@@ -248,7 +278,8 @@ void run_all(const Options& options) {
                                     {.seed = seed, .start = options.start(), .grid = truth});
       estimation::StateEstimator estimator(model, {.threads = options.threads, .is_steady = !options.cold});
       Result result =
-          run(model, world, estimator, options, options.cold ? 0 : -std::max(20, 4 * options.every),
+          run(model, world, estimator, options,
+              options.cold ? 0 : -std::max<long>(std::lround(options.warm_s * 60), 4L * options.every),
               std::max<long>({5, options.every, std::lround(options.seconds * 60)}));
       const std::string name = std::filesystem::path(scenario).stem();
       print_row(fmt::format("{} {}", seed, name), result);
@@ -265,7 +296,8 @@ void run_all(const Options& options) {
     if (options.seeds > 1) print_row("all " + name, total);
   }
   for (const auto& [name, total] : totals)
-    fmt::print(stderr, "{}: {} {}\n", name, total.all.unshown_text(share_max), total.all.recomputed_text());
+    fmt::print(stderr, "{}: {} {} {}\n", name, shares_text(total), total.all.unshown_text(share_max),
+               total.all.recomputed_text());
 }
 
 }  // namespace
@@ -289,6 +321,7 @@ int main(int argc, char** argv) {
                                  "When the scenario starts. Loads and lies depend on it, as on the seed");
   app.add_option("--from", options.from_s, "The second of the scenario at which scoring starts");
   app.add_option("--seconds", options.seconds);
+  app.add_option("--warm", options.warm_s, "For how many seconds the estimator runs before scoring starts");
   app.add_option("--every", options.every, "Solve one timestamp in so many, in place of two in five")
       ->check(CLI::Range(1, 600));
   app.add_option("--absent", options.absent,
@@ -307,6 +340,7 @@ int main(int argc, char** argv) {
   app.add_flag("--weather", options.weather, "Add a swing, and 14% of the stations silent or late");
   app.add_flag("--baseline", options.baseline, "Also run largest-residual removal on the first timestamp");
   app.add_flag("--reasons", options.reasons, "Count the findings by reason");
+  app.add_flag("--list", options.list, "Print each wrong value");
   app.add_flag("--digest", options.digest, "Print a hash of the estimates, to see that a change kept them");
   app.add_flag("--stages", options.stages,
                "Print each stage's time, beside its budgets in calm and in the storm");

@@ -354,8 +354,7 @@ TEST(ShortCircuit, InTheFarHalfOfALineBreaksNoLooseBound) {
   EXPECT_EQ(count_misleading(1, true, [](const GridEvent& event) { return event.along >= 0.5; }, true), 0);
 }
 
-TEST(ShortCircuit, DISABLED_ThatIsTakenForATripOrABadReadingLeavesNoBusWrong) {
-  PROMISE();
+TEST(ShortCircuit, ThatIsTakenForATripOrABadReadingLeavesNoBusWrong) {
   EXPECT_EQ(count_misleading(3, true, [](const GridEvent& event) { return event.along >= 0.5; }), 0);
 }
 

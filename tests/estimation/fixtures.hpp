@@ -64,6 +64,17 @@ inline void expect_same_buses(const estimation::State& a, const estimation::Stat
   }
 }
 
+// A recomputation has no history, so it leaves out what recent moves add to a claim.
+inline void expect_same_but_for_moves(estimation::State published, const estimation::State& again) {
+  for (std::size_t index = 0; index < published.buses.size(); ++index) {
+    estimation::BusState& bus = published.buses[index];
+    if (!estimation::may_cover_a_move(bus.status) || !(bus.sigma_pu > again.buses[index].sigma_pu)) continue;
+    bus.sigma_pu = again.buses[index].sigma_pu;
+    bus.loose_bound_pu = std::min(bus.loose_bound_pu, again.buses[index].loose_bound_pu);
+  }
+  expect_same_buses(published, again);
+}
+
 // A small network of plain lines, with exact readings from voltages that the test chooses.
 class Sketch {
  public:

@@ -206,15 +206,15 @@ TEST_F(Forgeries, WitnessesFoundRoundEarlierGapsChangeNoStatus) {
       if (is_silent[station]) readings.stations[station] = {};
     }
     const State state = estimator_.estimate(readings);
-    testing::expect_same_buses(state,
-                               StateEstimator(model_, testing::steady).recompute(readings, state.findings));
+    testing::expect_same_but_for_moves(
+        state, StateEstimator(model_, testing::steady).recompute(readings, state.findings));
   });
 }
 
 TEST_F(Forgeries, TheFindingsAreEnoughToRecomputeTheState) {
   for_many(150, [&](const Readings&, const simulation::Snapshot& snapshot) {
     const State state = estimator_.estimate(snapshot.readings);
-    testing::expect_same_buses(state, other_.recompute(snapshot.readings, state.findings));
+    testing::expect_same_but_for_moves(state, other_.recompute(snapshot.readings, state.findings));
   });
 }
 
@@ -223,7 +223,7 @@ TEST_F(Forgeries, RecomputingLeavesOutFramesThatCameAfterTheEstimate) {
     Readings early = whole;
     for (std::size_t station = 0; station < early.stations.size(); station += 7) early.stations[station] = {};
     const State state = estimator_.estimate(early);
-    testing::expect_same_buses(state, other_.recompute(whole, state.findings));
+    testing::expect_same_but_for_moves(state, other_.recompute(whole, state.findings));
   });
 }
 

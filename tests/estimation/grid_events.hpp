@@ -1,6 +1,6 @@
 #pragma once
 
-#include <Eigen/LU>
+#include <Eigen/SparseLU>
 #include <random>
 
 #include "estimation/readings.hpp"
@@ -17,9 +17,11 @@ struct GridEvent {
   std::optional<grid::End> cleared_end;  // Of that line: its breaker has opened, and the other's not yet.
   grid::BusIndex faulted_bus = -1;
   double resistance_pu = 0;
+  grid::BranchIndex tapped = -1;  // Its ratio has gone to `tap`.
+  double tap = 1;
 };
 
-// The instant after an event, on a small grid: loads are admittances, and machines are voltages behind a
+// The instant after an event: loads are admittances, and machines are voltages behind a
 // reactance. The simulator can't put a short circuit along a line, or close a branch.
 class EventGrid {
  public:
@@ -54,23 +56,28 @@ class EventGrid {
 
   [[nodiscard]] Truth after(const GridEvent& event) const {
     constexpr double leak_pu = 1e-9;  // Brings a bus that is cut off to nothing.
-    Eigen::MatrixXcd y = grounds_.asDiagonal();
-    for (grid::BusIndex bus = 0; bus < y.rows(); ++bus) y(bus, bus) += network_.buses[bus].shunt_pu + leak_pu;
-    if (event.faulted_bus >= 0) y(event.faulted_bus, event.faulted_bus) += 1 / event.resistance_pu;
+    std::vector<Eigen::Triplet<Complex>> entries;
+    for (grid::BusIndex bus = 0; bus < grounds_.size(); ++bus)
+      entries.emplace_back(bus, bus, grounds_[bus] + network_.buses[bus].shunt_pu + leak_pu);
+    if (event.faulted_bus >= 0)
+      entries.emplace_back(event.faulted_bus, event.faulted_bus, 1 / event.resistance_pu);
     Truth truth;
     for (grid::BranchIndex index = 0; index < std::ssize(network_.branches); ++index) {
-      const grid::Branch& branch = network_.branches[index];
+      grid::Branch branch = network_.branches[index];
+      if (index == event.tapped) branch.tap = event.tap;
       const bool closed = branch.in_service == (std::ranges::count(event.switched, index) == 0);
       const grid::BranchAdmittance& own =
           truth.branches.emplace_back(!closed                       ? grid::BranchAdmittance{}
                                       : index == event.faulted_line ? faulted(branch, event)
                                                                     : admittance_of(branch));
-      y(branch.from, branch.from) += own.ff;
-      y(branch.from, branch.to) += own.ft;
-      y(branch.to, branch.from) += own.tf;
-      y(branch.to, branch.to) += own.tt;
+      entries.insert(entries.end(), {{branch.from, branch.from, own.ff},
+                                     {branch.from, branch.to, own.ft},
+                                     {branch.to, branch.from, own.tf},
+                                     {branch.to, branch.to, own.tt}});
     }
-    const Eigen::VectorXcd voltages = y.partialPivLu().solve(sources_);
+    Eigen::SparseMatrix<Complex> y(grounds_.size(), grounds_.size());
+    y.setFromTriplets(entries.begin(), entries.end());
+    const Eigen::VectorXcd voltages = Eigen::SparseLU<Eigen::SparseMatrix<Complex>>(y).solve(sources_);
     truth.voltages_pu.assign(voltages.begin(), voltages.end());
     return truth;
   }

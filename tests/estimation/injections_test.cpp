@@ -63,8 +63,8 @@ TEST(Injections, GiveAwayAHiddenBendHoweverItCame) {
       left += outcome.misleading(outcome.state);
       EXPECT_LT(outcome.score.honest_excluded, outcome.score.honest_channels / 100) << scenario << seed;
       EXPECT_EQ(outcome.score.wrong_with(BusStatus::anchored) + outcome.score.outside_bound, 0);
-      testing::expect_same_buses(outcome.state,
-                                 outcome.estimator.recompute(outcome.truth.readings, outcome.state.findings));
+      testing::expect_same_but_for_moves(
+          outcome.state, outcome.estimator.recompute(outcome.truth.readings, outcome.state.findings));
     }
     EXPECT_GT(moved, 200) << scenario;
     EXPECT_LE(left, 0.02 * moved) << scenario;

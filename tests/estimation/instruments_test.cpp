@@ -119,8 +119,8 @@ TEST(Instruments, AGoodFleetKeepsItsCheckedBusesThoughItsTableStatesNoSigma) {
       const simulation::Snapshot snapshot = take_snapshot(world, slot);
       const State state = estimator.estimate(snapshot.readings);
       EXPECT_EQ(state.findings, std::vector<Finding>{});
-      testing::expect_same_buses(state,
-                                 StateEstimator(model, testing::steady).recompute(snapshot.readings, {}));
+      testing::expect_same_but_for_moves(
+          state, StateEstimator(model, testing::steady).recompute(snapshot.readings, {}));
       score.add(*model, snapshot, state);
     }
     return score.count(BusStatus::checked) / (10 * 1500.0);

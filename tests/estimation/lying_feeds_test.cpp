@@ -176,7 +176,7 @@ TEST_P(LyingFeeds, BreakNoBoundAndLeaveNoTrustedValueWrong) {
                                            number, fault, error_pu, std::abs(truth_pu));
       });
       expect_no_guess(*model, *readings.arrangement, state);
-      expect_same_buses(state, estimator.recompute(readings, state.findings));
+      expect_same_but_for_moves(state, estimator.recompute(readings, state.findings));
     }
   }
   EXPECT_GT(trusted, 200);

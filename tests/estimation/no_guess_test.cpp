@@ -52,7 +52,7 @@ TEST(NoGuess, EveryValueFollowsFromWhatIsNotExcludedOrMissingAndCanBeRecomputed)
         const Readings readings = take_snapshot(world, slot).readings;
         const State state = estimator.estimate(readings);
         EXPECT_EQ(guessed_buses(layout, state), std::vector<BusIndex>{});
-        testing::expect_same_buses(state, later.recompute(readings, state.findings));
+        testing::expect_same_but_for_moves(state, later.recompute(readings, state.findings));
       }
     }
   }

@@ -21,7 +21,7 @@ TEST(Recompute, GivesTheSameClaimsAfterTapsHaveMoved) {
         EXPECT_TRUE(testing::same_bits(state.buses[bus].voltage_pu, again.buses[bus].voltage_pu)) << bus;
         if (!live.signed_state().circles[bus].is_steady) again.buses[bus] = unsteady.buses[bus];
       }
-      testing::expect_same_buses(state, again);
+      testing::expect_same_but_for_moves(state, again);
     }
   }
 }

@@ -308,7 +308,7 @@ TEST(Recomputing, GivesThePublishedSigmasBesideATripThatOnlyUnsignedReadingsSett
       for (std::size_t silent = slot % 5; silent < readings.stations.size(); silent += 5)
         readings.stations[silent].unusable = Reason::no_frame;
       const State state = estimator.estimate(readings);
-      expect_same_buses(state, again.recompute(readings, state.findings));
+      testing::expect_same_but_for_moves(state, again.recompute(readings, state.findings));
     }
   }
 }

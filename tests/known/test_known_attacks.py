@@ -6,12 +6,6 @@ from harness import ROOT
 from lab import promise, soon
 
 
-def test_an_estimator_that_starts_during_an_attack_trusts_no_moved_bus(lab):
-    row = benchmark("bend_bench --buses 1000 --seed 1 --seeds 20 --at 8 storm")[-1]
-    trusted = float(row.split("|")[4].partition("%")[0])
-    promise(not trusted, f"{trusted}% of the moved buses stay trusted")
-
-
 def test_a_bus_split_during_an_attack_darkens_no_bus_needlessly(lab):
     attack = (ROOT / "scenarios/smooth-bend.toml").read_text()
 

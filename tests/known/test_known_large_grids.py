@@ -28,13 +28,6 @@ def test_a_cells_sigmas_are_near_the_global_estimates(lab):
     promise((growth := float(row.split()[3])) < 3, f"a cell's sigma is {growth} times the global one")
 
 
-def test_a_storm_leaves_no_trusted_bus_wrong(lab):
-    totals = benchmark(
-        "checks_bench storm --from 2.9 --seconds 2.4 --seed 501 --seeds 3 --single-bus --buses 2000")
-    wrong = sum(map(float, totals[-1].split()[10:13]))
-    promise(not wrong, f"{wrong} trusted buses a timestamp are wrong")
-
-
 def test_no_moved_tap_goes_unnamed(lab):
     [row] = [
         line for line in benchmark("fault_sweep --buses 300 --seed 11 --only 1.25") if line.startswith("tap")

@@ -117,10 +117,6 @@ def test_a_fifth_of_the_stations_anchor_a_fifth_of_a_small_grid(lab):
     unit(lab, "estimation", "AFifthOfTheStationsAnchorAFifthOfASmallGrid")
 
 
-def test_a_short_circuit_that_is_taken_for_something_else_leaves_no_bus_wrong(lab):
-    unit(lab, "estimation", "ThatIsTakenForATripOrABadReadingLeavesNoBusWrong")
-
-
 def test_errors_within_the_standard_get_no_channel_named(lab):
     unit(lab, "estimation", "NoDrawWithinTheStandardRaisesAFinding")
 

@@ -158,7 +158,7 @@ class ReplayOfALine : public Replay {
 
 // As one is that only a gateway kept through a power cut, if the setting was changed then.
 TEST_F(ReplayOfALine, ConfirmsAnEstimateThatIsNotedWithALaterModelError) {
-  options.model_error = 0.2;
+  options.model_error = 0.002;
   archive_frames(first);
   publish(first, 1);
   ASSERT_EQ(confirm().at(0).outcome, Verdict::differs);

@@ -110,12 +110,12 @@ State StateEstimator::estimate(const Readings& readings) {
 
 LearntSteps StateEstimator::learnt_steps() {
   remember();
-  return parts_->check.usual_steps().learnt();
+  return parts_->check.learnt();
 }
 
 void StateEstimator::adopt_steps(const LearntSteps& steps, Instant now) {
   remember();
-  if (parts_->check.usual_steps().adopt(steps, now)) parts_->scheduler.forget_state();
+  if (parts_->check.adopt(steps, now)) parts_->scheduler.forget_state();
 }
 
 void StateEstimator::take_over_from(StateEstimator& other) {

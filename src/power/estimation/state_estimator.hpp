@@ -26,6 +26,11 @@ using StatePtr = std::shared_ptr<const State>;
 // Whether a finding says that a reading was never there to use, as opposed to failing a test on its value.
 bool is_about_delivery(const Finding& finding);
 
+// Whether the sigma and loose bound of such a bus may be wider than StateEstimator::recompute gives.
+constexpr bool may_cover_a_move(BusStatus status) {
+  return status == BusStatus::checked || status == BusStatus::unchecked;
+}
+
 // Readings in, a checked state out. No I/O and no deadline: its work is bounded by counting rounds.
 // One caller at a time, but for solve_signed_ahead. Construction analyses the model, which is too slow for
 // the estimate's path.

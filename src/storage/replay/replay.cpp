@@ -337,7 +337,9 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
     if (difference > result.largest_difference_pu) result.largest_difference_pu = difference;
     const auto is_same = [&](const estimation::BusState& other) {
       return !(std::abs(before.voltage_pu - other.voltage_pu) > voltage_tolerance_pu + rounding_pu) &&
-             same_claim(before.sigma_pu, other.sigma_pu, rounding_pu, share) &&
+             same_claim(before.sigma_pu, other.sigma_pu, rounding_pu,
+                        estimation::may_cover_a_move(before.status) ? std::numeric_limits<double>::infinity()
+                                                                    : share) &&
              same_claim(before.bound_pu, other.bound_pu, rounding_pu, share) && claims_no_more(before, other);
     };
     const auto is_same_by = [&](Paths paths) {

@@ -7,15 +7,30 @@ namespace {
 
 constexpr const char* steps_file = "steps";
 constexpr Duration keep_interval = 1s;
-constexpr Duration save_interval = 10s;  // The file has 32 bytes for each branch.
+constexpr Duration save_interval = 10s;  // The file has 32 bytes a branch and 20 a bus.
 
 struct StoredSteps {
-  static constexpr std::uint8_t current_format = 1;
+  static constexpr std::uint8_t current_format = 2;
 
   std::uint8_t format = current_format;
   estimation::LearntSteps steps;
   MERIDIAN_FIELDS(format, steps)
 };
+
+// It has no usual voltages.
+struct FirstStoredSteps {
+  static constexpr std::uint8_t own_format = 1;
+
+  std::uint8_t format = own_format;
+  estimation::LearntSteps steps;
+  MERIDIAN_FIELDS(format, steps.time, steps.branches)
+};
+
+estimation::LearntSteps decode_steps(ByteView bytes) {
+  if (kind_of(bytes) == FirstStoredSteps::own_format) return decode<FirstStoredSteps>(bytes).steps;
+  if (kind_of(bytes) != StoredSteps::current_format) throw Malformed("unknown format");
+  return decode<StoredSteps>(bytes).steps;
+}
 
 }  // namespace
 
@@ -23,9 +38,7 @@ StepStore::StepStore(node::Host& host)
     : disk_(host.disk()), worker_(host.make_worker("steps", 1, node::Priority::normal)) {
   try {
     const std::optional<Bytes> bytes = disk_.read_whole(steps_file);
-    if (!bytes) return;
-    if (kind_of(*bytes) != StoredSteps::current_format) throw Malformed("unknown format");
-    keep(decode<StoredSteps>(*bytes).steps);
+    if (bytes) keep(decode_steps(*bytes));
   } catch (const Error& error) {
     log::warn("can't read the file '{}', so the usual steps are learnt anew: {}", steps_file, error.what());
   }

@@ -119,9 +119,7 @@ LearntSteps UsualSteps::learnt() const {
 }
 
 bool UsualSteps::adopt(const LearntSteps& learnt, Instant now) {
-  constexpr Duration lead_min = 2s;
-  if (learnt.time < now - from_seconds(memory_s) || learnt.time > now + from_seconds(memory_s) ||
-      learnt.time - lead_min < last_ || learnt.branches.size() != unsplit_.branches.size())
+  if (!learnt.are_worth_adopting(last_, now) || learnt.branches.size() != unsplit_.branches.size())
     return false;
   std::vector<BusIndex> changed;
   for (BranchIndex branch = 0; branch < std::ssize(learnt.branches); ++branch) {
@@ -152,23 +150,23 @@ bool UsualSteps::lately_carried_flow(BranchIndex branch) const {
          std::norm(steps_[branch].ratio - memory.idle_ratio) > 4 * memory.flow_floor_variance;
 }
 
-void UsualSteps::remember(Instant time, const State& state, const Flags& disturbed,
-                          const Selection& selection) {
+void UsualSteps::remember(Instant time, const State& state, std::span<const float> sigmas_pu,
+                          const Flags& disturbed, const Selection& selection) {
   if (time <= last_) return;
   const auto gap_s = static_cast<float>(last_ == Instant::min() ? 1e-3 : to_seconds(time - last_));
   const float counted_s = std::min<float>(gap_s, gap_counted_max_s);
   last_ = time;
   follow_switching(selection.words().open);
-  const auto is_sound = [](const BusState& bus) {
-    return (bus.status == BusStatus::contested || bus.sigma_pu <= anchored_sigma_max_pu) &&
-           std::norm(bus.voltage_pu) > square(live_voltage_min_pu);
-  };
   const std::vector<BusState>& buses = state.buses;
+  const auto is_sound = [&](BusIndex bus) {
+    return (buses[bus].status == BusStatus::contested || sigmas_pu[bus] <= anchored_sigma_max_pu) &&
+           std::norm(buses[bus].voltage_pu) > square(live_voltage_min_pu);
+  };
   for (BranchIndex branch = 0; branch < std::ssize(steps_); ++branch) {
     Memory& memory = memories_[branch];
     Step& step = steps_[branch];
     memory.unseen_s += gap_s;
-    if (is_sound(buses[memory.from]) && is_sound(buses[memory.to]) && selection.closed(branch)) {
+    if (is_sound(memory.from) && is_sound(memory.to) && selection.closed(branch)) {
       const std::complex<float> to(buses[memory.to].voltage_pu);
       std::complex<float> from(buses[memory.from].voltage_pu);
       if (const NodeIndex inner = layout_.rows->from_node(branch) - layout_.bus_count; inner >= 0) {

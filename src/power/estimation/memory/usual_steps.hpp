@@ -36,8 +36,9 @@ class UsualSteps {
   // The steps near any branch that differs from that are learnt anew. remember() does this too.
   void follow_switching(const Flags& open);
   // A timestamp that is not later than all before it is passed over. `disturbed` goes by bus: a real event
-  // has changed the steps there, and they are learnt anew.
-  void remember(Instant time, const State& state, const Flags& disturbed, const Selection& selection);
+  // has changed the steps there, and they are learnt anew. `sigmas_pu` leave out the buses' recent moves.
+  void remember(Instant time, const State& state, std::span<const float> sigmas_pu, const Flags& disturbed,
+                const Selection& selection);
 
   [[nodiscard]] LearntSteps learnt() const;
   // Goes on from another solver's, as if this one had paused since then. It does so, and returns true, only

@@ -37,6 +37,7 @@ Check::Check(const Analysis& analysis, double model_error, Team& team)
       ties_(layout_),
       bus_states_(analysis, ties_, model_error),
       hidden_splits_(layout_, model_error),
+      recent_moves_(layout_, model_error > 0),
       untouched_(layout_),
       delivered_(layout_),
       tested_(layout_),
@@ -233,7 +234,6 @@ void Check::grade() {
 
 void Check::complete(State& state) {
   loose_bounds_.fill(state.buses);
-  widen_contested_beside(quarrels_, state.buses);
   widen_beside(quarrels_, state.buses);
 
   bus_states_.widen_untied(full_solve_.problem(), full_solve_.solution(), selection_, state.buses, team_);
@@ -278,7 +278,11 @@ State Check::conclude() {
     grade_selection();
   }
   loose_bounds_.enclose_as_estimated(signed_solve_, *positions_, full_solve_.problem().branch_open);
-  team_.run(2, [&](int task) { task == 0 ? complete(state_) : name_suspect_branches(); });
+  team_.run(2, [&](int task) {
+    if (task == 1) return name_suspect_branches();
+    complete(state_);
+    recent_moves_.widen(time_, selection_, state_.buses);
+  });
   name_stray_flows();
   return std::move(state_);
 }
@@ -288,10 +292,13 @@ bool Check::remember(const State& concluded) {
   const StageTimes::Timer timer(times_, Stage::remember);
   const std::span<const Complex> values_pu = intake_.values_pu();
   team_.run(4, [&](int task) {
-    if (task == 0) usual_steps_.remember(time_, concluded, full_solve_.disturbed(), selection_);
+    if (task == 0)
+      usual_steps_.remember(time_, concluded, recent_moves_.narrow_sigmas_pu(), full_solve_.disturbed(),
+                            selection_);
     if (task == 1) frozen_readings_.remember(time_, values_pu, delivered_, frozen_);
     if (task == 1) history_.remember(time_, tested_, full_solve_.convictions(values_pu, tested_));
     if (task == 2) lost_flows_.remember(time_, intake_, delivered_, tested_);
+    if (task == 2) recent_moves_.remember(time_, concluded.buses);
     if (task == 3) std::swap(past_trips_, trips_);
     if (task == 3) inferred_flows_.remember(time_);
     if (task == 3) fault_draws_.remember(time_);
@@ -308,6 +315,21 @@ void Check::take_over_from(const Check& other) {
   past_trips_.take_over_from(other.past_trips_);
   inferred_flows_.take_over_from(other.inferred_flows_);
   fault_draws_.take_over_from(other.fault_draws_);
+  recent_moves_.adopt(other.recent_moves_.learnt(), other.recent_moves_.last_time());
+}
+
+LearntSteps Check::learnt() const {
+  LearntSteps steps = usual_steps_.learnt();
+  steps.buses = recent_moves_.learnt();
+  return steps;
+}
+
+// A model with other branches has no use for the steps, but its buses have their usual voltages still.
+bool Check::adopt(const LearntSteps& steps, Instant now) {
+  if (!steps.are_worth_adopting(recent_moves_.last_time(), now)) return false;
+  usual_steps_.adopt(steps, now);
+  recent_moves_.adopt(steps.buses, steps.time);
+  return true;
 }
 
 State Check::recompute(const Readings& readings, PositionsPtr positions, const std::vector<Finding>& findings,

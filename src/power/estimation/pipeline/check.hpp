@@ -9,6 +9,7 @@
 #include "estimation/screening/intake.hpp"
 #include "estimation/status/bus_states.hpp"
 #include "estimation/status/quarrels.hpp"
+#include "estimation/status/recent_moves.hpp"
 #include "estimation/switching/hidden_splits.hpp"
 #include "estimation/topology/fault_draws.hpp"
 #include "estimation/topology/inferred_flows.hpp"
@@ -53,6 +54,9 @@ class Check {
   bool remember(const State& concluded);
   // In place of all that it has remembered. The other has the same model.
   void take_over_from(const Check& other);
+  // The part of that which is worth keeping for any solver. True if it has taken any.
+  [[nodiscard]] LearntSteps learnt() const;
+  bool adopt(const LearntSteps& steps, Instant now);
 
   // In place of all the stages: see StateEstimator::recompute.
   State recompute(const Readings& readings, PositionsPtr positions, const std::vector<Finding>& findings,
@@ -107,6 +111,7 @@ class Check {
   ShownTies ties_;
   BusStates bus_states_;
   HiddenSplits hidden_splits_;
+  RecentMoves recent_moves_;
 
   // Of the timestamp in hand.
   Instant time_;

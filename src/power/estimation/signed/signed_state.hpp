@@ -7,6 +7,9 @@ namespace meridian::estimation {
 
 constexpr double voltage_max_pu = 1.5;  // All that is known of a bus that nothing confines.
 
+// The most by which any value can be off.
+inline double furthest_from(Complex value_pu) { return std::sqrt(std::norm(value_pu)) + voltage_max_pu; }
+
 // It holds a bus's voltage.
 struct Circle {
   Complex centre_pu;

@@ -213,7 +213,7 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
     };
     if (std::ranges::any_of(layout_.viewers_of[bus], has_silent_opponents) ||
         (!determines(evidence.full, bus) && is_disputed_from_afar(layout_, selection, bus)))
-      quarrel = std::max(quarrel, size_of(states[bus].voltage_pu) + voltage_max_pu);
+      quarrel = std::max(quarrel, furthest_from(states[bus].voltage_pu));
     for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
       const Meter& meter = layout_.meters[viewer];
       if (!selection.was_delivered(viewer) || !selection.was_delivered(meter.voltage)) continue;
@@ -257,8 +257,12 @@ BusState BusStates::bounded_state(const Evidence& evidence, BusIndex bus) const 
   // The full solve's sigma holds only if the unsigned stations are honest. The bound keeps the distance
   // between the two solves, so that it also holds if a signed station is a little off.
   const Complex signed_pu = evidence.undisputed.voltages_pu[bus];
-  const double stray_squared = std::max(std::norm(state.voltage_pu - signed_pu),
-                                        std::norm(state.voltage_pu - evidence.signed_only.voltages_pu[bus]));
+  double stray_squared = std::max(std::norm(state.voltage_pu - signed_pu),
+                                  std::norm(state.voltage_pu - evidence.signed_only.voltages_pu[bus]));
+  // Both solves take the lines to be sound. The circle doesn't.
+  if (!evidence.signed_only.circles.empty())
+    stray_squared =
+        std::max(stray_squared, std::norm(state.voltage_pu - circle_of(evidence.signed_only, bus).centre_pu));
   if (stray_squared > square(stray_max_pu_) || crowds_.is_beside_liars(bus))
     state.sigma_pu = std::max(state.sigma_pu, std::sqrt(evidence.undisputed.variances[bus] + stray_squared));
   return state;
@@ -356,17 +360,16 @@ void BusStates::widen_untied(const solver::Problem& problem, const solver::Solut
 
 void BusStates::widen_doubtful_sigmas(std::span<BusState> states) const {
   const auto widen = [](BusState& state, double most_pu) {
-    // With neither bound, both are NaN, and the largest sigma is left.
-    const double sigma_pu = std::fmin(state.bound_pu, state.loose_bound_pu) / alarm_sigmas;
-    state.sigma_pu = std::max(state.sigma_pu, std::fmin(sigma_pu, most_pu));
+    // One of the bounds is NaN, or both.
+    const double error_pu =
+        std::fmin(std::fmin(state.bound_pu, state.loose_bound_pu), furthest_from(state.voltage_pu));
+    state.sigma_pu = std::max(state.sigma_pu, std::min(error_pu / alarm_sigmas, most_pu));
   };
   crowds_.for_each_least_sigma([&](BusIndex bus, double sigma_pu) {
     if (states[bus].status == BusStatus::unchecked) widen(states[bus], sigma_pu);
   });
   for (BusState& state : states) {
-    if (state.status != BusStatus::contested) continue;
-    const double any_voltage_pu = size_of(state.voltage_pu) + voltage_max_pu;
-    widen(state, any_voltage_pu / alarm_sigmas);
+    if (state.status == BusStatus::contested) widen(state, solver::absent);
   }
 }
 

@@ -231,9 +231,8 @@ void Crowds::mark_adrift(const Evidence& evidence, const Selection& selection) {
 }
 
 void Crowds::for_each_least_sigma(const std::function<void(BusIndex, double)>& visit) const {
-  for (const auto& [bus, sigma_pu] : least_sigmas_pu_)
-    visit(bus, std::min(sigma_pu, observable_sigma_max_pu));
-  for (const BusIndex bus : seen_only_by_liars_) visit(bus, observable_sigma_max_pu);
+  for (const auto& [bus, sigma_pu] : least_sigmas_pu_) visit(bus, sigma_pu);
+  for (const BusIndex bus : seen_only_by_liars_) visit(bus, solver::absent);
 }
 
 }  // namespace meridian::estimation

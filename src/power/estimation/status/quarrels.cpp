@@ -5,6 +5,7 @@
 
 #include "estimation/full/error_sizes.hpp"
 #include "estimation/limits.hpp"
+#include "estimation/signed/signed_state.hpp"
 #include "estimation/status/unseen_trips.hpp"
 #include "estimation/topology/branch_states.hpp"
 
@@ -13,9 +14,7 @@ namespace {
 
 constexpr int reach_hops = 3;
 constexpr double quarrel_excess_min_pu = 0.5 * fault_current_min_pu;
-// Too little to contest a bus. That is so of an excess, as limits may be out of date and branches with no
-// meter may have opened, and of a station that is out as a whole, which is likelier to be the one at fault.
-constexpr double weak_shift_max_pu = 0.2;
+constexpr double grave_shift_pu = alarm_sigmas * observable_sigma_max_pu;
 
 // Each with a voltage of its own, so that its word doesn't hang on the estimate.
 bool is_seen_by_two_stations(const Layout& layout, const Selection& selection,
@@ -44,10 +43,10 @@ double miss_of(const Layout& layout, std::span<const Complex> voltages_pu, const
   return size_of(end.per_current * reading_pu + end.per_voltage * near_pu - voltages_pu[end.far_node]);
 }
 
-// Calls reach(bus, shift_pu) for the buses of each of these readings.
+// Adds a quarrel for the buses of each of these readings.
 void find_misses(const Layout& layout, const Solved& solved, const Selection& selection,
                  std::span<const Complex> delivered_pu, std::span<const ChannelIndex> rejected,
-                 const auto& reach) {
+                 std::vector<Quarrel>& found) {
   // An honest reading may itself be off by the standard's 1%.
   constexpr double own_error_pu = 0.01;
   prefetch_entries(rejected, layout.meters, delivered_pu);
@@ -62,10 +61,10 @@ void find_misses(const Layout& layout, const Solved& solved, const Selection& se
                              has_voltage ? std::optional(delivered_pu[meter.voltage]) : std::nullopt);
     miss_pu = std::sqrt(square(miss_pu) + square(own_error_pu));
     const auto [first, last] = layout.channels_of(meter.station);
-    if (std::ranges::none_of(std::views::iota(first, last),
-                             [&](RowIndex own) { return selection.in_use(own); }))
-      miss_pu = std::min(miss_pu, weak_shift_max_pu);
-    for (const BusIndex bus : {meter.bus, meter.seen_bus}) reach(bus, miss_pu);
+    const bool is_grave =
+        miss_pu >= grave_shift_pu && std::ranges::any_of(std::views::iota(first, last),
+                                                         [&](RowIndex own) { return selection.in_use(own); });
+    for (const BusIndex bus : {meter.bus, meter.seen_bus}) found.push_back({bus, miss_pu, true, is_grave});
   }
 }
 
@@ -86,7 +85,7 @@ double shift_by_excess(const Layout& layout, const InjectionModel& injections, c
   if (!(excess_pu > quarrel_excess_min_pu)) return 0;
   const Balance balance = balance_at(layout, solved, selection, model_error, bus);
   return balance.is_whole && excess_pu > balance.sum.allowance_pu.real()
-             ? std::min(excess_pu * std::sqrt(impedance_squared), weak_shift_max_pu)
+             ? excess_pu * std::sqrt(impedance_squared)
              : 0;
 }
 
@@ -115,7 +114,7 @@ void find_gaps_across(const Layout& layout, const Solved& solved, const ShownTie
     const FlowMisfit misfit = flow_misfit(layout, solved.problem, solved.solution, branch);
     for (const BusIndex bus : {layout.branches[branch].from, layout.branches[branch].to}) {
       if (misfit.gap_pu > telling_gap_pu && misfit.score > telling_score)
-        reach(bus, std::min(noise_factor * misfit.gap_pu, weak_shift_max_pu));
+        reach(bus, noise_factor * misfit.gap_pu);
       // A zero injection at one end bears the meters out, and then only voltages show the gap.
       ask_voltages_at(bus);
       std::ranges::for_each(layout.neighbours_of[bus], ask_voltages_at);
@@ -132,17 +131,20 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
   const auto idle = ties.idle_branches();
   constexpr double well_seen = solver::absent;  // In place of a shift, so that none is greater.
   std::vector<double> shifts_pu(layout.bus_count);
-  std::vector<std::pair<BusIndex, double>> ring;
-  Flags over_a_reading(layout.bus_count);
-  const auto reach = [&](BusIndex bus, double shift_pu, bool is_over_a_reading) {
-    if (is_over_a_reading) over_a_reading[bus] = 1;
-    if (!(shift_pu > shifts_pu[bus]) || solved.solution.variances[bus] == solver::absent) return;
+  std::vector<Quarrel> ring;
+  Flags over_a_reading(layout.bus_count), grave(layout.bus_count);
+  const auto reach = [&](const Quarrel& quarrel) {
+    const BusIndex bus = quarrel.bus;
+    if (quarrel.is_over_a_reading) over_a_reading[bus] = 1;
+    const bool is_news = quarrel.shift_pu > shifts_pu[bus] || (quarrel.is_grave && grave[bus] == 0);
+    if (!is_news || shifts_pu[bus] == well_seen || solved.solution.variances[bus] == solver::absent) return;
     if (shifts_pu[bus] == 0 && is_seen_by_two_stations(layout, selection, idle, bus)) {
       shifts_pu[bus] = well_seen;
       return;
     }
-    shifts_pu[bus] = shift_pu;
-    ring.emplace_back(bus, shift_pu);
+    shifts_pu[bus] = std::max(shifts_pu[bus], quarrel.shift_pu);
+    if (quarrel.is_grave) grave[bus] = 1;
+    ring.push_back(quarrel);
   };
   std::vector<ChannelIndex> rejected;
   selection.for_each_demoted([&](RowIndex row) {
@@ -163,8 +165,7 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
     };
     std::vector<Quarrel> found;
     const auto note = [&](BusIndex bus, double shift_pu) { found.push_back({bus, shift_pu}); };
-    find_misses(layout, solved, selection, delivered_pu, own(rejected), note);
-    for (Quarrel& miss : found) miss.is_over_a_reading = true;
+    find_misses(layout, solved, selection, delivered_pu, own(rejected), found);
     for (const BusIndex bus : own(solved_injections.in_excess()))
       note(bus, shift_by_excess(layout, injections, solved, selection, model_error, bus,
                                 solved_injections[bus].injection_pu));
@@ -175,47 +176,41 @@ std::vector<Quarrel> find_quarrels(const Layout& layout, const InjectionModel& i
     solver::prefetch(&solved.solution.variances[seed.bus]);
     prefetch_entries(layout.viewers_of[seed.bus], layout.owners, layout.meters);
   }
-  for (const Quarrel& seed : std::views::join(seeds)) reach(seed.bus, seed.shift_pu, seed.is_over_a_reading);
+  for (const Quarrel& seed : std::views::join(seeds)) reach(seed);
   for (int hop = 0; hop < reach_hops; ++hop) {
-    for (const auto& [bus, shift_pu] : std::exchange(ring, {})) {
-      for (const BusIndex neighbour : layout.neighbours_of[bus])
-        reach(neighbour, shift_pu, over_a_reading[bus] != 0);
+    for (const Quarrel& from : std::exchange(ring, {})) {
+      for (const BusIndex neighbour : layout.neighbours_of[from.bus])
+        reach({neighbour, from.shift_pu, over_a_reading[from.bus] != 0, from.is_grave});
     }
   }
-  for (const Quarrel& one : unseen)
-    shifts_pu[one.bus] = std::max(shifts_pu[one.bus], std::min(one.shift_pu, weak_shift_max_pu));
+  for (const Quarrel& one : unseen) shifts_pu[one.bus] = std::max(shifts_pu[one.bus], one.shift_pu);
 
   std::vector<Quarrel> quarrels;
   for (BusIndex bus = 0; bus < layout.bus_count; ++bus) {
     if (shifts_pu[bus] > 0 && shifts_pu[bus] != well_seen)
-      quarrels.push_back({bus, shifts_pu[bus], over_a_reading[bus] != 0});
+      quarrels.push_back({bus, shifts_pu[bus], over_a_reading[bus] != 0, grave[bus] != 0});
   }
   return quarrels;
 }
 
-void widen_contested_beside(std::span<const Quarrel> quarrels, std::span<BusState> states) {
-  for (const Quarrel& quarrel : quarrels) {
-    if (states[quarrel.bus].status == BusStatus::contested)
-      states[quarrel.bus].loose_bound_pu += quarrel.shift_pu;
-  }
-}
-
 void widen_beside(std::span<const Quarrel> quarrels, std::span<BusState> states) {
-  for (const auto& [bus, shift_pu, is_over_a_reading] : quarrels) {
-    BusState& state = states[bus];
-    const double sigma_pu = std::min(shift_pu / alarm_sigmas, observable_sigma_max_pu);
-    if ((state.status != BusStatus::checked && state.status != BusStatus::unchecked) ||
-        sigma_pu <= state.sigma_pu)
+  for (const Quarrel& quarrel : quarrels) {
+    BusState& state = states[quarrel.bus];
+    const double shift_pu = std::min(quarrel.shift_pu, furthest_from(state.voltage_pu));
+    const bool is_trusted = state.status == BusStatus::checked || state.status == BusStatus::unchecked;
+    if (is_trusted && shift_pu / alarm_sigmas > state.sigma_pu) {
+      state.status = quarrel.is_grave ? BusStatus::contested : BusStatus::unchecked;
+      state.sigma_pu = shift_pu / alarm_sigmas;
+    } else if (state.status != BusStatus::contested) {
       continue;
-    state.status = sigma_pu < observable_sigma_max_pu ? BusStatus::unchecked : BusStatus::contested;
-    state.sigma_pu = sigma_pu;
+    }
     state.loose_bound_pu += shift_pu;
   }
 }
 
 Flags widened_without_blame(std::span<const Quarrel> quarrels, std::span<const BusState> states) {
   Flags widened(states.size());
-  for (const auto& [bus, shift_pu, is_over_a_reading] : quarrels)
+  for (const auto& [bus, shift_pu, is_over_a_reading, is_grave] : quarrels)
     widened[bus] = !is_over_a_reading && states[bus].sigma_pu <= shift_pu / alarm_sigmas ? 1 : 0;
   return widened;
 }

@@ -139,12 +139,12 @@ void HiddenSplits::claim_less(std::span<BusState> states) const {
     if (!is_open_to_doubt(bus)) continue;
     BusState& state = states[bus];
     state.status = std::max(state.status, BusStatus::unchecked);
-    state.loose_bound_pu = std::max(state.loose_bound_pu, size_of(state.voltage_pu) + voltage_max_pu);
+    state.loose_bound_pu = std::max(state.loose_bound_pu, furthest_from(state.voltage_pu));
   }
   for (const auto& [centre, gap_pu] : gaps_pu_) {
     const auto widen = [&, gap_pu = gap_pu](BusIndex bus) {
       BusState& state = states[bus];
-      state.sigma_pu = std::max(state.sigma_pu, std::min(gap_pu / 3, observable_sigma_max_pu));
+      state.sigma_pu = std::max(state.sigma_pu, gap_pu / 3);
       if (state.status == BusStatus::checked && gap_pu > checked_shift_max_pu)
         state.status = BusStatus::unchecked;
     };

@@ -1,0 +1,214 @@
+#include "estimation/status/recent_moves.hpp"
+
+#include <unordered_map>
+
+#include "estimation/state_estimator.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+// A value's error is its move, give or take what the bus has really moved by. Six sigmas cover three moves.
+constexpr float sigmas_in_a_move = 2;
+constexpr float moves_in_a_loose_bound = 2;
+// At one phase, a real swing takes back what a lie has added. This outlasts the slowest swing's period.
+constexpr float peak_fading_s = 5;
+constexpr float peak_share = 0.75;
+
+constexpr float settling_s = 1;  // Until then, the usual voltage is the plain mean.
+constexpr float averaging_s = 60;
+// A move is believed at this rate, which is above a daily load curve's, or with this time constant if that is
+// quicker.
+constexpr float believed_pu_s = 0.01F / 60;
+constexpr float believing_move_s = 600;
+
+float believed_share(float move_pu, float seconds) {
+  return seconds * std::max(believed_pu_s / std::max(move_pu, 1e-9F), 1 / believing_move_s);
+}
+
+float length_of(std::complex<float> value) { return std::sqrt(std::norm(value)); }
+
+std::complex<float> quotient_of(std::complex<float> one, std::complex<float> other) {
+  return one * std::conj(other) / std::norm(other);
+}
+
+bool has_live_value(const BusState& bus) { return std::norm(bus.voltage_pu) > square(live_voltage_min_pu); }
+
+}  // namespace
+
+RecentMoves::RecentMoves(const Layout& layout, bool widens)
+    : layout_(layout), widens_(widens), usual_(layout.bus_count), narrow_sigmas_pu_(layout.bus_count) {}
+
+bool RecentMoves::has_history(BusIndex bus, const BusState& state) const {
+  return has_live_value(state) && std::norm(usual_[bus].voltage_pu) > square(live_voltage_min_pu);
+}
+
+float RecentMoves::gap_s_before(Instant time) const {
+  constexpr float first_gap_s = 0.01F;
+  return last_ == Instant::min() ? first_gap_s : std::max(0.0F, static_cast<float>(to_seconds(time - last_)));
+}
+
+RecentMoves::Phasor RecentMoves::turn_of(std::span<const BusIndex> some,
+                                         std::span<const BusState> buses) const {
+  Phasor sum;
+  for (const BusIndex bus : some) {
+    if (has_history(bus, buses[bus]))
+      sum += Phasor(buses[bus].voltage_pu) * std::conj(usual_[bus].voltage_pu);
+  }
+  return std::norm(sum) > 0 ? sum / length_of(sum) : 1;
+}
+
+float RecentMoves::move_of(BusIndex bus, const BusState& state, Phasor factor) const {
+  return length_of(Phasor(state.voltage_pu) - usual_[bus].voltage_pu * factor);
+}
+
+void RecentMoves::begin_frame(BusIndex bus, const Frame& frame) {
+  frame_of_[bus] = static_cast<std::int32_t>(frames_.size());
+  frames_.push_back(frame);
+  reached_.push_back(bus);
+}
+
+// Breadth first, from reached_[first] on. A checked bus on the way begins a frame of its own, as one station
+// can move it only a little. Several liars can move it by anything.
+void RecentMoves::spread(std::size_t first, std::span<const BusState> buses, const auto& is_open) {
+  for (std::size_t next = first; next < reached_.size() && reached_.size() < buses.size(); ++next) {
+    const std::int32_t frame = frame_of_[reached_[next]];
+    for (const grid::BranchEnd& end : layout_.topology.ends_at(reached_[next])) {
+      const BusIndex bus = end.far_bus;
+      if (frame_of_[bus] >= 0 || is_open(end.branch)) continue;
+      if (!is_attacked_ && buses[bus].status == BusStatus::checked && has_history(bus, buses[bus])) {
+        const Phasor first_factor = frames_[frame].first_factor;
+        begin_frame(bus,
+                    {quotient_of(Phasor(buses[bus].voltage_pu), usual_[bus].voltage_pu), bus, first_factor,
+                     std::min<float>(move_of(bus, buses[bus], first_factor) / sigmas_in_a_move,
+                                     checked_shift_max_pu / alarm_sigmas)});
+      } else {
+        frame_of_[bus] = frame;
+        reached_.push_back(bus);
+      }
+    }
+  }
+}
+
+void RecentMoves::find_frames(const Selection& selection, std::span<const BusState> buses) {
+  frames_.clear();
+  reached_.clear();
+  frame_of_.assign(layout_.bus_count, -1);
+  const auto is_done = [&] { return reached_.size() == buses.size(); };
+  const auto seems_open = [&](BranchIndex branch) { return selection.branch(branch) == BranchState::open; };
+  const auto is_said_open = [&](BranchIndex branch) { return selection.words().open[branch] != 0; };
+  // An island turns at its own frequency, so its own buses come first, even if they are only checked.
+  for (const BusStatus status : {BusStatus::anchored, BusStatus::checked}) {
+    const std::size_t first = reached_.size();
+    for (BusIndex bus = 0; bus < layout_.bus_count && !is_done(); ++bus) {
+      if (buses[bus].status != status || frame_of_[bus] >= 0 || !has_history(bus, buses[bus])) continue;
+      const Phasor factor = quotient_of(Phasor(buses[bus].voltage_pu), usual_[bus].voltage_pu);
+      begin_frame(bus, {factor, bus, factor, static_cast<float>(buses[bus].sigma_pu / alarm_sigmas)});
+    }
+    spread(first, buses, seems_open);
+  }
+  // But the very reading that is false may have made its bus seem an island.
+  spread(0, buses, is_said_open);
+  for (BusIndex bus = 0; !is_done(); ++bus) {
+    if (frame_of_[bus] >= 0) continue;
+    const std::size_t first = reached_.size();
+    begin_frame(bus, {});
+    spread(first, buses, is_said_open);
+    frames_.back().factor = turn_of(std::span(reached_).subspan(first), buses);
+  }
+}
+
+void RecentMoves::widen(Instant time, const Selection& selection, std::span<BusState> buses) {
+  is_attacked_ = selection.accused_stations() >= 2;
+  find_frames(selection, buses);
+  const float gap_s = gap_s_before(time);
+  const float fading = std::exp(-gap_s / peak_fading_s);
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    BusState& state = buses[bus];
+    narrow_sigmas_pu_[bus] = static_cast<float>(state.sigma_pu);
+    if (!widens_ || !may_cover_a_move(state.status)) continue;
+    const Usual& usual = usual_[bus];
+    // While others lie, a value that has hardly been watched may have been moved as far as anyone can tell.
+    if (is_attacked_ && state.status == BusStatus::unchecked && usual.watched_s < settling_s)
+      state.sigma_pu =
+          std::max(state.sigma_pu, std::fmin(state.loose_bound_pu / alarm_sigmas, observable_sigma_max_pu));
+    if (usual.watched_s == 0) continue;
+    const Frame& frame = frames_[frame_of_[bus]];
+    float move_pu = move_of(bus, state, frame.factor);
+    move_pu *= std::max(0.0F, 1 - believed_share(move_pu, gap_s));
+    if (is_attacked_) move_pu = std::max(move_pu, peak_share * fading * usual.peak_pu);
+    const double sigma_pu = move_pu / sigmas_in_a_move + frame.sigma_pu;
+    if (sigma_pu <= narrow_sigmas_pu_[bus]) continue;
+    state.sigma_pu = std::max(state.sigma_pu, sigma_pu);
+    state.loose_bound_pu += moves_in_a_loose_bound * move_pu;
+  }
+}
+
+// A confirmed bus's usual voltage is its mean over the last minute, apart from the whole grid's turning. It
+// takes those of its frame along, so that they agree with the next frame's if it loses its status.
+void RecentMoves::remember(Instant time, std::span<const BusState> buses) {
+  if (time <= last_) return;
+  const float gap_s = gap_s_before(time);
+  last_ = time;
+  const float fading = std::exp(-gap_s / peak_fading_s);
+  const Phasor turn = turn_of(reached_, buses);
+  std::vector<Phasor> carried;
+  carried.reserve(frames_.size());
+  for (const auto& [factor, reference, first_factor, sigma_pu] : frames_) {
+    if (reference < 0) {
+      carried.push_back(factor);
+      continue;
+    }
+    // Size and angle are averaged apart, or the mean of an island that slips would come to nothing.
+    const float share = gap_s / std::max(gap_s, std::min(usual_[reference].watched_s + gap_s, averaging_s));
+    const float size = length_of(factor);
+    const Phasor direction = turn + share * (factor / size - turn);
+    carried.push_back(std::norm(direction) > 0 ? direction * (1 + share * (size - 1)) / length_of(direction)
+                                               : factor);
+  }
+  for (BusIndex bus = 0; bus < layout_.bus_count; ++bus) {
+    Usual& usual = usual_[bus];
+    usual.peak_pu *= fading;
+    if (has_live_value(buses[bus])) {
+      const Phasor miss_pu =
+          quotient_of(Phasor(buses[bus].voltage_pu), frames_[frame_of_[bus]].factor) - usual.voltage_pu;
+      const float move_pu = length_of(miss_pu);
+      const float most = usual.watched_s < settling_s ? 1 : believed_share(move_pu, gap_s);
+      if (usual.watched_s > 0) usual.peak_pu = std::max(usual.peak_pu, move_pu);
+      usual.watched_s = std::min(usual.watched_s + gap_s, averaging_s);
+      usual.voltage_pu += std::min({gap_s / usual.watched_s, most, 1.0F}) * miss_pu;
+    }
+    usual.voltage_pu *= carried[frame_of_[bus]];
+  }
+}
+
+std::vector<LearntSteps::Bus> RecentMoves::learnt() const {
+  std::vector<LearntSteps::Bus> learnt;
+  learnt.reserve(usual_.size());
+  for (const auto& [voltage_pu, watched_s, peak_pu] : usual_)
+    learnt.push_back({layout_.model->network.buses[learnt.size()].number, voltage_pu.real(),
+                      voltage_pu.imag(), watched_s, peak_pu});
+  return learnt;
+}
+
+void RecentMoves::adopt(std::span<const LearntSteps::Bus> learnt, Instant time) {
+  std::unordered_map<std::int32_t, const LearntSteps::Bus*> by_number;  // Needed only if the models differ.
+  const auto find = [&](std::size_t at, std::int32_t number) -> const LearntSteps::Bus* {
+    if (at < learnt.size() && learnt[at].number == number) return &learnt[at];
+    if (by_number.empty()) {
+      for (const LearntSteps::Bus& bus : learnt) by_number[bus.number] = &bus;
+    }
+    return by_number.contains(number) ? by_number[number] : nullptr;
+  };
+  for (std::size_t at = 0; at < usual_.size(); ++at) {
+    const LearntSteps::Bus* other = find(at, layout_.model->network.buses[at].number);
+    // It may come from a damaged file.
+    const bool is_sound = other != nullptr &&
+                          std::hypot(other->real_pu, other->imaginary_pu, other->peak_pu) < 10 &&
+                          other->watched_s >= 0 && other->watched_s <= averaging_s;
+    usual_[at] =
+        is_sound ? Usual{{other->real_pu, other->imaginary_pu}, other->watched_s, other->peak_pu} : Usual{};
+  }
+  last_ = time;
+}
+
+}  // namespace meridian::estimation

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "estimation/memory/learnt_steps.hpp"
+#include "estimation/selection.hpp"
+
+namespace meridian::estimation {
+
+// Where no second source confirms a value, only time is left to check it against. A short circuit, a sensor's
+// fault or a lie has to begin, and then it moves the value. So each bus has a usual voltage, and its sigma
+// and loose bound cover its *move*: how far it is from that, as seen from a confirmed bus nearby. The grid's
+// turning, and most of any swing or sag, cancel in that. It only ever widens. See journal/recent-moves.md.
+class RecentMoves {
+ public:
+  // Not `widens` in a network that is declared exact.
+  RecentMoves(const Layout& layout, bool widens);
+
+  // It changes nothing that later timestamps go by.
+  void widen(Instant time, const Selection& selection, std::span<BusState> buses);
+  // By bus: as the last widen() found them.
+  [[nodiscard]] std::span<const float> narrow_sigmas_pu() const { return narrow_sigmas_pu_; }
+  // After widen(), for the same states. A timestamp that is not later than all before it is passed over.
+  void remember(Instant time, std::span<const BusState> buses);
+
+  [[nodiscard]] std::vector<LearntSteps::Bus> learnt() const;
+  // Goes on from another solver's as of `time`, for the buses whose numbers it shares with this one.
+  void adopt(std::span<const LearntSteps::Bus> learnt, Instant time);
+  [[nodiscard]] Instant last_time() const { return last_; }
+
+ private:
+  using Phasor = std::complex<float>;
+  struct Usual {
+    Phasor voltage_pu;
+    float watched_s = 0;
+    float peak_pu = 0;  // Its largest move of the last seconds, fading.
+  };
+  // What a confirmed bus gives the buses that are seen from it.
+  struct Frame {
+    Phasor factor;            // From a usual voltage to the one that is now expected.
+    BusIndex reference = -1;  // None in an island that has no confirmed bus.
+    Phasor first_factor;      // That of the frame where the search began, which is anchored if any is.
+    float sigma_pu = 0;       // For an error of the reference itself.
+  };
+
+  void find_frames(const Selection& selection, std::span<const BusState> buses);
+  void begin_frame(BusIndex bus, const Frame& frame);
+  void spread(std::size_t first, std::span<const BusState> buses, const auto& is_open);
+  [[nodiscard]] Phasor turn_of(std::span<const BusIndex> some, std::span<const BusState> buses) const;
+  [[nodiscard]] bool has_history(BusIndex bus, const BusState& state) const;
+  [[nodiscard]] float move_of(BusIndex bus, const BusState& state, Phasor factor) const;
+  [[nodiscard]] float gap_s_before(Instant time) const;
+
+  const Layout& layout_;
+  bool widens_;
+  std::vector<Usual> usual_;  // By bus.
+  Instant last_ = Instant::min();
+
+  // Of the timestamp in hand.
+  bool is_attacked_ = false;
+  std::vector<Frame> frames_;
+  std::vector<std::int32_t> frame_of_;  // By bus.
+  std::vector<BusIndex> reached_;
+  std::vector<float> narrow_sigmas_pu_;
+};
+
+}  // namespace meridian::estimation

@@ -1,0 +1,48 @@
+#include "estimation/event_sweep.hpp"
+
+#include "estimation/fixtures.hpp"
+#include "grid/case_file.hpp"
+#include "support/files.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+using testing::Trouble;
+
+// bench/estimation/event_sweep.cpp does the same with any grids and seeds.
+class EventSweeps : public ::testing::TestWithParam<Trouble> {
+ protected:
+  static void expect_no_miss(const grid::Network& network, std::uint64_t seed, int events) {
+    for (const bool whole_substations : {true, false}) {
+      for (const double absent_share : {0.0, 0.14}) {
+        const testing::SweepScore score =
+            testing::EventSweep(network, {GetParam(), seed, events, absent_share, whole_substations}).run();
+        EXPECT_EQ(score.events, events);
+        EXPECT_EQ(score.misses, std::vector<std::string>{})
+            << "whole substations: " << whole_substations << ", absent: " << absent_share;
+      }
+    }
+  }
+};
+
+TEST_P(EventSweeps, LeaveNoValueWrongOrOutsideABoundOnGeneratedGrids) {
+  for (const std::uint64_t seed : {1, 2}) expect_no_miss(grid::generate_network(100, seed), seed, 30);
+}
+
+TEST_P(EventSweeps, LeaveNoValueWrongOrOutsideABoundOnPublishedGrids) {
+  SKIP_WITHOUT_OUTSIDE_DATA();
+  for (const char* name : {"case118.m", "case300.m"})
+    expect_no_miss(grid::read_case(testing::outside_data() / "grids" / name), 1, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(, EventSweeps,
+                         ::testing::Values(Trouble::trip, Trouble::short_circuit, Trouble::sensor,
+                                           Trouble::clock),
+                         [](const auto& one) {
+                           std::string name = testing::trouble_names.at(static_cast<std::size_t>(one.param));
+                           std::ranges::replace(name, '-', '_');
+                           return name;
+                         });
+
+}  // namespace
+}  // namespace meridian::estimation

@@ -1,0 +1,72 @@
+#include "estimation/fixtures.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+// A signed station at bus 0, and an unsigned one that alone sees bus 1.
+class RecentMove : public ::testing::Test {
+ protected:
+  RecentMove() {
+    sketch_.line(0, 1);
+    sketch_.station(grid::Signing::ed25519);
+    sketch_.voltage(0);
+    sketch_.station();
+    sketch_.voltage(1);
+    model_ = testing::without_limits(sketch_.draft);
+  }
+
+  // Once a second, while the grid turns and the second station's clock is off by this angle.
+  BusState watch(StateEstimator& estimator, int seconds, double error_rad) {
+    BusState bus;
+    for (; seconds > 0; --seconds) {
+      time_ += 1s;
+      Readings readings = sketch_.read(*model_, time_);
+      for (Complex& value_pu : readings.values_pu) value_pu *= std::polar(1.0, 0.3 * to_seconds(time_));
+      readings.values_pu[1] *= std::polar(1.0, error_rad);
+      bus = estimator.estimate(readings).buses[1];
+    }
+    EXPECT_EQ(bus.status, BusStatus::unchecked);
+    return bus;
+  }
+
+  testing::Sketch sketch_{{1, std::polar(1.0, -0.004)}};
+  grid::ModelPtr model_;
+  Duration time_ = 1h;
+};
+
+TEST_F(RecentMove, IsCoveredForMinutesAndThenBelieved) {
+  StateEstimator estimator(model_, testing::steady);
+  const double calm_sigma_pu = watch(estimator, 90, 0).sigma_pu;
+  EXPECT_LT(calm_sigma_pu, 0.003);
+  EXPECT_NEAR(watch(estimator, 1, 0.1).sigma_pu, 0.05, 0.002);
+  EXPECT_GT(6 * watch(estimator, 6 * 60, 0.1).sigma_pu, 0.1);
+  EXPECT_NEAR(watch(estimator, 5 * 60, 0.1).sigma_pu, calm_sigma_pu, 1e-5);
+}
+
+TEST_F(RecentMove, EndsAsSoonAsTheValueIsBack) {
+  StateEstimator estimator(model_, testing::steady);
+  const double calm_sigma_pu = watch(estimator, 5, 0).sigma_pu;
+  watch(estimator, 5, 0.3);
+  EXPECT_NEAR(watch(estimator, 1, 0).sigma_pu, calm_sigma_pu, 1e-5);
+}
+
+TEST_F(RecentMove, IsNoneAfterAnHourWithNoEstimate) {
+  StateEstimator estimator(model_, testing::steady);
+  watch(estimator, 5, 0);
+  time_ += 1h;
+  EXPECT_LT(watch(estimator, 2, 0.1).sigma_pu, 0.003);
+}
+
+TEST_F(RecentMove, IsKnownToTheSolverOfAModelWithAnotherBranch) {
+  StateEstimator first(model_, testing::steady);
+  watch(first, 5, 0);
+  watch(first, 5, 0.1);
+  sketch_.line(0, 1);
+  model_ = testing::without_limits(sketch_.draft);
+  StateEstimator heir(model_, testing::steady);
+  heir.adopt_steps(decode<LearntSteps>(encode(first.learnt_steps())), Instant{time_});
+  EXPECT_GT(watch(heir, 1, 0.1).sigma_pu, 0.04);
+}
+
+}  // namespace
+}  // namespace meridian::estimation
