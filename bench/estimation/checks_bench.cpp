@@ -215,7 +215,10 @@ Result run(const grid::ModelPtr& model, const simulation::World& world, Estimato
     const std::clock_t cpu_before = std::clock();
     const auto before = std::chrono::steady_clock::now();
     estimation::Remembered shared;
-    if (options.cold) shared = memory.recall_live(*model, snapshot.readings, SlotRate{60});
+    if (options.cold) {
+      memory.learn(*model, snapshot.readings);
+      shared = memory.recall(*model, snapshot.readings);
+    }
     const estimation::StatePtr concluded =
         conclude(estimator, encoder, snapshot.readings, options.cold ? &shared : nullptr, result.digest);
     if (options.cold)

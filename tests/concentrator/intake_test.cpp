@@ -22,6 +22,7 @@ TEST(Concentrator, FeedsOnlyWantedSlotsAndAcknowledgesSoon) {
     for (const StationId id : {1, 2}) {
       EXPECT_EQ((region.estimator(0).copies[{id, slot}].size()), 2U);
       EXPECT_EQ((region.estimator(1).copies[{id, slot}].size()), slot % 5 == 0 ? 2U : 0U);
+      EXPECT_EQ((region.estimator(1).predecessors[{id, slot}].size()), id == 2 && slot % 5 == 0 ? 2U : 0U);
       EXPECT_LT(region.station(id).outcomes[Outcome::acknowledged].find(slot)->second,
                 rate.time_of(slot) + 85ms);
     }

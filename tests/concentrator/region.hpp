@@ -9,6 +9,7 @@
 
 #include "base/log.hpp"
 #include "concentrator/concentrator.hpp"
+#include "frames/predecessor.hpp"
 #include "frames/proof.hpp"
 #include "frames/sample_site.hpp"
 #include "station/sender.hpp"
@@ -43,7 +44,9 @@ struct NotingEstimator : QuietNode {
   void on_message(Instant now, node::Peer from, ByteView message) override {
     if (kind_of(message) == wire::FeedConfiguration::kind) {
       const auto configuration = decode<wire::FeedConfiguration>(message);
-      tags.emplace(from.id, frames::parse_configuration(configuration.station, configuration.frame)->tag);
+      const auto parsed = frames::parse_configuration(configuration.station, configuration.frame);
+      tags.emplace(from.id, parsed->tag);
+      shapes[parsed->tag] = parsed->shape;
     } else if (kind_of(message) == wire::FeedStations::kind) {
       stations[from.id] = decode<wire::FeedStations>(message).stations;
     } else if (wire::is_feed_batch(message)) {
@@ -52,10 +55,12 @@ struct NotingEstimator : QuietNode {
       for (Reader records(batch.records); !records.done();) {
         const wire::FrameRecord record = wire::read_frame_record(records);
         EXPECT_TRUE(tags.contains({from.id, record.config}));
-        copies[{record.station, record.slot}].push_back({static_cast<NodeId>(from.id),
-                                                         now,
-                                                         {record.frame.begin(), record.frame.end()},
-                                                         {record.proof.begin(), record.proof.end()}});
+        const bool precedes = frames::slot_after(shapes[record.config], record.frame, rate) == record.slot;
+        (precedes ? predecessors : copies)[{record.station, record.slot}].push_back(
+            {static_cast<NodeId>(from.id),
+             now,
+             {record.frame.begin(), record.frame.end()},
+             {record.proof.begin(), record.proof.end()}});
       }
       completed[from.id].emplace(batch.complete_through, now);
     }
@@ -64,7 +69,8 @@ struct NotingEstimator : QuietNode {
   node::Host& host;
   wire::FeedWanted wanted;
   std::set<std::pair<NodeId, wire::ConfigTag>> tags;
-  std::map<std::pair<StationId, Slot>, std::vector<Copy>> copies;
+  std::map<std::pair<StationId, Slot>, std::vector<Copy>> copies, predecessors;
+  std::map<wire::ConfigTag, frames::FrameShape> shapes;
   std::map<NodeId, std::vector<wire::FeedStation>> stations;
   std::map<NodeId, std::map<Slot, Instant>> completed;
 };

@@ -1,12 +1,11 @@
 """Open bugs that make an answer claim less, or more, than the site can know."""
 
-import time
 from dataclasses import replace
 
 from asking import promise_estimates_lack, running
-from circuit import TRUSTED, chain, tripped
+from circuit import chain, tripped
 from harness import wait_for
-from lab import bus_of, estimates, following, promise, soon
+from lab import following, promise, soon
 from shelves import saved_span
 
 
@@ -34,16 +33,3 @@ def test_no_angle_is_given_across_an_unmetered_split_whose_parts_slip(lab):
     following(site.feed, 4)  # Two whole turns.
     promise_estimates_lack(
         site, lambda one: one["angles"][0]["status"] != "unobservable" and one["angles"], angles="1,6")
-
-
-def test_a_first_estimate_trusts_no_signed_stations_that_are_frozen(lab):
-    site = running(lab, chain(3, signed=(1, 2, 3)), hz=60.02)
-    for meter in site.meters.values():
-        meter.turn = lambda seconds, frozen=meter.turn(time.time()): frozen
-    for _ in range(4):  # A start shows nothing if its first estimate is skipped, or lacks the stations.
-        site.kill(*site.role("estimator"))
-        start = time.time()
-        site.start(*site.role("estimator"))
-        wait_for(lambda: "frozen value" in str(estimates(site.feed.records(), start)), "the freeze to show")
-        statuses = {bus_of(one, 2)["status"] for one in estimates(site.feed.records(), start)}
-        promise(not statuses & {*TRUSTED}, f"bus 2 is {statuses}")

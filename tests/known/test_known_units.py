@@ -45,10 +45,6 @@ def test_stores_have_nothing_to_repair_after_other_shortages(lab):
     unit(lab, "world", "AsAllEstimatorsPause")
 
 
-def test_a_station_that_returns_frozen_with_an_unsigned_neighbour_leaves_no_bus_trusted(lab):
-    unit(lab, "estimation", "AStationThatReturnsFrozenWithAnUnsignedNeighbourLeavesNoBusTrusted")
-
-
 def test_cells_that_see_nothing_of_a_split_share_no_frequency(lab):
     unit(lab, "replica", "AreNotSharedByCellsThatSeeNothingOfTheSplit")
 
@@ -143,7 +139,3 @@ def test_a_banned_concentrators_word_keeps_no_frame_out_of_the_summaries(lab):
 
 def test_a_concentrator_cannot_fill_the_stores_with_made_up_frames(lab):
     unit(lab, "store", "AnUnsignedStationsForgeriesTakeLittleMoreRoomThanItsGenuineFrames")
-
-
-def test_a_value_that_froze_just_before_a_step_gives_no_bound(lab):
-    unit(lab, "estimation", "AValueThatFrozeJustBeforeAStepGivesNoBound")

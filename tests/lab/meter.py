@@ -63,7 +63,9 @@ class Meter(PlainDevice):
         return self._frame(CFG2, number, body + struct.pack(">h", self.rate))
 
     def turn(self, seconds):
-        return cmath.exp(2j * math.pi * (self.hz - 60) * (seconds % 1000))
+        """A signed phasor that repeats isn't used, so where there are any, all vary in their last bits."""
+        ripple = 3e-7 * (round(seconds * self.rate) % 61) if self.circuit.signed else 0
+        return (1 + ripple) * cmath.exp(2j * math.pi * (self.hz - 60) * (seconds % 1000))
 
     def measure(self, number):
         body, circuit, turn = b"", self.circuit, self.turn(number / self.rate)

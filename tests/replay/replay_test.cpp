@@ -27,6 +27,12 @@ class Replay : public ::testing::Test {
     }
   }
 
+  // Without these, no signed frame of `slot` is used afresh.
+  void archive_predecessors_of(Slot slot) {
+    for (StationId id = 1; id <= Rig::station_count; ++id)
+      rig.offer(0, rig.station(id).frame_of(slot - 1, {value_of(id) + 1e-5, value_of(id) + 1e-5}));
+  }
+
   void publish(Slot slot, std::uint32_t version, const std::set<StationId>& missing = {},
                float error_pu = 0) {
     const grid::ModelPtr model = rig.site->model_at(slot);
@@ -253,6 +259,7 @@ TEST_F(Replay, RefusesALaterReleasesEstimate) {
 }
 
 TEST_F(Replay, EstimatesAfreshWithoutAFrameOfADoubtfulConfiguration) {
+  archive_predecessors_of(first);
   archive_frames(first, {4});
   SampleFrame doubtful = frame(4, first);
   const auto marked =
@@ -269,7 +276,24 @@ TEST_F(Replay, EstimatesAfreshWithoutAFrameOfADoubtfulConfiguration) {
   EXPECT_EQ(findings[0].reason, estimation::Reason::unknown_configuration);
 }
 
+TEST_F(Replay, EstimatesAfreshOnlyFromSignedPhasorsThatAreNew) {
+  const Slot edge = archive::first_slot_of(archive::window_of(first));
+  archive_predecessors_of(edge);
+  for (const Slot slot : {edge, edge + 1, edge + 3}) archive_frames(slot);
+  ASSERT_TRUE(rig.wait_all_saved());
+  archive::ArchiveReader estimates = rig.reader(), frames = rig.reader();
+  std::vector<std::optional<estimation::Reason>> reasons;
+  replay::estimate_afresh(
+      estimates, frames, {edge, edge + 4}, {}, 0.02, [&](auto&, Instant, const auto& joined) {
+        const auto& findings = joined.state.findings;
+        reasons.push_back(findings.empty() ? std::nullopt : std::optional(findings.front().reason));
+      });
+  using enum estimation::Reason;
+  EXPECT_EQ(reasons, (decltype(reasons){std::nullopt, frozen_value, not_seen_to_move}));
+}
+
 TEST_F(Replay, EstimatesAfreshWithAnotherModelAndWithoutForgeries) {
+  archive_predecessors_of(first);
   archive_frames(first, {signed_station});
   rig.offer(1, rig.station(signed_station).frame(first, 0.3));
   ASSERT_TRUE(rig.wait_all_saved());
@@ -279,7 +303,7 @@ TEST_F(Replay, EstimatesAfreshWithAnotherModelAndWithoutForgeries) {
   archive::ArchiveReader estimates = rig.reader();
   std::vector<estimation::State> states;
   for (const grid::ModelPtr& model : {grid::ModelPtr{}, grid::seal(other)}) {
-    replay::estimate_afresh(estimates, frames, {first - 5, first + 5}, model, 0.02,
+    replay::estimate_afresh(estimates, frames, {first, first + 5}, model, 0.02,
                             [&](auto&, Instant, const auto& joined) { states.push_back(joined.state); });
   }
   ASSERT_EQ(states.size(), 2U);

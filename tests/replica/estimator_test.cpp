@@ -1034,6 +1034,54 @@ TEST_F(Estimators, ASignedFrameFromBetweenTwoSlotsDisplacesNothing) {
   cluster_->expect_no_skips(0, from_);
 }
 
+// Station 1 signs with Ed25519, and station 2 with a MAC.
+TEST_F(Estimators, UseASignedFrameOnlyIfItDiffersFromItsPredecessor) {
+  using enum SimulatedStation::Chain;
+  for (const auto chain : {right, wrong, none}) {
+    start({.wait = 80ms});
+    for (SimulatedHost* station : cluster_->with(Role::station)) station->lag = 1ms;
+    cluster_->station(0).chain = chain;
+    run_for(4s);  // The node's own thread checks signatures only once it has their tables.
+    cluster_->expect_no_skips(0, from_);
+    EXPECT_LT(worst_age(cluster_->present() - 45, cluster_->present() - 15), 20ms);
+    const Slot last_new = cluster_->present();
+    for (const std::size_t index : {0, 1}) cluster_->station(index).frozen_at = last_new;
+    run_for(200ms);
+    const Slot thawed = cluster_->present() + 1;
+    for (const std::size_t index : {0, 1}) cluster_->station(index).frozen_at.reset();
+    run_for(500ms);
+    for (Slot slot = last_new; slot < thawed + 5; ++slot) {
+      EXPECT_EQ(version(slot, 1).absent,
+                (slot > last_new && slot < thawed ? std::set<StationId>{1, 2} : std::set<StationId>{}));
+    }
+    EXPECT_EQ(cluster_->audit.violations, std::vector<std::string>{});
+  }
+}
+
+// The liar gets in first with each genuine frame, but with its predecessor bent.
+TEST_F(Estimators, AFalsePredecessorKeepsNoSignedFrameOut) {
+  start();
+  const node::Peer liar = host(Role::concentrator, 2).peer();
+  cluster_->world.on_send = [&](const SimulatedHost& from, node::Peer to, ByteView message) {
+    if (!wire::is_feed_batch(message) || from.peer() == liar) return;
+    Bytes records;
+    for (Reader reader(wire::read_feed_batch(message).records); !reader.done();) {
+      wire::FrameRecord record = wire::read_frame_record(reader);
+      if (record.proof.empty()) continue;
+      const RingStation device(*cluster_->site->model_at(0), record.station - 1, {60});
+      const Bytes repeat = device.frame(record.slot - 1, record.slot);
+      if (!std::ranges::equal(record.frame, device.frame(record.slot, record.slot))) record.frame = repeat;
+      wire::append(records, record);
+    }
+    SimulatedHost& victim = estimator(to.id - 1);
+    cluster_->world.after(0us, [&victim, liar, records] {
+      victim.node().on_message(victim.now(), liar, encode(wire::FeedBatch{0, 0, records}));
+    });
+  };
+  run_for(1s);
+  cluster_->expect_no_skips(0, from_);
+}
+
 // The liar learns each signed frame as an honest concentrator sends it, and gets in first with a hundred bent
 // ones.
 TEST_F(Estimators, ForgeriesThatComeFirstNeverDisplaceTheGenuineFrame) {

@@ -8,6 +8,7 @@
 #include "estimation/memory/memory.hpp"
 #include "estimation/switched_grid.hpp"
 #include "grid/equipment/feeders.hpp"
+#include "replica/signed_devices.hpp"
 #include "replica/solve/area_frequencies.hpp"
 
 namespace meridian::estimator {
@@ -171,6 +172,7 @@ TEST_P(MixedTroubles, BreakNoClaim) {
   std::array<std::optional<Solver>, 5> solvers;
   const int one_restarts = any_frame(), all_restart = any_frame();
   std::vector<Freeze> freezes = draw_freezes();
+  testing::SignedDevices devices(world_, [](StationId) { return false; });
   for (int frame = 0; frame < frames && !HasFailure(); ++frame) {
     SCOPED_TRACE(fmt::format("frame {}", frame));
     if (frame == one_restarts) solvers[0].reset();
@@ -181,11 +183,12 @@ TEST_P(MixedTroubles, BreakNoClaim) {
     SlotInput input = read(moment);
     estimation::Readings& readings = input.readings;
     for (Freeze& freeze : freezes) freeze.apply(frame, readings);
+    devices.pass(moment.slot, readings);
 
-    solvers.at((frame + 3) % 5)->memory.learn_live(*model_, readings);  // The twin.
     Solver& proposer = *solvers.at(frame % 5);
     proposer.estimator.rearrange(readings.arrangement);
-    const estimation::Remembered remembered = proposer.memory.recall_live(*model_, readings, SlotRate{60});
+    proposer.memory.learn(*model_, readings);
+    const estimation::Remembered remembered = proposer.memory.recall(*model_, readings);
     const estimation::State state = *proposer.estimator.conclude(readings, &remembered);
     for (std::optional<Solver>& solver : solvers)
       solver->memory.learn(*model_, readings.time, state.findings, readings.switched());

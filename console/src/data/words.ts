@@ -40,7 +40,7 @@ const reasonMeanings: Record<string, string> = {
   "looks reversed": "it flows against the model's case, and nothing else checks it",
   "switches disagree": "the readings don't fit this bus's switches as they are reported",
   disconnected: "open switches leave this voltage channel in no bus",
-  "not seen to move": "it may be an old reading, so no bound rests on it yet",
+  "not seen to move": "it may be an old reading, as it repeats the frame before or follows a gap",
   "back from a gap": "it may have frozen while it went unread",
   "one phase": "its row in channels.csv names one phase, and not the positive sequence",
   "frozen value": "its value has stopped changing",

@@ -226,9 +226,11 @@ void Intake::send_on(Instant now, const Arrival& arrival, const TimeVerdict& ver
   if (live && !placement.on_grid && placement.past_slot == 0us && !verdict.timing.is_moved)
     station.note_trouble(Reason::stamp_off_grid, current);
   // A disputed stamp stays unused when time has caught up with it.
-  const bool usable = verdict.route == Route::estimates && (live || !is_disputed) && placement.on_grid &&
-                      !age.archive_only && configuration->doubt == frames::Doubt::none;
-  SlotCopies* copies = usable ? station.copies_of(*slot, current) : nullptr;
+  const bool usable = verdict.route == Route::estimates && (live || !is_disputed) && !age.archive_only &&
+                      configuration->doubt == frames::Doubt::none;
+  if (usable && !placement.on_grid && station.signing != grid::Signing::none)
+    feed_.add_predecessors(now, configuration->shape, judged.record, false, false);
+  SlotCopies* copies = usable && placement.on_grid ? station.copies_of(*slot, current) : nullptr;
   if (copies == nullptr) return saver_.save_extra(now, judged);
   if (live) station.note_live_frame(*configuration, *slot, current, may_be_on_time(*slot));
   if (live && copies->passed == 0)
@@ -307,7 +309,10 @@ void Intake::pass_on(Instant now, const Judged& arrival, SlotCopies& copies) {
   ++copies.passed;
   if (std::exchange(arrival.station.announced, arrival.record.config) != arrival.record.config)
     feed_.announce(arrival.configuration);
-  feed_.add(now, arrival.record, may_be_on_time(arrival.record.slot));
+  const bool on_time = may_be_on_time(arrival.record.slot);
+  feed_.add(now, arrival.record, on_time);
+  if (arrival.station.signing != grid::Signing::none)
+    feed_.add_predecessors(now, arrival.configuration->shape, arrival.record, true, on_time);
   if (taps_.wants(arrival.station.id)) pass_to_taps(arrival);
 }
 

@@ -31,6 +31,8 @@ struct StationReading {
   NodeId also_via = 0;
   bool sends_integers = false;  // Then a phasor may well stay the same for a few frames.
   float offset_hz = NAN;        // Of its frequency from the nominal one.
+  // With its predecessor, so that whatever isn't excluded is known to be new: see frames/predecessor.hpp.
+  bool was_compared = false;
 };
 
 // An unsigned station's frame that differs from the one in Readings.
@@ -60,20 +62,6 @@ struct FrozenChannel {
   auto operator<=>(const FrozenChannel&) const = default;
 };
 
-// A signed channel with a phasor that isn't known to have changed just before this timestamp.
-struct UnmovedChannel {
-  enum class Stillness : std::uint8_t {
-    undecided,  // There is no recent reading to compare with, or rounding may explain the repeat.
-    lasting,    // It has stood still for too long, or ever since it was first read.
-    stopped     // It repeats, after a long run of changes.
-  };
-  grid::ChannelIndex channel = 0;
-  Stillness stillness = Stillness::undecided;
-  bool follows_gap = false;  // Its station went unread, and has a phasor that hasn't moved since its return.
-
-  bool operator==(const UnmovedChannel&) const = default;
-};
-
 // It outlasts a model, and is stored.
 struct ChannelName {
   StationId station = 0;
@@ -90,12 +78,6 @@ struct DisputedChannel {
   std::shared_ptr<const std::vector<ChannelName>> unheard;
 };
 
-// One of the phasors that a channel is the sum of: a CT's, or a phase's.
-struct Addend {
-  grid::ChannelIndex channel = 0;
-  Complex value_pu;
-};
-
 // What earlier estimates took otherwise than the model has it, and nothing has put right since.
 struct Remembered {
   std::vector<grid::BreakerIndex> breakers;  // All these lists are in increasing order.
@@ -107,14 +89,13 @@ struct Remembered {
   std::vector<FrozenChannel> frozen;
   // For each signed channel, in order. Empty if the grid is declared steady.
   std::vector<Nearby> nearby;
-  std::vector<UnmovedChannel> unmoved;
   std::vector<DisputedChannel> disputed;  // In no order.
 
   // Disputes change no solve. Under attack they differ with every estimate, which must not void a head start.
   [[nodiscard]] bool solves_like(const Remembered& other) const {
     const auto parts = [](const Remembered& one) {
       return std::tie(one.breakers, one.branches, one.opened, one.may_lack_some, one.unread, one.frozen,
-                      one.nearby, one.unmoved);
+                      one.nearby);
     };
     return parts(*this) == parts(other);
   }
@@ -125,7 +106,6 @@ struct Readings {
   Instant time;
   std::vector<StationReading> stations;
   std::vector<Complex> values_pu;  // By channel. NaN where a frame has no value.
-  std::vector<Addend> addends;     // Of signed channels that have several. Each channel's are together.
   std::vector<BreakerReading> breakers;
   std::vector<RivalCopy> rivals;
   std::vector<Finding> remarks;      // Flags raised on the way in, to be passed on with the state.

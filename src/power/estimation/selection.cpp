@@ -37,7 +37,7 @@ bool Selection::was_delivered(RowIndex row) const {
   if (standings_[row] != Standing::excluded) return standings_[row] != Standing::missing;
   const Reason reason = reasons_[row];
   return reason > Reason::copies_differ && reason != Reason::implausible_value &&
-         reason != Reason::marked_in_file && reason != Reason::frozen_value && reason != Reason::disconnected;
+         reason != Reason::marked_in_file && !may_be_old(reason) && reason != Reason::disconnected;
 }
 
 bool Selection::is_accused(RowIndex row) const {
@@ -93,7 +93,7 @@ void Selection::set_branch(BranchIndex branch, BranchState state) {
 }
 
 void Selection::apply(const Finding& finding) {
-  if (only_doubts_age(finding.reason)) return;  // The full solve keeps such readings.
+  if (only_doubts_age(finding)) return;
   const auto within = [&](std::size_t count) { return static_cast<std::size_t>(finding.index) < count; };
   const std::int32_t index = finding.index;
   if (finding.subject == Subject::station && within(layout_->model->stations.size())) {

@@ -11,7 +11,8 @@ namespace meridian::estimation {
 bool is_about_delivery(const Finding& finding) {
   return finding.subject != Subject::breaker &&
          (finding.verdict == Verdict::missing ||
-          (finding.verdict == Verdict::excluded && finding.reason <= Reason::stamp_far_from_now));
+          (finding.verdict == Verdict::excluded &&
+           (finding.reason <= Reason::stamp_far_from_now || may_be_old(finding.reason))));
 }
 
 struct StateEstimator::Parts {
@@ -46,11 +47,7 @@ struct StateEstimator::Parts {
   }
 
   Remembered recall(const Remembered* shared, const Readings& readings) {
-    if (shared != nullptr) {
-      Remembered all = *shared;
-      add_frozen_among(all.unmoved, all.frozen);
-      return all;
-    }
+    if (shared != nullptr) return *shared;
     const std::scoped_lock lock(memory_mutex);
     Remembered own = own_memory.recall(*analysis->model, readings);
     if (options.is_steady) own.nearby.clear();

@@ -1,6 +1,8 @@
 #include "frames/decoder.hpp"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 #include <utility>
 
 #include "c37118/data.hpp"
@@ -160,16 +162,51 @@ Decoded Decoder::decode(const wire::FrameRecord& record, std::span<Complex> valu
   return decoded;
 }
 
-void Decoder::append_addends(const wire::FrameRecord& record, grid::ChannelIndex first,
-                             std::vector<estimation::Addend>& addends) const {
-  const c37118::RawBlock block(layout_, c37118::body_of(record.frame));
-  const auto append = [&](std::int32_t place, const Source& source) {
-    addends.push_back({first + place, block.unscaled_phasor(source.index) * source.to_per_unit});
+void Decoder::leave_out_repeats(ByteView frame, ByteView predecessor, const grid::Model& model,
+                                estimation::Readings& readings) const {
+  const grid::StationIndex index = model.find_station(station_);
+  estimation::StationReading& station = readings.stations[index];
+  station.was_compared = true;
+  const c37118::RawBlock now(layout_, c37118::body_of(frame));
+  const auto placement = place(shape_, predecessor, rate_);
+  const c37118::RawBlock before(layout_, c37118::body_of(placement ? predecessor : frame));
+  // A device that fills a gap with frames that it marks as bad may still return with an old value.
+  if (!placement || objection_to(before.status(), placement->time_quality) || is_idle(before, layout_)) {
+    station.unusable = Reason::not_seen_to_move;
+    return;
+  }
+
+  const auto has_changed = [&](std::int32_t phasor) {
+    return std::norm(now.unscaled_phasor(phasor) - before.unscaled_phasor(phasor)) > 0;
   };
-  std::int32_t last = -1;
+  // Devices clamp an open line's current to zero, and integers can't show less than a count. That can't move,
+  // so it is taken for new if the device is seen to work.
+  const bool is_working = std::ranges::any_of(std::views::iota(0, int{layout_.phasors}), has_changed);
+  const double nothing_squared = sends_integers() ? 2 : 0;
+  const auto objection = [&](std::int32_t phasor) -> std::optional<Reason> {
+    if (phasor < 0 || has_changed(phasor)) return std::nullopt;
+    const Complex value = now.unscaled_phasor(phasor);
+    if (std::isnan(value.real())) return std::nullopt;  // It is named for having no value.
+    if (value != before.unscaled_phasor(phasor)) return Reason::not_seen_to_move;
+    if (is_working && std::norm(value) <= nothing_squared) return std::nullopt;
+    // Rounding may explain an integer's repeat, but so may a freeze.
+    return sends_integers() ? Reason::not_seen_to_move : Reason::frozen_value;
+  };
+  std::map<std::int32_t, Reason> old;  // By the channel's place.
+  for (std::int32_t place = 0; std::cmp_less(place, channel_count_); ++place) {
+    if (const auto reason = objection(sources_[place].index)) old.emplace(place, *reason);
+  }
   for (const auto& [place, source] : later_parts_) {
-    if (std::exchange(last, place) != place) append(place, sources_[place]);
-    append(place, source);
+    if (const auto reason = objection(source.index)) old.emplace(place, *reason);
+  }
+  // Its breaker bits and its frequency may then be as old.
+  if (!old.empty() && (!is_working || old.size() == channel_count_)) {
+    station.unusable = old.begin()->second;
+    return;
+  }
+  for (const auto& [place, reason] : old) {
+    readings.remarks.push_back({estimation::Subject::channel, model.stations[index].first_channel + place,
+                                estimation::Verdict::excluded, reason});
   }
 }
 

@@ -38,10 +38,10 @@ class Decoder {
   Decoded decode(const wire::FrameRecord& record, std::span<Complex> values_pu,
                  std::span<estimation::BreakerReading> breakers = {}) const;
 
-  // Of the channels that are sums, in a frame that decode() found usable. `first` is the station's first
-  // channel.
-  void append_addends(const wire::FrameRecord& record, grid::ChannelIndex first,
-                      std::vector<estimation::Addend>& addends) const;
+  // Takes out of `readings` each of the station's channels with a phasor that isn't shown to be new: see
+  // predecessor.hpp. `frame` is one that decode() found usable. `predecessor` is empty if there is none.
+  void leave_out_repeats(ByteView frame, ByteView predecessor, const grid::Model& model,
+                         estimation::Readings& readings) const;
 
   // Starts to fetch what decode() will read, apart from the decoder itself.
   void prefetch() const { prefetch_bytes(sources_.data(), sources_.size() * sizeof(Source)); }

@@ -79,8 +79,10 @@ struct FeedBatch {
   // frames come no later than the first batch with its `turns`.
   Slot complete_through = 0;
   std::uint8_t turns =
-      0;             // The FeedWanted that it has acted on: complete_through says nothing of other slots.
-  ByteView records;  // FrameRecords end to end, of any wanted slots, in any order. Repeats can occur.
+      0;  // The FeedWanted that it has acted on: complete_through says nothing of other slots.
+  // FrameRecords end to end, of any wanted slots, in any order. Repeats can occur. A signed frame's
+  // predecessor (frames/predecessor.hpp) is among them, under that frame's slot.
+  ByteView records;
   MERIDIAN_FIELDS(complete_through, turns, records)
 };
 

@@ -123,7 +123,7 @@ void name_unmetered_flows(const grid::Model& model, const estimation::State& sta
   if (!whole.network.equipment) return;
   std::vector<std::uint8_t> is_named(model.channels.size()), is_settled(model.network.branches.size());
   for (const estimation::Finding& finding : state.findings) {
-    if (concerns_refused_copy(finding) || only_doubts_age(finding.reason)) continue;
+    if (concerns_refused_copy(finding) || only_doubts_age(finding)) continue;
     if (finding.subject == branch) is_settled[finding.index] = 1;
     if (finding.subject == channel) is_named[finding.index] = 1;
     if (finding.subject != station) continue;

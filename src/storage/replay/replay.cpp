@@ -9,6 +9,7 @@
 #include "archive/reader/parallel.hpp"
 #include "estimation/cell_state.hpp"
 #include "estimation/state_estimator.hpp"
+#include "frames/predecessor.hpp"
 #include "replay/other_models_switching.hpp"
 #include "replica/gather/slot_readings.hpp"
 #include "replica/solve/archived_memory.hpp"
@@ -79,8 +80,25 @@ NodeId lone_path_of(const Job& job, grid::StationIndex index, const archive::Ite
   return found == job.lone_paths.end() ? NodeId{0} : found->second;
 }
 
-void add_station(Job& job, grid::StationIndex station, const Block& block, archive::FrameChecker& checker,
-                 estimator::SlotReadings& readings) {
+// Of a signed frame, in its own block or the station's block before. Empty if they have none that is proved.
+ByteView predecessor_of(const CheckedFrame& frame, std::array<const Block*, 2> blocks,
+                        const frames::Verifier& verifier, SlotRate rate) {
+  const frames::StationConfiguration& configuration = frame.decoder->configuration();
+  for (const Block* block : blocks) {
+    for (std::size_t index = block != nullptr ? block->lower_bound(frame.item.slot) : 0; index-- > 0;) {
+      const wire::FrameRecord earlier = block->frame(index);
+      if (earlier.config == frame.item.tag &&
+          frames::slot_after(configuration.shape, earlier.frame, rate) == frame.item.slot &&
+          (frames::Verifier::links_to(frame.item.proof, configuration, earlier) ||
+           !verifier.verify(configuration, earlier)))
+        return earlier.frame;
+    }
+  }
+  return {};
+}
+
+void add_station(Job& job, grid::StationIndex station, const Block& block, const Block* block_before,
+                 archive::FrameChecker& checker, SlotRate rate, estimator::SlotReadings& readings) {
   std::size_t index = block.lower_bound(job.slot);
   if (index == block.size() || block.slot_at(index) != job.slot) return;
   job.has_frames = true;
@@ -115,8 +133,12 @@ void add_station(Job& job, grid::StationIndex station, const Block& block, archi
   }
   for (const CheckedFrame* frame : copies) {
     const archive::Item& item = frame->item;
+    // A published estimate's findings say what it left out.
+    std::optional<ByteView> predecessor;
+    if (job.had.empty() && job.model->stations[station].is_signed())
+      predecessor = predecessor_of(*frame, {&block, block_before}, checker.verifier(), rate);
     readings.add(station, *frame->decoder, {id, item.slot, item.tag, item.delay_ms, item.body, item.proof},
-                 frame->copy, copies.size() > 1 ? item.via : lone_path_of(job, station, item));
+                 frame->copy, copies.size() > 1 ? item.via : lone_path_of(job, station, item), predecessor);
   }
 }
 
@@ -129,30 +151,41 @@ class Gatherer {
                                      std::make_shared<archive::Confirmations>(reader)}) {}
 
   void gather(std::span<const Block> blocks, std::span<Job> jobs) {
-    archive::for_each_index(jobs.size(), static_cast<int>(checkers_.size()),
-                            [&](std::size_t index, int thread) {
-                              Job& job = jobs[index];
-                              if (!job.model) return;
-                              estimator::SlotReadings readings(job.model, job.slot, rate_);
-                              if (job.setting) readings.set(job.setting);
-                              for (const Block& block : blocks) {
-                                const grid::StationIndex station =
-                                    job.model->find_station(static_cast<StationId>(block.key().stream));
-                                if (station >= 0)
-                                  add_station(job, station, block, checkers_[thread], readings);
-                              }
-                              for (grid::StationIndex station = 0; station < std::ssize(job.had); ++station) {
-                                if (job.had[station] != Had::nothing && readings.is_due(station) &&
-                                    !readings.has_frame(station)) {
-                                  job.not_saved.push_back(job.model->stations[station].id);
-                                }
-                              }
-                              job.input = readings.snapshot();
-                            });
+    archive::for_each_index(
+        jobs.size(), static_cast<int>(checkers_.size()), [&](std::size_t index, int thread) {
+          Job& job = jobs[index];
+          if (!job.model) return;
+          estimator::SlotReadings readings(job.model, job.slot, rate_);
+          if (job.setting) readings.set(job.setting);
+          for (const Block& block : blocks) {
+            const grid::StationIndex station =
+                job.model->find_station(static_cast<StationId>(block.key().stream));
+            if (station < 0) continue;
+            const auto before = blocks_before_.find(block.key().stream);
+            add_station(job, station, block, before != blocks_before_.end() ? &before->second : nullptr,
+                        checkers_[thread], rate_, readings);
+          }
+          for (grid::StationIndex station = 0; station < std::ssize(job.had); ++station) {
+            if (job.had[station] != Had::nothing && readings.is_due(station) &&
+                !readings.has_frame(station)) {
+              job.not_saved.push_back(job.model->stations[station].id);
+            }
+          }
+          job.input = readings.snapshot();
+        });
+  }
+
+  // Blocks that are done with, in their order. They have the predecessors of the next window's first frames.
+  void keep_signed(std::span<const Block> blocks) {
+    for (const Block& block : blocks) {
+      if (block.size() > 0 && !block[block.size() - 1].proof.empty())
+        blocks_before_[block.key().stream] = block;
+    }
   }
 
  private:
   SlotRate rate_;
+  std::map<archive::Stream, Block> blocks_before_;
   std::vector<archive::FrameChecker> checkers_;
 };
 
@@ -564,6 +597,10 @@ archive::Completeness estimate_afresh(archive::ArchiveReader& estimates, archive
                ? other->carry_over(published, *own, site.history->models->orders_at(slot, *model))
                : published;
   };
+  // What may be missing there is no doubt about the span: it costs a signed station one timestamp.
+  const Slot start = archive::first_slot_of(archive::window_of(range.from));
+  const archive::SlotRange lead{std::max<Slot>(0, start - frames.site()->settings.rate.per_second), start};
+  frames.read_frames(lead, {}, [&](std::span<const Block> blocks) { gatherer.keep_signed(blocks); });
   archive::Completeness completeness = frames.read_frames(range, {}, [&](std::span<const Block> batch) {
     while (!batch.empty()) {
       const std::span<const Block> blocks = archive::take_window(batch);
@@ -584,6 +621,7 @@ archive::Completeness estimate_afresh(archive::ArchiveReader& estimates, archive
           on_state(*job.model, job.input->readings.time, solver->estimate(job.input->readings));
         }
       }
+      gatherer.keep_signed(blocks);
     }
   });
   if (other && other->has_dropped_any())

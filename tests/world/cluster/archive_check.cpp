@@ -1,3 +1,4 @@
+#include "archive/messages.hpp"
 #include "archive/reader/reader.hpp"
 #include "support/breaks.hpp"
 #include "world/cluster/cluster.hpp"

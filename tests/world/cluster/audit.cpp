@@ -10,7 +10,7 @@ constexpr double error_max_pu = 0.0017;
 
 bool means_absent(const auto& finding) {
   return finding.subject == estimation::Subject::station && finding.verdict != estimation::Verdict::flagged &&
-         finding.reason <= estimation::Reason::stamp_far_from_now;
+         (finding.reason <= estimation::Reason::stamp_far_from_now || may_be_old(finding.reason));
 }
 
 }  // namespace

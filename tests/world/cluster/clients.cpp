@@ -28,8 +28,11 @@ void SimulatedStation::on_wake(Instant now) {
   const SlotRate rate = site_->settings.rate;
   if (next_slot_ == 0) next_slot_ = rate.at_or_after(now);
   for (; rate.time_of(next_slot_) <= now; ++next_slot_) {
-    const Bytes& frame = audit_.sent[{station_.id, next_slot_}] = device_.frame(next_slot_, next_slot_);
-    const Bytes proof = prover_.prove(*device_.configuration, frame);
+    const Bytes& frame = audit_.sent[{station_.id, next_slot_}] =
+        device_.frame(next_slot_, frozen_at.value_or(next_slot_));
+    if (chain == Chain::wrong) last_link_ = {};
+    const Bytes proof = chain == Chain::none ? prover_.prove(*device_.configuration, frame)
+                                             : prover_.prove_next(*device_.configuration, frame, last_link_);
     if (forges_first) sender_.submit(now, next_slot_, device_.frame(next_slot_, next_slot_ + 20), proof);
     sender_.submit(now, next_slot_, frame, proof);
   }

@@ -29,6 +29,8 @@ class SimulatedStation final : public Client, station::Links {
   void open_branch(grid::BranchIndex branch) { device_.open_branch = branch; }
 
   bool forges_first = false;  // A frame with other values and the genuine proof goes before each genuine one.
+  enum class Chain : std::uint8_t { right, wrong, none } chain = Chain::right;  // Between its signatures.
+  std::optional<Slot> frozen_at;
 
  private:
   void dial(NodeId concentrator) override;
@@ -43,6 +45,7 @@ class SimulatedStation final : public Client, station::Links {
   const grid::Station& station_;
   RingStation device_;
   frames::Prover prover_;
+  frames::ChainLink last_link_{};
   station::MemorySpool spool_{100'000};
   station::Sender sender_;
 

@@ -77,11 +77,27 @@ void CellFeeds::announce(const frames::ConfigurationPtr& configuration) {
 
 void CellFeeds::forget(StationId station) {
   latest_configurations_.erase(station);
+  predecessors_.erase(station);
   for (auto& [cell, feed] : feeds_) feed.forget(station);
 }
 
 void CellFeeds::add(Instant now, const wire::FrameRecord& record, bool on_time) {
   for (Feed* feed : feeds_of(record.station)) feed->add(now, record, on_time);
+}
+
+void CellFeeds::add_predecessors(Instant now, frames::FrameShape shape, const wire::FrameRecord& record,
+                                 bool on_grid, bool on_time) {
+  Predecessors& known = predecessors_.try_emplace(record.station, site_->settings.rate).first->second;
+  const auto add_all = [&](const Bytes& records, bool are_on_time) {
+    for (Reader reader(records); !reader.done();) {
+      wire::FrameRecord due = wire::read_frame_record(reader);
+      due.delay_ms = record.delay_ms;  // No estimator reads it, and a repeat takes no bytes.
+      add(now, due, are_on_time);
+    }
+  };
+  if (on_grid) add_all(known.release(record.slot), on_time);
+  // The later frame has overtaken this one, and its slot may be about to close.
+  add_all(known.offer(shape, record), true);
 }
 
 void CellFeeds::set_stations(const std::vector<wire::FeedStation>& stations) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "concentrator/forward/feed.hpp"
+#include "concentrator/forward/predecessors.hpp"
 #include "wire/pressure.hpp"
 
 namespace meridian::concentrator {
@@ -19,6 +20,10 @@ class CellFeeds {
   void announce(const frames::ConfigurationPtr& configuration);
   void forget(StationId station);
   void add(Instant now, const wire::FrameRecord& record, bool on_time);
+  // For a signed station's frame, after add() unless it lies between two slots. It goes up once more, beside
+  // the next frame, which is of no use without it.
+  void add_predecessors(Instant now, frames::FrameShape shape, const wire::FrameRecord& record, bool on_grid,
+                        bool on_time);
   void set_stations(const std::vector<wire::FeedStation>& stations);
   // The leads of the stations that are heard. See wire::FeedLead.
   void tell_lead(std::vector<Duration> leads);
@@ -48,6 +53,7 @@ class CellFeeds {
   std::vector<std::vector<Feed*>> routes_;
   std::vector<std::uint16_t> route_of_;  // By station id.
   std::map<StationId, frames::ConfigurationPtr> latest_configurations_;
+  std::map<StationId, Predecessors> predecessors_;
 };
 
 }  // namespace meridian::concentrator

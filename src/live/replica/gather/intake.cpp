@@ -5,6 +5,7 @@
 
 #include "base/precedence.hpp"
 #include "base/time_limits.hpp"
+#include "frames/predecessor.hpp"
 
 namespace meridian::estimator {
 namespace {
@@ -33,7 +34,7 @@ constexpr double late_frames_least = 3000;  // A second.
 
 // Several times what both paths send honestly. Beyond it the frames are read, which takes no more memory.
 std::size_t unread_bytes_max(const grid::Model& model) {
-  return 400 * model.stations.size() + 32 * model.channels.size();
+  return 600 * model.stations.size() + 64 * model.channels.size();
 }
 
 std::size_t signatures_in_a_slot(const site::Site& site) {
@@ -67,12 +68,12 @@ Intake::Intake(node::Host& host, site::SitePtr site, const agreement::Member& me
       fingerprinter_{host.random(), host.random()},
       live_proofs_(host.make_worker("proofs", proof_threads(*site), node::Priority::live),
                    proof_threads(*site),
-                   [this, on_proofs = std::move(on_proofs)](Instant now, std::span<const Unproven> frames) {
+                   [this, on_proofs = std::move(on_proofs)](Instant now, std::span<SignedFrame> frames) {
                      on_checked(frames);
                      on_proofs(now);
                    }),
       late_proofs_(host.make_worker("late-proofs", 1, node::Priority::normal), 1,
-                   [this](Instant, std::span<const Unproven> frames) { on_checked(frames); }),
+                   [this](Instant, std::span<SignedFrame> frames) { on_checked(frames); }),
       frames_taken_(frame_counter(host, "taken")),
       frames_unwanted_(frame_counter(host, "slot_not_open")),
       frames_shed_(frame_counter(host, "too_many_late")),
@@ -256,50 +257,84 @@ void Intake::check_proofs(bool hurry) {
   const bool have_tables = live_proofs_.ever_taken() >= VerifyingKey::slow_uses_max * signatures_;
   const bool are_few = static_cast<int>(signatures_) * VerifyingKey::usual_cost() <= own_proofs_time_max ||
                        (hurry && live_proofs_.queued() <= last_proofs_max);
-  have_tables&& are_few ? on_checked(live_proofs_.check_here(hurry)) : live_proofs_.dispatch(hurry);
+  if (!have_tables || !are_few) return live_proofs_.dispatch(hurry);
+  std::vector<SignedFrame> checked = live_proofs_.check_here(hurry);
+  on_checked(checked);
 }
 
 void Intake::take_signed(NodeId via, const Route& route, const wire::FrameRecord& record, OpenSlot& open) {
+  const frames::StationConfiguration& configuration = route.decoder->configuration();
+  const SlotRate rate = site_->settings.rate;
+  const bool is_predecessor = frames::slot_after(configuration.shape, record.frame, rate) == record.slot;
+  if (is_predecessor && open.readings->has_frame(route.station)) return;
   const std::uint64_t fingerprint = fingerprinter_.of(record, route.more_of_hash);
   if (open.readings->holds(route.station, fingerprint)) return;
   const bool has_mac = route.signing == grid::Signing::mac;
-  if (!has_mac && !open.proofs.add(route.station, fingerprint, via)) return;
+  if (!has_mac && !open.proofs.add(route.station, is_predecessor, fingerprint, via)) return;
 
-  const frames::StationConfiguration& configuration = route.decoder->configuration();
-  const auto placement = frames::place(configuration, record.frame, site_->settings.rate);
-  if (!placement || placement->slot != record.slot) {
-    // Perhaps a well-signed frame of another time. It must not take the place of this slot's.
-    refuse(open, route.station, Reason::bad_signature);
-  } else if (!placement->on_grid) {
-    // Nor may one from between two slots, which a device faster than the site signs too.
-    open.readings->explain_absence(route.station, Reason::stamp_off_grid);
-  } else if (!has_mac) {
-    ProofChecker& checker = open.closed_at || open.decided.version > 0 ? late_proofs_ : live_proofs_;
-    if (checker.add({open.number, route, record, fingerprint, via})) open.proofs.note_queued(route.station);
-  } else if (const std::optional<Reason> refusal = verifier_->verify(configuration, record)) {
-    refuse(open, route.station, *refusal);
+  const auto placement = frames::place(configuration, record.frame, rate);
+  // Perhaps a well-signed frame of another time. It must not take the place of this slot's.
+  if (!placement || (placement->slot != record.slot && !is_predecessor))
+    return refuse(open, route.station, Reason::bad_signature);
+  // Nor may one from between two slots, which a device faster than the site signs too.
+  if (!placement->on_grid && !is_predecessor)
+    return open.readings->explain_absence(route.station, Reason::stamp_off_grid);
+
+  wire::FrameRecord own = record;
+  own.slot = placement->slot;  // Its key must have been valid then.
+  SignedFrame frame(open.number, route, own, fingerprint, via, record.slot);
+  frame.is_predecessor = is_predecessor;
+  if (has_mac) {
+    frame.refusal = verifier_->verify(configuration, own);
+    take_checked(open, std::move(frame));
+  } else if (is_predecessor && frames::Verifier::is_chained(record.proof)) {
+    follow(open, open.pairs.add_chained(std::move(frame)));
   } else {
-    open.readings->add(route.station, *route.decoder, record, fingerprint, via);
+    queue_proof(open, std::move(frame));
   }
 }
 
-void Intake::on_checked(std::span<const Unproven> frames) {
-  for (const Unproven& frame : frames) {
+ProofChecker& Intake::checker_for(const OpenSlot& open) {
+  return open.closed_at || open.decided.version > 0 ? late_proofs_ : live_proofs_;
+}
+
+void Intake::queue_proof(OpenSlot& open, SignedFrame frame) {
+  const grid::StationIndex station = frame.station;
+  if (checker_for(open).add(std::move(frame))) open.proofs.note_queued(station);
+}
+
+void Intake::on_checked(std::span<SignedFrame> frames) {
+  for (const SignedFrame& frame : frames) {
     prefetch_bytes(frame.encoded.data(), frame.encoded.size());
     frame.decoder->prefetch();
   }
-  for (const Unproven& frame : frames) {
-    const wire::FrameRecord record = frame.record();
-    const auto found = slots_.find(record.slot);
+  for (SignedFrame& frame : frames) {
+    const auto found = slots_.find(frame.slot);
     if (found == slots_.end() || found->second.number != frame.opening) continue;
-    OpenSlot& open = found->second;
-    open.proofs.note_checked(frame.station);
-    if (frame.refusal) {
-      refuse(open, frame.station, *frame.refusal);
-    } else {
-      open.readings->add(frame.station, *frame.decoder, record, frame.fingerprint, frame.via);
-    }
+    found->second.proofs.note_checked(frame.station);
+    take_checked(found->second, std::move(frame));
   }
+}
+
+// A forged predecessor isn't named, as the estimate of its own timestamp has done that.
+void Intake::take_checked(OpenSlot& open, SignedFrame frame) {
+  if (frame.refusal && !frame.is_predecessor) refuse(open, frame.station, *frame.refusal);
+  if (frame.refusal || open.readings->has_frame(frame.station)) return;
+  const grid::StationIndex station = frame.station;
+  const bool is_predecessor = frame.is_predecessor;
+  follow(open, open.pairs.add_proved(std::move(frame)));
+  if (!is_predecessor) open.readings->explain_absence(station, Reason::not_seen_to_move);
+}
+
+void Intake::follow(OpenSlot& open, FramePairs::Progress progress) {
+  if (progress.pair) {
+    const auto& [frame, predecessor] = *progress.pair;
+    open.readings->add(frame.station, *frame.decoder, frame.record(), frame.fingerprint, frame.via,
+                       predecessor.record().frame);
+  }
+  for (SignedFrame& predecessor : progress.to_check) queue_proof(open, std::move(predecessor));
+  // They have lost a round already.
+  if (!progress.to_check.empty()) checker_for(open).dispatch(true);
 }
 
 void Intake::refuse(OpenSlot& open, grid::StationIndex station, Reason reason) {

@@ -43,13 +43,17 @@ class Intake {
   bool afford_late_frames(Feed& feed, int count);
   void take_frames(NodeId via, Feed& feed, ByteView records, OpenSlot& open);
   void take_signed(NodeId via, const Route& route, const wire::FrameRecord& record, OpenSlot& open);
+  ProofChecker& checker_for(const OpenSlot& open);
+  void queue_proof(OpenSlot& open, SignedFrame frame);
+  void take_checked(OpenSlot& open, SignedFrame frame);
+  void follow(OpenSlot& open, FramePairs::Progress progress);
   [[nodiscard]] bool has_all_signed(const OpenSlot& open) const;  // And some are still to be checked.
   void check_proofs(bool hurry);
   void note_absences(Slot slot, OpenSlot& open, Instant latest);
   [[nodiscard]] bool has_usual_attendance(const OpenSlot& open) const;
   [[nodiscard]] bool is_held_up_by_us(Slot slot, const OpenSlot& open) const;
   bool awaits_genuine_frames(Slot slot, OpenSlot& open);
-  void on_checked(std::span<const Unproven> frames);
+  void on_checked(std::span<SignedFrame> frames);
   void refuse(OpenSlot& open, grid::StationIndex station, estimation::Reason reason);
 
   site::SitePtr site_;

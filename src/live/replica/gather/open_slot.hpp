@@ -1,9 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <map>
+#include <unordered_map>
 
 #include "agreement/messages.hpp"
+#include "replica/gather/frame_pairs.hpp"
 #include "replica/gather/slot_readings.hpp"
 #include "wire/frame_feed.hpp"
 
@@ -14,25 +15,27 @@ class ProofsTried {
  public:
   // False for a repeat, and beyond a cap for each concentrator: so a flood from one can't keep out the
   // genuine copy from another.
-  bool add(grid::StationIndex station, std::uint64_t fingerprint, NodeId via) {
-    if (station >= std::ssize(last_by_station_)) last_by_station_.resize(station + 1, -1);
+  bool add(grid::StationIndex station, bool is_predecessor, std::uint64_t fingerprint, NodeId via) {
+    const std::size_t place = 2 * station + (is_predecessor ? 1 : 0);
+    if (place >= last_by_place_.size()) last_by_place_.resize(place + 1, -1);
     int from_same_path = 0;
-    for (std::int32_t copy = last_by_station_[station]; copy >= 0; copy = copies_[copy].previous) {
+    for (std::int32_t copy = last_by_place_[place]; copy >= 0; copy = copies_[copy].previous) {
       if (copies_[copy].fingerprint == fingerprint) return false;
       from_same_path += copies_[copy].via == via;
     }
     if (from_same_path >= wire::feed_copies_max) return false;
-    copies_.push_back({fingerprint, via, std::exchange(last_by_station_[station], copies_.size())});
+    copies_.push_back({fingerprint, via, std::exchange(last_by_place_[place], copies_.size())});
     return true;
   }
 
-  void note_queued(grid::StationIndex station) { queued_.push_back(station); }
-  void note_checked(grid::StationIndex station) { queued_.erase(std::ranges::find(queued_, station)); }
-  [[nodiscard]] int pending() const { return static_cast<int>(queued_.size()); }
+  void note_queued(grid::StationIndex station) { ++queued_[station]; }
+  void note_checked(grid::StationIndex station) {
+    if (const auto found = queued_.find(station); --found->second == 0) queued_.erase(found);
+  }
+  [[nodiscard]] int pending() const { return static_cast<int>(queued_.size()); }  // In stations.
   // Forgeries of a frame that is already in hand hold nothing up.
   [[nodiscard]] bool may_add_a_station(const SlotReadings& readings) const {
-    return !std::ranges::all_of(queued_,
-                                [&](grid::StationIndex station) { return readings.has_frame(station); });
+    return !std::ranges::all_of(queued_, [&](const auto& entry) { return readings.has_frame(entry.first); });
   }
 
  private:
@@ -41,9 +44,9 @@ class ProofsTried {
     NodeId via;
     std::int32_t previous;
   };
-  std::vector<std::int32_t> last_by_station_;
+  std::vector<std::int32_t> last_by_place_;
   std::vector<Copy> copies_;
-  std::deque<grid::StationIndex> queued_;  // They are checked nearly in this order.
+  std::unordered_map<grid::StationIndex, int> queued_;
 };
 
 // The latest decided version of a slot, as far as the next one needs to know.
@@ -75,6 +78,7 @@ struct OpenSlot {
 
   std::optional<SlotReadings> readings;
   ProofsTried proofs;
+  FramePairs pairs;
 
   std::optional<Duration>
       overtime_ends;        // Steady, so that a replica that has stood still first reads what has piled up.

@@ -87,7 +87,8 @@ void SlotReadings::remark_on_refusal(grid::StationIndex station) {
 }
 
 void SlotReadings::add(grid::StationIndex station, const frames::Decoder& decoder,
-                       const wire::FrameRecord& record, std::uint64_t fingerprint, NodeId via) {
+                       const wire::FrameRecord& record, std::uint64_t fingerprint, NodeId via,
+                       std::optional<ByteView> predecessor) {
   Copies& copies = copies_[station];
   if (!copies.present) {
     copies.fingerprint = fingerprint;
@@ -95,6 +96,8 @@ void SlotReadings::add(grid::StationIndex station, const frames::Decoder& decode
     stations_absent_ -= is_due(station);
     signed_absent_ -= is_due(station) && copies.is_signed;
     decode_as_main(station, decoder, record, via);
+    if (predecessor && has_usable_frame(station))
+      decoder.leave_out_repeats(record.frame, *predecessor, model(), input_->readings);
     if (copies.refusal) {
       --stations_refused_;
       remark_on_refusal(station);
@@ -155,7 +158,6 @@ void SlotReadings::decode_as_main(grid::StationIndex station, const frames::Deco
   input.readings.stations[station] = {decoded.unusable, via, 0, decoder.sends_integers(),
                                       static_cast<float>(decoded.frequency_hz - decoder.nominal_hz())};
   if (decoded.unusable) return;
-  if (spec.is_signed) decoder.append_addends(record, spec.first_channel, input.readings.addends);
   input.frequencies[station] = {static_cast<float>(decoded.frequency_hz),
                                 static_cast<float>(decoded.rocof_hz_s)};
   for (const grid::ChannelIndex channel : decoder.absent_channels()) {

@@ -41,8 +41,9 @@ class SlotReadings {
 
   // The decoder must be for this model. The caller has verified a signed station's frame; the first such
   // frame stands. An unsigned station's differing frames become rivals. `via` is 0 if paths don't count.
+  // Given a `predecessor`, only what differs from that is used. An empty one stands for a gap.
   void add(grid::StationIndex station, const frames::Decoder& decoder, const wire::FrameRecord& record,
-           std::uint64_t fingerprint, NodeId via);
+           std::uint64_t fingerprint, NodeId via, std::optional<ByteView> predecessor = {});
   // A frame failed its proof. That is named whether or not the genuine one comes too.
   void refuse(grid::StationIndex station, estimation::Reason reason);
   // Says why a station has no frame, unless it has one or a reason already.

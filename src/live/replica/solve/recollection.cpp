@@ -80,7 +80,6 @@ Recollection::Recollection(node::Host& host, SlotRate rate)
 }
 
 void Recollection::on_closed(const grid::Model& model, const estimation::Readings& readings) {
-  memory_.learn_live(model, readings);
   const Slot slot = rate_.nearest(readings.time);
   absences_.resize(std::max(absences_.size(), model.by_id.size()));
   for (std::size_t station = 0; station < model.stations.size(); ++station) {
@@ -179,7 +178,8 @@ bool Recollection::lacks_many_last_words(const grid::Model& model,
 }
 
 estimation::Remembered Recollection::recall(const grid::Model& model, const estimation::Readings& readings) {
-  estimation::Remembered remembered = memory_.recall_live(model, readings, rate_);
+  memory_.learn(model, readings);
+  estimation::Remembered remembered = memory_.recall(model, readings);
   remembered.may_lack_some = missed_from_ || rate_.nearest(readings.time) >= incomplete_from_ ||
                              timestamps_decided_ < timestamps_to_learn;
   remembered.unread = find_unread(model, readings);

@@ -1,13 +1,15 @@
 #include "estimation/memory/frozen_readings.hpp"
 
-#include <set>
-
-#include "estimation/memory/named_channels.hpp"
-#include "estimation/memory/repeats.hpp"
 #include "estimation/signed/signed_state.hpp"
 
 namespace meridian::estimation {
 namespace {
+
+constexpr double still_reading_max_pu = 0.01;  // A dead circuit may rightly read the same for ever.
+constexpr Duration rounded_repeat_max = 500ms;
+// Changes in a row. A computed event takes fewer than the first, or than the second if a filter spreads it.
+constexpr int moving_run = 3;
+constexpr int lively_run = 20;
 
 // Counts of channels.
 struct Motion {
@@ -21,14 +23,6 @@ struct Motion {
     moving += other.moving;
   }
 };
-
-bool are_of_most_stations(const Layout& layout, std::span<const UnmovedChannel> unmoved) {
-  std::ptrdiff_t stations = 0;
-  for (StationIndex last = -1; const UnmovedChannel& one : unmoved)
-    stations += std::exchange(last, layout.owners[one.channel]) != layout.owners[one.channel] ? 1 : 0;
-  return stations > 1 &&
-         2 * stations > std::ranges::count_if(layout.model->stations, &grid::Station::is_signed);
-}
 
 }  // namespace
 
@@ -62,6 +56,7 @@ std::vector<FrozenChannel> FrozenReadings::find(const Readings& readings, std::s
         own.moving += !watch.has_repeated && watch.run >= moving_run ? 1 : 0;
         continue;
       }
+      if (readings.stations[station].was_compared) continue;
       const bool is_rounded = watch.is_coarse || readings.stations[station].sends_integers;
       if ((is_rounded && !has_lasted(channel)) || std::norm(watch.value_pu) <= square(still_reading_max_pu))
         continue;
@@ -117,65 +112,6 @@ void FrozenReadings::remember(Instant time, std::span<const Complex> values_pu, 
   for (const FrozenChannel& one : found) named_[one.channel] = time;
 }
 
-void add_frozen_among(std::span<const UnmovedChannel> unmoved, std::vector<FrozenChannel>& frozen) {
-  using enum UnmovedChannel::Stillness;
-  for (const auto& [channel, stillness, follows_gap] : unmoved) {
-    if (stillness == undecided) continue;
-    auto known = std::ranges::lower_bound(frozen, channel, {}, &FrozenChannel::channel);
-    if (known == frozen.end() || known->channel != channel) known = frozen.insert(known, {channel});
-    known->is_excluded |= stillness == stopped;
-    known->is_settled = true;
-  }
-}
-
-Selection without_unmoved(std::span<const UnmovedChannel> unmoved, Selection delivered) {
-  for (const UnmovedChannel& one : unmoved)
-    delivered.demote(one.channel, Standing::missing, Reason::not_seen_to_move);
-  return delivered;
-}
-
-void name_unmoved(const Layout& layout, std::span<const UnmovedChannel> unmoved,
-                  std::vector<Finding>& findings) {
-  // Only then does a gap change a status, which must follow from the findings.
-  if (are_of_most_stations(layout, unmoved)) {
-    for (StationIndex last = -1; const UnmovedChannel& one : unmoved) {
-      if (one.follows_gap && std::exchange(last, layout.owners[one.channel]) != layout.owners[one.channel])
-        findings.push_back({Subject::station, last, Verdict::flagged, Reason::back_from_a_gap});
-    }
-  }
-  while (!unmoved.empty()) {
-    const ChannelIndex channel = unmoved.front().channel;
-    const auto [first, last] = layout.channels_of(layout.owners[channel]);
-    const bool is_whole = channel == first && std::ssize(unmoved) >= last - first &&
-                          unmoved[last - first - 1].channel == last - 1;
-    findings.push_back({is_whole ? Subject::station : Subject::channel,
-                        is_whole ? layout.owners[channel] : channel, Verdict::flagged,
-                        Reason::not_seen_to_move});
-    unmoved = unmoved.subspan(is_whole ? last - first : 1);
-  }
-}
-
-std::vector<UnmovedChannel> suspects_among(const Layout& layout, std::span<const UnmovedChannel> unmoved) {
-  std::vector<UnmovedChannel> suspects(unmoved.begin(), unmoved.end());
-  if (are_of_most_stations(layout, unmoved))
-    std::erase_if(suspects, [](const UnmovedChannel& one) { return !one.follows_gap; });
-  return suspects;
-}
-
-std::vector<UnmovedChannel> unmoved_in(const Layout& layout, std::span<const Finding> findings) {
-  std::vector<UnmovedChannel> unmoved;
-  std::set<StationIndex> returned;
-  for (const Finding& finding : findings) {
-    if (finding.reason == Reason::back_from_a_gap) returned.insert(finding.index);
-    if (finding.reason != Reason::not_seen_to_move) continue;
-    for (auto [channel, last] = channels_of(*layout.model, finding); channel < last; ++channel)
-      unmoved.push_back({channel});
-  }
-  for (UnmovedChannel& one : unmoved) one.follows_gap = returned.contains(layout.owners[one.channel]);
-  std::ranges::sort(unmoved, {}, &UnmovedChannel::channel);
-  return unmoved;
-}
-
 void exclude_frozen(std::span<const FrozenChannel> frozen, Selection& delivered) {
   for (const FrozenChannel& one : frozen) {
     if (one.is_excluded) delivered.demote(one.channel, Standing::excluded, Reason::frozen_value);
@@ -187,13 +123,11 @@ void flag_frozen(std::span<const FrozenChannel> frozen, Selection& selection) {
     selection.demote(one.channel, Standing::flagged, Reason::frozen_value);
 }
 
-void widen_bounds_on_frozen(const Layout& layout, const Selection& selection,
-                            std::span<const UnmovedChannel> unmoved, std::span<BusState> states) {
+void widen_bounds_on_frozen(const Layout& layout, const Selection& selection, std::span<BusState> states) {
   bool is_any = false;
   selection.for_each_demoted([&](RowIndex row) {
     is_any = is_any || (selection.reason(row) == Reason::frozen_value && selection.in_use(row) &&
-                        layout.is_channel(row) && layout.meters[row].is_signed &&
-                        !std::ranges::binary_search(unmoved, row, {}, &UnmovedChannel::channel));
+                        layout.is_channel(row) && layout.meters[row].is_signed);
   });
   if (!is_any) return;
   for (BusState& state : states) {

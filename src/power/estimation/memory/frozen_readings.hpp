@@ -13,6 +13,9 @@ namespace meridian::estimation {
 //
 // A frozen signed channel would give a false bound, so it is excluded. Only signed data decides that, so that
 // no forger can take a signed reading out. Any other frozen channel is flagged.
+//
+// A site's signed frames need none of this, as each has been compared with its predecessor. A file's do: they
+// may be computed, or of one timestamp.
 class FrozenReadings {
  public:
   explicit FrozenReadings(const Layout& layout) : layout_(layout), watches_(layout.channel_count) {}
@@ -43,18 +46,6 @@ class FrozenReadings {
   std::unordered_map<ChannelIndex, Instant> named_;  // When this solver last named each.
 };
 
-// A signed reading gives a bound only if it is known to be new. The signed solve goes without the others, and
-// the findings say which those were. The full solve keeps them, unless they are frozen.
-void add_frozen_among(std::span<const UnmovedChannel> unmoved, std::vector<FrozenChannel>& frozen);
-Selection without_unmoved(std::span<const UnmovedChannel> unmoved, Selection delivered);
-void name_unmoved(const Layout& layout, std::span<const UnmovedChannel> unmoved,
-                  std::vector<Finding>& findings);
-// Those that no trusted bus may rest on. If they are of several stations, and most of the signed ones, only
-// those that follow a gap count. Of the rest this solver has no earlier readings, and they are as good as
-// unsigned ones.
-std::vector<UnmovedChannel> suspects_among(const Layout& layout, std::span<const UnmovedChannel> unmoved);
-std::vector<UnmovedChannel> unmoved_in(const Layout& layout, std::span<const Finding> findings);
-
 // Before the signed solve.
 void exclude_frozen(std::span<const FrozenChannel> frozen, Selection& delivered);
 // For the full solve alone.
@@ -62,7 +53,6 @@ void flag_frozen(std::span<const FrozenChannel> frozen, Selection& selection);
 
 // A signed channel that only unsigned data shows frozen is still in the signed solve. So this widens every
 // bound and loose bound that may rest on it, to reach any voltage.
-void widen_bounds_on_frozen(const Layout& layout, const Selection& selection,
-                            std::span<const UnmovedChannel> unmoved, std::span<BusState> states);
+void widen_bounds_on_frozen(const Layout& layout, const Selection& selection, std::span<BusState> states);
 
 }  // namespace meridian::estimation

@@ -7,22 +7,16 @@ void Memory::learn(const grid::Model& model, Instant time, std::span<const Findi
   branches_.learn(model, time, findings, switched);
   frozen_.learn(model, time, findings);
   disputes_.learn(model, time, findings);
-  motion_.learn(model, time, findings);
 }
 
 Remembered Memory::recall(const grid::Model& model, const Readings& readings) {
   Remembered remembered = branches_.recall(model, readings.time, readings.switched());
   remembered.frozen = frozen_.recall(model, readings.time);
+  std::erase_if(remembered.frozen, [&](const FrozenChannel& one) {
+    return readings.stations[model.channels[one.channel].station].was_compared;
+  });
   remembered.disputed = disputes_.recall(model, readings.time);
   remembered.nearby = frames_.recall(model, readings);
-  return remembered;
-}
-
-Remembered Memory::recall_live(const grid::Model& model, const Readings& readings, SlotRate rate) {
-  learn(model, readings);
-  learn_live(model, readings);
-  Remembered remembered = recall(model, readings);
-  remembered.unmoved = motion_.recall(model, readings, rate);
   return remembered;
 }
 

@@ -3,7 +3,6 @@
 #include "estimation/memory/dispute_memory.hpp"
 #include "estimation/memory/frozen_memory.hpp"
 #include "estimation/memory/nearby_frames.hpp"
-#include "estimation/memory/signed_motion.hpp"
 #include "estimation/topology/branch_memory.hpp"
 
 namespace meridian::estimation {
@@ -13,7 +12,7 @@ namespace meridian::estimation {
 class Memory {
  public:
   // No timestamp further off than `reach` shows a signed current steady. It must be over a second.
-  explicit Memory(Duration reach) : frames_(reach), motion_(reach) {}
+  explicit Memory(Duration reach) : frames_(reach) {}
 
   // The estimates may be anyone's, of any version and model, and in any order.
   // `switched` is of the estimate's arrangement.
@@ -22,10 +21,6 @@ class Memory {
   // Keeps the signed readings, for the timestamps beside this one.
   void learn(const grid::Model& model, const Readings& readings) { frames_.learn(model, readings); }
   [[nodiscard]] Remembered recall(const grid::Model& model, const Readings& readings);
-  // The same for devices' readings, which recall_live() also keeps. Unlike a file's, which may be computed or
-  // of a single timestamp, they must be seen to move.
-  void learn_live(const grid::Model& model, const Readings& readings) { motion_.learn(model, readings); }
-  [[nodiscard]] Remembered recall_live(const grid::Model& model, const Readings& readings, SlotRate rate);
 
   // Only these parts are stored, as a second of readings shows the rest again.
   [[nodiscard]] BranchMemory& branches() { return branches_; }
@@ -36,7 +31,6 @@ class Memory {
   FrozenMemory frozen_;
   DisputeMemory disputes_;
   NearbyFrames frames_;
-  SignedMotion motion_;
 };
 
 }  // namespace meridian::estimation

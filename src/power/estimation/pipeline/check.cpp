@@ -56,10 +56,6 @@ void Check::read_channels(const Readings& readings, Remembered remembered, Posit
   take_positions(std::move(positions));
   delivered_ = untouched_;
   intake_.take(readings, delivered_);
-  // These give no bound anyway.
-  std::erase_if(remembered_.unmoved, [&](const UnmovedChannel& one) {
-    return delivered_.reason(one.channel) == Reason::one_phase;
-  });
   exclude_mute_stations(layout_, intake_.values_pu(), intake_.small_currents(), delivered_);
   const auto find_lost_flows = [&] { lost_flows_.find(time_, intake_, delivered_, remembered_.opened); };
   team_.run(2, [&](int task) {
@@ -74,9 +70,8 @@ void Check::read_channels(const Readings& readings, Remembered remembered, Posit
 }
 
 SignedSolve::Inputs Check::signed_inputs() const {
-  return signed_solve_.pick(intake_.values_pu(), intake_.bits(), silent_breakers_,
-                            without_unmoved(remembered_.unmoved, delivered_), remembered_.nearby,
-                            *positions_);
+  return signed_solve_.pick(intake_.values_pu(), intake_.bits(), silent_breakers_, delivered_,
+                            remembered_.nearby, *positions_);
 }
 
 const SignedSolve::Verdicts& Check::anchor(const SignedSolve::Inputs& inputs) {
@@ -188,10 +183,9 @@ BusStates::Evidence Check::examine_buses() {
     if (task == 3)
       hidden_splits_.find(*positions_->yards, selection_, intake_.values_pu(), full_solve_.solution());
   });
-  const BusStates::Evidence evidence{full_solve_.problem(),   full_solve_.solution(),
-                                     signed_solve_.state(),   *undisputed,
-                                     intake_.sole_paths(),    intake_.values_pu(),
-                                     injection_test_.named(), suspects_among(layout_, remembered_.unmoved)};
+  const BusStates::Evidence evidence{
+      full_solve_.problem(), full_solve_.solution(), signed_solve_.state(),  *undisputed,
+      intake_.sole_paths(),  intake_.values_pu(),    injection_test_.named()};
   team_.run(model_error_ > 0 ? 2 : 1, [&](int task) {
     if (task == 0) return bus_states_.examine(evidence, selection_, team_);
     quarrels_ = find_quarrels(layout_, analysis_.injections, last_solve(), injections_, ties_, selection_,
@@ -202,7 +196,6 @@ BusStates::Evidence Check::examine_buses() {
 
 void Check::list_findings() {
   state_.findings = intake_.notes();
-  name_unmoved(layout_, remembered_.unmoved, state_.findings);
   selection_.append_findings([&](RowIndex row) { return signed_solve_.uses(row); }, state_.findings);
   injection_test_.append_findings(state_.findings);
   hidden_splits_.append_findings(state_.findings);
@@ -238,7 +231,7 @@ void Check::complete(State& state) {
 
   bus_states_.widen_untied(full_solve_.problem(), full_solve_.solution(), selection_, state.buses, team_);
 
-  widen_bounds_on_frozen(layout_, selection_, remembered_.unmoved, state.buses);
+  widen_bounds_on_frozen(layout_, selection_, state.buses);
   hidden_splits_.claim_less(state.buses);
   bus_states_.widen_doubtful_sigmas(state.buses);
   // These go by the final sigmas.
@@ -342,11 +335,9 @@ State Check::recompute(const Readings& readings, PositionsPtr positions, const s
     if (finding.subject == Subject::breaker && finding.reason == Reason::branch_in_doubt)
       silent_breakers.push_back(finding.index);
     if (is_about_delivery(finding)) intake_.withdraw(finding, selection_);
-    if (finding.reason == Reason::frozen_value && finding.verdict == Verdict::excluded)
-      selection_.apply(finding);
   }
 
-  remembered_ = {.unmoved = unmoved_in(layout_, findings)};
+  remembered_ = {};
   std::vector<Nearby> nearby(layout_.signed_channels.size());
   for (std::size_t at = 0; at < nearby.size() && all_steady; ++at) {
     const ChannelIndex channel = layout_.signed_channels[at];
@@ -355,9 +346,8 @@ State Check::recompute(const Readings& readings, PositionsPtr positions, const s
 
   // The findings don't say which solve gave up a branch or a zero injection, and the signed solve may only go
   // by its own verdicts. It reaches them again, as they follow from the signed readings alone.
-  signed_solve_.run(signed_solve_.pick(intake_.values_pu(), intake_.bits(), silent_breakers,
-                                       without_unmoved(remembered_.unmoved, selection_), std::move(nearby),
-                                       *positions_));
+  signed_solve_.run(signed_solve_.pick(intake_.values_pu(), intake_.bits(), silent_breakers, selection_,
+                                       std::move(nearby), *positions_));
   // The full solve goes by the findings alone: later evidence may have settled a doubt of the signed solve's.
   // The currents of a branch that is not closed are named with it, though no test has demoted them.
   const auto only_follows_branch = [&](const Finding& finding) {

@@ -116,9 +116,9 @@ void Scheduler::anchor_ahead(const Readings& readings, Remembered remembered, co
   early_intake_.take(readings, delivered);
   exclude_frozen(remembered.frozen, delivered);
   const BranchReader::Bits bits = early_intake_.bits();
-  const SignedSolve::Inputs inputs = check_.signed_solve().pick(
-      early_intake_.values_pu(), bits, silent_among(remembered.breakers, bits),
-      without_unmoved(remembered.unmoved, std::move(delivered)), std::move(remembered.nearby), positions);
+  const SignedSolve::Inputs inputs =
+      check_.signed_solve().pick(early_intake_.values_pu(), bits, silent_among(remembered.breakers, bits),
+                                 delivered, std::move(remembered.nearby), positions);
   const std::stop_source stop;
   {
     const std::scoped_lock ahead_lock(ahead_mutex_);

@@ -7,7 +7,6 @@
 
 #include "estimation/limits.hpp"
 #include "estimation/screening/polarity.hpp"
-#include "estimation/status/borne_out.hpp"
 #include "estimation/status/connections.hpp"
 #include "estimation/status/open_disputes.hpp"
 #include "estimation/status/ties.hpp"
@@ -92,7 +91,7 @@ BusStates::BusStates(const Analysis& analysis, const ShownTies& ties, double mod
 void BusStates::mark_flagged(const Evidence& evidence, const Selection& selection, Team& team) {
   keeps_signed_value_.assign(layout_.bus_count, 0);
   std::vector<BusIndex> unfinished;
-  bool any_flagged = !evidence.unmoved.empty();
+  bool any_flagged = false;
   selection.for_each_demoted([&](RowIndex row) {
     const Standing standing = selection.standing(row);
     if (standing != Standing::flagged && standing != Standing::disputed) return;
@@ -123,8 +122,6 @@ void BusStates::mark_flagged(const Evidence& evidence, const Selection& selectio
   }
   Flags unflagged = present;
   selection.for_each_demoted([&](RowIndex row) { unflagged[row] = 0; });
-  for (const UnmovedChannel& one : not_borne_out(layout_, selection, evidence.unmoved))
-    unflagged[one.channel] = 0;
   // So does a bus of which, without them, only a tap changer's range would be known.
   std::array<solver::FlagsView, 3> known;
   team.run(has_taps ? 3 : 1, [&](int task) {

@@ -21,7 +21,6 @@ class BusStates {
     const std::vector<NodeId>& sole_paths;
     std::span<const Complex> delivered_pu;  // By channel, whether used or not.
     std::span<const BusIndex> absurd;       // Named for their injections.
-    std::vector<UnmovedChannel> unmoved;    // These are flagged too, although the selection doesn't say so.
 
     [[nodiscard]] Crowds::Evidence for_crowds() const { return {full, signed_only, undisputed, absurd}; }
   };

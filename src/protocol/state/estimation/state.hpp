@@ -70,12 +70,12 @@ enum class Reason : std::uint8_t {
   one_phase,             // Its row names no positive sequence, so any unbalance is an error in it.
   switches_disagree,     // On a bus: the readings don't fit its switches as the switching state has them.
   disconnected,          // On a voltage channel: open switches leave its node in no bus.
-  not_seen_to_move,  // A signed reading may be an old one. No bound rests on it, but nothing is against it.
-  back_from_a_gap,   // Beside the last, on a station that may have frozen while it went unread.
+  not_seen_to_move,      // A signed reading has no predecessor, or is an integer that repeats it.
+  back_from_a_gap,       // Only in estimates of release 0.5.
 };
 
-constexpr bool only_doubts_age(Reason reason) {
-  return reason == Reason::not_seen_to_move || reason == Reason::back_from_a_gap;
+constexpr bool may_be_old(Reason reason) {
+  return reason == Reason::frozen_value || reason == Reason::not_seen_to_move;
 }
 
 struct Finding {
@@ -86,6 +86,12 @@ struct Finding {
 
   bool operator==(const Finding&) const = default;
 };
+
+// Release 0.5 used a signed reading that it hadn't seen to move like an unsigned one, and said so thus.
+constexpr bool only_doubts_age(const Finding& finding) {
+  return finding.verdict == Verdict::flagged &&
+         (finding.reason == Reason::not_seen_to_move || finding.reason == Reason::back_from_a_gap);
+}
 
 // It is about the whole estimate. Released clients fail at a subject that they don't know, so it takes the
 // place of a concentrator that can't exist, and has no name.
