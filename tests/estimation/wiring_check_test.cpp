@@ -27,7 +27,7 @@ class Wiring : public ::testing::Test {
       ++tally.cases;
       const auto [faults, unjudged] = check_wiring(model_, {&spoiled, 1}, 0.02);
       const auto is_undecided = [](const WiringFault& fault) {
-        return fault.cause == WiringCause::undecided;
+        return fault.cause >= WiringCause::branch_or_factor;
       };
       if (faults.empty()) {
         ++tally.unseen;
@@ -162,8 +162,10 @@ TEST_F(Wiring, AChannelIsJudgedOnTheTimestampsThatHaveIt) {
             std::pair(WiringCause::reversed_polarity, std::vector{0}));
 }
 
-TEST(WiringOnASketch, ACurrentOnTheWrongBranchIsMoved) {
-  testing::Sketch sketch({1, std::polar(0.99, -0.05), std::polar(0.97, -0.12)});
+// What is said of a current that flows to a bus of this voltage, and is tabled on another line; and its branch
+// after any remedy.
+std::pair<std::string, grid::BranchIndex> judge_misplaced_current(Complex far_pu) {
+  testing::Sketch sketch({1, std::polar(0.99, -0.05), far_pu});
   sketch.line(0, 1);
   sketch.line(0, 2);
   sketch.station();
@@ -177,11 +179,24 @@ TEST(WiringOnASketch, ACurrentOnTheWrongBranchIsMoved) {
   const Readings readings = sketch.read(*grid::seal(sketch.draft));
   sketch.draft.channels[1].branch = 0;
   const auto faults = check_wiring(grid::seal(sketch.draft), {&readings, 1}, 0.02).faults;
-  ASSERT_EQ(faults.size(), 1);
-  EXPECT_EQ(describe(faults[0], *grid::seal(sketch.draft)),
-            "station 1, C1: on the wrong branch; it fits to_bus 3, circuit 1");
+  EXPECT_EQ(faults.size(), 1);
+  const std::string text = describe(faults.at(0), *grid::seal(sketch.draft));
   apply_remedy(faults[0], sketch.draft);
-  EXPECT_EQ(sketch.draft.channels[1].branch, 1);
+  return {text, sketch.draft.channels[1].branch};
+}
+
+TEST(WiringOnASketch, ACurrentOnTheWrongBranchIsMoved) {
+  const auto [text, branch] = judge_misplaced_current(std::polar(0.91, -0.12));
+  EXPECT_EQ(text, "station 1, C1: on the wrong branch; it fits to_bus 3, circuit 1");
+  EXPECT_EQ(branch, 1);
+}
+
+TEST(WiringOnASketch, ACurrentThatAWrongRatioFitsAsWellIsNotMoved) {
+  const auto [text, branch] = judge_misplaced_current(std::polar(0.97, -0.12));
+  EXPECT_EQ(text,
+            "station 1, C1: either its ratio, polarity or phases are wrong, or it is on the wrong branch; it "
+            "fits to_bus 3, circuit 1");
+  EXPECT_EQ(branch, 0);
 }
 
 }  // namespace

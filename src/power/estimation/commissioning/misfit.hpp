@@ -1,29 +1,60 @@
 #pragma once
 
-#include <set>
-
-#include "estimation/commissioning/wiring_faults.hpp"
 #include "estimation/full/weights.hpp"
 
 namespace meridian::estimation {
 
-// Tries explanations for a misfit: that some channels share one unknown factor, or that two have changed
-// places.
+// Any vaguer than this share, and 30 degrees couldn't be told from none.
+constexpr double factor_sigma_max = 0.1;
+
+struct RowChange {
+  RowIndex row = 0;
+  Complex by_pu;
+};
+
+// One timestamp's readings against the model, with some of either left out.
 //
-// If the readings change by d, the weighted sum of squared residuals r changes by 2·Re(dᴴWr) + dᴴMd, where
-// M = W - W·H·P·Hᴴ·W and P is the covariance. So one solve serves all explanations, and each costs a product
-// with P.
+// If the rows' values change by d, the weighted sum of squared residuals r changes by 2·Re(dᴴWr) + dᴴMd,
+// where M = W - W·H·P·Hᴴ·W and P is the covariance. So one solve serves all that might explain a misfit, and
+// each costs a product with P.
 class Misfit {
  public:
+  struct Response {
+    Complex slope;                  // dᴴWr.
+    double curvature = 0;           // dᴴMd.
+    double weight = 0;              // dᴴWd.
+    std::vector<Complex> shift_pu;  // By node: how the estimate moves with d.
+
+    // Whether any multiple of d would show in the residuals.
+    [[nodiscard]] bool shows() const { return curvature > solver::redundancy_min * solver::redundancy_min * weight; }
+    // The multiple that fits best, its sigma, and how far it lowers the sum.
+    [[nodiscard]] Complex multiple() const { return -slope / curvature; }
+    [[nodiscard]] double sigma() const { return 1 / std::sqrt(curvature); }
+    [[nodiscard]] double gain() const { return shows() ? std::norm(slope) / curvature : 0; }
+  };
+
+  // The row that fits worst.
+  struct Worst {
+    RowIndex row = 0;
+    double score = 0;
+    Response response;  // To a change of that row.
+  };
+
   Misfit(const Layout& layout, double model_error);
 
-  // The best explanation for the misfit at or beside a station, if there is a misfit. The readings are then
-  // mended as it says, or its channels taken out of use. If distant stations explain it as well, each gets an
-  // undecided fault.
-  std::vector<WiringFault> explain_and_mend(StationIndex station);
+  // What follows is as of the last solve, but for the functions that solve themselves.
+  void solve();
+  [[nodiscard]] const Layout& layout() const { return layout_; }
+  [[nodiscard]] Complex voltage_pu(NodeIndex node) const { return solution_->voltages_pu[node]; }
+  [[nodiscard]] bool is_closed(BranchIndex branch) const { return problem_.branch_open[branch] == 0; }
+  [[nodiscard]] Response respond_to(std::span<const RowChange> changes) const;
+  [[nodiscard]] double score_of(RowIndex row) const;
+  [[nodiscard]] Worst find_worst() const;
+  // Whether the misfit along these changes is that one, in good part. It needs no product with P.
+  [[nodiscard]] bool goes_with(const Worst& worst, std::span<const RowChange> changes) const;
 
-  // The stations that have a channel in use that doesn't fit.
-  std::set<StationIndex> find_misfitting();
+  // The one other branch at the channel's bus whose current this is, by the rest of the readings, or -1.
+  [[nodiscard]] BranchIndex branch_that_fits(ChannelIndex channel, Complex reading);
 
   // The currents in use that nothing can check, and that flow just opposite to the case's.
   std::vector<ChannelIndex> find_mirrored();
@@ -36,45 +67,13 @@ class Misfit {
   // mistakes.
   Flags find_checked();
 
-  template <class Condition>
-  [[nodiscard]] std::vector<ChannelIndex> channels_where(StationIndex station,
-                                                         const Condition& condition) const {
-    std::vector<ChannelIndex> channels;
-    for (auto [channel, last] = layout_.channels_of(station); channel < last; ++channel) {
-      if (condition(layout_.meters[channel])) channels.push_back(channel);
-    }
-    return channels;
-  }
-
   // By channel.
   std::vector<Complex> values_pu;
   Flags in_use;
+  Flags doubted_branches;  // By branch: it may carry any current.
+  Flags doubted_buses;     // By bus: it is no zero injection.
 
  private:
-  struct Explanation {
-    std::vector<ChannelIndex> channels;
-    bool exchanged = false;
-    double gain = 0;  // The fall in the sum of squares.
-    Complex factor;
-    double sigma = 0;
-  };
-  struct Response {
-    Complex slope;         // dᴴWr.
-    double curvature = 0;  // dᴴMd.
-    double weight = 0;     // dᴴWd.
-  };
-
-  void solve();
-  [[nodiscard]] double score_of(RowIndex row) const;
-  [[nodiscard]] Response respond_to(std::span<const ChannelIndex> channels,
-                                    std::span<const Complex> changes) const;
-  [[nodiscard]] Explanation fit_factor(std::vector<ChannelIndex> channels) const;
-  void add_explanations(StationIndex station, std::vector<Explanation>& explanations) const;
-  WiringFault mend(Explanation explanation);
-  std::vector<WiringFault> mend_unless_rivalled(const Explanation& best,
-                                                const std::vector<Explanation>& distant);
-  [[nodiscard]] BranchIndex branch_that_fits(ChannelIndex channel, Complex reading);
-
   const Layout& layout_;
   double model_error_;
   Team team_{1};

@@ -4,13 +4,15 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <span>
 
 #include "grid/topology.hpp"
 
 namespace meridian::estimation {
 namespace {
 
-constexpr std::array<std::string_view, 9> cause_texts{
+constexpr std::array<std::string_view, 11> cause_texts{
     "reversed polarity",
     "wrong ratio",
     "phases rotated by 120 degrees",
@@ -19,19 +21,53 @@ constexpr std::array<std::string_view, 9> cause_texts{
     "each is on the other's branch",
     "on the wrong branch",
     "reads almost nothing where the model has a value: two phases swapped, or not connected",
-    "doesn't fit the model, and the readings can't tell whether it, a neighbour or the model is wrong"};
+    "either a phase is reversed or not connected, or the ratio is wrong",
+    "either its ratio, polarity or phases are wrong, or it is on the wrong branch",
+    "doesn't fit the model, and the readings can't tell why"};
 
 // Line against phase, peak against RMS, 1 A against 5 A secondaries, slipped units.
 constexpr std::array<double, 9> usual_ratios{1,   std::numbers::sqrt3, std::numbers::sqrt2, 2, 3, 5, 10, 100,
                                              1000};
 
+// What is left of the positive sequence with one phase lost, one reversed or two lost, and two reversed.
+constexpr std::array<double, 3> shares_of_phases{2.0 / 3, 1.0 / 3, -1.0 / 3};
+
+// "station 3, V, I1" for each station.
+std::vector<std::string> name_channels(std::span<const grid::ChannelIndex> channels, const grid::Model& model) {
+  std::map<grid::StationIndex, std::vector<std::string_view>> by_station;
+  for (const grid::ChannelIndex channel : channels)
+    by_station[model.channels[channel].station].emplace_back(model.channels[channel].name);
+  std::vector<std::string> texts;
+  for (auto& [station, names] : by_station) {
+    if (names.size() > 2 && std::ssize(names) == model.stations[station].channel_count) names = {"all channels"};
+    texts.push_back(fmt::format("station {}, {}", model.stations[station].id, fmt::join(names, ", ")));
+  }
+  return texts;
+}
+
 }  // namespace
+
+void WiringFault::add_suspects_of(const WiringFault& other) {
+  for (const auto list : {&WiringFault::channels, &WiringFault::branches, &WiringFault::buses})
+    std::ranges::set_union(std::exchange(this->*list, {}), other.*list, std::back_inserter(this->*list));
+}
+
+bool WiringFault::shares_a_suspect_with(const WiringFault& other) const {
+  return std::ranges::any_of(std::array{&WiringFault::channels, &WiringFault::branches, &WiringFault::buses}, [&](auto list) {
+    return std::ranges::find_first_of(this->*list, other.*list) != (this->*list).end();
+  });
+}
 
 WiringFault classify_factor(std::vector<grid::ChannelIndex> channels, Complex factor, double sigma) {
   const double tolerance = 3 * sigma / std::abs(factor) + 0.002;
   const double steps = std::round(to_degrees(std::arg(factor)) / 30);
   if (std::abs(std::arg(factor) - to_radians(30 * steps)) > tolerance)
     return {WiringCause::other_error, std::move(channels), factor};
+
+  for (const double share : shares_of_phases) {
+    if (channels.size() == 1 && std::abs(factor * share - 1.0) < tolerance)
+      return {WiringCause::phase_or_ratio, std::move(channels), 1 / share};
+  }
 
   const int turn = std::abs(static_cast<int>(steps)) * 30;
   double ratio = std::abs(factor);
@@ -53,6 +89,7 @@ WiringFault classify_factor(std::vector<grid::ChannelIndex> channels, Complex fa
 }
 
 void apply_remedy(const WiringFault& fault, grid::Model& model) {
+  if (!fault.has_remedy()) return;
   grid::Channel& first = model.channels[fault.channels.front()];
   if (fault.cause == WiringCause::exchanged) {
     grid::Channel& second = model.channels[fault.channels.back()];
@@ -61,23 +98,30 @@ void apply_remedy(const WiringFault& fault, grid::Model& model) {
   } else if (fault.cause == WiringCause::wrong_branch) {
     first.branch = fault.branch;
     first.end = model.network.branches[fault.branch].from == first.bus ? grid::End::from : grid::End::to;
-  } else if (fault.has_remedy()) {
+  } else {
     for (const grid::ChannelIndex channel : fault.channels)
       model.channels[channel].correction *= fault.factor;
   }
 }
 
 std::string describe(const WiringFault& fault, const grid::Model& model) {
-  const grid::Channel& first = model.channels[fault.channels.front()];
-  const grid::Station& station = model.stations[first.station];
-  std::vector<std::string_view> names;
-  names.reserve(fault.channels.size());
-  for (const grid::ChannelIndex channel : fault.channels) names.emplace_back(model.channels[channel].name);
-  if (names.size() > 2 && std::ssize(names) == station.channel_count) names = {"all channels"};
+  const grid::Network& network = model.network;
+  std::vector<std::string> suspects = name_channels(fault.channels, model);
+  for (const grid::BranchIndex index : fault.branches) {
+    const grid::Branch& branch = network.branches[index];
+    suspects.push_back(fmt::format("the model's branch {}-{}/{}", network.buses[branch.from].number,
+                                   network.buses[branch.to].number, branch.circuit));
+  }
+  for (const grid::BusIndex bus : fault.buses)
+    suspects.push_back(fmt::format("the model's zero injection at bus {}", network.buses[bus].number));
+  if (fault.cause == WiringCause::undecided && suspects.size() > 1)
+    return fmt::format("{}: one of these is wrong, and the readings can't tell which", fmt::join(suspects, "; or "));
+  if (!fault.branches.empty()) return suspects.front() + ": its impedance, tap, shunts or status don't fit the readings";
+  if (!fault.buses.empty()) return suspects.front() + ": the readings show a current there";
 
-  std::string text = fmt::format("station {}, {}: {}", station.id, fmt::join(names, ", "),
-                                 cause_texts.at(static_cast<int>(fault.cause)));
-  if (fault.cause == WiringCause::wrong_branch) {
+  const grid::Channel& first = model.channels[fault.channels.front()];
+  std::string text = fmt::format("{}: {}", fmt::join(suspects, " and "), cause_texts.at(static_cast<int>(fault.cause)));
+  if (fault.branch >= 0) {
     const grid::Branch& branch = model.network.branches[fault.branch];
     text += fmt::format("; it fits to_bus {}, circuit {}",
                         model.network.buses[branch.from == first.bus ? branch.to : branch.from].number,
@@ -86,6 +130,8 @@ std::string describe(const WiringFault& fault, const grid::Model& model) {
     text += "; it flows just opposite to the case's, so check its polarity";
   } else if (fault.cause == WiringCause::undecided && fault.factor == 0.0) {
     text += "; it is far from the case's flow, so check its ratio";
+  } else if (fault.cause == WiringCause::phase_or_ratio) {
+    text += fmt::format("; it reads {:.2f} of what it should", 1 / fault.factor.real());
   } else if (fault.cause < WiringCause::exchanged) {
     text += fmt::format("; multiply by {:.5g} and turn by {:.4g} degrees", std::abs(fault.factor),
                         to_degrees(std::arg(fault.factor)) + 0.0);

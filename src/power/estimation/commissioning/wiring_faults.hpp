@@ -16,19 +16,30 @@ enum class WiringCause : std::uint8_t {
   exchanged,       // Two currents are each on the other's branch.
   wrong_branch,
   reads_nothing,  // Two phases swapped, which leaves no positive sequence, or a sensor not connected.
-  undecided,      // Something is wrong here, but the readings can't tell what.
+  phase_or_ratio,  // A third or two thirds, as from a phase that is reversed or not connected.
+  branch_or_factor,  // It fits another branch, and a usual mistake fits too.
+  undecided,      // Several causes fit, or it is the model that is wrong.
 };
 
-// Some channels of one station that don't fit the model, and what would make them fit.
+// Some channels that don't fit the model, and what would make them fit.
 struct WiringFault {
   WiringCause cause{};
   std::vector<grid::ChannelIndex> channels;
   // To multiply their readings by. Of an undecided current: -1 if it mirrors the case's, 0 if it is far from
   // it.
   Complex factor{1, 0};
-  grid::BranchIndex branch = -1;  // For wrong_branch: the right one.
+  grid::BranchIndex branch = -1;  // The other one that it fits.
+  // For undecided: the parts of the model that could be wrong instead. These and `channels` ascend.
+  std::vector<grid::BranchIndex> branches;
+  std::vector<grid::BusIndex> buses;
 
   [[nodiscard]] bool has_remedy() const { return cause < WiringCause::reads_nothing; }
+  // By a multiple of 30 degrees, with no change of size.
+  [[nodiscard]] bool is_plain_turn() const {
+    return cause != WiringCause::other_error && std::abs(std::abs(factor) - 1) < 1e-9;
+  }
+  void add_suspects_of(const WiringFault& other);
+  [[nodiscard]] bool shares_a_suspect_with(const WiringFault& other) const;
 };
 
 // Names the usual mistake that a fitted factor is consistent with, and rounds the factor to it.

@@ -1,0 +1,40 @@
+# Which cause a misfit has
+
+With exact instruments and one line's impedance 15% off, `commission` said "multiply by 0.85" at both of the line's CTs. For one reversed phase it named only the far end.
+
+## The causes of that
+
+It tried only explanations in channels, so something in a channel always won. It let the estimator's suspects in one station at a time, so each end of the line was judged without the other, and the second then agreed with the mended first. And of several explanations that tied, it named only those of one station.
+
+## The design
+
+The explanations now include each branch's series current, its shunts, and each zero injection. All cost one product with the covariance. Every misfit's suspects are first set aside, and each set is then judged alone against the rest. A remedy needs an explanation with no rival, and must leave no misfit.
+
+`tests/estimation/planted_errors_test.cpp` plants ten kinds of error in grids of 100 buses, half of them in the model.
+
+| 1,500 seeds | Before | After |
+|---|---|---|
+| Wrong remedies, with one error | 302 | 0 |
+| The error isn't named, and something else is | 275 | 1 |
+| Wrong remedies, with four errors at once | 1,203 | 4 |
+| Reversed channels that are mended, of 112 | 104 | 100 |
+| Ratios of 5 or 0.2, of 103 | 96 | 89 |
+| Ratios of 0.8 or 1.25, of 109 | 86 | 68 |
+
+The test first took a remedy on a reading of exactly 0 for a wrong one, which is in the first column and makes up about 45 of its 302 and 140 of its 1,203. The design was chosen on these seeds and on 10,000 to 20,000. On 10,000 fresh seeds with one error there was no wrong remedy, and 3 errors went unnamed while something else was named. With 20 errors in 100 buses, 200 seeds gave 24 wrong remedies.
+
+## What was tried
+
+| Choice | Result |
+|---|---|
+| Let the estimator's suspects in by station, as before | 85 wrong remedies in 200 seeds with 20 errors each, against 24 with all in at once. A bad station that came in early became the reference. Commissioning no longer runs the estimator. |
+| Let a reversal, a turn or an exchange beat every other cause, as before | It mends 91% of reversals, and gave 7 wrong remedies in 10,000 seeds: some model error always happens to look like one. |
+| Drop that, and keep ties within 1% of the best gain | No wrong remedy, but only 71% of reversals mended. At a gain of 100,000, a cause that leaves a misfit of 30 sigmas tied. |
+| Ties within a log-likelihood of 8 | No wrong remedy in 4,000 seeds, and 83% mended. Chosen. Adding the gain's square root gave 80%. |
+| Suspect only the branches of rows that misfit | 16 of 609 wrong impedances went unnamed. The guess was that their rows were too firm to test, and that was wrong. Each of a branch's two zero injections fits, and only their difference doesn't. Every branch is now screened by its slope. |
+
+A reading of a third is also what one reversed phase leaves. A factor would hide that until the grid is unbalanced, so it gets no remedy.
+
+## What is left
+
+Two errors side by side can leave just the readings of one other, such as a wrong impedance beside an unlisted load. No test of one operating point can tell those apart.

@@ -1,0 +1,214 @@
+#include "estimation/commissioning/explanations.hpp"
+
+#include <algorithm>
+#include <functional>
+#include <set>
+
+#include "estimation/commissioning/wiring_faults.hpp"
+#include "estimation/limits.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+// As a log-likelihood. Noise puts the true cause so far behind another once in 30,000 times at most.
+constexpr double misfit_tie_margin = 8;
+constexpr double plausible_sigmas = 4;
+constexpr std::size_t exchanged_among_max = 24;
+
+// What a mistake in the model could be, and so what it could not.
+class BranchErrors {
+ public:
+  BranchErrors(const Misfit& misfit, BranchIndex index)
+      : misfit_(misfit), layout_(misfit.layout()), index_(index), branch_(layout_.model->network.branches[index]) {}
+
+  [[nodiscard]] double best_gain() const {
+    const Complex from_pu = voltage_at(branch_.from), to_pu = voltage_at(branch_.to);
+    return std::max({gain_of_series(), gain_of_shunts(from_pu, 0), gain_of_shunts(0, to_pu), gain_of_shunts(from_pu, to_pu)});
+  }
+
+  [[nodiscard]] std::vector<RowChange> series_changes() const { return changes_for(1.0 / std::conj(ratio()), -1); }
+
+ private:
+  [[nodiscard]] Complex ratio() const { return std::polar(branch_.tap, branch_.shift_rad); }
+  [[nodiscard]] Complex voltage_at(BusIndex bus) const {
+    return std::isnan(misfit_.voltage_pu(bus).real()) ? 0 : misfit_.voltage_pu(bus);
+  }
+
+  // What takes away currents that flow into the branch beyond the model's.
+  [[nodiscard]] std::vector<RowChange> changes_for(Complex at_from_pu, Complex at_to_pu) const {
+    std::vector<RowChange> changes;
+    for (const ChannelIndex channel : layout_.currents_on[index_])
+      changes.push_back({channel, layout_.meters[channel].end == grid::End::from ? -at_from_pu : -at_to_pu});
+    for (const auto& [bus, current_pu] : {std::pair(branch_.from, at_from_pu), {branch_.to, at_to_pu}}) {
+      if (const RowIndex row = layout_.rows->zero_injection_row(bus); row >= 0) changes.push_back({row, -current_pu});
+    }
+    return changes;
+  }
+
+  // Charging, or a reactor, is a susceptance.
+  [[nodiscard]] double gain_of_shunts(Complex from_pu, Complex to_pu) const {
+    constexpr double conductance_share_max = 0.05;
+    const Misfit::Response response = misfit_.respond_to(changes_for(from_pu, to_pu));
+    if (!response.shows()) return 0;
+    const Complex admittance_pu = response.multiple();
+    const bool is_reactive = std::abs(admittance_pu.real()) <=
+                             conductance_share_max * std::abs(admittance_pu) + plausible_sigmas * response.sigma();
+    return is_reactive ? response.gain() : 0;
+  }
+
+  // An impedance may be of any size, and of about the model's angle. A tap may move the magnitude.
+  [[nodiscard]] double gain_of_series() const {
+    constexpr double turn_max_rad = to_radians(25), tap_error_max = 0.2;
+    constexpr double drop_max_pu = 1.1;  // That of a dead end, or of 60 degrees.
+    const Misfit::Response response = misfit_.respond_to(series_changes());
+    if (!response.shows()) return 0;
+    const auto fitted_pu = [&](NodeIndex node) {
+      return misfit_.voltage_pu(node) + response.multiple() * response.shift_pu[node];
+    };
+    const Complex near_pu = fitted_pu(layout_.rows->from_node(index_)) / ratio(), far_pu = fitted_pu(branch_.to);
+    if (std::max(std::abs(near_pu), std::abs(far_pu)) > credible_voltage_max_pu || std::abs(near_pu - far_pu) > drop_max_pu)
+      return 0;
+    const Complex modelled_pu = (near_pu - far_pu) / branch_.impedance_pu;
+    const Complex real_pu = modelled_pu + response.multiple();
+    const double slack_pu = plausible_sigmas * response.sigma();
+    const double excess_rad = std::clamp(std::abs(std::arg(modelled_pu * std::conj(real_pu))) - turn_max_rad, 0.0, std::numbers::pi / 2);
+    const bool is_no_impedance = std::min(std::abs(modelled_pu), std::abs(real_pu)) * std::sin(excess_rad) > slack_pu;
+    const Complex move = response.multiple() * branch_.impedance_pu / far_pu;
+    const bool is_tap = branch_.transformer && std::abs(move) < tap_error_max &&
+                        std::abs(move.imag()) < tap_turn_share * std::abs(move) + slack_pu * std::abs(branch_.impedance_pu);
+    return is_no_impedance && !is_tap ? 0 : response.gain();
+  }
+
+  const Misfit& misfit_;
+  const Layout& layout_;
+  BranchIndex index_;
+  const grid::Branch& branch_;
+};
+
+// Everything that has a part in some rows.
+struct Suspects {
+  void add(const Misfit& misfit, RowIndex row) {
+    const Layout& layout = misfit.layout();
+    const BusIndex bus = layout.rows->bus_of(row);
+    if (layout.is_channel(row)) {
+      add_channel(misfit, row);
+    } else {
+      balances.insert(bus);
+    }
+    if (layout.is_channel(row) && layout.meters[row].is_current()) {
+      branches.insert(layout.meters[row].branch);
+    } else {
+      for (const grid::BranchEnd& end : layout.topology.ends_at(bus)) branches.insert(end.branch);
+    }
+  }
+
+  void add_channel(const Misfit& misfit, ChannelIndex channel) {
+    const Meter& meter = misfit.layout().meters[channel];
+    const auto where = [&](bool is_at_bus, bool is_alike) {
+      std::vector<ChannelIndex> channels;
+      for (auto [other, last] = misfit.layout().channels_of(meter.station); other < last; ++other) {
+        const Meter& its = misfit.layout().meters[other];
+        if (misfit.in_use[other] != 0 && (!is_at_bus || its.bus == meter.bus) &&
+            (!is_alike || its.is_current() == meter.is_current()))
+          channels.push_back(other);
+      }
+      return channels;
+    };
+    const std::vector<ChannelIndex> beside = where(true, true);
+    sets.insert({{channel}, beside, where(true, false), where(false, true), where(false, false)});
+    if (!meter.is_current()) return;
+    if (meter.opposite >= 0 && misfit.in_use[meter.opposite] != 0)
+      sets.insert({std::min(channel, meter.opposite), std::max(channel, meter.opposite)});
+    for (const ChannelIndex other : beside) {
+      if (other != channel && beside.size() <= exchanged_among_max) pairs.insert(std::minmax(channel, other));
+    }
+  }
+
+  std::set<std::vector<ChannelIndex>> sets;
+  std::set<std::pair<ChannelIndex, ChannelIndex>> pairs;
+  std::set<BranchIndex> branches;
+  std::set<BusIndex> balances;
+};
+
+std::vector<Explanation> try_suspects(const Misfit& misfit, const Suspects& suspects) {
+  using enum Explanation::Kind;
+  std::vector<Explanation> tried;
+  tried.reserve(suspects.sets.size());
+  for (const std::vector<ChannelIndex>& channels : suspects.sets) tried.push_back(fit_factor(misfit, channels));
+  for (const auto& [one, other] : suspects.pairs) {
+    const Complex gap_pu = misfit.values_pu[other] - misfit.values_pu[one];
+    const Misfit::Response response = misfit.respond_to(std::array{RowChange{one, gap_pu}, RowChange{other, -gap_pu}});
+    tried.push_back({exchange, {one, other}, -1, -2 * response.slope.real() - response.curvature});
+  }
+  for (const BranchIndex index : suspects.branches) {
+    if (misfit.is_closed(index) && misfit.doubted_branches[index] == 0)
+      tried.push_back({branch, {}, index, BranchErrors(misfit, index).best_gain()});
+  }
+  for (const BusIndex index : suspects.balances) {
+    const RowChange injection{misfit.layout().rows->zero_injection_row(index), 1};
+    tried.push_back({bus, {}, index, misfit.respond_to({&injection, 1}).gain()});
+  }
+  return tried;
+}
+
+// Some factor fits nearly any misfit. One that is like no known mistake gives way to the other causes
+// of a telling misfit.
+bool is_far_fetched(const Explanation& explanation) {
+  return explanation.kind == Explanation::Kind::factor &&
+         classify_factor({}, explanation.factor, explanation.sigma).cause == WiringCause::other_error;
+}
+
+// Where one factor fits some channels and a few more, those few are wrong only if that fits clearly better.
+bool gives_way_to(const Explanation& one, const Explanation& other) {
+  constexpr auto factor = Explanation::Kind::factor;
+  if (one.kind != factor || other.kind != factor || one.channels == other.channels ||
+      std::abs(one.factor - other.factor) > plausible_sigmas * std::max(one.sigma, other.sigma))
+    return false;
+  if (std::ranges::includes(one.channels, other.channels)) return one.gain <= other.gain + misfit_tie_margin;
+  return std::ranges::includes(other.channels, one.channels) && other.gain > one.gain + misfit_tie_margin;
+}
+
+}  // namespace
+
+Explanation fit_factor(const Misfit& misfit, std::vector<ChannelIndex> channels) {
+  std::erase_if(channels, [&](ChannelIndex channel) { return misfit.in_use[channel] == 0; });
+  std::vector<RowChange> changes;
+  changes.reserve(channels.size());
+  for (const ChannelIndex channel : channels)
+    changes.push_back({channel, misfit.values_pu[channel] == 0.0 ? 1e-9 : misfit.values_pu[channel]});
+  const Misfit::Response response = misfit.respond_to(changes);
+  if (!response.shows()) return {};
+  return {Explanation::Kind::factor, std::move(channels), -1, response.gain(), 1.0 + response.multiple(), response.sigma()};
+}
+
+std::vector<Explanation> explain_worst_misfit(Misfit& misfit) {
+  misfit.solve();
+  if (misfit.layout().rows->size() == 0) return {};
+  // Several rows may share a misfit of which none is an alarm.
+  constexpr double score_min = alarm_score / 4, score_share_min = 0.02;
+  const Misfit::Worst worst = misfit.find_worst();
+  if (worst.score < score_min) return {};
+  Suspects suspects;
+  for (RowIndex row = 0; row < misfit.layout().rows->size(); ++row) {
+    if (misfit.score_of(row) >= std::max(score_min, score_share_min * worst.score) &&
+        misfit.goes_with(worst, std::array{RowChange{row, 1}}))
+      suspects.add(misfit, row);
+  }
+  // A branch's error can show far from it, while each of its own rows fits.
+  for (BranchIndex branch = 0; branch < misfit.layout().rows->branch_count(); ++branch) {
+    if (misfit.goes_with(worst, BranchErrors(misfit, branch).series_changes())) suspects.branches.insert(branch);
+  }
+  std::vector<Explanation> tried = try_suspects(misfit, suspects);
+  std::ranges::stable_sort(tried, std::greater(), &Explanation::gain);
+  if (tried.empty() || tried.front().gain < alarm_score) return {};
+  const double tied_gain = tried.front().gain - misfit_tie_margin;
+  std::erase_if(tried, [&](const Explanation& one) { return one.gain < tied_gain; });
+  if (!std::ranges::all_of(tried, is_far_fetched) && tried.front().gain > telling_gain_min) std::erase_if(tried, is_far_fetched);
+  std::vector<Explanation> fitting;
+  std::ranges::copy_if(tried, std::back_inserter(fitting), [&](const Explanation& one) {
+    return std::ranges::none_of(tried, [&](const Explanation& other) { return gives_way_to(one, other); });
+  });
+  return fitting.empty() ? tried : fitting;
+}
+
+}  // namespace meridian::estimation

@@ -1,0 +1,177 @@
+#include "estimation/commissioning/inquiry.hpp"
+
+#include <deque>
+
+#include "estimation/commissioning/explanations.hpp"
+#include "estimation/limits.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+// First every misfit's suspects are set aside, until the rest fits. Then each set of them is judged alone
+// against that rest, so that no verdict stands on a reading or a branch that is itself in doubt.
+class Inquiry {
+ public:
+  explicit Inquiry(Misfit& misfit) : misfit_(misfit), layout_(misfit.layout()), read_pu_(misfit.values_pu) {
+    std::ranges::fill(misfit_.doubted_branches, 0);
+    std::ranges::fill(misfit_.doubted_buses, 0);
+    set_misfits_aside(0);
+  }
+
+  std::vector<WiringFault> judge() {
+    // What is mended or cleared in one round can decide more in the next.
+    for (int round = 0; round < 2; ++round) {
+      for (WiringFault& suspects : std::exchange(undecided_, {})) aside_.push_back({std::move(suspects), 0});
+      for (; !aside_.empty(); aside_.pop_front()) judge(aside_.front());
+    }
+    std::ranges::move(undecided_, std::back_inserter(decided_));
+    return std::move(decided_);
+  }
+
+ private:
+  struct Aside {
+    WiringFault suspects;
+    int splits = 0;  // How often it turned out to be several misfits.
+  };
+  static constexpr int splits_max = 3;
+
+  static WiringFault all_of(const std::vector<Explanation>& explanations) {
+    WiringFault suspects{WiringCause::undecided};
+    for (const Explanation& one : explanations) {
+      WiringFault its{WiringCause::undecided, one.channels};
+      if (one.kind == Explanation::Kind::branch) its.branches = {one.index};
+      if (one.kind == Explanation::Kind::bus) its.buses = {one.index};
+      suspects.add_suspects_of(its);
+    }
+    return suspects;
+  }
+
+  void set_doubted(const WiringFault& suspects, bool doubted) {
+    for (const ChannelIndex channel : suspects.channels) misfit_.in_use[channel] = doubted ? 0 : 1;
+    for (const BranchIndex branch : suspects.branches) misfit_.doubted_branches[branch] = doubted ? 1 : 0;
+    for (const BusIndex bus : suspects.buses) misfit_.doubted_buses[bus] = doubted ? 1 : 0;
+  }
+
+  void set_misfits_aside(int splits) {
+    for (auto found = explain_worst_misfit(misfit_); !found.empty(); found = explain_worst_misfit(misfit_))
+      set_doubted(aside_.emplace_back(Aside{all_of(found), splits}).suspects, true);
+  }
+
+  void judge(const Aside& aside) {
+    set_doubted(aside.suspects, false);
+    const std::vector<Explanation> found = explain_worst_misfit(misfit_);
+    if (found.empty()) return;
+    const WiringFault suspects = all_of(found);
+    set_doubted(suspects, true);
+    if (!explain_worst_misfit(misfit_).empty()) {
+      if (aside.splits == splits_max) {
+        set_doubted(suspects, false);
+        return leave_undecided(aside.suspects);
+      }
+      set_misfits_aside(aside.splits + 1);
+      aside_.push_back({suspects, aside.splits + 1});
+      return;
+    }
+    if (withdraw_verdicts_on(suspects) || found.size() > 1 || suspects.channels.empty())
+      return leave_undecided(suspects);
+
+    set_doubted(suspects, false);
+    const std::vector<Complex> before_pu = misfit_.values_pu;
+    WiringFault fault = mend(found.front());
+    if (fault.cause != WiringCause::undecided && explain_worst_misfit(misfit_).empty())
+      return decided_.push_back(std::move(fault));
+    misfit_.values_pu = before_pu;
+    if (fault.cause == WiringCause::undecided || suspects.channels.size() == 1 || aside.splits == splits_max)
+      return leave_undecided(suspects);
+    // It was only the nearest that one cause came to several.
+    set_doubted(suspects, true);
+    for (const ChannelIndex channel : suspects.channels)
+      aside_.push_back({{WiringCause::undecided, {channel}}, aside.splits + 1});
+  }
+
+  // A channel that misfits again once it is mended was mended on bad evidence.
+  bool withdraw_verdicts_on(const WiringFault& suspects) {
+    return std::erase_if(decided_, [&](const WiringFault& earlier) {
+      if (!earlier.shares_a_suspect_with(suspects)) return false;
+      for (const ChannelIndex channel : earlier.channels) misfit_.values_pu[channel] = read_pu_[channel];
+      leave_undecided({WiringCause::undecided, earlier.channels});
+      return true;
+    }) > 0;
+  }
+
+  void leave_undecided(const WiringFault& suspects) { set_doubted(undecided_.emplace_back(suspects), true); }
+
+  // Mends the readings as it says, or takes its channels out of use.
+  WiringFault mend(Explanation explanation) {
+    const std::vector<ChannelIndex> channels = explanation.channels;
+    const bool is_telling = explanation.gain >= telling_gain_min;
+    std::vector<Complex>& values_pu = misfit_.values_pu;
+    const auto give_up = [&](WiringCause cause, BranchIndex branch = -1) {
+      WiringFault fault{cause, channels, 1, branch};
+      set_doubted(fault, true);
+      return fault;
+    };
+    if (explanation.kind == Explanation::Kind::exchange) {
+      std::swap(values_pu[channels[0]], values_pu[channels[1]]);
+      return {WiringCause::exchanged, channels};
+    }
+    const auto is_noise = [&](ChannelIndex channel) {
+      return std::norm(values_pu[channel]) < alarm_score * layout_.meters[channel].variance_fixed;
+    };
+    if (std::ranges::all_of(channels, is_noise)) return give_up(WiringCause::reads_nothing);
+
+    // A wrong magnitude brought a wrong weight with it, so the fit is repeated on the mended readings.
+    const Complex reading = values_pu[channels.front()];
+    const auto scale = [&](Complex by) {
+      for (const ChannelIndex channel : channels) values_pu[channel] *= by;
+    };
+    Complex factor = 1;
+    for (int pass = 0; pass < 3; ++pass) {
+      factor *= explanation.factor;
+      scale(explanation.factor);
+      misfit_.solve();
+      explanation = fit_factor(misfit_, channels);
+      if (explanation.channels.empty()) return give_up(WiringCause::undecided);
+    }
+    WiringFault fault = classify_factor(channels, factor * explanation.factor, explanation.sigma * std::abs(factor));
+    scale(fault.factor / factor);
+
+    if (channels.size() == 1 && layout_.meters[channels.front()].is_current()) {
+      // What flows in by one branch of two flows out by the other, so a reversal looks like the wrong branch.
+      // So does a wrong ratio, beside a parallel line.
+      if (const BranchIndex branch = misfit_.branch_that_fits(channels.front(), reading); branch >= 0) {
+        const bool is_usual = fault.is_plain_turn() || fault.cause == WiringCause::wrong_ratio || fault.cause == WiringCause::phase_or_ratio;
+        return give_up(is_usual ? WiringCause::branch_or_factor : WiringCause::wrong_branch, branch);
+      }
+    }
+    if (explanation.sigma > factor_sigma_max) return give_up(WiringCause::undecided);
+    constexpr double leak_factor_min = 20;  // Unbalance leaves a few percent of positive sequence, at any angle.
+    if (fault.cause == WiringCause::other_error && std::abs(fault.factor) > leak_factor_min)
+      return give_up(WiringCause::reads_nothing);
+    // Any current that the model lacks looks like some factor on a CT.
+    const bool has_voltage = std::ranges::any_of(channels, [&](ChannelIndex one) { return !layout_.meters[one].is_current(); });
+    if (fault.cause == WiringCause::other_error && !(has_voltage && is_telling)) return give_up(WiringCause::undecided);
+    return fault;
+  }
+
+  Misfit& misfit_;
+  const Layout& layout_;
+  std::vector<Complex> read_pu_;  // By channel.
+  std::deque<Aside> aside_;
+  std::vector<WiringFault> decided_, undecided_;
+};
+
+}  // namespace
+
+std::vector<WiringFault> inquire(Misfit& misfit) {
+  std::vector<WiringFault> faults = Inquiry(misfit).judge();
+  // Power may really flow that way today, so there is no remedy.
+  const std::vector<ChannelIndex> mirrored = misfit.find_mirrored();
+  for (const ChannelIndex channel : mirrored) faults.push_back({WiringCause::undecided, {channel}, -1});
+  for (const ChannelIndex channel : misfit.find_unlike_the_case()) {
+    if (std::ranges::count(mirrored, channel) == 0) faults.push_back({WiringCause::undecided, {channel}, 0});
+  }
+  return faults;
+}
+
+}  // namespace meridian::estimation

@@ -1,0 +1,193 @@
+// Commissioning corrects a channel only if no other cause fits, and otherwise names the true cause among the
+// others. Each seed draws a grid, a fleet, and errors in the instruments or the model.
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "estimation/commissioning/wiring_check.hpp"
+#include "estimation/fixtures.hpp"
+
+namespace meridian::estimation {
+namespace {
+
+using grid::ChannelIndex;
+
+struct PlantedError {
+  std::string kind;
+  std::vector<ChannelIndex> channels;
+  std::string place;  // Of an error in the model, as a fault's text has it.
+};
+
+class PlantedFleet {
+ public:
+  PlantedFleet(int seed, int count) : dice_(seed) {
+    grid::Model thinned = *testing::trial_model(grid::generate_network(100, seed % 20), seed);
+    const double kept_share = pick({1.0, 0.85, 0.6});
+    std::erase_if(thinned.channels,
+                  [&](const grid::Channel& channel) { return channel.branch >= 0 && share() > kept_share; });
+    model = grid::seal(std::move(thinned));
+    real_ = model->network;
+    for (grid::Branch& branch : real_.branches) branch.impedance_pu *= 1 + 0.01 * normal();
+    const int in_model = static_cast<int>(dice_() % (count + 1));
+    while (std::ssize(errors) < in_model) spoil_model();
+    const std::vector<Complex> voltages_pu = grid::PowerFlow().solve(real_).voltages_pu;
+    for (const grid::Channel& channel : model->channels) {
+      const Complex value_pu = channel.branch < 0
+                                   ? voltages_pu[channel.bus]
+                                   : current_into(real_.branches[channel.branch], channel.end, voltages_pu);
+      sound_pu.push_back(value_pu * (1.0 + channel.sigma_rel * Complex{normal(), normal()} / 2.0));
+    }
+    read_pu = sound_pu;
+    while (std::ssize(errors) < count) spoil_instruments();
+  }
+
+  [[nodiscard]] Readings readings() const {
+    Readings readings(*model, Instant{});
+    for (StationReading& station : readings.stations) station.unusable.reset();
+    std::ranges::fill(readings.breakers, BreakerReading::closed);
+    std::ranges::copy(read_pu, readings.values_pu.begin());
+    return readings;
+  }
+
+  // Whether the channels that this fault changes read true in the table that it proposes.
+  [[nodiscard]] bool is_mended_by(const WiringFault& fault) const {
+    grid::Model mended = *model;
+    apply_remedy(fault, mended);
+    return std::ranges::all_of(fault.channels, [&](ChannelIndex index) {
+      const grid::Channel &was = model->channels[index], &is = mended.channels[index];
+      const auto truly = std::ranges::find_if(model->channels, [&](const grid::Channel& other) {
+        return other.station == is.station && other.bus == is.bus && other.branch == is.branch;
+      });
+      if (truly == model->channels.end()) return false;
+      const Complex true_pu = sound_pu[truly - model->channels.begin()];
+      const double error_pu = std::abs(read_pu[index] * is.correction / was.correction - true_pu);
+      return (read_pu[index] != sound_pu[index] || true_pu == 0.0) && error_pu < 0.01 + 0.2 * std::abs(true_pu);
+    });
+  }
+
+  grid::ModelPtr model;
+  std::vector<Complex> sound_pu, read_pu;
+  std::vector<PlantedError> errors;
+
+ private:
+  double share() { return std::uniform_real_distribution<>()(dice_); }
+  double normal() { return std::normal_distribution<>()(dice_); }
+  double pick(std::initializer_list<double> values) { return values.begin()[dice_() % values.size()]; }
+
+  void spoil_model() {
+    grid::Branch& branch = real_.branches[dice_() % real_.branches.size()];
+    const std::string name = fmt::format("{}-{}/{}", real_.buses[branch.from].number,
+                                         real_.buses[branch.to].number, branch.circuit);
+    grid::Bus& bus = real_.buses[branch.to];
+    const double kind = share();
+    if (kind < 0.7) {
+      branch.impedance_pu *= pick({0.2, 0.5, 0.7, 0.85, 1.2, 1.5, 2});
+      errors.push_back({"impedance", {}, name});
+    } else if (kind < 0.85 && !branch.transformer) {
+      branch.to_shunt_pu -= Complex{0, pick({0.1, 0.3})};
+      errors.push_back({"line reactor", {}, name});
+    } else if (kind >= 0.85 && bus.zero_injection && !bus.is_star()) {
+      bus.load_pu = {pick({0.2, 0.5}), 0.05};
+      errors.push_back({"unlisted load", {}, fmt::format("bus {}", bus.number)});
+    }
+  }
+
+  void spoil_instruments() {
+    const auto index = static_cast<ChannelIndex>(dice_() % read_pu.size());
+    const grid::Channel& channel = model->channels[index];
+    const grid::Station& station = model->stations[channel.station];
+    const std::vector<std::pair<std::string, Complex>> factors{
+        {"reversed", -1},         {"rotated", std::polar(1.0, to_radians(120))},
+        {"ratio", pick({0.2, 5})}, {"small ratio", pick({0.8, 1.25})},
+        {"one phase reversed", 1.0 / 3}, {"whole station turned", std::polar(1.0, to_radians(30))},
+        {"exchanged", 1}};
+    const auto& [kind, factor] = factors[dice_() % factors.size()];
+    std::vector channels{index};
+    if (kind == "whole station turned") {
+      channels.resize(station.channel_count);
+      std::iota(channels.begin(), channels.end(), station.first_channel);
+    } else if (kind == "exchanged") {
+      if (index == 0 || channel.branch < 0) return;
+      const grid::Channel& other = model->channels[index - 1];
+      if (other.branch < 0 || other.bus != channel.bus || std::abs(read_pu[index - 1] - read_pu[index]) < 0.2) return;
+      channels.push_back(index - 1);
+    }
+    const auto is_spoiled = [&](ChannelIndex one) { return read_pu[one] != sound_pu[one]; };
+    if (std::abs(sound_pu[index]) < 0.1 || std::ranges::any_of(channels, is_spoiled)) return;
+    for (const ChannelIndex one : channels) read_pu[one] *= factor;
+    if (kind == "exchanged") std::swap(read_pu[index], read_pu[index - 1]);
+    errors.push_back({kind, channels});
+  }
+
+  std::mt19937 dice_;
+  grid::Network real_;
+};
+
+struct PlantedTally {
+  int planted = 0, mended = 0, named = 0;
+  int misdirected = 0;  // It isn't named, and a misfit is put down to something else.
+};
+
+// By kind of error, and the count of remedies that are wrong.
+std::pair<std::map<std::string, PlantedTally>, int> judge_planted(int first_seed, int seeds, int count) {
+  std::map<std::string, PlantedTally> tallies;
+  int wrong = 0;
+  for (int seed = first_seed; seed < first_seed + seeds; ++seed) {
+    const PlantedFleet fleet(seed, count);
+    const Readings readings = fleet.readings();
+    std::vector<WiringFault> faults = check_wiring(fleet.model, {&readings, 1}, 0.02).faults;
+    // These only compare a current with the case's.
+    std::erase_if(faults, [](const WiringFault& fault) {
+      return fault.cause == WiringCause::undecided && fault.factor != 1.0;
+    });
+    std::string text;
+    for (const WiringFault& fault : faults) text += "  " + describe(fault, *fleet.model) + '\n';
+    const auto is_wrong = [&](const WiringFault& fault) { return fault.has_remedy() && !fleet.is_mended_by(fault); };
+    bool is_bad = std::ranges::any_of(faults, is_wrong);
+    wrong += static_cast<int>(std::ranges::count_if(faults, is_wrong));
+    for (const PlantedError& error : fleet.errors) {
+      const auto has_it = [&](const WiringFault& fault) {
+        return std::ranges::find_first_of(fault.channels, error.channels) != fault.channels.end();
+      };
+      const auto fault = std::ranges::find_if(faults, has_it);
+      const bool is_named = error.channels.empty() ? text.find(error.place) != std::string::npos : fault != faults.end();
+      const bool is_misdirected = !is_named && count == 1 && !faults.empty();
+      PlantedTally& tally = tallies[error.kind];
+      ++tally.planted;
+      tally.named += is_named ? 1 : 0;
+      tally.mended += fault != faults.end() && fault->has_remedy() && !is_wrong(*fault) ? 1 : 0;
+      tally.misdirected += is_misdirected ? 1 : 0;
+      is_bad |= is_misdirected;
+    }
+    if (!is_bad) continue;
+    for (const PlantedError& error : fleet.errors)
+      fmt::print("seed {}: {} of {}\n", seed, error.kind,
+                 error.channels.empty() ? error.place : fleet.model->channels[error.channels[0]].name);
+    fmt::print("{}", text);
+  }
+  for (const auto& [kind, tally] : tallies)
+    fmt::print("{}: {} planted, {} named, {} mended, {} misdirected\n", kind, tally.planted, tally.named, tally.mended, tally.misdirected);
+  fmt::print("{} wrong remedies\n", wrong);
+  return {tallies, wrong};
+}
+
+TEST(PlantedErrors, OneIsNamedAndNoSoundChannelIsCorrected) {
+  const auto [tallies, wrong] = judge_planted(0, 300, 1);
+  EXPECT_EQ(wrong, 0);
+  for (const auto& [kind, tally] : tallies) EXPECT_EQ(tally.misdirected, 0) << kind;
+  for (const char* kind : {"reversed", "rotated", "ratio", "whole station turned", "exchanged"})
+    EXPECT_GT(tallies.at(kind).mended, 2 * tallies.at(kind).planted / 3) << kind;
+}
+
+// Two errors side by side can leave just the readings of one other.
+TEST(PlantedErrors, SeveralAtOnceSeldomBringAWrongRemedy) {
+  const auto [tallies, wrong] = judge_planted(0, 300, 4);
+  int mended = 0;
+  for (const auto& [kind, tally] : tallies) mended += tally.mended;
+  EXPECT_LE(wrong, mended / 100);
+  EXPECT_GT(tallies.at("reversed").mended, 3 * tallies.at("reversed").planted / 4);
+}
+
+}  // namespace
+}  // namespace meridian::estimation
