@@ -114,7 +114,17 @@ export interface GridEvent {
   id: string;
   kind: string;
   time: string;
+  /** If its start wasn't seen, it began between this and `time`. */
+  time_earliest?: string;
   ended?: string;
+  /** If its end wasn't seen, it ended between this and `ended`. */
+  ended_earliest?: string;
+  /** Of an open island that hasn't been seen apart since then. */
+  rejoined?: string;
+  /** It was told while the stores couldn't save it. */
+  provisional?: boolean;
+  /** It was provisional, and wasn't borne out. */
+  withdrawn?: boolean;
   severity: "info" | "warning" | "alarm";
   status: "confirmed" | "unconfirmed" | "contradicted";
   input: "good" | "contested" | "dark";
@@ -135,6 +145,8 @@ export interface EventBoard {
   watching: boolean;
   watched_until?: string;
   unwatched: { from: string; to: string }[];
+  /** Those with no `to` go on. */
+  blind_spots?: { from: string; to?: string; buses: number[]; text: string }[];
   complete: boolean;
   doubts: string[];
 }

@@ -30,7 +30,7 @@ export function Banner(props: {
   archive: boolean;
   signIn: () => void;
 }) {
-  const { live, events, incidents = [], archive, signIn } = props;
+  const { live, events, incidents, archive, signIn } = props;
   const { timeliness, session, stale, nowMs } = live;
   const [look, words] = archive ? ["past", "ARCHIVE"] : condition(live);
   const skipping = timeliness !== undefined && timeliness.skips > 0;
@@ -41,9 +41,7 @@ export function Banner(props: {
         gridIsSeen={condition(live)[0] === "good"}
         nowMs={nowMs}
         estimateAgeMs={session ? session.deadline_ms + 1000 / session.frames_per_second : 0}
-        isAttacked={incidents.some(
-          ({ kind, open, acknowledged }) => kind === "likely attack" && open && !acknowledged,
-        )}
+        incidents={incidents}
       />
       <div id="freshness" role="status" className={look}>
         {words}

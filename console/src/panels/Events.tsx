@@ -4,7 +4,7 @@ import { gateways, messageOf } from "../data/gateways";
 import type { Grid, Picture, Subject } from "../data/grid";
 import { clockTime, counted, isoTime } from "../data/words";
 import type { Callout } from "../map/paint";
-import { Navigation, NoteField } from "./common";
+import { listOfDoubts, Navigation, NoteField } from "./common";
 
 export interface Asked {
   answer?: EventBoard;
@@ -22,12 +22,38 @@ const gapsShown = 3;
 /** A finger can't be seen to aim, so a card takes no tap until it has been in its place for this long. */
 const settledAfterMs = 1000;
 
-export const isMissedAlarm = ({ ended, severity, acknowledged }: GridEvent) =>
-  ended !== undefined && severity === "alarm" && !acknowledged;
+export const isGoingOn = ({ ended, rejoined }: GridEvent) => !ended && !rejoined;
+
+export const isMissedAlarm = ({ ended, severity, acknowledged, withdrawn }: GridEvent) =>
+  ended !== undefined && severity === "alarm" && !acknowledged && !withdrawn;
+
+export const openBlindSpots = (board?: EventBoard) => board?.blind_spots?.filter(({ to }) => !to) ?? [];
 
 /** With its date, unless that is the present one. */
 const timeText = (time: string, nowMs: number) =>
   isoTime(nowMs).startsWith(time.slice(0, 10)) ? clockTime(time) : `${time.slice(0, 10)} ${clockTime(time)}`;
+
+/** A moment that nobody saw is given as the span in which it lies. */
+function spanText(event: GridEvent, nowMs: number) {
+  const text = (latest: string, earliest?: string) =>
+    earliest
+      ? `between ${timeText(earliest, nowMs)} and ${timeText(latest, nowMs)}`
+      : timeText(latest, nowMs);
+  const began = text(event.time, event.time_earliest);
+  if (event.withdrawn) return `${began}, withdrawn`;
+  if (event.ended) return `${began} to ${text(event.ended, event.ended_earliest)}`;
+  return event.rejoined ? `${began}, rejoined at ${text(event.rejoined)}` : `since ${began}`;
+}
+
+function caveatOf({ withdrawn, provisional, ended_earliest }: GridEvent) {
+  if (withdrawn) return "Withdrawn: the saved estimates didn't bear it out.";
+  return [
+    provisional && "Provisional: it was told while the stores couldn't save it.",
+    ended_earliest && "Its end wasn't seen, so the time of that is uncertain.",
+  ]
+    .filter(Boolean)
+    .join(" ");
+}
 
 const evidence = {
   confirmed: "Signed data confirms it.",
@@ -41,7 +67,7 @@ export function eventCallouts(grid: Grid, board?: EventBoard): Callout[] {
   const rowsOf = (numbers: number[]) => busesOf(numbers).flatMap((bus) => grid.busesOf(bus));
   // A tripped line has its own mark on the map.
   const open = board?.events.filter(
-    ({ ended, kind, severity }) => !ended && kind !== "line trip" && severity !== "info",
+    (event) => isGoingOn(event) && event.kind !== "line trip" && event.severity !== "info",
   );
   return (open ?? []).slice(0, calloutsMax).map(({ kind, bus, buses, hz, shape, sources }) =>
     shape
@@ -99,10 +125,17 @@ export function Events({
   const { timeMs } = picture.estimate;
   return (
     <section id="events" onPointerEnter={() => setPointedAt(true)} onPointerLeave={() => setPointedAt(false)}>
-      <h2>The grid {answer && <small>{events.filter(({ ended }) => !ended).length} going on</small>}</h2>
+      <h2>The grid {answer && <small>{events.filter(isGoingOn).length} going on</small>}</h2>
       {failure && <p className="warning">Unknown: {failure}</p>}
       {answer && !answer.watching && <p className="warning">No gateway is known to watch the whole grid.</p>}
-      {answer && !answer.complete && <p className="warning">This may be incomplete: {answer.doubts[0]}.</p>}
+      {answer && !answer.complete && (
+        <p className="warning">This may be incomplete: {listOfDoubts(answer.doubts)}.</p>
+      )}
+      {openBlindSpots(answer).map(({ from, text }) => (
+        <p key={text} className="warning blind-spot">
+          Since {timeText(from, timeMs)}: {text}
+        </p>
+      ))}
       {answer?.events.length === 0 && <p className="quiet">No event was told in the last day.</p>}
       {cards.map((event, place) => (
         <Card
@@ -151,7 +184,8 @@ function Card(props: {
   const isStrayTap = useRef(false);
   const { timeMs } = picture.estimate;
   const { attend, goBack } = useContext(Navigation);
-  const { acknowledged, ended } = event;
+  const { acknowledged } = event;
+  const caveat = caveatOf(event);
   const plot = () => {
     const line = event.branch && picture.grid.subjectNamed({ station: 0, name: event.branch });
     attend({ subjects: line ? [line] : busesOf([event.bus ?? event.buses[0]]), closeUp: true });
@@ -162,19 +196,19 @@ function Card(props: {
   };
   const places = event.sources?.map(({ bus }) => bus) ?? [...new Set([event.bus ?? [], event.buses].flat())];
   return (
-    <article className={`event ${ended ? "" : `open-${event.severity}`}`} data-event={event.kind}>
+    <article className={`event ${isGoingOn(event) ? `open-${event.severity}` : ""}`} data-event={event.kind}>
       <h3>
         {event.limit ?? event.kind}
         <small>
-          {event.severity},{" "}
-          {ended
-            ? `${timeText(event.time, timeMs)} to ${timeText(ended, timeMs)}`
-            : `since ${timeText(event.time, timeMs)}`}
+          {event.severity}, {spanText(event, timeMs)}
         </small>
       </h3>
       <p>{event.text}</p>
-      <p className={event.status === "contradicted" ? "warning" : "quiet"}>{evidence[event.status]}</p>
-      {!ended && event.input !== "good" && <p className="warning">Its input is {event.input}.</p>}
+      {caveat && <p className="warning">{caveat}</p>}
+      {!event.withdrawn && (
+        <p className={event.status === "contradicted" ? "warning" : "quiet"}>{evidence[event.status]}</p>
+      )}
+      {!event.ended && event.input !== "good" && <p className="warning">Its input is {event.input}.</p>}
       <div className="actions">
         <button onClick={() => attend({ subjects: busesOf(places), closeUp: true })}>Locate</button>
         <button onClick={plot}>Plots</button>

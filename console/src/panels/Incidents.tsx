@@ -16,7 +16,9 @@ const holdMs = 3000;
 const isGrave = ({ kind }: Incident) => kind === "likely attack" || kind === "concentrator";
 
 const urgency = (incident: Incident) =>
-  4 * Number(incident.open) + 2 * Number(!incident.acknowledged) + Number(incident.open && isGrave(incident));
+  4 * Number(incident.open) +
+  2 * Number(!incident.acknowledged) +
+  Number((incident.open || !incident.acknowledged) && isGrave(incident));
 
 /** An incident's id changes as it grows, and a sensor's can turn into an attack. Two may share a start. */
 function keysOf(incidents: Incident[]) {

@@ -6,7 +6,7 @@ import type { Picture, Subject } from "../data/grid";
 import { useAnswer } from "../data/useAnswer";
 import { amount, isoTime, whole } from "../data/words";
 import { Chart, type Point } from "./Chart";
-import { Choice, Facts, Navigation } from "./common";
+import { Choice, Facts, listOfDoubts, Navigation } from "./common";
 
 const spansMs = { "1 min": 60_000, "10 min": 600_000, "1 h": 3_600_000 };
 /** So that a plot has the moment on show, and whatever began at it. */
@@ -183,7 +183,7 @@ function ReadingCharts({ picture, subject, spanMs }: Props & { spanMs: number })
   if (failure) return <p className="warning">The archive: {failure}</p>;
   if (!shown) return <p className="quiet">Reading the archive…</p>;
   const [trend, { stations, doubts }] = shown;
-  const [doubt] = [...trend.doubts, ...doubts];
+  const doubt = listOfDoubts([...trend.doubts, ...doubts]);
   const fromMs = Date.parse(trend.from);
   return (
     <>

@@ -47,6 +47,8 @@ export function Facts({ facts }: { facts: Record<string, ReactNode> }) {
   );
 }
 
+export const listOfDoubts = (doubts: string[]) => [...new Set(doubts)].join("; ");
+
 export function Choice<Option extends string>(props: {
   options: readonly Option[];
   chosen: Option;

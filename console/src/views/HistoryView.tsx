@@ -102,8 +102,8 @@ export const HistoryView = memo(function HistoryView({ moment, session, attentio
         {!Number.isNaN(timeMs) && !versions && !failure && (
           <p className="message quiet">Reading the archive…</p>
         )}
-        {versions?.length === 0 && !doubt && (
-          <Absence key={question} {...{ timeMs, session }} nowMs={feed.state.nowMs} />
+        {versions?.length === 0 && (
+          <Absence key={question} {...{ timeMs, session }} isSure={!doubt} nowMs={feed.state.nowMs} />
         )}
         <div className="versions">
           {shown.map((picture, side) => (
@@ -163,8 +163,9 @@ export const HistoryView = memo(function HistoryView({ moment, session, attentio
   );
 });
 
-/** Why the archive has nothing for a moment. */
-function Absence({ timeMs, nowMs, session }: { timeMs: number; nowMs: number; session: Session }) {
+/** Why the archive has nothing for a moment. `isSure` if it vouches for that moment, whatever it does for others. */
+function Absence(props: { timeMs: number; nowMs: number; session: Session; isSure: boolean }) {
+  const { timeMs, nowMs, session, isSure } = props;
   const { goBack } = useContext(Navigation);
   const [ageMs] = useState(nowMs - timeMs);
   const { answer } = useAnswer("", async (signal) => {
@@ -187,15 +188,14 @@ function Absence({ timeMs, nowMs, session }: { timeMs: number; nowMs: number; se
     if (ageMs < 2000) return "It may not have been saved yet. Press Go to look again.";
     if (session.retention_s && ageMs > 1000 * session.retention_s)
       return `The site keeps only the last ${counted(session.retention_s, "second")}.`;
-    if (!nearest) return "";
-    if (answer.doubt) return `It may be incomplete around then: ${answer.doubt}.`;
-    return nearest.length > 0
+    if (!nearest || !isSure) return "";
+    return nearest.length > 0 || answer.doubt
       ? "The site published none: it skipped the timestamp, or wasn't running."
       : "Nor has it any in the minute before or after, so the site wasn't making estimates then.";
   };
   return (
     <p className="message">
-      The archive has no estimate for this moment. {cause()}{" "}
+      {isSure ? "The archive has no estimate" : "No estimate was found"} for this moment. {cause()}{" "}
       {nearest?.map((nearMs) => (
         <button key={nearMs} className="link" onClick={() => goBack(nearMs)}>
           Go to {isoTime(nearMs)}

@@ -5,6 +5,7 @@ import type { Live } from "../data/live";
 import { readMoment } from "../data/moment";
 import { useAnswer } from "../data/useAnswer";
 import { amount, counted, isoTime } from "../data/words";
+import { listOfDoubts } from "../panels/common";
 import { Plot } from "../plots/Plot";
 import {
   asCsv,
@@ -178,9 +179,7 @@ export const PlotsView = memo(function PlotsView(props: {
           </p>
         )}
         {answer && answer.doubts.length > 0 && (
-          <p className="strip caution" title={answer.doubts.join("\n")}>
-            This may be incomplete: {answer.doubts[0]}
-          </p>
+          <p className="strip caution doubts">This may be incomplete: {listOfDoubts(answer.doubts)}</p>
         )}
         {signals.length === 0 && <p className="message">Find a bus, line or station above to plot it.</p>}
         {plotTitles.map((title, plot) => {
