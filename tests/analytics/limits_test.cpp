@@ -1,3 +1,5 @@
+#include <random>
+
 #include "analytics/event_table.hpp"
 #include "analytics/ring.hpp"
 #include "grid/generator.hpp"
@@ -173,6 +175,49 @@ TEST(AlarmTable, TakesEquipmentByNameAndFollowsItToAnotherModel) {
   at_gateway.find_names_in(network);
   at_gateway.find_names_in(Ring().model->network);
   expect_found(at_gateway);
+}
+
+// Each seed renames, renumbers and reorders what it likes, and a gateway then starts with no memory.
+TEST(AlarmTable, ALimitFollowsItsEquipmentOrIsNamedAsAnOrphan) {
+  int misplaced = 0, followed = 0;
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    std::mt19937 dice(seed);
+    grid::Network first = Ring().model->network;
+    for (grid::Bus& bus : first.buses) bus.name = fmt::format("B{}", bus.number);
+    const auto index = static_cast<grid::BranchIndex>(dice() % first.branches.size());
+    const BusIndex near = first.branches[index].from, far = first.branches[index].to;
+    const std::string text = fmt::format(
+        "name,kind,bus,to_bus,branch,high\nbus,voltage,{0},,,1.1\nnumber,voltage,{2},,,1.1\n"
+        "pair,angle,{0},{1},,9\nline,flow,{0},{1},,90\nrow,flow,{2},,{3},90\n",
+        first.buses[near].name, first.buses[far].name, first.buses[near].number, index + 1);
+    grid::Network next = first;
+    const bool keeps_numbers = dice() % 2 == 0;
+    for (grid::Bus& bus : next.buses) {
+      if (dice() % 2 == 0) bus.name += " 230";
+      if (!keeps_numbers && dice() % 2 == 0) bus.number += 1000;
+    }
+    const bool swaps_names = dice() % 5 == 0;
+    if (swaps_names) std::swap(next.buses[near].name, next.buses[far].name);
+    std::ranges::shuffle(next.branches, dice);
+
+    AlarmTable table(text, "", nullptr);
+    table.take_names_from(first);
+    const std::set<std::string> orphans = table.find_names_in(next);
+    if (keeps_numbers && !swaps_names) {
+      EXPECT_TRUE(orphans.empty()) << seed;
+    }
+    // A name that passes to another bus while its own bus's number goes looks just like a renumbering.
+    if (swaps_names && !keeps_numbers) continue;
+    for (const Limit& limit : std::span(table.limits).first(5)) {
+      if (orphans.contains(limit.name)) continue;
+      const Term& term = limit.terms.at(0);
+      const bool is_right = term.bus == next.buses[near].number &&
+                            (limit.quantity == Quantity::voltage || term.to_bus == next.buses[far].number);
+      ++(is_right ? followed : misplaced);
+    }
+  }
+  EXPECT_EQ(misplaced, 0);
+  EXPECT_GT(followed, 800);
 }
 
 TEST(EventTable, KeepsALimitsNameFromBeingRun) {

@@ -170,10 +170,17 @@ Event ended_unseen(Event event, Instant now) {
   return event;
 }
 
+analytics::AlarmTable StoredLimits::read() const {
+  analytics::AlarmTable limits(table, "alarms.csv", nullptr);
+  if (model) limits.take_names_from(model->network);
+  return limits;
+}
+
 std::optional<StoredLimits> limits_in(const site::Site& site) {
   const site::ChangePtr& change = site.history->limits;
   if (!change) return std::nullopt;
-  return StoredLimits{change->by.user, change->all<site::SetLimits>().back().table, change->by.sequence};
+  return StoredLimits{change->by.user, change->all<site::SetLimits>().back().table, change->by.sequence,
+                      site.model_at(site.slot_at(change->by.issued))};
 }
 
 std::optional<StoredLimits> limits_in(const logbook::Book& book) {

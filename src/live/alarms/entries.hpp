@@ -2,6 +2,7 @@
 
 // What the logbook's entries hold.
 
+#include "analytics/alarm_table.hpp"
 #include "analytics/blind_spots.hpp"
 #include "logbook/mirror.hpp"
 
@@ -25,6 +26,9 @@ struct StoredLimits {
   std::string table;  // alarms.csv, as it was given.
   MERIDIAN_FIELDS(author, table)
   std::uint64_t edition = 0;  // As an AlarmTable's.
+  grid::ModelPtr model;       // The one in force when it was set, if that is known.
+
+  [[nodiscard]] analytics::AlarmTable read() const;  // Throws Error.
 };
 
 // Those of the site's last change of them. Until it has one, those hold that release 0.4 left in the logbook.

@@ -58,7 +58,7 @@ std::string Run::head() {
 }
 
 void Run::set_limits(const StoredLimits& limits) {
-  detectors_.set_table({limits.table, "alarms.csv", nullptr});
+  detectors_.set_table(limits.read());
   edition_ = limits.edition;
 }
 

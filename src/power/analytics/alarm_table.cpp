@@ -1,8 +1,8 @@
 #include "analytics/alarm_table.hpp"
 
 #include <array>
-#include <map>
 
+#include "grid/equipment/equipment.hpp"
 #include "grid/table_names.hpp"
 #include "tables/text.hpp"
 
@@ -100,13 +100,59 @@ class AlarmRows {
     if (!is_flow)
       return {{number_of(places_->bus()), table.has(to_bus_) ? number_of(places_->bus_in(to_bus_)) : 0}};
     const grid::BranchEnd end = places_->branch_end();
-    const grid::Branch& branch = network_->branches[end.branch];
-    return {{number_of(grid::bus_at(branch, end.end)), number_of(end.far_bus), branch.circuit}};
+    return {term_of(end.branch, end.end)};
+  }
+
+  // Nothing if the network lacks its place.
+  [[nodiscard]] std::optional<std::vector<Term>> terms_if_found(Quantity quantity) const {
+    try {
+      return terms(quantity);
+    } catch (const Error&) {
+      return std::nullopt;
+    }
+  }
+
+  // Another model's rows may be other branches.
+  [[nodiscard]] bool goes_by_row() const { return table.has(branch_) && !table.has(equipment_); }
+
+  [[nodiscard]] MeantPlace meant(Quantity quantity, Term term) const {
+    if (!network_->equipment) return {std::move(term)};
+    if (quantity != Quantity::flow) return {std::move(term), network_->equipment->nodes[places_->node()].lasting_id()};
+    const grid::BranchEnd end = places_->branch_end();
+    return {std::move(term), network_->equipment->branches[end.branch].label.id, end.end};
+  }
+
+  // By its mRID if it has one that the network has, and otherwise by its numbers.
+  [[nodiscard]] std::optional<Term> find(Quantity quantity, const MeantPlace& meant) const {
+    Term term = meant.term;
+    if (const auto& equipment = network_->equipment; equipment && quantity == Quantity::flow) {
+      const auto found = std::ranges::find(equipment->branches, meant.id, [](const auto& one) -> const std::string& { return one.label.id; });
+      if (found != equipment->branches.end()) {
+        const auto index = static_cast<grid::BranchIndex>(found - equipment->branches.begin());
+        // An export may list its ends the other way round.
+        const Term turned = term_of(index, grid::opposite(meant.end));
+        return turned.bus == term.bus ? turned : term_of(index, meant.end);
+      }
+    } else if (equipment) {
+      const auto found = std::ranges::find(equipment->nodes, meant.id, &grid::Node::lasting_id);
+      if (found != equipment->nodes.end()) term.bus = network_->buses[found->bus].number;
+    }
+    const BusIndex bus = topology_->find_bus(term.bus), to_bus = topology_->find_bus(term.to_bus);
+    const bool has_two = quantity == Quantity::flow || quantity == Quantity::angle;
+    if (bus < 0 || (has_two && to_bus < 0)) return std::nullopt;
+    if (quantity == Quantity::flow && !topology_->find_end(bus, to_bus, term.circuit)) return std::nullopt;
+    return term;
   }
 
   tables::CsvReader table;
 
  private:
+  [[nodiscard]] Term term_of(grid::BranchIndex index, grid::End end) const {
+    const grid::Branch& branch = network_->branches[index];
+    return {network_->buses[grid::bus_at(branch, end)].number,
+            network_->buses[grid::bus_at(branch, grid::opposite(end))].number, branch.circuit};
+  }
+
   [[nodiscard]] Severity severity() const {
     for (const Severity one : {Severity::info, Severity::warning, Severity::alarm}) {
       if (table.keyword(severity_) == to_string(one)) return one;
@@ -164,7 +210,8 @@ AlarmTable::AlarmTable()
     : limits{{"default voltage", Quantity::voltage, {}, 0.9, 1.15, 0.01, 5s, Severity::warning, true},
              {"default frequency", Quantity::frequency, {}, -0.2, 0.2, 0.02, 2s, Severity::alarm, true}} {}
 
-AlarmTable::AlarmTable(std::string_view text, const std::string& name, const grid::Network* network) {
+AlarmTable::AlarmTable(std::string_view text, const std::string& name, const grid::Network* network)
+    : text_(text) {
   AlarmRows rows(text, name, network);
   std::map<std::string, std::size_t> by_name;
   for (std::size_t count = 0; rows.table.next(); ++count) {
@@ -175,7 +222,6 @@ AlarmTable::AlarmTable(std::string_view text, const std::string& name, const gri
     }
     Limit limit = rows.limit();
     limit.terms = rows.terms(limit.quantity);
-    if (text_.empty() && rows.has_names()) text_ = text;
     const auto [entry, is_new] = by_name.try_emplace(limit.name, limits.size());
     if (is_new) {
       if (std::isinf(limit.low) && std::isinf(limit.high)) rows.table.fail("a limit needs a low or a high");
@@ -201,21 +247,37 @@ AlarmTable::AlarmTable(std::string_view text, const std::string& name, const gri
   }
 }
 
-void AlarmTable::find_names_in(const grid::Network& network) {
+void AlarmTable::take_names_from(const grid::Network& network) {
+  meant_.clear();
   if (text_.empty()) return;
+  for (AlarmRows rows(text_, "", &network); rows.table.next();) {
+    if (rows.is_threshold() || !rows.has_names()) continue;
+    const Quantity quantity = rows.limit().quantity;
+    if (const auto terms = rows.terms_if_found(quantity)) meant_[rows.table.line()] = rows.meant(quantity, terms->front());
+  }
+}
+
+std::set<std::string> AlarmTable::find_names_in(const grid::Network& network) {
+  if (text_.empty()) return {};
   std::map<std::string, std::vector<Term>> found;
+  std::set<std::string> astray;
   for (AlarmRows rows(text_, "", &network); rows.table.next();) {
     if (rows.is_threshold()) continue;
     const Limit limit = rows.limit();
-    try {
-      std::ranges::copy(rows.terms(limit.quantity), std::back_inserter(found[limit.name]));
-    } catch (const Error&) {
-      found.erase(limit.name);
+    auto terms = rows.terms_if_found(limit.quantity);
+    if (const auto meant = meant_.find(rows.table.line()); meant != meant_.end()) {
+      if (rows.goes_by_row()) terms.reset();
+      const std::optional<Term> followed = rows.find(limit.quantity, meant->second);
+      if (followed && !terms) terms = {*followed};
+      if (followed && terms->front() != followed) astray.insert(limit.name);
     }
+    if (!terms) astray.insert(limit.name);
+    if (terms) std::ranges::copy(*terms, std::back_inserter(found[limit.name]));
   }
   for (Limit& limit : limits) {
     if (found[limit.name].size() == limit.terms.size()) limit.terms = found[limit.name];
   }
+  return astray;
 }
 
 }  // namespace meridian::analytics

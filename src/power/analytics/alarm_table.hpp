@@ -2,6 +2,9 @@
 
 // alarms.csv, which docs/use/events.md describes.
 
+#include <map>
+#include <set>
+
 #include "analytics/equipment.hpp"
 #include "tables/csv_reader.hpp"
 
@@ -36,6 +39,13 @@ struct Limit {
   bool operator==(const Limit&) const = default;
 };
 
+// What a row's names meant in one network, in terms that outlast them.
+struct MeantPlace {
+  Term term;
+  std::string id;  // The mRID of its node or branch, if the network has those.
+  grid::End end{};
+};
+
 struct AlarmTable {
   static constexpr std::size_t rows_max = 10'000;
 
@@ -43,9 +53,11 @@ struct AlarmTable {
   // Throws Error, naming the line and cause, also for a bus or branch that the network lacks.
   AlarmTable(std::string_view text, const std::string& name, const grid::Network* network);
 
-  // Equipment that is given by name may be at other buses in another model. A limit with a name that this
-  // one lacks stays as it was.
-  void find_names_in(const grid::Network& network);
+  // Notes what its names mean in the network for which it was written.
+  void take_names_from(const grid::Network& network);
+  // A row goes by its names where the network has them, and otherwise by what they meant. Gives the limits
+  // for which it finds neither, which stay as they were, and those for which the two differ.
+  std::set<std::string> find_names_in(const grid::Network& network);
 
   std::uint64_t edition = 0;  // A table that was set later has a greater one.
   std::vector<Limit> limits;
@@ -53,7 +65,8 @@ struct AlarmTable {
   double oscillation_least_mw = 20;     // Peak to peak, of MW or Mvar on any branch whose current is read.
 
  private:
-  std::string text_;  // If it has names.
+  std::string text_;
+  std::map<std::int64_t, MeantPlace> meant_;  // By line of the text.
 };
 
 }  // namespace meridian::analytics

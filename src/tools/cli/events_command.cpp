@@ -95,7 +95,13 @@ int set_limits(const std::string& folder, const std::filesystem::path& file) {
   if (limits.table.size() > site::SetLimits::bytes_max)
     throw Error("{}: it may have {} KB", file.string(), site::SetLimits::bytes_max >> 10);
   const grid::ModelPtr model = site->model_at(site->settings.rate.nearest(wall_clock()));
-  const analytics::AlarmTable table(limits.table, file.string(), &model->network);
+  analytics::AlarmTable table(limits.table, file.string(), &model->network);
+  table.take_names_from(model->network);
+  for (const site::ModelVersion& waiting : site->models.from(site->slot_at(wall_clock())).subspan(1)) {
+    if (const auto astray = table.find_names_in(waiting.model->network); !astray.empty())
+      fmt::print(stderr, "Note: the limit {} loses its equipment with the model of {}.\n", tables::excerpt(*astray.begin()),
+                              format_time(site->settings.rate.time_of(waiting.from_slot)));
+  }
   change_client.commit({{limits}});
   fmt::print("Saved: {} limits apply, with any defaults.\n", table.limits.size());
   return 0;

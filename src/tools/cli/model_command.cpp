@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "alarms/entries.hpp"
 #include "archive/reader/reader.hpp"
 #include "cli/change_options.hpp"
 #include "grid/equipment/equipment.hpp"
@@ -9,6 +10,7 @@
 #include "operations/models/shadow.hpp"
 #include "site/folder.hpp"
 #include "site/history/orders.hpp"
+#include "tables/text.hpp"
 
 namespace meridian::cli::model_command {
 namespace {
@@ -99,10 +101,29 @@ void list_models(const Options& options) {
   }
 }
 
+// What to say of the limits that have their equipment in the active model, and would lose it in this one.
+std::optional<std::string> note_on_orphans(const site::Site& site, const grid::Model& model) {
+  const std::optional<alarms::StoredLimits> limits = alarms::limits_in(site);
+  if (!limits) return std::nullopt;
+  analytics::AlarmTable table = limits->read();
+  std::set<std::string> orphans = table.find_names_in(model.network);
+  for (const std::string& name : table.find_names_in(operations::active_model(site)->network)) orphans.erase(name);
+  if (orphans.empty()) return std::nullopt;
+  return fmt::format("that model lacks the equipment of the alarm limit {}{}, or has its name on other equipment",
+                     tables::excerpt(*orphans.begin()),
+                     orphans.size() > 1 ? fmt::format(" and of {} more", orphans.size() - 1) : "");
+}
+
+void require_no_orphans(const site::Site& site, const grid::Model& model) {
+  if (const auto note = note_on_orphans(site, model))
+    throw Error("nothing was changed: {}. First name it as both models do, or remove it, with `meridian alarms`", *note);
+}
+
 void stage(const Options& options) {
   changes::ChangeClient change_client = changes::open_change_client(options.folder);
   const grid::ModelPtr model = operations::read_candidate(*change_client.site(), options.files);
   print_difference(*change_client.site(), *model, 20);
+  require_no_orphans(*change_client.site(), *model);
   operations::stage_model(change_client, *model, options.model, options.note);
   fmt::print("Staged as {}. Next: `meridian model shadow`, then `meridian model activate`.\n", options.model);
 }
@@ -134,6 +155,7 @@ std::optional<Instant> time_of_model(const site::Site& site, const Options& opti
 void activate(const Options& options) {
   changes::ChangeClient change_client = changes::open_change_client(options.folder);
   const Digest hash = operations::find_staged(*change_client.site(), options.model).hash;
+  require_no_orphans(*change_client.site(), *change_client.site()->history->models->staged_model(hash));
   print_effect(change_client,
                operations::activate_model(change_client, hash, time_of_model(*change_client.site(), options),
                                           options.note));
@@ -143,9 +165,12 @@ void roll_back(const Options& options) {
   changes::ChangeClient change_client = changes::open_change_client(options.folder);
   std::optional<Digest> hash;
   if (!options.model.empty()) hash = operations::find_staged(*change_client.site(), options.model).hash;
-  print_effect(change_client,
-               operations::roll_back(change_client, hash, time_of_model(*change_client.site(), options),
-                                     options.note, print_aside));
+  const site::SitePtr before = change_client.site();
+  const Slot from_slot = operations::roll_back(change_client, hash, time_of_model(*before, options), options.note, print_aside);
+  print_effect(change_client, from_slot);
+  // Nothing may hold up a rollback.
+  if (const auto note = note_on_orphans(*before, *operations::staged_at(*change_client.site(), from_slot)))
+    print_aside(fmt::format("Note: {}. Set the limits again with `meridian alarms`.", *note));
 }
 
 const Command model("model", "Check, compare, stage, try, activate and roll back models", [](CLI::App& app) {
