@@ -23,6 +23,15 @@ The explanations now include each branch's series current, its shunts, and each 
 
 The test first took a remedy on a reading of exactly 0 for a wrong one, which is in the first column and makes up about 45 of its 302 and 140 of its 1,203. The design was chosen on these seeds and on 10,000 to 20,000. On 10,000 fresh seeds with one error there was no wrong remedy, and 3 errors went unnamed while something else was named. With 20 errors in 100 buses, 200 seeds gave 24 wrong remedies.
 
+On public grids, with 5 timestamps, lines whose impedances are 15 to 20% off, and half as many reversed, rotated or mis-scaled channels:
+
+| Grid | Before | After |
+|---|---|---|
+| ACTIVSg2000, 2,105 channels, 60 lines | 15 right remedies and 35 wrong, in 2.4 s | 13 right and none wrong, in 7.7 s |
+| ACTIVSg10k, 23,260 channels, 200 lines | 88 right and 31 wrong, in 26 s | 85 right and none wrong, in 125 s |
+
+Those are single runs on a busy machine.
+
 ## What was tried
 
 | Choice | Result |

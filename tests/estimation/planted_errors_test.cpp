@@ -62,7 +62,8 @@ class PlantedFleet {
       if (truly == model->channels.end()) return false;
       const Complex true_pu = sound_pu[truly - model->channels.begin()];
       const double error_pu = std::abs(read_pu[index] * is.correction / was.correction - true_pu);
-      return (read_pu[index] != sound_pu[index] || true_pu == 0.0) && error_pu < 0.01 + 0.2 * std::abs(true_pu);
+      return (read_pu[index] != sound_pu[index] || true_pu == 0.0) &&
+             error_pu < 0.01 + 0.2 * std::abs(true_pu);
     });
   }
 
@@ -98,9 +99,12 @@ class PlantedFleet {
     const grid::Channel& channel = model->channels[index];
     const grid::Station& station = model->stations[channel.station];
     const std::vector<std::pair<std::string, Complex>> factors{
-        {"reversed", -1},         {"rotated", std::polar(1.0, to_radians(120))},
-        {"ratio", pick({0.2, 5})}, {"small ratio", pick({0.8, 1.25})},
-        {"one phase reversed", 1.0 / 3}, {"whole station turned", std::polar(1.0, to_radians(30))},
+        {"reversed", -1},
+        {"rotated", std::polar(1.0, to_radians(120))},
+        {"ratio", pick({0.2, 5})},
+        {"small ratio", pick({0.8, 1.25})},
+        {"one phase reversed", 1.0 / 3},
+        {"whole station turned", std::polar(1.0, to_radians(30))},
         {"exchanged", 1}};
     const auto& [kind, factor] = factors[dice_() % factors.size()];
     std::vector channels{index};
@@ -110,7 +114,8 @@ class PlantedFleet {
     } else if (kind == "exchanged") {
       if (index == 0 || channel.branch < 0) return;
       const grid::Channel& other = model->channels[index - 1];
-      if (other.branch < 0 || other.bus != channel.bus || std::abs(read_pu[index - 1] - read_pu[index]) < 0.2) return;
+      if (other.branch < 0 || other.bus != channel.bus || std::abs(read_pu[index - 1] - read_pu[index]) < 0.2)
+        return;
       channels.push_back(index - 1);
     }
     const auto is_spoiled = [&](ChannelIndex one) { return read_pu[one] != sound_pu[one]; };
@@ -143,7 +148,9 @@ std::pair<std::map<std::string, PlantedTally>, int> judge_planted(int first_seed
     });
     std::string text;
     for (const WiringFault& fault : faults) text += "  " + describe(fault, *fleet.model) + '\n';
-    const auto is_wrong = [&](const WiringFault& fault) { return fault.has_remedy() && !fleet.is_mended_by(fault); };
+    const auto is_wrong = [&](const WiringFault& fault) {
+      return fault.has_remedy() && !fleet.is_mended_by(fault);
+    };
     bool is_bad = std::ranges::any_of(faults, is_wrong);
     wrong += static_cast<int>(std::ranges::count_if(faults, is_wrong));
     for (const PlantedError& error : fleet.errors) {
@@ -151,7 +158,8 @@ std::pair<std::map<std::string, PlantedTally>, int> judge_planted(int first_seed
         return std::ranges::find_first_of(fault.channels, error.channels) != fault.channels.end();
       };
       const auto fault = std::ranges::find_if(faults, has_it);
-      const bool is_named = error.channels.empty() ? text.find(error.place) != std::string::npos : fault != faults.end();
+      const bool is_named =
+          error.channels.empty() ? text.find(error.place) != std::string::npos : fault != faults.end();
       const bool is_misdirected = !is_named && count == 1 && !faults.empty();
       PlantedTally& tally = tallies[error.kind];
       ++tally.planted;
@@ -167,7 +175,8 @@ std::pair<std::map<std::string, PlantedTally>, int> judge_planted(int first_seed
     fmt::print("{}", text);
   }
   for (const auto& [kind, tally] : tallies)
-    fmt::print("{}: {} planted, {} named, {} mended, {} misdirected\n", kind, tally.planted, tally.named, tally.mended, tally.misdirected);
+    fmt::print("{}: {} planted, {} named, {} mended, {} misdirected\n", kind, tally.planted, tally.named,
+               tally.mended, tally.misdirected);
   fmt::print("{} wrong remedies\n", wrong);
   return {tallies, wrong};
 }

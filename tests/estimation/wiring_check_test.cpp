@@ -162,8 +162,8 @@ TEST_F(Wiring, AChannelIsJudgedOnTheTimestampsThatHaveIt) {
             std::pair(WiringCause::reversed_polarity, std::vector{0}));
 }
 
-// What is said of a current that flows to a bus of this voltage, and is tabled on another line; and its branch
-// after any remedy.
+// What is said of a current that flows to a bus of this voltage, and is tabled on another line; and its
+// branch after any remedy.
 std::pair<std::string, grid::BranchIndex> judge_misplaced_current(Complex far_pu) {
   testing::Sketch sketch({1, std::polar(0.99, -0.05), far_pu});
   sketch.line(0, 1);

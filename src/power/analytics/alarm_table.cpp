@@ -117,7 +117,8 @@ class AlarmRows {
 
   [[nodiscard]] MeantPlace meant(Quantity quantity, Term term) const {
     if (!network_->equipment) return {std::move(term)};
-    if (quantity != Quantity::flow) return {std::move(term), network_->equipment->nodes[places_->node()].lasting_id()};
+    if (quantity != Quantity::flow)
+      return {std::move(term), network_->equipment->nodes[places_->node()].lasting_id()};
     const grid::BranchEnd end = places_->branch_end();
     return {std::move(term), network_->equipment->branches[end.branch].label.id, end.end};
   }
@@ -126,7 +127,8 @@ class AlarmRows {
   [[nodiscard]] std::optional<Term> find(Quantity quantity, const MeantPlace& meant) const {
     Term term = meant.term;
     if (const auto& equipment = network_->equipment; equipment && quantity == Quantity::flow) {
-      const auto found = std::ranges::find(equipment->branches, meant.id, [](const auto& one) -> const std::string& { return one.label.id; });
+      const auto found = std::ranges::find(
+          equipment->branches, meant.id, [](const auto& one) -> const std::string& { return one.label.id; });
       if (found != equipment->branches.end()) {
         const auto index = static_cast<grid::BranchIndex>(found - equipment->branches.begin());
         // An export may list its ends the other way round.
@@ -253,7 +255,8 @@ void AlarmTable::take_names_from(const grid::Network& network) {
   for (AlarmRows rows(text_, "", &network); rows.table.next();) {
     if (rows.is_threshold() || !rows.has_names()) continue;
     const Quantity quantity = rows.limit().quantity;
-    if (const auto terms = rows.terms_if_found(quantity)) meant_[rows.table.line()] = rows.meant(quantity, terms->front());
+    if (const auto terms = rows.terms_if_found(quantity))
+      meant_[rows.table.line()] = rows.meant(quantity, terms->front());
   }
 }
 

@@ -99,8 +99,9 @@ int set_limits(const std::string& folder, const std::filesystem::path& file) {
   table.take_names_from(model->network);
   for (const site::ModelVersion& waiting : site->models.from(site->slot_at(wall_clock())).subspan(1)) {
     if (const auto astray = table.find_names_in(waiting.model->network); !astray.empty())
-      fmt::print(stderr, "Note: the limit {} loses its equipment with the model of {}.\n", tables::excerpt(*astray.begin()),
-                              format_time(site->settings.rate.time_of(waiting.from_slot)));
+      fmt::print(stderr, "Note: the limit {} loses its equipment with the model of {}.\n",
+                 tables::excerpt(*astray.begin()),
+                 format_time(site->settings.rate.time_of(waiting.from_slot)));
   }
   change_client.commit({{limits}});
   fmt::print("Saved: {} limits apply, with any defaults.\n", table.limits.size());

@@ -107,16 +107,20 @@ std::optional<std::string> note_on_orphans(const site::Site& site, const grid::M
   if (!limits) return std::nullopt;
   analytics::AlarmTable table = limits->read();
   std::set<std::string> orphans = table.find_names_in(model.network);
-  for (const std::string& name : table.find_names_in(operations::active_model(site)->network)) orphans.erase(name);
+  for (const std::string& name : table.find_names_in(operations::active_model(site)->network))
+    orphans.erase(name);
   if (orphans.empty()) return std::nullopt;
-  return fmt::format("that model lacks the equipment of the alarm limit {}{}, or has its name on other equipment",
-                     tables::excerpt(*orphans.begin()),
-                     orphans.size() > 1 ? fmt::format(" and of {} more", orphans.size() - 1) : "");
+  return fmt::format(
+      "that model lacks the equipment of the alarm limit {}{}, or has its name on other equipment",
+      tables::excerpt(*orphans.begin()),
+      orphans.size() > 1 ? fmt::format(" and of {} more", orphans.size() - 1) : "");
 }
 
 void require_no_orphans(const site::Site& site, const grid::Model& model) {
   if (const auto note = note_on_orphans(site, model))
-    throw Error("nothing was changed: {}. First name it as both models do, or remove it, with `meridian alarms`", *note);
+    throw Error(
+        "nothing was changed: {}. First name it as both models do, or remove it, with `meridian alarms`",
+        *note);
 }
 
 void stage(const Options& options) {
@@ -166,7 +170,8 @@ void roll_back(const Options& options) {
   std::optional<Digest> hash;
   if (!options.model.empty()) hash = operations::find_staged(*change_client.site(), options.model).hash;
   const site::SitePtr before = change_client.site();
-  const Slot from_slot = operations::roll_back(change_client, hash, time_of_model(*before, options), options.note, print_aside);
+  const Slot from_slot =
+      operations::roll_back(change_client, hash, time_of_model(*before, options), options.note, print_aside);
   print_effect(change_client, from_slot);
   // Nothing may hold up a rollback.
   if (const auto note = note_on_orphans(*before, *operations::staged_at(*change_client.site(), from_slot)))

@@ -89,6 +89,7 @@ def test_an_events_caveats_and_the_blind_spots_are_shown(lab):
     show(ended="2025-01-05T12:00:09Z", provisional=True, withdrawn=True)
     browser.wait_text("#events", "Withdrawn")
     assert "confirms" not in browser.text("#events") and "ended" not in browser.text("#condition").lower()
-    amend_answers(browser, "/events", blind_spots=[{"from": SWING["time"], "buses": [1], "text": "No islands."}])
+    spot = {"from": SWING["time"], "buses": [1], "text": "No islands."}
+    amend_answers(browser, "/events", blind_spots=[spot])
     browser.wait_text("#condition", "no alarms, with blind spots")
     assert "No islands." in browser.text("#events")

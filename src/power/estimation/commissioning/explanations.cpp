@@ -19,14 +19,20 @@ constexpr std::size_t exchanged_among_max = 24;
 class BranchErrors {
  public:
   BranchErrors(const Misfit& misfit, BranchIndex index)
-      : misfit_(misfit), layout_(misfit.layout()), index_(index), branch_(layout_.model->network.branches[index]) {}
+      : misfit_(misfit),
+        layout_(misfit.layout()),
+        index_(index),
+        branch_(layout_.model->network.branches[index]) {}
 
   [[nodiscard]] double best_gain() const {
     const Complex from_pu = voltage_at(branch_.from), to_pu = voltage_at(branch_.to);
-    return std::max({gain_of_series(), gain_of_shunts(from_pu, 0), gain_of_shunts(0, to_pu), gain_of_shunts(from_pu, to_pu)});
+    return std::max({gain_of_series(), gain_of_shunts(from_pu, 0), gain_of_shunts(0, to_pu),
+                     gain_of_shunts(from_pu, to_pu)});
   }
 
-  [[nodiscard]] std::vector<RowChange> series_changes() const { return changes_for(1.0 / std::conj(ratio()), -1); }
+  [[nodiscard]] std::vector<RowChange> series_changes() const {
+    return changes_for(1.0 / std::conj(ratio()), -1);
+  }
 
  private:
   [[nodiscard]] Complex ratio() const { return std::polar(branch_.tap, branch_.shift_rad); }
@@ -40,7 +46,8 @@ class BranchErrors {
     for (const ChannelIndex channel : layout_.currents_on[index_])
       changes.push_back({channel, layout_.meters[channel].end == grid::End::from ? -at_from_pu : -at_to_pu});
     for (const auto& [bus, current_pu] : {std::pair(branch_.from, at_from_pu), {branch_.to, at_to_pu}}) {
-      if (const RowIndex row = layout_.rows->zero_injection_row(bus); row >= 0) changes.push_back({row, -current_pu});
+      if (const RowIndex row = layout_.rows->zero_injection_row(bus); row >= 0)
+        changes.push_back({row, -current_pu});
     }
     return changes;
   }
@@ -51,8 +58,9 @@ class BranchErrors {
     const Misfit::Response response = misfit_.respond_to(changes_for(from_pu, to_pu));
     if (!response.shows()) return 0;
     const Complex admittance_pu = response.multiple();
-    const bool is_reactive = std::abs(admittance_pu.real()) <=
-                             conductance_share_max * std::abs(admittance_pu) + plausible_sigmas * response.sigma();
+    const bool is_reactive =
+        std::abs(admittance_pu.real()) <=
+        conductance_share_max * std::abs(admittance_pu) + plausible_sigmas * response.sigma();
     return is_reactive ? response.gain() : 0;
   }
 
@@ -65,17 +73,22 @@ class BranchErrors {
     const auto fitted_pu = [&](NodeIndex node) {
       return misfit_.voltage_pu(node) + response.multiple() * response.shift_pu[node];
     };
-    const Complex near_pu = fitted_pu(layout_.rows->from_node(index_)) / ratio(), far_pu = fitted_pu(branch_.to);
-    if (std::max(std::abs(near_pu), std::abs(far_pu)) > credible_voltage_max_pu || std::abs(near_pu - far_pu) > drop_max_pu)
+    const Complex near_pu = fitted_pu(layout_.rows->from_node(index_)) / ratio(),
+                  far_pu = fitted_pu(branch_.to);
+    if (std::max(std::abs(near_pu), std::abs(far_pu)) > credible_voltage_max_pu ||
+        std::abs(near_pu - far_pu) > drop_max_pu)
       return 0;
     const Complex modelled_pu = (near_pu - far_pu) / branch_.impedance_pu;
     const Complex real_pu = modelled_pu + response.multiple();
     const double slack_pu = plausible_sigmas * response.sigma();
-    const double excess_rad = std::clamp(std::abs(std::arg(modelled_pu * std::conj(real_pu))) - turn_max_rad, 0.0, std::numbers::pi / 2);
-    const bool is_no_impedance = std::min(std::abs(modelled_pu), std::abs(real_pu)) * std::sin(excess_rad) > slack_pu;
+    const double excess_rad = std::clamp(std::abs(std::arg(modelled_pu * std::conj(real_pu))) - turn_max_rad,
+                                         0.0, std::numbers::pi / 2);
+    const bool is_no_impedance =
+        std::min(std::abs(modelled_pu), std::abs(real_pu)) * std::sin(excess_rad) > slack_pu;
     const Complex move = response.multiple() * branch_.impedance_pu / far_pu;
-    const bool is_tap = branch_.transformer && std::abs(move) < tap_error_max &&
-                        std::abs(move.imag()) < tap_turn_share * std::abs(move) + slack_pu * std::abs(branch_.impedance_pu);
+    const bool is_tap =
+        branch_.transformer && std::abs(move) < tap_error_max &&
+        std::abs(move.imag()) < tap_turn_share * std::abs(move) + slack_pu * std::abs(branch_.impedance_pu);
     return is_no_impedance && !is_tap ? 0 : response.gain();
   }
 
@@ -134,10 +147,12 @@ std::vector<Explanation> try_suspects(const Misfit& misfit, const Suspects& susp
   using enum Explanation::Kind;
   std::vector<Explanation> tried;
   tried.reserve(suspects.sets.size());
-  for (const std::vector<ChannelIndex>& channels : suspects.sets) tried.push_back(fit_factor(misfit, channels));
+  for (const std::vector<ChannelIndex>& channels : suspects.sets)
+    tried.push_back(fit_factor(misfit, channels));
   for (const auto& [one, other] : suspects.pairs) {
     const Complex gap_pu = misfit.values_pu[other] - misfit.values_pu[one];
-    const Misfit::Response response = misfit.respond_to(std::array{RowChange{one, gap_pu}, RowChange{other, -gap_pu}});
+    const Misfit::Response response =
+        misfit.respond_to(std::array{RowChange{one, gap_pu}, RowChange{other, -gap_pu}});
     tried.push_back({exchange, {one, other}, -1, -2 * response.slope.real() - response.curvature});
   }
   for (const BranchIndex index : suspects.branches) {
@@ -178,7 +193,8 @@ Explanation fit_factor(const Misfit& misfit, std::vector<ChannelIndex> channels)
     changes.push_back({channel, misfit.values_pu[channel] == 0.0 ? 1e-9 : misfit.values_pu[channel]});
   const Misfit::Response response = misfit.respond_to(changes);
   if (!response.shows()) return {};
-  return {Explanation::Kind::factor, std::move(channels), -1, response.gain(), 1.0 + response.multiple(), response.sigma()};
+  return {Explanation::Kind::factor, std::move(channels),       -1,
+          response.gain(),           1.0 + response.multiple(), response.sigma()};
 }
 
 std::vector<Explanation> explain_worst_misfit(Misfit& misfit) {
@@ -196,14 +212,16 @@ std::vector<Explanation> explain_worst_misfit(Misfit& misfit) {
   }
   // A branch's error can show far from it, while each of its own rows fits.
   for (BranchIndex branch = 0; branch < misfit.layout().rows->branch_count(); ++branch) {
-    if (misfit.goes_with(worst, BranchErrors(misfit, branch).series_changes())) suspects.branches.insert(branch);
+    if (misfit.goes_with(worst, BranchErrors(misfit, branch).series_changes()))
+      suspects.branches.insert(branch);
   }
   std::vector<Explanation> tried = try_suspects(misfit, suspects);
   std::ranges::stable_sort(tried, std::greater(), &Explanation::gain);
   if (tried.empty() || tried.front().gain < alarm_score) return {};
   const double tied_gain = tried.front().gain - misfit_tie_margin;
   std::erase_if(tried, [&](const Explanation& one) { return one.gain < tied_gain; });
-  if (!std::ranges::all_of(tried, is_far_fetched) && tried.front().gain > telling_gain_min) std::erase_if(tried, is_far_fetched);
+  if (!std::ranges::all_of(tried, is_far_fetched) && tried.front().gain > telling_gain_min)
+    std::erase_if(tried, is_far_fetched);
   std::vector<Explanation> fitting;
   std::ranges::copy_if(tried, std::back_inserter(fitting), [&](const Explanation& one) {
     return std::ranges::none_of(tried, [&](const Explanation& other) { return gives_way_to(one, other); });

@@ -92,11 +92,12 @@ class Inquiry {
   // A channel that misfits again once it is mended was mended on bad evidence.
   bool withdraw_verdicts_on(const WiringFault& suspects) {
     return std::erase_if(decided_, [&](const WiringFault& earlier) {
-      if (!earlier.shares_a_suspect_with(suspects)) return false;
-      for (const ChannelIndex channel : earlier.channels) misfit_.values_pu[channel] = read_pu_[channel];
-      leave_undecided({WiringCause::undecided, earlier.channels});
-      return true;
-    }) > 0;
+             if (!earlier.shares_a_suspect_with(suspects)) return false;
+             for (const ChannelIndex channel : earlier.channels)
+               misfit_.values_pu[channel] = read_pu_[channel];
+             leave_undecided({WiringCause::undecided, earlier.channels});
+             return true;
+           }) > 0;
   }
 
   void leave_undecided(const WiringFault& suspects) { set_doubted(undecided_.emplace_back(suspects), true); }
@@ -133,24 +134,29 @@ class Inquiry {
       explanation = fit_factor(misfit_, channels);
       if (explanation.channels.empty()) return give_up(WiringCause::undecided);
     }
-    WiringFault fault = classify_factor(channels, factor * explanation.factor, explanation.sigma * std::abs(factor));
+    WiringFault fault =
+        classify_factor(channels, factor * explanation.factor, explanation.sigma * std::abs(factor));
     scale(fault.factor / factor);
 
     if (channels.size() == 1 && layout_.meters[channels.front()].is_current()) {
       // What flows in by one branch of two flows out by the other, so a reversal looks like the wrong branch.
       // So does a wrong ratio, beside a parallel line.
       if (const BranchIndex branch = misfit_.branch_that_fits(channels.front(), reading); branch >= 0) {
-        const bool is_usual = fault.is_plain_turn() || fault.cause == WiringCause::wrong_ratio || fault.cause == WiringCause::phase_or_ratio;
+        const bool is_usual = fault.is_plain_turn() || fault.cause == WiringCause::wrong_ratio ||
+                              fault.cause == WiringCause::phase_or_ratio;
         return give_up(is_usual ? WiringCause::branch_or_factor : WiringCause::wrong_branch, branch);
       }
     }
     if (explanation.sigma > factor_sigma_max) return give_up(WiringCause::undecided);
-    constexpr double leak_factor_min = 20;  // Unbalance leaves a few percent of positive sequence, at any angle.
+    constexpr double leak_factor_min =
+        20;  // Unbalance leaves a few percent of positive sequence, at any angle.
     if (fault.cause == WiringCause::other_error && std::abs(fault.factor) > leak_factor_min)
       return give_up(WiringCause::reads_nothing);
     // Any current that the model lacks looks like some factor on a CT.
-    const bool has_voltage = std::ranges::any_of(channels, [&](ChannelIndex one) { return !layout_.meters[one].is_current(); });
-    if (fault.cause == WiringCause::other_error && !(has_voltage && is_telling)) return give_up(WiringCause::undecided);
+    const bool has_voltage =
+        std::ranges::any_of(channels, [&](ChannelIndex one) { return !layout_.meters[one].is_current(); });
+    if (fault.cause == WiringCause::other_error && !(has_voltage && is_telling))
+      return give_up(WiringCause::undecided);
     return fault;
   }
 

@@ -108,7 +108,8 @@ Misfit::Response Misfit::respond_to(std::span<const RowChange> changes) const {
 }
 
 Misfit::Worst Misfit::find_worst() const {
-  const RowIndex row = std::ranges::max(std::views::iota(0, layout_.rows->size()), {}, [&](RowIndex one) { return score_of(one); });
+  const RowIndex row = std::ranges::max(std::views::iota(0, layout_.rows->size()), {},
+                                        [&](RowIndex one) { return score_of(one); });
   return {row, score_of(row), respond_to(std::array{RowChange{row, 1}})};
 }
 

@@ -26,7 +26,9 @@ class Misfit {
     std::vector<Complex> shift_pu;  // By node: how the estimate moves with d.
 
     // Whether any multiple of d would show in the residuals.
-    [[nodiscard]] bool shows() const { return curvature > solver::redundancy_min * solver::redundancy_min * weight; }
+    [[nodiscard]] bool shows() const {
+      return curvature > solver::redundancy_min * solver::redundancy_min * weight;
+    }
     // The multiple that fits best, its sigma, and how far it lowers the sum.
     [[nodiscard]] Complex multiple() const { return -slope / curvature; }
     [[nodiscard]] double sigma() const { return 1 / std::sqrt(curvature); }

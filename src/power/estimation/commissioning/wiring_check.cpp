@@ -80,7 +80,8 @@ WiringReport check_wiring(const grid::ModelPtr& model, std::span<const Readings>
   const auto is_majority = [&](std::ptrdiff_t count, const std::vector<ChannelIndex>& channels) {
     return std::ranges::all_of(channels, [&](ChannelIndex channel) { return 2 * count > hearings[channel]; });
   };
-  std::map<std::tuple<std::vector<ChannelIndex>, WiringCause, BranchIndex>, std::vector<WiringFault>> verdicts;
+  std::map<std::tuple<std::vector<ChannelIndex>, WiringCause, BranchIndex>, std::vector<WiringFault>>
+      verdicts;
   for (const auto& [fault, at] : seen) {
     if (fault.cause != WiringCause::undecided || fault.factor != 1.0)
       verdicts[{fault.channels, fault.cause, fault.branch}].push_back(fault);
@@ -94,12 +95,14 @@ WiringReport check_wiring(const grid::ModelPtr& model, std::span<const Readings>
   // The rest may differ from one timestamp to the next, and is reported with all the suspects that it had.
   std::vector<Trouble> troubles;
   for (const auto& [fault, at] : seen) {
-    if (std::ranges::none_of(faults, [&](const WiringFault& other) { return other.shares_a_suspect_with(fault); }))
+    if (std::ranges::none_of(faults,
+                             [&](const WiringFault& other) { return other.shares_a_suspect_with(fault); }))
       add_trouble(troubles, fault, at);
   }
   for (const auto& [suspects, when] : troubles) {
     std::size_t chances = std::min(timestamps.size(), fullest_count);
-    for (const ChannelIndex channel : suspects.channels) chances = std::min<std::size_t>(chances, hearings[channel]);
+    for (const ChannelIndex channel : suspects.channels)
+      chances = std::min<std::size_t>(chances, hearings[channel]);
     if (2 * when.size() > chances) faults.push_back(suspects);
   }
   std::ranges::stable_sort(faults, {}, [&](const WiringFault& fault) {

@@ -33,13 +33,15 @@ constexpr std::array<double, 9> usual_ratios{1,   std::numbers::sqrt3, std::numb
 constexpr std::array<double, 3> shares_of_phases{2.0 / 3, 1.0 / 3, -1.0 / 3};
 
 // "station 3, V, I1" for each station.
-std::vector<std::string> name_channels(std::span<const grid::ChannelIndex> channels, const grid::Model& model) {
+std::vector<std::string> name_channels(std::span<const grid::ChannelIndex> channels,
+                                       const grid::Model& model) {
   std::map<grid::StationIndex, std::vector<std::string_view>> by_station;
   for (const grid::ChannelIndex channel : channels)
     by_station[model.channels[channel].station].emplace_back(model.channels[channel].name);
   std::vector<std::string> texts;
   for (auto& [station, names] : by_station) {
-    if (names.size() > 2 && std::ssize(names) == model.stations[station].channel_count) names = {"all channels"};
+    if (names.size() > 2 && std::ssize(names) == model.stations[station].channel_count)
+      names = {"all channels"};
     texts.push_back(fmt::format("station {}, {}", model.stations[station].id, fmt::join(names, ", ")));
   }
   return texts;
@@ -53,9 +55,9 @@ void WiringFault::add_suspects_of(const WiringFault& other) {
 }
 
 bool WiringFault::shares_a_suspect_with(const WiringFault& other) const {
-  return std::ranges::any_of(std::array{&WiringFault::channels, &WiringFault::branches, &WiringFault::buses}, [&](auto list) {
-    return std::ranges::find_first_of(this->*list, other.*list) != (this->*list).end();
-  });
+  return std::ranges::any_of(
+      std::array{&WiringFault::channels, &WiringFault::branches, &WiringFault::buses},
+      [&](auto list) { return std::ranges::find_first_of(this->*list, other.*list) != (this->*list).end(); });
 }
 
 WiringFault classify_factor(std::vector<grid::ChannelIndex> channels, Complex factor, double sigma) {
@@ -115,12 +117,15 @@ std::string describe(const WiringFault& fault, const grid::Model& model) {
   for (const grid::BusIndex bus : fault.buses)
     suspects.push_back(fmt::format("the model's zero injection at bus {}", network.buses[bus].number));
   if (fault.cause == WiringCause::undecided && suspects.size() > 1)
-    return fmt::format("{}: one of these is wrong, and the readings can't tell which", fmt::join(suspects, "; or "));
-  if (!fault.branches.empty()) return suspects.front() + ": its impedance, tap, shunts or status don't fit the readings";
+    return fmt::format("{}: one of these is wrong, and the readings can't tell which",
+                       fmt::join(suspects, "; or "));
+  if (!fault.branches.empty())
+    return suspects.front() + ": its impedance, tap, shunts or status don't fit the readings";
   if (!fault.buses.empty()) return suspects.front() + ": the readings show a current there";
 
   const grid::Channel& first = model.channels[fault.channels.front()];
-  std::string text = fmt::format("{}: {}", fmt::join(suspects, " and "), cause_texts.at(static_cast<int>(fault.cause)));
+  std::string text =
+      fmt::format("{}: {}", fmt::join(suspects, " and "), cause_texts.at(static_cast<int>(fault.cause)));
   if (fault.branch >= 0) {
     const grid::Branch& branch = model.network.branches[fault.branch];
     text += fmt::format("; it fits to_bus {}, circuit {}",

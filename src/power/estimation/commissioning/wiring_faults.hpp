@@ -15,10 +15,10 @@ enum class WiringCause : std::uint8_t {
   other_error,     // Steady, but like none of the usual mistakes.
   exchanged,       // Two currents are each on the other's branch.
   wrong_branch,
-  reads_nothing,  // Two phases swapped, which leaves no positive sequence, or a sensor not connected.
-  phase_or_ratio,  // A third or two thirds, as from a phase that is reversed or not connected.
+  reads_nothing,     // Two phases swapped, which leaves no positive sequence, or a sensor not connected.
+  phase_or_ratio,    // A third or two thirds, as from a phase that is reversed or not connected.
   branch_or_factor,  // It fits another branch, and a usual mistake fits too.
-  undecided,      // Several causes fit, or it is the model that is wrong.
+  undecided,         // Several causes fit, or it is the model that is wrong.
 };
 
 // Some channels that don't fit the model, and what would make them fit.
