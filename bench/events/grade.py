@@ -147,6 +147,7 @@ def grade(options: argparse.Namespace, path: Path) -> tuple[str, Counter[str], s
     others = [event for event in events if event not in right[:1]
               and (event["kind"] not in ("limit", "oscillation") or truth["kind"] == event["kind"])
               and (truth["kind"], event["kind"]) not in (("island", "line trip"), ("ringdown", "fault"))]
+    unnamed = sum(event["kind"] == "disturbance" for event in others)
     is_good = (all(event["bus"] == event["damping"] == "" for event in events) if truth["kind"] == "wander"
                else bool(right))
     facts = {key: truth[key] for key in ("bus", "mw", "hz", "through", "square", "buses") if truth.get(key)}
@@ -155,7 +156,8 @@ def grade(options: argparse.Namespace, path: Path) -> tuple[str, Counter[str], s
     lines += [f"    after {delay_of(event, truth):.2f} s, {event['status']}: {event['text']}"
               for event in (right[:1] + others if right else events)]
     wrong = sum(names_a_wrong_source(event, truth) for event in events)
-    return truth["kind"], Counter(right=int(is_good), others=len(others), wrong=wrong), "\n".join(lines)
+    counts = Counter(right=int(is_good), others=len(others) - unnamed, unnamed=unnamed, wrong=wrong)
+    return truth["kind"], counts, "\n".join(lines)
 
 
 def main() -> None:
@@ -176,7 +178,7 @@ def main() -> None:
             tally.setdefault(kind, Counter()).update(counts, cases=1)
     for kind, counts in tally.items():
         print(f"{kind}: {counts['right']:d} of {counts['cases']} right, {counts['others']} other events, "
-              f"and {counts['wrong']} wrong sources")
+              f"{counts['unnamed']} disturbances, and {counts['wrong']} wrong sources")
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@ from .site import Site
 
 Event = dict[str, Any]
 
-# An event can wait this long on a gateway's disk, and still be followed. A gateway's own list spans a day.
+# An event can wait this long for the stores, and still be followed. A gateway's own list spans a day.
 LATE_NEWS = timedelta(hours=23)
 SEARCH_INTERVAL_S = 5
 
@@ -22,13 +22,17 @@ log = logging.getLogger("meridian.events")
 
 
 class EventList(list[Event]):
-    """`doubts` says why some may be missing. `unwatched` has each unwatched span's start and end."""
+    """`doubts` says why some may be missing. `unwatched` has each unwatched span's start and end.
+
+    `blind_spots` has a record for each group of buses at which some kinds of event couldn't be found.
+    """
 
     def __init__(self, answer: dict[str, Any]) -> None:
         super().__init__(answer["events"])
         gaps = answer["unwatched"]
         self.unwatched = [(datetime.fromisoformat(gap["from"]), datetime.fromisoformat(gap["to"]))
                           for gap in gaps]
+        self.blind_spots: list[dict[str, Any]] = answer.get("blind_spots", [])
         self.doubts: list[str] = list(answer["doubts"])
         if gaps:
             self.doubts.append(f"no gateway watched the whole grid from {gaps[0]['from']} to {gaps[0]['to']}"
@@ -46,14 +50,21 @@ class Place:
         """Another gateway may be a moment behind."""
         if (old := self.seen.get(event["id"])) is None:
             return not _ended_before(event, self.start)
-        if "ended" in old and "ended" not in event:
+        if old.get("provisional") and not event.get("provisional"):
+            # The saved version stands. But a gateway that lacks the provisional one has only an older one.
+            return "ended" in event or event["updated"] > old["saved"]
+        if "ended" in old and "ended" not in event and not old.get("provisional"):
             return False
         return event["updated"] > old["updated"] or any(
             name in event and name not in old for name in ("ended", "acknowledged"))
 
     def note(self, event: Event) -> None:
-        self.seen[event["id"]] = {name: event[name] for name in ("id", "updated", "ended", "acknowledged")
-                                  if name in event}
+        names = "id", "updated", "ended", "acknowledged", "provisional", "saved"
+        kept = {name: event[name] for name in names if name in event}
+        if event.get("provisional"):  # `saved` is the `updated` of the last version that wasn't.
+            old = self.seen.get(event["id"], {})
+            kept.setdefault("saved", old.get("saved", old.get("updated", "")))
+        self.seen[event["id"]] = kept
 
     def advance(self, start: datetime) -> None:
         self.start = start

@@ -15,12 +15,12 @@ Ring::Script sagging(double vm_pu, double from_s, double until_s) {
 }
 
 TEST(Limits, TheDefaultsTellOfALastingLowVoltage) {
-  const Event event = only(events_in(25, sagging(0.86, 2, 17)));
+  const Event event = only(named(events_in(25, sagging(0.86, 2, 17))));
   EXPECT_EQ(event.text, "The voltage at bus 20 reached 0.860 pu, under its limit of 0.9.");
   EXPECT_NEAR(seconds_at(event.raised), 7, 0.3);
   EXPECT_NEAR(seconds_at(event.ended.value()), 22, 0.3);
-  EXPECT_TRUE(events_in(15, sagging(0.86, 2, 6)).empty());
-  EXPECT_TRUE(events_in(15, sagging(0.86, 2, 17), "kind,bus,low\nvoltage,20,0.8\n").empty());
+  EXPECT_TRUE(named(events_in(15, sagging(0.86, 2, 6))).empty());
+  EXPECT_TRUE(named(events_in(15, sagging(0.86, 2, 17), "kind,bus,low\nvoltage,20,0.8\n")).empty());
 }
 
 TEST(Limits, NeitherTheDeadbandNorABadInputClearsAnAlarm) {
@@ -28,35 +28,35 @@ TEST(Limits, NeitherTheDeadbandNorABadInputClearsAnAlarm) {
   for (const auto& [status, vm_pu, input] : {std::tuple(checked, 0.96, Input::good),
                                              {contested, 1, Input::contested},
                                              {unobservable, 1, Input::dark}}) {
-    const Event event = only(events_in(
+    const Event event = only(named(events_in(
         15,
         [later = std::pair(status, vm_pu)](Ring::Moment& moment) {
           moment.vm_pu[1] = 0.94;
           if (moment.time_s > 3) std::tie(moment.statuses[1], moment.vm_pu[1]) = later;
         },
-        "kind,bus,low,deadband\nvoltage,20,0.95,0.02\n"));
+        "kind,bus,low,deadband\nvoltage,20,0.95,0.02\n")));
     EXPECT_FALSE(event.ended);
     EXPECT_EQ(event.input, input);
   }
 }
 
 TEST(Limits, TimeWithNoEstimatesDoesNotCountAsTimeBackInside) {
-  const Event event = only(events_in(25, [](Ring::Moment& moment) {
+  const Event event = only(named(events_in(25, [](Ring::Moment& moment) {
     if (moment.time_s < 9.5 || moment.time_s > 20.5) moment.vm_pu[1] = 0.86;
     moment.is_skipped = moment.time_s > 10 && moment.time_s < 20;
-  }));
+  })));
   EXPECT_FALSE(event.ended);
 }
 
 TEST(Limits, ADelayRunsOnThroughAGap) {
   for (const double until_s : {20.0, 23.0}) {
-    const std::vector<Event> events = events_in(
+    const std::vector<Event> events = named(events_in(
         50,
         [&](Ring::Moment& moment) {
           sagging(0.86, 1, until_s)(moment);
           moment.is_skipped = moment.time_s > 16 && moment.time_s < 19;
         },
-        "kind,bus,low,delay_s\nvoltage,20,0.9,20\n");
+        "kind,bus,low,delay_s\nvoltage,20,0.9,20\n"));
     ASSERT_EQ(events.size(), until_s > 21 ? 1U : 0U);
     for (const Event& event : events) {
       EXPECT_NEAR(event.value, 0.86, 0.01);

@@ -7,7 +7,7 @@ std::vector<Event> told_in(const Ring& ring) {
   std::vector<Event> events;
   events.reserve(ring.told.size());
   for (const auto& [id, event] : ring.told) events.push_back(event);
-  return events;
+  return named(events);
 }
 
 // Plays up to `stop_s`, and again from `resume_s` with other detectors that have nothing of the time before

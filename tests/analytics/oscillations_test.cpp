@@ -48,7 +48,7 @@ TEST(Oscillations, HaveTheirFrequencySizeAndSourceDespiteGaps) {
 }
 
 TEST(Oscillations, HarmonicsArePartOfTheirFundamental) {
-  const Event event = only(events_in(
+  const Event event = only(named(events_in(
       40,
       [](Moment& moment) {
         oscillate(moment, 0.3, 0);
@@ -57,7 +57,7 @@ TEST(Oscillations, HarmonicsArePartOfTheirFundamental) {
         for (const int place : {0, 2, 4})
           moment.injections_pu.at(place) += place == 2 ? third_pu : -third_pu / 2;
       },
-      "kind\n", 15));
+      "kind\n", 15)));
   EXPECT_NEAR(event.hz, 0.3, 0.005);
   EXPECT_TRUE(event.text.ends_with("It has harmonics at 0.90 Hz.")) << event.text;
 }
@@ -82,6 +82,31 @@ TEST(Oscillations, ASmallSteadyOneIsToldThoughTheFlowsMoveFarMoreAtOtherFrequenc
   const std::vector<Event> both = told_of(0.3);
   EXPECT_EQ(both.size(), 2U);
   EXPECT_NEAR(std::ranges::max(both, {}, &Event::hz).hz, 1.4, 0.01);
+}
+
+TEST(Oscillations, NeitherOfTwoThatAreCloseGetsTheOthersSource) {
+  std::mt19937 random(1);
+  int sourced = 0;
+  for (int draw = 0; draw < 60; ++draw) {
+    const auto uniform = [&](double least, double most) {
+      return std::uniform_real_distribution(least, most)(random);
+    };
+    const double hz = uniform(0.4, 1.5), other_hz = hz + uniform(0.03, 0.12), other_pu = uniform(0.2, 1);
+    const auto script = [&](Moment& moment) {
+      oscillate(moment, hz, 0);
+      const double phase = turn_rad * other_hz * std::max(moment.time_s - 3, 0.0);
+      for (const int place : {0, 2, 4})
+        moment.injections_pu.at(place) += (place == 4 ? 1 : -0.5) * other_pu * std::sin(phase);
+      for (double& turn : moment.turns_rad) turn += 0.01 * other_pu * (1 - std::cos(phase));
+    };
+    for (const Event& event : named(events_in(45, script, "kind,high\nloss,1000\n", 15))) {
+      if (!event.bus) continue;
+      ++sourced;
+      EXPECT_EQ(event.bus, std::abs(event.hz - hz) < std::abs(event.hz - other_hz) ? 30 : 50)
+          << hz << " and " << other_hz << " Hz, " << other_pu << ": " << event.text;
+    }
+  }
+  EXPECT_GE(sourced, 50);
 }
 
 TEST(Oscillations, NoGapOrDarkBusEndsOne) {
@@ -204,7 +229,7 @@ TEST(Oscillations, NoBusIsGivenIfTheStationsCannotTellItFromOthers) {
 }
 
 TEST(Oscillations, BothEndsOfALinkThatDrivesOneAreItsSourcesAndItsEdgesAreNoLosses) {
-  std::vector<Event> events = events_in(
+  std::vector<Event> events = named(events_in(
       33,
       [](Moment& moment) {
         if (moment.time_s < 3) return;
@@ -212,7 +237,7 @@ TEST(Oscillations, BothEndsOfALinkThatDrivesOneAreItsSourcesAndItsEdgesAreNoLoss
         moment.injections_pu[1] -= sent_pu;
         moment.injections_pu[3] += sent_pu;
       },
-      "kind\n", 15);
+      "kind\n", 15));
   // Its first cycle can't be told from losses.
   std::erase_if(events, [](const Event& one) {
     return one.ended || (one.kind == Kind::load_loss && seconds_at(one.began) < 6);

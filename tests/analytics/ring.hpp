@@ -98,6 +98,12 @@ inline std::vector<Event> events_in(double seconds, const Ring::Script& script,
   return events;
 }
 
+// For a script whose flows step as a side effect, as they do when one bus's voltage is simply set.
+inline std::vector<Event> named(std::vector<Event> events) {
+  std::erase_if(events, [](const Event& event) { return event.kind == Kind::disturbance; });
+  return events;
+}
+
 inline Event only(const std::vector<Event>& events) {
   std::string texts;
   for (const Event& event : events) texts += event.text + "\n";

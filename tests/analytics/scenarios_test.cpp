@@ -12,26 +12,32 @@ namespace {
 struct Grid {
   int buses = 300;
   std::function<void(grid::Network&)> prepare = [](grid::Network&) {};
+  std::uint64_t seed = 3;
+  int rate = 20;
+  Duration lead_in{};
 };
 
 struct Played {
   Played(const std::string& scenario, int seconds, int cell_count = 1, const Grid& setup = {}) {
-    grid::Network network = grid::generate_network(setup.buses, 3);
+    grid::Network network = grid::generate_network(setup.buses, setup.seed);
     setup.prepare(network);
     if (cell_count > 1) cells::cut_into_cells(network, cell_count);
-    const grid::ModelPtr model = meridian::testing::trial_model(std::move(network), 3);
-    const SlotRate rate{20};
+    const grid::ModelPtr model = meridian::testing::trial_model(std::move(network), setup.seed);
+    const SlotRate rate{setup.rate};
     const Slot start = rate.nearest(ring_start);
-    const simulation::World world(model,
-                                  simulation::parse_scenario(simulation::scenario_text(scenario), scenario),
-                                  {.seed = 3, .rate = rate, .start = start});
+    const simulation::World world(
+        model,
+        simulation::parse_scenario(
+            scenario.starts_with("[[") ? scenario : simulation::scenario_text(scenario), scenario),
+        {.seed = setup.seed, .rate = rate, .start = start});
     const Equipment equipment(model);
     buses = equipment.numbers_of(world.plots().front()->buses);
     for (const BranchIndex index : world.plots().front()->branches) branch = equipment.name_of(index);
     estimation::CellEstimators estimators(model, {});
     Team team(3);
     Detectors detectors({}, usual_model_error, &team);
-    for (Slot slot = start; slot < start + rate.slots_in(1s * seconds); ++slot) {
+    for (Slot slot = start - rate.slots_in(setup.lead_in); slot < start + rate.slots_in(1s * seconds);
+         ++slot) {
       CellId cell = 0;
       const auto [states, switched] =
           Published(estimators, world, slot,
@@ -68,6 +74,20 @@ TEST(Scenarios, EachKindIsToldInOneCellOrSeveral) {
     EXPECT_TRUE(std::ranges::includes(island.buses, only(island.of(Kind::island, 36)).buses));
     EXPECT_NEAR(only(Played("honest-swing", 23, cells).of(Kind::oscillation)).hz, 0.3, 0.002);
   }
+}
+
+TEST(Scenarios, AnIslandThatRejoinsAndAnHonestSwingRaiseNoLoss) {
+  const std::string island =
+      "[[event]]\nwhat = 'island'\nat_s = 2\nbus = 287\nbuses = 40\nhz = 0.3\nfor_s = 12\n";
+  for (const std::uint64_t seed : {6, 8}) {
+    const Played rejoined(island, 19, 1, {.prepare = grid::add_substations, .seed = seed, .rate = 10});
+    for (const Kind kind : {Kind::generation_loss, Kind::load_loss, Kind::disturbance})
+      EXPECT_EQ(rejoined.of(kind).size(), 0U) << seed << ": " << to_string(kind);
+    EXPECT_NEAR(seconds_at(rejoined.of(Kind::island, 40).at(0).caveats.rejoined.value()), 14, 3);
+  }
+  for (const std::uint64_t seed : {1, 2, 3, 4})
+    EXPECT_EQ(Played("honest-swing", 6, 1, {.seed = seed, .rate = 10, .lead_in = 3s}).told.size(), 0U)
+        << seed;
 }
 
 TEST(Scenarios, LostLinksAndMovingTapsRaiseNothing) {

@@ -262,6 +262,20 @@ def test_a_follower_gets_the_events_that_a_gateway_logs_just_after_a_long_outage
     assert next(Scripted().follow(start, interval_s=0)) == event
 
 
+def test_a_follower_ends_with_the_saved_version_of_a_provisional_event():
+    def version(second, **more):
+        return {"id": "one", "updated": f"2027-01-01T00:00:0{second}Z", **more}
+
+    place = meridian.events.Place(datetime(2026, 1, 1, tzinfo=UTC))
+    ended = "2027-01-01T00:00:05Z"
+    for event, is_news in [(version(1), True), (version(5, provisional=True, ended=ended), True),
+                           (version(1), False), (version(3), True), (version(3), False),
+                           (version(6, ended=ended), True), (version(7, provisional=True), False)]:
+        assert place.is_news(event) == is_news, event
+        if is_news:
+            place.note(event)
+
+
 def test_the_console_leads_with_the_grid(make_cluster, tmp_path):
     cluster = start(make_cluster)
     with Browser() as browser:

@@ -212,7 +212,7 @@ def test_a_bad_row_is_refused_by_line_and_earlier_results_stay(ring, line, cause
     assert done.returncode != 0 and "readings.csv:38" in done.stderr and cause in done.stderr
     assert rows_of(ring.folder / "out/states.csv") == clean
     names = sorted(path.name for path in (ring.folder / "out").iterdir())
-    assert names == ["events.csv", "measurements.csv", "states.csv"]
+    assert names == ["blind_spots.csv", "events.csv", "measurements.csv", "states.csv"]
 
 
 def test_commissioning_proposes_a_table_that_mends_the_readings(ring):

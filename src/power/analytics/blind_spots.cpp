@@ -8,10 +8,30 @@ namespace {
 // Values a second. They lie between the rates that stations have, which are 5 and 10 at the least.
 constexpr double frequency_needs = 4.5, steps_need = 8.5;
 
-// The share of these ticks that didn't await a slow station's frame for the bus.
-double share_heard(Ticks ticks, BusIndex bus) {
-  const auto awaited = std::ranges::count_if(ticks, [&](const Tick& tick) { return tick.awaits_bus(bus); });
-  return 1 - static_cast<double>(awaited) / static_cast<double>(ticks.size());
+// How a bus's values come in two seconds.
+struct Rhythm {
+  double share = 1;  // Of the ticks that have one, in the better second.
+  bool is_slow = false;
+};
+
+// A bus that goes dark once isn't slow, though it is awaited up to the top of the second.
+Rhythm rhythm_of(Ticks first, Ticks last, BusIndex bus) {
+  int returns = 0;
+  bool was_seen = true, is_always_awaited = true;
+  double share = 0;
+  for (const Ticks second : {first, last}) {
+    int seen = 0;
+    for (const Tick& tick : second) {
+      const bool is_seen = !tick.is_dark(bus);
+      returns += is_seen && !was_seen ? 1 : 0;
+      seen += is_seen ? 1 : 0;
+      is_always_awaited &= is_seen || tick.awaits_bus(bus);
+      was_seen = is_seen;
+    }
+    share = std::max(share, seen / static_cast<double>(second.size()));
+  }
+  const bool is_slow = returns >= 2 && share < (is_always_awaited ? 1 : 0.5);
+  return {is_slow || share == 0 ? share : 1, is_slow};
 }
 
 }  // namespace
@@ -20,19 +40,16 @@ std::vector<BlindSpot> find_blind_spots(const History& history) {
   using enum Kind;
   const Equipment& equipment = history.equipment();
   const Slot second = tick_rate.per_second;
-  const Ticks both = history.aged(2 * second - 1), last = history.aged(second - 1),
-              first = history.aged(2 * second - 1, second);
+  const Ticks last = history.aged(second - 1), first = history.aged(2 * second - 1, second);
   if (first.empty()) return {};
-  const bool follows_angles = both.size() > 1 && history.follows_angles();
   std::map<std::vector<Kind>, std::vector<BusIndex>> blind;
   for (BusIndex bus = 0; bus < equipment.bus_count(); ++bus) {
-    if (equipment.network.buses[bus].is_star() || history.latest_at(bus).is_dark(bus)) continue;
-    // A bus that goes dark is awaited too, but only until the top of the second.
-    const bool is_slow = share_heard(last, bus) < 1 && share_heard(first, bus) < 1;
-    const double rate = history.ticks_per_second() * (is_slow ? share_heard(both, bus) : 1);
+    const auto [share, is_slow] = rhythm_of(first, last, bus);
+    if (share == 0 || equipment.network.buses[bus].is_star()) continue;  // The estimates say which are dark.
+    const double rate = history.ticks_per_second() * share;
     std::vector<Kind> kinds;
     if (rate < steps_need) kinds = {generation_loss, load_loss, fault, oscillation, disturbance};
-    if (is_slow || !follows_angles) kinds.push_back(island);
+    if (is_slow || !history.follows_angles()) kinds.push_back(island);
     if (is_slow && rate < frequency_needs) kinds.push_back(limit);
     if (!kinds.empty()) blind[kinds].push_back(bus);
   }

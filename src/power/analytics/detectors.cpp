@@ -1,5 +1,6 @@
 #include "analytics/detectors.hpp"
 
+#include "analytics/disturbances.hpp"
 #include "analytics/faults.hpp"
 #include "analytics/islands.hpp"
 #include "analytics/limits.hpp"
@@ -24,13 +25,28 @@ struct Detectors::Parts {
     judged_tick = index;
     // The three share no state, and tell in one order however many threads there are.
     std::vector<Bulletin> own(4, Bulletin(last, gap));
+    const bool may_rejoin = islands.may_rejoin();
     team->run(3, [&](int task) {
       if (task == 0) oscillations.on_tick(history, table.oscillation_least_mw, *team, own[3]);
-      if (task == 1) find_steps(own[0]);
+      if (task == 1) find_steps(may_rejoin, own[0]);
       if (task == 2) watch_islands_and_limits(own[1]);
     });
     trips.tell_new(islands, own[2]);
-    for (Bulletin& one : own) bulletin.pass_on(one);
+    for (Bulletin& one : own) {
+      for (const Event& event : one.told()) note_named(event);
+      bulletin.pass_on(one);
+    }
+    disturbances.tell_unnamed(
+        history, [this](Instant time) { return losses.has_found(time) || trips.suspects(time); }, bulletin);
+  }
+
+  void note_named(const Event& event) {
+    if (event.kind == Kind::limit || event.kind == Kind::oscillation) return;
+    if (event.raised == last) disturbances.note_named(event.began);
+    if (event.caveats.rejoined) disturbances.note_named(*event.caveats.rejoined);
+    if (event.kind != Kind::line_trip || !event.ended) return;
+    // It is ended when its flow steps back, or else once it has been seen closed for a second.
+    disturbances.note_named(*event.ended - (event.addenda.seems_closed ? 0s : 1s));
   }
 
   void watch_islands_and_limits(Bulletin& bulletin) {
@@ -39,16 +55,16 @@ struct Detectors::Parts {
     for (auto& [name, limit] : limits) limit.on_tick(gauges, bulletin);
   }
 
-  void find_steps(Bulletin& bulletin) {
+  void find_steps(bool may_rejoin, Bulletin& bulletin) {
     faults.on_tick(history, bulletin);
     trips.on_tick(history, word, bulletin);
     losses.follow_frequency(history, bulletin);
     if (const StepWindow window(history); window.is_filled()) {
       const FlowChanges changes(*equipment, window);
       trips.search_undoubted(changes, word, losses, bulletin);
-      losses.search(history, changes,
-                    table.loss_least_mw.value_or(std::clamp(equipment->load_mw / 100, 10.0, 100.0)),
-                    bulletin);
+      const double least_mw = table.loss_least_mw.value_or(std::clamp(equipment->load_mw / 100, 10.0, 100.0));
+      losses.search(history, changes, least_mw, may_rejoin, bulletin);
+      disturbances.search(changes, least_mw);
       trips.search_doubted(changes, word, losses);
     }
   }
@@ -96,8 +112,10 @@ struct Detectors::Parts {
   LossDetector losses;
   LimitWatches limits;
   OscillationDetector oscillations;
+  DisturbanceDetector disturbances;
   // With the limits that aren't idle, this is the memory.
-  MERIDIAN_FIELDS(last, judged_tick, gap, to_reopen, faults, trips, islands, losses, oscillations)
+  MERIDIAN_FIELDS(last, judged_tick, gap, to_reopen, faults, trips, islands, losses, oscillations,
+                  disturbances)
 };
 
 Detectors::Detectors(AlarmTable table, double model_error, Team* team) : parts_(std::make_unique<Parts>()) {

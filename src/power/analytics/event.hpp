@@ -134,6 +134,7 @@ class Bulletin {
   // It went on until shortly before `ended`, for all that the estimates show: by `unseen_for` at most. If
   // they were missing then, it may have ended at any time in their gap.
   void end(Event& event, Instant ended, Duration unseen_for = {});
+  [[nodiscard]] const std::vector<Event>& told() const { return events_; }
   void pass_on(Bulletin& other) { std::ranges::move(other.take(), std::back_inserter(events_)); }
   std::vector<Event> take() { return std::move(events_); }
 

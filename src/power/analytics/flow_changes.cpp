@@ -81,6 +81,31 @@ float FlowChanges::leap_rad(BusIndex bus, BusIndex other, const Tick& onset) con
   return median(after) - median(before);
 }
 
+float FlowChanges::turn_rad(BusIndex bus, const Step& step) const {
+  // The nearest tick with an angle that can be trusted, from that many beyond another and onwards.
+  const auto seen_from = [&](const Tick* other, std::ptrdiff_t offset) -> const Tick* {
+    constexpr std::ptrdiff_t tries = 6;
+    if (other == nullptr) return nullptr;
+    const std::ptrdiff_t way = offset < 0 ? -1 : 1, first = other - window_.all.data() + offset;
+    for (std::ptrdiff_t at = first; at >= 0 && at < std::ssize(window_.all) && at != first + way * tries;
+         at += way) {
+      const Tick& tick = window_.all[at];
+      if (!std::isnan(tick.live_angle_rad(bus)) && (tick.bus_flags[bus] & bus_flag::contested) == 0)
+        return &tick;
+    }
+    return nullptr;
+  };
+  const Tick *before = seen_from(step.onset, -2), *early = seen_from(before, -3),
+             *after = seen_from(step.seen, 1);
+  if (early == nullptr || before == nullptr || after == nullptr) return NAN;
+  const auto seconds_to = [&](const Tick* from, const Tick* to) {
+    return static_cast<float>(to_seconds(to->middle - from->middle)) + to->bus_lag_s(bus) -
+           from->bus_lag_s(bus);
+  };
+  const float rad_per_s = wrapped(before->angle_rad[bus] - early->angle_rad[bus]) / seconds_to(early, before);
+  return wrapped(after->angle_rad[bus] - before->angle_rad[bus] - rad_per_s * seconds_to(before, after));
+}
+
 Column FlowChanges::changes_of(Column Tick::* column) const {
   Column changes = mean_of(window_.after, column);
   std::ranges::transform(changes, mean_of(window_.before, column), changes.begin(), std::minus());
@@ -91,6 +116,16 @@ bool FlowChanges::is_read(BranchIndex branch) const {
   const auto is_unread = [&](const Tick& tick) { return tick.has(branch, branch_flag::unread); };
   return 2 * std::ranges::count_if(window_.before, is_unread) < std::ssize(window_.before) &&
          2 * std::ranges::count_if(window_.after, is_unread) < std::ssize(window_.after);
+}
+
+bool FlowChanges::is_in_a_mesh(BranchIndex branch) const {
+  const std::vector<grid::Branch>& branches = equipment_.network.branches;
+  grid::DisjointSets rest(equipment_.bus_count());
+  for (BranchIndex one = 0; one < equipment_.branch_count(); ++one) {
+    if (one != branch && !window_.after.back().has(one, branch_flag::open))
+      rest.join(branches[one].from, branches[one].to);
+  }
+  return rest.find(branches[branch].from) == rest.find(branches[branch].to);
 }
 
 bool FlowChanges::has_opened(BranchIndex branch) const {

@@ -24,6 +24,7 @@ class FlowChanges {
   [[nodiscard]] float of_place(BusIndex bus) const { return by_place_[places_.of(bus)]; }
   [[nodiscard]] bool is_read(BranchIndex branch) const;
   [[nodiscard]] bool has_opened(BranchIndex branch) const;
+  [[nodiscard]] bool is_in_a_mesh(BranchIndex branch) const;  // Others that aren't open join its ends too.
   // The branches that have come into doubt, or have closed, with their flow while closed. The largest first.
   [[nodiscard]] const Flows& upset() const { return upset_; }
   // Whether the flows have changed enough to carry so much power between these buses and the ends of those
@@ -32,6 +33,8 @@ class FlowChanges {
                                        float power_pu) const;
   // By how much one bus's angle leapt ahead of another's at that tick. NaN if either is dark.
   [[nodiscard]] float leap_rad(BusIndex bus, BusIndex other, const Tick& onset) const;
+  // By how much a bus's own angle leapt at that step, beyond the pace at which it had been turning.
+  [[nodiscard]] float turn_rad(BusIndex bus, const Step& step) const;
 
   // The flow on a branch with no meter comes from the voltages at its ends, and steps whenever other readings
   // begin to give those. Only a real step also shows in a current nearby that is read all the while.

@@ -295,6 +295,7 @@ void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
     if (recent_hz.size() == steady_ticks) recent_hz.erase(recent_hz.begin());
     recent_hz.push_back(static_cast<float>(found.hz));
     known->last_seen = now;
+    if (island.is_slipping) known->last_slipping = now;
     known->size = found.buses.size();
     known->border = std::move(island.border);
     if (event.id.empty()) {
@@ -322,7 +323,7 @@ void IslandDetector::on_tick(const History& history, Bulletin& bulletin) {
     bulletin.tell(event);
   }
   std::erase_if(watched_, [&](const Watched& one) { return one.event.id.empty() && one.last_seen != now; });
-  for (auto& [event, first_seen, last_seen, border, recent_hz, size] : watched_) {
+  for (auto& [event, first_seen, last_seen, border, recent_hz, size, last_slipping] : watched_) {
     const Input input = is_in_the_dark(history, event.buses) ? Input::dark : Input::good;
     if (input == Input::dark || follows_a_gap) last_seen = now;
     const std::optional rejoined = now - last_seen > parted_within ? std::optional(last_seen) : std::nullopt;
@@ -351,6 +352,11 @@ std::vector<HeldTrip> IslandDetector::hold(std::vector<HeldTrip> trips, Bulletin
     if (is_news && !one.event.id.empty()) bulletin.tell(one.event);
   }
   return trips;
+}
+
+bool IslandDetector::may_rejoin() const {
+  return std::ranges::any_of(watched_,
+                             [&](const Watched& island) { return island.last_slipping < looked_at_; });
 }
 
 bool IslandDetector::are_apart(BusNumber one, BusNumber other) const {

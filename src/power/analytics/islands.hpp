@@ -12,6 +12,8 @@ class IslandDetector {
   // An island's event speaks for the trips at its border, if several branches are open there. It carries
   // them, so that whoever reopens it has them too. This takes all untold trips, and gives back the rest.
   std::vector<HeldTrip> hold(std::vector<HeldTrip> trips, Bulletin& bulletin);
+  // Some island has stopped slipping. The estimates take seconds to show that its branches have closed.
+  [[nodiscard]] bool may_rejoin() const;
   [[nodiscard]] bool are_apart(BusNumber one, BusNumber other) const;
 
  private:
@@ -21,7 +23,8 @@ class IslandDetector {
     std::vector<std::string> border;
     Series recent_hz;  // In each tick for which its size and border have been as they are.
     std::size_t size = 0;
-    MERIDIAN_FIELDS(event, first_seen, last_seen, border, recent_hz, size)
+    Instant last_slipping;
+    MERIDIAN_FIELDS(event, first_seen, last_seen, border, recent_hz, size, last_slipping)
   };
 
   Instant looked_at_;

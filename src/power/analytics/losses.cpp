@@ -4,7 +4,6 @@ namespace meridian::analytics {
 namespace {
 
 constexpr Duration nadir_within = 30s;
-constexpr Duration same_instant = 600ms;
 constexpr double leap_turn_rad = to_radians(0.5);
 constexpr double alarming_loss_mw = 300;
 constexpr Slot recurs_within_ticks = 10L * tick_rate.per_second;
@@ -52,10 +51,15 @@ std::optional<Step> find_leap(const FlowChanges& changes, const std::vector<BusI
   const float before = injected[at - 1], leap = injected[at + 1] - before;
   const auto share_of = [&](float value) { return (value - before) / leap; };
   const std::span values(injected);
+  // The start of a swing goes on turning the bus as fast as it began to.
+  const auto more_turn_at = [&](std::ptrdiff_t tick) {
+    return std::copysign(1.0F, leap) * (turn_at(tick) - turn_at(at - 3));
+  };
   const bool is_leap =
-      share_of(values[at]) > 0.1F &&
-      std::copysign(1.0F, leap) * (turn_at(at) - turn_at(at - 3)) > leap_turn_rad &&
-      std::ranges::none_of(values.first(at), [&](float value) { return std::abs(share_of(value)) > 0.1F; }) &&
+      share_of(values[at]) > 0.1F && more_turn_at(at) > leap_turn_rad &&
+      more_turn_at(at + 2) < 0.7F * more_turn_at(at) &&
+      std::ranges::none_of(
+          values.first(at), [&](float value) { return std::abs(share_of(value)) > 0.1F; }) &&
       std::ranges::none_of(values.subspan(at + 1), [&](float value) { return share_of(value) < 0.5F; });
   if (!is_leap || changes.could_make_up_for(interrupted(changes, -1), place, std::abs(leap) / 10))
     return std::nullopt;
@@ -109,17 +113,19 @@ struct Loss {
 };
 
 // The bus of the place whose generation or load fits the step best, if any can have lost so much.
-std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep& found) {
+std::optional<Loss> locate_loss(const FlowChanges& changes, const InjectionStep& found, bool may_rejoin) {
   const Equipment& equipment = changes.equipment();
   const StepWindow& window = changes.window();
   const bool is_generation = found.step.size < 0;
-  // A machine gives or takes a little at any switching nearby, and much if it is left in an island.
-  // Changes are of means, and so all shrink alike as the step moves into the window's first side.
+  // A machine gives or takes a little at any switching nearby, and much if it is left in an island or
+  // relieved by one. Changes are of means, and so all shrink alike as the step moves into the window's first
+  // side.
   const float change_pu =
       std::min(std::abs(found.step.size), std::abs(changes.of_place(found.place.front())));
   const bool may_answer =
       std::ranges::any_of(found.place, [&](BusIndex bus) -> bool { return equipment.has_generator[bus]; }) &&
-      changes.could_make_up_for(interrupted(changes, found.place.front()), found.place, change_pu / 2);
+      (may_rejoin ||
+       changes.could_make_up_for(interrupted(changes, found.place.front()), found.place, change_pu / 2));
   const double share_least = may_answer ? whole_share : 0.15;
   const double size_pu = std::abs(found.step.size) +
                          (is_generation ? 1 : -1) * std::max(load_relief_pu(changes, found.place), 0.0);
@@ -167,24 +173,33 @@ bool is_losing_step(const History& history, const FlowChanges& changes, const In
           frequency_spread_hz(history, changes.window().after, bus) > slipping_hz);
 }
 
-// A lost injection turns its own bus further than any other. A machine that only answers a switching
-// holds its angle, while those on either side of the switch leap. One that is cut off is lost all the same.
-bool answers_a_switching(const FlowChanges& changes, const InjectionStep& found, const Loss& loss) {
-  if (found.step.size < 0 && loss.share > whole_share) return false;
-  float ahead_most = 0, behind_most = 0;
-  for (const auto& [carried, index] : changes.upset()) {
-    if (carried < std::abs(found.step.size) / 2) break;
-    if (!changes.could_make_up_for({{carried, index}}, found.place, std::abs(found.step.size) / 4)) continue;
-    const Places& places = changes.places();
-    for (const grid::BranchEnd& end :
-         places.ends_leaving(places.buses_of(places.of(changes.equipment().network.branches[index].from)))) {
-      const float ahead =
-          std::copysign(1.0F, found.step.size) * changes.leap_rad(loss.bus, end.far_bus, *found.step.onset);
-      ahead_most = std::fmax(ahead_most, ahead);
-      behind_most = std::fmax(behind_most, -ahead);
-    }
+// A lost injection turns its own bus with it at once. A machine that only answers holds its angle, or is
+// turned the other way. A bus with no angle goes by those next to its place, unless a branch of a mesh may
+// have been switched in there: from outside, that looks the same.
+bool shows_a_loss(const FlowChanges& changes, const InjectionStep& found, BusIndex bus) {
+  constexpr double turn_least_rad = to_radians(0.05);
+  const auto turn_at = [&](BusIndex one) {
+    return std::copysign(1.0F, found.step.size) * changes.turn_rad(one, found.step);
+  };
+  // Nothing but a load can step at a bus with no machine, if all its flows are read.
+  const auto is_read = [&](const grid::BranchEnd& end) { return changes.is_read(end.branch); };
+  if (found.place.size() == 1 && !changes.equipment().has_generator[bus] &&
+      std::ranges::all_of(changes.places().ends_leaving(found.place), is_read))
+    return true;
+  if (const float own = turn_at(bus); !std::isnan(own)) return own > turn_least_rad;
+  if (std::ranges::any_of(changes.upset(), [&](const auto& one) {
+        return one.first > std::abs(found.step.size) / 2 &&
+               changes.places().of(changes.equipment().network.branches[one.second].from) ==
+                   found.place.front() &&
+               changes.is_in_a_mesh(one.second);
+      }))
+    return false;
+  float least = NAN, most = NAN;
+  for (const grid::BranchEnd& end : changes.places().ends_leaving(found.place)) {
+    least = std::fmin(least, turn_at(end.far_bus));
+    most = std::fmax(most, turn_at(end.far_bus));
   }
-  return behind_most > std::max<double>(ahead_most / 2, leap_turn_rad / 2);
+  return least > -turn_least_rad && most > turn_least_rad;
 }
 
 // What some buses inject, less the losses of some of their branches. Old ticks have only the from ends'
@@ -225,8 +240,11 @@ double error_of(const FlowChanges& changes, const InjectionStep& found, const Lo
   });
   double error_pu = (has_machine ? machine_error_share : error_share) * loss.size_pu + stray_pu +
                     std::abs(loss.size_pu - std::abs(found.step.size));
-  // Several can hide nearly all of it, so a larger place may have lost the most that any of its buses has.
-  if (!has_machine || found.place.size() <= 2) return error_pu;
+  // It can hide nearly all of a loss at another bus, which may then be the most that any of the buses has.
+  if (!has_machine || std::ranges::all_of(found.place, [&](BusIndex bus) {
+        return equipment.host_of(bus) == equipment.host_of(loss.bus);
+      }))
+    return error_pu;
   for (const BusIndex bus : found.place) {
     const double most_pu =
         found.step.size < 0 ? equipment.capacity_pu[bus] : equipment.network.buses[bus].load_pu.real();
@@ -261,7 +279,7 @@ void describe_loss(Event& event) {
 }  // namespace
 
 void LossDetector::search(const History& history, const FlowChanges& changes, double least_mw,
-                          Bulletin& bulletin) {
+                          bool may_rejoin, Bulletin& bulletin) {
   const Equipment& equipment = changes.equipment();
   const double base_mva = equipment.network.base_mva;
   const std::vector<InjectionStep> steps = injection_steps(changes, least_mw / base_mva);
@@ -285,10 +303,10 @@ void LossDetector::search(const History& history, const FlowChanges& changes, do
              std::ranges::find_first_of(buses, one.second) != buses.end();
     });
     if (is_answer || is_told || is_explained) continue;
-    const std::optional<Loss> loss = locate_loss(changes, found);
+    const std::optional<Loss> loss = locate_loss(changes, found, may_rejoin);
     const FlowChanges::Witnesses witnesses = witnesses_of_loss(changes, found);
     if (!loss || !witnesses.any || is_losing_step(history, changes, found, loss->bus) ||
-        answers_a_switching(changes, found, *loss))
+        !shows_a_loss(changes, found, loss->bus))
       continue;
     const BusIndex host = equipment.host_of(loss->bus);
     const double mw = loss->size_pu * base_mva;
@@ -343,6 +361,11 @@ void LossDetector::follow_frequency(const History& history, Bulletin& bulletin) 
     if (event.ended || event.id.empty() || event.text != told) bulletin.tell(event);
   }
   std::erase_if(open_, [](const Watched& one) { return one.event.ended.has_value(); });
+}
+
+bool LossDetector::has_found(Instant began) const {
+  return std::ranges::any_of(open_,
+                             [&](const Watched& one) { return abs(one.event.began - began) < same_instant; });
 }
 
 bool LossDetector::has_found(Instant began, std::span<const BusNumber> among) const {

@@ -7,13 +7,16 @@ namespace meridian::analytics {
 // Finds lost generation and load as steps in what buses inject, and then follows the frequency to its nadir.
 class LossDetector {
  public:
-  void search(const History& history, const FlowChanges& changes, double least_mw, Bulletin& bulletin);
+  // `may_rejoin`: an island may just have been joined to its grid again.
+  void search(const History& history, const FlowChanges& changes, double least_mw, bool may_rejoin,
+              Bulletin& bulletin);
   void follow_frequency(const History& history, Bulletin& bulletin);
   void reopen(const Event& event) { open_.push_back({event}); }
   // The steps at these buses are no losses.
   void explain(Instant began, std::vector<BusNumber> buses) {
     explained_.emplace_back(began, std::move(buses));
   }
+  [[nodiscard]] bool has_found(Instant began) const;  // It may have yet to tell it.
   [[nodiscard]] bool has_found(Instant began, std::span<const BusNumber> among) const;
 
  private:

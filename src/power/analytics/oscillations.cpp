@@ -60,7 +60,20 @@ std::optional<Instant> calm_since(const History& history, const Event& event) {
   return ticks.front().first;
 }
 
-void describe_oscillation(const History& history, const Oscillation& found, Event& event) {
+// A tone is traced over a span of T, into which another leaks by up to 1 / (π Δf T) of its size. With much of
+// that, the flows of energy would lead to the other's source.
+bool is_overshadowed(const Oscillation& one, std::span<const Oscillation> all) {
+  constexpr double leak_share_max = 0.4;
+  const double span_s = to_seconds(one.ticks.back().first - one.ticks.front().first);
+  return std::ranges::any_of(all, [&](const Oscillation& other) {
+    const double apart_hz = std::abs(other.hz - one.hz);
+    return apart_hz >= one_oscillation_within_hz &&
+           other.last_amplitude_pu > leak_share_max * one.amplitude_pu * std::numbers::pi * apart_hz * span_s;
+  });
+}
+
+void describe_oscillation(const History& history, const Oscillation& found, bool is_overshadowed,
+                          Event& event) {
   const Equipment& equipment = history.equipment();
   const bool is_measured = found.shows_damping();
   const Drive drive = found.is_steady || (is_measured && found.damping < driven_damping) ? Drive::steady
@@ -69,6 +82,7 @@ void describe_oscillation(const History& history, const Oscillation& found, Even
   const bool is_traced = found.hz <= traced_highest_hz;
   Motion motion = trace_motion(equipment, found.ticks, found.seeming_hz, is_traced ? drive : Drive::none);
   if (!is_traced) motion.shape.clear();
+  if (is_overshadowed) motion.sources.clear();
   // A natural swing can be steady by chance, but then it has no source.
   event.damping = is_measured || (found.is_steady && !motion.sources.empty()) ? found.damping : no_value;
   const bool is_alarming = event.damping < alarming_damping || !motion.sources.empty();
@@ -174,9 +188,10 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Team&
   const Equipment& equipment = history.equipment();
   const Instant now = history.newest().first;
   const double least_pu = least_mw / 2 / equipment.network.base_mva;
+  const std::vector<Oscillation> all = without_images(find_oscillations(history, least_pu / 2, team), now);
 
   // One that has been told lasts until it is down to half the threshold, or has all but died away.
-  for (const Oscillation& found : without_images(find_oscillations(history, least_pu / 2, team), now)) {
+  for (const Oscillation& found : all) {
     if (const Watched* fundamental = fundamental_of(found.hz);
         fundamental != nullptr && std::ranges::any_of(fundamental->harmonics_hz, [&](double hz) {
           return std::abs(hz - found.hz) < one_oscillation_within_hz;
@@ -204,7 +219,7 @@ void OscillationDetector::on_tick(const History& history, double least_mw, Team&
     const bool is_news = is_new || (is_no_smaller && now - event.updated >= retold_every) ||
                          (std::isnan(event.damping) && found.shows_damping());
     if (known->looks < looks_least || !is_news) continue;
-    describe_oscillation(history, found, event);
+    describe_oscillation(history, found, is_overshadowed(found, all), event);
     Watched* fundamental = is_new ? fundamental_of(found.hz) : nullptr;
     if (fundamental != nullptr && may_be_one(fundamental->event, event)) {
       fundamental->harmonics_hz.push_back(found.hz);

@@ -60,7 +60,21 @@ std::optional<Step> find_step(const StepWindow& window, const Series& series) {
   // Across a longer gap, nothing shows that it was sudden.
   if (window.all[places[change]].index - (onset - 1)->index > 2 * StepWindow::half_gap_ticks)
     return std::nullopt;
-  return Step{before, size, onset};
+  return Step{before, size, onset, &window.all[places[change]]};
+}
+
+std::optional<Step> find_jolt(const StepWindow& window, const Series& series) {
+  const auto at = std::ranges::lower_bound(window.all, window.middle, {}, &Tick::index) - window.all.begin();
+  if (at < 1 || at + 3 >= std::ssize(series)) return std::nullopt;
+  const Step jump = jump_at(window, series, window.all[at]);
+  const float size = series[at + 1] - series[at - 1];
+  const bool is_sudden = size / jump.size > 0.7F && (series[at] - series[at - 1]) / size > 0.1F &&
+                         std::abs(series[at + 3] - series[at + 1]) < std::abs(size) / 2 &&
+                         std::none_of(
+                             series.begin() + at + 1, series.end(),
+                             [&](float value) { return (value - jump.before) / size < 0.25F; });
+  return jump.onset != nullptr && is_sudden ? std::optional(Step{jump.before, size, jump.onset})
+                                            : std::nullopt;
 }
 
 Step jump_at(const StepWindow& window, const Series& series, const Tick& onset) {

@@ -24,14 +24,21 @@ struct StepWindow {
   Slot middle;
 };
 
+constexpr Duration same_instant = 600ms;  // For two steps to have one cause.
+
 // A sudden change from one steady level to another, well clear of the noise.
 struct Step {
   float before = 0, size = 0;
   const Tick* onset = nullptr;  // The first that isn't at the old level.
+  const Tick* seen = onset;     // The first that is at the new one. Those between have no value.
 };
 
 // `series` is of `window.all`. Nothing for a swing, a ramp or noise.
 std::optional<Step> find_step(const StepWindow& window, const Series& series);
+
+// A jump at the window's middle, after which the series may swing, but not back. Nothing for the start of a
+// swing or a ramp, which goes on at its pace.
+std::optional<Step> find_jolt(const StepWindow& window, const Series& series);
 
 // How far a series that was steady leaps at that tick, whatever it does next. Its size is 0 if it doesn't.
 Step jump_at(const StepWindow& window, const Series& series, const Tick& onset);

@@ -47,35 +47,17 @@ bool has_parted(const FlowChanges& changes, BranchIndex index, const Tick& onset
   return more_pu > 1.5 * std::max(brought_pu, taken_pu);
 }
 
-// It is in a mesh, one end has gone dark, and other branches now bring the buses there just what it used to.
-// The flow of a branch that is in no mesh also stops when the plant or load behind it is lost.
-bool is_bypassed(const FlowChanges& changes, BranchIndex index) {
-  const Equipment& equipment = changes.equipment();
-  const grid::Branch& branch = equipment.network.branches[index];
+// Its meter may read no flow: the estimates would call it open or closed if they could see both its ends. But
+// the flow of a branch that is in no mesh also stops when the plant or load behind it is lost.
+bool may_read_no_flow(const FlowChanges& changes, BranchIndex index) {
+  const grid::Branch& branch = changes.equipment().network.branches[index];
   const auto is_dark = [&](BusIndex bus) {
     return std::ranges::all_of(changes.window().after, [&](const Tick& tick) {
       return tick.is_dark(bus) || (tick.bus_flags[bus] & bus_flag::contested) != 0;
     });
   };
-  if (is_dark(branch.from) == is_dark(branch.to)) return false;
-  const grid::End far_end = is_dark(branch.to) ? grid::End::to : grid::End::from;
-  const Places sides(equipment,
-                     [&](BranchIndex one) { return one == index || !std::isnan(changes.at({one})); });
-  if (sides.of(branch.from) == sides.of(branch.to)) return false;
-  const float sent_pu = median(
-      flow_into(std::array{grid::BranchEnd{.branch = index, .end = far_end}}, changes.window().before));
-  float more_pu = 0;
-  for (const grid::BranchEnd& end :
-       sides.ends_leaving(sides.buses_of(sides.of(grid::bus_at(branch, far_end))))) {
-    if (end.branch != index) more_pu += changes.at(end);
-  }
-  if (!(std::abs(more_pu / sent_pu - 1) < transfer_within)) return false;
-  grid::DisjointSets rest(equipment.bus_count());
-  for (BranchIndex one = 0; one < equipment.branch_count(); ++one) {
-    if (one != index && !changes.window().after.back().has(one, branch_flag::open))
-      rest.join(equipment.network.branches[one].from, equipment.network.branches[one].to);
-  }
-  return rest.find(branch.from) == rest.find(branch.to);
+  return !changes.window().before.back().has(index, branch_flag::unread) &&
+         is_dark(branch.from) != is_dark(branch.to) && changes.is_in_a_mesh(index);
 }
 
 // The time that this tick's frames of a doubted branch stand for. An estimator's doubt wears off only in the
@@ -192,6 +174,23 @@ bool TripDetector::has_found(Instant began, std::span<const BusNumber> among) co
   });
 }
 
+// A branch that closes unseen throws doubt on those next to it, just as their own trips would.
+bool TripDetector::may_have_closed(const FlowChanges& changes, std::span<const BusIndex> among) const {
+  const Equipment& equipment = changes.equipment();
+  const std::vector<BusNumber> numbers = equipment.numbers_of(among);
+  return std::ranges::any_of(open_, [&](const auto& told) {
+    const Event& event = told.second.event;
+    const std::optional<grid::BranchEnd> end = equipment.find_end(*event.bus, event.branch);
+    return end && !is_always(changes.window().after, end->branch, branch_flag::open) &&
+           std::ranges::find_first_of(numbers, event.buses) != numbers.end();
+  });
+}
+
+bool TripDetector::suspects(Instant began) const {
+  return std::ranges::any_of(
+      suspects_, [&](const auto& one) { return abs(one.second.trip.event.began - began) < same_instant; });
+}
+
 void TripDetector::follow_suspects(const History& history, const SwitchingWord& word) {
   const Tick& now = history.newest();
   for (auto& [name, suspect] : std::exchange(suspects_, {})) {
@@ -236,7 +235,8 @@ void TripDetector::search_doubted(const FlowChanges& changes, const SwitchingWor
       return ((window.after.back().bus_flags[bus] ^ window.before.front().bus_flags[bus]) &
               bus_flag::split) != 0;
     });
-    if (has_found(onset.first, near) || has_split || open_.contains(name)) continue;
+    if (has_found(onset.first, near) || has_split || open_.contains(name) || may_have_closed(changes, buses))
+      continue;
     const FlowChanges::Witnesses witnesses = changes.witnesses(buses, onset, carried / 4);
     // If an injection has changed as much, a plant or a load was lost, unless a machine only answers.
     const bool is_near_a_loss = has_parted(changes, index, onset)
@@ -244,7 +244,6 @@ void TripDetector::search_doubted(const FlowChanges& changes, const SwitchingWor
                                     : std::ranges::any_of(equipment.around(buses, 2), [&](BusIndex bus) {
                                         return std::abs(changes.of_place(bus)) > entry.first / 2;
                                       });
-    if (!witnesses.any) continue;
     Trip trip = trip_of(equipment, window.before.back(), index,
                         {.began = onset.first,
                          .evidence = weigh_evidence(witnesses.any_signed, equipment, window.after, buses),
@@ -252,9 +251,10 @@ void TripDetector::search_doubted(const FlowChanges& changes, const SwitchingWor
                          .buses = equipment.numbers_of(buses)},
                         equipment.network.equipment ? "or a branch or bus coupler near it opened"
                                                     : "or a branch near it opened");
-    if (!is_near_a_loss) {
+    if (witnesses.any && !is_near_a_loss) {
       open_[name] = std::move(trip);
-    } else if (!suspects_.contains(name) && is_bypassed(changes, index)) {
+    } else if (!suspects_.contains(name) && !losses.has_found(onset.first, near) &&
+               may_read_no_flow(changes, index)) {
       suspects_[name] = {std::move(trip), near};
     }
   }

@@ -23,6 +23,7 @@ class TripDetector {
   // Tells of those that the two have found. One at an island's border waits, and is told if it outlasts the
   // island.
   void tell_new(IslandDetector& islands, Bulletin& bulletin);
+  [[nodiscard]] bool suspects(Instant began) const;
   void reopen(const Event& event);  // Of an island, it takes the held trips.
 
  private:
@@ -43,6 +44,7 @@ class TripDetector {
   static Trip trip_of(const Equipment& equipment, const Tick& before, BranchIndex index, Event event,
                       std::string_view verb);
   [[nodiscard]] bool has_found(Instant began, std::span<const BusNumber> among) const;
+  [[nodiscard]] bool may_have_closed(const FlowChanges& changes, std::span<const BusIndex> among) const;
   void follow_suspects(const History& history, const SwitchingWord& word);
 
   std::map<std::string, Trip> open_;         // By branch.

@@ -1,11 +1,6 @@
 #include "analytics/wiring.hpp"
 
 namespace meridian::analytics {
-namespace {
-
-constexpr float one_voltage_within_pu = 0.03F;  // Two meters within the standard, and their transformers.
-
-}  // namespace
 
 Wiring::Wiring(const History& history) : history_(history), bus_count_(history.equipment().bus_count()) {
   const grid::Topology& topology = history.equipment().topology;

@@ -5,6 +5,8 @@
 
 namespace meridian::analytics {
 
+constexpr float one_voltage_within_pu = 0.03F;  // Two meters within the standard, and their transformers.
+
 // How the newest tick has the grid wired. Its nodes are the model's buses, and then the tick's sections.
 class Wiring {
  public:

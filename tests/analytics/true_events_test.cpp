@@ -1,0 +1,92 @@
+// A named event is true, and every large step is told.
+
+#include <fmt/ranges.h>
+#include <gtest/gtest.h>
+
+#include "analytics/drawn_grid.hpp"
+
+namespace meridian::analytics {
+namespace {
+
+enum class Change : std::uint8_t { trip, reclosing, lost_load, lost_plant, none };
+
+struct Truth {
+  DrawnGrid::Service service;
+  Kind kind = Kind::disturbance;
+  std::vector<BusNumber> buses;
+  double mw = no_value;
+};
+
+Truth draw_change(DrawnGrid& grid, Change change) {
+  if (change == Change::none) return {};
+  if (change == Change::lost_plant) {
+    const int plant = grid.below(3);
+    return {
+        {.lost_plant = plant}, Kind::generation_loss, {grid.plants.at(plant).bus + 1}, grid.plant_mw(plant)};
+  }
+  if (change == Change::lost_load) {
+    int bus = 0;
+    while (std::ranges::count(grid.plants, bus, &DrawnGrid::Plant::bus) > 0)
+      bus = grid.below(DrawnGrid::size);
+    return {{.lost_load = bus}, Kind::load_loss, {bus + 1}, grid.load_mw(bus)};
+  }
+  int line = 0;
+  do {
+    line = grid.below(static_cast<int>(grid.lines.size()));
+  } while (std::abs(grid.flow_mw(line)) < 60);
+  const auto [one, other] = std::minmax({grid.lines[line].from + 1, grid.lines[line].to + 1});
+  return {{.open_line = line}, Kind::line_trip, {one, other}};
+}
+
+bool is_at(Instant time, double seconds, double within_s = 0.25) {
+  return std::abs(to_seconds(time - DrawnGrid::start) - seconds) < within_s;
+}
+
+bool is_true(const Event& event, const Truth& truth) {
+  const bool is_in_time = is_at(event.began, DrawnGrid::happens_s);
+  if (event.kind == Kind::disturbance) return is_in_time || is_at(event.began, DrawnGrid::undone_s);
+  return is_in_time && event.kind == truth.kind && std::ranges::includes(event.buses, truth.buses) &&
+         !(std::abs(event.mw - truth.mw) > event.addenda.mw_error);
+}
+
+class DrawnChanges : public ::testing::TestWithParam<std::pair<Change, double>> {};
+
+TEST_P(DrawnChanges, AreToldAndNeverMisnamed) {
+  const auto [change, named_share_least] = GetParam();
+  const char* wanted = std::getenv("MERIDIAN_SEEDS");
+  const int seeds = wanted != nullptr ? std::stoi(wanted) : 100;
+  int named = 0;
+  for (int seed = 0; seed < seeds; ++seed) {
+    DrawnGrid grid(seed);
+    const Truth truth = draw_change(grid, change);
+    const double step_mw = grid.largest_step_mw(truth.service);
+    std::vector<Event> events = grid.play(truth.service, change == Change::reclosing);
+    // A change can really pass a limit.
+    if (change != Change::none)
+      std::erase_if(events, [](const Event& one) { return one.kind == Kind::limit; });
+    const std::string scene =
+        fmt::format("seed {}, at {} a second, {} plants: {:.0f} MW at {}", seed, grid.rate,
+                    std::isfinite(grid.plants[0].inertia_s) ? "swinging" : "stiff", truth.mw,
+                    fmt::join(truth.buses, " and "));
+    for (const Event& event : events) {
+      EXPECT_TRUE(change != Change::none && is_true(event, truth))
+          << "False: " << scene << ": " << event.text << " It began at " << format_time(event.began);
+    }
+    EXPECT_TRUE(step_mw < 30 || !events.empty()) << "Untold: " << scene << ", with a step of " << step_mw;
+    named += std::ranges::count_if(
+                 events, [&](const Event& one) { return one.kind == truth.kind && is_true(one, truth); }) > 0
+                 ? 1
+                 : 0;
+  }
+  fmt::print("{} of {} have their name.\n", named, seeds);
+  EXPECT_GE(named, named_share_least * seeds);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, DrawnChanges,
+                         ::testing::Values(std::pair(Change::trip, 0.9), std::pair(Change::reclosing, 0.9),
+                                           std::pair(Change::lost_load, 0.95),
+                                           std::pair(Change::lost_plant, 0.95),
+                                           std::pair(Change::none, 0.0)));
+
+}  // namespace
+}  // namespace meridian::analytics
