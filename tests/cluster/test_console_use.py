@@ -187,7 +187,7 @@ def test_an_acknowledgement_lands_once_and_outlasts_every_gateway(site, browser)
         return {one["kind"]: one for one in Api(site, gateway).get("incidents") if one["open"]}
 
     wait_for(lambda: not going(), "earlier incidents to end")
-    ended, quiet_at = {one["id"] for one in Api(site).get("incidents")}, datetime.now().timestamp()
+    ended = {one["id"] for one in Api(site).get("incidents")}
     silent, forged = station_ids(site, "no")[:2], station_ids(site, "yes")[:1]
     browser.click("health")
     disturb(site, f'[[event]]\nwhat = "silence"\nstations = {silent}\n'
@@ -205,7 +205,6 @@ def test_an_acknowledgement_lands_once_and_outlasts_every_gateway(site, browser)
     before = going()
     assert [kind for kind in before if "acknowledged" in before[kind]] == ["likely attack"]
 
-    wait_for(lambda: (site.data_folder("gateway-1") / "incidents").stat().st_mtime > quiet_at, "a save")
     site.kill("gateway-1", "gateway-2")
     (site.data_folder("gateway-2") / "incidents").write_text("damaged")
     site.start("gateway-1", "gateway-2")

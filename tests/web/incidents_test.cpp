@@ -50,7 +50,7 @@ class IncidentsTest : public ::testing::Test {
     archive[now] = findings;
     now += 20s;
     const Bytes file = std::exchange(incidents, {}).stored();
-    if (disk == Disk::kept) incidents.restore(file);
+    if (disk == Disk::kept) incidents.adopt(file);
     play(1s, findings);
     date();
   }

@@ -6,14 +6,12 @@
 #include "archive/receipts/trail_keeper.hpp"
 #include "base/log.hpp"
 #include "gateway/admissions.hpp"
-#include "gateway/incident_lender.hpp"
 #include "gateway/source.hpp"
 #include "gateway/station_use.hpp"
 #include "gateway/subscriber.hpp"
 #include "node/model_finder.hpp"
 #include "site/gateway_list.hpp"
 #include "site/silence.hpp"
-#include "wire/incidents.hpp"
 
 namespace meridian::gateway {
 namespace {
@@ -101,7 +99,6 @@ class Gateway final : public node::Node {
     if (!is_user(from.role) || !is_open()) throw Malformed("only a user may subscribe, once welcomed");
     const auto found = subscribers_.find(from);
     if (found == subscribers_.end()) return;
-    if (kind_of(message) == wire::IncidentsRequest::kind) return incident_lender_.on_request(from);
     if (!found->second.has_plan()) {
       admissions_.add(from, message);
       return host_.wake_by(now);
@@ -529,7 +526,6 @@ class Gateway final : public node::Node {
   std::map<node::Peer, Subscriber> subscribers_;
   Admissions admissions_;
   StationUse station_use_{host_};
-  IncidentLender incident_lender_{host_};
   std::uint32_t announcements_ = 0;
   bool groups_count_ = false;
   bool has_backlog_ = false;

@@ -1,6 +1,5 @@
 // How another gateway's incidents are merged into this one's.
 
-#include "web/incident_file.hpp"
 #include "web/incidents.hpp"
 
 namespace meridian::web {
@@ -46,8 +45,8 @@ Incidents::Incident* Incidents::home_of(const Trouble& trouble, const Member& th
 }
 
 void Incidents::adopt(const Incident& theirs) {
-  // A file doesn't say which are going on, and their last sight can be as old as its last save.
-  const bool has_ended = theirs.last_seen + quiet_span + IncidentFile::save_interval_max < last_sample_;
+  // What is stored doesn't say which are going on, and their last sight can be as old as its last save.
+  const bool has_ended = theirs.last_seen + quiet_span + save_interval_max < last_sample_;
   Incident* home = nullptr;
   std::map<Trouble, Member> missed;
   for (auto [trouble, member] : theirs.troubles) {
@@ -63,7 +62,8 @@ void Incidents::adopt(const Incident& theirs) {
         const auto track = tracks_.find(trouble);
         if (track != tracks_.end() && track->second.incident == known) track->second.began = *member.began;
       }
-    } else if (has_ended || *member.began + debounce < watched_since_) {  // Or else it may yet see it itself.
+    } else if (has_ended || samples_ == 0 ||
+               *member.began + debounce < watched_since_) {  // Or else it may yet see it itself.
       missed.emplace(trouble, member);
     }
   }

@@ -10,8 +10,6 @@
 #include "site/groups.hpp"
 #include "site/history/history.hpp"
 #include "web/event_board.hpp"
-#include "web/incident_borrower.hpp"
-#include "web/incident_file.hpp"
 #include "web/incident_log.hpp"
 #include "web/live_streams.hpp"
 #include "web/onsets.hpp"
@@ -58,9 +56,6 @@ class Frontend final : public node::Frontend {
         group_(self.group),
         tls_(std::move(tls)),
         door_(std::move(door)),
-        incident_file_(loop, incidents_, site_->data_folder(self)),
-        borrower_(loop, incidents_, name_, tls_),
-        incident_log_(loop, incidents_, name_, tls_),
         onsets_(loop, incidents_, site_->credential_of(name_)),
         models_(loop, site_->credential_of(name_), 1, Precedence::low),
         statuses_(loop, site_->credential_of(name_), 1),
@@ -99,6 +94,7 @@ class Frontend final : public node::Frontend {
     hand_over_streams();
     if (watch_) watch_->set_site(site_);
     if (board_) board_->set_site(site_);
+    if (incident_log_) incident_log_->set_site(site_);
     topology_.set_site(site_);
     if (monitor_) monitor_->set_site(site_);
     for (Feed& feed : feeds_) feed.subscription.set_site(site_);
@@ -174,6 +170,9 @@ class Frontend final : public node::Frontend {
   // in every cell for it, so there it begins only when somebody asks.
   gateway::NodeSubscription& monitor() {
     if (monitor_) return *monitor_;
+    if (const site::NodeSpec* self = site_->find_node(name_);
+        self != nullptr && group_ == 0 && !incident_log_)
+      incident_log_.emplace(loop_, incidents_, site_, *self, tls_);
     return monitor_.emplace(
         loop_, site_, tls_,
         options_for({.all_buses = false, .findings = group_ == 0}, monitored_ = own_cells()),
@@ -181,7 +180,7 @@ class Frontend final : public node::Frontend {
                          .on_skip =
                              [this](const client::Skipped& skipped) {
                                timeliness_.add(skipped);
-                               borrower_.note_missed();
+                               if (incident_log_) incident_log_->note_missed();
                              },
                          .on_local_restart = [this] { restart_.start_in(0ms); }});
   }
@@ -395,17 +394,15 @@ class Frontend final : public node::Frontend {
   void observe(const client::Estimate& estimate) {
     timeliness_.add(estimate, monitor_->now());
     if (monitored_ != own_cells()) remonitor_.start_in(0ms);
-    if (group_ != 0) return;  // Incidents cross groups.
+    if (!incident_log_) return;  // Incidents cross groups.
     slow_stations_.note(estimate);
-    if (std::ranges::count(estimate.cells, 0U, &client::CellOutcome::version) > 0) borrower_.note_missed();
+    if (std::ranges::count(estimate.cells, 0U, &client::CellOutcome::version) > 0)
+      incident_log_->note_missed();
     if (abs(estimate.time - last_sampled_) < incident_sample_interval) return;
     last_sampled_ = estimate.time;
     if (const grid::ModelPtr model = site_->find_model(estimate.model, estimate.slot))
       incidents_.observe(estimate, model, slow_stations_.carried());
-    borrower_.poll(site_);
-    incident_log_.poll(site_, borrower_.lacks_until());
-    onsets_.poll(site_);
-    incident_file_.poll();
+    if (incident_log_->has_read()) onsets_.poll(site_);
   }
 
   net::Loop& loop_;
@@ -421,9 +418,7 @@ class Frontend final : public node::Frontend {
   std::optional<EventBoard> board_;
   SlowStations slow_stations_;
   Incidents incidents_;
-  IncidentFile incident_file_;
-  IncidentBorrower borrower_;
-  IncidentLog incident_log_;
+  std::optional<IncidentLog> incident_log_;
   OnsetFinder onsets_;
   Instant last_sampled_;
   net::SharedText incidents_text_;

@@ -1,12 +1,14 @@
 #include "web/incident_log.hpp"
 
 #include "base/log.hpp"
-#include "web/incident_file.hpp"
 
 namespace meridian::web {
 namespace {
 
-constexpr Duration interval_min = 1s;
+constexpr Duration poll_interval = 100ms, interval_min = 1s;
+// By then the other gateways have seen the end of what this one missed, and have saved it.
+constexpr Duration others_saved_within = Incidents::quiet_span + Incidents::save_interval_max + 1s;
+constexpr const char* old_file_name = "incidents";
 
 std::string_view gateway_of(const logbook::Entry& entry) {
   return std::string_view(entry.name).substr(0, entry.name.find(' '));
@@ -14,32 +16,67 @@ std::string_view gateway_of(const logbook::Entry& entry) {
 
 }  // namespace
 
-void IncidentLog::poll(const site::SitePtr& site, Duration lacks_until) {
-  const site::NodeSpec* self = site->find_node(self_);
-  if (self == nullptr || self->relay) return;
-  if (!mirror_) mirror_.emplace(loop_, site, tls_, logbook::incidents_span);
-  mirror_->set_site(site);
+IncidentLog::IncidentLog(net::Loop& loop, Incidents& incidents, const site::SitePtr& site,
+                         const site::NodeSpec& self, net::TlsPtr tls)
+    : incidents_(incidents),
+      self_(self.name),
+      writes_(!self.relay),
+      mirror_(loop, site, std::move(tls), logbook::incidents_span),
+      old_disk_(open_disk(site->data_folder(self))),
+      timer_(loop, [this] { poll(); }) {
+  import_old_file();
+  timer_.start_in(poll_interval);
+}
+
+void IncidentLog::poll() {
+  timer_.start_in(poll_interval);
+  if (std::exchange(watched_since_, incidents_.watched_since()) != watched_since_) note_missed();
   const Duration now = net::steady_clock();
-  if (!mirror_->is_settled() || now - tried_at_ < interval_min) return;
+  if (!mirror_.is_settled() || (tried_at_ && now - *tried_at_ < interval_min)) return;
   tried_at_ = now;
-  if (read_whole_at_ > lacks_until) {
-    known_through_ = mirror_->book().last_place();
+  if (read_whole_at_ > missed_at_ + others_saved_within) {
+    known_through_ = mirror_.book().last_place();
   } else {
     read();
-    if (mirror_->is_whole()) read_whole_at_ = now;
+    if (mirror_.is_whole()) read_whole_at_ = now;
   }
+  if (old_disk_ && imported_in_ && mirror_.has_saved_through(*imported_in_)) remove_old_file();
   // Before it has read what its earlier lives wrote, it could replace that with less.
-  if (!read_whole_at_ ||
-      (incidents_.revision() == written_revision_ && now - written_at_ < IncidentFile::save_interval_max))
+  if (!writes_ || !read_whole_at_ ||
+      (incidents_.revision() == written_revision_ && now - written_at_ < Incidents::save_interval_max))
     return;
+  if (old_disk_ && !has_imported_) import_old_file();
   written_at_ = now;
   written_revision_ = incidents_.revision();
   write();
+  if (has_imported_ && !imported_in_) imported_in_ = mirror_.last_put();
+}
+
+void IncidentLog::import_old_file() {
+  try {
+    const std::optional<Bytes> bytes = old_disk_->read_whole(old_file_name);
+    if (!bytes) return old_disk_.reset();
+    incidents_.adopt(*bytes);
+    has_imported_ = true;
+  } catch (const DiskError& error) {
+    log::warn("can't read the incidents that an earlier release kept: {}", error.what());
+  } catch (const Error& error) {
+    log::warn("leaves the file '{}' of an earlier release as it is: {}", old_file_name, error.what());
+    old_disk_.reset();
+  }
+}
+
+void IncidentLog::remove_old_file() {
+  try {
+    std::exchange(old_disk_, nullptr)->remove(old_file_name);
+  } catch (const DiskError& error) {
+    log::warn("can't remove the incidents that the stores now have: {}", error.what());
+  }
 }
 
 void IncidentLog::read() {
   std::vector<const logbook::Entry*> entries;
-  const auto& all = mirror_->book().by_place();
+  const auto& all = mirror_.book().by_place();
   for (auto next = all.upper_bound(known_through_); next != all.end(); ++next) {
     const logbook::Entry& entry = next->second;
     if (entry.topic == logbook::Topic::incident && !(read_whole_at_ && gateway_of(entry) == self_))
@@ -68,13 +105,13 @@ void IncidentLog::write() {
                          .until = logbook::incidents_span.from,
                          .updated = part.last_seen,
                          .body = std::string(as_text(part.bytes))};
-    if (const logbook::Entry* old = mirror_->book().find(entry.key())) {
+    if (const logbook::Entry* old = mirror_.book().find(entry.key())) {
       if (old->body == entry.body) continue;
       entry.updated = std::max(entry.updated, old->updated + 1us);
     }
     entries.push_back(std::move(entry));
   }
-  mirror_->put_all(std::move(entries));
+  mirror_.put_all(std::move(entries));
 }
 
 }  // namespace meridian::web

@@ -21,6 +21,8 @@ class Incidents {
   static constexpr Duration joining_span = 2s;
   static constexpr Duration spreading_span = 10s;
   static constexpr Duration quiet_span = 5s;  // After this long without evidence an incident has ended.
+  // With no other news, only the times at which open incidents were last seen go stale.
+  static constexpr Duration save_interval_max = 5s;
   static constexpr std::size_t kept_max = 200;
 
   enum class Kind : std::uint8_t { suspect, clock, link, model, concentrator };

@@ -1,10 +1,12 @@
-"""Where incidents are kept: a gateway's file, and the logbook."""
+"""Where incidents are kept: the logbook, and for earlier releases a gateway's file."""
 
+import hashlib
+import struct
 import time
 
 from asking import running
 from circuit import chain
-from harness import end, wait_for
+from harness import wait_for
 from http_client import Api, operator_token
 from lab import promise, soon
 
@@ -20,30 +22,28 @@ def open_an_incident(site, station):
              "its incident")
 
 
-def test_a_gateway_keeps_the_incidents_that_it_could_not_read_at_its_start(lab):
+def old_file_of(station, start):
+    """With one incident of that station's link, which lasted a second."""
+    link, began, ended = 2, int(start * 1e6), int(start * 1e6) + 10**6
+    member = struct.pack("<BHI??qq", link, station, 0, False, True, began, ended)
+    content = struct.pack("<IBqqq?I", 1, link, began, began, ended, False, 1) + member + struct.pack("<I", 0)
+    return b"\1" + hashlib.sha256(content).digest() + struct.pack("<I", len(content)) + content
+
+
+def test_an_earlier_releases_file_goes_to_the_logbook_though_it_was_unreadable_at_first(lab):
     lab.needs("setpriv")
-    site = running(lab, chain(4), apart=[1, 4])
+    site = running(lab, chain(4))
     file = site.data_folder("gateway-1") / "incidents"
-
-    def lists(station):
-        return any(one["stations"] == [station] for one in Api(site).get("incidents"))
-
-    def silence(station):
-        open_an_incident(site, station)
-        site.meters[station].silent = False
-        await_calm(site)
-        end(site.running["gateway-1"])
-
-    site.kill(*site.role("gateway")[1:])
-    silence(1)
+    site.kill("gateway-1")
+    file.write_bytes(old_file_of(4, time.time() - 3600))
     file.chmod(0)
     site.wrapper = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
     site.start("gateway-1")
     file.chmod(0o600)
-    silence(4)
-    site.start("gateway-1")
-    assert lists(4)
-    promise(soon(lambda: lists(1), 5), "the earlier incident is gone")
+    wait_for(lambda: not file.exists(), "the file to go")
+    site.wipe(*site.role("gateway"))
+    site.start(*site.role("gateway"))
+    promise(soon(lambda: any(one["stations"] == [4] for one in Api(site).get("incidents")), 5), "it is gone")
 
 
 def test_incidents_outlast_the_gateways_disks(lab):
