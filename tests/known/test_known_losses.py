@@ -2,11 +2,9 @@
 
 import time
 
-from asking import running
 from circuit import iso
 from harness import end, wait_for
-from lab import (edit_rows, estimates, following, lacks_a_station, let_pass, next_second, promise, rows_of,
-                 soon, time_of)
+from lab import edit_rows, lacks_a_station, let_pass, next_second, promise, rows_of, soon
 from shelves import saved_span
 
 
@@ -50,44 +48,3 @@ def test_a_device_with_one_path_loses_no_frame_to_a_concentrator_that_is_stuck_i
     never_sent = (until - start) * site.rate - sent
     promise(soon(lambda: site.lacking(1, start, until) <= never_sent, 3),
             f"{site.lacking(1, start, until) - never_sent} frames that it sent are lost")
-
-
-def test_three_estimators_disks_hide_no_loss_before_the_upgrade_to_0_5(lab):
-    site = lab.wired()
-    site.set_format(4)
-    site.begin()
-    estimators, stores = site.role("estimator"), site.role("store")
-    time.sleep(3)  # Until the stores have an account on their disks.
-    site.kill(*stores, *estimators[3:])
-    published = wait_for(lambda: estimates(following(site.feed, 2), time.time() - 1), "estimates")
-    site.start(*estimators[3:])
-    for name in estimators[:3]:
-        wait_for(lambda: site.says("voting", *estimators), "their votes")
-        site.wipe(name)
-        site.start(name)
-    wait_for(lambda: site.says("voting", *estimators), "their votes")
-    site.start(*stores)
-
-    def hides_them():
-        done = site.query("history", time_of(published[0]), time_of(published[-1]))
-        return done.returncode == 0 and not done.stdout
-
-    promise(not soon(hides_them, 45), "history lacks them, and exits with 0")
-
-
-def test_five_estimators_empty_disks_hide_no_loss(lab):
-    site = running(lab)
-    estimators, stores = site.role("estimator"), site.role("store")
-    time.sleep(3)  # Until the stores have an account on their disks.
-    site.kill(*stores)
-    published = wait_for(lambda: estimates(following(site.feed, 2), time.time() - 1), "estimates")
-    site.wipe(*estimators)
-    site.start(*estimators)
-    wait_for(lambda: site.says("voting", *estimators), "their votes")
-    site.start(*stores)
-
-    def hides_them():
-        done = site.query("history", time_of(published[0]), time_of(published[-1]))
-        return done.returncode == 0 and not done.stdout
-
-    promise(not soon(hides_them, 45), "history lacks them, and exits with 0")

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "archive/record_file.hpp"
 #include "base/log.hpp"
+#include "replica/save/sealed_records.hpp"
 #include "world/cluster/cluster.hpp"
 
 namespace meridian::world {
@@ -15,6 +17,7 @@ class History : public ::testing::Test {
   struct Read {
     std::set<Key> lacking;  // Of those that were published.
     std::set<std::string> doubts;
+    bool presumes_an_outage = false;
   };
 
   void start(std::uint64_t seed = 1) {
@@ -130,7 +133,10 @@ class History : public ::testing::Test {
     const auto visit = [&](Slot slot, std::uint32_t version, ByteView) {
       read.lacking.erase({slot, version});
     };
-    read.doubts = cluster_->reader().read_estimates({from, until}, visit).doubts;
+    const archive::Completeness said = cluster_->reader().read_estimates({from, until}, visit);
+    read.doubts = said.doubts;
+    read.presumes_an_outage = std::ranges::any_of(
+        said.assumptions, [](const std::string& words) { return words.starts_with("the estimators' disks"); });
     return read;
   }
   void expect_whole(Slot from, Slot until) {
@@ -297,8 +303,10 @@ TEST_F(History, MarksWhatAPowerCutInAStallHasCostThoughTheStoresComeLater) {
   }
 }
 
-TEST_F(History, OfAnOutageWithNoStallIsWholeThoughOneRestartsBeforeTheStores) {
+// Disks that were put back to the moment of the cut would look the same.
+TEST_F(History, IsUnknownOnlyThroughAPowerCutThoughOneRestartsBeforeTheStores) {
   start();
+  run_for(20s);
   for (SimulatedHost* host : cluster_->nodes()) host->cut_power();
   const Slot cut = cluster_->present();
   run_for(12s);
@@ -310,7 +318,9 @@ TEST_F(History, OfAnOutageWithNoStallIsWholeThoughOneRestartsBeforeTheStores) {
   replica.start();
   run_for(2s);
   recover();
-  expect_whole(cut + 6 * 60, cut + 11 * 60);
+  expect_whole(from_, cut - 15 * 60);
+  EXPECT_FALSE(read(cut + 6 * 60, cut + 11 * 60).doubts.empty());
+  expect_whole(cut + 17 * 60, cluster_->present() - 60);
 }
 
 TEST_F(History, IsWholeAfterAStopInGoodOrder) {
@@ -340,6 +350,103 @@ TEST_F(History, IsWholeThoughTwoVoteOnWhileThreeStopInGoodOrder) {
   const Slot until = cluster_->present();
   run_for(20s);
   expect_whole(from_, until);
+}
+
+TEST_F(History, IsWholeAcrossAnOrderlyOutageAndSaysSoIfNoTwoRanThroughout) {
+  for (const std::size_t stopped : {3, 4, 5}) {
+    for (const std::size_t lost_disks : {0, 2}) {
+      SCOPED_TRACE(fmt::format("{} stopped, {} disks lost", stopped, lost_disks));
+      start();
+      const std::span replicas = cluster_->with(Role::estimator);
+      if (stopped < 5 && lost_disks > 0) continue;
+      if (stopped == 5) all(Role::store, &SimulatedHost::shut_down);
+      std::ranges::for_each(replicas.first(stopped), &SimulatedHost::shut_down);
+      run_for(60s);
+      for (SimulatedHost* replica : replicas.first(lost_disks)) replica->disk().restore({});
+      recover();
+      expect_whole(from_, cluster_->present() - 60);
+      EXPECT_EQ(read(from_, cluster_->present()).presumes_an_outage, stopped > 3);
+    }
+  }
+}
+
+TEST_F(History, DoubtsAnOutageIfAnyEstimatorOrStoreKnowsOfALifeInIt) {
+  for (const auto& [put_back, stores_hear] : {std::pair{5U, true}, {4U, false}, {5U, false}}) {
+    SCOPED_TRACE(fmt::format("{} put back, stores hear {}", put_back, stores_hear));
+    start();
+    const std::span replicas = cluster_->with(Role::estimator);
+    for (SimulatedHost* host : cluster_->nodes()) host->shut_down();
+    run_for(1s);
+    std::vector<std::function<void()>> snapshots;
+    for (SimulatedHost* replica : replicas.first(put_back)) snapshots.push_back(replica->disk().snapshot());
+    for (SimulatedHost* host : cluster_->nodes()) {
+      if (stores_hear || host->peer().role != Role::store) host->start();
+    }
+    run_for(8s);
+    if (stores_hear) all(Role::store, &SimulatedHost::shut_down);
+    const Slot from = cluster_->present();
+    run_for(8s);
+    for (SimulatedHost* host : cluster_->nodes()) host->cut_power();
+    for (const auto& go_back : snapshots) go_back();
+    if (put_back < 5) {
+      for (const std::string& name : replicas.back()->disk().list()) {
+        if (name.ends_with(".unsaved")) replicas.back()->disk().remove(name);
+      }
+    }
+    recover(8s);
+    const Read got = read(from + 60, from + 120);
+    EXPECT_GT(got.lacking.size(), 0U);
+    // Otherwise every disk is as after a plain outage.
+    EXPECT_EQ(got.doubts.empty(), put_back == 5 && !stores_hear);
+    EXPECT_TRUE(!got.doubts.empty() || got.presumes_an_outage);
+  }
+}
+
+TEST_F(History, CoversLessWithSpoolsThatWereHalfCopied) {
+  start();
+  run_for(15s);
+  all(Role::store, &SimulatedHost::shut_down);
+  const Slot away = cluster_->present();
+  run_for(4s);
+  for (const Role role : {Role::gateway, Role::estimator}) all(role, &SimulatedHost::shut_down);
+  for (SimulatedHost* replica : cluster_->with(Role::estimator)) {
+    for (const std::string& name : replica->disk().list()) {
+      if (name.ends_with(".unsaved")) replica->disk().remove(name);
+    }
+  }
+  recover(20s);
+  EXPECT_GT(expect_each_loss_told(away + 180), 0U);
+  expect_whole(from_, from_ + 60);
+}
+
+// The estimators' files are as release 0.5 left them. The stores' has a slot before which all was saved.
+TEST_F(History, KeepsWhatTheFilesOfRelease05CalledWholeOrUnknown) {
+  for (const bool was_orderly : {true, false}) {
+    SCOPED_TRACE(was_orderly);
+    start();
+    run_for(40s);
+    for (SimulatedHost* host : cluster_->nodes()) host->shut_down();
+    const Slot stop = cluster_->present(), unkept = from_ + 600;
+    for (SimulatedHost* store : cluster_->with(Role::store)) {
+      Bytes record;
+      Writer{record}(std::uint32_t{1}, CellId{1}, from_ + 60);
+      store->disk().replace_whole("accounted", archive::record_file_of(1, record));
+    }
+    for (SimulatedHost* replica : cluster_->with(Role::estimator)) {
+      SimulatedDisk& disk = replica->disk();
+      disk.remove("covers");
+      disk.replace_whole("known-from", estimator::seal(from_ + 120, false));
+      disk.replace_whole("unkept", estimator::seal(unkept, unkept + 60, Slot{0}, Slot{0}));
+      if (was_orderly) disk.replace_whole("stopped", estimator::seal(stop + 4 * 60));
+    }
+    run_for(60s);
+    recover();
+    expect_whole(0, from_ + 60);
+    expect_whole(from_ + 120, unkept);
+    expect_whole(unkept + 60, was_orderly ? cluster_->present() - 60 : stop - 15 * 60);
+    for (const Slot slot : {from_ + 90, unkept + 30}) EXPECT_FALSE(read(slot, slot + 1).doubts.empty());
+    EXPECT_EQ(read(stop - 60, stop).doubts.empty(), was_orderly);
+  }
 }
 
 TEST_F(History, SaysThatItLacksWhatStillWaits) {
@@ -465,11 +572,11 @@ TEST_F(History, TakesAStopInGoodOrderOnlyForTheNextStart) {
   run_for(15s);
   all(Role::estimator, &SimulatedHost::shut_down);
   run_for(100ms);
-  const Bytes stopped = cluster_->with(Role::estimator)[0]->disk().read_whole("stopped").value();
+  const Bytes stopped = cluster_->with(Role::estimator)[0]->disk().read_whole("covers").value();
   start();
   all(Role::estimator, &SimulatedHost::shut_down);
   for (SimulatedHost* replica : cluster_->with(Role::estimator))
-    replica->disk().replace_whole("stopped", stopped);
+    replica->disk().replace_whole("covers", stopped);
   recover(1s);
   all(Role::store, &SimulatedHost::kill);
   const Slot until = run_to_a_release();

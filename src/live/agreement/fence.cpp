@@ -53,8 +53,7 @@ void Fence::begin_life() {
   answers_ = notes_ = {};
   three_answered_at_.reset();
   roll_call_.reset();
-  began_together_at_.reset();
-  stores_read_.clear();
+  began_together_ = false;
   settled_ = false;
   floor_ = horizon_ = std::max(floor_, horizon_);
   send_claims();
@@ -72,10 +71,7 @@ void Fence::send_claims() {
   }
   on_claim(peers_.self(), {claim_});
   if (hurried && settled_) notes_[peers_.self()] = {claim_, claim_.boot, true};
-  for (const NodeId store : stores_) {
-    if (!settled_ || !stores_read_.contains({Role::store, store}))
-      host_.send({Role::store, store}, StoreClaim{peers_.self(), 0});
-  }
+  if (!settled_) ask_stores(0);
   const bool renewing = time && horizon_ > std::max(floor_, rate_.nearest(*time));
   next_claim_at_ = watch_.steady() + (renewing ? renewal_interval : retry_interval);
 }
@@ -105,10 +101,6 @@ bool Fence::are_most_stores(const std::function<bool(node::Peer)>& counts) const
   });
 }
 
-bool Fence::has_read_the_stores() const {
-  return are_most_stores([this](node::Peer store) { return stores_read_.contains(store); });
-}
-
 void Fence::ask_stores(Slot horizon) {
   for (const NodeId store : stores_) host_.send({Role::store, store}, StoreClaim{peers_.self(), horizon});
 }
@@ -119,7 +111,7 @@ void Fence::on_hurried_claim(Seat from, const Claim& claim) {
 }
 
 void Fence::on_noted(Seat from, const Witnessed& answer) {
-  if (!take_in(from, answer)) return;
+  if (!take_in(answer)) return;
   const Slot before = horizon_by(notes_);
   notes_[from] = answer;
   try_to_settle();
@@ -129,12 +121,6 @@ void Fence::on_noted(Seat from, const Witnessed& answer) {
 void Fence::on_store_witnessed(node::Peer store, const StoreWitnessed& answer) {
   for (Seat seat = 0; seat < replica_count; ++seat)
     merge(stores_ledger_.lives[seat], answer.ledger.lives[seat]);
-  stores_read_.insert(store);
-  for (Seat seat = 0; seat < replica_count; ++seat) {
-    if (!settled_ || answer.ledger.lives[seat].horizon <= first_floor_)
-      merge(stalled_lives_.lives[seat], answer.ledger.lives[seat]);
-  }
-  if (began_together_at_) note_unwitnessed();
   on_stores_[store] = std::max(on_stores_[store], answer.horizon);
   const auto has_it = [&](node::Peer one) {
     return on_stores_.contains(one) && on_stores_.at(one) >= answer.horizon;
@@ -150,6 +136,7 @@ void Fence::on_link_up(Seat seat) {
 void Fence::on_claim(Seat from, const Claim& claim) {
   if (!loaded_) return;  // It will ask again.
   merge(ledger_.lives[from], claim.life);
+  lives_heard_[from].note(claim.life);
   unanswered_[from] = claim.life;
   save_and_answer();
 }
@@ -191,16 +178,10 @@ void Fence::save_and_answer() {
                       });
 }
 
-bool Fence::take_in(Seat from, const Witnessed& answer) {
+bool Fence::take_in(const Witnessed& answer) {
   if (!loaded_) return false;
   check_plausible(answer.claim.horizon);
   for (Seat seat = 0; seat < replica_count; ++seat) merge(ledger_.lives[seat], answer.ledger.lives[seat]);
-  if (!settled_ && !roll_call_) {
-    const Slot heard = answer.ledger.lives[peers_.self()].horizon;
-    horizons_heard_.insert(heard);
-    if (!is_news_to_the_disk(heard)) disk_witnesses_.set(from);
-    if (!answer.settled && !first_ledgers_[from]) first_ledgers_[from] = answer.ledger;
-  }
   if (ledger_.lives[peers_.self()].boot != claim_.boot) {
     if (settled_) log::warn("another start of this replica has registered since ours: starting over");
     begin_life();
@@ -210,7 +191,7 @@ bool Fence::take_in(Seat from, const Witnessed& answer) {
 }
 
 void Fence::on_witnessed(Seat from, const Witnessed& answer) {
-  if (!take_in(from, answer)) return;
+  if (!take_in(answer)) return;
   answers_[from] = answer;
   try_to_settle();
   raise_horizon();
@@ -231,62 +212,6 @@ void Fence::declare_dead(std::bitset<replica_count> dead) {
   if (!settled_) declared_dead_ = dead;
 }
 
-// A horizon of the last moments may be only the floor of a replica that has settled before this one.
-void Fence::note_unwitnessed() {
-  const Slot claimed_below = rate_.nearest(*began_together_at_ + horizon_lead - straggler_wait);
-  Ledger ledger = roll_call_->second;
-  const auto too_late = horizons_heard_.lower_bound(claimed_below);
-  heard_horizon_ =
-      too_late == horizons_heard_.begin() ? stored_horizon_ : std::max(stored_horizon_, *std::prev(too_late));
-  const Slot own = std::max(heard_horizon_, stalled_lives_.lives[peers_.self()].horizon);
-  for (Seat seat = 0; seat < replica_count; ++seat) merge(ledger.lives[seat], stalled_lives_.lives[seat]);
-  int outlived_it = 0;
-  for (Seat seat = 0; seat < replica_count; ++seat) {
-    Slot horizon = ledger.lives[seat].horizon;
-    if (horizon >= claimed_below) {
-      // A floor takes the place of all five horizons, so a ledger that has our earlier one has no floor.
-      const std::optional<Ledger>& its_own = first_ledgers_[seat];
-      const bool has_no_floor = its_own && its_own->lives[peers_.self()].horizon < claimed_below;
-      horizon = has_no_floor ? its_own->lives[seat].horizon : 0;
-    }
-    outlived_it += horizon > own + rate_.slots_in(horizon_lead) ? 1 : 0;
-  }
-  if (outlived_it < majority) unwitnessed_below_ = own;
-}
-
-bool Fence::is_news_to_the_disk(Slot horizon) const {
-  return horizon > stored_horizon_ + rate_.slots_in(horizon_lead);
-}
-
-// A word that may be only another replica's floor doesn't show the disk to be old, but it may hide that. One
-// witness is too few, as two disks may have gone back together.
-Slot Fence::disk_known_from() const {
-  return has_old_disk() || (began_together() && disk_witnesses_.count() < 2) ? first_floor_ : 0;
-}
-
-// A replica that has settled just before this one has put its floor in the place of every earlier horizon.
-// The site's past then shows only in a second start, or in an older floor.
-Slot Fence::life_known_from() const {
-  bool has_past = heard_horizon_ > 0;
-  for (Seat seat = 0; seat < replica_count && roll_call_; ++seat) {
-    const Life& life = roll_call_->second.lives[seat];
-    const Slot floor = peers_.health(seat).floor;
-    has_past |= (life.horizon > 0 && life.boot >> boot_random_bits > 1) ||
-                (floor > 0 && floor < first_floor_ - rate_.slots_in(horizon_lead));
-  }
-  return has_past ? first_floor_ : 0;
-}
-
-std::optional<Slot> Fence::horizon_on_the_stores() const {
-  if (!has_read_the_stores()) return std::nullopt;
-  return stalled_lives_.lives[peers_.self()].horizon;
-}
-
-std::pair<Slot, Slot> Fence::perhaps_voted_on() const {
-  if (!began_together_at_ || unwitnessed_below_ == 0 || stores_.empty() || has_read_the_stores()) return {};
-  return {unwitnessed_below_, first_floor_};
-}
-
 // Most replicas are starting together, so there are only disks to go by, and some may be old. The clock backs
 // them up: no horizon was ever further ahead of the majority's time than its lead. A new site waits too: five
 // empty disks look just the same after a site has lost them all.
@@ -297,9 +222,8 @@ bool Fence::cover_what_disks_may_lack() {
   const Instant time = *peers_.majority_time() - (host_.steady_time() - called_at);
   Slot floor = rate_.nearest(time + horizon_lead);
   for (const Life& life : ledger.lives) floor = std::max(floor, life.horizon);
-  began_together_at_ = time;
+  began_together_ = true;
   first_floor_ = floor;
-  note_unwitnessed();
   // A floor in a false future could never be taken back.
   if (!host_.time_has_witness()) return false;
   // From now on a start believes our ledger, so that must cover whatever this disk has forgotten of it.
@@ -329,8 +253,6 @@ void Fence::try_to_settle() {
     if (!roll_call_ && answered >= majority - 1 && (unaccounted == 0 || waited))
       roll_call_.emplace(host_.steady_time(), ledger_);
     if (!cover_what_disks_may_lack()) return;
-  } else if (!began_together_at_) {
-    heard_horizon_ = ledger_.lives[peers_.self()].horizon;
   }
   first_floor_ = floor_ = horizon_ = std::max(floor_, ledger_.lives[peers_.self()].horizon);
   settled_ = true;

@@ -2,7 +2,6 @@
 
 #include <bitset>
 #include <map>
-#include <set>
 
 #include "agreement/ledger_file.hpp"
 #include "agreement/peers.hpp"
@@ -42,11 +41,10 @@ class Fence {
   // It has heard all that it will of earlier lives, and lacks only a time that can be believed.
   [[nodiscard]] bool awaits_the_time() const { return !settled_ && roll_call_; }
   // It is settled, or lacks only a station to bear out its time. History can be accounted for without one.
-  [[nodiscard]] bool knows_its_past() const { return settled_ || began_together_at_; }
-  [[nodiscard]] bool began_together() const { return began_together_at_.has_value(); }
+  [[nodiscard]] bool knows_its_past() const { return settled_ || began_together_; }
+  [[nodiscard]] bool began_together() const { return began_together_; }
   [[nodiscard]] Slot floor() const { return floor_; }
   [[nodiscard]] Slot stored_horizon() const { return stored_horizon_; }  // Of its previous life.
-  [[nodiscard]] Slot heard_horizon() const { return heard_horizon_; }    // The same, by the others' word.
   [[nodiscard]] Slot horizon() const { return horizon_; }
   [[nodiscard]] bool covers(Slot slot) const { return slot >= floor_ && slot < horizon_; }
   // The slot was this life's alone, and voting on it is over.
@@ -56,21 +54,11 @@ class Fence {
   // From here to the horizon, every slot is this life's alone.
   [[nodiscard]] Slot own_from() const { return settled_ ? first_floor_ : horizon_; }
   [[nodiscard]] bool takes_new_values(Slot slot) const { return slot >= first_proposable_; }
-  [[nodiscard]] Slot claimed_horizon() const { return claim_.horizon; }
-  // Once it knows its past: the previous life's horizon if it may have ended together with two others, or
-  // else 0. It rises if a store shows that the life went on through a stall.
-  [[nodiscard]] Slot unwitnessed_below() const { return unwitnessed_below_; }
-  // Once it knows its past: the others know of a later horizon than its disk does.
-  [[nodiscard]] bool has_old_disk() const { return is_news_to_the_disk(heard_horizon_); }
-  // Once it knows its past: 0 if its disk is shown to be that of its previous life's end, or else its first
-  // floor.
-  [[nodiscard]] Slot disk_known_from() const;
-  // The same, for a disk that is known to be empty: 0 only if the site is new.
-  [[nodiscard]] Slot life_known_from() const;
-  // Until enough stores have answered: from there to the floor that this life began with. Otherwise empty.
-  [[nodiscard]] std::pair<Slot, Slot> perhaps_voted_on() const;
-  // The highest that the stores synced for an earlier life, once enough of them have answered.
-  [[nodiscard]] std::optional<Slot> horizon_on_the_stores() const;
+  // Once it knows its past: no earlier life has voted from here on. It may move until it has settled.
+  [[nodiscard]] Slot first_floor() const { return first_floor_; }
+  [[nodiscard]] Life claim() const { return claim_; }
+  [[nodiscard]] const BySeat<LivesHeard>& lives_heard() const { return lives_heard_; }  // By this process.
+  [[nodiscard]] bool are_most_stores(const std::function<bool(node::Peer)>& counts) const;  // Of each shard.
   [[nodiscard]] int answers() const;  // From the others, to this life.
 
  private:
@@ -79,15 +67,11 @@ class Fence {
   void begin_life();
   void send_claims();
   void save_and_answer();
-  bool take_in(Seat from, const Witnessed& answer);  // False unless it answers this life.
+  bool take_in(const Witnessed& answer);  // False unless it answers this life.
   [[nodiscard]] bool counts(Seat seat, const Answers& answers) const;
   [[nodiscard]] Slot horizon_by(const Answers& answers) const;
   bool disks_have_stalled();
   void ask_stores(Slot horizon);
-  [[nodiscard]] bool are_most_stores(const std::function<bool(node::Peer)>& counts) const;  // Of each shard.
-  [[nodiscard]] bool has_read_the_stores() const;
-  void note_unwitnessed();
-  [[nodiscard]] bool is_news_to_the_disk(Slot horizon) const;
   bool cover_what_disks_may_lack();  // False if it can't yet.
   void try_to_settle();
   void raise_horizon();
@@ -106,6 +90,7 @@ class Fence {
   Ledger ledger_;
   Ledger durable_;
   BySeat<std::optional<Life>> unanswered_;
+  BySeat<LivesHeard> lives_heard_;
 
   // As a claimant.
   Life claim_;
@@ -128,16 +113,8 @@ class Fence {
   Slot horizon_ = 0;
   Slot first_proposable_ = 0;
   Slot stored_horizon_ = 0;  // Its own, as the disk had it at the start.
-  Slot heard_horizon_ = 0;   // The same, as the other replicas had it.
-  // Every such word until the roll call. The first replica to settle puts its floor in the place of them all.
-  std::set<Slot> horizons_heard_;
-  std::bitset<replica_count> disk_witnesses_;    // Those whose word was no news to its disk.
-  BySeat<std::optional<Ledger>> first_ledgers_;  // Of the others that answered before they had settled.
-  Slot unwitnessed_below_ = 0;
-  std::optional<Instant> began_together_at_;  // The time of the roll call, once it is believed.
+  bool began_together_ = false;  // Once the time of the roll call is believed.
   Slot first_floor_ = 0;
-  std::set<node::Peer> stores_read_;
-  Ledger stalled_lives_;  // What the stores have shown of earlier lives.
 };
 
 }  // namespace meridian::agreement

@@ -213,6 +213,21 @@ struct Life {
   bool operator==(const Life&) const = default;
 };
 
+// One seat's claims, as one witness has had them from the seat itself.
+struct LivesHeard {
+  Life latest{};
+  Life before{};  // With the horizon of the last one that had any.
+  MERIDIAN_FIELDS(latest, before)
+
+  // Returns whether that was news.
+  bool note(Life life) {
+    if (life.boot == latest.boot && life.horizon <= latest.horizon) return false;
+    if (life.boot != latest.boot) before = {latest.boot, latest.horizon > 0 ? latest.horizon : before.horizon};
+    latest = life;
+    return true;
+  }
+};
+
 struct Ledger {
   BySeat<Life> lives;
   MERIDIAN_FIELDS(lives[0], lives[1], lives[2], lives[3], lives[4])

@@ -2,17 +2,18 @@
 
 // How history tells "no estimate was published" from "it isn't known".
 //
-// Estimates are released before they are saved. What may never reach the stores is recorded there as a gap,
-// which is an item like any other. What is only overdue, the estimators tell the stores for as long as their
-// links last.
+// Estimates are released before they are saved. So history is whole only in the slots that three estimators
+// cover: each of them tells the stores twice a second what it has yet to save there. A version that may never
+// reach the stores is recorded as a gap, which is an item like any other.
 
+#include "archive/cover.hpp"
 #include "archive/messages.hpp"
 
 namespace meridian::archive {
 
 // No version of a timestamp is made later than this after it.
 constexpr Duration versions_made_within = 11s;
-// Every published estimate is known to one of any so many estimators of its cell, or lies in a gap.
+// Any so many estimators of a cell include a voter of each estimate.
 constexpr std::size_t accounts_needed = 3;
 
 // Estimates of these slots may have been published, and be missing.
@@ -39,26 +40,20 @@ struct DatedAccount {
   static constexpr std::uint8_t kind = 0x55;
   static constexpr Duration life = 1250ms;
   std::vector<Gap> overdue;
-  Slot known_from = 0;  // Earlier estimates may have waited on a disk that this estimator has lost.
+  Cover::Spans cover;  // Whatever this seat has helped to decide there is saved, or is overdue.
   Instant as_of;
-  // That loss is proven, and no store has yet said what it may have cost.
-  bool has_lost_disk = false;
-  MERIDIAN_FIELDS(overdue, known_from, as_of, has_lost_disk)
+  std::uint64_t boot = 0;  // The sender's life,
+  Slot horizon = 0;        // and the highest horizon that it has claimed.
+  MERIDIAN_FIELDS(overdue, cover, as_of, boot, horizon)
 };
 
-// Store to estimator, if its account's `known_from` is no later: nothing earlier waits on any estimator.
-struct AccountedUntil {
+// The answer to the first account on a link, and to one that covers less than the store knows to be saved.
+struct Accounted {
   static constexpr std::uint8_t kind = 0xEF;
-  Slot slot = 0;
-  MERIDIAN_FIELDS(slot)
-};
-
-// Store to an estimator that has lost its disk: estimates of these slots may have had no other copy. The
-// range ends at the account's `known_from`, and is empty if the other estimators show that all are saved.
-struct LostSpan {
-  static constexpr std::uint8_t kind = 0xED;
-  SlotRange range;
-  MERIDIAN_FIELDS(range.from, range.until)
+  Cover::Spans saved;        // Every estimate of these slots is saved, or lies in a gap.
+  std::uint64_t boot = 0;    // As in the account.
+  Slot earlier_horizon = 0;  // The last that the store had from another life of that seat.
+  MERIDIAN_FIELDS(saved, boot, earlier_horizon)
 };
 
 // As ListBlocks for estimates. The reply is an EstimateListing, or Unable.
@@ -73,10 +68,9 @@ struct CellGaps {
   CellId cell = 1;
   std::vector<Gap> recorded;  // In the windows that are listed.
   std::vector<Gap> overdue;
-  std::vector<NodeId> accounted_by;
-  Slot newest = 0;           // Of an estimate here, if there is one and the accounts are too few.
+  Cover::Spans cover;        // By three seats, now or earlier. All else is unknown.
   Slot accounted_until = 0;  // Nothing earlier was waiting when this store last had enough accounts.
-  MERIDIAN_FIELDS(cell, recorded, overdue, accounted_by, newest, accounted_until)
+  MERIDIAN_FIELDS(cell, recorded, overdue, cover, accounted_until)
 };
 
 struct EstimateListing {

@@ -20,7 +20,7 @@ class WindowSet {
 
   static WindowSet in_at_least(std::size_t count, std::span<const WindowSet> sets) {
     std::vector<WindowSet> in_so_many(count + 1);
-    in_so_many.front().add({0, window_end});
+    in_so_many.front().add({0, std::numeric_limits<Window>::max()});
     for (const WindowSet& set : sets) {
       for (std::size_t many = count; many > 0; --many)
         in_so_many[many].add(in_so_many[many - 1].shared_with(set));

@@ -91,7 +91,7 @@ void Keeper::recover(Instant now) {
         Disk& disk = host_.disk();
         segment_store_.open();
         comparisons_.load(disk);
-        accounts_.load(disk);
+        accounts_.load(disk, *site);
         RecoveredLog recovered = recover_log(disk);
         for (const std::string& failure : {segment_store_.read_failure(), recovered.failure}) {
           if (must_read_all && !failure.empty()) throw DiskError("{}", failure);

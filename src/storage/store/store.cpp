@@ -116,15 +116,11 @@ class Store final : public node::Node {
         if (Writers::includes(from)) return writers_.on_round(from, decode<archive::NewRound>(message).round);
         break;
       case archive::DatedAccount::kind:
-        if (auto account = decode<archive::DatedAccount>(message);
-            from.role == Role::estimator && account.overdue.size() <= archive::account_gaps_max) {
-          if (const site::NodeSpec* node = account.known_from > 0 ? site_->find_node(from.id) : nullptr) {
-            const Slot until = keeper_.accounts().accounted_until(node->cell);
-            if (until >= account.known_from) host_.send(from, archive::AccountedUntil{until});
-            if (const auto span = keeper_.accounts().lost_span(*site_, *node, account, now))
-              host_.send(from, archive::LostSpan{*span});
-          }
-          keeper_.accounts().linked[static_cast<NodeId>(from.id)] = std::move(account);
+        if (const site::NodeSpec* node = from.role == Role::estimator ? site_->find_node(from.id) : nullptr) {
+          auto account = decode<archive::DatedAccount>(message);
+          if (account.overdue.size() > archive::account_gaps_max) break;
+          if (const auto reply = keeper_.accounts().on_account(*node, std::move(account)))
+            host_.send(from, *reply);
           return;
         }
         break;
@@ -423,7 +419,7 @@ class Store final : public node::Node {
     logbook_.forget(peer);
     switching_.forget(peer);
     coverage_.on_link_down(peer);
-    if (peer.role == Role::estimator) keeper_.accounts().linked.erase(static_cast<NodeId>(peer.id));
+    if (peer.role == Role::estimator) keeper_.accounts().on_link_down(static_cast<NodeId>(peer.id));
     if (peer.role != Role::store) return;
     loss_teller_.on_link_down(peer);
     for (Exchange* exchange : exchanges()) exchange->on_link_down(static_cast<NodeId>(peer.id));

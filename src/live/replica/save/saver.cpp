@@ -39,6 +39,8 @@ std::size_t cost_of(const Subject& subject, const Bytes& record) {
 
 Subject subject_of(Key key) { return {false, key.slot, key.version, key.slot + 1}; }
 
+Subject gap_of(Key key) { return {true, key.slot, key.version, key.slot + 1}; }
+
 bool is_gap_of_a_vote(const Subject& subject) {
   return subject.is_gap && subject.version != 0 && !subject.as_gap().is_withdrawal();
 }
@@ -50,8 +52,11 @@ Saver::Saver(node::Host& host, site::SitePtr site, agreement::Member& member)
       site_(std::move(site)),
       member_(member),
       replicator_(host, site_, [this](Instant, auto receipts) { on_receipts(receipts); }),
-      spool_(host, [this](const auto& sheet, const auto& entries) { on_loaded(sheet, entries); }),
-      inquiry_(host, member, spool_.earlier_votes(), site_->find_node(host.self())->cell),
+      spool_(host, site_->settings.rate,
+             {[this](const auto& sheet, const auto& entries) { on_loaded(sheet, entries); },
+              [this](archive::SlotSpan span) { past_lives_.on_lost(span); }}),
+      past_lives_(host, member),
+      inquiry_(host, member, past_lives_, site_->find_node(host.self())->cell),
       saved_(host.metric(node::MetricType::counter, "meridian_estimator_saved_total",
                          "Decided estimates that this replica had saved on three stores")),
       abandoned_(host.metric(node::MetricType::counter, "meridian_estimator_unsaved_total",
@@ -63,8 +68,10 @@ void Saver::stop() {
   std::vector<Spool::Entry> entries;
   for (const auto& [subject, waiting] : waiting_)
     entries.push_back({subject, waiting.record, waiting.model_error});
-  spool_.close(entries, member_.slot_at(0s), has_looked_back_ ? member_.fence().claimed_horizon() : 0,
-               member_.voter().last_votes(site_->settings.rate.slots_in(last_votes_span)));
+  std::optional<CoversFile> covers;
+  if (past_lives_.has_begun())
+    covers = past_lives_.file_at_stop(member_.voter().last_votes(site_->settings.rate.slots_in(last_votes_span)));
+  spool_.close(entries, member_.slot_at(0s), std::move(covers));
 }
 
 void Saver::on_site(Instant now, site::SitePtr site) {
@@ -80,7 +87,7 @@ void Saver::on_link_up(Instant now, node::Peer peer) {
   } else if (peer.role == Role::gateway) {
     gateways_.insert(peer);
     if (host_.steady_time() < hears_gateways_until_)
-      host_.send(peer, agreement::AskReleased{last_seconds_.until});
+      host_.send(peer, agreement::AskReleased{member_.fence().first_floor()});
   }
 }
 
@@ -95,15 +102,19 @@ bool Saver::on_message(Instant now, node::Peer from, ByteView message) {
   if (from.role == Role::gateway && kind == agreement::Fetched::kind) {
     on_released(decode<agreement::Fetched>(message));
   } else if (kind == agreement::AskVotes::kind) {
-    bridge_lives();
     inquiry_.answer(from, decode<agreement::AskVotes>(message));
   } else if (kind == agreement::DeniedVotes::kind) {
     for (const Key key : inquiry_.on_answer(from, decode<agreement::DeniedVotes>(message)))
       keep_gap({.is_gap = true, .slot = key.slot, .version = key.version, .until = key.slot});
-  } else if (from.role == Role::store && kind == archive::AccountedUntil::kind) {
-    if (decode<archive::AccountedUntil>(message).slot >= disk_.known_from) disk_ = {};
-  } else if (from.role == Role::store && kind == archive::LostSpan::kind) {
-    on_lost_span(from, decode<archive::LostSpan>(message).range);
+  } else if (kind == AskPast::kind) {
+    look_back();
+    past_lives_.answer(from, decode<AskPast>(message), unsaved());
+  } else if (kind == ToldPast::kind) {
+    for (const Key key : past_lives_.on_answer(from, decode<ToldPast>(message))) inherit(key);
+    give_account();
+  } else if (from.role == Role::store && kind == archive::Accounted::kind) {
+    past_lives_.on_accounted(from, decode<archive::Accounted>(message));
+    give_account();
   } else if (from.role == Role::store && kind == archive::EstimateListing::kind) {
     inquiry_.on_listing(from, decode<archive::EstimateListing>(message));
   } else {
@@ -137,7 +148,9 @@ void Saver::on_decided(Key key, const SharedBytes& record, bool ours) {
 }
 
 void Saver::on_saved_elsewhere(Key key) {
-  if (const auto found = waiting_.find(subject_of(key)); found != waiting_.end()) forget(found);
+  for (const Subject& subject : {subject_of(key), gap_of(key)}) {
+    if (const auto found = waiting_.find(subject); found != waiting_.end()) forget(found);
+  }
 }
 
 void Saver::on_vote_expired(Key key) {
@@ -161,8 +174,8 @@ bool Saver::is_from_before_the_groups(const Subject& subject) const {
 bool Saver::has_saved_all_before(Slot slot) const {
   const Slot closed_below = member_.slot_at(-agreement::voting_window - on_disk_within);
   const auto is_before = [&](const auto& entry) { return entry.first.slot < slot; };
-  return has_looked_back_ && slot <= closed_below && !spool_.is_reading() && !spool_.parked_span() &&
-         span_in_doubt().until == 0 && std::ranges::none_of(waiting_, is_before);
+  return past_lives_.has_begun() && slot <= closed_below && spool_.parked_slots().empty() &&
+         std::ranges::none_of(waiting_, is_before);
 }
 
 void Saver::keep_gap(const Subject& subject) {
@@ -249,108 +262,44 @@ void Saver::on_tick() {
   next_review_at_ = member_.watch().steady() + between_reviews;
   note_undecided_votes();
   inquiry_.ask(*site_);
-  note_unkept();
+  if (!past_lives_.has_begun()) return;
+  past_lives_.review();
+  if (spool_.are_covers_due()) note_covers();
   give_account();
 }
 
-// They may have been back before this one stopped, so that it never started together with them. The three
-// may still have been all that held an estimate.
-bool Saver::has_stopped_with_two_others() const {
-  const agreement::Peers& peers = member_.peers();
-  const Slot own = member_.fence().stored_horizon();
-  // Above this, a floor is still the horizon of that replica's previous life.
-  const Slot risen_to = member_.slot_at(1s - agreement::voting_window);
-  int others = 0;
-  for (agreement::Seat seat = 0; seat < agreement::replica_count; ++seat) {
-    const Slot floor = peers.health(seat).floor;
-    others += seat != peers.self() && floor > risen_to &&
-              std::abs(floor - own) < site_->settings.rate.slots_in(on_disk_within);
-  }
-  return !member_.fence().began_together() && others >= agreement::majority - 1;
-}
-
-// Those that ran on may have voted a little past the last life's horizon. If they know of no life between
-// that one and this, nobody voted there from this seat.
-void Saver::bridge_lives() {
-  const agreement::Fence& fence = member_.fence();
-  if (fence.own_from() == 0 || spool_.stopped_below() == 0 || std::exchange(has_bridged_lives_, true)) return;
-  if (std::max(fence.heard_horizon(), fence.unwitnessed_below()) > spool_.stopped_below()) return;
-  const Slot reach = spool_.stopped_below() + site_->settings.rate.slots_in(agreement::horizon_lead);
-  spool_.note_no_votes_before(std::min(fence.own_from(), reach));
-}
-
 void Saver::look_back() {
-  bridge_lives();
-  if (!has_looked_back_) {
-    if (!member_.fence().knows_its_past() || spool_.is_reading()) return;
-    has_looked_back_ = true;
-    next_review_at_ = {};
-    add_gap({spool_.unkept_before()});
-    earlier_doubt_ = spool_.doubt_before();
-    // An empty disk in a site with a past is a lost one, even if no horizon that was heard proves that.
-    const Slot known_from = member_.fence().life_known_from();
-    const bool is_lost = known_from > 0 && member_.fence().stored_horizon() == 0;
-    disk_ = spool_.disk_past_before().value_or(DiskPast{known_from, is_lost});
-    disk_.known_from = std::max(disk_.known_from, member_.fence().disk_known_from());
-    disk_.is_lost |= member_.fence().has_old_disk();
-  }
-  // A start that never settles casts no vote, so the last stop's word still holds after it.
-  if (member_.fence().settled()) spool_.forget_stop();
-  if (const std::optional<Slot> stalled_below = member_.fence().horizon_on_the_stores()) {
-    const archive::SlotRange doubt = std::exchange(earlier_doubt_, {});
-    if (*stalled_below > doubt.from) add_gap({doubt});
-  }
-  Slot horizon = member_.fence().unwitnessed_below();
-  if (horizon == 0 && has_stopped_with_two_others()) horizon = member_.fence().stored_horizon();
-  if (horizon <= last_seconds_.until) return;
-  // It was still running when it claimed that horizon.
-  const Duration span = agreement::horizon_lead + on_disk_within + archive::versions_made_within;
-  last_seconds_ = {std::max<Slot>(0, horizon - site_->settings.rate.slots_in(span)), horizon};
-  if (spool_.stopped_below() < horizon) {
-    log::warn("most replicas stopped at once, so history is marked as unknown from {}",
-              format_time(site_->settings.rate.time_of(last_seconds_.from)));
-    // With its disk went the word of when it stopped. The others may have stopped hearing of it long before.
-    const agreement::Fence& fence = member_.fence();
-    const Slot known_from = fence.began_together() && fence.has_old_disk() ? fence.disk_known_from() : 0;
-    add_gap({{last_seconds_.from, std::max(horizon, known_from)}});
-  }
+  if (past_lives_.has_begun() || !member_.fence().knows_its_past()) return;
+  std::optional<CoversFound> found = spool_.take_covers();
+  if (!found) return;
+  past_lives_.begin(*std::move(found), *site_);
+  next_review_at_ = {};
+  if (!member_.fence().began_together()) return;
+  // The gateways may have what no estimator kept.
   hears_gateways_until_ = host_.steady_time() + gateways_heard_for;
-  for (const node::Peer gateway : gateways_) host_.send(gateway, agreement::AskReleased{horizon});
+  for (const node::Peer gateway : gateways_)
+    host_.send(gateway, agreement::AskReleased{member_.fence().first_floor()});
 }
 
-// Its previous start may have gone on through a stall of the disks, which only the stores can tell.
-archive::SlotRange Saver::span_in_doubt() const {
-  const auto [from, until] = member_.fence().perhaps_voted_on();
-  if (spool_.stopped_below() >= from || from >= until) return earlier_doubt_;
-  return {earlier_doubt_.until > 0 ? earlier_doubt_.from : from, until};
+// Another replica has yet to save it, and most likely is about to.
+void Saver::inherit(Key key) {
+  if (waiting_.contains(subject_of(key)) || waiting_.contains(gap_of(key))) return;
+  keep_gap(gap_of(key));
+  if (const auto kept = waiting_.find(gap_of(key)); kept != waiting_.end())
+    kept->second.due_at = member_.watch().steady() + overdue_after;
 }
 
 // A gateway has no other way to write to history.
 void Saver::on_released(const agreement::Fetched& released) {
   agreement::check_key(released.key);
   const bool is_of_last_life =
-      host_.steady_time() < hears_gateways_until_ && last_seconds_.contains(released.key.slot);
+      host_.steady_time() < hears_gateways_until_ && released.key.slot < member_.fence().first_floor();
   if (!is_of_last_life && !undecided_.contains(released.key)) return;
   const wire::EstimateRecord record = wire::decode_without_buses(released.record);
   if (sha256(released.record) != released.digest || Key{record.slot, record.version} != released.key)
     throw Malformed("an estimate doesn't match its digest or its name");
   on_decided(released.key, std::make_shared<const Bytes>(released.record.begin(), released.record.end()),
              false);
-}
-
-// A store that has been away, or has a new disk, knows too little. So it goes by the best word of three.
-void Saver::on_lost_span(node::Peer store, archive::SlotRange span) {
-  if (!disk_.is_lost || span.until != disk_.known_from) return;
-  lost_from_[store] = span.from;
-  for (const auto& [other, from] : lost_from_) span.from = std::max(span.from, from);
-  if (span.from < span.until && lost_from_.size() < agreement::majority) return;
-  // Three stores that never had an account are new themselves, and answer for their own past.
-  if (span.from > 0 && span.from < span.until) {
-    log::warn("three replicas have lost their disks, so history is marked as unknown from {}",
-              format_time(site_->settings.rate.time_of(span.from)));
-    add_gap({span});
-  }
-  disk_.is_lost = false;
 }
 
 void Saver::note_undecided_votes() {
@@ -371,46 +320,53 @@ void Saver::note_undecided_votes() {
   for (const node::Peer gateway : gateways_) host_.send(gateway, agreement::AskReleased{sat_out_until});
 }
 
-// What isn't overdue yet is left to the replicas that live on, or to the mark of a start together.
-void Saver::note_unkept() {
-  if (!has_looked_back_) return;
-  archive::SlotRange range;
+PastLives::Unsaved Saver::unsaved() const {
+  PastLives::Unsaved unsaved{member_.voter().undecided_votes(), spool_.parked_slots()};
   for (const auto& [subject, waiting] : waiting_) {
-    const bool is_kept = waiting.sheet->whole && (!subject.is_gap || waiting.sheet->synced);
-    if (is_kept || waiting.overdue_at > host_.steady_time()) continue;
-    range = {range.until == 0 ? subject.slot : std::min(range.from, subject.slot),
-             std::max(range.until, subject.until)};
+    if (!subject.is_gap || is_gap_of_a_vote(subject)) {
+      unsaved.versions.push_back({subject.slot, subject.version});
+    } else {
+      unsaved.unlisted.add({subject.slot, subject.until});
+    }
   }
-  spool_.note_unkept(range, span_in_doubt());
-  spool_.note_disk_past(disk_);
+  return unsaved;
+}
+
+void Saver::note_covers() {
+  archive::SlotSet unsynced;
+  for (const auto& [subject, waiting] : waiting_) {
+    if (!waiting.sheet->is_safe()) unsynced.add({subject.slot, subject.until});
+  }
+  for (const Key key : member_.voter().undecided_votes()) unsynced.add({key.slot, key.slot + 1});
+  spool_.note_covers(past_lives_.file(unsynced));
 }
 
 void Saver::give_account() {
-  if (!has_looked_back_) return;
+  if (!past_lives_.has_begun()) return;
   std::vector<archive::Gap> overdue;
-  if (const archive::SlotRange doubt = span_in_doubt(); doubt.until > 0) overdue.push_back({doubt});
-  if (const auto parked = spool_.parked_span()) {
-    const SlotRate rate = site_->settings.rate;
-    overdue.push_back({{parked->first - rate.slots_in(agreement::voting_window),
-                        parked->second + rate.slots_in(on_disk_within)}});
-  }
+  const auto name = [&](const archive::Gap& gap) {
+    if (overdue.size() < archive::account_gaps_max) return overdue.push_back(gap);
+    const archive::SlotRange last = overdue.back().range;
+    overdue.back() = {{std::min(last.from, gap.range.from), std::max(last.until, gap.range.until)}};
+  };
+  for (const auto [from, until] : spool_.parked_slots().spans()) name({{from, until}});
   // The stores take older timestamps for whole unless they hear of them, however new the version.
   const Slot all_made_through = member_.slot_at(-archive::versions_made_within);
   const Duration counts_until = host_.steady_time() + account_lead;
   for (const auto& [subject, waiting] : waiting_) {
-    if (waiting.overdue_at > counts_until && subject.slot > all_made_through) continue;
-    if (overdue.size() < archive::account_gaps_max) {
-      overdue.push_back(subject.as_gap());
-    } else {
-      const archive::SlotRange last = overdue.back().range;
-      overdue.back() = {{std::min(last.from, subject.slot), std::max(last.until, subject.until)}};
-    }
+    if (waiting.overdue_at <= counts_until || subject.slot <= all_made_through) name(subject.as_gap());
+  }
+  for (const auto& [key, has_gap] : undecided_) {
+    if (!has_gap && key.slot <= all_made_through) name(subject_of(key).as_gap());
   }
   // With no news, it keeps its date and so isn't sent.
-  if (std::exchange(overdue_, overdue) != overdue || abs(member_.now() - account_dated_) >= between_accounts)
-    account_dated_ = member_.now();
-  const Bytes account =
-      encode(archive::DatedAccount{overdue, disk_.known_from, account_dated_, disk_.is_lost});
+  const archive::Cover::Spans cover = past_lives_.cover().spans();
+  const bool has_news = overdue != overdue_ || cover != cover_;
+  if (has_news || abs(member_.now() - account_dated_) >= between_accounts) account_dated_ = member_.now();
+  overdue_ = std::move(overdue);
+  cover_ = cover;
+  const agreement::Life life = member_.fence().claim();
+  const Bytes account = encode(archive::DatedAccount{overdue_, cover_, account_dated_, life.boot, life.horizon});
   if (std::exchange(account_, account) == account) return;
   for (const node::Peer store : stores_) host_.send(store, ByteView(account_));
 }

@@ -13,9 +13,8 @@ namespace meridian::estimator {
 // word doesn't come, the others step in one after another. Until then each keeps it in its spool.
 //
 // A published estimate had three votes. A voter that lives on either learns the decision, or records that
-// version as a gap, which it withdraws if three others deny having voted. If all three stop first, most
-// replicas start together afterwards, and one of the three is among those that do. It records its last
-// seconds as a gap, unless it stopped in good order, and asks the gateways for what they released.
+// version as a gap, which it withdraws if three others deny having voted. For one that doesn't live on, see
+// PastLives.
 class Saver {
  public:
   Saver(node::Host& host, site::SitePtr site, agreement::Member& member);
@@ -60,14 +59,12 @@ class Saver {
   void on_receipts(std::span<const archive::Receipt> receipts);
   [[nodiscard]] Duration turn_to_step_in(Slot slot) const;
 
-  [[nodiscard]] bool has_stopped_with_two_others() const;
-  void bridge_lives();
   void look_back();
-  [[nodiscard]] archive::SlotRange span_in_doubt() const;
+  void inherit(agreement::Key key);
   void on_released(const agreement::Fetched& released);
-  void on_lost_span(node::Peer store, archive::SlotRange span);
   void note_undecided_votes();
-  void note_unkept();
+  [[nodiscard]] PastLives::Unsaved unsaved() const;
+  void note_covers();
   void give_account();
 
   node::Host& host_;
@@ -75,24 +72,20 @@ class Saver {
   agreement::Member& member_;
   archive::Replicator replicator_;
   Spool spool_;
+  PastLives past_lives_;
   VoteInquiry inquiry_;
   Queue waiting_;
   std::size_t waiting_bytes_ = 0;
   std::map<archive::Ticket, Subject> handed_over_;
   archive::Ticket last_ticket_ = 0;
 
-  DiskPast disk_;
-  std::map<node::Peer, Slot> lost_from_;  // By each store's word.
-  bool has_bridged_lives_ = false;
-  bool has_looked_back_ = false;
-  archive::SlotRange last_seconds_;   // Of its previous start, if the others can't answer for them.
-  archive::SlotRange earlier_doubt_;  // That start's span in doubt, until the stores have answered.
   Duration hears_gateways_until_{};
   std::set<node::Peer> gateways_;
   std::map<agreement::Key, bool> undecided_;  // At the last review, and whether it has its gap.
   Duration reviewed_at_{};                    // By Host::steady_time.
   Duration next_review_at_{}, next_inquiry_at_{};
   std::vector<archive::Gap> overdue_;
+  archive::Cover::Spans cover_;
   Instant account_dated_;
   Bytes account_;  // As it was last sent.
   std::set<node::Peer> stores_;

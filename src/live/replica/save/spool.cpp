@@ -3,17 +3,14 @@
 #include <charconv>
 #include <ranges>
 
+#include "agreement/timing.hpp"
 #include "base/log.hpp"
-#include "base/sound_records.hpp"
+#include "replica/save/sealed_records.hpp"
 
 namespace meridian::estimator {
 namespace {
 
-constexpr std::uint8_t current_format = 1;
 constexpr std::string_view suffix = ".unsaved";
-const char* const stop_file = "stopped";
-const char* const unkept_file = "unkept";
-const char* const known_from_file = "known-from";
 
 constexpr Duration sheet_span = 1s;
 constexpr Duration sync_delay = 500ms;  // Working stores have taken its last entries by then.
@@ -22,189 +19,107 @@ constexpr std::size_t unwritten_bytes_max = 64 << 20;  // While the disk hangs.
 // The ledger and the site's changes need room too, and on a trial site so do the stores.
 constexpr std::uint64_t bytes_max = std::uint64_t{16} << 30;
 constexpr std::uint64_t free_space_divisor = 4;
-constexpr std::size_t closed_lives_max = 8;
+constexpr Duration between_covers = 1s;
+constexpr Duration covers_pause_per_sheet = 1ms;  // The list grows for as long as the stores are away.
 constexpr Duration pause_after_failed_read = 5s;
 
-// A file is a run of these.
-struct Sealed {
-  ByteView content;  // The format, and then the fields.
-  Digest checksum{};
-  MERIDIAN_FIELDS(content, checksum)
-};
-
-template <class... Fields>
-Bytes seal(const Fields&... fields) {
-  Bytes content;
-  Writer{content}(current_format, fields...);
-  return encode(Sealed{content, sha256(content)});
+void count_in(Spool::Sheet& sheet, const Subject& subject) {
+  sheet.slots = {sheet.entries == 0 ? subject.slot : std::min(sheet.slots.from, subject.slot),
+                 sheet.entries == 0 ? subject.until : std::max(sheet.slots.until, subject.until)};
+  ++sheet.entries;
 }
 
-// Returns the fields. The format is tested first, which spares most hashes in a search through damage.
-std::optional<ByteView> take_sealed(ByteView& bytes) {
-  constexpr std::size_t size_bytes = sizeof(std::uint32_t), wrapping_bytes = size_bytes + sizeof(Digest);
-  if (bytes.size() <= wrapping_bytes || bytes[size_bytes] != current_format) return std::nullopt;
-  const std::size_t size = Reader(bytes).read<std::uint32_t>();
-  if (size == 0 || size > bytes.size() - wrapping_bytes) return std::nullopt;
-  Reader reader(bytes);
-  const auto [content, checksum] = reader.read<Sealed>();
-  if (sha256(content) != checksum) return std::nullopt;
-  bytes = reader.rest();
-  return content.subspan(1);
-}
+CoversFile::Sheet listing_of(const Spool::Sheet& sheet) { return {sheet.name, sheet.entries, sheet.slots}; }
 
-void for_each_sealed(Disk& disk, const std::string& name, const std::function<void(Reader&)>& visit) {
-  const Bytes file = disk.read_whole(name).value_or(Bytes{});
-  const SoundRecords records = find_sound_records(file, take_sealed);
-  if (records.bytes_passed_over > 0) log::warn("{} is damaged or cut short", name);
-  for (const ByteView body : records.bodies) {
+// A sheet that `covers` lists is found even if its file is gone, as its loading then shows the loss.
+std::map<std::string, Spool::Sheet> find_sheets(Disk& disk, const CoversFile& covers, SlotRate rate) {
+  std::map<std::string, Spool::Sheet> sheets;
+  for (const auto& [name, entries, slots] : covers.sheets) sheets[name] = {name, slots, entries};
+  try {
+    for (const std::string& name : disk.list()) {
+      if (!name.ends_with(suffix)) continue;
+      Slot begun = 0;
+      std::from_chars(name.data(), name.data() + name.size(), begun);
+      const archive::SlotSpan likely{begun - rate.slots_in(agreement::voting_window),
+                                     begun + rate.slots_in(sheet_span + 2s)};
+      sheets.try_emplace(name, Spool::Sheet{name, likely});
+    }
+  } catch (const DiskError& error) {
+    log::warn("can't look for unsaved estimates: {}", error.what());
+  }
+  for (auto& [name, sheet] : sheets) {
+    sheet.synced = true;
     try {
-      Reader fields(body);
-      visit(fields);
-    } catch (const Malformed&) {
-      log::warn("a record of {} is cut short", name);
+      const std::shared_ptr<File> file = disk.open(name);
+      if (!file) continue;
+      sheet.bytes = file->size();
+      file->sync();  // A process that was killed may have left it in the cache.
+    } catch (const DiskError& error) {
+      log::warn("{}", error.what());
+      sheet.whole = sheet.entries > 0;  // One that is listed was synced before.
     }
   }
+  return sheets;
 }
 
 }  // namespace
 
-Spool::Spool(node::Host& host, OnLoaded on_loaded)
+Spool::Spool(node::Host& host, SlotRate rate, Events events)
     : host_(host),
       worker_(host.make_worker("unsaved", 1, node::Priority::normal)),
-      on_loaded_(std::move(on_loaded)),
-      unkept_{unkept_file},
-      known_from_{known_from_file} {}
+      rate_(rate),
+      events_(std::move(events)) {}
 
 void Spool::start() {
-  auto sheets = std::make_shared<std::vector<Sheet>>();
+  auto found = std::make_shared<std::pair<CoversFound, std::map<std::string, Sheet>>>();
   worker_.submit(
-      [&disk = host_.disk(), sheets] {
-        try {
-          for (const std::string& name : disk.list()) {
-            if (!name.ends_with(suffix)) continue;
-            Sheet& sheet = sheets->emplace_back(Sheet{.name = name, .synced = true});
-            std::from_chars(name.data(), name.data() + name.size(), sheet.begun);
-          }
-        } catch (const DiskError& error) {
-          log::warn("can't look for unsaved estimates: {}", error.what());
-        }
-        for (Sheet& sheet : *sheets) {
-          try {
-            const std::shared_ptr<File> file = disk.open(sheet.name);
-            if (!file) continue;
-            sheet.bytes = file->size();
-            file->sync();  // A process that was killed may have left it in the cache.
-          } catch (const DiskError& error) {
-            log::warn("{}", error.what());
-          }
-        }
+      [&disk = host_.disk(), found, rate = rate_] {
+        found->first = read_covers(disk);
+        found->second = find_sheets(disk, found->first.file, rate);
       },
-      [this, sheets](Instant) {
-        for (const Sheet& sheet : *sheets) {
-          parked_[sheet.name] = std::make_shared<Sheet>(sheet);
+      [this, found](Instant) {
+        for (const auto& [name, sheet] : found->second) {
+          parked_[name] = std::make_shared<Sheet>(sheet);
           bytes_ += sheet.bytes;
+          if (sheet.entries > 0) listed_.insert(name);
         }
-        read_marks();
+        covers_found_ = std::move(found->first);
         load_oldest();
       });
 }
 
-// The replica gives no account of itself without them, as they may be the only word of a loss.
-void Spool::read_marks() {
-  struct Found {
-    Slot stopped_below = 0;
-    std::vector<agreement::LastVotes> votes;
-    archive::SlotRange unkept, doubt;
-    std::optional<DiskPast> disk_past;
-    bool is_read = false;
-  };
-  auto found = std::make_shared<Found>();
-  read_marks_again_at_.reset();
+// No cover rests on one that an earlier start left unlisted.
+void Spool::list_parked(CoversFile& covers) const {
+  for (const auto& [name, sheet] : parked_) {
+    if (sheet->entries > 0) covers.sheets.push_back(listing_of(*sheet));
+  }
+}
+
+void Spool::note_covers(CoversFile covers) {
+  covers_due_at_ = Duration::max();
+  for (const auto& [name, sheet] : active_) {
+    if (sheet->is_safe() && sheet->needed > 0) covers.sheets.push_back(listing_of(*sheet));
+  }
+  list_parked(covers);
+  std::set<std::string> names;
+  for (const CoversFile::Sheet& sheet : covers.sheets) names.insert(sheet.name);
+  listed_.insert(names.begin(), names.end());
   worker_.submit(
-      [&disk = host_.disk(), found] {
+      [&disk = host_.disk(), covers = std::move(covers)] {
         try {
-          for_each_sealed(disk, stop_file, [&](Reader& fields) {
-            fields(found->stopped_below);
-            if (!fields.done()) fields(found->votes);  // Release 0.4 wrote none.
-          });
-          for_each_sealed(disk, unkept_file, [&](Reader& fields) {
-            fields(found->unkept.from, found->unkept.until, found->doubt.from, found->doubt.until);
-          });
-          for_each_sealed(disk, known_from_file, [&](Reader& fields) {
-            fields(found->disk_past.emplace().known_from);
-            if (!fields.done()) fields(found->disk_past->is_lost);
-          });
-          found->is_read = true;
-        } catch (const DiskError& error) {
-          log::warn("can't tell what the last start left unsaved: {}", error.what());
-        }
-      },
-      [this, found](Instant) {
-        if (!found->is_read)
-          return void(read_marks_again_at_ = host_.steady_time() + pause_after_failed_read);
-        stopped_below_ = found->stopped_below;
-        earlier_votes_ = found->votes;
-        unkept_before_ = found->unkept;
-        doubt_before_ = found->doubt;
-        disk_past_before_ = found->disk_past;
-        has_read_marks_ = true;
-      });
-}
-
-void Spool::note_no_votes_before(Slot until) {
-  if (earlier_votes_.empty()) return;
-  auto& [from, highest] = earlier_votes_.back();
-  if (!highest.empty() && until - from > std::ssize(highest)) highest.resize(until - from);
-}
-
-void Spool::forget_stop() {
-  if (stopped_below_ == 0 || std::exchange(has_forgotten_stop_, true)) return;
-  worker_.submit(
-      [&disk = host_.disk()] {
-        try {
-          disk.remove(stop_file);
-          disk.sync_names();
-        } catch (const DiskError& error) {
-          log::warn("{}", error.what());
-        }
-      },
-      nullptr);
-}
-
-void Spool::note_unkept(archive::SlotRange range, archive::SlotRange doubt) {
-  write(unkept_, seal(range.from, range.until, doubt.from, doubt.until));
-}
-
-void Spool::note_disk_past(DiskPast past) {
-  if (past != disk_past_before_ || !known_from_.written.empty())
-    write(known_from_, seal(past.known_from, past.is_lost));
-}
-
-void Spool::write(Mark& mark, const Bytes& content) {
-  if (mark.is_writing || mark.written == content) return;
-  mark.is_writing = true;
-  auto is_written = std::make_shared<bool>(false);
-  worker_.submit(
-      [&disk = host_.disk(), name = mark.name, content, is_written, is_first = mark.written.empty()] {
-        try {
-          std::shared_ptr<File> file = disk.open(name);
-          if (!file) file = disk.create(name);
-          file->write_at(0, content);
-          file->sync();
-          if (is_first) disk.sync_names();
-          *is_written = true;
+          write_covers(disk, covers);
         } catch (const DiskError&) {  // NOLINT(bugprone-empty-catch): the sheets' failure is logged.
         }
       },
-      [&mark, content, is_written](Instant) {
-        mark.is_writing = false;
-        if (*is_written) mark.written = content;
+      // Even if that failed, or a full disk would never be freed. The file on it then covers less.
+      [this, names = std::move(names)](Instant) {
+        listed_ = names;
+        covers_due_at_ = host_.steady_time() + between_covers + std::ssize(names) * covers_pause_per_sheet;
       });
 }
 
 Spool::SheetPtr Spool::new_sheet(Slot present) {
-  return std::make_shared<Sheet>(
-      Sheet{fmt::format("{:012}-{:016x}{}", present, host_.random(), suffix), present});
+  return std::make_shared<Sheet>(Sheet{fmt::format("{:012}-{:016x}{}", present, host_.random(), suffix)});
 }
 
 Spool::SheetPtr Spool::add(Entry entry, Slot present) {
@@ -214,6 +129,7 @@ Spool::SheetPtr Spool::add(Entry entry, Slot present) {
     active_[current_->name] = current_;
   }
   ++current_->needed;
+  count_in(*current_, entry.subject);
   const std::size_t bytes = entry.record->size();
   const bool fits = unwritten_bytes_ < unwritten_bytes_max &&
                     bytes_ < std::min(bytes_max, free_bytes_ / free_space_divisor);
@@ -231,7 +147,6 @@ Spool::SheetPtr Spool::add(Entry entry, Slot present) {
 
 void Spool::on_tick() {
   if (host_.steady_time() >= current_until_) current_.reset();
-  if (host_.steady_time() >= read_marks_again_at_.value_or(Duration::max())) read_marks();
   flush();
 }
 
@@ -259,18 +174,17 @@ void Spool::flush() {
     const bool is_closed = sheet != current_;
     if (is_closed && !sheet->sync_at) sheet->sync_at = now + sync_delay;
     const bool is_due = now >= sheet->sync_at.value_or(Duration::max());
-    task.removes = is_closed && sheet->needed == 0;
-    // A gap may be the only word of what an earlier start lost.
-    task.syncs = (is_due && !sheet->synced) ||
-                 std::ranges::any_of(task.entries, [](const Entry& entry) { return entry.subject.is_gap; });
-    sheet->synced |= is_due;
+    task.removes = is_closed && sheet->needed == 0 && !listed_.contains(name);
+    task.syncs = is_due && !sheet->synced;
     if (task.removes || task.syncs || !task.entries.empty()) tasks->push_back(std::move(task));
   }
   unwritten_.clear();
   unwritten_bytes_ = 0;
   if (tasks->empty()) return;
   flushing_ = true;
-  for (const Task& task : *tasks) active_.erase(task.name);  // So that none is parked before it is safe.
+  for (const Task& task : *tasks) {
+    if (task.removes) active_.erase(task.name);
+  }
   auto free_bytes = std::make_shared<std::uint64_t>(0);
   worker_.submit(
       [&disk = host_.disk(), tasks, free_bytes] {
@@ -290,7 +204,7 @@ void Spool::flush() {
           if (task.removes) {
             bytes_ -= task.sheet->bytes;
           } else {
-            active_[task.name] = task.sheet;
+            task.sheet->synced |= task.syncs;
             failing_ = task.failure.has_value();
           }
         }
@@ -300,7 +214,7 @@ void Spool::flush() {
 
 Spool::SheetPtr Spool::park() {
   for (const auto& [name, sheet] : std::views::reverse(active_)) {
-    if (!sheet->whole || !sheet->synced || sheet->needed == 0) continue;
+    if (!sheet->is_safe() || sheet->needed == 0) continue;
     const SheetPtr parked = parked_[name] = sheet;
     active_.erase(parked->name);
     return parked;
@@ -308,9 +222,10 @@ Spool::SheetPtr Spool::park() {
   return nullptr;
 }
 
-std::optional<std::pair<Slot, Slot>> Spool::parked_span() const {
-  if (parked_.empty()) return std::nullopt;
-  return std::pair(parked_.begin()->second->begun, parked_.rbegin()->second->begun);
+archive::SlotSet Spool::parked_slots() const {
+  archive::SlotSet slots;
+  for (const auto& [name, sheet] : parked_) slots.add(sheet->slots);
+  return slots;
 }
 
 void Spool::load_oldest() {
@@ -341,19 +256,25 @@ void Spool::load_oldest() {
         if (!*entries) return void(sheet->read_again_at = host_.steady_time() + pause_after_failed_read);
         parked_.erase(sheet->name);
         active_[sheet->name] = sheet;
-        on_loaded_(sheet, **entries);
+        if ((*entries)->size() < sheet->entries) events_.on_lost(sheet->slots);
+        sheet->entries = 0;
+        for (const Entry& entry : **entries) count_in(*sheet, entry.subject);
+        events_.on_loaded(sheet, **entries);
       });
 }
 
-void Spool::close(const std::vector<Entry>& entries, Slot present, Slot horizon, agreement::LastVotes votes) {
-  if (earlier_votes_.size() >= closed_lives_max) earlier_votes_.erase(earlier_votes_.begin());
-  earlier_votes_.push_back(std::move(votes));
+void Spool::close(const std::vector<Entry>& entries, Slot present, std::optional<CoversFile> covers) {
   // The worker may have been stopped with any of them unwritten.
-  Task task{.name = new_sheet(present)->name, .entries = entries, .syncs = true};
+  const SheetPtr last = new_sheet(present);
+  for (const Entry& entry : entries) count_in(*last, entry.subject);
+  Task task{.name = last->name, .entries = entries, .syncs = true};
   if (!entries.empty()) perform(host_.disk(), task);
   try {
     if (task.failure) throw DiskError("{}", *task.failure);
-    if (horizon > 0) host_.disk().replace_whole(stop_file, seal(horizon, earlier_votes_));
+    if (!covers) return;
+    parked_[last->name] = last;
+    list_parked(*covers);
+    write_covers(host_.disk(), *covers);
   } catch (const DiskError& error) {
     log::warn("can't keep unsaved estimates: {}", error.what());
   }

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <map>
+#include <set>
 
-#include "agreement/past_votes.hpp"
 #include "archive/gaps.hpp"
 #include "node/node.hpp"
+#include "replica/save/covers_file.hpp"
 
 namespace meridian::estimator {
 
@@ -20,13 +21,6 @@ struct Subject {
   [[nodiscard]] archive::Gap as_gap() const { return {{slot, until}, version}; }
 };
 
-// As in archive::DatedAccount.
-struct DiskPast {
-  Slot known_from = 0;
-  bool is_lost = false;
-  bool operator==(const DiskPast&) const = default;
-};
-
 // Keeps what the stores haven't taken on this replica's disk, in one file for each second. Nothing waits for
 // it. Entries are written at once, so they outlive the process, but a file is synced only if it is still
 // needed a while after its second. So the usual one is removed before it reaches the disk.
@@ -40,62 +34,44 @@ class Spool {
   // One file.
   struct Sheet {
     std::string name;
-    Slot begun = 0;
-    std::size_t needed = 0;  // Entries that the owner has in memory, and hasn't released.
+    archive::SlotSpan slots{};  // All its entries lie in these.
+    std::uint32_t entries = 0;  // That it should have.
+    std::size_t needed = 0;     // Entries that the owner has in memory, and hasn't released.
     std::uint64_t bytes = 0;
     bool whole = true;                  // No entry has been left out.
     std::optional<Duration> sync_at{};  // Once it is closed.
-    bool synced = false;
-    Duration read_again_at{};  // After a failure to, by steady time.
+    bool synced = false;                // Since it was closed.
+    Duration read_again_at{};           // After a failure to, by steady time.
+
+    [[nodiscard]] bool is_safe() const { return whole && synced; }
   };
   using SheetPtr = std::shared_ptr<Sheet>;
-  // The owner counts each entry that it takes in `needed`.
-  using OnLoaded = std::function<void(const SheetPtr&, const std::vector<Entry>&)>;
+  struct Events {
+    // The owner counts each entry that it takes in `needed`.
+    std::function<void(const SheetPtr&, const std::vector<Entry>&)> on_loaded;
+    std::function<void(archive::SlotSpan)> on_lost;  // A file lacks some of its entries.
+  };
 
-  Spool(node::Host& host, OnLoaded on_loaded);
+  Spool(node::Host& host, SlotRate rate, Events events);
 
   void start();  // What earlier starts left is parked.
+  // What they covered. It is given once, when the disk has been read.
+  std::optional<CoversFound> take_covers() { return std::exchange(covers_found_, {}); }
   SheetPtr add(Entry entry, Slot present);
   void on_tick();
 
   // The newest that is safe on the disk, or null. The owner lets go of its entries.
   SheetPtr park();
   void load_oldest();  // If one is parked, and none is being loaded.
-  [[nodiscard]] bool is_reading() const { return !has_read_marks_ || loading_; }
-  // When the first and the last of those were begun.
-  [[nodiscard]] std::optional<std::pair<Slot, Slot>> parked_span() const;
+  [[nodiscard]] archive::SlotSet parked_slots() const;
 
-  // Blocks, and is for when the workers have stopped. If it succeeds, the next start finds these entries, and
-  // this `stopped_below`.
-  void close(const std::vector<Entry>& entries, Slot present, Slot horizon, agreement::LastVotes votes);
-  // Of the last few starts, back to one that wasn't closed.
-  [[nodiscard]] const std::vector<agreement::LastVotes>& earlier_votes() const { return earlier_votes_; }
-  void note_no_votes_before(Slot until);  // Since the last of those.
-  // The horizon of the last start that was closed.
-  [[nodiscard]] Slot stopped_below() const { return stopped_below_; }
-  // That word is of no later start. Its horizon may be from a clock that was ahead, and would cover them all.
-  void forget_stop();
-
-  // The slots of what is only in memory, for want of room. The file is written in place, which a full disk
-  // allows. Call it again and again, as it does nothing while a write is under way.
-  // `doubt` is a span that only the stores can clear.
-  void note_unkept(archive::SlotRange range, archive::SlotRange doubt);
-  [[nodiscard]] archive::SlotRange unkept_before() const { return unkept_before_; }  // By the last start.
-  [[nodiscard]] archive::SlotRange doubt_before() const { return doubt_before_; }
-
-  // Earlier estimates may have waited on a disk that this replica has lost. The next start's ledger no longer
-  // shows that, so it is kept here. Call it again and again, as a write may fail.
-  void note_disk_past(DiskPast past);
-  // By an earlier start. Nothing if none got that far with this disk.
-  [[nodiscard]] std::optional<DiskPast> disk_past_before() const { return disk_past_before_; }
+  // It lists the safe sheets in the file, and keeps them until a later one doesn't.
+  [[nodiscard]] bool are_covers_due() const { return host_.steady_time() >= covers_due_at_; }
+  void note_covers(CoversFile covers);
+  // Blocks, and is for when the workers have stopped. `covers` may rest on these entries.
+  void close(const std::vector<Entry>& entries, Slot present, std::optional<CoversFile> covers);
 
  private:
-  // A small file that is written in place.
-  struct Mark {
-    const char* name;
-    Bytes written{};
-    bool is_writing = false;
-  };
   struct Task {
     SheetPtr sheet;  // For the node's thread only.
     std::string name;
@@ -106,30 +82,25 @@ class Spool {
   };
 
   [[nodiscard]] SheetPtr new_sheet(Slot present);
-  void read_marks();
-  void write(Mark& mark, const Bytes& content);
+  void list_parked(CoversFile& covers) const;
   void flush();
   static void perform(Disk& disk, Task& task);
 
   node::Host& host_;
   node::Worker& worker_;
-  OnLoaded on_loaded_;
+  SlotRate rate_;
+  Events events_;
   std::map<std::string, SheetPtr> active_;  // Both by name, so the oldest first.
   std::map<std::string, SheetPtr> parked_;
+  std::set<std::string> listed_;  // The file `covers` may name these.
   SheetPtr current_;
   Duration current_until_{};
   std::map<std::string, std::vector<Entry>> unwritten_;
   std::size_t unwritten_bytes_ = 0;
   std::uint64_t bytes_ = 0;
   std::uint64_t free_bytes_ = std::numeric_limits<std::uint64_t>::max();
-  Slot stopped_below_ = 0;
-  std::vector<agreement::LastVotes> earlier_votes_;
-  archive::SlotRange unkept_before_, doubt_before_;
-  std::optional<DiskPast> disk_past_before_;
-  Mark unkept_, known_from_;
-  bool has_read_marks_ = false;
-  bool has_forgotten_stop_ = false;
-  std::optional<Duration> read_marks_again_at_;
+  std::optional<CoversFound> covers_found_;
+  Duration covers_due_at_{};  // By steady time.
   bool loading_ = false;
   bool flushing_ = false;
   bool failing_ = false;

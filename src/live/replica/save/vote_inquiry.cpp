@@ -60,17 +60,16 @@ void VoteInquiry::on_listing(node::Peer store, const archive::EstimateListing& l
   if (found->second.unanswered.size() < agreement::majority) searches_.erase(found);
 }
 
-bool VoteInquiry::denies(agreement::Key key) const {
-  const auto rules_out = [&](const agreement::LastVotes& votes) { return votes.rules_out(key); };
-  return member_.voter().never_votes_for(key) ||
-         (key.slot < member_.fence().own_from() && std::ranges::any_of(earlier_votes_, rules_out));
+std::optional<bool> VoteInquiry::denies(agreement::Key key) const {
+  return member_.voter().never_votes_for(key) ? true : past_lives_.denies(key);
 }
 
 void VoteInquiry::ask_replicas() {
   const agreement::Peers& peers = member_.peers();
   const Slot own_floor = member_.fence().floor();
   for (auto& [key, answers] : open_) {
-    if (key.slot < own_floor) (denies(key) ? answers.denied : answers.not_denied).set(peers.self());
+    if (const std::optional<bool> is_denied = key.slot < own_floor ? denies(key) : std::nullopt)
+      (*is_denied ? answers.denied : answers.not_denied).set(peers.self());
   }
   for (agreement::Seat seat = 0; seat < agreement::replica_count; ++seat) {
     if (seat == peers.self() || !peers.hears(seat)) continue;
@@ -90,7 +89,8 @@ void VoteInquiry::answer(node::Peer from, const agreement::AskVotes& question) c
   agreement::DeniedVotes answer;
   for (const agreement::Key key : question.keys) {
     agreement::check_key(key);
-    (denies(key) ? answer.denied : answer.not_denied).push_back(key);
+    if (const std::optional<bool> is_denied = denies(key))
+      (*is_denied ? answer.denied : answer.not_denied).push_back(key);
   }
   host_.send(member_.seats().peer(member_.seats().require(from)), answer);
 }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "agreement/member.hpp"
-#include "archive/gaps.hpp"
+#include "replica/save/past_lives.hpp"
 
 namespace meridian::estimator {
 
@@ -12,9 +11,8 @@ namespace meridian::estimator {
 // ask, so the others look there for the votes of any that has been away.
 class VoteInquiry {
  public:
-  VoteInquiry(node::Host& host, const agreement::Member& member,
-              const std::vector<agreement::LastVotes>& earlier_votes, CellId cell)
-      : host_(host), member_(member), earlier_votes_(earlier_votes), cell_(cell) {}
+  VoteInquiry(node::Host& host, const agreement::Member& member, const PastLives& past_lives, CellId cell)
+      : host_(host), member_(member), past_lives_(past_lives), cell_(cell) {}
 
   void add(agreement::Key key) { open_.try_emplace(key); }
   void on_decided(agreement::Key key) { open_.erase(key); }
@@ -40,14 +38,14 @@ class VoteInquiry {
     Duration ask_at{};
   };
 
-  [[nodiscard]] bool denies(agreement::Key key) const;
+  [[nodiscard]] std::optional<bool> denies(agreement::Key key) const;  // Nothing if it is too soon to say.
   void follow_absences(const site::Site& site);
   void ask_stores();
   void ask_replicas();
 
   node::Host& host_;
   const agreement::Member& member_;
-  const std::vector<agreement::LastVotes>& earlier_votes_;
+  const PastLives& past_lives_;
   CellId cell_;
   std::map<agreement::Key, Answers> open_;
   agreement::BySeat<std::optional<Absence>> absences_;

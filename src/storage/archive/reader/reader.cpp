@@ -584,7 +584,7 @@ Completeness ArchiveReader::read_estimate_blocks(SlotRange range,
   };
   Completeness completeness = state_->read({.range = range, .estimates = true}, Batches::small,
                                            decoding_for(visit_items), cells, &unknown, picks);
-  completeness.doubts.merge(unknown.doubts());
+  unknown.tell(completeness);
   return completeness;
 }
 

@@ -1,7 +1,5 @@
 #include "archive/reader/unknown_spans.hpp"
 
-#include "archive/reader/reader.hpp"
-
 namespace meridian::archive {
 namespace {
 
@@ -21,30 +19,22 @@ void UnknownSpans::add(Cause cause, CellId cell, const Gap& gap) {
 }
 
 void UnknownSpans::on_listing(std::span<const CellGaps> answers) {
-  struct Accounted {
-    std::set<NodeId> by;
-    Slot newest = 0;
-    Slot until = 0;
-  };
-  std::map<CellId, Accounted> cells;
+  std::map<CellId, Cover> covers;
   for (const CellGaps& answer : answers) {
     for (const Gap& gap : answer.recorded) add(Cause::recorded, answer.cell, gap);
     for (const Gap& gap : answer.overdue) add(Cause::overdue, answer.cell, gap);
-    Accounted& accounted = cells[answer.cell];
-    accounted.by.insert(answer.accounted_by.begin(), answer.accounted_by.end());
-    accounted.newest = std::max(accounted.newest, answer.newest);
-    accounted.until = std::max(accounted.until, answer.accounted_until);
+    covers[answer.cell].add(Cover(answer.cover));
   }
-  for (const auto& [cell, accounted] : cells) {
-    if (accounted.by.size() >= accounts_needed) continue;
-    // A store's clock may have been ahead, and so may an estimate's.
-    const Slot by_newest = accounted.newest - site_->settings.rate.slots_in(versions_made_within + 1s);
-    const Slot from =
-        std::max(range_.from, accounted.newest > 0 ? std::min(accounted.until, by_newest) : accounted.until);
-    const auto has_cell = [id = cell](const grid::Model& model) { return id <= model.cells.count(); };
-    if (from < range_.until &&
-        (accounted.newest > 0 || site_->any_model_between(from, range_.until - 1, has_cell)))
-      add(Cause::no_account, cell, {{from, range_.until}});
+  const SlotSet wanted(SlotSpan{range_.from, range_.until});
+  for (const auto& [cell, cover] : covers) {
+    const auto add_if_cell_existed = [&, id = cell](Cause cause, SlotSpan span) {
+      const auto has_cell = [id](const grid::Model& model) { return id <= model.cells.count(); };
+      if (site_->any_model_between(span.from, span.until - 1, has_cell)) add(cause, id, {{span.from, span.until}});
+    };
+    for (const SlotSpan span : wanted.without(cover.whole).spans())
+      add_if_cell_existed(cover.whole.overlaps({span.until, no_end}) ? Cause::recorded : Cause::no_account, span);
+    for (const SlotSpan span : wanted.shared_with(cover.whole).without(cover.shown).spans())
+      add_if_cell_existed(Cause::presumed, span);
   }
 }
 
@@ -54,7 +44,7 @@ void UnknownSpans::on_estimate(CellId cell, Slot slot, std::uint32_t version) {
   awaited_.erase({slot, cell, version});
 }
 
-std::set<std::string> UnknownSpans::doubts() const {
+void UnknownSpans::tell(Completeness& completeness) const {
   auto spans = spans_;
   for (const auto& [version, cause] : awaited_) {
     if (!withdrawn_.contains(version)) spans.emplace(cause, std::get<0>(version), std::get<0>(version) + 1);
@@ -67,18 +57,28 @@ std::set<std::string> UnknownSpans::doubts() const {
     ranges.back().until = std::max(ranges.back().until, until);
   }
   const SlotRate rate = site_->settings.rate;
-  std::set<std::string> doubts;
   for (const auto& [cause, ranges] : joined) {
-    const char* const text = cause == Cause::recorded ? Completeness::unknown
-                             : cause == Cause::overdue
-                                 ? "the estimators have yet to save some estimates"
-                                 : "too few estimators are up to say what they published";
     for (const auto& [from, until] : ranges) {
-      doubts.insert(fmt::format("{}, from {} to {}", text, format_time(rate.time_of(from)),
-                                format_time(rate.time_of(until - 1))));
+      const std::string times =
+          fmt::format("from {} to {}", format_time(rate.time_of(from)), format_time(rate.time_of(until - 1)));
+      (cause == Cause::presumed ? completeness.assumptions : completeness.doubts)
+          .insert(fmt::format("{}, {}", words_for(cause), times));
     }
   }
-  return doubts;
+}
+
+const char* UnknownSpans::words_for(Cause cause) {
+  switch (cause) {
+    case Cause::recorded:
+      return Completeness::unknown;
+    case Cause::overdue:
+      return "the estimators have yet to save some estimates";
+    case Cause::no_account:
+      return "too few estimators are up to say what they published";
+    case Cause::presumed:
+      break;
+  }
+  return "the estimators' disks, which say that they weren't running, are no old copies";
 }
 
 }  // namespace meridian::archive

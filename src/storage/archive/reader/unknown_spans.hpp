@@ -4,7 +4,7 @@
 #include <set>
 
 #include "archive/gaps.hpp"
-#include "site/site.hpp"
+#include "archive/reader/reader.hpp"
 
 namespace meridian::archive {
 
@@ -20,11 +20,12 @@ class UnknownSpans {
   // In order of slot and then cell.
   void on_estimate(CellId cell, Slot slot, std::uint32_t version);
 
-  [[nodiscard]] std::set<std::string> doubts() const;
+  void tell(Completeness& completeness) const;
 
  private:
-  enum class Cause : std::uint8_t { recorded, overdue, no_account };
+  enum class Cause : std::uint8_t { recorded, overdue, no_account, presumed };
 
+  static const char* words_for(Cause cause);
   void add(Cause cause, CellId cell, const Gap& gap);
 
   site::SitePtr site_;

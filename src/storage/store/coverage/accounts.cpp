@@ -1,142 +1,165 @@
 #include "store/coverage/accounts.hpp"
 
-#include <set>
-
 #include "archive/record_file.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::store {
 namespace {
 
+using archive::Cover;
+
 const char* const accounts_file = "accounted";
-constexpr std::uint8_t accounts_format = 1;
+constexpr std::uint8_t accounts_format = 2;
 // For the last version to be made, for the next account to name it, and for the one before to run out.
 constexpr Duration accounts_lag = archive::versions_made_within + 250ms + archive::DatedAccount::life;
-// After this store has stood still, its links may be dead, or have news waiting.
-constexpr Duration stall_least = 1s;
-constexpr Duration links_tested_within = 3s;
 
-struct Entry {
-  CellId cell = 1;
-  Slot until = 0;
-  MERIDIAN_FIELDS(cell, until)
+struct AccountsFile {
+  struct Cell {
+    CellId id = 1;
+    Cover::Spans saved;
+    Slot closed_until = 0;
+    MERIDIAN_FIELDS(id, saved, closed_until)
+  };
+  struct Seat {
+    NodeId id = 0;
+    agreement::LivesHeard lives;
+    MERIDIAN_FIELDS(id, lives)
+  };
+  std::vector<Cell> cells;
+  std::vector<Seat> seats;
+  MERIDIAN_FIELDS(cells, seats)
 };
+
+// Format 1 has one slot for each cell. What was unknown before that is recorded as gaps.
+AccountsFile read_first_format(Disk& disk, const site::Site& site) {
+  struct Entry {
+    CellId cell = 1;
+    Slot until = 0;
+    MERIDIAN_FIELDS(cell, until)
+  };
+  AccountsFile file;
+  const auto stored = archive::read_record_file<std::vector<Entry>>(disk, accounts_file, 1);
+  for (const auto [cell, until] : stored.content.value_or(std::vector<Entry>{})) {
+    file.cells.push_back({cell, {{{0, until}}, {{0, until}}}, until});
+    // It shows that they have run, though not until when.
+    for (const NodeId estimator : site.estimators_of(cell))
+      file.seats.push_back({estimator, {.latest = {.horizon = 1}}});
+  }
+  return file;
+}
+
+bool is_outside(const archive::Gap& gap, const Cover& cover) {
+  return !archive::SlotSet(archive::SlotSpan{gap.range.from, gap.range.until}).without(cover.whole).empty();
+}
 
 }  // namespace
 
-void Accounts::load(Disk& disk) {
-  const auto entries =
-      archive::read_record_file<std::vector<Entry>>(disk, accounts_file, accounts_format).content;
-  if (!entries) return;  // History then only claims less.
+// Without the file, history only claims less until the estimators have told what they cover.
+void Accounts::load(Disk& disk, const site::Site& site) {
+  auto stored = archive::read_record_file<AccountsFile>(disk, accounts_file, accounts_format);
+  if (!stored.content && !stored.is_damaged) stored.content = read_first_format(disk, site);
+  const AccountsFile file = stored.content.value_or(AccountsFile{});
   const std::scoped_lock lock(mutex_);
-  for (const auto& [cell, until] : *entries) accounted_until_[cell] = until;
+  if (std::exchange(is_loaded_, true)) return;
+  for (const auto& [id, saved, closed_until] : file.cells) cells_[id] = {Cover(saved), closed_until};
+  for (const auto& [id, lives] : file.seats) lives_[id] = lives;
 }
 
 void Accounts::save(Disk& disk) {
   std::unique_lock lock(mutex_);
   if (!std::exchange(changed_, false)) return;
-  std::vector<Entry> entries;
-  entries.reserve(accounted_until_.size());
-  for (const auto& [cell, until] : accounted_until_) entries.push_back({cell, until});
+  AccountsFile file;
+  for (const auto& [id, cell] : cells_) file.cells.push_back({id, cell.saved.spans(), cell.closed_until});
+  for (const auto& [id, lives] : lives_) file.seats.push_back({id, lives});
   lock.unlock();
-  archive::write_record_file(disk, accounts_file, accounts_format, entries);
+  archive::write_record_file(disk, accounts_file, accounts_format, file);
 }
 
-void Accounts::on_tick(Instant now, const site::Site& site) {
-  if (now - std::exchange(last_tick_, now).value_or(now) > stall_least)
-    links_tested_ = {now, links_tested_within};
-  if (!links_tested_.passed(now)) return;
-  for (const auto& [id, cell] : by_cell(site, 0, now)) {
-    if (cell.accounted_by.size() < archive::accounts_needed) continue;
-    if (lost_until(site, id) > cell.accounted_until) continue;  // Until an estimator has made a gap of it.
-    Slot until = std::numeric_limits<Slot>::max();
-    std::vector<Slot> unbroken;
-    for (const NodeId node : cell.accounted_by) {
-      Slot own = site.slot_at(now - accounts_lag);
-      for (const archive::Gap& gap : linked.at(node).overdue) own = std::min(own, gap.range.from);
-      until = std::min(until, own);
-      if (linked.at(node).known_from <= cell.accounted_until) unbroken.push_back(own);
-    }
-    // Any three will do, just as if the others were down. So a file that one can't read holds nothing up.
-    std::ranges::sort(unbroken, std::greater{});
-    if (unbroken.size() >= archive::accounts_needed) until = unbroken[archive::accounts_needed - 1];
-    const std::scoped_lock lock(mutex_);
-    accounted_until_[id] = until;
-    changed_ = true;
-  }
-}
-
-std::map<CellId, archive::CellGaps> Accounts::by_cell(const site::Site& site, Slot from, Instant now) const {
+std::optional<archive::Accounted> Accounts::on_account(const site::NodeSpec& estimator,
+                                                       archive::DatedAccount account) {
+  Linked& link = linked_[estimator.id];
+  link.is_answered &= link.account.boot == account.boot;
+  link.account = std::move(account);
   const std::scoped_lock lock(mutex_);
-  std::map<CellId, archive::CellGaps> cells;
-  std::set<CellId> with_absentee;
+  if (!is_loaded_) return std::nullopt;
+  agreement::LivesHeard& lives = lives_[estimator.id];
+  changed_ |= lives.note({link.account.boot, link.account.horizon});
+  const Cover& saved = cells_[estimator.cell].saved;
+  if (std::exchange(link.is_answered, true) && Cover(link.account.cover).includes(saved)) return std::nullopt;
+  return archive::Accounted{saved.spans(), link.account.boot, lives.before.horizon};
+}
+
+Accounts::Current Accounts::current_accounts(const site::Site& site, Instant now) const {
+  Current cells;
   for (const site::NodeSpec& node : site.nodes) {
     if (node.role != Role::estimator) continue;
-    archive::CellGaps& cell = cells[node.cell];
-    cell.cell = node.cell;
-    if (const auto known = accounted_until_.find(node.cell); known != accounted_until_.end())
-      cell.accounted_until = known->second;
-    const auto account = linked.find(node.id);
-    if (account == linked.end() || account->second.as_of < now - archive::DatedAccount::life) {
-      with_absentee.insert(node.cell);
-      continue;
-    }
-    cell.accounted_by.push_back(node.id);
-    std::ranges::copy_if(account->second.overdue, std::back_inserter(cell.overdue),
-                         [&](const archive::Gap& gap) { return gap.range.until > cell.accounted_until; });
-  }
-  // What went with one estimator's disk may still wait on an absent one's.
-  for (const CellId id : with_absentee) {
-    const Slot needed = std::max(from, cells[id].accounted_until);
-    std::erase_if(cells[id].accounted_by, [&](NodeId node) { return linked.at(node).known_from > needed; });
-  }
-  for (auto& [id, cell] : cells) {
-    if (const Slot until = lost_until(site, id); until > cell.accounted_until)
-      cell.overdue.push_back({{cell.accounted_until, until}});
+    auto& accounts = cells[node.cell];
+    const auto link = linked_.find(node.id);
+    if (link != linked_.end() && link->second.account.as_of >= now - archive::DatedAccount::life)
+      accounts.push_back(&link->second.account);
   }
   return cells;
 }
 
-Slot Accounts::lost_until(const site::Site& site, CellId cell) const {
-  std::vector<Slot> losses;
-  for (const auto& [id, account] : linked) {
-    const site::NodeSpec* node = account.has_lost_disk ? site.find_node(id) : nullptr;
-    if (node != nullptr && node->cell == cell) losses.push_back(account.known_from);
+void Accounts::on_tick(Instant now, const site::Site& site) {
+  const Slot all_named_before = site.slot_at(now - accounts_lag);
+  for (const auto& [id, accounts] : current_accounts(site, now)) {
+    if (accounts.size() < archive::accounts_needed) continue;
+    std::vector<Cover> saved;
+    for (const archive::DatedAccount* account : accounts) {
+      Cover& cover = saved.emplace_back(account->cover);
+      for (const archive::Gap& gap : account->overdue) cover.remove({gap.range.from, gap.range.until});
+    }
+    const std::scoped_lock lock(mutex_);
+    if (!is_loaded_) return;
+    Cell& cell = cells_[id];
+    cell.saved.add(Cover::in_at_least(archive::accounts_needed, saved));
+    cell.saved.remove({all_named_before, archive::no_end});  // Also what it took in while clocks were ahead.
+    cell.closed_until = all_named_before;
+    // What three others have answered for holds nothing up, even if one can't read its own copy.
+    for (const archive::DatedAccount* account : accounts) {
+      for (const archive::Gap& gap : account->overdue) {
+        const auto open = archive::SlotSet(archive::SlotSpan{gap.range.from, gap.range.until});
+        for (const archive::SlotSpan span : open.without(cell.saved.whole).spans())
+          cell.closed_until = std::min(cell.closed_until, span.from);
+      }
+    }
+    changed_ = true;
   }
-  std::ranges::sort(losses, std::greater{});
-  return losses.size() < archive::accounts_needed ? 0 : losses[archive::accounts_needed - 1];
 }
 
-std::optional<archive::SlotRange> Accounts::lost_span(const site::Site& site, const site::NodeSpec& estimator,
-                                                      const archive::DatedAccount& account,
-                                                      Instant now) const {
-  const Slot until = account.known_from;
-  if (!account.has_lost_disk) return std::nullopt;
-  if (lost_until(site, estimator.cell) >= until)
-    return {{std::min(accounted_until(estimator.cell), until), until}};
-  // Two others had each estimate too, so any three include one. This needn't wait for the last corrections,
-  // and so disks can be replaced in quick turn.
-  const auto has_saved_all = [&](const auto& entry) {
-    const auto& [id, other] = entry;
-    const site::NodeSpec* node = site.find_node(id);
-    return node != nullptr && node->cell == estimator.cell && id != estimator.id && !other.has_lost_disk &&
-           other.as_of >= now - archive::DatedAccount::life && site.slot_at(other.as_of) >= until &&
-           std::ranges::none_of(other.overdue,
-                                [&](const archive::Gap& gap) { return gap.range.from < until; });
-  };
-  if (std::cmp_less(std::ranges::count_if(linked, has_saved_all), archive::accounts_needed))
-    return std::nullopt;
-  return {{until, until}};
-}
-
-Slot Accounts::accounted_until(CellId cell) const {
+Accounts::Cell Accounts::record_of(CellId cell) const {
   const std::scoped_lock lock(mutex_);
-  const auto known = accounted_until_.find(cell);
-  return known != accounted_until_.end() ? known->second : 0;
+  const auto known = cells_.find(cell);
+  return known != cells_.end() ? known->second : Cell{};
+}
+
+std::map<CellId, archive::CellGaps> Accounts::by_cell(const site::Site& site, Instant now) const {
+  std::map<CellId, archive::CellGaps> cells;
+  for (const auto& [id, accounts] : current_accounts(site, now)) {
+    const Cell record = record_of(id);
+    archive::CellGaps& cell = cells[id] = {.cell = id, .accounted_until = record.closed_until};
+    std::vector<Cover> covers;
+    for (const archive::DatedAccount* account : accounts) {
+      covers.emplace_back(account->cover);
+      std::ranges::copy_if(account->overdue, std::back_inserter(cell.overdue),
+                           [&](const archive::Gap& gap) { return is_outside(gap, record.saved); });
+    }
+    Cover cover = Cover::in_at_least(archive::accounts_needed, covers);
+    // Nothing is published ahead of its time.
+    if (cover.whole.contains(site.slot_at(now))) cover.show({site.slot_at(now), archive::no_end});
+    cover.add(record.saved);
+    cover.show({0, site::first_slot_under(site, site::Release::v0_3)});  // Earlier releases gave no accounts.
+    cell.cover = cover.spans();
+  }
+  return cells;
 }
 
 bool Accounts::has_closed(const site::Site& site, Slot until) const {
+  const std::scoped_lock lock(mutex_);
   return std::ranges::all_of(site.nodes, [&](const site::NodeSpec& node) {
-    return node.role != Role::estimator || until <= accounted_until(node.cell);
+    const auto known = cells_.find(node.cell);
+    return node.role != Role::estimator || until <= (known != cells_.end() ? known->second.closed_until : 0);
   });
 }
 

@@ -61,14 +61,6 @@ Found find_unsealed(const archive::AskLastEstimates& request, OpenBlocks& open) 
 
 }  // namespace
 
-std::function<Slot()> find_newest_estimate(CellId cell, OpenBlocks& open, SegmentStore& segment_store) {
-  const archive::AskLastEstimates request{0, cell, archive::first_slot_of(archive::window_end)};
-  return [request, &segment_store, found = find_unsealed(request, open)]() mutable {
-    add_sealed(request, segment_store, found);
-    return found.empty() ? 0 : found.rbegin()->first;
-  };
-}
-
 std::function<Bytes()> find_last_estimates(const archive::AskLastEstimates& request, OpenBlocks& open,
                                            SegmentStore& segment_store) {
   if (request.cell < 1 || request.cell > grid::cells_max || request.before < 1)

@@ -12,7 +12,4 @@ namespace meridian::store {
 std::function<Bytes()> find_last_estimates(const archive::AskLastEstimates& request, OpenBlocks& open,
                                            SegmentStore& segment_store);
 
-// The same for the slot of the cell's newest estimate, or 0.
-std::function<Slot()> find_newest_estimate(CellId cell, OpenBlocks& open, SegmentStore& segment_store);
-
 }  // namespace meridian::store
