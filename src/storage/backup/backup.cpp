@@ -246,7 +246,7 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   await_first_receipts(site, dial, cluster_time);
   const Instant now = cluster_time();
   Sources sources(site, dial, options.bytes_per_second_max);
-  if (options.makes_room) make_room(folder, sources, options.on_damage);
+  if (options.makes_room) make_room(folder, sources.ask_what_may_be_pruned(now), options.on_damage);
   const Manifest before = folder.manifest();
   Manifest after{site_id, before.run + 1, now, site->settings.rate.per_second};
   after.restored = restored;
@@ -265,7 +265,7 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
 
   std::map<Window, Prints> pages = ask_for_pages(sources);
   const Deleted deleted = sources.ask_what_is_deleted();
-  const Deleted pruned = options.prunes ? deleted : Deleted{};
+  const Deleted pruned = options.prunes ? sources.ask_what_may_be_pruned(now) : Deleted{};
   const WindowSet with_new_receipts =
       find_receipts(sources, options.mends ? settled : settled.without(WindowSet(before.settled)));
   std::map<Window, std::uint64_t> runs;
@@ -277,7 +277,7 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
   }
   WindowSet doubted;
   for (const std::vector<WindowSpan>& of_shard : after.doubted) doubted.add(WindowSet(of_shard));
-  PageCopier copier(folder, sources, *site, options, with_new_receipts, doubted, deleted);
+  PageCopier copier(folder, sources, *site, options, with_new_receipts, doubted, deleted, pruned);
   for (const auto& [page, run] : runs) after.pages.push_back(copier.copy({page, run}, pages[page]));
 
   // Retention may have got to a window before this run did. Of those, what the last run said stands.
@@ -291,7 +291,7 @@ BackupResult back_up(const site::SitePtr& site, const archive::Dial& dial,
 
   // After the blocks, so that it has the last summary of all that has been deleted.
   SummaryCopy summaries(folder, site->settings.rate);
-  WindowSet unmended = summaries.update(sources, *site, options, deleted);
+  WindowSet unmended = summaries.update(sources, *site, options, deleted, pruned);
   unmended.add(copier.unmended());
   after.summaries = summaries.pages_outside(pruned.summaries);
   after.stores.push_back(summaries.keep_spare_indexes(folder, options));

@@ -10,7 +10,7 @@ namespace meridian::backup {
 struct BackupOptions {
   bool mends = false;       // Reads all that the backup has, and fetches again what is damaged.
   bool makes_room = false;  // It first prunes by itself: see make_room.hpp.
-  bool prunes = false;      // Removes what retention has deleted from the site.
+  bool prunes = false;      // Removes what retention has deleted, and would delete today.
   double bytes_per_second_max = std::numeric_limits<double>::infinity();
   OnDamage on_damage;
   std::function<void(Instant reached, std::uint64_t bytes)> on_progress;

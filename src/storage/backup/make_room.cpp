@@ -29,30 +29,18 @@ bool has_deletions(const Deleted& deleted, Window window) {
                              [&](store::Kind kind) { return deleted.blocks[kind].contains(window); });
 }
 
-// Which of a window's streams retention has deleted, and no store has now. The stores' records alone don't
-// tell, as they still name what a restore has brought back.
-std::vector<archive::Stream> gone_among(std::vector<archive::Stream> streams, Window window, Sources& sources,
-                                        const Deleted& deleted) {
-  std::erase_if(streams, [&](archive::Stream stream) {
-    return stream == receipt_stream ? !deleted.expired.contains(window)
-                                    : !deleted.blocks[store::kind_of_stream(stream)].contains(window);
-  });
-  if (streams.empty()) return {};
-  const std::optional<SealedBlocks> held = sources.ask_what_is_held(window);
-  if (!held || !sources.have_all_despite(held->damaged)) return {};
-  std::erase_if(streams, [&](archive::Stream stream) {
-    return stream == receipt_stream ? !held->holders.empty() : held->holders.contains(stream);
-  });
-  return streams;
+bool is_deleted(archive::Stream stream, Window window, const Deleted& deleted) {
+  return (stream == receipt_stream ? deleted.expired : deleted.blocks[store::kind_of_stream(stream)]).contains(window);
 }
 
 // Whether that changed it.
-bool prune_entry(const BackupFolder& folder, WindowEntry& entry, Sources& sources, const Deleted& deleted,
+bool prune_entry(const BackupFolder& folder, WindowEntry& entry, const Deleted& deleted,
                  const OnDamage& on_damage) {
   if (!has_deletions(deleted, entry.window)) return false;
   WindowCopy copy(folder, entry, on_damage);
-  for (const archive::Stream stream : gone_among(copy.streams(), entry.window, sources, deleted))
-    copy.forget(stream);
+  for (const archive::Stream stream : copy.streams()) {
+    if (is_deleted(stream, entry.window, deleted)) copy.forget(stream);
+  }
   WindowEntry after = copy.save();
   if (after.generations == entry.generations) return false;
   entry = std::move(after);
@@ -60,14 +48,14 @@ bool prune_entry(const BackupFolder& folder, WindowEntry& entry, Sources& source
   return true;
 }
 
-void prune_in_steps(BackupFolder& folder, Sources& sources, const Deleted& deleted,
+void prune_in_steps(BackupFolder& folder, const Deleted& deleted,
                     const OnDamage& on_damage) {
   for (std::size_t page = 0; page < folder.manifest().pages.size(); ++page) {
     std::optional<PageIndex> index = folder.read_index(folder.manifest().pages[page]);
     if (!index) continue;
     WindowSet uncommitted;
     for (WindowEntry& entry : index->windows) {
-      if (!prune_entry(folder, entry, sources, deleted, on_damage)) continue;
+      if (!prune_entry(folder, entry, deleted, on_damage)) continue;
       uncommitted.add(WindowSet::of(entry.window));
       // What is left of a window has just been written beside all that it had.
       if (!entry.generations.empty()) commit_pruning(folder, page, *index, std::exchange(uncommitted, {}));
@@ -77,8 +65,7 @@ void prune_in_steps(BackupFolder& folder, Sources& sources, const Deleted& delet
 }
 
 // Returns the bytes that this frees. The segment's index and its other blocks stay as they are.
-std::int64_t hollow_segment(const BackupFolder& folder, store::SegmentId id, Sources& sources,
-                            const Deleted& deleted) {
+std::int64_t hollow_segment(const BackupFolder& folder, store::SegmentId id, const Deleted& deleted) {
   const std::string name = BackupFolder::folder_of_page(archive::page_start(id.window)) + "/" + id.name();
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(
       std::fopen((folder.path() / name).c_str(), "r+e"), std::fclose);
@@ -92,14 +79,11 @@ std::int64_t hollow_segment(const BackupFolder& folder, store::SegmentId id, Sou
     struct stat status{};
     return fstat(descriptor, &status) == 0 ? status.st_blocks * S_BLKSIZE : 0;
   };
-  std::vector<archive::Stream> streams(index->size());
-  for (std::size_t at = 0; at < index->size(); ++at) streams[at] = (*index)[at].stream;
-  const std::vector<archive::Stream> gone = gone_among(std::move(streams), id.window, sources, deleted);
   // Neighbours make one hole, as only whole blocks of the disk are freed.
   std::vector<std::pair<off_t, off_t>> holes;
   for (std::size_t at = 0; at < index->size(); ++at) {
     const store::IndexEntry block = (*index)[at];
-    if (block.stream == receipt_stream || !std::ranges::binary_search(gone, block.stream)) continue;
+    if (block.stream == receipt_stream || !is_deleted(block.stream, id.window, deleted)) continue;
     const auto from = static_cast<off_t>(block.offset);
     if (holes.empty() || holes.back().second != from) holes.emplace_back(from, from);
     holes.back().second += block.size;
@@ -114,7 +98,7 @@ std::int64_t hollow_segment(const BackupFolder& folder, store::SegmentId id, Sou
 }
 
 // It stops at about a reserve's worth, since a run that is cut short leaves these blocks looking damaged.
-bool hollow_some_segments(const BackupFolder& folder, Sources& sources, const Deleted& deleted) {
+bool hollow_some_segments(const BackupFolder& folder, const Deleted& deleted) {
   constexpr std::int64_t wanted_bytes = 32 << 20;
   std::int64_t freed_bytes = 0;
   for (const PageEntry page : folder.manifest().pages) {
@@ -122,7 +106,7 @@ bool hollow_some_segments(const BackupFolder& folder, Sources& sources, const De
     for (const WindowEntry& entry : index.windows) {
       if (!has_deletions(deleted, entry.window)) continue;
       for (const std::uint32_t generation : entry.generations)
-        freed_bytes += hollow_segment(folder, {entry.window, generation}, sources, deleted);
+        freed_bytes += hollow_segment(folder, {entry.window, generation}, deleted);
       if (freed_bytes >= wanted_bytes) return true;
     }
   }
@@ -131,14 +115,13 @@ bool hollow_some_segments(const BackupFolder& folder, Sources& sources, const De
 
 }  // namespace
 
-void make_room(BackupFolder& folder, Sources& sources, const OnDamage& on_damage) {
-  const Deleted deleted = sources.ask_what_is_deleted();
+void make_room(BackupFolder& folder, const Deleted& deleted, const OnDamage& on_damage) {
   store::Reserve::give_up(folder.disk());
   folder.remove_unfinished_runs();
   try {
-    prune_in_steps(folder, sources, deleted, on_damage);
+    prune_in_steps(folder, deleted, on_damage);
   } catch (const DiskFull& full) {
-    if (hollow_some_segments(folder, sources, deleted)) throw RoomFreed("{}", full.what());
+    if (hollow_some_segments(folder, deleted)) throw RoomFreed("{}", full.what());
     throw;
   }
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "backup/backup_folder.hpp"
-#include "backup/sources.hpp"
+#include "backup/pruning.hpp"
 
 namespace meridian::backup {
 
@@ -11,10 +11,10 @@ class RoomFreed : public Error {
   using Error::Error;
 };
 
-// A run frees nothing until it has finished, which it can't on a full disk. This removes the blocks that
-// retention has deleted in steps that need little room, and commits each. It fetches nothing.
+// A run frees nothing until it has finished, which it can't on a full disk. This removes the `deleted`
+// blocks in steps that need little room, and commits each. It fetches nothing.
 // If a step lacks even that, it turns some of those blocks into holes in their files, and throws RoomFreed.
-void make_room(BackupFolder& folder, Sources& sources, const OnDamage& on_damage);
+void make_room(BackupFolder& folder, const Deleted& deleted, const OnDamage& on_damage);
 
 // Not every file system makes holes, so each run sets aside the room for those steps.
 void keep_room_for_pruning(const BackupFolder& folder);

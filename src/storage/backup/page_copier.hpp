@@ -15,7 +15,7 @@ class PageCopier {
  public:
   // It also visits the windows whose receipts are new. The stores can't vouch for the `doubted`.
   PageCopier(BackupFolder& folder, Sources& sources, const site::Site& site, const BackupOptions& options,
-             WindowSet with_new_receipts, WindowSet doubted, const Deleted& deleted)
+             WindowSet with_new_receipts, WindowSet doubted, const Deleted& deleted, const Deleted& pruned)
       : folder_(folder),
         sources_(sources),
         site_(site),
@@ -23,7 +23,7 @@ class PageCopier {
         with_new_receipts_(std::move(with_new_receipts)),
         doubted_(std::move(doubted)),
         deleted_(deleted.blocks),
-        pruned_(options.prunes ? deleted.blocks : store::ByKind<WindowSet>{}) {}
+        pruned_(pruned.blocks) {}
 
   // A page that the manifest lacks has run 0. Returns what the next manifest is to have.
   PageEntry copy(PageEntry page, const Prints& prints);

@@ -6,16 +6,9 @@
 #include "archive/messages.hpp"
 #include "archive/reader/reader.hpp"
 #include "archive/window_set.hpp"
-#include "store/read/side_files.hpp"
+#include "backup/pruning.hpp"
 
 namespace meridian::backup {
-
-// What retention has taken from the stores at some time. A restore may have brought it back since.
-struct Deleted {
-  archive::WindowSet expired;  // Every kind of block.
-  store::ByKind<archive::WindowSet> blocks;
-  archive::WindowSet summaries;
-};
 
 // The sealed blocks of one window.
 struct SealedBlocks {
@@ -49,6 +42,7 @@ class Sources {
   }
 
   Deleted ask_what_is_deleted();
+  Deleted ask_what_may_be_pruned(Instant now);
   // Nothing if the stores answered too far apart to show every block.
   std::optional<SealedBlocks> ask_what_is_held(archive::Window window);
 

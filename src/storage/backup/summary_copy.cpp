@@ -38,7 +38,7 @@ SummaryCopy::SummaryCopy(const BackupFolder& folder, SlotRate rate)
 }
 
 WindowSet SummaryCopy::update(Sources& sources, const site::Site& site, const BackupOptions& options,
-                              const Deleted& deleted) {
+                              const Deleted& deleted, const Deleted& pruned) {
   std::map<FamilyPage, Offer> offers = ask_for_offers(sources, site);
   const std::set<FamilyPage> had(folder_.manifest().summaries.begin(), folder_.manifest().summaries.end());
   for (const FamilyPage key : had) offers.try_emplace(key);
@@ -48,7 +48,7 @@ WindowSet SummaryCopy::update(Sources& sources, const site::Site& site, const Ba
     bool differs = offer.prints.size() > offer.prints.count(head.value_or(PageHead{}).state.print);
     if (had.contains(key) && (options.mends || differs || !head) && !is_sound(key, options.on_damage) &&
         !mend_index(key)) {
-      if (!replaces(offer, key, deleted.summaries, options.prunes ? deleted.summaries : WindowSet{})) {
+      if (!replaces(offer, key, deleted.summaries, pruned.summaries)) {
         unmended_.insert(key);
         unmended.add(key.span());
         continue;

@@ -13,7 +13,7 @@ class SummaryCopy {
 
   // It leaves a damaged page alone unless the stores can replace all of it, and returns those pages' windows.
   WindowSet update(Sources& sources, const site::Site& site, const BackupOptions& options,
-                   const Deleted& deleted);
+                   const Deleted& deleted, const Deleted& pruned);
   [[nodiscard]] std::vector<store::FamilyPage> pages_outside(const WindowSet& unkept) const;
   void prune(const WindowSet& unkept);
 

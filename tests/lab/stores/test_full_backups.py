@@ -93,3 +93,19 @@ def test_a_run_overwrites_nothing_in_a_hard_linked_copy(lab):
 
     wait_for(adds_to_shared_tables, "more summaries")
     assert "All of it is sound" in meridian("backup", "verify", backup).stdout
+
+
+def test_pruning_spares_restored_frames_that_the_stores_have_lost_since(lab):
+    site = running(lab, rate=RATE)
+    backup, stores = lab.folder / "backup", site.role("store")
+    window, span = rescue_frames(site, backup)
+    assert (lacking := site.lacking(1, *span)) < RATE
+    site.kill(*stores)
+    for store in stores:
+        for file in site.data_folder(store).glob(f"*{window}-*.segment"):
+            file.unlink()
+    site.start(*stores)
+    wait_for(lambda: site.run("backup", backup, "--prune", check=False).returncode != 1, "a backup")
+    restore(site, backup)
+    promise(soon(lambda: site.lacking(1, *span) <= lacking, 2),
+            f"it has lost {site.lacking(1, *span)} frames")

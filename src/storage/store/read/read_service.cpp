@@ -163,7 +163,9 @@ void ReadService::serve(Instant now, Asker& asker, ByteView request, Reply reply
             SideFiles answer = list_side_files(disk_, asked);
             for (const Kind kind : kinds)
               answer.thinned[kind] = segment_store_.thinned(kind).windows().spans();
-            answer.without_summaries = keeper_.retention().snapshot().without_summaries.spans();
+            const Retention::Snapshot policy = keeper_.retention().snapshot();
+            answer.without_summaries = policy.without_summaries.spans();
+            answer.past_time = {policy.past_time.frames.spans(), policy.past_time.estimates.spans()};
             return encode(answer);
           },
           std::move(reply));

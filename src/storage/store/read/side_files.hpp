@@ -32,7 +32,9 @@ struct SideFiles {
   ByKind<std::vector<archive::WindowSpan>>
       thinned;  // Where they say that retention has deleted just one kind.
   std::vector<archive::WindowSpan> without_summaries;  // Those are past their retention time.
-  MERIDIAN_FIELDS(id, files, thinned.frames, thinned.estimates, without_summaries)
+  ByKind<std::vector<archive::WindowSpan>> past_time;  // And neither held nor protected.
+  MERIDIAN_FIELDS(id, files, thinned.frames, thinned.estimates, without_summaries, past_time.frames,
+                  past_time.estimates)
 };
 
 struct ReadSideFile {

@@ -22,10 +22,15 @@ std::optional<Window> first_stored(SegmentStore& segment_store, const WindowSet&
 
 }  // namespace
 
-void Retention::on_site(const site::Site& site) {
+WindowSet held_windows(const site::Site& site) {
   WindowSet held;
   for (const site::Hold& hold : site.holds)
     held.add({archive::window_of(hold.from_slot), archive::window_of(hold.until_slot - 1) + 1});
+  return held;
+}
+
+void Retention::on_site(const site::Site& site) {
+  WindowSet held = held_windows(site);
   const std::scoped_lock lock(mutex_);
   held_ = std::move(held);
 }

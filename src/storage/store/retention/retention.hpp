@@ -5,6 +5,8 @@
 
 namespace meridian::store {
 
+WindowSet held_windows(const site::Site& site);  // Those that any hold touches.
+
 // What a store may delete, while it has leave: blocks and summaries past their retention time that no hold
 // touches. changes/leave.hpp says why that overlooks no saved hold. Blocks whose summaries are to outlast
 // them also wait until those are saved, and stay if an event protects them. Any thread may call.

@@ -1,0 +1,1 @@
+meridian_tests(backup meridian_backup)
