@@ -3,7 +3,6 @@
 #include "archive/messages.hpp"
 #include "concentrator/region.hpp"
 #include "concentrator/timing/verdict.hpp"
-#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -144,7 +143,8 @@ TEST(DeviceClock, FramesWithNoTimingKeepTheirRemarkWhenTheyAreResentToASpare) {
     trial.expect_all_acknowledged(1);
     std::set<Bytes> remarked;
     for (const auto& [frame, code] : trial.holding_codes) {
-      if (wire::timing_in(code).quality != TimeQuality::good) remarked.insert(frame);
+      const TimeQuality quality = wire::timing_in(code).quality;
+      if (quality != TimeQuality::good && quality != TimeQuality::presumed) remarked.insert(frame);
     }
     EXPECT_TRUE(remarked == trial.wrong) << remarked.size() << " of " << trial.wrong.size();
   }
@@ -260,7 +260,7 @@ TEST(DeviceClock, ABacklogIsOnlyPresumedRightByAMachineThatNeverHeardTheTime) {
   EXPECT_FALSE(trial.judged[TimeQuality::presumed].empty());
 }
 
-TEST(DeviceClock, ResentFramesWithNoTimingAreOnlyPresumedRightUnlessTheyFitTheLiveOnes) {
+TEST(DeviceClock, ResentFramesWithNoTimingAreOnlyPresumedRight) {
   for (const Duration error : {1s, 18s, -3600s}) {
     SCOPED_TRACE(to_seconds(error));
     Trial trial(false);
@@ -271,11 +271,13 @@ TEST(DeviceClock, ResentFramesWithNoTimingAreOnlyPresumedRightUnlessTheyFitTheLi
     trial.world.mend_all();
     trial.run_with_clock(0s, 20s);
     trial.expect_all_acknowledged(1);
-    EXPECT_TRUE(trial.judged[TimeQuality::presumed] == trial.wrong);
+    EXPECT_TRUE(std::ranges::includes(trial.judged[TimeQuality::presumed], trial.wrong));
+    for (const Bytes& frame : trial.wrong) EXPECT_FALSE(trial.judged[TimeQuality::good].contains(frame));
+    for (const Bytes& frame : trial.right) EXPECT_FALSE(trial.marked.contains(frame));
   }
 }
 
-TEST(DeviceClock, DISABLED_ResentFramesWithNoTimingAreNotGoodIfTheirClockWasALittleAhead) {
+TEST(DeviceClock, ResentFramesWithNoTimingAreNotGoodIfTheirClockWasALittleAhead) {
   Trial trial(false);
   trial.cut_uplink();
   trial.run_with_clock(0s, 15s);
@@ -284,7 +286,6 @@ TEST(DeviceClock, DISABLED_ResentFramesWithNoTimingAreNotGoodIfTheirClockWasALit
   trial.world.mend_all();
   trial.run_with_clock(0s, 20s);
   trial.expect_all_acknowledged(1);
-  PROMISE();
   EXPECT_TRUE(std::ranges::none_of(
       trial.wrong, [&](const Bytes& frame) { return trial.judged[TimeQuality::good].contains(frame); }));
 }
@@ -403,7 +404,7 @@ TEST(DeviceClock, NoFrameGetsARemarkWhileTheClustersClockIsSlightlyOff) {
   }
 }
 
-TEST(DeviceClock, DISABLED_NoFrameGetsARemarkWhileTheClustersClockIsSlightlyBehindForMinutes) {
+TEST(DeviceClock, NoFrameIsBlamedWhileTheClustersClockIsSlightlyBehindForMinutes) {
   Trial trial(true, 3);
   trial.world.run_for(4s);
   trial.step_clusters_clocks(-45ms);
@@ -413,7 +414,6 @@ TEST(DeviceClock, DISABLED_NoFrameGetsARemarkWhileTheClustersClockIsSlightlyBehi
   trial.world.run_for(10s);
   trial.step_clusters_clocks(45ms);
   trial.world.run_for(5s);
-  PROMISE();
   trial.expect_true_verdicts();
 }
 
@@ -587,7 +587,45 @@ TEST(DeviceClock, OneThatIsOffIsBlamedByATimeThatStationsHaveBorneOut) {
     Trial trial(true, 3);
     trial.run_with_clock(error, 4s);
     trial.expect_all_acknowledged(1);
-    EXPECT_TRUE(trial.judged[TimeQuality::wrong] == trial.wrong) << to_seconds(error);
+    const TimeQuality remark = error == 100ms ? TimeQuality::unconfirmed : TimeQuality::wrong;
+    EXPECT_TRUE(trial.judged[remark] == trial.wrong) << to_seconds(error);
+    // A slow second path, which finds nothing wrong, must not clear them.
+    for (const Bytes& frame : trial.wrong)
+      EXPECT_TRUE(error < 0s || wire::standing_of(trial.holding_codes[frame]) < wire::Standing::prompt);
+  }
+}
+
+// The cluster's clock steps a little either way at any time, stations fall silent, and uplinks are cut.
+TEST(DeviceClock, NoVerdictClaimsMoreThanIsShown) {
+  for (int seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(seed);
+    Trial trial(seed % 2 == 0, 3);
+    std::mt19937 random(seed);
+    Duration clusters_error{};
+    for (int round = 0; round < 6; ++round) {
+      const Duration error = seed % 4 < 2 ? -1ms * static_cast<int>(random() % 400) : 0ms;
+      trial.step_clusters_clocks(error - std::exchange(clusters_error, error));
+      if (random() % 3 == 0) {
+        for (const StationId id : {1, 2, 3}) trial.station(id).measuring = false;
+        trial.world.run_for(1s * (random() % 8));
+        for (const StationId id : {1, 2, 3}) trial.station(id).measuring = true;
+      }
+      if (random() % 3 == 0) {
+        trial.cut_uplink();
+        trial.run_with_clock(0s, 12s);
+      }
+      trial.run_with_clock(error == 0s ? 50ms * static_cast<int>(1 + random() % 9) : 0ms, 2s);
+      trial.run_with_clock(0s, 1s);
+      trial.world.mend_all();
+      trial.world.run_for(4s);
+    }
+    trial.expect_all_acknowledged(1);
+    const auto is_blamed_for_a_lead = [](const auto& entry) { return entry.second == wire::code_of_early_stamp; };
+    EXPECT_EQ(std::ranges::count_if(trial.holding_codes, is_blamed_for_a_lead), 0);
+    const auto is_good = [&](const Bytes& frame) {
+      return wire::timing_in(trial.holding_codes[frame]).quality == TimeQuality::good;
+    };
+    EXPECT_EQ(std::ranges::count_if(trial.wrong, is_good), 0);
   }
 }
 

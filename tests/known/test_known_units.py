@@ -53,20 +53,12 @@ def test_no_switch_goes_back_while_distant_estimators_freeze(lab):
     unit(lab, "replica", "NoSwitchGoesBackWhileProposalsAreOnTheirWay")
 
 
-def test_clocks_that_stay_a_little_behind_through_a_silence_get_no_frame_blamed(lab):
-    unit(lab, "concentrator", "NoFrameGetsARemarkWhileTheClustersClockIsSlightlyBehindForMinutes")
-
-
 def test_an_old_summary_of_deleted_frames_gives_no_forgery(lab):
     unit(lab, "store", "ThatWereMadeWithoutTheSecretGiveNoForgeryOnceTheirFramesAreDeleted")
 
 
 def test_replay_notices_a_status_that_only_a_second_path_would_earn(lab):
     unit(lab, "replay", "NoticesAStatusThatOnlyASecondPathWouldEarn")
-
-
-def test_an_estimator_that_starts_late_does_not_take_its_sound_disk_for_old(lab):
-    unit(lab, "agreement", "AnotherReplicasOlderFloorMakesNoSoundDiskCountAsOld")
 
 
 def test_late_frames_make_corrections_under_overload(lab):
@@ -127,10 +119,6 @@ def test_an_overloads_skips_name_it(lab):
 
 def test_a_concentrators_secret_keeps_no_mac_frame_out(lab):
     unit(lab, "concentrator", "AForgerWithAConcentratorsSecretKeepsNoMacFrameOut")
-
-
-def test_resent_frames_of_a_clock_that_was_a_little_ahead_get_a_remark(lab):
-    unit(lab, "concentrator", "ResentFramesWithNoTimingAreNotGoodIfTheirClockWasALittleAhead")
 
 
 def test_a_banned_concentrators_word_keeps_no_frame_out_of_the_summaries(lab):

@@ -75,7 +75,7 @@ class Spool {
   [[nodiscard]] virtual ByteView configuration(wire::ConfigTag tag) const = 0;
 };
 
-class MemorySpool final : public Spool {
+class MemorySpool : public Spool {
  public:
   explicit MemorySpool(std::size_t frames_max) : frames_max_(frames_max) {}
 

@@ -121,15 +121,12 @@ void Intake::take(Instant now, Station& station, const frames::ConfigurationPtr&
   // A station sends nothing until it is greeted, so no frame has waited for longer than its link has lasted.
   if (age.most)
     *age.most += std::min(own_wait(now, steady), link != nullptr ? steady - link->began() : Duration::max());
-  const NumberedRuns::Frame numbered{origin.sequence, stamp, frames_per_second(configuration->shape)};
-  if (!age.most) age.is_unchecked = station.runs.is_stray(numbered);
   const Arrival arrival{station, configuration, frame, proof, *placement, age, origin, live};
   const TimeVerdict verdict = judge(now, steady, arrival);
 
   if (live && link != nullptr) {
-    const Duration period = from_seconds(1 / numbered.per_second);
+    const Duration period = from_seconds(1 / frames_per_second(configuration->shape));
     link->pace.note_live(now - stamp, period);
-    station.runs.note_live(numbered, verdict.timing.quality == wire::TimeQuality::good);
     link->ages.note_live(origin.sequence, stamp, now - (steady - link->began()));
     // It will be resent, and is then no longer taken to be new.
     if (!age.told && link->ages.may_be_held_up(steady, origin.sequence, stamp, period, verdict.seems_behind))

@@ -4,7 +4,6 @@
 
 #include "concentrator/sources/station_link.hpp"
 #include "concentrator/station_metrics.hpp"
-#include "concentrator/timing/numbered_runs.hpp"
 #include "concentrator/timing/station_clock.hpp"
 #include "wire/frame_feed.hpp"
 
@@ -92,7 +91,6 @@ class Station {
   bool warned_of_rate = false;
   StationMetrics metrics;
   std::optional<StationClock> clock;
-  NumberedRuns runs;
 
  private:
   [[nodiscard]] bool is_troubled(Slot current) const;

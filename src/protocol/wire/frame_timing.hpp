@@ -5,7 +5,8 @@
 //
 //   up to 0xBFFF      A delay in milliseconds, with no verdict. That says "good" up to `prompt_delay_max`.
 //   0xC000 to 0xDFFF  Good, with a delay.
-//   0xE000 to 0xFFF8  Late, with a delay.
+//   0xE000 to 0xFEFF  Late, with a delay.
+//   0xFFF8            Unconfirmed, and read before its stamp. Only release 0.6 and later write it.
 //   0xFFF9            Presumed, from the upgrade to 0.5. Release 0.4 never wrote it, and reads it as late.
 //   0xFFFA to 0xFFFE  The five codes below.
 //   0xFFFF            A delay of 65.5 s or more, with nothing against the frame.
@@ -23,7 +24,7 @@ namespace meridian::wire {
 enum class TimeQuality : std::uint8_t {
   good,
   late,         // Its link is slow or its clock is behind. Nothing tells which, and it counts as usable.
-  unconfirmed,  // Its stamp disagrees with a clock that nothing has borne out.
+  unconfirmed,  // Its stamp disagrees with a clock that may be the wrong one.
   wrong,        // Its stamp disagrees with a clock that stations have borne out.
   presumed,     // Nothing speaks for its stamp or against it. It counts as usable.
 };
@@ -45,6 +46,7 @@ constexpr std::uint16_t delay_of_unconfirmed_time = 0xFFFC;
 constexpr std::uint16_t delay_of_unconfirmed_move = 0xFFFB;
 constexpr std::uint16_t code_of_early_stamp = 0xFFFA;    // Its delay reads as `delay_of_wrong_clock`.
 constexpr std::uint16_t code_of_presumed_time = 0xFFF9;  // And this one's as `delay_past_measure`.
+constexpr std::uint16_t code_of_small_lead = 0xFFF8;     // And this one's as `delay_of_unconfirmed_time`.
 constexpr std::uint16_t delay_past_measure = 0xFFFF;
 
 // A frame is late if it was read this long after the site's wait.
@@ -72,7 +74,9 @@ constexpr std::uint16_t code_of(FrameTiming timing, bool is_upgraded) {
   using namespace timing_code;
   if (timing.quality == TimeQuality::presumed) return code_of_presumed_time;
   if (timing.quality == TimeQuality::unconfirmed && is_upgraded)
-    return timing.is_moved ? delay_of_unconfirmed_move : delay_of_unconfirmed_time;
+    return timing.is_moved   ? delay_of_unconfirmed_move
+           : timing.is_early ? code_of_small_lead
+                             : delay_of_unconfirmed_time;
   if (timing.is_disputed() && timing.is_early && !timing.is_moved && is_upgraded) return code_of_early_stamp;
   if (timing.is_disputed()) return timing.is_moved ? delay_of_moved_frame : delay_of_wrong_clock;
   if (timing.quality == TimeQuality::late)
@@ -92,6 +96,7 @@ constexpr std::optional<FrameTiming> verdict_in(std::uint16_t code, bool is_upgr
     return {{TimeQuality::unconfirmed, code, code == delay_of_unconfirmed_move}};
   if (code == code_of_early_stamp) return {{TimeQuality::wrong, delay_of_wrong_clock, false, true}};
   if (code == code_of_presumed_time) return {{TimeQuality::presumed, delay_past_measure}};
+  if (code == code_of_small_lead) return {{TimeQuality::unconfirmed, delay_of_unconfirmed_time, false, true}};
   if (code >= first_late) return {{TimeQuality::late, delay_in(code - first_late)}};
   return {{TimeQuality::good, delay_in(code - first_good)}};
 }
@@ -128,7 +133,8 @@ constexpr Standing standing_of(std::uint16_t code) {
     if (timing.delay_ms <= prompt_max_ms) return Standing::prompt;
     return timing.delay_ms <= late_max_ms ? Standing::waited : Standing::waited_long;
   }
-  if (timing.quality == TimeQuality::wrong) return timing.is_early ? Standing::early : Standing::far_behind;
+  if (timing.is_early) return Standing::early;
+  if (timing.quality == TimeQuality::wrong) return Standing::far_behind;
   if (timing.quality == TimeQuality::presumed) return Standing::presumed;
   return timing.quality == TimeQuality::late ? Standing::late : Standing::unconfirmed;
 }

@@ -1,8 +1,9 @@
-"""An error of the site's own clocks gets no frame a remark."""
+"""An error of the site's own clocks gets no frame blamed."""
 
+import re
 import time
 
-from lab import next_second, rows_of
+from lab import let_pass, next_second, promise, rows_of, soon
 
 
 def test_no_station_is_blamed_while_the_sites_clocks_are_a_little_behind(lab):
@@ -19,3 +20,15 @@ def test_no_station_is_blamed_while_the_sites_clocks_are_a_little_behind(lab):
     remarks = [row["quality"] for row in frames]
     assert len(remarks) == 6 * site.rate * len(site.meters)
     assert not [one for one in remarks if "far from now" in one or "time unconfirmed" in one]
+
+
+def test_clocks_that_are_a_little_behind_from_the_start_get_no_frame_blamed(lab):
+    site = lab.wired()
+    site.give_clocks(*site.nodes)(-0.06)
+    site.begin()
+
+    def blamed():
+        rows = rows_of(site.query("export", *let_pass(2), "--format", "frames"))
+        return [row["quality"] for row in rows if re.search("far from now|time unconfirmed", row["quality"])]
+
+    promise(not (remarks := soon(blamed, 25)), f"good frames are archived as {remarks[:1]}")

@@ -49,7 +49,6 @@ void ClockTrust::review(Instant now, Duration steady, Duration unslewed, bool in
   if (2 * slightly_ahead >= near) seemed_slow_at_ = steady;
   clock_.is_exact = steady - std::min(compared_since_, seemed_slow_at_) >= settling_time;
   const bool most_are_ahead = slightly_ahead > 1 && 2 * slightly_ahead > near;
-  clock_.is_slow = !compared && most_are_ahead;
   const bool keeps_confirmed_time =
       confirmed_zero_ && std::chrono::abs(zero_ - *confirmed_zero_) <= wire::feed_early_max;
   clock_.is_proven = is_proven || (keeps_confirmed_time && !most_are_ahead);
@@ -57,8 +56,8 @@ void ClockTrust::review(Instant now, Duration steady, Duration unslewed, bool in
   const int heard = static_cast<int>(usual_delays.size());
   slew_ = steady - unslewed;
   const Instant zero = now - unslewed;
-  kept_time_.review(zero, unslewed, compared && clock_.is_proven,
-                    {heard, heard > 0 ? zero - usual_delays[heard / 2] : zero});
+  stations_ = {heard, heard > 0 ? zero - usual_delays[heard / 2] : zero};
+  kept_time_.review(zero, unslewed, compared && clock_.is_proven, stations_);
 }
 
 }  // namespace meridian::concentrator

@@ -20,7 +20,10 @@ class ClockTrust {
   [[nodiscard]] OwnClock at(Instant now, Duration steady) const {
     if (has_stepped(now, steady)) return {};
     OwnClock clock = clock_;
-    clock.error = kept_time_.error_of(now - steady + slew_);
+    const Instant zero = now - steady + slew_;
+    clock.error = kept_time_.error_of(zero);
+    clock.stations = stations_.count;
+    clock.shared_lead = stations_.zero - zero;
     return clock;
   }
   [[nodiscard]] bool has_been_sure() const { return has_been_sure_; }
@@ -32,6 +35,7 @@ class ClockTrust {
   std::optional<Instant> confirmed_zero_;  // The same by the last time that the stations bore out.
   OwnClock clock_;
   KeptTime kept_time_;
+  KeptTime::Witnesses stations_;
   Duration slew_{};  // The steady clock less the unslewed one.
   Duration compared_since_{}, outvoted_since_{}, seemed_slow_at_{};
   bool has_been_sure_ = false;

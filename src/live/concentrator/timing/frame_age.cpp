@@ -52,7 +52,7 @@ FrameAge AgeGauge::age_of(Duration steady, const wire::LinkTiming& timing) {
 FrameAge AgeGauge::age_of(Duration steady, const wire::LinkFrame& frame) const {
   if (frame.way != wire::FrameWay::resent) return {.most = 0us};
   const auto sighting = std::ranges::lower_bound(ahead_, frame.sequence, {}, &Sighting::through);
-  return {.least = sighting == ahead_.end() ? 0us : steady - sighting->last};
+  return {.least = sighting == ahead_.end() ? 0us : steady - sighting->last, .is_unchecked = true};
 }
 
 bool AgeGauge::may_be_held_up(Duration steady, wire::Sequence sequence, Instant stamp, Duration period,

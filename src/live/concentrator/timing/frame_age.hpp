@@ -35,6 +35,7 @@ class AgeGauge {
 
   // For a frame with no timing: a live one is taken to be new. A resent one is no younger than a later frame
   // that was seen ahead of its time, so it stays wrong when time has caught up with its stamp.
+  // Nothing can show that it was right.
   [[nodiscard]] FrameAge age_of(Duration steady, const wire::LinkFrame& frame) const;
   void note_ahead(Duration steady, wire::Sequence sequence);
   // Call it before may_be_held_up. A link can stall before its first frame, which then has no right one to go

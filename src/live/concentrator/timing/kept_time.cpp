@@ -5,7 +5,6 @@
 namespace meridian::concentrator {
 namespace {
 
-constexpr Duration clocks_noise = 5ms;  // By which a frame from next door can seem early on a sound site.
 constexpr int creep_divisor = 5'000;    // Two free-running crystals part by at most 200 ppm.
 
 }  // namespace
@@ -35,14 +34,8 @@ void KeptTime::review(Instant zero, Duration steady, bool is_proven, Witnesses s
   if (kept_) follow(kept_->own, zero);
 }
 
-KeptTime::Error KeptTime::error_of(Instant zero) const {
-  const bool has_strayed = kept_ && is_contradicted(zero) && !is_contradicted(kept_->own);
-  if (has_strayed) return {.shown = zero - kept_->own};
-  // A time that has gone back may as well have been put right. And stations that are ahead of it may share
-  // a fault, though one alone says nothing against the estimators.
-  const Duration gone_back = kept_ ? kept_->own - zero : 0us;
-  const bool most_are_ahead = stations_.count > 1 && zero - stations_.zero < -clocks_noise;
-  return {.lag_max = std::max({0us, gone_back, most_are_ahead ? stations_.zero + wait_ - zero : 0us})};
+Duration KeptTime::error_of(Instant zero) const {
+  return kept_ && is_contradicted(zero) && !is_contradicted(kept_->own) ? zero - kept_->own : 0us;
 }
 
 }  // namespace meridian::concentrator

@@ -11,6 +11,8 @@ constexpr int drift_divisor = 10'000;  // A free-running crystal errs by up to 1
 // More doubt is that of a frame from before its agent's machine booted, whose stamp was near that one's
 // clock.
 constexpr Duration doubt_in_a_boot_max = 24h;
+// After a silence, the other stations' frames take a moment to be counted.
+constexpr Duration company_seen_within = 1s;
 
 bool is_off(Duration lateness) { return lateness < -stamp_lead_max || lateness > wire::feed_late_max; }
 
@@ -59,7 +61,7 @@ TimeVerdict judge_time(const TimeEvidence& frame, const OwnClock& clock, Duratio
   }
   const auto is_late = [&](Duration by) { return by > wait + wire::late_past_wait; };
   // The kept time only ever clears a frame, since it may be the one that errs.
-  if (const Duration error = clock.error.shown; error != 0us && (is_off(lateness) || is_late(lateness))) {
+  if (const Duration error = clock.error; error != 0us && (is_off(lateness) || is_late(lateness))) {
     const Duration kept = lateness_of(frame.delay - error, age, frame.usual_lateness - error);
     if (!is_off(kept) && !is_late(kept)) {
       if (is_early) return {.route = Route::wait};
@@ -73,7 +75,15 @@ TimeVerdict judge_time(const TimeEvidence& frame, const OwnClock& clock, Duratio
     lateness += 1s;
     is_presumed = true;
   }
-  if (!verdict.seems_far && clock.is_slow) lateness = std::max(lateness, 0us);
+  // A small lead never shows whose clock errs. If most stations share it, nothing speaks against this one. It
+  // may lead them by as much as their links can take.
+  const bool has_small_lead = lateness < -stamp_lead_max && lateness >= -wire::feed_early_max;
+  const bool is_lead_shared = clock.stations > 1 && clock.shared_lead > clocks_noise &&
+                              lateness + clock.shared_lead + wait >= -stamp_lead_max;
+  if (has_small_lead && is_lead_shared && !is_early) {
+    lateness = 0us;
+    is_presumed = true;
+  }
   verdict.seems_ahead = lateness < -stamp_lead_max;
   // The estimators keep our clock's time, so they have no use for a frame that is far from it.
   verdict.route = verdict.seems_far ? Route::archive : Route::estimates;
@@ -86,15 +96,14 @@ TimeVerdict judge_time(const TimeEvidence& frame, const OwnClock& clock, Duratio
     return verdict;
   }
 
-  const bool may_be_our_error = verdict.seems_ahead && lateness + clock.error.lag_max >= -stamp_lead_max;
-  verdict.timing.quality = age.by_proven_time.value_or(clock.is_proven) && !may_be_our_error
-                               ? TimeQuality::wrong
-                               : TimeQuality::unconfirmed;
-  verdict.timing.is_early = verdict.seems_ahead;
+  const bool is_proven = age.by_proven_time.value_or(clock.is_proven);
+  verdict.timing.quality = is_proven && !has_small_lead ? TimeQuality::wrong : TimeQuality::unconfirmed;
+  verdict.timing.is_early = verdict.seems_ahead && is_proven;
   verdict.lead = age.most ? age.least + age.in_link - delay : -lateness;
   const bool is_out_of_reach = delay < -early_resent_max || delay > stamp_age_max;
   // This verdict can overrule the other path's, so a concentrator whose clock may be wrong must not give it.
-  const bool may_judge = clock.is_sure && (verdict.seems_far || clock.is_exact);
+  const bool has_seen_its_company = clock.stations > 0 || delay > company_seen_within;
+  const bool may_judge = clock.is_sure && (verdict.seems_far || (clock.is_exact && has_seen_its_company));
   verdict.timing.is_moved = may_judge && is_out_of_reach && (clock.is_confirmed || !frame.can_be_resent);
   if (verdict.timing.is_moved) {
     verdict.route = Route::by_birth;

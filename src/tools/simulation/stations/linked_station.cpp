@@ -15,6 +15,19 @@ constexpr Duration key_check_period = 5s;
 // rhythms.
 constexpr Slot timing_period = 7;
 
+station::ClockReading read_steady_clock() { return {.boot = 1, .time = net::steady_clock()}; }
+
+// Only resent frames tell their ages. A live one's delay is played by its link, and is to count as lateness.
+class BirthNotingSpool final : public station::MemorySpool {
+ public:
+  using MemorySpool::MemorySpool;
+
+  void append(Slot slot, wire::ConfigTag config, ByteView frame, ByteView proof,
+              const std::optional<station::Birth>& /*birth*/) override {
+    MemorySpool::append(slot, config, frame, proof, station::Birth{read_steady_clock()});
+  }
+};
+
 // Stands between the product's own Sender and its sockets, and plays the wide-area links: it holds each
 // message back by its path's delay, and cuts connections during an outage.
 class LinkedStation final : public Device, private station::Links {
@@ -32,7 +45,7 @@ class LinkedStation final : public Device, private station::Links {
         sender_(route_, *this, spool_,
                 {std::bind_front(&LinkedStation::on_saved, this),
                  std::bind_front(&LinkedStation::on_outcome, this)},
-                {sending.datagrams, id_}) {
+                {sending.datagrams, id_, read_steady_clock}) {
     if (crew.world().model().stations[index].is_signed())
       prover_ = std::make_unique<frames::Prover>(site::station_secret(crew.site(), id_));
     sender_.set_configuration(framer_.configuration());
@@ -202,14 +215,15 @@ class LinkedStation final : public Device, private station::Links {
 
   // Nothing unless the message is a frame.
   std::optional<Sighting> note_departure(Link& link, Instant due, ByteView message) {
-    if (kind_of(message) != wire::LinkFrame::kind) return std::nullopt;
+    const bool is_timed = kind_of(message) == wire::LinkTimedFrame::kind;
+    if (!is_timed && kind_of(message) != wire::LinkFrame::kind) return std::nullopt;
     Sighting sighting{Happening::sent, due, id_, 0, link.concentrator};
     if (submitting_) {
       sighting.slot = submitting_->slot;
       sighting.content = submitting_->content;
       link.live_since = std::min(link.live_since, slot_);
     } else {
-      const auto resent = decode<wire::LinkFrame>(message);
+      const auto resent = is_timed ? decode<wire::LinkTimedFrame>(message).frame : decode<wire::LinkFrame>(message);
       sighting.what = Happening::resent;
       sighting.slot = framer_.slot_of(resent.frame);
       sighting.content = crew_.identify(resent.frame, resent.proof);
@@ -262,7 +276,7 @@ class LinkedStation final : public Device, private station::Links {
   Framer framer_;
   station::Route route_;
   station::NetLinks sockets_;
-  station::MemorySpool spool_;
+  BirthNotingSpool spool_;
   station::Sender sender_;
   Bytes last_proof_;
   std::array<Departure, 16> departures_{};
