@@ -394,14 +394,8 @@ void finish_interrupted(const site::Site& site) {
   }
 }
 
-site::SitePtr open_site_offline(const std::filesystem::path& folder) {
-  site::SitePtr site = site::open_site(folder);
-  site::require_readable_changes(site->folder / site::changes_name, site->history->changes);
-  return site;
-}
-
 site::SitePtr open_current_site(const std::filesystem::path& folder) {
-  site::SitePtr site = site::open_site(folder);
+  site::SitePtr site = site::open_site_despite_damage(folder);
   ChangeClient change_client(site, site::user_credential(*site));
   try {
     change_client.refresh();
@@ -416,7 +410,7 @@ site::SitePtr open_current_site(const std::filesystem::path& folder) {
 }
 
 ChangeClient open_change_client(const std::filesystem::path& folder) {
-  const site::SitePtr site = site::open_site(folder);
+  const site::SitePtr site = site::open_site_despite_damage(folder);
   ChangeClient change_client(site, site::user_credential(*site));
   change_client.refresh();
   change_client.repeat_lost_revocations();

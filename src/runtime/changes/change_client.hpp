@@ -88,10 +88,6 @@ class ChangeClient {
 // Puts in place the secrets of any change whose command was interrupted. It only warns if it can't.
 void finish_interrupted(const site::Site& site);
 
-// For commands that answer from the folder alone: site::open_site, but it throws Error rather than pass over
-// a change.
-site::SitePtr open_site_offline(const std::filesystem::path& folder);
-
 // The same, but first brought up to date as its default user if the cluster answers.
 site::SitePtr open_current_site(const std::filesystem::path& folder);
 

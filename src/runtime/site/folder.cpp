@@ -17,6 +17,7 @@
 #include "grid/model_tables.hpp"
 #include "site/config_file.hpp"
 #include "site/exact_phasors.hpp"
+#include "site/history/change_file.hpp"
 #include "site/history/history.hpp"
 #include "site/retention.hpp"
 #include "tables/csv_writer.hpp"
@@ -228,7 +229,13 @@ void write_site(const Site& site) {
   write_file(site.folder / config_name, format_config(site));  // Last: it is what makes the folder a site.
 }
 
-SitePtr load_site(const fs::path& folder) { return load(folder, ""); }
+SitePtr load_site_despite_damage(const fs::path& folder) { return load(folder, ""); }
+
+SitePtr load_site(const fs::path& folder) {
+  SitePtr site = load_site_despite_damage(folder);
+  require_readable_changes(site->folder / changes_name, site->history->changes);
+  return site;
+}
 
 void mention_trial(const Site& site) {
   if (!site.trial) return;
@@ -241,6 +248,8 @@ SitePtr open_site(const fs::path& folder) {
   mention_trial(*site);
   return site;
 }
+
+SitePtr open_site_despite_damage(const fs::path& folder) { return open_site_for_node(folder, ""); }
 
 SitePtr open_site_for_node(const fs::path& folder, const std::string& name) {
   SitePtr site = load(folder, name);

@@ -226,7 +226,7 @@ const Command audit("audit", "List who changed what, oldest first", [](CLI::App&
   app.add_flag("--json", options->json, "One JSON object a line");
   app.add_flag("--offline", options->offline, "Only the changes that this folder has; don't ask the cluster");
   return [options] {
-    const site::SitePtr site = options->offline ? changes::open_site_offline(options->folder)
+    const site::SitePtr site = options->offline ? site::open_site(options->folder)
                                                 : changes::open_change_client(options->folder).site();
     for (const site::ChangePtr& change : site->history->changes) {
       const nlohmann::json entry = changes::audit_entry(*site, *change);

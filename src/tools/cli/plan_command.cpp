@@ -31,7 +31,7 @@ site::SitePtr current_site(const std::filesystem::path& folder) {
   try {
     return changes::open_current_site(folder);
   } catch (const Error& error) {
-    site::SitePtr site = changes::open_site_offline(folder);
+    site::SitePtr site = site::open_site(folder);
     fmt::print(stderr, "No node was asked for the site's latest changes: {}\n", error.what());
     return site;
   }

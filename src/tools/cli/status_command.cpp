@@ -5,6 +5,8 @@
 #include "cli/command.hpp"
 #include "operations/status.hpp"
 #include "output/sttp/partners.hpp"
+#include "site/folder.hpp"
+#include "site/history/change_file.hpp"
 
 namespace meridian::cli::status_command {
 namespace {
@@ -17,7 +19,7 @@ struct Options {
 };
 
 int run(const Options& options) {
-  const site::SitePtr site = site::open_site(options.folder);
+  const site::SitePtr site = site::open_site_despite_damage(options.folder);
   changes::ChangeClient change_client(site, site::user_credential(*site));
   const auto limit = std::chrono::steady_clock::now() + from_seconds(options.wait_s);
   nlohmann::json status = operations::gather_current_status(change_client);
@@ -31,6 +33,7 @@ int run(const Options& options) {
     std::this_thread::sleep_for(250ms);
     status = operations::gather_current_status(change_client);
   }
+  site::require_readable_changes(site->folder / site::changes_name, change_client.site()->history->changes);
   const nlohmann::json partners = output::partners_health(*change_client.site(), change_client.tls());
   if (!partners.empty()) status["partners"] = partners;
   fmt::print("{}", options.json ? status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"

@@ -3,6 +3,7 @@
 #include "operations/local/local_nodes.hpp"
 #include "operations/upgrade/succession.hpp"
 #include "site/folder.hpp"
+#include "site/history/change_file.hpp"
 
 namespace meridian::cli::up_command {
 namespace {
@@ -18,7 +19,7 @@ int run(const Options& options) {
   if (!options.succeeded.empty())
     return operations::succeed_earlier_program(options.folder, options.succeeded);
   if (!options.data_root.empty()) setenv(site::data_folder_variable, options.data_root.c_str(), 1);
-  site::SitePtr site = site::open_site(options.folder);
+  site::SitePtr site = site::open_site_despite_damage(options.folder);
   operations::Children children;
   operations::LocalNodes nodes(std::move(site), options.up, children);
   while (!children.told_to_stop()) {

@@ -15,6 +15,7 @@
 #include "site/history/epoch.hpp"
 #include "site/history/history.hpp"
 #include "site/retention.hpp"
+#include "site/history/change_file.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -258,7 +259,7 @@ RestoredSite restore_site(const backup::BackupFolder& backup, const fs::path& fo
   const FileFaults faults = faults_in_site_files(backup);
   for (const auto& [name, fault] : faults) options.on_damage(fmt::format("In the backup, {}.", fault));
   RestoredSite restored;
-  const site::SitePtr as_backed_up = site::load_site(staged.path());
+  const site::SitePtr as_backed_up = site::load_site_despite_damage(staged.path());
   restored.is_trial = as_backed_up->trial;
   // Only the folder has been lost. An epoch would void the site's later changes if it ever reached the nodes.
   restored.is_still_running = !restored.is_trial && is_still_running(*as_backed_up, options);
@@ -267,10 +268,10 @@ RestoredSite restore_site(const backup::BackupFolder& backup, const fs::path& fo
     return restored;
   }
   mark_as_restored(*as_backed_up, backup.manifest().taken);
-  reissue_lost_secrets(site::load_site(staged.path()), faults, restored);
-  if (!options.hosts.empty()) move_machines(site::load_site(staged.path()), options.hosts);
-  hold_the_archive(site::load_site(staged.path()), backup.manifest(), restored);
-  const site::SitePtr site = site::load_site(staged.path());
+  reissue_lost_secrets(site::load_site_despite_damage(staged.path()), faults, restored);
+  if (!options.hosts.empty()) move_machines(site::load_site_despite_damage(staged.path()), options.hosts);
+  hold_the_archive(site::load_site_despite_damage(staged.path()), backup.manifest(), restored);
+  const site::SitePtr site = site::load_site_despite_damage(staged.path());
   write_file(site->folder / site::gateways_name, site::format_gateway_list(*site));
   make_restored_bundles(*site, options.on_damage);
   if (site->trial) restore_nodes(backup, *site, "", options);
@@ -283,7 +284,7 @@ std::vector<std::string> restore_machine(const backup::BackupFolder& backup, con
   const StagedFolder scratch(data_root / "roster");
   backup::restore_site_files(backup, backup.manifest().site_files, scratch.path(), backup::Secrets::left_out,
                              options.on_damage);
-  site::Site site = *site::load_site(scratch.path());
+  site::Site site = *site::load_site_despite_damage(scratch.path());
   site.data_root = fs::absolute(data_root);
   if (std::ranges::count(site.nodes, machine, &site::NodeSpec::machine) == 0)
     throw Error("no node is on a machine named {}", machine);

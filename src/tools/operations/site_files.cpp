@@ -7,6 +7,7 @@
 #include "site/folder.hpp"
 #include "site/history/history.hpp"
 #include "site/secrets.hpp"
+#include "site/history/change_file.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -78,7 +79,7 @@ class Inspection {
   [[nodiscard]] site::SitePtr load(const fs::path& folder) const {
     backup::restore_site_files(backup_, files(), folder, backup::Secrets::left_out,
                                [](const std::string&) {});
-    return site::load_site(folder);
+    return site::load_site_despite_damage(folder);
   }
 
   // The archive was made by the first model as it was, however well an altered one may read.

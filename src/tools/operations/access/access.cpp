@@ -11,6 +11,7 @@
 #include "site/folder.hpp"
 #include "site/secrets.hpp"
 #include "station/sender.hpp"
+#include "site/history/change_file.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -284,7 +285,7 @@ std::size_t renew_certificates(changes::ChangeClient& change_client, const std::
 // Nodes admit any certificate of the authority's that isn't revoked. This one's key lasts only for the call.
 void with_a_way_in(const std::filesystem::path& folder,
                    const std::function<void(changes::ChangeClient&)>& use) {
-  const site::SitePtr site = site::open_site(folder);
+  const site::SitePtr site = site::open_site_despite_damage(folder);
   Credential credential = site::user_credential(*site);
   changes::ChangeClient usual(site, credential);
   if (usual.try_refresh() || !std::filesystem::exists(folder / site::authority_key_name)) {

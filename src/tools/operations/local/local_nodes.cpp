@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "base/log.hpp"
 #include "site/folder.hpp"
+#include "site/history/change_file.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -72,7 +73,7 @@ void LocalNodes::follow_upgrade() {
   if (now < follow_at_) return;
   follow_at_ = never;
   try {
-    site::load_site(site_->folder);  // As the new program will.
+    site::load_site_despite_damage(site_->folder);  // As the new program will.
     log::info("every node runs a new program, and so will this process");
     children_.hand_over();
   } catch (const Error& error) {
@@ -102,7 +103,7 @@ void LocalNodes::tend(const std::vector<Children::Exit>& exits) {
   });
   if (const auto changed = last_change(*site_); std::exchange(changes_seen_, changed) != changed) {
     try {
-      site_ = site::load_site(site_->folder);
+      site_ = site::load_site_despite_damage(site_->folder);
       start_new_nodes();
     } catch (const Error& error) {
       log::warn("{}", error.what());  // A slip in the folder must not take the running nodes down.
