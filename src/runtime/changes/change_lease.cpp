@@ -34,9 +34,11 @@ RollAnswer ChangeLease::answer(NodeId to, const RollCall& call) {
 void ChangeLease::seek(Instant now, const site::Site& site, const std::set<node::Peer>& compared,
                        const std::optional<Digest>& intent) {
   const Duration steady = host_.steady_time();
-  const Duration interval = intent ? between_calls_with_intent : between_calls;
-  if (!called_at_ || steady >= *called_at_ + interval) {
+  const auto interval = [&] { return intent ? between_calls_with_intent : between_calls + stagger_; };
+  if (!called_at_ || steady >= *called_at_ + interval()) {
     called_at_ = steady;
+    // Two judges that call in step would split the stores again each time that the lease runs out.
+    stagger_ = is_held(site) ? Duration{} : Duration(host_.random() % between_calls.count());
     const RollCall call{steady, is_held(site) ? FloorWish::keep : FloorWish::take, intent};
     for (const node::Peer peer : compared) {
       if (peer.role == Role::store) host_.send(peer, call);
@@ -44,7 +46,7 @@ void ChangeLease::seek(Instant now, const site::Site& site, const std::set<node:
     if (site.find_node(host_.self())->role == Role::store)
       on_answer(site, host_.self(), answer(host_.self(), call));
   }
-  host_.wake_by(now + (*called_at_ + interval - steady));
+  host_.wake_by(now + (*called_at_ + interval() - steady));
 }
 
 // Counted from the asking, and less a tenth: two machines' steady times differ by far less.

@@ -41,6 +41,7 @@ class ChangeLease {
   NodeId given_to_ = 0;
   Duration given_until_;
   std::optional<Duration> called_at_;
+  Duration stagger_{};
   std::map<NodeId, Grant> grants_;  // By store.
   Duration held_since_{};
 };
