@@ -152,6 +152,7 @@ class PieceReader:
             slot, time_of(slot, frames_per_second), version, digest.hex(), estimator, model.hex(),
             dict(zip(Status, counts)), frequencies, findings, own.numbers[near],
             **columns.take(near)._asdict(), cells=[outcome] if plan.cell_count > 1 else [],
+            epoch=int.from_bytes(more_fields[4:8], "little"),
         )
         if added:
             estimate = with_island_section(estimate, Reader(added[0], offset=0))

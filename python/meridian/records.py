@@ -153,6 +153,7 @@ class Estimate(Record):
     sections: Sequence[Section] = ()
     moved_ends: Sequence[MovedEnd] = ()
     overdue: bool = False  # A first record that was handed over after its deadline.
+    epoch: int = 0  # Of its site: the time of its last restore, in seconds since 1970.
 
     @property
     def switching(self) -> str | None:

@@ -64,6 +64,9 @@ class Roster:
         added = [gateway for gateway in gateways if gateway not in self._in_turn]
         self._in_turn = added + [gateway for gateway in self._in_turn if gateway in gateways]
 
+    def is_of_an_earlier_epoch(self, changes: int) -> bool:
+        return changes >> COUNT_BITS < self._changes >> COUNT_BITS
+
     def admits(self, gateway: Gateway, serial: str | None) -> bool:
         return gateway in self._in_turn and serial not in self._revoked_serials
 

@@ -288,17 +288,19 @@ class Subscription:
         for key, _ in ready:
             try:
                 for message in key.data.link.serve():
-                    self._require_admitted(key.data.link)
+                    self._require_admitted(key.data.link, key.data.changes_known)
                     self._on_message(key.data, wire.Reader(message))
                     if not key.data.link:
                         break
             except (OSError, *wire.MALFORMED) as error:
                 self._hang_up(key.data, error)
 
-    def _require_admitted(self, link: Link) -> None:
+    def _require_admitted(self, link: Link, changes_known: int | None) -> None:
         """Before each message, as the one before may have revoked it."""
         if not self._roster.admits(link.gateway, link.serial):
             raise ConnectionError("it has left the roster, or its certificate has been revoked")
+        if changes_known is not None and self._roster.is_of_an_earlier_epoch(changes_known):
+            raise ConnectionError("it is of the site as it was before a restore")
 
     def _on_message(self, source: Source, read: wire.Reader) -> None:
         match read.kind:

@@ -24,7 +24,9 @@ TEST(Pruning, RemovesJustWhatWasDeletedAndThePresentPolicyWouldDelete) {
       windows.add({any_window(), any_window()});
       return windows;
     };
-    const auto any_time = [&]() -> Duration { return random() % 3 == 0 ? 0s : 1s * static_cast<int>(1 + random() % 400); };
+    const auto any_time = [&]() -> Duration {
+      return random() % 3 == 0 ? 0s : 1s * static_cast<int>(1 + random() % 400);
+    };
     site::Site site;
     site.settings.retention = any_time();
     if (random() % 2 == 0) site.settings.estimate_retention = any_time();
@@ -49,14 +51,17 @@ TEST(Pruning, RemovesJustWhatWasDeletedAndThePresentPolicyWouldDelete) {
                });
       };
       const auto may_go = [&](store::Kind kind, Duration retention) {
-        return recorded.blocks[kind].contains(window) && past_time[kind].contains(window) && !is_kept(retention);
+        return recorded.blocks[kind].contains(window) && past_time[kind].contains(window) &&
+               !is_kept(retention);
       };
       const bool frames = may_go(store::Kind::frames, times.frames);
       const bool estimates = may_go(store::Kind::estimates, times.estimates);
       ASSERT_EQ(gone.blocks.frames.contains(window), frames) << seed;
       ASSERT_EQ(gone.blocks.estimates.contains(window), estimates) << seed;
-      ASSERT_EQ(gone.expired.contains(window), frames && estimates && recorded.expired.contains(window)) << seed;
-      ASSERT_EQ(gone.summaries.contains(window), recorded.summaries.contains(window) && !is_kept(times.summaries))
+      ASSERT_EQ(gone.expired.contains(window), frames && estimates && recorded.expired.contains(window))
+          << seed;
+      ASSERT_EQ(gone.summaries.contains(window),
+                recorded.summaries.contains(window) && !is_kept(times.summaries))
           << seed;
       removed += frames;
       spared += recorded.blocks.frames.contains(window) && is_kept(times.frames);

@@ -254,7 +254,7 @@ TEST(Keeper, ANodeThatHasJustBeenCutOffTakesNothingFromTheRevoked) {
   for (const site::NodeSpec& node : cluster.site->nodes) EXPECT_FALSE(has(cluster.seen[node.name].site, ban));
 }
 
-TEST(Keeper, TwoNodesThatAreCutOffTogetherServeOnlyAdministratorsInTheEnd) {
+TEST(Keeper, TwoNodesThatAreCutOffTogetherServeOnlyAdministratorsAndOnlyIfTheirMachinesSaySo) {
   Cluster cluster;
   world::SimulatedHost& viewer = cluster.world.add({Role::viewer, 2}, [&](auto&) {
     return std::make_unique<Recorder>(cluster.seen["viewer"], cluster.site);
@@ -279,6 +279,9 @@ TEST(Keeper, TwoNodesThatAreCutOffTogetherServeOnlyAdministratorsInTheEnd) {
   EXPECT_TRUE(is_served(viewer, "store-5"));
   cluster.world.run_for(10s);
   EXPECT_TRUE(cluster.seen["viewer"].links.empty());
+  EXPECT_FALSE(is_served(viewer, "store-4"));
+  EXPECT_FALSE(is_served(cluster["user"], "store-4"));
+  cluster["store-4"].disk().create("serve-alone");
   EXPECT_FALSE(is_served(viewer, "store-4"));
   EXPECT_TRUE(is_served(cluster["user"], "store-4"));
   for (const char* outside : {"store-1", "concentrator-1"})
@@ -565,6 +568,46 @@ TEST(Keeper, ANodeThatHasLostAllOthersGivesUsersNoData) {
     EXPECT_FALSE(is_served());
     cluster.world.mend_all();
     cluster.world.run_for(2s);
+    EXPECT_TRUE(is_served());
+  }
+}
+
+// The user is an administrator, whom the others could have removed at any time since the cut.
+TEST(Keeper, NodesThatAreCutOffTogetherServeNobodyForLongOrAfterARestart) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Cluster cluster(seed);
+    std::mt19937_64 random(seed);
+    const std::string name = random() % 2 == 0 ? "concentrator-1" : "store-1";
+    std::set<std::string> apart{name, "store-2"};
+    for (const char* other : {"estimator-1", "estimator-2", "gateway-1"}) {
+      if (random() % 2 == 0) apart.insert(other);
+    }
+    const auto is_served = [&] {
+      if (!cluster.seen["user"].links.contains(cluster[name].peer()))
+        cluster["user"].dial(cluster[name].peer());
+      cluster.world.run_for(20ms);
+      cluster.send("user", name, {0x33});
+      cluster.world.run_for(500ms);
+      return !std::exchange(cluster.seen[name].messages, {}).empty();
+    };
+    ASSERT_TRUE(is_served());
+    for (const site::NodeSpec& other : cluster.site->nodes) {
+      if (apart.contains(other.name)) continue;
+      for (const std::string& one : apart) {
+        cluster.world.cut(cluster[one], cluster[other.name]);
+        cluster.world.cut(cluster[other.name], cluster[one]);
+      }
+    }
+    const bool restarts = random() % 2 == 0;
+    if (restarts) {
+      cluster[name].kill();
+      cluster[name].start();
+    }
+    cluster.world.run_for(restarts ? 1ms * (random() % 3000) : 12s);
+    EXPECT_FALSE(is_served());
+    cluster.world.mend_all();
+    cluster.world.run_for(3s);
     EXPECT_TRUE(is_served());
   }
 }

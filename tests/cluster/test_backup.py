@@ -127,6 +127,7 @@ def test_a_restored_site_has_all_that_was_saved_and_claims_no_more(lost, cluster
     assert (cluster.folder / "credentials/authority.key").stat().st_mode & 0o077 == 0
     assert (cluster.data_folder("store-2") / "novel/kind").read_bytes() == bytes(range(256)) * 5000
     cluster.up()
+    cluster.run("readmit")
     cluster.simulate()
     cluster.wait_ready()
     wait_caught_up(cluster, "three_copies")

@@ -27,6 +27,7 @@ def restore(cluster, backup, has_idle_cell=False):
     done = meridian("restore", backup, cluster.folder)
     cluster.spawn("up")
     wait_for(lambda: all(node["up"] for node in cluster.status()["nodes"]), "the nodes to answer")
+    wait_for(lambda: cluster.run("readmit", check=False).returncode == 0, "the readmission")
     if not has_idle_cell:
         cluster.wait_up()
     wait_caught_up(cluster)

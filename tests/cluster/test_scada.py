@@ -127,6 +127,7 @@ def test_a_restored_site_gets_the_positions_that_its_backup_lacks(make_cluster, 
     shutil.rmtree(cluster.folder)
     meridian("restore", tmp_path / "backup", cluster.folder)
     cluster.up()
+    cluster.run("readmit")
     cluster.wait_ready()
     wait_for(lambda: api.open("topology").status == 200, "an estimate in the archive")
     wait_until_open(api, one, two)

@@ -620,7 +620,9 @@ TEST(DeviceClock, NoVerdictClaimsMoreThanIsShown) {
       trial.world.run_for(4s);
     }
     trial.expect_all_acknowledged(1);
-    const auto is_blamed_for_a_lead = [](const auto& entry) { return entry.second == wire::code_of_early_stamp; };
+    const auto is_blamed_for_a_lead = [](const auto& entry) {
+      return entry.second == wire::code_of_early_stamp;
+    };
     EXPECT_EQ(std::ranges::count_if(trial.holding_codes, is_blamed_for_a_lead), 0);
     const auto is_good = [&](const Bytes& frame) {
       return wire::timing_in(trial.holding_codes[frame]).quality == TimeQuality::good;

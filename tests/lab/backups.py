@@ -32,6 +32,7 @@ def restore(site, backup):
     shutil.rmtree(site.folder)
     meridian("restore", backup, site.folder)
     site.start(*site.nodes)
+    insist(site, "readmit")
     wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
 
 

@@ -135,8 +135,9 @@ class History : public ::testing::Test {
     };
     const archive::Completeness said = cluster_->reader().read_estimates({from, until}, visit);
     read.doubts = said.doubts;
-    read.presumes_an_outage = std::ranges::any_of(
-        said.assumptions, [](const std::string& words) { return words.starts_with("the estimators' disks"); });
+    read.presumes_an_outage = std::ranges::any_of(said.assumptions, [](const std::string& words) {
+      return words.starts_with("the estimators' disks");
+    });
     return read;
   }
   void expect_whole(Slot from, Slot until) {

@@ -26,7 +26,8 @@ TEST(SolverLane, TheSolverOfANewLayoutKeepsTheQuarantine) {
   node::Worker& worker = host.make_worker("solve", 1, node::Priority::live);
   node::Metric checks;
   const SolverLane::Setup setup{
-      worker, worker, "one", 0.02, recollection, steps, [](Slot, const switching::Setting&) { return true; },
+      worker, worker,       "one", 0,
+      0.02,   recollection, steps, [](Slot, const switching::Setting&) { return true; },
       checks};
   std::vector<wire::FindingRecord> findings;
   SolverLane lane(worker, setup, 1, [&](Instant, agreement::Key, const agreement::Value& value) {

@@ -118,11 +118,11 @@ class Rig {
     });
   }
   // It names nothing as overdue, and counts for as long as its link lasts.
-  static archive::DatedAccount lasting_account() { 
+  static archive::DatedAccount lasting_account() {
     archive::Cover all;
     all.show({0, archive::no_end});
     return {.cover = all.spans(), .as_of = Instant::max()};
- }
+  }
   // Enough of them for history to be whole. They say that they have nothing overdue.
   void start_estimators() {
     const auto started = std::span(estimators).first(archive::accounts_needed);

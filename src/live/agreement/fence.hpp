@@ -53,7 +53,10 @@ class Fence {
   }
   // From here to the horizon, every slot is this life's alone.
   [[nodiscard]] Slot own_from() const { return settled_ ? first_floor_ : horizon_; }
-  [[nodiscard]] bool takes_new_values(Slot slot) const { return slot >= first_proposable_; }
+  [[nodiscard]] bool takes_new_values(Slot slot) const {
+    return slot >= std::max(first_proposable_, allowed_from_);
+  }
+  void allow_new_values_from(Slot slot) { allowed_from_ = slot; }
   // Once it knows its past: no earlier life has voted from here on. It may move until it has settled.
   [[nodiscard]] Slot first_floor() const { return first_floor_; }
   [[nodiscard]] Life claim() const { return claim_; }
@@ -112,7 +115,8 @@ class Fence {
   Slot floor_ = 0;
   Slot horizon_ = 0;
   Slot first_proposable_ = 0;
-  Slot stored_horizon_ = 0;  // Its own, as the disk had it at the start.
+  Slot allowed_from_ = 0;
+  Slot stored_horizon_ = 0;      // Its own, as the disk had it at the start.
   bool began_together_ = false;  // Once the time of the roll call is believed.
   Slot first_floor_ = 0;
 };

@@ -3,6 +3,7 @@
 #include "agreement/timing.hpp"
 #include "base/log.hpp"
 #include "site/groups.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::agreement {
 
@@ -37,6 +38,8 @@ void Member::advance(Instant now) {
 
 void Member::on_site(const site::Site& site) {
   relays_.set_site(site);
+  if (std::exchange(is_suspended_, site.history && site.history->is_suspended) != is_suspended_)
+    fence_.allow_new_values_from(is_suspended_ ? std::numeric_limits<Slot>::max() : slot_at(0s) + 1);
   std::vector<std::vector<NodeId>> shards;
   for (const std::size_t shard : site::ledger_shards_of(site, site.find_node(host_.self())->cell))
     shards.push_back(site.shards.at(shard).stores);
@@ -133,8 +136,8 @@ void Member::note_win(Slot slot) {
 void Member::update_health() {
   health_.floor = fence_.floor();
   health_.horizon = fence_.horizon();
-  const bool voting = peers_.hears_majority() && fence_.covers(slot_at(0s));
-  if (std::exchange(health_.voting, voting) && !voting) {
+  const bool voting = !is_suspended_ && peers_.hears_majority() && fence_.covers(slot_at(0s));
+  if (std::exchange(health_.voting, voting) && !voting && !is_suspended_) {
     log::warn("stopped voting: {}", peers_.hears_majority() ? "three disks have not synced its horizon"
                                                             : "it hears no majority of replicas");
   }

@@ -49,6 +49,8 @@ class Member {
   [[nodiscard]] const Fence& fence() const { return fence_; }
   [[nodiscard]] const Seats& seats() const { return seats_; }
   [[nodiscard]] const Stopwatch& watch() const { return watch_; }
+  // After a restore, any station or concentrator may be one that was removed. So nothing is proposed.
+  [[nodiscard]] bool is_suspended() const { return is_suspended_; }
   [[nodiscard]] const Health& health() const { return health_; }
 
  private:
@@ -71,6 +73,7 @@ class Member {
   Voter voter_;
 
   Health health_;
+  bool is_suspended_ = false;
   Duration next_heartbeat_at_{};
   std::vector<Outcome> decided_;  // For the next heartbeat.
   std::vector<Key> saved_;

@@ -222,7 +222,8 @@ struct LivesHeard {
   // Returns whether that was news.
   bool note(Life life) {
     if (life.boot == latest.boot && life.horizon <= latest.horizon) return false;
-    if (life.boot != latest.boot) before = {latest.boot, latest.horizon > 0 ? latest.horizon : before.horizon};
+    if (life.boot != latest.boot)
+      before = {latest.boot, latest.horizon > 0 ? latest.horizon : before.horizon};
     latest = life;
     return true;
   }

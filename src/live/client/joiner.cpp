@@ -114,6 +114,7 @@ Estimate Joiner::join(std::vector<Estimate> parts, std::vector<CellOutcome> skip
   Estimate joined{
       wire::Delivery{wire::Summary{first.mark, first.slot, first.version, {}, first.estimator, first.model}},
       first.time, numbers_, positions_, std::move(skipped)};
+  joined.epoch = first.epoch;
   joined.buses.resize(numbers_->size());
   Bytes digests;
   for (std::size_t index = 0; index < parts.size(); ++index) {

@@ -113,6 +113,7 @@ std::string to_json(const Estimate& estimate) {
             {"digest", to_hex(estimate.digest)},
             {"estimator", estimate.estimator},
             {"model", to_hex(estimate.model)}};
+  if (estimate.epoch != 0) head["epoch"] = estimate.epoch;
   if (!estimate.switched.code.empty()) head["switching"] = to_hex(sha256(estimate.switched.code));
   if (estimate.mark == wire::Mark::correction) head["correction"] = true;
   if (estimate.mark == wire::Mark::late) head["late"] = true;

@@ -116,9 +116,16 @@ Estimate PieceReader::read(wire::Piece piece) {
     return body;
   };
 
-  Estimate estimate{wire::Delivery{wire::Summary{piece.mark, head.slot, head.version, piece.digest,
-                                                 std::move(head.estimator), head.model, head.counts,
-                                                 std::move(head.frequencies)},
+  Estimate estimate{wire::Delivery{wire::Summary{piece.mark,
+                                                 head.slot,
+                                                 head.version,
+                                                 piece.digest,
+                                                 std::move(head.estimator),
+                                                 head.model,
+                                                 head.counts,
+                                                 std::move(head.frequencies),
+                                                 {},
+                                                 head.epoch},
                                    {},
                                    std::move(piece.plain)},
                     {},

@@ -30,6 +30,9 @@ class Roster {
   void need(std::set<CellId> cells) { needed_ = std::move(cells); }
   [[nodiscard]] std::size_t size() const;  // Of those.
   [[nodiscard]] std::uint64_t changes_known() const { return changes_known_; }
+  [[nodiscard]] bool is_of_an_earlier_epoch(std::uint64_t changes) const {
+    return changes >> site::GatewayList::count_bits < changes_known_ >> site::GatewayList::count_bits;
+  }
   // Empty for a gateway that was added after the subscriber read the site.
   [[nodiscard]] std::string zone_of(const std::string& name) const;
 

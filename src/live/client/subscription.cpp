@@ -162,7 +162,8 @@ class Subscription::Links {
 
   void check_admission(Link& link) {
     const Identity* peer = link.channel ? link.channel->peer() : nullptr;
-    if (peer != nullptr && !roster_.admits(link.gateway, *peer)) give_up(link);
+    const bool is_of_a_lost_site = link.changes_known && roster_.is_of_an_earlier_epoch(*link.changes_known);
+    if (peer != nullptr && (is_of_a_lost_site || !roster_.admits(link.gateway, *peer))) give_up(link);
   }
 
   void give_up(Link& link) {

@@ -55,7 +55,8 @@ client::Estimate make_delivery(wire::EstimateRecord record, const Digest& digest
   const wire::Mark mark = record.version == 1 ? wire::Mark::first : wire::Mark::correction;
   client::Estimate estimate{
       wire::Delivery{wire::Summary{mark, record.slot, record.version, digest, record.estimator, record.model,
-                                   record.counts, std::move(record.frequencies), std::move(record.islands)}},
+                                   record.counts, std::move(record.frequencies), std::move(record.islands),
+                                   record.epoch}},
       site.settings.rate.time_of(record.slot)};
   for (const auto& finding : record.findings)
     estimate.findings.emplace_back(name_finding(finding, model, site)).cell = of_several ? record.cell : 0;

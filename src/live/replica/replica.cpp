@@ -79,6 +79,7 @@ class Estimator final : public node::Node {
             host.make_worker("models", 1, node::Priority::live),
             host.make_worker("splits", 1, node::Priority::normal),
             site_->find_node(host.self())->name,
+            site_->revoked_serials.epoch,
             settings_.model_error,
             recollection_,
             steps_,
@@ -431,7 +432,10 @@ nlohmann::json Estimator::status(Instant now) const {
   std::string state = "voting";
   const bool awaits_a_station =
       fence.awaits_the_time() && fence.knows_its_past() && feeds_.hears_no_station();
-  if (awaits_a_station) {
+  const bool awaits_readmission = member_.is_suspended() && fence.knows_its_past();
+  if (awaits_readmission) {
+    state = "waiting for `meridian readmit`, as the site has been restored";
+  } else if (awaits_a_station) {
     state = "waiting for a station to send, which shows whether its clock is right";
   } else if (fence.awaits_the_time()) {
     state =
@@ -465,7 +469,8 @@ nlohmann::json Estimator::status(Instant now) const {
     models_used[to_hex(use.first) + (use.second == Digest{} ? "" : to_hex(use.second))] =
         format_time(settings_.rate.time_of(slot));
   return {
-      {"ready", awaits_a_station || (health.voting && health.concentrators > 0 && flowing)},
+      {"ready",
+       awaits_readmission || awaits_a_station || (health.voting && health.concentrators > 0 && flowing)},
       {"awaits_a_station", awaits_a_station},
       {"state", state},
       {"voting", health.voting},

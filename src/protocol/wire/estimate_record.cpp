@@ -117,7 +117,8 @@ Bytes EstimateEncoder::encode(EstimateRecord label, const estimation::State& sta
     bodies[section] = make_body(section);
     sections[section] = CompactRecord::Section::of(bodies[section]);
   });
-  sections[mark].hash = extended_format | static_cast<unsigned>(estimation::Revision::current) << 8;
+  sections[mark].hash = extended_format | static_cast<unsigned>(estimation::Revision::current) << 8 |
+                        std::uint64_t{label.epoch} << 32;
   Reader hash(whole.hash);
   for (std::size_t section = mark + 1; section < islands; ++section) hash(sections[section].hash);
   Bytes bytes;
@@ -143,6 +144,7 @@ CompactRecord::CompactRecord(ByteView bytes) {
   if (mark != sections.end()) {
     summary.format = static_cast<std::uint8_t>(mark->hash);
     summary.revision = static_cast<estimation::Revision>(mark->hash >> 8);
+    summary.epoch = static_cast<std::uint32_t>(mark->hash >> 32);
     if (!is_extended() || island_section() >= sections.size())
       throw Malformed("an estimate is in format {}, which this release doesn't know", summary.format);
     Bytes hash;

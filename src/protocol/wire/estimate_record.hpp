@@ -84,6 +84,7 @@ struct EstimateRecord {
   std::vector<LoneCopiesRecord> lone_copies;
   Taps taps;
   Switched switched;
+  std::uint32_t epoch = 0;  // Of its site: see site/history/epoch.hpp. 0 if that was never restored.
   MERIDIAN_FIELDS(format, slot, version, estimator, model, counts[0], counts[1], counts[2], counts[3],
                   counts[4], findings, frequencies, buses)
 };
@@ -96,8 +97,8 @@ class EstimateEncoder {
  public:
   explicit EstimateEncoder(grid::ModelPtr model);  // Takes milliseconds.
 
-  // In format 3, as of the current revision. `label` gives the slot, version, estimator and `switched`.
-  // `frequencies` runs on the team beside the rest.
+  // In format 3, as of the current revision. `label` gives the slot, version, estimator, epoch and
+  // `switched`. `frequencies` runs on the team beside the rest.
   [[nodiscard]] Bytes encode(EstimateRecord label, const estimation::State& state, Team& team,
                              const std::function<Frequencies()>& frequencies) const;
 

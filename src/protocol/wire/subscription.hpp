@@ -110,7 +110,8 @@ struct Summary {
   Digest model{};
   std::array<std::uint32_t, 5> counts{};
   std::vector<AreaFrequency> frequencies;
-  std::vector<IslandFrequency> islands;  // Protocol 1 has no place for them.
+  std::vector<IslandFrequency> islands;  // Protocol 1 has no place for them,
+  std::uint32_t epoch = 0;  // nor for this. Two copies of a site differ in it, and may publish one version.
   MERIDIAN_FIELDS(mark, slot, version, digest, estimator, model, counts[0], counts[1], counts[2], counts[3],
                   counts[4], frequencies)
 

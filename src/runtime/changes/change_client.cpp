@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "changes/cut_off.hpp"
 #include "changes/exchange.hpp"
 #include "changes/pending_secrets.hpp"
 #include "changes/quorum.hpp"
@@ -118,36 +119,11 @@ bool ChangeClient::refresh_from(const site::NodeSpec& node, Duration timeout) {
 
 // They aren't in force just because this folder has them.
 void ChangeClient::set_aside_revocations_unknown_to(const std::set<Digest>& held) {
-  std::vector<site::ChangePtr> known = site_->history->changes, unknown;
-  for (const site::ChangePtr& lost : site_->history->lost_revocations)
-    (held.contains(lost->id) ? known : unknown).push_back(lost);
-  if (unknown.empty()) return;
-  const site::SitePtr with_them =
-      std::exchange(site_, site::apply_changes(site_->history->origin, known, wall_clock()));
-  for (const site::ChangePtr& lost : unknown) {
-    for (const site::RevokeCertificate& one : lost->all<site::RevokeCertificate>()) {
-      const std::string& serial = one.holder.serial;
-      if (with_them->revoked_serials.contains(serial) && !site_->revoked_serials.contains(serial) &&
-          serial != identity_.serial)
-        lost_revocations_.emplace_back(one);
-    }
-  }
-  for (const auto& [name, token] : site_->history->tokens) {
-    if (!with_them->history->tokens.contains(name)) lost_revocations_.emplace_back(site::RevokeToken{name});
-  }
-}
-
-void ChangeClient::repeat_lost_revocations() {
-  if (lost_revocations_.empty() || identity_.role != Role::administrator) return;
-  const Draft draft{std::exchange(lost_revocations_, {}),
-                    "revoked after the backup that the site was restored from"};
-  const Outcome outcome = submit(draft);
-  for (const site::Action& action : draft.actions) {
-    fmt::print(
-        stderr, "Note: the restore lost a change that this folder has: {}. {}.\n",
-        site::describe(action, site_->settings.rate),
-        outcome.result == Result::saved ? "It is in force again" : "It isn't saved yet: " + outcome.reason);
-  }
+  std::vector<site::ChangePtr> known = site_->history->lost_revocations;
+  if (std::erase_if(known, [&](const site::ChangePtr& lost) { return !held.contains(lost->id); }) == 0)
+    return;
+  std::ranges::copy(site_->history->changes, std::back_inserter(known));
+  site_ = site::apply_changes(site_->history->origin, known, wall_clock());
 }
 
 void ChangeClient::refresh() {
@@ -399,12 +375,15 @@ site::SitePtr open_current_site(const std::filesystem::path& folder) {
   ChangeClient change_client(site, site::user_credential(*site));
   try {
     change_client.refresh();
-    change_client.repeat_lost_revocations();
   } catch (const OtherCopy&) {
     throw;
   } catch (const Error&) {
     site::require_readable_changes(site->folder / site::changes_name, change_client.site()->history->changes);
-    fmt::print(stderr, "No node could confirm that this folder has the site's latest changes.\n");
+    fmt::print(stderr,
+               "No node could confirm that this folder has the site's latest changes. Nodes that have "
+               "lost most of the others serve an administrator only if their data folders have a file named "
+               "{}.\n",
+               CutOff::exemption_name);
   }
   return change_client.site();
 }
@@ -413,7 +392,6 @@ ChangeClient open_change_client(const std::filesystem::path& folder) {
   const site::SitePtr site = site::open_site_despite_damage(folder);
   ChangeClient change_client(site, site::user_credential(*site));
   change_client.refresh();
-  change_client.repeat_lost_revocations();
   finish_interrupted(*change_client.site());
   return change_client;
 }

@@ -48,10 +48,6 @@ class ChangeClient {
   // From that node alone, which may be a concentrator. One can withhold changes, but not forge them.
   bool try_refresh_from(const site::NodeSpec& node);
 
-  // An administrator's folder may have revocations that a restore has lost. This submits those that a refresh
-  // found.
-  void repeat_lost_revocations();
-
   // If the change was taken, site() has it afterwards.
   Outcome submit(const Draft& draft);
 
@@ -80,7 +76,6 @@ class ChangeClient {
   std::filesystem::path holder_file_;
   trust::Verifier authority_;
   Identity identity_;
-  std::vector<site::Action> lost_revocations_;
   NodeId last_helpful_ = 0;
   bool has_committed_ = false;
 };

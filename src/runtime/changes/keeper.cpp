@@ -71,7 +71,7 @@ class Keeper final : public node::Node {
         token_metric_(host.metric(node::MetricType::gauge, "meridian_token_expiry_timestamp_seconds",
                                   "When the first token expires; 0 if none will")),
         role_(host),
-        cut_off_(host),
+        cut_off_(host, disk_worker_, std::bind_front(&Keeper::on_message, this)),
         recall_(host, self_),
         leave_(host, recall_),
         confirmation_(host),
@@ -136,7 +136,7 @@ class Keeper final : public node::Node {
 
   void on_message(Instant now, Peer from, ByteView message) override {
     const std::uint8_t kind = kind_of(message);
-    if (is_user(from.role) && is_for_readers(kind) && !cut_off_.admits(from)) return;
+    if (is_user(from.role) && is_for_readers(kind) && !cut_off_.admits(from, message)) return;
     if (!is_change_message(kind)) return role_.on_message(now, from, message);
     if (kind == Submit::kind) {
       on_submit(now, from, decode<Submit>(message).record, "", {});
@@ -224,6 +224,7 @@ class Keeper final : public node::Node {
         {"unsaved", exchange_.unsaved_count()},
         {"upgraded", site_->release == site::Release::current},
         {"current", is_in_touch()},
+        {"suspended", site_->history->is_suspended},
         {"sure", recall_.is_sure()},
         {"digest", site::abbreviate(exchange_.digest())},
         {"settings", site::abbreviate(site::digest_of(origin.settings))},
@@ -264,8 +265,8 @@ class Keeper final : public node::Node {
            includes_a_holder(*site_, self_, exchange_.compared());
   }
 
-  // A gateway may be cut off along with its machine or its zone. Any link will do for the others, so that the
-  // archive can be read from two stores that are left.
+  // A gateway may be cut off along with its machine or its zone, and stops at once. The others wait out a
+  // restart of their peers, for as long as they have any link.
   void note_links() {
     // A store counts itself here. It takes faults on three machines for that to miss a change.
     std::set<node::Peer> heard = exchange_.compared();

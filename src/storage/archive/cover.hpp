@@ -26,7 +26,7 @@ struct Cover {
 
   static Cover in_at_least(std::size_t count, std::span<const Cover> covers) {
     Cover common;
-    for (SlotSet Cover::*part : {&Cover::whole, &Cover::shown}) {
+    for (SlotSet Cover::* part : {&Cover::whole, &Cover::shown}) {
       std::vector<SlotSet> sets;
       for (const Cover& cover : covers) sets.push_back(cover.*part);
       common.*part = SlotSet::in_at_least(count, sets);

@@ -30,7 +30,8 @@ bool has_deletions(const Deleted& deleted, Window window) {
 }
 
 bool is_deleted(archive::Stream stream, Window window, const Deleted& deleted) {
-  return (stream == receipt_stream ? deleted.expired : deleted.blocks[store::kind_of_stream(stream)]).contains(window);
+  return (stream == receipt_stream ? deleted.expired : deleted.blocks[store::kind_of_stream(stream)])
+      .contains(window);
 }
 
 // Whether that changed it.
@@ -48,8 +49,7 @@ bool prune_entry(const BackupFolder& folder, WindowEntry& entry, const Deleted& 
   return true;
 }
 
-void prune_in_steps(BackupFolder& folder, const Deleted& deleted,
-                    const OnDamage& on_damage) {
+void prune_in_steps(BackupFolder& folder, const Deleted& deleted, const OnDamage& on_damage) {
   for (std::size_t page = 0; page < folder.manifest().pages.size(); ++page) {
     std::optional<PageIndex> index = folder.read_index(folder.manifest().pages[page]);
     if (!index) continue;

@@ -19,7 +19,8 @@ Deleted prunable(const Deleted& recorded, const store::ByKind<archive::WindowSet
       .blocks = {unkept_among(recorded.blocks.frames.shared_with(past_time.frames), times.frames),
                  unkept_among(recorded.blocks.estimates.shared_with(past_time.estimates), times.estimates)},
       .summaries = unkept_among(recorded.summaries, times.summaries)};
-  removable.expired = recorded.expired.shared_with(removable.blocks.frames).shared_with(removable.blocks.estimates);
+  removable.expired =
+      recorded.expired.shared_with(removable.blocks.frames).shared_with(removable.blocks.estimates);
   return removable;
 }
 

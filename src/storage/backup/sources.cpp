@@ -70,7 +70,8 @@ Deleted Sources::ask_what_may_be_pruned(Instant now) {
   const Deleted recorded = ask_what_is_deleted();
   store::ByKind<archive::WindowSet> past_time;
   for (const auto& [store, reply] : ask_all<store::SideFiles>(store::ListSideFiles{})) {
-    for (const store::Kind kind : store::kinds) past_time[kind].add(archive::WindowSet(reply.past_time[kind]));
+    for (const store::Kind kind : store::kinds)
+      past_time[kind].add(archive::WindowSet(reply.past_time[kind]));
   }
   return prunable(recorded, past_time, *site_, now);
 }

@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include "cli/change_options.hpp"
 #include "operations/access/access.hpp"
 #include "operations/access/authority.hpp"
@@ -104,6 +106,22 @@ const Command user("user", "Add, list and remove users", [](CLI::App& app) {
   add_revoking(verbs, options, "remove", "Users' names", operations::remove_users);
   return verbs.chosen();
 });
+
+const Command readmit("readmit", "Let users, stations and concentrators back in after a restore",
+                      [](CLI::App& app) -> Command::Run {
+                        const auto options = std::make_shared<Options>();
+                        options->add_site_and_note(app);
+                        return [options] {
+                          changes::ChangeClient change_client = changes::open_change_client(options->folder);
+                          const std::set<std::string> users =
+                              operations::readmit(change_client, options->note);
+                          fmt::print("Saved. Estimates are made again.\n");
+                          if (!users.empty())
+                            fmt::print("These have the access that they had at the backup: {}.\n",
+                                       fmt::join(users, ", "));
+                          return 0;
+                        };
+                      });
 
 const Command credential("credential", "List, renew and revoke certificates", [](CLI::App& app) {
   const auto options = std::make_shared<Options>();

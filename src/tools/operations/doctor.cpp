@@ -374,6 +374,9 @@ class Doctor {
     }
     const auto serves = [](const Answering& one) { return gets_every_cell(one.node, one.answer); };
     if (std::ranges::none_of(up_, serves)) note(Severity::failure, "no estimates flow");
+    if (site_.history->is_suspended)
+      note(Severity::failure,
+           "the site has been restored: repeat the later removals, and run `meridian readmit`");
     return examination_.awaits_a_station ? "estimates begin when a station sends" : "estimates flow";
   }
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "backup/restore.hpp"
+#include "base/version.hpp"
 #include "operations/access/access.hpp"
 #include "operations/access/any_copy.hpp"
 #include "operations/access/authority.hpp"
@@ -12,10 +13,10 @@
 #include "operations/site_files.hpp"
 #include "site/folder.hpp"
 #include "site/gateway_list.hpp"
+#include "site/history/change_file.hpp"
 #include "site/history/epoch.hpp"
 #include "site/history/history.hpp"
 #include "site/retention.hpp"
-#include "site/history/change_file.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -142,16 +143,29 @@ site::SitePtr record_change(const site::SitePtr& site, const changes::Draft& dra
   return changed;
 }
 
-void mark_as_restored(const site::Site& site, Instant backed_up) {
-  std::vector<std::string> serials;
-  for (const trust::CertificateFacts& facts : live_certificates(site))
-    serials.push_back(facts.identity.serial);
+// The folder's own user may have been removed too, or its certificate stolen. So whoever restores gets a new
+// one, unless the authority's key is lost.
+void mark_as_restored(const site::Site& site, Instant backed_up, bool can_issue) {
+  const trust::Holder signer = signer_of_restore(site);
+  site::SerialsAtBackup serials;
+  for (const auto& [holder, expires] : live_certificates(site)) {
+    const bool stays =
+        !is_user(holder.role) || (!can_issue && holder.serial == signer.facts().identity.serial);
+    (stays ? serials.in_force : serials.suspended).push_back(holder.serial);
+  }
   const Instant now = wall_clock();
   site::write_change(*open_disk(site.folder / site::changes_name),
-                     *site::begin_epoch(site, backed_up, serials, now, signer_of_restore(site)));
+                     *site::begin_epoch(site, backed_up, serials, now, signer));
   // The second line tells two restores of one backup apart.
   write_file(site.folder / site::restored_name,
              fmt::format("{}\n{}\n", format_time(backed_up), format_time(now)));
+  if (!can_issue) return;
+  const site::SitePtr restored = site::load_site_despite_damage(site.folder);
+  const std::string name = signer.facts().identity.name;
+  changes::Draft draft;
+  issue_into(draft, *restored, {{Role::administrator, name, ""}});
+  record_change(restored, draft);
+  site::replace_file(site.folder / site::default_user_name, name + "\n");
 }
 
 void move_machines(const site::SitePtr& site, const std::map<std::string, std::string>& hosts) {
@@ -267,7 +281,14 @@ RestoredSite restore_site(const backup::BackupFolder& backup, const fs::path& fo
     staged.put_in_place();
     return restored;
   }
-  mark_as_restored(*as_backed_up, backup.manifest().taken);
+  mark_as_restored(*as_backed_up, backup.manifest().taken, !faults.contains(site::authority_key_name));
+  // No node of the earlier release is left.
+  if (as_backed_up->release < site::Release::current)
+    record_change(site::load_site_despite_damage(staged.path()), {{site::FinishUpgrade{version()}}});
+  restored.notes.emplace_back(
+      "The site will save frames, but make no estimates and serve only you, as anyone may have been removed "
+      "since "
+      "the backup. Repeat those removals and bans, and then run `meridian readmit SITE`.");
   reissue_lost_secrets(site::load_site_despite_damage(staged.path()), faults, restored);
   if (!options.hosts.empty()) move_machines(site::load_site_despite_damage(staged.path()), options.hosts);
   hold_the_archive(site::load_site_despite_damage(staged.path()), backup.manifest(), restored);

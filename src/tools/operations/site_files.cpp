@@ -5,9 +5,9 @@
 #include "operations/access/lost_secrets.hpp"
 #include "operations/temporary_folder.hpp"
 #include "site/folder.hpp"
+#include "site/history/change_file.hpp"
 #include "site/history/history.hpp"
 #include "site/secrets.hpp"
-#include "site/history/change_file.hpp"
 
 namespace meridian::operations {
 namespace {

@@ -56,7 +56,10 @@ std::string cells_summary(const json& status) {
   return cells.empty() || !text.empty() ? text : fmt::format("All {} cells are at work.\n", cells.size());
 }
 
+bool is_suspended(const json& answer) { return answer.value("/site/suspended"_json_pointer, false); }
+
 const char* flow_of(const json& status) {
+  if (status.value("suspended", false)) return "estimates begin after `meridian readmit`";
   if (status["ready"] == true && status.value("awaits_a_station", false))
     return "estimates begin when a station sends";
   if (status["ready"] == true) return "estimates flow";
@@ -80,6 +83,8 @@ std::string state_of(const json& node) {
 // Estimates flow even when they rest on nothing.
 std::string remarks_on(const json& status) {
   std::string text;
+  if (status.value("suspended", false))
+    return "The site has been restored, and serves only the one who did that.\n";
   if (status.value("awaits_a_station", false))
     text += "The estimators that wait have heard none of the stations, and need one to check their clocks.\n";
   if (const json stations = status.value("stations", json());
@@ -118,7 +123,8 @@ bool excuse_gateways(const site::Site& site, std::vector<json>& answers) {
   for (std::size_t i = 0; i < answers.size(); ++i) {
     if (site.nodes[i].role != Role::estimator) continue;
     ready[site.nodes[i].cell] += answers[i].value("ready", false) ? 1 : 0;
-    awaiting[site.nodes[i].cell] += answers[i].value("awaits_a_station", false) ? 1 : 0;
+    awaiting[site.nodes[i].cell] +=
+        answers[i].value("awaits_a_station", false) || is_suspended(answers[i]) ? 1 : 0;
   }
   const auto is_majority = [](const auto& cell) { return 2 * cell.second > site::estimator_count; };
   if (!std::ranges::all_of(ready, is_majority) || std::ranges::none_of(awaiting, is_majority)) return false;
@@ -134,8 +140,10 @@ bool gets_every_cell(const site::NodeSpec& node, const json& answer) {
 
 json gather_status(const site::Site& site, node::StatusLinks& links) {
   std::vector<json> answers = links.ask(site, site.nodes, 1s);
+  const bool suspended = std::ranges::any_of(answers, is_suspended);
   json status{{"ready", false},
-              {"awaits_a_station", excuse_gateways(site, answers)},
+              {"awaits_a_station", excuse_gateways(site, answers) && !suspended},
+              {"suspended", suspended},
               {"trial", site.trial},
               {"upgraded", site.release == site::Release::current},
               {"nodes", json::array()}};

@@ -13,7 +13,8 @@ import pytest
 from asking import line, open_points, report, running, scada_api, topology
 from circuit import chain, iso
 from harness import BINARY, Watch, end, meridian, wait_for
-from lab import edit_rows, estimates, let_pass, promise, soon
+from http_client import Api
+from lab import edit_rows, estimates, following, let_pass, promise, soon
 from meridian import Estimate, Site, Subscription
 from shelves import saved_span
 from substations import mesh
@@ -23,11 +24,17 @@ def back_up(site):
     wait_for(lambda: site.run("backup", site.logs / "backup", check=False).returncode == 0, "a backup")
 
 
-def lose_and_restore(site):
+def readmit(folder):
+    wait_for(lambda: meridian("readmit", folder, check=False).returncode == 0, "the readmission")
+
+
+def lose_and_restore(site, readmits=True):
     site.kill(*site.nodes)
     shutil.rmtree(site.folder)
     meridian("restore", site.logs / "backup", site.folder)
     site.start(*site.nodes)
+    if readmits:
+        readmit(site.folder)
     site.wait_ready()
 
 
@@ -86,37 +93,6 @@ def test_only_the_backups_certificates_and_new_ones_get_in_through_two_restores(
     assert [gets_in(one) for one in (kept, lost, between, later)] == [True, False, False, True]
 
 
-@pytest.mark.parametrize("place", ["a machine", "an administrator"])
-def test_a_lost_revocation_that_turns_up_is_honoured_and_stops_no_node(lab, place):
-    site = running(lab)
-    laptop = add_operator(site)
-    site.run("user add", "board", "--role", "viewer", "--token")
-    site.run("user add", "deputy", "--role", "administrator")
-    deputy = shutil.copytree(site.folder / "bundles/users/deputy", site.logs / "deputy")
-    back_up(site)
-    site.run("user remove", "ana", "board")
-    site.run("credential renew", "store-1", "admin")
-    wait_for(lambda: site.run("credential retire", check=False).returncode == 0, "the old ones to end")
-    assert gets_in(deputy)
-    lose_and_restore(site)
-    assert gets_in(laptop) and "board" in site.run("user list").stdout
-    if place == "a machine":
-        site.kill(*site.nodes)
-        own = set((site.folder / "changes").iterdir())
-        shutil.copytree(deputy / "changes", site.folder / "changes", dirs_exist_ok=True)
-        site.start(*site.nodes)
-        wait_for(lambda: all(len(list(site.folder.glob(f"data/{name}/change-*"))) > len(own)
-                             for name in site.nodes), "the nodes to read them")
-        for file in set((site.folder / "changes").iterdir()) - own:
-            file.unlink()
-        site.wait_ready()
-    else:
-        assert "in force again" in meridian("audit", deputy).stderr
-        assert "Note" not in meridian("audit", deputy).stderr
-    wait_for(lambda: not gets_in(laptop), "the removal to hold again")
-    assert "board" not in site.run("user list").stdout
-
-
 def test_a_restore_on_the_old_machines_works_after_a_new_authority(lab):
     site = running(lab)
     laptop = add_operator(site)
@@ -134,6 +110,7 @@ def test_a_restore_on_the_old_machines_works_after_a_new_authority(lab):
     wait_for(lambda: all(list(site.folder.glob(f"data/{name}/change-*")) for name in site.nodes), "a start")
     for file in set((site.folder / "changes").iterdir()) - own:
         file.unlink()
+    readmit(site.folder)
     site.wait_ready()
     site.run("user add", "eve")
     assert gets_in(laptop)
@@ -149,6 +126,7 @@ def test_the_surviving_folder_knows_of_the_restore(lab):
     shutil.rmtree(site.folder)
     meridian("restore", site.logs / "backup", site.folder)
     site.start(*site.nodes)
+    readmit(site.folder)
     wait_for(lambda: meridian("key", "rotate", first, 1, check=False).returncode == 0, "a new key")
     assert lost[-1] not in site.run("audit").stdout
 
@@ -312,3 +290,90 @@ def test_a_restored_feed_is_stale_until_all_its_points_are_reported_again(lab):
     assert "needs_scan" not in json.load(api.open("topology", *request))
     wait_for(is_fresh, "the feeder's word that it has no other points")
     assert [one["quality"] for one in open_points(api)] == ["doubtful"]
+
+
+def test_a_user_who_was_removed_since_the_backup_stays_out_after_a_restore(lab):
+    site = running(lab)
+    laptop = add_operator(site)
+    back_up(site)
+    assert gets_in(laptop)
+    site.run("user remove", "ana")
+    lose_and_restore(site, readmits=False)
+    promise(not soon(lambda: meridian("switch", laptop, 1, 2, "open", check=False).returncode == 0, 30),
+            "the removed user has opened a line")
+    site.run("user remove", "ana")
+    assert "ana" not in site.run("readmit").stdout and not gets_in(laptop)
+
+
+def test_a_restored_site_saves_frames_and_grants_nothing_until_it_is_readmitted(lab):
+    site = running(lab)
+    laptop = add_operator(site)
+    token = site.run("user add", "board", "--role", "viewer", "--token").stdout.strip()
+    first = shutil.copytree(site.folder, site.logs / "first", ignore=shutil.ignore_patterns("data"))
+    back_up(site)
+    lose_and_restore(site, readmits=False)
+    assert not gets_in(laptop) and not gets_in(first) and Api(site, token=token).open("model").status == 401
+    assert "meridian readmit" in site.run("status").stdout
+    assert "meridian readmit" in site.run("doctor", check=False).stdout
+    wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
+    saved_span(site)
+    feed = site.watch()
+    records = following(feed, 6)
+    assert records and not estimates(records)
+
+    assert "admin, ana, board" in site.run("readmit").stdout
+    assert gets_in(laptop) and gets_in(first)
+    wait_for(lambda: Api(site, token=token).open("model").status == 200, "the token to count")
+    [record, *_] = wait_for(lambda: estimates(feed.records()), "estimates")
+    with Subscription(Site.load(site.folder)) as python_feed:
+        assert next(one for one in python_feed if type(one) is Estimate).epoch == record["epoch"] > 0
+    assert "nobody is suspended" in site.run("readmit", check=False).stderr
+
+
+def run_aside(lab, output, *words):
+    with output.open("ab") as file:
+        process = subprocess.Popen(words, stdout=file)
+    lab.callback(process.wait)
+    lab.callback(process.kill)
+    return process
+
+
+def watch_with(lab, program, folder):
+    output = lab.folder / "watch.jsonl"
+    return Watch(run_aside(lab, output, program, "watch", folder, "--json"), output)
+
+
+def test_a_version_of_an_epoch_has_one_content_though_the_original_runs_beside_a_restored_site(lab):
+    site, copy = running(lab), lab.folder / "copy"
+    site.meters[1].clients_max = 6
+    back_up(site)
+    site.change_model("station remove", 3)
+    site.kill(*site.nodes)
+    hosts = ",".join({f"{node['machine']}=127.0.9.1" for node in site.nodes.values()})
+    meridian("restore", site.logs / "backup", copy, "--host", hosts)
+    for name in site.nodes:
+        run_aside(lab, lab.folder / "copy.log", BINARY, "node", copy, name)
+    site.start(*site.nodes)
+    readmit(copy)
+    restored = watch_with(lab, BINARY, copy)
+
+    def contents(feed):
+        return {(one["time"], one["version"]): (one.get("epoch", 0), one["digest"])
+                for one in estimates(feed.records())}
+
+    shared = wait_for(lambda: contents(site.feed).keys() & contents(restored).keys(), "estimates of both")
+    ours, theirs = contents(site.feed), contents(restored)
+    assert all(ours[key][0] == 0 < theirs[key][0] for key in shared)
+
+    # A subscriber that knows of the restore, and can reach only the original.
+    stray = shutil.copytree(site.folder, lab.folder / "stray", ignore=shutil.ignore_patterns("data"))
+    [epoch] = [file for file in (copy / "changes").iterdir() if b"action 50" in file.read_bytes()]
+    shutil.copy(epoch, stray / "changes")
+    gateways = json.loads((stray / "gateways.json").read_text())
+    gateways["changes"] = json.loads((copy / "gateways.json").read_text())["changes"]
+    (stray / "gateways.json").write_text(json.dumps(gateways))
+    output = lab.folder / "stray.jsonl"
+    misled = Watch(run_aside(lab, output, BINARY, "watch", stray, "--json"), output)
+    with Subscription(Site.load(stray)) as python_feed:
+        assert not any(type(next(python_feed)) is Estimate for _ in range(3 * site.rate))
+    assert not estimates(misled.records())

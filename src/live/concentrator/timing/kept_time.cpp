@@ -5,7 +5,7 @@
 namespace meridian::concentrator {
 namespace {
 
-constexpr int creep_divisor = 5'000;    // Two free-running crystals part by at most 200 ppm.
+constexpr int creep_divisor = 5'000;  // Two free-running crystals part by at most 200 ppm.
 
 }  // namespace
 

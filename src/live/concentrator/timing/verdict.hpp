@@ -16,9 +16,9 @@ struct OwnClock {
   bool is_proven = false;  // Stations have borne this very time out, here or at the estimators.
   // For a while it has been compared with the estimators', or few stations have been ahead of it.
   bool is_exact = false;
-  Duration lead{};   // By how much it has stepped ahead of a time that its stations still keep.
-  Duration error{};  // As KeptTime shows it. For frames that aren't far from it.
-  int stations = 0;  // That it has just heard,
+  Duration lead{};         // By how much it has stepped ahead of a time that its stations still keep.
+  Duration error{};        // As KeptTime shows it. For frames that aren't far from it.
+  int stations = 0;        // That it has just heard,
   Duration shared_lead{};  // and by how much most of those are ahead of it.
 };
 

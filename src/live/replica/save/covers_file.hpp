@@ -6,8 +6,8 @@
 
 namespace meridian::estimator {
 
-// The file `covers`: what a life leaves to the next. All of it stays true however old the file is, except that
-// the stop may not be the last.
+// The file `covers`: what a life leaves to the next. All of it stays true however old the file is, except
+// that the stop may not be the last.
 struct CoversFile {
   // A file of the spool that the cover rests on.
   struct Sheet {
@@ -19,8 +19,8 @@ struct CoversFile {
   // In good order.
   struct Stop {
     std::uint64_t boot = 0;
-    Slot horizon = 0;  // That life voted on no later slot.
-    Slot claimed = 0;  // The highest horizon that anyone can have heard from it.
+    Slot horizon = 0;                           // That life voted on no later slot.
+    Slot claimed = 0;                           // The highest horizon that anyone can have heard from it.
     std::vector<agreement::LastVotes> votes{};  // Of the last few lives, back to one that had no such stop.
     MERIDIAN_FIELDS(boot, horizon, claimed, votes)
   };

@@ -31,7 +31,8 @@ void PastLives::begin(CoversFound found, const site::Site& site) {
   if (stop_ && ledger > stop_->claimed + rate_.slots_in(ledger_slack)) stop_.reset();  // A life has followed.
   own_ = Cover(found.file.cover);
   if (found.is_open_ended)
-    own_.remove({stop_ ? stop_->horizon : std::max<Slot>(0, ledger - rate_.slots_in(open_ended_cover_lag)), no_end});
+    own_.remove(
+        {stop_ ? stop_->horizon : std::max<Slot>(0, ledger - rate_.slots_in(open_ended_cover_lag)), no_end});
   stored_cover_ = own_.spans();
   stored_horizons_ = std::move(found.file.horizons_heard);
   stored_horizons_.resize(agreement::replica_count);
@@ -128,7 +129,9 @@ std::vector<Key> PastLives::on_answer(node::Peer from, ToldPast answer) {
 }
 
 std::vector<Key> PastLives::inherit() {
-  const auto is_current = [boots = boots_heard()](const auto& answer) { return answer.second.boots == boots; };
+  const auto is_current = [boots = boots_heard()](const auto& answer) {
+    return answer.second.boots == boots;
+  };
   if (has_inherited_ || std::ranges::count_if(answers_, is_current) < agreement::replica_count - 1) return {};
   has_inherited_ = true;
   std::vector<Cover> covers;
@@ -211,9 +214,8 @@ CoversFile PastLives::file(const archive::SlotSet& unsynced) const {
   for (const archive::SlotSet& uncertain : {unsynced, lost_.without(accounted_.whole)}) {
     for (const archive::SlotSpan span : uncertain.spans()) kept.remove(span);
   }
-  return {.cover = kept.spans(),
-          .stop = has_settled_ ? std::nullopt : stop_,
-          .horizons_heard = horizons_heard()};
+  return {
+      .cover = kept.spans(), .stop = has_settled_ ? std::nullopt : stop_, .horizons_heard = horizons_heard()};
 }
 
 CoversFile PastLives::file_at_stop(agreement::LastVotes votes) {

@@ -20,8 +20,8 @@ struct ToldPast {
   static constexpr std::uint8_t kind = 0x7D;
   std::uint64_t boot = 0;            // As in the question.
   std::vector<std::uint64_t> boots;  // By seat: the life that the sender last heard.
-  agreement::Life before;            // The asker's life before this. Its id is 0 unless this process heard it.
-  std::optional<Slot> own_stop{};    // The horizon at which the sender stopped in good order. 0 on a new disk.
+  agreement::Life before;          // The asker's life before this. Its id is 0 unless this process heard it.
+  std::optional<Slot> own_stop{};  // The horizon at which the sender stopped in good order. 0 on a new disk.
   archive::Cover::Spans cover{};
   std::vector<agreement::Key> unsaved{};      // Of the lacked slots.
   std::vector<archive::SlotSpan> unlisted{};  // These may have more.
@@ -33,7 +33,8 @@ struct ToldPast {
 //
 // - This life covers the slots that the fence gave it, and the file `covers` those of earlier lives.
 // - The stores say where three seats have answered already.
-// - It inherits what three of the other four cover, along with all that any of them has yet to save. A vote of
+// - It inherits what three of the other four cover, along with all that any of them has yet to save. A vote
+// of
 //   an earlier life decided nothing without two others, and one of those is among the three. None of them is
 //   still to be cast: a proposer votes first, so it either names the version too, or is a life that all four
 //   know to have ended.

@@ -70,7 +70,8 @@ void Saver::stop() {
     entries.push_back({subject, waiting.record, waiting.model_error});
   std::optional<CoversFile> covers;
   if (past_lives_.has_begun())
-    covers = past_lives_.file_at_stop(member_.voter().last_votes(site_->settings.rate.slots_in(last_votes_span)));
+    covers =
+        past_lives_.file_at_stop(member_.voter().last_votes(site_->settings.rate.slots_in(last_votes_span)));
   spool_.close(entries, member_.slot_at(0s), std::move(covers));
 }
 
@@ -366,7 +367,8 @@ void Saver::give_account() {
   overdue_ = std::move(overdue);
   cover_ = cover;
   const agreement::Life life = member_.fence().claim();
-  const Bytes account = encode(archive::DatedAccount{overdue_, cover_, account_dated_, life.boot, life.horizon});
+  const Bytes account =
+      encode(archive::DatedAccount{overdue_, cover_, account_dated_, life.boot, life.horizon});
   if (std::exchange(account_, account) == account) return;
   for (const node::Peer store : stores_) host_.send(store, ByteView(account_));
 }

@@ -22,6 +22,7 @@ class SolverLane {
     node::Worker& builder;   // Analyses models ahead of need.
     node::Worker& analyser;  // Takes the long part of that for a split, and gives way to live work.
     std::string author;      // This replica's name.
+    std::uint32_t epoch;     // The site's.
     double model_error;
     Recollection& recollection;
     StepStore& steps;
@@ -59,7 +60,9 @@ class SolverLane {
   estimation::Remembered recall_for(const SlotInput& input) {
     return recollection_.recall(*input.model, input.readings);
   }
-  [[nodiscard]] wire::EstimateRecord label() const { return {.estimator = setup_.author}; }
+  [[nodiscard]] wire::EstimateRecord label() const {
+    return {.estimator = setup_.author, .epoch = setup_.epoch};
+  }
   [[nodiscard]] estimation::EstimatorOptions options() const;
   void drop_unless(const std::function<bool(const EngineKey&)>& is_wanted);
   void build(const switching::SettingPtr& setting, std::shared_ptr<const void> analysis);

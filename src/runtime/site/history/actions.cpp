@@ -180,6 +180,7 @@ struct Describer {
     return "restore the site from its backup of " + format_time(action.backed_up);
   }
   std::string operator()(const KeepChanges& /*action*/) const { return ""; }
+  std::string operator()(const Readmit& /*action*/) const { return "readmit all that the restore suspended"; }
   std::string operator()(const NoteRestart& action) const { return "restart " + action.node; }
   std::string operator()(const NoteAuthority& action) const {
     return action.is_new ? "make a new authority" : "retire the older authorities";
@@ -217,6 +218,7 @@ Role role_needed(const Action& action) {
 Release release_needed(const Action& action) {
   return std::visit(
       []<class T>(const T&) {
+        if (is_one_of<T, Readmit>) return Release::v0_6;
         if (is_one_of<T, SetLimits>) return Release::v0_5;
         return is_one_of<T, FoundGroup, KeepByGroup, PartGroups, JoinGroup, OrderSwitch, OrderTap,
                          OrderDevice, AllowReports, RemoveHolder, ReleaseSpan, SetRetention, SetKindRetention>

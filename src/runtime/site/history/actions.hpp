@@ -314,6 +314,17 @@ struct KeepCertificates : KeepChanges {
   static constexpr std::uint8_t kind = 82;
 };
 
+// Beside BeginEpoch too, at least once: the users' certificates, which count only after a Readmit. So do
+// tokens, and the frames of stations and concentrators.
+struct SuspendCertificates : KeepChanges {
+  static constexpr std::uint8_t kind = 83;
+};
+
+struct Readmit {
+  static constexpr std::uint8_t kind = 84;
+  MERIDIAN_FIELDS()
+};
+
 // alarms.csv, in place of the table before. It is stored as a run of these, each with one part of the text,
 // which a Change joins again.
 struct SetLimits {
@@ -330,7 +341,7 @@ using Action =
                  NoteAuthority, JoinCell, FinishUpgrade, EndModelChange, RemoveHolder, NoteRemovals,
                  ReleaseSpan, SetRetention, SetKindRetention, FoundGroup, KeepByGroup, PartGroups, JoinGroup,
                  OrderSwitch, OrderTap, OrderDevice, AllowReports, BeginEpoch, KeepChanges, KeepCertificates,
-                 SetLimits>;
+                 SuspendCertificates, Readmit, SetLimits>;
 
 // The name of a holder's file, as Site::credential_of takes it.
 inline std::string holder_name(const Identity& identity) {

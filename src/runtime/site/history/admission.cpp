@@ -105,6 +105,12 @@ class Judge {
     (*this)(SetRetention{action.retention.value_or(0s)});
   }
   void operator()(const BeginEpoch& /*action*/) const { throw Error("a running site can't be restored"); }
+  void operator()(const SuspendCertificates& /*action*/) const {
+    throw Error("only a restore suspends a site");
+  }
+  void operator()(const Readmit& /*action*/) const {
+    require(site_.history->is_suspended, "nobody is suspended");
+  }
   void operator()(const SetLimits& action) const {
     require(action.table.size() <= SetLimits::bytes_max, "a table of limits may have {} KB",
             SetLimits::bytes_max >> 10);

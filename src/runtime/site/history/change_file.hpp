@@ -15,8 +15,8 @@ std::vector<ChangePtr> read_changes(Disk& disk, std::map<std::string, std::strin
 // Throws Error if the folder has one that can't be read, and that isn't `known` from elsewhere.
 void require_readable_changes(const std::filesystem::path& folder, const std::vector<ChangePtr>& known);
 
-// load_site and open_site throw at such a change. These pass over it with a warning, and are for a caller that
-// will fetch it from the nodes, or that can do nothing else.
+// load_site and open_site throw at such a change. These pass over it with a warning, and are for a caller
+// that will fetch it from the nodes, or that can do nothing else.
 SitePtr load_site_despite_damage(const std::filesystem::path& folder);
 SitePtr open_site_despite_damage(const std::filesystem::path& folder);
 

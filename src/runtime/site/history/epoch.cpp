@@ -23,13 +23,16 @@ std::set<std::uint64_t> listed_in(const Change& epoch) {
 
 }  // namespace
 
-ChangePtr begin_epoch(const Site& site, Instant backed_up, const std::vector<std::string>& serials_in_force,
-                      Instant now, const trust::Holder& administrator) {
+ChangePtr begin_epoch(const Site& site, Instant backed_up, const SerialsAtBackup& serials, Instant now,
+                      const trust::Holder& administrator) {
   std::vector<Action> actions{BeginEpoch{backed_up}};
   for (const ChangePtr& change : site.history->changes)
     add_to_lists<KeepChanges>(print_of(change->id), actions);
-  for (const std::string& serial : serials_in_force)
+  for (const std::string& serial : serials.in_force)
     add_to_lists<KeepCertificates>(print_of_serial(serial), actions);
+  actions.emplace_back(SuspendCertificates{});
+  for (const std::string& serial : serials.suspended)
+    add_to_lists<SuspendCertificates>(print_of_serial(serial), actions);
   const std::uint64_t next = site.history->next_sequence();
   const auto epoch =
       std::max<std::uint64_t>((next >> 32U) + 1, std::max(now, backed_up).time_since_epoch() / 1s);
@@ -45,8 +48,11 @@ std::vector<ChangePtr> remove_foreign(const Change& epoch, std::vector<ChangePtr
            !kept.contains(print_of(change->id));
   };
   std::vector<ChangePtr> revocations;
-  std::ranges::copy_if(in_order, std::back_inserter(revocations),
-                       [&](const ChangePtr& change) { return is_foreign(change) && only_revokes(*change); });
+  if (!epoch.has_any<SuspendCertificates>()) {
+    std::ranges::copy_if(in_order, std::back_inserter(revocations), [&](const ChangePtr& change) {
+      return is_foreign(change) && only_revokes(*change);
+    });
+  }
   std::erase_if(in_order, is_foreign);
   return revocations;
 }
@@ -62,11 +68,12 @@ std::vector<std::string> still_revoked_by(const Change& lost, const Change& epoc
   return serials;
 }
 
-std::shared_ptr<const std::set<std::uint64_t>> certificates_on_record(
-    const Change& epoch, std::span<const NoteCertificate> noted) {
-  std::set<std::uint64_t> prints = listed_in<KeepCertificates>(epoch);
+std::shared_ptr<const std::set<std::uint64_t>> certificates_on_record(const History& history) {
+  std::set<std::uint64_t> prints = listed_in<KeepCertificates>(*history.epoch);
   if (prints.empty()) return nullptr;
-  for (const NoteCertificate& one : noted) prints.insert(print_of_serial(one.holder.serial));
+  prints.merge(listed_in<SuspendCertificates>(*history.epoch));
+  for (const NoteCertificate& one : history.certificates) prints.insert(print_of_serial(one.holder.serial));
+  for (const std::uint64_t print : history.suspended_certificates) prints.erase(print);
   return std::make_shared<const std::set<std::uint64_t>>(std::move(prints));
 }
 

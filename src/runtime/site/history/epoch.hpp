@@ -4,6 +4,9 @@
 // lives on in bundles. So the restored site's first change begins an epoch, and lists all the changes and
 // certificates that the backup had. Any other from before the epoch is foreign, and counts for nothing.
 //
+// The lost site may also have removed anyone. So the epoch suspends all users but the one who restores it,
+// and no estimate is made, until an administrator has repeated those removals and readmits the rest.
+//
 // An epoch's number is the upper half of its changes' sequence numbers, so they sort after all that the lost
 // site can have made. It is the restore's time in seconds, so a second restore of one backup outranks the
 // first.
@@ -12,13 +15,20 @@
 
 namespace meridian::site {
 
+struct History;
+
 inline std::uint32_t epoch_of(const Change& change) { return change.by.sequence >> 32U; }
 
-// The first change of a site that has just been read from its backup.
-ChangePtr begin_epoch(const Site& site, Instant backed_up, const std::vector<std::string>& serials_in_force,
-                      Instant now, const trust::Holder& administrator);
+struct SerialsAtBackup {
+  std::vector<std::string> in_force, suspended;
+};
 
-// Takes the foreign changes out of `in_order`, and returns those of them that only revoke credentials.
+// The first change of a site that has just been read from its backup.
+ChangePtr begin_epoch(const Site& site, Instant backed_up, const SerialsAtBackup& serials, Instant now,
+                      const trust::Holder& administrator);
+
+// Takes the foreign changes out of `in_order`. An epoch of release 0.5 suspended nobody, and honoured those
+// that only revoke credentials. They must go on holding there, so it returns them.
 std::vector<ChangePtr> remove_foreign(const Change& epoch, std::vector<ChangePtr>& in_order);
 
 // Which certificates such a change still ends. A renewal's new certificate is foreign, so the old one must
@@ -26,7 +36,6 @@ std::vector<ChangePtr> remove_foreign(const Change& epoch, std::vector<ChangePtr
 std::vector<std::string> still_revoked_by(const Change& lost, const Change& epoch);
 
 // For RevokedSerials. Null if the epoch lists none, as in an agents' bundle.
-std::shared_ptr<const std::set<std::uint64_t>> certificates_on_record(const Change& epoch,
-                                                                      std::span<const NoteCertificate> noted);
+std::shared_ptr<const std::set<std::uint64_t>> certificates_on_record(const History& history);
 
 }  // namespace meridian::site

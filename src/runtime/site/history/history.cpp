@@ -225,6 +225,18 @@ class Fold {
     first_grants_.emplace(action.digest, change_->by.sequence);
     if (!overlooks_a_removal(action.name)) history_.tokens[action.name] = {action, expiry_of_a_new_token()};
   }
+  void apply(const SuspendCertificates& action) {
+    history_.suspended_certificates.insert(action.prints.begin(), action.prints.end());
+    set_suspended(true);
+  }
+  void apply(const Readmit& /*action*/) {
+    history_.suspended_certificates.clear();
+    set_suspended(false);
+  }
+  void set_suspended(bool is_suspended) {
+    history_.is_suspended = is_suspended;
+    for (auto& [name, token] : history_.tokens) token.is_suspended = is_suspended;
+  }
   void apply(const AllowReports& action) { history_.reporting_tokens.insert(action.token); }
   void apply(const RevokeToken& action) { history_.tokens.erase(action.name); }
   void apply(const SetRetention& action) {
@@ -303,7 +315,7 @@ SitePtr apply_changes(const SitePtr& site, const std::vector<ChangePtr>& more, I
   for (const ChangePtr& change : changes) fold.add(change);
   for (const ChangePtr& change : history->lost_revocations) fold.add_lost_revocation(*change);
   if (history->epoch) {
-    next->revoked_serials.on_record = certificates_on_record(*history->epoch, history->certificates);
+    next->revoked_serials.on_record = certificates_on_record(*history);
     next->revoked_serials.epoch = epoch_of(*history->epoch);
   }
   // A store may have lengthened it: see keep_lengthened_retention().
@@ -371,7 +383,7 @@ std::optional<Identity> authenticate_token(const Site& site, std::string_view to
   // Timing can tell at most the digest, which every user may read anyway.
   const Digest digest = sha256(as_bytes(token));
   for (const auto& [name, grant] : site.history->tokens) {
-    if (grant.digest == digest) return Identity{grant.role, name, serial_of(grant)};
+    if (grant.digest == digest && !grant.is_suspended) return Identity{grant.role, name, serial_of(grant)};
   }
   return std::nullopt;
 }
@@ -379,7 +391,9 @@ std::optional<Identity> authenticate_token(const Site& site, std::string_view to
 std::optional<Instant> token_expiry(const Site& site, const Identity& user) {
   if (!user.serial.starts_with(token_prefix)) return std::nullopt;
   const auto token = site.history->tokens.find(user.name);
-  if (token == site.history->tokens.end() || serial_of(token->second) != user.serial) return std::nullopt;
+  if (token == site.history->tokens.end() || serial_of(token->second) != user.serial ||
+      token->second.is_suspended)
+    return std::nullopt;
   return token->second.expires;
 }
 
@@ -392,6 +406,12 @@ bool may_report(const Site& site, const Identity& user) {
 bool is_in_force(const Site& site, const Identity& user, Instant now) {
   if (!user.serial.starts_with(token_prefix)) return !site.revoked_serials.contains(user.serial);
   return now < token_expiry(site, user).value_or(now);
+}
+
+bool is_revoked(const Site& site, const std::string& serial) {
+  const bool is_suspended =
+      site.history && site.history->suspended_certificates.contains(print_of_serial(serial));
+  return is_suspended ? site.revoked_serials.named.contains(serial) : site.revoked_serials.contains(serial);
 }
 
 std::vector<Action> with_removals_noted(const Site& site, std::vector<Action> actions) {

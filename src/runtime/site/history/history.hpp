@@ -13,6 +13,7 @@ struct Token : GrantToken {
   // `token_life` after its last grant, or after the site's upgrade to 0.4 if that is later. Until then never,
   // as older gateways would take it all the same.
   Instant expires = Instant::max();
+  bool is_suspended = false;
 };
 
 // What the changes add up to, beyond the fields of Site.
@@ -20,7 +21,9 @@ struct History {
   SitePtr origin;                  // As the folder's files give it.
   std::vector<ChangePtr> changes;  // By sequence, then time, then id.
   ChangePtr epoch;                 // The last of them that a restore began with, if any: see epoch.hpp.
-  std::vector<ChangePtr> lost_revocations;  // Foreign to that epoch, and honoured all the same.
+  std::vector<ChangePtr> lost_revocations;  // Foreign to an epoch of release 0.5, and honoured all the same.
+  bool is_suspended = false;                // It has been restored, and nobody has been readmitted.
+  std::set<std::uint64_t> suspended_certificates;  // Their prints.
   std::map<Digest, std::string>
       void_changes;  // With the reason: each clashed with one made at the same time.
   std::set<std::string, std::less<>> overruled;   // Ids in hexadecimal, also of changes that it lacks.
@@ -55,7 +58,7 @@ Slot first_slot_under(const Site& site, Release release);
 // A node that has been removed keeps its name, since the archive knows it by its id.
 std::string name_of_node(const Site& site, NodeId id);
 
-// Whose token this is. Nothing if it is unknown or revoked. It may have expired.
+// Whose token this is. Nothing if it is unknown, revoked or suspended. It may have expired.
 std::optional<Identity> authenticate_token(const Site& site, std::string_view token);
 
 // Of the token by which a user was authenticated. Nothing for a certificate, or if it has been revoked.
@@ -64,6 +67,9 @@ std::optional<Instant> token_expiry(const Site& site, const Identity& user);
 // Whether the certificate or token by which a user was once authenticated has not been revoked or replaced,
 // and a token has not expired.
 bool is_in_force(const Site& site, const Identity& user, Instant now);
+
+// For good. Site::revoked_serials also has those that a restore has only suspended.
+bool is_revoked(const Site& site, const std::string& serial);
 
 // These actions, and a NoteRemovals for each holder that they give a credential to after its removal.
 std::vector<Action> with_removals_noted(const Site& site, std::vector<Action> actions);

@@ -29,10 +29,12 @@ void UnknownSpans::on_listing(std::span<const CellGaps> answers) {
   for (const auto& [cell, cover] : covers) {
     const auto add_if_cell_existed = [&, id = cell](Cause cause, SlotSpan span) {
       const auto has_cell = [id](const grid::Model& model) { return id <= model.cells.count(); };
-      if (site_->any_model_between(span.from, span.until - 1, has_cell)) add(cause, id, {{span.from, span.until}});
+      if (site_->any_model_between(span.from, span.until - 1, has_cell))
+        add(cause, id, {{span.from, span.until}});
     };
     for (const SlotSpan span : wanted.without(cover.whole).spans())
-      add_if_cell_existed(cover.whole.overlaps({span.until, no_end}) ? Cause::recorded : Cause::no_account, span);
+      add_if_cell_existed(cover.whole.overlaps({span.until, no_end}) ? Cause::recorded : Cause::no_account,
+                          span);
     for (const SlotSpan span : wanted.shared_with(cover.whole).without(cover.shown).spans())
       add_if_cell_existed(Cause::presumed, span);
   }

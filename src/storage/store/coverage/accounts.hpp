@@ -19,7 +19,8 @@ class Accounts {
   void save(Disk& disk);
 
   // Returns the reply, if one is due.
-  std::optional<archive::Accounted> on_account(const site::NodeSpec& estimator, archive::DatedAccount account);
+  std::optional<archive::Accounted> on_account(const site::NodeSpec& estimator,
+                                               archive::DatedAccount account);
   void on_link_down(NodeId estimator) { linked_.erase(estimator); }
   void on_tick(Instant now, const site::Site& site);
 

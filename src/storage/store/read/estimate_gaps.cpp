@@ -8,8 +8,7 @@ std::function<archive::EstimateListing(archive::Listing)> find_gaps(Instant now,
                                                                     OpenBlocks& open,
                                                                     SegmentStore& segment_store) {
   std::map<Stream, archive::CellGaps> cells;
-  for (const auto& [id, cell] : accounts.by_cell(site, now))
-    cells[archive::gap_stream(id)] = cell;
+  for (const auto& [id, cell] : accounts.by_cell(site, now)) cells[archive::gap_stream(id)] = cell;
   std::vector<Stream> streams;
   streams.reserve(cells.size());
   for (const auto& [stream, cell] : cells) streams.push_back(stream);

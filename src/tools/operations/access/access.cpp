@@ -9,9 +9,9 @@
 #include "operations/access/lost_secrets.hpp"
 #include "operations/access/station_keys.hpp"
 #include "site/folder.hpp"
+#include "site/history/change_file.hpp"
 #include "site/secrets.hpp"
 #include "station/sender.hpp"
-#include "site/history/change_file.hpp"
 
 namespace meridian::operations {
 namespace {
@@ -65,7 +65,7 @@ bool lacks_only_a_bundle(const site::Site& site, const std::string& name, Role r
       has_user_bundle(site, name))
     return false;
   const Identity held = load_holder(file).facts().identity;
-  return held.role == role && !site.revoked_serials.contains(held.serial) &&
+  return held.role == role && !site::is_revoked(site, held.serial) &&
          std::ranges::any_of(site.history->certificates, [&](const site::NoteCertificate& noted) {
            return noted.holder.serial == held.serial;
          });
@@ -159,7 +159,7 @@ std::vector<Facts> live_certificates(const site::Site& site) {
   for (const site::NoteCertificate& noted : site.history->certificates)
     certificates.push_back({noted.holder, noted.expires});
   std::erase_if(certificates,
-                [&](const Facts& facts) { return site.revoked_serials.contains(facts.identity.serial); });
+                [&](const Facts& facts) { return site::is_revoked(site, facts.identity.serial); });
   return certificates;
 }
 
@@ -240,6 +240,20 @@ void revoke(changes::ChangeClient& change_client, const std::vector<std::string>
   }
   change_client.commit(draft);
   wait_until_spread(change_client);
+}
+
+std::set<std::string> readmit(changes::ChangeClient& change_client, const std::string& note) {
+  const site::SitePtr site = change_client.site();
+  std::set<std::string> users;
+  for (const Facts& facts : live_certificates(*site)) {
+    if (site->revoked_serials.contains(facts.identity.serial)) users.insert(facts.identity.name);
+  }
+  for (const auto& [name, token] : site->history->tokens) {
+    if (token.is_suspended) users.insert(name);
+  }
+  change_client.commit({{site::Readmit{}}, note});
+  wait_or_warn_until_spread(change_client);
+  return users;
 }
 
 void remove_users(changes::ChangeClient& change_client, const std::vector<std::string>& users,

@@ -40,6 +40,9 @@ void revoke(changes::ChangeClient& change_client, const std::vector<std::string>
 void remove_users(changes::ChangeClient& change_client, const std::vector<std::string>& users,
                   const std::string& note);
 
+// Ends a restore's suspension. Returns the users who are let in again.
+std::set<std::string> readmit(changes::ChangeClient& change_client, const std::string& note);
+
 // New certificates beside the old ones. A holder may also be "nodes", "stations" or "users". Returns how
 // many. It also replaces all that a restored folder has lost.
 std::size_t renew_certificates(changes::ChangeClient& change_client, const std::vector<std::string>& holders,

@@ -63,12 +63,12 @@ LostSecrets find_lost_secrets(const site::Site& site) {
   // Only what was issued after the site was made can be missing from a backup.
   std::set<std::string> renewed;
   for (const site::NoteCertificate& noted : site.history->certificates) {
-    if (!site.revoked_serials.contains(noted.holder.serial)) renewed.insert(holder_name(noted.holder));
+    if (!site::is_revoked(site, noted.holder.serial)) renewed.insert(holder_name(noted.holder));
   }
   for (const std::string& holder : renewed) {
     const std::filesystem::path file = site.credential_of(holder).holder_file;
     if (is_lost(file, needed.contains(holder),
-                [&] { return site.revoked_serials.contains(load_holder(file).facts().identity.serial); }))
+                [&] { return site::is_revoked(site, load_holder(file).facts().identity.serial); }))
       lost.holders.push_back(holder);
   }
   const auto has_end = [](const site::StationKey& key) {

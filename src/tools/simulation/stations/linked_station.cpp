@@ -223,7 +223,8 @@ class LinkedStation final : public Device, private station::Links {
       sighting.content = submitting_->content;
       link.live_since = std::min(link.live_since, slot_);
     } else {
-      const auto resent = is_timed ? decode<wire::LinkTimedFrame>(message).frame : decode<wire::LinkFrame>(message);
+      const auto resent =
+          is_timed ? decode<wire::LinkTimedFrame>(message).frame : decode<wire::LinkFrame>(message);
       sighting.what = Happening::resent;
       sighting.slot = framer_.slot_of(resent.frame);
       sighting.content = crew_.identify(resent.frame, resent.proof);

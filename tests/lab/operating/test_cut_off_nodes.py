@@ -1,25 +1,13 @@
-"""Open bugs that let a removed user in."""
+"""A node serves users only while it would hear of their removal."""
 
 import shutil
 import time
 
 from asking import running
 from circuit import iso
-from harness import meridian
+from harness import meridian, wait_for
 from lab import promise, rows_of, soon
-from operating.test_restores import add_operator, back_up, gets_in, lose_and_restore
 from shelves import saved_span
-
-
-def test_a_user_who_was_removed_since_the_backup_stays_out_after_a_restore(lab):
-    site = running(lab)
-    laptop = add_operator(site)
-    back_up(site)
-    assert gets_in(laptop)
-    site.run("user remove", "ana")
-    lose_and_restore(site)
-    promise(not soon(lambda: meridian("switch", laptop, 1, 2, "open", check=False).returncode == 0, 30),
-            "the removed user has opened a line")
 
 
 def test_two_nodes_that_are_cut_off_together_stop_serving_a_removed_administrator(lab):
@@ -41,3 +29,8 @@ def test_two_nodes_that_are_cut_off_together_stop_serving_a_removed_administrato
         site.resume(store)
     time.sleep(15)
     promise(not soon(is_served, 20), "the administrator still gets frames")
+    for store in pair:
+        (site.data_folder(store) / "serve-alone").touch()
+    assert is_served()
+    lab.heal()
+    wait_for(lambda: not list(site.folder.glob("data/*/serve-alone")), "the exemption to end")
