@@ -133,8 +133,6 @@ class Bounds : public ::testing::TestWithParam<Layouts> {
 
   void hold_through(grid::Network network, Events (*events_of)(const grid::Network&)) {
     for (grid::Bus& bus : network.buses) bus.zero_injection_confirmed = bus.zero_injection;
-    for (const grid::BranchIndex step_up : grid::free_doubtful_taps(network))
-      network.branches[step_up].tap_range = grid::Range::around(network.branches[step_up].tap, 0);
     const grid::ModelPtr model = model_of(network);
     if (GetParam().controls_move) network = testing::with_moved_controls(*model, {.tap = 0.07}, random_);
     for (grid::Bus& bus : network.buses) bus.load_pu *= between(0.6, 1.2);

@@ -36,8 +36,8 @@ TEST_P(EventSweeps, LeaveNoValueWrongOrOutsideABoundOnPublishedGrids) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, EventSweeps,
-                         ::testing::Values(Trouble::trip, Trouble::short_circuit, Trouble::sensor,
-                                           Trouble::clock),
+                         ::testing::Values(Trouble::trip, Trouble::tap, Trouble::short_circuit,
+                                           Trouble::sensor, Trouble::clock),
                          [](const auto& one) {
                            std::string name = testing::trouble_names.at(static_cast<std::size_t>(one.param));
                            std::ranges::replace(name, '-', '_');

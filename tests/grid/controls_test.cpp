@@ -25,14 +25,15 @@ Network one_of_each_transformer() {
   return network;
 }
 
-TEST(Controls, ByDefaultMoveButForStepUpsTertiariesAndVectorGroups) {
+TEST(Controls, ByDefaultMoveButForVectorGroups) {
   std::vector<BranchIndex> branches;
   for (const TapChanger& changer : find_tap_changers(one_of_each_transformer())) {
     branches.push_back(changer.branch);
     EXPECT_EQ(changer.tap, (Range{0.85, 1.15}));
     EXPECT_EQ(changer.shift_rad.is_fixed(), changer.branch != 5);
+    EXPECT_EQ(changer.is_step_up, changer.branch == 0 || changer.branch == 4);
   }
-  EXPECT_EQ(branches, (std::vector{1, 2, 3, 5}));
+  EXPECT_EQ(branches, (std::vector{0, 1, 2, 3, 4, 5}));
   EXPECT_EQ(susceptance_range_pu({.shunt_pu = {0, -0.5}}), (Range{-1, 0}));
 }
 
@@ -51,7 +52,7 @@ TEST(Controls, ChangeAModelsFormatAndHashOnlyWhereStated) {
   Model model{.network = one_of_each_transformer()};
   const ModelPtr plain = seal(model);
   EXPECT_EQ(static_cast<int>(encode_model(*plain)[format_at]), 1);
-  EXPECT_EQ(decode_model(encode_model(*plain))->tap_changers.size(), 4);
+  EXPECT_EQ(decode_model(encode_model(*plain))->tap_changers.size(), 6);
 
   model.network.branches[0].tap_range = {0.9, 1.1};
   model.network.branches[5].shift_range_rad = {-0.5, 0.5};
@@ -61,7 +62,7 @@ TEST(Controls, ChangeAModelsFormatAndHashOnlyWhereStated) {
   EXPECT_EQ(static_cast<int>(bytes[format_at]), 3);
   const ModelPtr again = decode_model(bytes);
   EXPECT_NE(again->hash, plain->hash);
-  EXPECT_EQ(again->tap_changers.size(), 5);
+  EXPECT_EQ(again->tap_changers.size(), 6);
   EXPECT_EQ(encode_model(*again), bytes);
 }
 

@@ -195,6 +195,28 @@ TEST(ExtendedRecord, GivesEachTapChangersFlowInFourBytesAndWarnsOlderReaders) {
   }
 }
 
+TEST(ExtendedRecord, ListsStepUpsAfterTheTapsThatEarlierRevisionsHad) {
+  grid::Network network = sample_model()->network;
+  for (grid::Branch& branch : network.branches) {
+    if (branch.tap_range && branch.tap_range->is_fixed() && !network.buses[branch.to].is_star())
+      branch.tap_range.reset();
+  }
+  const grid::ModelPtr model = grid::seal({network});
+  auto earlier = std::make_shared<grid::Model>(*model);
+  ASSERT_GT(std::erase_if(earlier->tap_changers, std::mem_fn(&grid::TapChanger::is_step_up)), 0);
+  const auto record_of = [](const grid::ModelPtr& solved) {
+    estimation::State state = testing::made_up_state(*solved, 5);
+    testing::move_taps(*solved, state);
+    return encode_as(extended_format, state, 1, solved);
+  };
+  EXPECT_EQ(decode_estimate(record_of(model), *model).taps.settings.size(), model->tap_changers.size());
+  const Bytes old = testing::labelled_as(estimation::Revision::v0_5, record_of(earlier));
+  const Taps taps = decode_estimate(old, *model).taps;
+  EXPECT_EQ(encode(*taps.transformers), encode(*CellTaps(*earlier, 1).transformers));
+  EXPECT_EQ(taps.settings.size(), earlier->tap_changers.size());
+  EXPECT_THROW(decode_estimate(record_of(model), *earlier), Malformed);
+}
+
 TEST(ExtendedRecord, NamesItsRevisionAndItsModelAsEachReleaseKnowsIt) {
   grid::Network network = grid::generate_network(100, 3);
   network.buses[5].shunt_range_pu = {0, 0.5};

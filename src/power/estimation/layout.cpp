@@ -93,14 +93,6 @@ void describe_controls(Layout& layout) {
     branch.drop_variance = static_cast<float>(square(flow_growth * changer.impedance_reach / alarm_sigmas) *
                                               branch.usual_flow_squared / branch.series_squared);
   }
-  for (std::size_t index = 0; index < network.branches.size(); ++index) {
-    BranchModel& branch = layout.branches[index];
-    if (!branch.has_fixed_tap() || network.branches[index].tap_range) continue;
-    branch.unstated_reach = static_cast<float>(1 / (1 - grid::default_tap_reach) - 1);
-    branch.behind_unstated = std::ranges::min({branch.to, branch.from}, {}, [&](BusIndex bus) {
-      return std::pair(network.buses[bus].is_star(), network.buses[bus].base_kv);
-    });
-  }
   std::ranges::transform(network.buses, layout.shunt_reaches_pu.begin(), [](const grid::Bus& bus) {
     return static_cast<float>(grid::susceptance_range_pu(bus).reach_from(bus.shunt_pu.imag()));
   });

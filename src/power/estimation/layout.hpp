@@ -123,17 +123,11 @@ struct BranchModel {
   float tap_sigma = 0;
   float impedance_reach = 0;  // As grid::TapChanger has it.
   float drop_variance = 0;    // Of the voltage across it at its usual flow, from that.
-  // For a transformer that only a default takes as fixed: its reach, should it have a tap changer after all.
-  float unstated_reach = 0;
-  BusIndex behind_unstated = -1;  // Its machine's terminals, or its tertiary bus.
 
   [[nodiscard]] bool is_tap_changer() const { return tap_reach > 0; }
   // Of the angle across it, from a tap that may be anywhere. Under load a ratio turns the voltage a little.
   [[nodiscard]] float tap_turn_variance() const {
     return tap_sigma * tap_sigma * (shifts_phase ? 1 : 0.01F) + drop_variance;
-  }
-  [[nodiscard]] float reach_towards(BusIndex bus) const {
-    return bus == behind_unstated ? unstated_reach : tap_reach;
   }
   [[nodiscard]] bool has_fixed_tap() const { return transformer && !is_tap_changer(); }
 };

@@ -50,7 +50,7 @@ ImportedCase parse_case(std::string_view text, const std::string& name) {
   return raw ? parse_raw(plain, name) : parse_matpower(plain, name);
 }
 
-ImportedCase read_stored_case(const std::filesystem::path& path) {
+ImportedCase import_case(const std::filesystem::path& path) {
   std::error_code unknown_size;
   if (std::filesystem::is_directory(path, unknown_size))
     return cgmes::read_model(cgmes::files_in_folder(path), path.string());
@@ -63,12 +63,6 @@ ImportedCase read_stored_case(const std::filesystem::path& path) {
     read_places(imported.network, places);
     imported.notes.push_back("substations and coordinates come from " + places.string());
   }
-  return imported;
-}
-
-ImportedCase import_case(const std::filesystem::path& path) {
-  ImportedCase imported = read_stored_case(path);
-  imported.taps_taken_as_fixed = free_doubtful_taps(imported.network);
   return imported;
 }
 

@@ -15,7 +15,6 @@ struct ImportedCase {
   Network network;
   std::string format;              // "MATPOWER", "PSS/E RAW v33"
   std::vector<std::string> notes;  // What was approximated or left out, for the user.
-  std::vector<BranchIndex> taps_taken_as_fixed;
 };
 
 // A MATPOWER or PSS/E RAW case or a zip of CGMES files, told apart by content. `name` stands for the file in
@@ -25,8 +24,6 @@ ImportedCase parse_case(std::string_view text, const std::string& name);
 
 // The same from a file, or from a folder of CGMES files. Substations and coordinates come from
 // NAME_places.csv beside NAME.m, if it exists.
-ImportedCase read_stored_case(const std::filesystem::path& path);
-// The same with free_doubtful_taps(), for any case but one whose hash is already known.
 ImportedCase import_case(const std::filesystem::path& path);
 inline Network read_case(const std::filesystem::path& path) { return import_case(path).network; }
 

@@ -58,17 +58,6 @@ std::string describe_contents(const Network& network) {
   return text;
 }
 
-std::string describe_fixed_taps(const ImportedCase& imported) {
-  if (imported.taps_taken_as_fixed.empty()) return "";
-  const Network& network = imported.network;
-  std::vector<std::string> names;
-  for (const BranchIndex index : imported.taps_taken_as_fixed) {
-    const Branch& branch = network.branches[index];
-    names.push_back(fmt::format("{}-{}", network.buses[branch.from].number, network.buses[branch.to].number));
-  }
-  return fmt::format("Taken as fixed step-ups or tertiary windings: {}\n", fmt::join(names, ", "));
-}
-
 bool holds_a_solution(const Network& network) {
   return std::ranges::any_of(network.buses, [](const Bus& bus) { return bus.voltage_pu.imag() != 0; });
 }
@@ -153,7 +142,7 @@ std::string describe_case(const ImportedCase& imported) {
   const Network& network = imported.network;
   std::string text =
       fmt::format("{}, {} MVA base, {} Hz\n", imported.format, network.base_mva, network.nominal_hz);
-  text += describe_contents(network) + describe_fixed_taps(imported);
+  text += describe_contents(network);
   for (const std::string& note : imported.notes) text += "Note: " + note + '\n';
   return text + describe_mismatch(network) + describe_power_flow(network);
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "grid/equipment/equipment.hpp"
-#include "grid/topology.hpp"
 
 namespace meridian::grid {
 namespace {
@@ -23,7 +22,7 @@ bool is_vector_group(double shift_rad) {
 
 }  // namespace
 
-std::vector<bool> generator_terminals(const Network& network, double load_share_max) {
+std::vector<bool> generator_terminals(const Network& network) {
   std::vector<double> capacities_pu(network.buses.size(), no_value);
   for (const Generator& generator : network.generators) {
     double& capacity_pu = capacities_pu[generator.bus];
@@ -33,7 +32,7 @@ std::vector<bool> generator_terminals(const Network& network, double load_share_
   std::vector<bool> terminals(network.buses.size());
   for (std::size_t bus = 0; bus < terminals.size(); ++bus) {
     terminals[bus] = network.buses[bus].base_kv < machine_kv_max &&
-                     load_share_max * capacities_pu[bus] >= network.buses[bus].load_pu.real();
+                     capacities_pu[bus] >= network.buses[bus].load_pu.real();
   }
   for (const Branch& branch : network.branches) {
     if (!branch.transformer) terminals[branch.from] = terminals[branch.to] = false;
@@ -42,20 +41,23 @@ std::vector<bool> generator_terminals(const Network& network, double load_share_
 }
 
 std::vector<TapChanger> find_tap_changers(const Network& network) {
-  const std::vector<bool> terminals = generator_terminals(network, 1);
+  const std::vector<bool> terminals = generator_terminals(network);
   std::vector<TapChanger> changers;
   for (BranchIndex index = 0; index < std::ssize(network.branches); ++index) {
     const Branch& branch = network.branches[index];
     const Bus& from = network.buses[branch.from];
     const Bus& to = network.buses[branch.to];
-    const bool regulates = branch.transformer && !terminals[branch.from] && !terminals[branch.to] &&
-                           !is_tertiary(from, to) && !is_tertiary(to, from);
-    const Range tap =
-        branch.tap_range.value_or(Range::around(branch.tap, regulates ? default_tap_reach * branch.tap : 0));
+    const Range tap = branch.tap_range.value_or(
+        Range::around(branch.tap, branch.transformer ? default_tap_reach * branch.tap : 0));
     const Range shift_rad = branch.shift_range_rad.value_or(
         Range::around(branch.shift_rad, is_vector_group(branch.shift_rad) ? 0 : default_shift_reach_rad));
-    if (!tap.is_fixed() || !shift_rad.is_fixed())
-      changers.push_back({index, holding(tap, branch.tap), holding(shift_rad, branch.shift_rad)});
+    if (tap.is_fixed() && shift_rad.is_fixed()) continue;
+    changers.push_back({.branch = index,
+                        .tap = holding(tap, branch.tap),
+                        .shift_rad = holding(shift_rad, branch.shift_rad),
+                        .is_step_up = !branch.tap_range && shift_rad.is_fixed() &&
+                                      (terminals[branch.from] || terminals[branch.to] ||
+                                       is_tertiary(from, to) || is_tertiary(to, from))});
   }
   if (!network.equipment) return changers;
   for (const Tap& tap : network.equipment->taps) {
@@ -68,37 +70,6 @@ std::vector<TapChanger> find_tap_changers(const Network& network) {
     }
   }
   return changers;
-}
-
-std::vector<BranchIndex> free_doubtful_taps(Network& network) {
-  // Wind and solar farms collect at 30 to 35 kV, and their transformers have tap changers.
-  constexpr double collector_kv_min = 30, auxiliary_share_max = 0.1;
-  const std::vector<bool> terminals = generator_terminals(network, auxiliary_share_max);
-  std::vector<bool> moves(network.branches.size());
-  for (const TapChanger& changer : find_tap_changers(network))
-    moves[changer.branch] = !changer.tap.is_fixed();
-  const Topology topology(network);
-  const auto kv = [&](BusIndex bus) { return network.buses[bus].base_kv; };
-  const auto is_fixed_at = [&](BusIndex end, BusIndex other) {
-    const bool is_star = network.buses[other].is_star();
-    if (kv(end) == 0) return false;
-    if (terminals[end] && kv(end) < collector_kv_min && (is_star || kv(other) > kv(end))) return true;
-    return is_tertiary(network.buses[end], network.buses[other]) &&
-           std::ranges::all_of(topology.ends_at(other), [&](const BranchEnd& winding) {
-             return winding.far_bus == end || kv(winding.far_bus) > kv(end);
-           });
-  };
-  std::vector<BranchIndex> fixed;
-  for (BranchIndex index = 0; index < std::ssize(network.branches); ++index) {
-    Branch& branch = network.branches[index];
-    if (!branch.transformer || branch.tap_range || moves[index]) continue;
-    if (is_fixed_at(branch.from, branch.to) || is_fixed_at(branch.to, branch.from)) {
-      fixed.push_back(index);
-    } else {
-      branch.tap_range = Range::around(branch.tap, default_tap_reach * branch.tap);
-    }
-  }
-  return fixed;
 }
 
 Range susceptance_range_pu(const Bus& bus) {

@@ -2,8 +2,8 @@
 
 // The equipment that moves all day without a change of model: tap changers, phase shifters and switched
 // shunts. A model may state their ranges. Where it doesn't, as in every model of format 1 or 2, the defaults
-// here apply. They are no part of a model's hash, and estimates list inner voltages by them, so changing one
-// takes a new estimation::Revision.
+// here apply. They are no part of a model's hash, and stored estimates list tap settings by them, so changing
+// one takes a new estimation::Revision.
 
 #include "grid/network.hpp"
 
@@ -18,20 +18,17 @@ struct TapChanger {
   Range tap;
   Range shift_rad;
   double impedance_reach = 0;  // The most that any step changes its impedance, as a share of that.
+  // It moves only by default, and seems to be a generator's step-up or a tertiary winding. Estimates before
+  // revision 6 have no setting for it, so what this means may never change.
+  bool is_step_up = false;
 };
 
-// By bus: of low voltage, with no line, and with generators of whose capacity its load takes at most that
-// share.
-std::vector<bool> generator_terminals(const Network& network, double load_share_max);
+// By bus: of low voltage, with no line, and with generators whose capacity its load doesn't exceed.
+std::vector<bool> generator_terminals(const Network& network);
 
-// By increasing branch, in service or not. By default the ratio of every transformer moves, but for
-// generators' step-ups and tertiary windings, and so does a phase shift that no vector group explains.
+// By increasing branch, in service or not. By default the ratio of every transformer moves, and so does a
+// phase shift that no vector group explains.
 std::vector<TapChanger> find_tap_changers(const Network& network);
-
-// Those defaults fix some taps on little evidence, but stored models and their readers rest on them. So a
-// user's case is given the default range for each of those taps. Returns the branches that stay fixed by
-// default: each joins a machine's terminals to a higher voltage, or is the lowest of three windings.
-std::vector<BranchIndex> free_doubtful_taps(Network& network);
 
 // Of the imaginary part of `shunt_pu`, which it holds. By default a shunt may be off, or twice the model's.
 Range susceptance_range_pu(const Bus& bus);

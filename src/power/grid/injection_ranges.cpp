@@ -63,7 +63,7 @@ std::vector<InjectionRange> ranges_of_loads(const Network& network) {
   for (const Generator& generator : network.generators) generates[generator.bus] = true;
   // A model of buses and branches lists no idle load beside a generator, so any such bus may have one. At a
   // machine's own terminals it is a small share of the rating, and the circle round that range has room.
-  const std::vector<bool> terminals = generator_terminals(network, 1);
+  const std::vector<bool> terminals = generator_terminals(network);
   std::vector<InjectionRange> ranges;
   ranges.reserve(network.buses.size());
   for (const Bus& bus : network.buses) {

@@ -204,7 +204,7 @@ EstimateRecord decode_estimate(ByteView bytes, const grid::Model& model) {
   }
   EstimateRecord record = decode_without_buses(bytes);
   const auto layout = layout_of(model, record.cell);
-  const CellTaps taps(model, record.cell);
+  const CellTaps taps(model, record.cell, record.revision);
   const CompactRecord compact(bytes);
   const std::vector<ByteView> bodies = compact.split();
   if (record.model != model.hash) throw Malformed("an estimate doesn't fit its model");

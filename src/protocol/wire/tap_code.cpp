@@ -39,22 +39,32 @@ void TapLayout::check(std::size_t row_count) const {
   if (!sound) throw Malformed("a layout of taps makes no sense");
 }
 
-CellTaps::CellTaps(const grid::Model& whole, CellId cell) {
+CellTaps::CellTaps(const grid::Model& whole, CellId cell, estimation::Revision revision) {
   const grid::Network& network = whole.network;
   std::vector<Transformer> own;
+  std::vector<bool> is_step_up;
   for (const grid::TapChanger& changer : whole.tap_changers) {
     const grid::Branch& branch = network.branches[changer.branch];
-    if (whole.cells.cell_of_branch(changer.branch) != cell) continue;
+    if (whole.cells.cell_of_branch(changer.branch) != cell ||
+        (changer.is_step_up && revision < estimation::Revision::v0_6))
+      continue;
+    is_step_up.push_back(changer.is_step_up);
     own.push_back(
         {changer.branch, network.buses[branch.from].number, network.buses[branch.to].number, branch.circuit});
   }
-  // By area, so that a subscriber to one area needs few of the sections.
+  // By area, so that a subscriber to one area needs few of the sections. Step-ups have sections of their own,
+  // after
+  // the rest, so that a reader that doesn't expect them finds too many and misreads none.
   std::vector<std::int32_t> rows(own.size());
   std::iota(rows.begin(), rows.end(), 0);
-  std::ranges::stable_sort(
-      rows, {}, [&](std::int32_t row) { return network.buses[network.branches[own[row].branch].from].area; });
+  std::ranges::stable_sort(rows, {}, [&](std::int32_t row) {
+    return std::pair<bool, std::int32_t>(is_step_up[row],
+                                         network.buses[network.branches[own[row].branch].from].area);
+  });
   for (const std::int32_t row : rows) {
-    if (sections.empty() || sections.back().rows.size() == TapLayout::taps_max) sections.emplace_back();
+    if (sections.empty() || sections.back().rows.size() == TapLayout::taps_max ||
+        is_step_up[row] != is_step_up[sections.back().rows.back()])
+      sections.emplace_back();
     const grid::Branch& branch = network.branches[own[row].branch];
     TapLayout& layout = sections.back();
     layout.ratios.push_back(branch.tap);

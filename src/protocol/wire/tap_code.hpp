@@ -2,6 +2,7 @@
 
 // The compact code of tap changers' settings. docs/reference/estimate-format.md is the reference.
 
+#include "estimation/revision.hpp"
 #include "estimation/state.hpp"
 #include "grid/model.hpp"
 
@@ -51,7 +52,8 @@ struct TapLayout {
 
 // The tap changers whose settings a cell publishes. How this follows from the model is part of format 3.
 struct CellTaps {
-  CellTaps(const grid::Model& whole, CellId cell);
+  CellTaps(const grid::Model& whole, CellId cell,
+           estimation::Revision revision = estimation::Revision::current);
 
   Transformers transformers;  // By increasing branch.
   std::vector<TapLayout> sections;

@@ -188,12 +188,11 @@ void replace_file(const fs::path& file, std::string_view content) {
   fs::rename(draft, file);
 }
 
-grid::Model read_model_files(const fs::path& folder, const char* case_file, const grid::Network& earlier,
-                             bool frees_taps) {
+grid::Model read_model_files(const fs::path& folder, const char* case_file, const grid::Network& earlier) {
   const auto if_present = [&](const char* name) {
     return fs::exists(folder / name) ? folder / name : fs::path{};
   };
-  grid::ImportedCase imported = (frees_taps ? grid::import_case : grid::read_stored_case)(folder / case_file);
+  grid::ImportedCase imported = grid::import_case(folder / case_file);
   const auto is_on_frequency = [](const std::string& note) {
     return note.starts_with(grid::note_on_frequency);
   };

@@ -58,9 +58,8 @@ std::optional<Instant> restored_at(const Site& site);
 void replace_file(const std::filesystem::path& file, std::string_view content);
 
 // The case and tables of a folder. The model is not yet sealed. Buses keep the numbers of `earlier`.
-// `frees_taps` is for a new model: see grid::free_doubtful_taps().
 grid::Model read_model_files(const std::filesystem::path& folder, const char* case_file = case_name,
-                             const grid::Network& earlier = {}, bool frees_taps = false);
+                             const grid::Network& earlier = {});
 void write_model_files(const std::filesystem::path& folder, const grid::Model& model);
 
 // Everything but credentials and changes.

@@ -32,7 +32,7 @@ PickPlan::PickPlan(const Picks& picks, grid::ModelPtr whole, CellId of_cell)
       with_flows_(picks.with_flows),
       with_claims_(picks.with_claims),
       layout_(*wire::layout_of(*model, cell)),
-      taps_(*model, cell) {
+      taps_{{{{*model, cell, estimation::Revision::v0_5}}, {{*model, cell}}}} {
   const grid::Network& network = model->network;
   const auto in_record = model->cells.buses_of(cell);
   const auto is_asked_for = [&](grid::BusIndex bus) { return picks.includes(network.buses[bus]); };
@@ -65,12 +65,14 @@ void PickPlan::plan_flows() {
     const auto found = std::ranges::equal_range(branches, branch);
     return found.empty() ? -1 : static_cast<std::int32_t>(found.begin() - branches.begin());
   };
-  has_tap_.resize(branches.size());
-  std::vector<std::int32_t> places;
-  for (const wire::Transformer& transformer : *taps_.transformers) {
-    if (places.emplace_back(place_of(transformer.branch)) >= 0) has_tap_[places.back()] = 1;
+  for (auto& [taps, has_tap] : taps_) {
+    has_tap.resize(branches.size());
+    std::vector<std::int32_t> places;
+    for (const wire::Transformer& transformer : *taps.transformers) {
+      if (places.emplace_back(place_of(transformer.branch)) >= 0) has_tap[places.back()] = 1;
+    }
+    for (wire::TapLayout& section : taps.sections) redirect(section, places);
   }
-  for (wire::TapLayout& section : taps_.sections) redirect(section, places);
 
   using estimation::Subject;
   for (const grid::BranchIndex branch : branches) subjects_.emplace(Subject::branch, branch);
@@ -100,7 +102,9 @@ PickedEstimate PickPlan::pick(ByteView estimate) const {
   }
 
   const wire::CompactRecord record(estimate);
-  record.check_fit(layout_, taps_);
+  const auto& [taps, has_tap] =
+      record.summary.revision < estimation::Revision::v0_6 ? taps_.front() : taps_.back();
+  record.check_fit(layout_, taps);
   const std::vector<ByteView> sections = record.split();
   picked.lineage = record.summary.lineage;
   picked.buses.resize(buses.size());
@@ -128,11 +132,11 @@ PickedEstimate PickPlan::pick(ByteView estimate) const {
   }
   if (!record.has_taps()) return picked;
   std::vector<wire::TapSetting> settings(branches.size());
-  for (std::size_t number = 0; number < taps_.sections.size(); ++number) {
-    if (!taps_.sections[number].rows.empty())
-      wire::decode_taps(taps_.sections[number], sections[record.tap_section(number)], settings);
+  for (std::size_t number = 0; number < taps.sections.size(); ++number) {
+    if (!taps.sections[number].rows.empty())
+      wire::decode_taps(taps.sections[number], sections[record.tap_section(number)], settings);
   }
-  picked.has_tap = has_tap_;
+  picked.has_tap = has_tap;
   for (const wire::TapSetting& setting : settings) {
     picked.ratios.push_back(setting.ratio);
     picked.shifts_rad.push_back(setting.shift_rad);

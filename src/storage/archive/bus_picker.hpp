@@ -67,14 +67,18 @@ class PickPlan {
   std::vector<std::pair<std::int32_t, std::int32_t>> ends;  // Each one's from and to bus, among `buses`.
 
  private:
+  struct TapPlan {
+    wire::CellTaps taps;                  // A section that isn't needed is empty.
+    std::vector<std::uint8_t> has_tap{};  // One for each of `branches`.
+  };
+
   void plan_flows();
   [[nodiscard]] wire::Switched moved_ends_in(ByteView estimate, const wire::Switched& all) const;
 
   bool with_flows_, with_claims_;
   std::vector<std::int32_t> record_rows_;  // Of `buses`.
   wire::Layout layout_;                    // A chunk that isn't needed is empty.
-  wire::CellTaps taps_;                    // Likewise its sections.
-  std::vector<std::uint8_t> has_tap_;
+  std::array<TapPlan, 2> taps_;            // For the estimates before revision 6, and for the rest.
   std::set<std::pair<estimation::Subject, std::int32_t>> subjects_;
 };
 

@@ -189,20 +189,31 @@ class Gatherer {
   std::vector<archive::FrameChecker> checkers_;
 };
 
+// Earlier releases took more of a model's taps as fixed.
+grid::ModelPtr as_taken_by(estimation::Revision revision, const grid::ModelPtr& model) {
+  if (revision == estimation::Revision::current) return model;
+  auto earlier = std::make_shared<grid::Model>(*model);
+  std::erase_if(earlier->tap_changers, [&](const grid::TapChanger& changer) {
+    return changer.is_step_up || revision < estimation::Revision::v0_4;
+  });
+  return earlier;
+}
+
 // Analyses a model only when it changes.
 class Solver {
  public:
   explicit Solver(estimation::EstimatorOptions options) : options_(options) {}
 
-  estimation::StateEstimator& of(const switching::Setting& setting) {
-    if (std::exchange(key_, setting.key()) != setting.key() || !estimator_)
-      estimator_.emplace(setting.model, options_, setting.arrangement);
+  estimation::StateEstimator& of(const switching::Setting& setting, estimation::Revision revision) {
+    const std::pair key{setting.key(), revision};
+    if (std::exchange(key_, key) != key || !estimator_)
+      estimator_.emplace(as_taken_by(revision, setting.model), options_, setting.arrangement);
     return *estimator_;
   }
 
  private:
   estimation::EstimatorOptions options_;
-  switching::Setting::Key key_;
+  std::pair<switching::Setting::Key, estimation::Revision> key_;
   std::optional<estimation::StateEstimator> estimator_;
 };
 
@@ -342,7 +353,10 @@ bool compare(const Archived& archived, const Job& job, Solver& solver, Confirmat
   const grid::Model& whole = grid::whole_of(*job.model);
   const wire::EstimateRecord record = wire::decode_estimate(archived.bytes, whole);
   const auto recompute = [&](const estimation::Readings& readings, bool all_steady) {
-    estimation::State state = solver.of(*job.setting).recompute(readings, job.findings, all_steady);
+    estimation::State state =
+        solver.of(*job.setting, record.revision).recompute(readings, job.findings, all_steady);
+    if (result.older_release)
+      state.inner_voltages_pu.clear();  // They are of other tap changers than the model's.
     if (job.setting->arrangement) wire::restate_for_model(*job.model, *job.setting->arrangement, state);
     return published_state(*job.model, state);
   };

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "client/json.hpp"
 #include "estimation/finding_names.hpp"
 #include "web/topology_queries.hpp"
@@ -125,6 +127,7 @@ class TopologyView {
     } else if (point.kind > Kind::branch) {
       entry["position"] = std::lround(value);
     }
+    if (const auto step = estimated_step(point)) entry["estimated_position"] = *step;
     entry["source"] = position != nullptr && position->is_signed ? "operator"
                       : position != nullptr || report != nullptr ? "scada"
                                                                  : "model";
@@ -202,20 +205,37 @@ class TopologyView {
     return point.kind == Kind::tap ? equipment_->taps[point.index].branch : point.index;
   }
 
-  // Another tap changer on the branch may move the other of the two.
   [[nodiscard]] bool is_far_from(const switching::Point& point, float value,
                                  const wire::TapSetting& estimated) const {
     if (point.kind == Kind::ratio) return std::abs(estimated.ratio - value) > ratio_gap_max;
     const grid::Steps<grid::TapStep>& steps = equipment_->taps[point.index].steps;
-    if (!steps.has(std::lround(value))) return true;
-    const grid::TapStep& step = steps.at(static_cast<std::int32_t>(value));
+    return !steps.has(std::lround(value)) ||
+           gap_to_step(point, static_cast<std::int32_t>(value), estimated) > 1;
+  }
+
+  [[nodiscard]] std::optional<std::int32_t> estimated_step(const switching::Point& point) const {
+    const auto estimated = point.kind == Kind::tap ? seen_.taps.find(branch_of(point)) : seen_.taps.end();
+    if (estimated == seen_.taps.end() || std::isnan(estimated->second.ratio)) return std::nullopt;
+    const grid::Steps<grid::TapStep>& steps = equipment_->taps[point.index].steps;
+    const auto gap_to = [&](std::int32_t step) { return gap_to_step(point, step, estimated->second); };
+    return std::ranges::min(
+        std::views::iota(steps.lowest, steps.lowest + static_cast<std::int32_t>(steps.values.size())), {},
+        gap_to);
+  }
+
+  // As a share of the most that passes for agreement. Another tap changer on the branch may move the other of
+  // ratio and shift.
+  [[nodiscard]] double gap_to_step(const switching::Point& point, std::int32_t number,
+                                   const wire::TapSetting& estimated) const {
+    const grid::Steps<grid::TapStep>& steps = equipment_->taps[point.index].steps;
+    const grid::TapStep& step = steps.at(number);
     // The estimate's setting gives the flow with the model's impedance. This one gives it with the step's.
     const Complex across = seen_.across_taps.at(branch_of(point));
     const Complex drop = std::exp(Complex{0, -estimated.shift_rad}) / double{estimated.ratio} - across;
     const Complex setting = 1.0 / (across + drop * step.impedance_pu / steps.at(steps.position).impedance_pu);
     return steps.values.front().shift_rad != steps.values.back().shift_rad
-               ? std::abs(std::arg(setting * std::polar(1.0, -step.shift_rad))) > shift_gap_max_rad
-               : std::abs(std::abs(setting) - step.tap) > ratio_gap_max;
+               ? std::abs(std::arg(setting * std::polar(1.0, -step.shift_rad))) / shift_gap_max_rad
+               : std::abs(std::abs(setting) - step.tap) / ratio_gap_max;
   }
 
   [[nodiscard]] std::pair<grid::NodeIndex, grid::NodeIndex> nodes_of(const switching::Point& point) const {

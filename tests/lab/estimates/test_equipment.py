@@ -124,10 +124,12 @@ def test_a_load_of_0_mw_beside_a_small_generator_may_start(lab):
     assert error_of(state, replace(case, loads={2: 9 + 3j}).voltage[2]) < float(state["loose_bound"])
 
 
-def test_a_generators_feeder_leaves_its_step_up_fixed(lab):
+def test_a_generators_feeder_leaves_a_fixed_step_up_fixed(lab):
     grid = replace(spur(far_load=0j), plants={1: 1.03, 3: 1.03}, meters={3: [2]}, signed=(3,))
     tables = with_plant_behind_a_transformer(lab, grid, 13.8)
     add_feeder(lab, 3, "generator")
+    (lab.folder / "ranges.csv").write_text("bus,to_bus,tap_min,tap_max\n2,3,fixed,\n")
+    tables += "--ranges", lab.folder / "ranges.csv"
     states, _ = estimate(lab.folder, tables, [grid.snapshot() | {(3, "F"): -grid.current(3, 2)}] * 20)[-1]
     assert float(states[2]["sigma"]) < 0.01
 

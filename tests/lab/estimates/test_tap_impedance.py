@@ -41,7 +41,7 @@ def test_a_tap_on_the_second_winding_moves_without_getting_stations_excluded(lab
     promise(not (named := [one for one in results[-1][1] if one["verdict"] == "excluded"]), named)
 
 
-def test_a_right_report_of_such_a_tap_is_no_disagreement(lab):
+def test_such_a_taps_step_is_published_and_a_right_report_is_no_disagreement(lab):
     grid, tables, moved = second_winding(lab)
     meridian("import", tables[1], "--hz", 60, "--out", case := lab.folder / "imported.m")
     text = case.read_text()
@@ -57,3 +57,5 @@ def test_a_right_report_of_such_a_tap_is_no_disagreement(lab):
     report(api, {"id": "tap", "position": 12})
     following(site.feed, 3)
     assert not topology(api)["disagreements"]
+    (tap,) = [point for point in topology(api, all="true")["points"] if point["kind"] == "tap"]
+    assert tap["estimated_position"] == 12

@@ -16,11 +16,6 @@ LooseBounds::LooseBounds(const Analysis& analysis, Team& team)
   Flags near;
   mark_around(analysis.layout, centres, 1, near);
   solver::for_each_flag(near, 1, [&](BusIndex bus) { rearranged_.push_back(bus); });
-
-  for (const BranchModel& branch : analysis.layout.branches) {
-    if (branch.behind_unstated >= 0)
-      behind_unstated_taps_.emplace_back(branch.behind_unstated, branch.unstated_reach);
-  }
 }
 
 // A branch in doubt stays as modelled here. The full solve has it open.
@@ -59,8 +54,6 @@ void LooseBounds::fill(std::span<BusState> states) const {
             std::max(state.loose_bound_pu, as_estimated_.distance_max_pu(bus, state.voltage_pu));
     }
   });
-  for (const auto& [bus, reach] : behind_unstated_taps_)
-    states[bus].loose_bound_pu += reach * size_of(states[bus].voltage_pu);
 }
 
 }  // namespace meridian::estimation

@@ -23,8 +23,6 @@ class LooseBounds {
  private:
   const Analysis& analysis_;
   std::vector<BusIndex> rearranged_;  // The buses that have split or joined, and their neighbours.
-  // The machines' terminals and tertiary buses whose ratio only a default takes as fixed, with its reach.
-  std::vector<std::pair<BusIndex, float>> behind_unstated_taps_;
   Team& team_;
   Enclosure as_signed_, as_estimated_;
   bool branches_differ_ = false;

@@ -162,7 +162,7 @@ void Proof::pass_unproven(BusIndex bus, Way way, const Current& current) {
     TwoPort alone;
     alone.add(layout_, end);
     const Transfer transfer(alone);
-    const double tap_reach = layout_.branches[end.branch].reach_towards(end.far_bus);
+    const double tap_reach = layout_.branches[end.branch].tap_reach;
     passing.event_pu += std::sqrt(layout_.branches[end.branch].charging_squared) +
                         size_of(1.0 + transfer.current_per_current) * most_pu +
                         tap_reach * size_of(transfer.current_per_current) * most_pu;
@@ -188,7 +188,7 @@ std::optional<Proof::Crossing> Proof::cross(BusIndex bus, Way way, const Current
     if (selection_->closed(end.branch)) closed.add(layout_, end);
     charging_pu += std::sqrt(model.charging_squared);
     if (model.transformer) tap_sigma = tap_error * model_error_;
-    tap_reach = std::max<double>(tap_reach, model.reach_towards(end.far_bus));
+    tap_reach = std::max<double>(tap_reach, model.tap_reach);
     impedance_reach = std::max<double>(impedance_reach, model.impedance_reach);
   }
 

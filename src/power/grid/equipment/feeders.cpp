@@ -155,18 +155,10 @@ class FeederBuilder {
 }  // namespace
 
 void add_feeders(Network& network, std::span<const Feeder> feeders) {
-  std::vector<bool> moved(network.branches.size());
-  for (const TapChanger& changer : find_tap_changers(network))
-    moved[changer.branch] = !changer.tap.is_fixed();
   FeederBuilder builder(network, feeders.size());
   for (const Feeder& feeder : feeders)
     network.equipment ? builder.add(feeder) : builder.add_at_bus(feeder.kind, feeder.index);
   builder.finish();
-  // A step-up stays one, though its generator has left its bus.
-  for (const TapChanger& changer : find_tap_changers(network)) {
-    Branch& branch = network.branches[changer.branch];
-    if (!moved[changer.branch] && !changer.tap.is_fixed()) branch.tap_range = Range::around(branch.tap, 0);
-  }
 }
 
 bool is_feeder(const Branch& branch) {

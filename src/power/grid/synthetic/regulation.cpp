@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "grid/controls.hpp"
+
 namespace meridian::grid {
 namespace {
 
@@ -30,6 +32,10 @@ void add_tap_changers(Network& network) {
     const std::size_t bank =
         banks.emplace(std::pair(from.substation, from.base_kv), banks.size()).first->second;
     if (bank % banks_per_phase_shifter == 0) branch.shift_range_rad = Range::around(0, to_radians(10));
+  }
+  for (const TapChanger& changer : find_tap_changers(network)) {
+    Branch& branch = network.branches[changer.branch];
+    if (changer.is_step_up) branch.tap_range = Range{branch.tap, branch.tap};
   }
 }
 

@@ -247,7 +247,7 @@ grid::ModelPtr read_candidate(const site::Site& site, const std::filesystem::pat
   std::erase_if(cases, [&](const char* name) { return !std::filesystem::exists(folder / name); });
   if (cases.size() > 1) throw Error("{} has both {} and {}; remove one", folder.string(), cases[0], cases[1]);
   grid::Model model = site::read_model_files(folder, cases.empty() ? site::case_name : cases.front(),
-                                             active_model(site)->network, true);
+                                             active_model(site)->network);
   if (!std::filesystem::exists(folder / site::cells_name))
     grid::inherit_cells(model.network, active_model(site)->network);
   // Their agents' bundles name those.

@@ -1,6 +1,7 @@
 #include "simulation/world/operation.hpp"
 
 #include <map>
+#include <ranges>
 
 #include "grid/controls.hpp"
 #include "grid/power_flow.hpp"
@@ -65,15 +66,16 @@ void Controls::add_transformers(const grid::Model& model, Dice dice) {
     const grid::Bus& to = network.buses[branch.to];
     return dice(std::min(from.substation, to.substation), std::lround(from.base_kv + to.base_kv));
   };
+  auto regulating = model.tap_changers | std::views::filter([](const auto& one) { return !one.is_step_up; });
   std::map<std::uint64_t, double> reaches;
-  for (const grid::TapChanger& changer : model.tap_changers) {
+  for (const grid::TapChanger& changer : regulating) {
     const grid::Branch& branch = network.branches[changer.branch];
     const double own =
         std::abs(branch.impedance_pu) * std::max(branch.rating_mva, rating_min_mva) / network.base_mva;
     double& reach = reaches.emplace(dice_of_bank(branch).bits(), own).first->second;
     reach = std::min(reach, own);
   }
-  for (const grid::TapChanger& changer : model.tap_changers) {
+  for (const grid::TapChanger& changer : regulating) {
     const grid::Branch& branch = network.branches[changer.branch];
     const Dice bank = dice_of_bank(branch);
     const auto rank_of = [&](grid::BusIndex bus) { return std::pair(network.buses[bus].base_kv, bus); };
