@@ -38,6 +38,8 @@ A tap beyond its range stays a change of the model, as no estimate has a setting
 
 ## A replica that is behind
 
+Release 0.6 [replaced this design](reports-hold-from-a-timestamp.md).
+
 Replicas take turns, and each reads the reports by itself. With one cut off from the stores, every fifth estimate went back to the old state. With the workers that plan a state held up, all stayed old and said nothing.
 
 **Freshness.** A saved report is on one of any three stores. So a state lacks nothing from before a time if it has all that three stores had later. An estimate whose evidence is 1.5 s older than its timestamp says `model unconfirmed`.

@@ -49,10 +49,6 @@ def test_cells_that_see_nothing_of_a_split_share_no_frequency(lab):
     unit(lab, "replica", "AreNotSharedByCellsThatSeeNothingOfTheSplit")
 
 
-def test_no_switch_goes_back_while_distant_estimators_freeze(lab):
-    unit(lab, "replica", "NoSwitchGoesBackWhileProposalsAreOnTheirWay")
-
-
 def test_an_old_summary_of_deleted_frames_gives_no_forgery(lab):
     unit(lab, "store", "ThatWereMadeWithoutTheSecretGiveNoForgeryOnceTheirFramesAreDeleted")
 

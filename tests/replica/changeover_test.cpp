@@ -19,8 +19,9 @@ class ChangingOver : public ::testing::Test {
                            {orders}});
   }
   void advance(const std::vector<switching::SettingPtr>& planned, Slot present) {
-    changeover.advance(planned, 0, present,
-                       [&](const auto& one) { return built.contains(one.arrangement->key[0]); });
+    changeover.advance(planned, 0, present, [&](const auto& one) {
+      return built.contains(one.arrangement->key[0]) ? std::optional<Slot>(0) : std::nullopt;
+    });
   }
   [[nodiscard]] int layout_at(Slot slot) const { return changeover.at(slot)->arrangement->key[0]; }
 
@@ -30,16 +31,16 @@ class ChangingOver : public ::testing::Test {
 };
 
 TEST_F(ChangingOver, SplitsThatComeFasterThanSolversAreBuiltStillTakeEffect) {
-  for (std::uint8_t layout = 0; layout < 5; ++layout) advance({setting(layout)}, 10 + layout);
+  for (std::uint8_t layout = 0; layout < 5; ++layout) advance({setting(layout, 10 + layout)}, 10 + layout);
   EXPECT_EQ(layout_at(20), 0);
   std::vector<switching::SettingPtr> wanted;
   changeover.add_wanted(wanted);
   EXPECT_EQ(wanted.size(), 2U);
   built.insert(1);
-  advance({setting(5)}, 30);
+  advance({setting(5, 30)}, 30);
   EXPECT_EQ(layout_at(30), 1);
   built.insert(5);
-  advance({setting(5)}, 40);
+  advance({setting(5, 30)}, 40);
   EXPECT_EQ(layout_at(40), 5);
   EXPECT_EQ(layout_at(20), 0) << "a correction has the state of its own time";
 }

@@ -94,12 +94,19 @@ TEST_F(ModelConfirmation, NoEstimateSaysSoThroughChangesRestartsAndTwoLostMachin
     store(lost).kill();
     cluster.with(Role::estimator).at(lost)->kill();
     change_and_wait(1.0002 + 0.0001 * static_cast<double>(lost));
+    EXPECT_EQ(count_from(0).unconfirmed, 0);
     store(2).kill();
     store(2).start();
     cluster.world.run_for(3s);
   }
-  EXPECT_GT(count_from(slot_in(-1s)).all, 0);
-  EXPECT_EQ(count_from(0).unconfirmed, 0);
+  // The third store's disk may be old, and the two that are gone may have the site's first report of SCADA's.
+  const Counts last = count_from(slot_in(-1s));
+  EXPECT_TRUE(last.all > 0 && last.unconfirmed == last.all);
+  store(0).start();
+  cluster.world.run_for(1s);
+  store(1).start();
+  cluster.world.run_for(3s);
+  EXPECT_EQ(count_from(slot_in(-1s)).unconfirmed, 0);
 }
 
 }  // namespace

@@ -6,8 +6,7 @@
 #include <regex>
 
 #include "base/log.hpp"
-#include "logbook/messages.hpp"
-#include "support/known.hpp"
+#include "logbook/report_timeline.hpp"
 #include "switching/points.hpp"
 #include "wire/estimate_record.hpp"
 #include "world/cluster/cluster.hpp"
@@ -20,7 +19,8 @@ class FollowingScada : public ::testing::Test {
   void SetUp() override {
     log::configure("test", log::Level::silent);
     ASSERT_TRUE(cluster.await_ready(10s));
-    cluster.world.run_for(1s);
+    report(switching::Kind::branch, 0, 1);  // As the model has it. A site's first report takes longer.
+    cluster.world.run_for(2s);
   }
 
   [[nodiscard]] SimulatedHost& replica(std::size_t index) const {
@@ -31,7 +31,8 @@ class FollowingScada : public ::testing::Test {
   // Saves it on the last three stores.
   void report(switching::Kind kind, std::int32_t index, float value) {
     const switching::Point point = point_at(cluster.site->model_at(0)->network, kind, index);
-    const logbook::Entry entry = logbook::entries_of({{point.id, cluster.world.now(), value}}).front();
+    logbook::Entry entry = logbook::entries_of({{point.id, cluster.world.now(), value}}).front();
+    entry.updated = logbook::holding_time_for(cluster.world.now());
     for (const std::size_t holder : {2, 3, 4})
       cluster.ask(store(holder), encode(logbook::Put{1, entry, logbook::Volume::switching}));
   }
@@ -62,17 +63,17 @@ class FollowingScada : public ::testing::Test {
   return ::testing::AssertionResult(std::regex_match(letters, std::regex(pattern))) << letters;
 }
 
-TEST_F(FollowingScada, AReplicaThatIsCutOffFromTheStoresFollowsTheOthersAndSaysThatItMayLag) {
+TEST_F(FollowingScada, AReplicaThatIsCutOffFromTheStoresLeavesItsTurnsToTheOthers) {
   for (const SimulatedHost* one : cluster.with(Role::store)) cluster.world.cut(*one, replica(0));
   report(switching::Kind::branch, 2, 0);
-  EXPECT_TRUE(fits(watch(), "o{0,2}n+(Nn*)+"));
+  EXPECT_TRUE(fits(watch(), "o{5,7}n+"));
 }
 
 TEST_F(FollowingScada, EstimatesSayThatTheyMayLackAReportWhileNoReplicaGetsRoundToIt) {
   for (SimulatedHost* one : cluster.with(Role::estimator)) one->job_times["switching"] = 6s;
   EXPECT_TRUE(fits(watch(), "o+")) << "with no news, a slow worker holds nothing up";
   report(switching::Kind::branch, 2, 0);
-  EXPECT_TRUE(fits(watch(20s), "o{0,15}O+[nN]+n"));
+  EXPECT_TRUE(fits(watch(20s), "o{5,7}O+[nN]+n"));
 }
 
 TEST_F(FollowingScada, NoEstimateIsInDoubtOrGoesBackThroughTwoLostMachines) {
@@ -83,7 +84,7 @@ TEST_F(FollowingScada, NoEstimateIsInDoubtOrGoesBackThroughTwoLostMachines) {
   }
   cluster.world.run_for(2s);
   report(switching::Kind::branch, 2, 0);
-  EXPECT_TRUE(fits(watch(), "o?n+"));
+  EXPECT_TRUE(fits(watch(), "o{5,7}n+"));
   store(2).kill();
   store(2).start();
   EXPECT_TRUE(fits(watch(), "[nN]*N")) << "a third store restarts, perhaps on an old disk";
@@ -123,7 +124,6 @@ void expect_no_state_to_return_as_replicas_freeze(std::optional<Duration> latenc
   cluster.reader().read_estimates({first, until}, [&](Slot slot, std::uint32_t version, ByteView bytes) {
     const Bytes code = wire::decode_without_buses(bytes).switched.code;
     if (version > 1 || (!states.empty() && states.back() == code)) return;
-    PROMISE();
     EXPECT_EQ(std::ranges::count(states, code), 0) << "a state came back after " << slot - first << " slots";
     states.push_back(code);
   });
@@ -134,7 +134,7 @@ TEST(FollowingScadaAt60, ATimestampThatIsTakenOverHasNoLaterReportsThanTheNext) 
   expect_no_state_to_return_as_replicas_freeze();
 }
 
-TEST(FollowingScadaAt60, DISABLED_NoSwitchGoesBackWhileProposalsAreOnTheirWay) {
+TEST(FollowingScadaAt60, NoSwitchGoesBackWhileProposalsAreOnTheirWay) {
   expect_no_state_to_return_as_replicas_freeze(15ms);
 }
 
@@ -160,7 +160,7 @@ TEST_F(FollowingScada, ReplicasThatBuildSolversAtDifferentSpeedsChangeOverTogeth
   for (const std::size_t slow : {1, 2, 3, 4}) replica(slow).job_times["splits"] = 200ms;
   const auto& switches = cluster.site->model_at(0)->network.equipment->switches;
   report(switching::Kind::switch_, static_cast<std::int32_t>(switches.size()) - 1, 1);
-  EXPECT_TRUE(fits(watch(), "o{3,9}n+"));
+  EXPECT_TRUE(fits(watch(), "o{5,7}n+"));
 }
 
 }  // namespace

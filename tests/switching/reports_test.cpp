@@ -16,9 +16,12 @@ class ScadaReports : public ::testing::Test {
     return {point.id, Instant{1s * second}, value};
   }
   bool tell(NodeId store, const Report& held) {
-    return saved.add(store, logbook::entries_of({held}).front());
+    saved.add(store, logbook::entries_of({held}).front());
+    return saved.settle(std::array<NodeId, 5>{1, 2, 3, 4, 5}, Instant{}, {});
   }
-  [[nodiscard]] bool is_open() const { return !positions_from({}, {}, points, saved.all()).empty(); }
+  [[nodiscard]] bool is_open() const {
+    return !positions_from({}, {}, points, saved.in_force_at(Instant::max())).empty();
+  }
 
   const grid::Network network = grid::generate_network(100, 1);
   const std::vector<Point> points = points_of(network);

@@ -177,7 +177,7 @@ export interface SubstationNode {
 }
 
 export interface Topology {
-  feed: { heard: string; stale: boolean } | null;
+  feed: { heard: string; stale: boolean; stale_feeders: string[] } | null;
   missing_cells?: number[];
   points: TopologyPoint[];
   nodes?: SubstationNode[];

@@ -16,7 +16,8 @@ export function StaleFeedAlert({ topology }: { topology?: Topology }) {
   if (!topology?.feed?.stale) return null;
   return (
     <p id="stale-feed" role="alert" className="strip caution">
-      SCADA was last heard at {shortTime(topology.feed.heard)} UTC. Switches may have moved since.{" "}
+      SCADA was last heard at {shortTime(topology.feed.heard)} UTC, through{" "}
+      {topology.feed.stale_feeders.join(" and ")}. Switches may have moved since.{" "}
       <button onClick={() => goTo("switches")}>Switches</button>
     </p>
   );

@@ -14,6 +14,9 @@ namespace meridian::net {
 namespace {
 
 constexpr Duration quiet_round = 1s;
+constexpr Duration standstill_least = 500ms, pulse_interval = 100ms;
+// Connections that were made during a standstill wait in the kernel's backlog, and enter within this time.
+constexpr Duration backlog_time = 250ms;
 
 // Freeing a socket clears its callbacks, even while others hold it.
 bool is_abandoned(bufferevent* socket) {
@@ -43,7 +46,23 @@ void turn_away(bufferevent* socket) {
 }  // namespace
 
 HttpDoor::HttpDoor(Loop& loop, TlsPtr tls)
-    : loop_(loop), tls_(std::move(tls)), timer_(loop, [this] { next_round(); }) {}
+    : loop_(loop), tls_(std::move(tls)), timer_(loop, [this] { next_round(); }) {
+  note_running();
+}
+
+void HttpDoor::note_running() {
+  pulse_.start_in(pulse_interval);
+  const Duration now = steady_clock();
+  if (now - std::exchange(ran_at_, now) >= standstill_least) backlog_drained_at_ = now + backlog_time;
+}
+
+bool HttpDoor::is_from_before_a_standstill(const bufferevent* socket) {
+  note_running();
+  const auto is_later = [&](const Guest& guest) {
+    return guest.socket.get() == socket && guest.entered > backlog_drained_at_;
+  };
+  return std::ranges::none_of(admitted_, is_later) && std::ranges::none_of(strangers_, is_later);
+}
 
 // libevent gives the socket its descriptor after this, and reads it no sooner than the next turn.
 void HttpDoor::enter(bufferevent* socket) {

@@ -37,6 +37,7 @@ class HttpDoor {
   void enter(bufferevent* socket);
   bool admit(bufferevent* socket);
   [[nodiscard]] bufferevent* guest_with(const evbuffer* input) const;  // Null if there is none.
+  [[nodiscard]] bool is_from_before_a_standstill(const bufferevent* socket);
 
  private:
   using Held = std::unique_ptr<bufferevent, int (*)(bufferevent*)>;  // Its descriptor stays open meanwhile.
@@ -51,6 +52,7 @@ class HttpDoor {
   void count_in_round(int& count);
   Held take_oldest(Queues::iterator queue);
   void next_round();
+  void note_running();
 
   Loop& loop_;
   TlsPtr tls_;
@@ -63,6 +65,8 @@ class HttpDoor {
   int arrivals_ = 0, entries_ = 0;         // In this round.
   int crowded_rounds_ = 0;                 // In a row.
   Timer timer_;
+  Duration ran_at_ = steady_clock(), backlog_drained_at_ = Duration::min();
+  Timer pulse_{loop_, [this] { note_running(); }};
 };
 
 }  // namespace meridian::net

@@ -114,12 +114,8 @@ bool HttpExchange::has_hung_up() const {
   return ::poll(&socket, 1, 0) > 0;
 }
 
-Duration HttpExchange::waited() const {
-  constexpr Duration kernel_tick_max = 10ms;  // The kernel counts this time in ticks.
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (is_open()) ::getsockopt(bufferevent_getfd(socket_of(request_)), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::max<Duration>(0s, info.tcpi_last_data_recv * 1ms - kernel_tick_max);
+bool HttpExchange::may_have_waited() const {
+  return !is_open() || door_.is_from_before_a_standstill(socket_of(request_));
 }
 
 bool HttpExchange::names_loopback() const {

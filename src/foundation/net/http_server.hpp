@@ -59,8 +59,8 @@ class HttpExchange {
   // Asks the socket, as nothing reads it while an answer is awaited. It is enough that the client's end is
   // shut.
   [[nodiscard]] bool has_hung_up() const;
-  // For at least this long, all of the request has been on this machine, as while the process was held up.
-  [[nodiscard]] Duration waited() const;
+  // Its connection is from before the process last stood still, so nothing says when it was sent.
+  [[nodiscard]] bool may_have_waited() const;
   // Its Host is this machine's own. That of a web page whose name has been pointed at loopback isn't.
   [[nodiscard]] bool names_loopback() const;
 

@@ -34,6 +34,26 @@ Seat taker_of(Seat turn, std::bitset<replica_count> able) {
 
 }  // namespace
 
+// One that may lack a report of SCADA's could make a switch go back. So it goes behind any that is sure, and
+// takes no slot at all while a majority is. Its links come back one by one after a standstill, so those count
+// too that only the others hear.
+void Line::put_back_the_unsure(BySeat<Standing>& standings) const {
+  std::bitset<replica_count> unsure, about;
+  for (Seat seat = 0; seat < replica_count; ++seat) unsure[seat] = peers_.health(seat).may_lack_reports;
+  if (unsure.none()) return;
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    if (peers_.hears(seat)) about |= peers_.heard_by(seat);
+  }
+  for (Seat seat = 0; seat < replica_count; ++seat) {
+    if (peers_.hears(seat)) about[seat] = standings[seat] <= Standing::demoted;
+  }
+  const auto sure = static_cast<int>((about & ~unsure).count());
+  for (Seat seat = 0; sure > 0 && seat < replica_count; ++seat) {
+    if (unsure[seat])
+      standings[seat] = sure >= majority ? Standing::out : std::max(standings[seat], Standing::lacking);
+  }
+}
+
 BySeat<Line::Standing> Line::standings(Slot slot) const {
   using enum Standing;
   BySeat<Standing> standings{};
@@ -48,6 +68,7 @@ BySeat<Line::Standing> Line::standings(Slot slot) const {
                       : is_demoted                              ? demoted
                                                                 : fit;
   }
+  put_back_the_unsure(standings);
   // If most are slow, fewer of them would be slower still. One that hears only three so lifts every demotion,
   // and leaves its turns to whom we would take them from.
   bool too_few = std::ranges::count(standings, fit) < majority;

@@ -39,6 +39,7 @@ class Line {
  private:
   enum class Standing : std::uint8_t { fit, demoted, lacking, out };
 
+  void put_back_the_unsure(BySeat<Standing>& standings) const;
   [[nodiscard]] BySeat<Standing> standings(Slot slot) const;
   [[nodiscard]] static std::bitset<replica_count> fit_of(const BySeat<Standing>& standings);
   [[nodiscard]] BySeat<int> places(Slot slot) const;

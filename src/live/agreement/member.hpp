@@ -31,6 +31,9 @@ class Member {
     health_.lacks_stations = lacks_stations;
     update_health();
   }
+  void set_may_lack_reports(bool may_lack) {
+    if (std::exchange(health_.may_lack_reports, may_lack) != may_lack) update_health();
+  }
   void set_load(bool strained, wire::Shed wish);
   // Our first version of this slot was decided.
   void note_win(Slot slot);

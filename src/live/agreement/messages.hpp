@@ -167,7 +167,9 @@ struct Health {
   std::int64_t lacks_stations = 0;
   std::int64_t strained = 0;         // Not 0 if its first versions have no time to spare.
   std::int64_t eighths_to_shed = 0;  // Its wish.
-  MERIDIAN_FIELDS(floor, horizon, voting, strained, eighths_to_shed, concentrators, lacks_stations)
+  bool may_lack_reports = false;     // Of SCADA's, for a slot that is open or about to be.
+  MERIDIAN_FIELDS(floor, horizon, voting, strained, eighths_to_shed, concentrators, lacks_stations,
+                  may_lack_reports)
 
   [[nodiscard]] wire::Shed wish() const {
     return {static_cast<std::uint8_t>(std::clamp<std::int64_t>(eighths_to_shed, 0, wire::Shed::most))};

@@ -9,7 +9,6 @@
 #include "estimation/cell_state.hpp"
 #include "replica/save/saver.hpp"
 #include "replica/solve/changeover.hpp"
-#include "replica/solve/decided_switching.hpp"
 #include "replica/solve/ordered_branches.hpp"
 #include "replica/solve/peer_solvers.hpp"
 #include "replica/solve/store_inquiry.hpp"
@@ -34,9 +33,10 @@ constexpr std::size_t early_models_max = 4;
 constexpr Duration burst_lead = 10s;
 constexpr std::size_t burst_buses_max = 120'000;
 constexpr std::size_t models_reported_max = 8;
-// An estimate has every report of SCADA's that was saved this long before its timestamp, or says that it may
-// not.
-constexpr Duration report_lag_max = 1500ms;
+// By then the others have heard that it may lack a report, and have asked for the frames of its turns.
+constexpr Duration sureness_notice = 120ms;
+// After a start it estimates nothing until it has the switching state, unless the stores take this long.
+constexpr Duration reports_wait_max = 5s;
 // After a standstill it leaves its turns to the others until the stores have confirmed its model, and then
 // until the slots that it opened before that are over. If the stores are silent, the others know no more.
 constexpr Duration confirmation_wait_max = 5s;
@@ -71,7 +71,6 @@ class Estimator final : public node::Node {
         recollection_(host, settings_.rate),
         inquiry_(host, site_, recollection_),
         follower_(host, site_),
-        decided_switching_(settings_.model_error == 0),
         peer_solvers_(host, member_),
         steps_(host),
         // The solver's threads start on this one, and take its priority.
@@ -107,6 +106,7 @@ class Estimator final : public node::Node {
     saver_.on_link_up(now, peer);
     inquiry_.on_link_up(peer);
     follower_.forget(peer);
+    peer_solvers_.on_link(peer, true);
     if (peer.role == Role::concentrator) feeds_.on_link_up(peer.id);
   }
 
@@ -116,6 +116,7 @@ class Estimator final : public node::Node {
     saver_.on_link_down(now, peer);
     inquiry_.on_link_down(peer);
     follower_.forget(peer);
+    peer_solvers_.on_link(peer, false);
     if (peer.role == Role::concentrator) {
       feeds_.on_link_down(peer.id);
       intake_.on_link_down(peer.id);
@@ -143,6 +144,7 @@ class Estimator final : public node::Node {
   void on_wake(Instant now) override {
     member_.advance(now);
     note_standstill();
+    report_sureness();
     first_versions_.plan();
     member_.on_wake();
     if (member_.watch().steady() >= next_tick_at_) tick();
@@ -162,8 +164,8 @@ class Estimator final : public node::Node {
 
   void on_models_confirmed(Slot last) override { last_confirmed_ = last; }
 
-  void on_reports_mark(node::Peer store, std::uint64_t mark, Duration asked_at) override {
-    follower_.on_mark(store, mark, asked_at);
+  void on_reports_seal(node::Peer store, const node::ReportsSeal& seal) override {
+    follower_.on_seal(store, seal);
   }
 
   [[nodiscard]] nlohmann::json status(Instant now) const override;
@@ -204,6 +206,12 @@ class Estimator final : public node::Node {
                                     feeds_.lacks_stations() || is_catching_up());
   }
 
+  [[nodiscard]] bool may_lack_reports() const {
+    return !follower_.is_sure_of(member_.slot_at(-settings_.deadline) + 1, member_.slot_at(sureness_notice));
+  }
+
+  void report_sureness() { member_.set_may_lack_reports(may_lack_reports()); }
+
   void report_pressure() {
     const wire::Pressure pressure = member_.pressure();
     pressure_ = static_cast<int>(pressure);
@@ -229,40 +237,26 @@ class Estimator final : public node::Node {
   }
 
   [[nodiscard]] bool is_confirmed(Slot slot, const switching::Setting& setting) const {
-    const Duration slot_age = member_.now() - settings_.rate.time_of(slot);
-    const bool is_fresh =
-        follower_.whole_until(setting.progress) >= host_.steady_time() - slot_age - report_lag_max;
-    const bool is_due = site_->model_at(slot)->hash == setting.model->hash &&
-                        setting.orders == site::lineage_of_orders(*site_, slot) && setting.has_all_reports &&
-                        is_fresh;
-    return slot <= last_confirmed_ && is_due;
+    return slot <= last_confirmed_ && site_->model_at(slot)->hash == setting.model->hash &&
+           setting.orders == site::lineage_of_orders(*site_, slot) && follower_.vouches_for(setting, slot);
   }
 
-  [[nodiscard]] switching::SettingPtr between_decided(switching::SettingPtr own, Slot slot) {
-    const auto planned = follower_.settings_of(*own->model);
-    if (!member_.voter().is_proposed({slot, 1})) own = decided_switching_.held_back(own, slot, planned);
-    return decided_switching_.caught_up(own, slot, planned);
-  }
-
-  [[nodiscard]] switching::SettingPtr setting_of(const grid::ModelPtr& model, Slot slot) {
+  [[nodiscard]] switching::SettingPtr setting_of(const grid::ModelPtr& model, Slot slot) const {
     if (const auto found = changeovers_.find(model->hash); found != changeovers_.end())
-      return between_decided(found->second.at(slot), slot);
-    return std::make_shared<const switching::Setting>(
-        switching::Setting{.model = model, .has_all_reports = !follower_.has_seen_reports()});
+      return found->second.at(slot);
+    return std::make_shared<const switching::Setting>(switching::Setting{.model = model});
   }
 
-  // After a start, the others take its turns until it has the switching state too.
   [[nodiscard]] bool can_solve() {
-    const switching::SettingPtr setting = setting_of(in_use_, member_.slot_at(0s));
+    const Slot present = member_.slot_at(0s);
+    const switching::SettingPtr setting = setting_of(in_use_, present);
+    if (follower_.vouches_for(*setting, present)) awaits_reports_until_ = {};
     return first_versions_.lane().is_ready_for(*setting) &&
-           (setting->has_all_reports || !follower_.is_worth_waiting_for());
+           (!follower_.has_seen_reports() || host_.steady_time() >= awaits_reports_until_);
   }
 
   void keep_solvers(const std::vector<grid::ModelPtr>& models) {
     follower_.on_tick(member_.now(), models);
-    const Slot oldest = member_.slot_at(-agreement::proposing_window);
-    decided_switching_.forget_before(oldest);
-    decided_switching_.forget_lost(follower_.progress(), follower_.whole_until(follower_.progress()));
     std::erase_if(changeovers_, [&](const auto& one) {
       return std::ranges::count(models, one.first, &grid::Model::hash) == 0;
     });
@@ -271,25 +265,30 @@ class Estimator final : public node::Node {
     for (const grid::ModelPtr& model : models) {
       const auto planned = follower_.settings_of(*model);
       if (planned.empty()) continue;
-      const switching::SettingPtr in_use =
-          changeovers_.contains(model->hash) ? setting_of(model, member_.slot_at(0s)) : planned.front();
       Changeover& changeover = changeovers_[model->hash];
-      changeover.advance(planned, oldest, first, [&](const switching::Setting& setting) {
-        return first_versions_.lane().is_ready_for(setting) &&
-               (setting.key() == in_use->key() || changeover.serves(setting.key()) ||
-                peer_solvers_.may_serve(setting.key()));
-      });
+      changeover.advance(
+          planned, member_.slot_at(-agreement::proposing_window), first,
+          [&](const switching::Setting& setting) { return peer_solvers_.first_slot_of(setting.key()); });
       changeover.add_wanted(wanted);
-      wanted.push_back(in_use);
     }
-    peer_solvers_.end_tick();
     for (auto& [slot, open] : std::ranges::subrange(slots_.upper_bound(first), slots_.end())) {
-      if (!open.readings || (open.solved_version == 0 && slot > member_.slot_at(0s)))
-        open.set(setting_of(open.model, slot));
+      if (open.solved_version == 0) open.set(setting_of(open.model, slot));
       wanted.push_back(open.setting);
     }
     first_versions_.lane().keep_solvers(wanted);
     corrections_.prompt_lane().keep_solvers(wanted);
+    std::set<switching::Setting::Key> built;
+    for (const switching::SettingPtr& setting : wanted) {
+      if (first_versions_.lane().is_ready_for(*setting)) built.insert(setting->key());
+    }
+    peer_solvers_.set_own(built);
+  }
+
+  // A correction must not take a switch back, so it has the decided version's state, or one that is sure.
+  bool can_correct(Slot slot, OpenSlot& open, const wire::EstimateRecord& decided) {
+    if (open.setting->state.code() == decided.switched.code) return true;
+    if (changeovers_.contains(open.model->hash)) open.set(setting_of(open.model, slot));
+    return open.setting->state.code() == decided.switched.code || follower_.vouches_for(*open.setting, slot);
   }
 
   void keep_models() {
@@ -334,14 +333,6 @@ class Estimator final : public node::Node {
     bool ours = false;
     const wire::EstimateRecord record = wire::decode_without_buses(*value.record);
     if (key.version == 1) note_model_used(record.model, key.slot);
-    if (decided_switching_.note(record, host_.steady_time()) &&
-        (record.switched.progress > 0 || follower_.has_seen_reports())) {
-      const Slot oldest = std::min(key.slot, member_.slot_at(-settings_.deadline));
-      for (auto& [slot, open] : std::ranges::subrange(slots_.lower_bound(oldest), slots_.end())) {
-        if (slot >= key.slot || !member_.voter().is_proposed({slot, 1}))
-          open.set(between_decided(open.setting, slot));
-      }
-    }
     const auto found = slots_.find(key.slot);
     const bool has_its_model =
         found != slots_.end() && grid::whole_of(*found->second.model).hash == record.model;
@@ -357,7 +348,8 @@ class Estimator final : public node::Node {
       const agreement::Seat seat = member_.seats().require({author->role, author->id});
       ours = seat == member_.peers().self();
       if (key.version == 1) first_versions_.on_decided(key.slot, found->second, ours);
-      if (!corrections_.on_decided(found->second, record, findings, seat)) {
+      if (!can_correct(key.slot, found->second, record) ||
+          !corrections_.on_decided(found->second, record, findings, seat)) {
         finished_.push_back(key.slot);
       } else if (ours && key.version > 1) {
         host_.wake_by(member_.now());  // The next version may have been waiting for this one.
@@ -391,7 +383,6 @@ class Estimator final : public node::Node {
   Recollection recollection_;
   StoreInquiry inquiry_;
   switching::Follower follower_;
-  DecidedSwitching decided_switching_;
   PeerSolvers peer_solvers_;
   StepStore steps_;
   SolverLane::Setup setup_;
@@ -405,6 +396,7 @@ class Estimator final : public node::Node {
   std::map<Digest, Changeover> changeovers_;  // By model.
   OrderedBranches ordered_;
   Duration next_tick_at_{};
+  Duration awaits_reports_until_ = host_.steady_time() + reports_wait_max;
   Duration woke_at_{}, stood_until_{},
       catching_up_until_{};                         // By Host::steady_time, which counts standstills.
   wire::Pressure reported_ = wire::Pressure::calm;  // To the stores.
@@ -452,6 +444,8 @@ nlohmann::json Estimator::status(Instant now) const {
                 : "waiting for three disks to sync its horizon";
   } else if (health.concentrators == 0) {
     state = "voting, but waiting for its concentrators";
+  } else if (!fit && health.may_lack_reports) {
+    state = "voting, but leaving its turns to the others: three stores haven't vouched for its SCADA reports";
   } else if (!fit && is_catching_up()) {
     state = "voting, but at the end of the line: it stood still, and may have missed a change of the model";
   } else if (!fit && health.lacks_stations != 0) {

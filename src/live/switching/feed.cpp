@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "logbook/report_timeline.hpp"
 #include "net/run_on.hpp"
 
 namespace meridian::switching {
@@ -33,8 +34,10 @@ bool Feed::wait_for(Duration patience, const std::function<bool()>& condition) {
   }
 }
 
-bool Feed::save(std::vector<Report> reports, Duration patience) {
-  const std::vector<logbook::Entry> entries = logbook::entries_of(std::move(reports));
+bool Feed::save(std::vector<Report> reports, Duration patience, Duration machine_lead) {
+  std::vector<logbook::Entry> entries = logbook::entries_of(std::move(reports));
+  const Instant holding_time = logbook::holding_time_for(wall_clock() - machine_lead);
+  for (logbook::Entry& entry : entries) entry.updated = holding_time;
   std::map<const logbook::Mirror*, std::uint64_t> last_puts;
   net::run_on(thread_.loop(), [&] {
     for (logbook::Mirror& shard : shards_) {
@@ -60,12 +63,6 @@ std::vector<Report> Feed::held_in(std::size_t bucket) const {
 bool Feed::await_first_reading(Duration patience) {
   return wait_for(patience,
                   [&] { return has_read_ |= std::ranges::any_of(shards_, &logbook::Mirror::has_read_most); });
-}
-
-bool Feed::has_good_heartbeat() {
-  std::vector<Report> held;
-  net::run_on(thread_.loop(), [&] { held = held_in(logbook::bucket_of(heartbeat_id)); }).get();
-  return !held.empty() && held.front().point == heartbeat_id && held.front().quality == grid::Quality::good;
 }
 
 std::vector<Report> Feed::read_buckets(const Buckets& wanted, Duration patience) {

@@ -5,6 +5,7 @@
 
 #include "logbook/mirror.hpp"
 #include "net/loop.hpp"
+#include "switching/feeders.hpp"
 #include "switching/points.hpp"
 
 namespace meridian::switching {
@@ -20,7 +21,8 @@ class Feed {
 
   // False if some shard has not synced them on three machines in time. They are still offered, and take
   // effect if that happens. Only each point's newest report waits, so no outage makes that grow.
-  bool save(std::vector<Report> reports, Duration patience);
+  // `machine_lead` is that of this machine's clock over the site's time.
+  bool save(std::vector<Report> reports, Duration patience, Duration machine_lead = 0s);
 
   // False if it has never yet read three stores of a shard. Until then, any report may be unknown to it.
   bool await_first_reading(Duration patience);
@@ -29,7 +31,6 @@ class Feed {
   std::vector<Report> read_beside(std::span<const Report> reports, Duration patience);
   // The places in `reports` of those that a later report of another position overrules, as far as is known.
   std::vector<std::size_t> overruled(std::span<const Report> reports);
-  bool has_good_heartbeat();  // As far as is known. It may be stale, but isn't a backup's.
 
  private:
   using Buckets = std::bitset<std::size_t{1} << logbook::bucket_bits>;

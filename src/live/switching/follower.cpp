@@ -9,10 +9,9 @@
 namespace meridian::switching {
 namespace {
 
-constexpr Duration order_lead = 1500ms;  // Time enough to build the solver of a split.
-constexpr Duration start_patience = 5s;
-constexpr Duration spreading_time = 2s;     // By then stores that are up have read each other.
+constexpr Duration order_lead = 1500ms;     // Time enough to build the solver of a split.
 constexpr Duration corrections_span = 20s;  // No timestamp is solved on an older setting.
+constexpr Duration sure_lead = 200ms;       // No slot is opened earlier.
 
 // A model that is still to come is planned for from its own first slot.
 Slot first_slot_for(const site::Site& site, const grid::Model& model, Slot present) {
@@ -30,154 +29,190 @@ Slot last_slot_for(const site::Site& site, Slot first) {
 }  // namespace
 
 Follower::Follower(node::Host& host, const site::SitePtr& site)
-    : host_(host),
-      site_(site),
-      worker_(host.make_worker("switching", 1, node::Priority::normal)),
-      started_at_(host.steady_time()) {}
+    : host_(host), site_(site), worker_(host.make_worker("switching", 1, node::Priority::normal)) {}
 
 const std::vector<NodeId>& Follower::own_stores() const {
   const site::GroupId group = site_->grouping.group_of(site_->find_node(host_.self())->cell);
   return site_->shards.at(group == 0 ? 0 : site_->grouping.groups[group - 1].shards.front()).stores;
 }
 
-bool Follower::expects_reports() const {
-  return has_seen_reports_ || (site_->history && !site_->history->reporting_tokens.empty());
-}
-
+// What it has promised stands, as it keeps that even through a restart.
 void Follower::forget(node::Peer peer) {
   if (const auto store = stores_.find(static_cast<NodeId>(peer.id));
       peer.role == Role::store && store != stores_.end())
-    store->second = {store->second.cursor, store->second.read_until, store->second.settled_until};
+    store->second.is_asked = false;
 }
 
-// A store that has caught up has synced every report that was saved before its start.
 bool Follower::on_message(node::Peer from, ByteView message) {
   if (from.role != Role::store || kind_of(message) != logbook::Page::kind) return false;
   const auto found = stores_.find(static_cast<NodeId>(from.id));
   if (found == stores_.end()) return true;
   Store& store = found->second;
   auto page = decode<logbook::Page>(message);
+  // A store whose clock has stepped back begins a new life, and takes back its promises.
+  if (page.end.life != store.cursor.life && store.cursor.life != 0) store.sealed = {{}, {}};
+  for (const logbook::Entry& entry : page.entries)
+    store.waiting_from = std::min(store.waiting_from, entry.updated);
   if (!page.entries.empty()) {
     has_seen_reports_ = true;
-    store.settled_until = std::min(store.settled_until, store.read_until);
-    pages_.push_back({found->first, store.read_until, std::move(page.entries)});
+    pages_.push_back({found->first, std::move(page.entries)});
   }
   store.cursor = page.end;
   store.is_asked = false;
-  store.is_read = page.is_last;
-  store.is_caught_up = page.is_last && page.is_caught_up;
-  if (page.is_last) on_mark(from, page.end.mark(), page.reader_time);
-  is_whole_ |= std::ranges::count_if(stores_, [](const auto& one) { return one.second.is_caught_up; }) >=
-               logbook::copies;
+  take_seal(store);
   return true;
 }
 
-// One that hasn't caught up may have lost a report with its disk, while its two other holders are down.
-void Follower::on_mark(node::Peer from, std::uint64_t mark, Duration asked_at) {
+void Follower::on_seal(node::Peer from, const node::ReportsSeal& seal) {
   const auto found = stores_.find(static_cast<NodeId>(from.id));
-  if (found == stores_.end() || mark == 0) return;
-  if (Store& store = found->second; mark == store.cursor.mark() && (store.is_caught_up || !expects_reports()))
-    store.read_until = std::max(store.read_until, asked_at);
+  if (found == stores_.end() || seal.life == 0) return;
+  found->second.unread_seal = seal;
+  take_seal(found->second);
 }
 
-// A saved report is on three of five stores, and so on one of any three. The plans therefore have it, if they
-// have all that three stores had at some later time.
-void Follower::vouch() {
-  std::vector<Duration> times(logbook::copies, never);
-  for (const auto& [id, store] : stores_) times.push_back(std::min(store.read_until, store.settled_until));
-  std::ranges::sort(times, std::greater{});
-  const Duration until = std::max(times[logbook::copies - 1], whole_until(plans_.progress));
-  whole_until_[plans_.progress] = until;
-  while (whole_until_.size() > 1 && whole_until_.begin()->second < host_.steady_time() - corrections_span)
-    whole_until_.erase(whole_until_.begin());
+void Follower::take_seal(Store& store) {
+  const std::optional<node::ReportsSeal>& seal = store.unread_seal;
+  if (!seal || seal->life != store.cursor.life || seal->place > store.cursor.place) return;
+  store.sealed = {seal->from, seal->until};
+  store.unread_seal.reset();
 }
 
-Duration Follower::whole_until(Progress progress) const {
-  const auto later = whole_until_.upper_bound(progress);
-  return later == whole_until_.begin() ? never : std::prev(later)->second;
+// A report holds if three stores have it by then, and doesn't if three have promised that they won't. Any
+// report that no store has shown yet needs those promises too.
+bool Follower::is_decided_at(Instant time) const {
+  std::vector<bool> is_sealed;
+  for (const NodeId id : planned_stores_) {
+    const auto store = stores_.find(id);
+    is_sealed.push_back(store != stores_.end() && time >= store->second.sealed.from &&
+                        time < std::min({store->second.sealed.until, store->second.waiting_from,
+                                         store->second.planning_from}));
+  }
+  const auto is_decided = [&](const SavedReports::Holders& holders) {
+    int having = 0, lacking = 0;
+    for (std::size_t store = 0; store < is_sealed.size(); ++store) {
+      having += holders[store] <= time ? 1 : 0;
+      lacking += holders[store] > time && is_sealed[store] ? 1 : 0;
+    }
+    return std::max(having, lacking) >= logbook::copies;
+  };
+  return std::ranges::count(is_sealed, true) >= logbook::copies && std::ranges::all_of(holders_, is_decided);
+}
+
+void Follower::note_sure_slots(Instant now) {
+  const Slot last = site_->slot_at(now + sure_lead) + 1;
+  // The clock may have stepped back.
+  sure_.erase(sure_.upper_bound(last), sure_.end());
+  if (!sure_.empty()) sure_.rbegin()->second = std::min(sure_.rbegin()->second, last);
+  for (Slot slot = site_->slot_at(now - site_->settings.deadline); slot <= last; ++slot) {
+    if (is_sure_of(slot, slot) || !is_decided_at(site_->settings.rate.time_of(slot))) continue;
+    const auto following = sure_.extract(slot + 1);
+    const Slot end = following ? following.mapped() : slot;
+    (is_sure_of(slot - 1, slot - 1) ? std::prev(sure_.upper_bound(slot))->second : sure_[slot]) = end;
+  }
+  const Slot oldest = site_->slot_at(now - corrections_span);
+  while (!sure_.empty() && sure_.begin()->second < oldest) sure_.erase(sure_.begin());
+  for (auto& [model, states] : states_) {
+    while (states.size() > 1 && std::next(states.begin())->first <= oldest) states.erase(states.begin());
+  }
+}
+
+bool Follower::is_sure_of(Slot first, Slot last) const {
+  const auto later = sure_.upper_bound(first);
+  return later != sure_.begin() && std::prev(later)->second >= last;
+}
+
+bool Follower::vouches_for(const Setting& setting, Slot slot) const {
+  const auto states = states_.find(setting.model->hash);
+  if (states == states_.end() || !is_sure_of(slot, slot)) return false;
+  const auto later = states->second.upper_bound(slot);
+  return later != states->second.begin() && std::prev(later)->second == setting.state.digest();
 }
 
 void Follower::ask_stores() {
   const std::vector<NodeId>& own = own_stores();
   std::erase_if(stores_, [&](const auto& one) { return std::ranges::count(own, one.first) == 0; });
-  // A site without SCADA mustn't be in doubt for as long as its stores can't catch up.
-  if (std::ranges::count_if(stores_, [](const auto& one) { return one.second.is_read; }) < logbook::copies)
-    last_unread_at_ = host_.steady_time();
-  is_whole_ |= !expects_reports() && host_.steady_time() > last_unread_at_ + spreading_time;
   for (const NodeId id : own) {
     if (Store& store = stores_[id]; !store.is_asked && std::ranges::count(pages_, id, &News::store) == 0)
-      store.is_asked = host_.send(
-          {Role::store, id}, logbook::Ask{{}, store.cursor, logbook::Volume::switching, host_.steady_time()});
+      store.is_asked =
+          host_.send({Role::store, id}, logbook::Ask{{}, store.cursor, logbook::Volume::switching});
   }
 }
 
 void Follower::on_tick(Instant now, const std::vector<grid::ModelPtr>& models) {
-  if (plans_.heartbeat) {
-    silence_ = to_seconds(now - plans_.heartbeat->time);
-    is_stale_ = is_stale(*plans_.heartbeat, now) ? 1 : 0;
-  }
+  silence_ = feed_.feeders.empty() ? 0 : to_seconds(now - feed_.heard());
+  is_stale_ = feed_.stale_users(now).empty() ? 0 : 1;
   ask_stores();
-  vouch();
+  note_sure_slots(now);
   if (is_busy_) return;
   const Slot present = site_->slot_at(now - site_->settings.deadline);  // The oldest that may be unsolved.
   Bytes inputs;
-  Writer{inputs}(is_whole_);
+  Writer{inputs}(own_stores(), site_->history ? site_->history->changes.size() : 0);
   for (const grid::ModelPtr& model : models) {
     const Slot first = first_slot_for(*site_, *model, present);
     Writer{inputs}(model->hash, first == present ? 0 : first,
                    lineage_of_orders(*site_, last_slot_for(*site_, first)));
   }
-  const bool must_plan = std::exchange(planned_for_, inputs) != inputs;
+  // After a step of the clock, the plans may begin too late.
+  const bool must_plan = std::exchange(planned_for_, inputs) != inputs || present < planned_from_;
   if (!must_plan && pages_.empty()) return;
   is_busy_ = true;
-  const auto job = std::make_shared<Job>(
-      Job{site_, present, models, std::exchange(pages_, {}), own_stores(), is_whole_, must_plan});
+  planned_from_ = present;
+  for (auto& [id, store] : stores_) store.planning_from = std::exchange(store.waiting_from, Instant::max());
+  const auto job =
+      std::make_shared<Job>(Job{site_, present, models, std::exchange(pages_, {}), own_stores(), must_plan});
   worker_.submit([this, job] { work(*job); }, [this, job](Instant) { finish(*job); });
 }
 
 void Follower::finish(Job& job) {
   is_busy_ = false;
-  if (job.plans) plans_ = *std::move(job.plans);
-  for (const News& news : pages_) job.unsettled.try_emplace(news.store, news.since);
-  for (auto& [id, store] : stores_)
-    store.settled_until = job.unsettled.try_emplace(id, Duration::max()).first->second;
+  for (auto& [id, store] : stores_) store.planning_from = Instant::max();
+  planned_stores_ = std::move(job.stores);
+  holders_ = std::move(job.holders);
+  feed_ = std::move(job.feed);
+  if (!job.settings) return;
+  // A model that no longer serves may still have corrections to come.
+  for (const auto& [model, settings] : std::exchange(settings_, *std::move(job.settings))) {
+    if (!settings_.contains(model)) states_[model].try_emplace(job.first, settings.back()->state.digest());
+  }
+  std::erase_if(states_,
+                [&, oldest = job.first - site_->settings.rate.slots_in(corrections_span)](const auto& one) {
+                  return !settings_.contains(one.first) && one.second.rbegin()->first < oldest;
+                });
+  for (const auto& [model, settings] : settings_) {
+    std::map<Slot, Digest>& states = states_[model];
+    states.erase(states.lower_bound(settings.front()->from_slot), states.end());
+    for (const SettingPtr& setting : settings) states[setting->from_slot] = setting->state.digest();
+  }
 }
 
 void Follower::work(Job& job) {
-  saved_.keep_stores(job.stores);
-  if (job.is_whole) saved_.note_whole();
-  bool has_news = job.must_plan;
-  for (const auto& [store, since, entries] : std::exchange(job.pages, {})) {
+  for (const auto& [store, entries] : std::exchange(job.pages, {})) {
     try {
-      for (const logbook::Entry& entry : entries) has_news |= saved_.add(store, entry, since);
+      for (const logbook::Entry& entry : entries) saved_.add(store, entry);
     } catch (const Malformed& error) {
       log::warn("a store's reports of switches can't be read: {}", error.what());
     }
   }
-  job.unsettled = saved_.unsettled();
-  if (!has_news) return;
-  job.plans = {.heartbeat = saved_.heartbeat(), .progress = saved_.progress()};
+  const Feeders feeders(*job.site);
+  const bool has_news = saved_.settle(job.stores, job.site->settings.rate.time_of(job.first), feeders);
+  job.holders = saved_.holders();
+  job.feed = feeders.state_in(saved_.in_force_at(Instant::max()));
+  if (!has_news && !job.must_plan) return;
+  Settings& settings = job.settings.emplace();
   for (const grid::ModelPtr& model : job.models) {
-    const Slot first = first_slot_for(*job.site, *model, job.present);
-    job.plans->settings[model->hash] =
+    const Slot first = first_slot_for(*job.site, *model, job.first);
+    settings[model->hash] =
         planners_.try_emplace(model->hash, model)
             .first->second.plan(*job.site, saved_, first, last_slot_for(*job.site, first));
   }
-  std::erase_if(planners_, [&](const auto& one) { return !job.plans->settings.contains(one.first); });
+  std::erase_if(planners_, [&](const auto& one) { return !settings.contains(one.first); });
 }
 
 std::span<const SettingPtr> Follower::settings_of(const grid::Model& model) const {
-  const auto found = plans_.settings.find(model.hash);
-  return found != plans_.settings.end() ? std::span(found->second) : std::span<const SettingPtr>{};
+  const auto found = settings_.find(model.hash);
+  return found != settings_.end() ? std::span(found->second) : std::span<const SettingPtr>{};
 }
 
-bool Follower::is_worth_waiting_for() const {
-  return is_whole_ || (has_seen_reports_ && host_.steady_time() < started_at_ + start_patience);
-}
-
-nlohmann::json Follower::status(Instant now) const {
-  if (!plans_.heartbeat) return nullptr;
-  return {{"heard", format_time(plans_.heartbeat->time)}, {"stale", is_stale(*plans_.heartbeat, now)}};
-}
+nlohmann::json Follower::status(Instant now) const { return feed_.describe(now); }
 
 }  // namespace meridian::switching

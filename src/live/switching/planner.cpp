@@ -25,34 +25,35 @@ std::vector<SettingPtr> Planner::plan(const site::Site& site, const SavedReports
                                       Slot last) {
   const grid::Model& whole = whole_of(*model_);
   if (points_.empty() && !reports.empty()) points_ = points_of(whole.network);
-  const std::vector<Report> reported = lineage_.follow(site, first, reports.all());
 
-  std::vector<Slot> slots =
-      site.history ? site.history->models->order_slots(first, last) : std::vector<Slot>{};
-  slots.insert(slots.begin(), first);
+  std::set<Slot> slots{first};
+  for (const Instant time : reports.times_of_change())
+    slots.insert(std::max(first, site.settings.rate.at_or_after(time)));
+  if (site.history) {
+    for (const Slot slot : site.history->models->order_slots(first, std::max(last, *slots.rbegin())))
+      slots.insert(slot);
+  }
   std::map<Digest, std::vector<grid::Position>> orders;
   std::vector<SettingPtr> planned;
   for (const Slot slot : slots) {
     Digest lineage = lineage_of_orders(site, slot);
     // Orders go by the circuits of their own slot's model. One that serves past its time keeps what it had.
     if (!orders_.contains(lineage) && site.ready_model_at(slot)->hash != model_->hash) {
-      if (!planned.empty()) break;
-      lineage = planned_.empty() ? Digest{} : planned_.back()->orders;
+      const std::vector<SettingPtr>& before = planned.empty() ? planned_ : planned;
+      lineage = before.empty() ? Digest{} : before.back()->orders;
     } else if (!orders_.contains(lineage) && site.history) {
       orders_[lineage] = site.history->models->orders_at(slot, whole);
     }
+    const std::vector<Report> reported =
+        lineage_.follow(site, first, reports.in_force_at(site.settings.rate.time_of(slot)));
     std::vector<grid::Position> positions = orders[lineage] = orders_[lineage];
     // With no orders, these are settings that the model has itself. They matter only against reports.
     if (lineage == Digest{} && reported.empty()) positions.clear();
     positions = positions_from(whole.network, std::move(positions), points_, reported);
     std::erase_if(positions, [&](const grid::Position& position) { return !sees(position); });
-    Setting setting{model_,
-                    grid::SwitchingState(std::move(positions)),
-                    nullptr,
-                    slot,
-                    lineage,
-                    reports.is_whole(),
-                    reports.progress()};
+    Setting setting{model_, grid::SwitchingState(std::move(positions)), nullptr, slot, lineage};
+    if (!planned.empty() && planned.back()->state == setting.state && planned.back()->orders == lineage)
+      continue;
     const auto same = std::ranges::find(planned_, setting.state, &Setting::state);
     if (!setting.state.empty())
       setting.arrangement = same != planned_.end()

@@ -13,7 +13,8 @@ class Planner {
  public:
   explicit Planner(const grid::ModelPtr& model);  // It may be a cell's.
 
-  // The setting at `first`, and one for each order that begins by `last`.
+  // The setting at `first`, and one for each later report that changes it, and each order that begins by
+  // `last`.
   std::vector<SettingPtr> plan(const site::Site& site, const SavedReports& reports, Slot first, Slot last);
 
  private:

@@ -67,8 +67,6 @@ std::optional<grid::Position> departure_of(const Point& point, const Report& rep
 
 bool needs_scan(std::span<const Point> points, std::span<const Report> held, std::span<const Report> arriving,
                 Instant restored) {
-  if (held.empty() || (held.front().point == heartbeat_id && held.front().quality == grid::Quality::good))
-    return false;
   std::set<PointId> renewed;
   for (const Report& report : arriving) renewed.insert(report.point);
   return std::ranges::any_of(held, [&](const Report& report) {

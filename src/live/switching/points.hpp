@@ -33,18 +33,8 @@ std::vector<Point> points_of(const grid::Network& network);
 // shunts are unknowns of every solve, so it has no use for their reports.
 std::optional<grid::Position> departure_of(const Point& point, const Report& report);
 
-// The report by which a feed says that it is alive, and for how long that holds.
-constexpr PointId heartbeat_id = 0;
-constexpr Duration usual_stale_after = 60s;
-inline Report heartbeat(Instant now, Duration stale_after = usual_stale_after) {
-  return {heartbeat_id, now, static_cast<float>(to_seconds(stale_after))};
-}
-inline bool is_stale(const Report& heartbeat, Instant now) {
-  return heartbeat.quality != grid::Quality::good || to_seconds(now - heartbeat.time) > heartbeat.value;
-}
-
-// A restore from a backup leaves every report doubtful, the heartbeat too, and only a scan can bring the feed
-// up to date. This tells whether any point is still known only from the backup. `held` is by point.
+// A restore from a backup leaves every report doubtful, heartbeats too, and only a scan can bring a feeder up
+// to date. This tells whether any point is still known only from the backup. `held` is by point.
 bool needs_scan(std::span<const Point> points, std::span<const Report> held, std::span<const Report> arriving,
                 Instant restored);
 

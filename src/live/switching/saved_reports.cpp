@@ -1,73 +1,93 @@
 #include "switching/saved_reports.hpp"
 
+#include <ranges>
+
 #include "logbook/messages.hpp"
 
 namespace meridian::switching {
-namespace {
 
-Progress progress_of(const Report& report) { return report.time.time_since_epoch() / 1ms; }
-
-}  // namespace
-
-bool SavedReports::add(NodeId store, const logbook::Entry& entry, Duration since) {
-  std::vector<Report> held = reports_in(entry);
-  Bucket& bucket = buckets_[logbook::bucket_of(held.front().point)];
-  std::vector<Report>& saved = bucket.saved;
-  const auto place_of = [&](const Report& report) {
-    return std::ranges::lower_bound(saved, report.point, {}, &Report::point);
-  };
-  const auto is_no_news = [&](const Report& report) {
-    const auto old = place_of(report);
-    return old != saved.end() && old->point == report.point && old->rank() >= report.rank();
-  };
-  std::erase_if(held, is_no_news);
-  bucket.newer.try_emplace(store, Shown{{}, since}).first->second.reports = std::move(held);
-
-  std::vector<Report> all;
-  for (const auto& [any, shown] : bucket.newer) std::ranges::copy(shown.reports, std::back_inserter(all));
-  std::ranges::sort(all, std::greater{}, &Report::rank);
-  bool has_news = false;
-  for (std::size_t third = logbook::copies - 1; third < all.size(); ++third) {
-    const Report& report = all[third];
-    if (all[third + 1 - logbook::copies].point != report.point || is_no_news(report)) continue;
-    const auto old = place_of(report);
-    const bool is_known = old != saved.end() && old->point == report.point;
-    progress_ += progress_of(report) - (is_known ? progress_of(*old) : 0);
-    is_known ? void(*old = report) : void(saved.insert(old, report));
-    has_news = true;
+void SavedReports::add(NodeId store, const logbook::Entry& version) {
+  for (const Report& report : reports_in(version)) {
+    if (const auto old = settled_.find(report.point);
+        old != settled_.end() && old->second.rank() >= report.rank())
+      continue;
+    std::vector<Claim>& claims = claims_[report.point];
+    const auto implies_it = [&](const Claim& claim) {
+      return claim.store == store && claim.report.rank() >= report.rank() && claim.from <= version.updated;
+    };
+    if (std::ranges::none_of(claims, implies_it)) claims.push_back({store, report, version.updated});
   }
-  for (auto& [any, shown] : bucket.newer) std::erase_if(shown.reports, is_no_news);
-  std::erase_if(bucket.newer, [](const auto& one) { return one.second.reports.empty(); });
-  empty_ = empty_ && !has_news;
-  return has_news;
 }
 
-void SavedReports::keep_stores(std::span<const NodeId> stores) {
-  for (Bucket& bucket : buckets_)
-    std::erase_if(bucket.newer, [&](const auto& one) { return std::ranges::count(stores, one.first) == 0; });
+// Leaves only the claims that can still matter, and returns the newest report that holds at `oldest`.
+std::optional<SavedReports::Change> SavedReports::settle_point(std::vector<Claim>& claims,
+                                                               std::span<const NodeId> stores,
+                                                               Instant oldest) {
+  std::erase_if(claims, [&](const Claim& claim) { return std::ranges::count(stores, claim.store) == 0; });
+  std::ranges::sort(claims, std::greater{}, [](const Claim& claim) { return claim.report.rank(); });
+  Holders holders(std::max<std::size_t>(stores.size(), logbook::copies), Instant::max()), sorted;
+  std::vector<Claim> kept;
+  Instant superseded_at = Instant::max();
+  for (auto next = claims.begin(); next != claims.end();) {
+    const Report report = next->report;
+    const std::size_t of_newer = kept.size();
+    for (; next != claims.end() && next->report == report; ++next) {
+      Instant& from = holders[std::ranges::find(stores, next->store) - stores.begin()];
+      if (from > std::max(next->from, oldest)) kept.push_back(*next);
+      from = std::min(from, next->from);
+    }
+    std::ranges::sort(sorted = holders);
+    const Instant from = sorted[logbook::copies - 1];
+    if (from <= oldest) {
+      kept.resize(of_newer);
+      claims = std::move(kept);
+      return Change{report, from};
+    }
+    if (from < std::exchange(superseded_at, from)) changes_.push_back({report, from});
+    holders_.insert(holders);
+  }
+  claims = std::move(kept);
+  return std::nullopt;
 }
 
-std::map<NodeId, Duration> SavedReports::unsettled() const {
-  std::map<NodeId, Duration> earliest;
-  for (const Bucket& bucket : buckets_) {
-    for (const auto& [store, shown] : bucket.newer) {
-      Duration& since = earliest.try_emplace(store, shown.since).first->second;
-      since = std::min(since, shown.since);
+bool SavedReports::settle(std::span<const NodeId> stores, Instant oldest, const Feeders& feeders) {
+  std::vector<Change> before = std::exchange(changes_, {});
+  holders_.clear();
+  bool has_news = false;
+  for (auto& [point, claims] : claims_) {
+    if (feeders.has_heartbeat(point)) {
+      // No estimate depends on a heartbeat, so it counts once it is saved, and raises no doubt until then.
+      std::set<Holders> of_others = std::move(holders_);
+      if (const auto beat = settle_point(claims, stores, Instant::max() - 1us))
+        settled_[point] = beat->report;
+      holders_ = std::move(of_others);
+    } else if (const std::optional<Change> change = settle_point(claims, stores, oldest)) {
+      settled_[point] = change->report;
+      const auto known =
+          std::ranges::equal_range(before, point, {}, [](const Change& one) { return one.report.point; });
+      has_news |= std::ranges::count(known, *change) == 0;
     }
   }
-  return earliest;
+  std::erase_if(claims_, [](const auto& one) { return one.second.empty(); });
+  std::erase_if(before, [&](const Change& change) { return change.from <= oldest; });
+  return has_news || before != changes_;
 }
 
-std::optional<Report> SavedReports::heartbeat() const {
-  const std::vector<Report>& first = buckets_.front().saved;
-  return !first.empty() && first.front().point == heartbeat_id ? std::optional(first.front()) : std::nullopt;
-}
-
-std::vector<Report> SavedReports::all() const {
-  std::vector<Report> reports;
-  for (const Bucket& bucket : buckets_)
-    reports.insert(reports.end(), bucket.saved.begin(), bucket.saved.end());
+std::vector<Report> SavedReports::in_force_at(Instant time) const {
+  std::vector<Report> changed, reports;
+  for (const auto& [report, from] : changes_) {
+    if (from <= time && (changed.empty() || changed.back().point != report.point)) changed.push_back(report);
+  }
+  // Of two with one point, a union takes the first range's.
+  std::ranges::set_union(changed, settled_ | std::views::values, std::back_inserter(reports), {},
+                         &Report::point, &Report::point);
   return reports;
+}
+
+std::set<Instant> SavedReports::times_of_change() const {
+  std::set<Instant> times;
+  for (const Change& change : changes_) times.insert(change.from);
+  return times;
 }
 
 }  // namespace meridian::switching

@@ -1,41 +1,48 @@
 #pragma once
 
 #include <map>
+#include <set>
 
-#include "switching/points.hpp"
-#include "switching/setting.hpp"
+#include "switching/feeders.hpp"
 
 namespace meridian::switching {
 
-// What a shard's stores have synced, and from that what is saved: for each point, the newest report that
-// three of them have, or have a newer one than. It never goes back, even if a store does.
+// What a shard's stores have shown, and from that what holds at each time: for each point, the newest report
+// that three of them have by then, or have a newer one than. It never goes back, even if a store does.
 class SavedReports {
  public:
-  // Whether more is saved now. The store had none of it at the time `since`. Throws Malformed.
-  bool add(NodeId store, const logbook::Entry& entry, Duration since = {});
-  void keep_stores(std::span<const NodeId> stores);
-  void note_whole() { is_whole_ = true; }  // It has been given all that was saved before it began.
+  // For a report that is still to be settled: from when each store has it, or a newer one. Instant::max() if
+  // the store hasn't shown that.
+  using Holders = std::vector<Instant>;
 
-  [[nodiscard]] bool is_whole() const { return is_whole_; }
-  [[nodiscard]] std::optional<Report> heartbeat() const;
-  [[nodiscard]] Progress progress() const { return progress_; }
-  // For each store that has shown a report which isn't known to be saved: the earliest `since` of those.
-  [[nodiscard]] std::map<NodeId, Duration> unsettled() const;
-  [[nodiscard]] bool empty() const { return empty_; }
-  [[nodiscard]] std::vector<Report> all() const;  // By point.
+  void add(NodeId store, const logbook::Entry& version);  // Throws Malformed.
+  // Works out what follows from all that was added, for `oldest` and later. False if that is as before.
+  bool settle(std::span<const NodeId> stores, Instant oldest, const Feeders& feeders);
+
+  [[nodiscard]] bool empty() const { return settled_.empty() && changes_.empty(); }
+  [[nodiscard]] std::vector<Report> in_force_at(Instant time) const;  // By point.
+  [[nodiscard]] std::set<Instant> times_of_change() const;
+  [[nodiscard]] const std::set<Holders>& holders() const { return holders_; }  // In the order of `stores`.
 
  private:
-  struct Shown {
-    std::vector<Report> reports;
-    Duration since{};
+  struct Claim {
+    NodeId store = 0;
+    Report report;
+    Instant from;
   };
-  struct Bucket {
-    std::vector<Report> saved;
-    std::map<NodeId, Shown> newer;  // Than those, by the store that has them.
+  struct Change {
+    Report report;
+    Instant from;
+    bool operator==(const Change&) const = default;
   };
-  std::vector<Bucket> buckets_{std::size_t{1} << logbook::bucket_bits};
-  Progress progress_ = 0;
-  bool empty_ = true, is_whole_ = false;
+
+  std::optional<Change> settle_point(std::vector<Claim>& claims, std::span<const NodeId> stores,
+                                     Instant oldest);
+
+  std::map<PointId, Report> settled_;             // What holds at the oldest time.
+  std::map<PointId, std::vector<Claim>> claims_;  // Of newer reports than those.
+  std::vector<Change> changes_;                   // After the oldest time. By point, and the newest first.
+  std::set<Holders> holders_;
 };
 
 }  // namespace meridian::switching

@@ -4,19 +4,13 @@
 
 namespace meridian::switching {
 
-// The sum of each point's newest source time, in milliseconds. Every further report adds to it, in whatever
-// order they come, so it says which of two replicas is ahead without anybody's clock.
-using Progress = std::uint64_t;
-
 // A cell's model with its switching state: all that a timestamp is solved on, but for its frames.
 struct Setting {
   grid::ModelPtr model;
   grid::SwitchingState state{};        // Only what the cell sees, by the whole model's rows.
   grid::ArrangementPtr arrangement{};  // Null if the state is empty.
   Slot from_slot = 0;
-  Digest orders{};              // The lineage of the operator's orders that it has.
-  bool has_all_reports = true;  // That were saved when the replica started.
-  Progress progress = 0;
+  Digest orders{};  // The lineage of the operator's orders that it has.
 
   using Key = std::pair<Digest, Digest>;
   // One solver serves all the settings of a key.

@@ -32,8 +32,8 @@ struct Switched {
   Bytes code;  // Of a grid::SwitchingState: the positions that the cell sees.
   std::vector<BusSection> sections;
   std::vector<MovedEnd> moved_ends;
-  std::uint64_t progress = 0;  // Of two estimates of a cell, the one with later reports of SCADA's has more.
-  MERIDIAN_FIELDS(code, sections, moved_ends, progress)
+  std::uint64_t unused = 0;  // Releases 0.4 and 0.5 ordered their switching states by it.
+  MERIDIAN_FIELDS(code, sections, moved_ends, unused)
 
   [[nodiscard]] grid::SwitchingState state() const { return grid::SwitchingState::from_code(code); }
   // What that makes of a model or a cell's. Null if it has no positions.

@@ -28,7 +28,7 @@ void Confirmation::ask(Instant now, const site::Site& site, const std::set<node:
     last_slot_ = std::min(last_slot_, slot);  // The time may have stepped back.
     for (auto& [store, agreed] : agreed_) agreed = std::min(agreed, slot);
     for (const node::Peer peer : compared) {
-      if (peer.role == Role::store) host_.send(peer, ModelCheck{slot, lineage_at(site, slot), steady});
+      if (peer.role == Role::store) host_.send(peer, ModelCheck{slot, lineage_at(site, slot)});
     }
   }
   host_.wake_by(now + (next_check_ - steady));

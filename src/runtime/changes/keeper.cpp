@@ -163,7 +163,7 @@ class Keeper final : public node::Node {
     } else if (kind == RecallNotice::kind && is_source(from.role)) {
       recall_.on_notice(from, decode<RecallNotice>(message));
     } else if (kind == ModelCheck::kind && from.role == Role::estimator && self_.role == Role::store) {
-      confirm(from, decode<ModelCheck>(message));
+      confirm(now, from, decode<ModelCheck>(message));
     } else if (kind == ModelCheck::kind && from.role == Role::store && self_.role == Role::estimator) {
       on_confirmed(from, decode<ModelCheck>(message));
     } else if (kind == DiskProbe::kind && from.role >= Role::operator_) {
@@ -347,16 +347,15 @@ class Keeper final : public node::Node {
     return first;
   }
 
-  void confirm(node::Peer estimator, ModelCheck check) {
+  void confirm(Instant now, node::Peer estimator, ModelCheck check) {
     if (!recall_.is_sure() || check.slot >= first_unapplied_slot() || !agrees_with(*site_, check)) return;
-    check.reports_mark = role_.started() != nullptr ? role_.started()->reports_mark() : 0;
+    check.reports = role_.started() != nullptr ? role_.started()->seal_reports(now) : node::ReportsSeal{};
     host_.send(estimator, check);
   }
 
   void on_confirmed(node::Peer store, const ModelCheck& check) {
     confirmation_.on_agreement(*site_, store, check);
-    if (role_.started() != nullptr)
-      role_.started()->on_reports_mark(store, check.reports_mark, check.asked_at);
+    if (role_.started() != nullptr) role_.started()->on_reports_seal(store, check.reports);
   }
 
   void seek_confirmation(Instant now) {

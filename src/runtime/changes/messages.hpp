@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/codec.hpp"
+#include "node/reports_seal.hpp"
 
 namespace meridian::changes {
 
@@ -144,10 +145,9 @@ struct RecallNotice {
 struct ModelCheck {
   static constexpr std::uint8_t kind = 0xA1;
   Slot slot = 0;
-  Digest lineage{};                // Of the model at that slot.
-  Duration asked_at{};             // By the estimator's steady clock.
-  std::uint64_t reports_mark = 0;  // The store fills it in: see node::Node.
-  MERIDIAN_FIELDS(slot, lineage, asked_at, reports_mark)
+  Digest lineage{};             // Of the model at that slot.
+  node::ReportsSeal reports{};  // The store fills it in.
+  MERIDIAN_FIELDS(slot, lineage, reports)
 };
 
 // Between stores, and between them and a gateway that judges, on a site of several groups: see canvass.hpp.

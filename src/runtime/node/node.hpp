@@ -15,6 +15,7 @@
 
 #include "base/codec.hpp"
 #include "base/disk.hpp"
+#include "node/reports_seal.hpp"
 #include "node/stations_time.hpp"
 #include "site/site.hpp"
 
@@ -163,11 +164,9 @@ class Node {
   virtual void on_leave_to_delete(Duration /*until*/) {}
   // For an estimator: the site that it was last given lacks no saved change of the model up to this slot.
   virtual void on_models_confirmed(Slot /*last*/) {}
-  // For a store: a number that changes with each report of SCADA's that it syncs. It goes with its
-  // confirmations.
-  [[nodiscard]] virtual std::uint64_t reports_mark() const { return 0; }
-  // For an estimator: that store had this mark at some time after `asked_at`, by Host::steady_time.
-  virtual void on_reports_mark(Peer /*store*/, std::uint64_t /*mark*/, Duration /*asked_at*/) {}
+  // For a store, as it confirms an estimator's model, and then for that estimator.
+  virtual ReportsSeal seal_reports(Instant /*now*/) { return {}; }
+  virtual void on_reports_seal(Peer /*store*/, const ReportsSeal& /*seal*/) {}
   // A JSON object for `meridian status` and the console, with at least "ready".
   [[nodiscard]] virtual nlohmann::json status(Instant now) const = 0;
 };

@@ -34,11 +34,11 @@ const Entry* Book::find(const Entry::Key& key) const {
 }
 
 Page Book::page(std::optional<Span> span, std::uint64_t after) const {
-  constexpr std::size_t page_bytes = 128 << 10, looks_max = 10'000;  // A store's own thread does this.
+  constexpr std::size_t looks_max = 10'000;  // A store's own thread does this.
   Page page{.end = {0, after}};
   auto next = entries_.upper_bound(after);
-  for (std::size_t bytes = 0, looks = 0; next != entries_.end() && bytes < page_bytes && looks < looks_max;
-       ++next, ++looks) {
+  for (std::size_t bytes = 0, looks = 0;
+       next != entries_.end() && bytes < Page::usual_bytes && looks < looks_max; ++next, ++looks) {
     page.end.place = next->first;
     if (!span || span->touches(next->second)) bytes += page.entries.emplace_back(next->second).bytes();
   }

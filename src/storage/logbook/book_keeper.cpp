@@ -1,5 +1,7 @@
 #include "logbook/book_keeper.hpp"
 
+#include <ranges>
+
 #include "base/log.hpp"
 #include "logbook/book_file.hpp"
 #include "logbook/reports.hpp"
@@ -80,7 +82,7 @@ void BookKeeper::on_put(Instant now, node::Peer from, Put put) {
     throw Malformed("a {} may not write that in the logbook", to_string(role));
   if (topic == Topic::reports) {
     std::vector<Report> reports = reports_in(put.entry);  // The writer's own clock may be wrong.
-    if (date_no_later_than(now, reports) > 0) put.entry = entries_of(std::move(reports)).front();
+    if (date_no_later_than(now, reports) > 0) put.entry.body = entries_of(std::move(reports)).front().body;
     // A gateway takes only the model's points. An operator's own program may send any.
     const Entry* held = book_.find(put.entry.key());
     const std::size_t before = role != Role::gateway && held != nullptr ? reports_in(*held).size() : 0;
@@ -138,15 +140,18 @@ void BookKeeper::on_loss(Span span) {
 }
 
 bool BookKeeper::has_read(const site::Shard& shard) {
-  std::size_t read = 0, caught_up = 0, without_file = awaits_file() ? 1 : 0;
+  std::size_t read = 0, caught_up = 0, blank = 0, without_file = awaits_file() ? 1 : 0;
   for (const NodeId keeper : shard.stores) {
     if (keeper == host_.self()) continue;
     Followed& peer = followed_[keeper];
     if (!peer.is_asked) peer.is_asked = host_.send({Role::store, keeper}, Ask{{}, peer.cursor, volume_});
     read += peer.is_read ? 1 : 0;
+    blank += peer.is_read && began_blank(peer.cursor.life) ? 1 : 0;
     caught_up += peer.was_caught_up ? 1 : 0;
     without_file += is_life_without_file(peer.cursor.life) && !peer.was_caught_up ? 1 : 0;
   }
+  // Four blank disks are a new site's, which mustn't be in doubt of its switches while one machine is down.
+  if (volume_ == Volume::switching && began_blank(life_) && blank >= copies) return true;
   // Three files that can't be read may hold every copy of an entry.
   return caught_up >= copies || (read + 1 == shard.stores.size() && without_file < copies);
 }
@@ -165,6 +170,18 @@ void BookKeeper::follow() {
   if (!place_when_read_) place_when_read_ = book_.last_place();
   if (shows_only_synced() && saved_place_ < *place_when_read_) return;
   is_caught_up_ = true;
+  synced_.note_caught_up();
+}
+
+// One that hasn't caught up may have lost a report with its disk, while its two other holders are down.
+node::ReportsSeal BookKeeper::seal_reports(Instant now) {
+  if (!is_caught_up_) return {};
+  if (synced_.is_far_ahead_of(now)) {
+    synced_.begin_with(synced_.newest(), now);
+    life_ += 4;  // Its low bits have meanings.
+  }
+  const Span sealed = synced_.seal(now);
+  return {life_, synced_.last_place(), sealed.from, sealed.until};
 }
 
 void BookKeeper::answer() {
@@ -173,14 +190,12 @@ void BookKeeper::answer() {
     const auto one = next++;
     auto& [ask, since] = one->second;
     const bool is_first = ask.after.life != life_;
-    Page page = (shows_only_synced() ? synced_ : book_)
-                    .page(one->first.role == Role::store ? std::nullopt : std::optional(ask.span),
-                          is_first ? 0 : ask.after.place);
+    const std::uint64_t after = is_first ? 0 : ask.after.place;
+    const auto span = one->first.role == Role::store ? std::nullopt : std::optional(ask.span);
+    Page page = shows_only_synced() ? synced_.page(after) : book_.page(span, after);
     page.volume = volume_;
     page.end.life = life_;
     page.is_caught_up = is_caught_up_;
-    page.reader_time =
-        one->first.role == Role::estimator && may_vouch() ? ask.reader_time + (now - since) : Duration{};
     ask.after = page.end;
     const bool is_due = (is_caught_up_ && !told_caught_up_.contains(one->first)) ||
                         (is_user(one->first.role) && now - since >= Ask::heartbeat);
@@ -210,27 +225,29 @@ void BookKeeper::load() {
           log::warn("can't read the logbook: {}", error.what());
         }
       },
-      [this, file, is_unusable](Instant) {
+      [this, file, is_unusable](Instant now) {
         is_busy_ = false;
-        if (*file) return take_file(**file);
+        if (*file) return take_file(now, **file);
         retry_at_ = host_.steady_time() + disk_retry_interval;
         if (*is_unusable && life_ == 0) life_ = (host_.random() | 1) << 1;
       });
 }
 
-void BookKeeper::take_file(const BookFile& file) {
+void BookKeeper::take_file(Instant now, const BookFile& file) {
   const Book early = std::exchange(book_, Book());
   std::size_t bytes = 0;
   for (const Entry& entry : file.entries) {
     book_.merge(entry);
     bytes += entry.bytes();
   }
-  had_sound_file_ = file.is_sound;
   if (file.is_sound) file_bytes_ = bytes;
   saved_place_ = book_.last_place();
-  if (shows_only_synced()) synced_ = book_;
+  if (shows_only_synced()) {
+    const auto entries = book_.by_place() | std::views::values;
+    synced_.begin_with({entries.begin(), entries.end()}, now);
+  }
   for (const auto& [place, entry] : early.by_place()) book_.merge(entry);
-  life_ = host_.random() | 1;
+  life_ = host_.random() << 2 | (file.is_sound || !file.entries.empty() ? 1 : 3);
   on_tick();
 }
 
@@ -257,7 +274,7 @@ void BookKeeper::save() {
           log::warn("can't save the logbook: {}", error.what());
         }
       },
-      [this, is_saved, entries, bytes, place = book_.last_place()](Instant) {
+      [this, is_saved, entries, bytes, place = book_.last_place()](Instant now) {
         is_busy_ = false;
         if (!*is_saved) {
           file_bytes_.reset();  // After a failed sync, nothing in it can be relied on.
@@ -266,9 +283,9 @@ void BookKeeper::save() {
           return;
         }
         file_bytes_ = bytes;
-        saved_place_ = place;
+        const bool skips_versions = place - std::exchange(saved_place_, place) != entries->size();
         if (shows_only_synced()) {
-          for (const Entry& entry : *entries) synced_.merge(entry);
+          synced_.add(std::move(*entries), skips_versions, now, site_->settings.deadline + 1s);
           answer();
         }
         for (const auto& [peer, number] : std::exchange(saving_puts_, {})) host_.send(peer, Synced{number});

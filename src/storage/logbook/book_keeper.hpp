@@ -4,6 +4,7 @@
 
 #include "logbook/book.hpp"
 #include "logbook/book_file.hpp"
+#include "logbook/report_timeline.hpp"
 #include "logbook/terms.hpp"
 #include "node/node.hpp"
 
@@ -31,9 +32,7 @@ class BookKeeper {
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_ || !is_keeper(); }
   // What it caught up on has been synced too, so another keeper may now go.
   [[nodiscard]] bool has_saved_catch_up() const { return has_saved_catch_up_ || !is_keeper(); }
-  [[nodiscard]] Cursor end_of_synced() const {
-    return may_vouch() ? Cursor{life_, synced_.last_place()} : Cursor{};
-  }
+  node::ReportsSeal seal_reports(Instant now);  // Empty until it has caught up.
   // Null until it has every saved entry.
   [[nodiscard]] const Book* whole_book() const { return is_caught_up_ ? &book_ : nullptr; }
 
@@ -55,16 +54,13 @@ class BookKeeper {
   [[nodiscard]] bool is_keeper() const { return !own_shards().empty(); }
   // Estimators count the stores that show them a report, so none is shown before it is synced.
   [[nodiscard]] bool shows_only_synced() const { return volume_ == Volume::switching; }
-  // An empty file shows that it never had a report. A missing one may have gone with its disk, unless three
-  // other stores have been read. That much must do, or a new site would be in doubt while one machine is
-  // down.
-  [[nodiscard]] bool may_vouch() const { return has_read_most_ || had_sound_file_; }
   [[nodiscard]] bool has_read(const site::Shard& shard);
   // Its file is there, and may hold entries that it has got from nobody else.
   [[nodiscard]] bool awaits_file() const { return is_life_without_file(life_) && !place_when_read_; }
   static bool is_life_without_file(std::uint64_t life) { return life % 2 == 0; }
+  static bool began_blank(std::uint64_t life) { return life % 4 == 3; }
   void load();
-  void take_file(const BookFile& file);
+  void take_file(Instant now, const BookFile& file);
   void on_put(Instant now, node::Peer from, Put put);
   [[nodiscard]] Role role_of(node::Peer peer) const;  // A gateway's own connections come as a user's do.
   void on_proposal(node::Peer from, Proposal proposal);
@@ -78,12 +74,14 @@ class BookKeeper {
   const site::SitePtr& site_;
   Volume volume_;
   node::Worker* worker_ = nullptr;
-  Book book_, synced_;
+  Book book_;
+  ReportTimeline synced_;
   std::optional<std::uint64_t> place_when_read_;  // When it had read all that the others have.
   // 0 until the file has been tried. Then odd if it was read, and even if it is unusable.
+  // Its second bit is set too if there was none.
   std::uint64_t life_ = 0;
   bool is_busy_ = false, is_caught_up_ = false, has_saved_catch_up_ = false, knows_losses_ = false;
-  bool had_sound_file_ = false, has_read_most_ = false;
+  bool has_read_most_ = false;
   Duration retry_at_{};
 
   std::uint64_t saved_place_ = 0;

@@ -14,8 +14,6 @@ enum class Volume : std::uint8_t { events, switching };
 struct Cursor {
   std::uint64_t life = 0, place = 0;
   MERIDIAN_FIELDS(life, place)
-
-  [[nodiscard]] std::uint64_t mark() const { return life + place; }  // Lives are random, so no two are alike.
 };
 
 // It gets one Page: at once if there is news or the cursor is of another life, and otherwise when there is.
@@ -26,19 +24,20 @@ struct Ask {
   Span span;
   Cursor after;
   Volume volume{};
-  Duration reader_time{};  // By any steady clock of the reader's.
-  MERIDIAN_FIELDS(volume, span, after, reader_time)
+  Duration unused{};  // Users' programs of release 0.5 send it, and expect it in a Page.
+  MERIDIAN_FIELDS(volume, span, after, unused)
 };
 
 struct Page {
   static constexpr std::uint8_t kind = 0xB1;
+  static constexpr std::size_t usual_bytes = 128 << 10;
   std::vector<Entry> entries;
   Cursor end;
   bool is_last = false;
   bool is_caught_up = false;  // The store has all that it said was saved before this start.
   Volume volume{};
-  Duration reader_time{};  // The Ask's, plus its wait at the store. The page was made no earlier.
-  MERIDIAN_FIELDS(volume, entries, end, is_last, is_caught_up, reader_time)
+  Duration unused{};
+  MERIDIAN_FIELDS(volume, entries, end, is_last, is_caught_up, unused)
 };
 
 struct Put {

@@ -50,7 +50,9 @@ Entry join_reports(const Entry& one, const Entry& other) {
   std::vector<Report> all;
   std::ranges::merge(reports_in(one), reports_in(other), std::back_inserter(all), {}, &Report::rank,
                      &Report::rank);
-  return std::move(entries_of(std::move(all)).front());
+  Entry joined = std::move(entries_of(std::move(all)).front());
+  joined.updated = other.updated;
+  return joined;
 }
 
 int date_no_later_than(Instant now, std::span<Report> reports,

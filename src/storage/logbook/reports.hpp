@@ -36,8 +36,9 @@ constexpr std::size_t bucket_of(PointId point) { return point >> (64 - bucket_bi
 std::size_t bucket_points_max(const grid::Network& network);
 
 std::vector<Entry> entries_of(std::vector<Report> reports);
-std::vector<Report> reports_in(const Entry& entry);        // By point, and never none. Throws Malformed.
-Entry join_reports(const Entry& one, const Entry& other);  // Of one key.
+std::vector<Report> reports_in(const Entry& entry);  // By point, and never none. Throws Malformed.
+// Of one key. The result holds from when `other` does: see report_timeline.hpp.
+Entry join_reports(const Entry& one, const Entry& other);
 
 // A report that is dated ahead would hold against every true one until that time. This dates those that are
 // more than a moment ahead `now`, and returns how many they were. Each still follows the other reports of

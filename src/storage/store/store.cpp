@@ -279,7 +279,7 @@ class Store final : public node::Node {
 
   void on_leave_to_delete(Duration until) override { keeper_.retention().on_leave(until); }
 
-  [[nodiscard]] std::uint64_t reports_mark() const override { return switching_.end_of_synced().mark(); }
+  node::ReportsSeal seal_reports(Instant now) override { return switching_.seal_reports(now); }
 
   [[nodiscard]] nlohmann::json status(Instant now) const override {
     const auto problem = keeper_.why_not_accepting();

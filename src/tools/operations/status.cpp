@@ -95,11 +95,11 @@ std::string remarks_on(const json& status) {
                         : fmt::format("{} of {} stations send usable frames.\n", usable, total);
   }
   if (const json scada = status.value("scada", json()); scada.is_object()) {
-    text +=
-        fmt::format("{} last heard at {}.\n",
-                    scada.value("stale", false) ? "The switches may be out of date: SCADA is stale, and was"
-                                                : "SCADA was",
-                    scada.value("heard", ""));
+    const auto stale = scada.value("stale_feeders", std::vector<std::string>{});
+    text += stale.empty() ? "SCADA was"
+                          : fmt::format("The switches may be out of date: SCADA is stale ({}), and was",
+                                        fmt::join(stale, ", "));
+    text += fmt::format(" last heard at {}.\n", scada.value("heard", ""));
   }
   std::set<std::string> advice;
   for (const json& node : status["nodes"]) {

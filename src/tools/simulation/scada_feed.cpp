@@ -35,7 +35,7 @@ void ScadaFeed::pass_on() {
   if (saved_) std::ranges::set_symmetric_difference(word, *saved_, std::back_inserter(changed));
   if (changed.empty() && now < last_saved_ + heartbeat_period) return;
 
-  std::vector<switching::Report> reports{switching::heartbeat(now)};
+  std::vector<switching::Report> reports{switching::heartbeat(switching::heartbeat_id("", "simulator"), now)};
   for (const grid::SwitchIndex index : changed) {
     const bool is_closed =
         network.equipment->switches[index].closed != std::ranges::binary_search(word, index);

@@ -281,7 +281,7 @@ class Frontend final : public node::Frontend {
     exchange->admit();
     Request request{site_, *user, exchange->query, std::move(exchange->body)};
     if (monitor_) request.asked_at = monitor_->now();
-    request.waited = exchange->waited();
+    request.may_have_waited = exchange->may_have_waited();
     if (request.asked_at) request.machine_lead = wall_clock() - *request.asked_at;
     const std::string call = exchange->method + " " + exchange->path;
     if (call == "GET /api/v1/session" || call == "GET /api/v1/incidents" || call == "GET /api/v1/timeliness")
@@ -328,6 +328,8 @@ class Frontend final : public node::Frontend {
     if (!reports) return changes_.submit(exchange, std::move(request), post_change);
     if (!may_report(*site_, *user))
       throw HttpError(403, "this needs an operator, or a token from `meridian user add --role scada`");
+    // Its next request would be in doubt too.
+    if (request.may_have_waited) exchange->common_reply_headers.emplace("Connection", "close");
     reports_.submit(exchange, std::move(request), std::bind_front(&TopologyQueries::post, &topology_));
   }
 

@@ -25,8 +25,8 @@ struct Request {
   std::string body;
   // By the gateways' clocks, as this machine's may be wrong. A relay may not have asked them.
   std::optional<Instant> asked_at;
-  Duration machine_lead{};  // Of this machine's clock over theirs.
-  Duration waited{};        // On this machine, before `asked_at`.
+  Duration machine_lead{};       // Of this machine's clock over theirs.
+  bool may_have_waited = false;  // See net::HttpExchange.
 
   [[nodiscard]] Instant now() const { return wall_clock() - machine_lead; }
   void allow_only(std::initializer_list<std::string_view> names) const;

@@ -96,6 +96,37 @@ void require_shallow(std::string_view text) {
   }
 }
 
+// What a request says of its sender.
+struct FeederWord {
+  switching::PointId heartbeat = 0;
+  Duration stale_after{};
+  bool ends_scan = false, ends_feed = false;
+};
+
+FeederWord read_feeder_word(const Request& request, const Json& body) {
+  const auto flag = [&](const char* name) {
+    const Json value = body.value(name, Json(false));
+    if (!value.is_boolean()) throw Error("{} is true or false", name);
+    return value.get<bool>();
+  };
+  const Json label = body.value("feeder", Json(""));
+  if (!label.is_string()) throw Error("feeder takes text");
+  const Json stale_after_s = body.value("stale_after_s", Json(to_seconds(switching::usual_stale_after)));
+  if (!stale_after_s.is_number() || (stale_after_s < 1 && stale_after_s != 0) || stale_after_s > 86'400)
+    throw Error("stale_after_s is from 1 to 86400, or 0");
+  const bool has_token = site::token_expiry(*request.site, request.user).has_value();
+  return {switching::heartbeat_id(has_token ? request.user.name : "", label.get<std::string>()),
+          from_seconds(stale_after_s.get<double>()), flag("ends_scan"), flag("ends_feed")};
+}
+
+// As far as the stores have told by now.
+std::vector<switching::Report> heartbeats_of_user(switching::Feed& stores, switching::PointId heartbeat) {
+  std::vector<switching::Report> held = stores.read_beside({{switching::Report{heartbeat}}}, 0s);
+  std::erase_if(
+      held, [&](const switching::Report& one) { return !switching::are_of_one_user(one.point, heartbeat); });
+  return held;
+}
+
 // For reports whose handling depends on those that the stores hold.
 void require_reading(switching::Feed& stores) {
   if (!stores.await_first_reading(saving_patience))
@@ -140,18 +171,13 @@ void TopologyQueries::carry_over(const site::Site& site, const grid::ModelPtr& m
 
 void TopologyQueries::post(const Request& request, Answer& answer) {
   request.allow_only({});
-  // Its sender may have given up on it while it waited, and have reported a later position elsewhere.
-  const Instant now = request.asked_at.value_or(wall_clock()) - request.waited;
+  const Instant now = request.asked_at.value_or(wall_clock());
   require_shallow(request.body);
   const Json body = Json::parse(request.body);
-  require_only(body, {"time", "stale_after_s", "ends_scan", "points"});
-  const Json ends_scan = body.value("ends_scan", Json(false));
-  if (!ends_scan.is_boolean()) throw Error("ends_scan is true or false");
+  require_only(body, {"time", "feeder", "stale_after_s", "ends_scan", "ends_feed", "points"});
+  const FeederWord word = read_feeder_word(request, body);
   if (!body.contains("points") || !body["points"].is_array())
     throw Error("points takes a list, which may be empty");
-  const Json stale_after_s = body.value("stale_after_s", Json(to_seconds(switching::usual_stale_after)));
-  if (!stale_after_s.is_number() || (stale_after_s < 1 && stale_after_s != 0) || stale_after_s > 86'400)
-    throw Error("stale_after_s is from 1 to 86400, or 0");
   const Instant usual_time = source_time(body, now);
 
   const grid::ModelPtr model = request.site->ready_model_at(now);
@@ -161,6 +187,7 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
   Json unknown = Json::array();
   std::vector<std::size_t> numbers;  // Of the reports, in the request's list.
   std::size_t number = 0;
+  bool is_dated_by_arrival = false;
   for (const Json& json : body["points"]) {
     ++number;
     PostedPoint entry;
@@ -183,6 +210,7 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
     // With no times of their own, a point's reports go by their order in the list.
     if (!json.contains("time"))
       entry.report.time = last_times.try_emplace(entry.report.point, usual_time - 1us).first->second += 1us;
+    is_dated_by_arrival |= !json.contains("time") && !body.contains("time");
     reports.push_back(entry.report);
     numbers.push_back(number);
   }
@@ -198,16 +226,36 @@ void TopologyQueries::post(const Request& request, Answer& answer) {
                {"unknown_count", number - reports.size()},
                {"unknown", std::move(unknown)},
                {"overruled", Json::array()}};
+  // Its sender may have given up on it meanwhile, and have reported a later position elsewhere.
+  if (request.may_have_waited && (is_dated_by_arrival || outcome["ahead_of_clock"] != 0))
+    throw HttpError(503,
+                    "nothing was saved, as this gateway stood still and can't date the reports: send the "
+                    "present positions again");
   const site::ChangePtr restore = request.site->history ? request.site->history->epoch : nullptr;
-  if (restore) require_reading(stores);
+  if (restore || word.ends_feed) require_reading(stores);
+  const bool vouches = word.stale_after > 0s && !request.may_have_waited;
+  const bool is_a_feeder = word.stale_after > 0s || body.contains("feeder");
+  const bool has_read = stores.await_first_reading(is_a_feeder && !vouches ? saving_patience : 0s);
+  const std::vector<switching::Report> heartbeats = heartbeats_of_user(stores, word.heartbeat);
+  const auto own = std::ranges::find(heartbeats, word.heartbeat, &switching::Report::point);
+  const bool is_known = own != heartbeats.end() && !switching::has_ended(*own);
+  if (own == heartbeats.end() && !word.ends_feed && heartbeats.size() >= switching::feeders_of_a_user_max)
+    throw Error("nothing was saved, as this user has had {} feeders: add another user", heartbeats.size());
   // Only the feeder can know that a point of the backup is none of its own, and will never be renewed.
-  const bool needs_scan = restore && !ends_scan.get<bool>() && !stores.has_good_heartbeat() &&
+  const bool needs_scan = restore && !word.ends_scan && !(is_known && own->quality == grid::Quality::good) &&
                           switching::needs_scan(points->all(), held(), reports, restore->by.issued);
   if (needs_scan) outcome["needs_scan"] = true;
   carry_over(*request.site, model, request.site->settings.rate.at_or_before(now), reports);
-  if (stale_after_s != 0 && !needs_scan)
-    reports.push_back(switching::heartbeat(now, from_seconds(stale_after_s.get<double>())));
-  if (!stores.save(reports, saving_patience))
+  if (word.ends_feed) {
+    for (const switching::Report& beat : heartbeats)
+      reports.push_back(switching::heartbeat(beat.point, now, 0s));
+  } else if (vouches && !needs_scan) {
+    reports.push_back(switching::heartbeat(word.heartbeat, now, word.stale_after));
+  } else if (is_a_feeder && has_read && !is_known) {
+    // It is a feeder from now on, and stale until it vouches for its points.
+    reports.emplace_back(switching::heartbeat(word.heartbeat, now)).quality = grid::Quality::doubtful;
+  }
+  if (!stores.save(reports, saving_patience, request.machine_lead))
     throw HttpError(504,
                     "three stores have not saved these reports yet. They may still take effect, and it is "
                     "safe to send them again");

@@ -329,6 +329,7 @@ void TopologyQueries::get(const Request& request, Answer& answer) {
   // The stores keep only each point's newest.
   if (request.has("time"))
     std::erase_if(reports, [&](const switching::Report& report) { return report.time > time; });
+  const switching::FeedState feeders = switching::Feeders(*request.site).state_in(reports);
   const TopologyView view(seen, std::move(reports));
   const auto points = points_of(seen.model);
   const grid::Equipment* equipment = seen.model->network.equipment.get();
@@ -339,15 +340,12 @@ void TopologyQueries::get(const Request& request, Answer& answer) {
   Json whole{{"time", format_time(time)},
              {"model", to_hex(seen.model->hash)},
              {"switching", seen.switched.code.empty() ? Json() : Json(to_hex(sha256(seen.switched.code)))},
-             {"feed", nullptr},
+             {"feed", feeders.describe(time)},
              {"missing_cells", seen.missing_cells},
              {"points", Json::array()},
              {"substations", Json::array()},
              {"sections", Json::parse(client::to_json(seen.switched.sections))},
              {"disagreements", view.disagreements(points->all())}};
-  if (const switching::Report* heartbeat = view.report_of(switching::heartbeat_id))
-    whole["feed"] = {{"heard", format_time(heartbeat->time)},
-                     {"stale", switching::is_stale(*heartbeat, time)}};
   for (const switching::Point& point : points->all()) {
     if (!view.is_known(point)) continue;
     if (substation >= 0 ? view.is_in(point, substation) : wants_all || !view.is_as_modelled(point))

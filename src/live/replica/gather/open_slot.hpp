@@ -66,7 +66,7 @@ enum class Attendance : std::uint8_t { partial, all_signed, all };
 struct OpenSlot {
   std::uint64_t number = 0;  // Tells it from an earlier opening of the same slot, before a clock step.
   grid::ModelPtr model;
-  // It may change until the slot's time or until its frames are read, and then only to a decided estimate's.
+  // It may change until the first solve, and then only when a version with another is decided.
   switching::SettingPtr setting;
 
   // Until the timetable says to work on the slot, its frames are only kept.

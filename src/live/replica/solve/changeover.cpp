@@ -1,48 +1,48 @@
 #include "replica/solve/changeover.hpp"
 
+#include <ranges>
+
 namespace meridian::estimator {
-namespace {
 
-// The one that holds at `slot`, and all that follow.
-Changeover::Settings settings_from(Changeover::Settings settings, Slot slot) {
-  const auto later = std::ranges::upper_bound(settings.subspan(1), slot, {}, &switching::Setting::from_slot);
-  return {std::prev(later), settings.end()};
-}
-
-}  // namespace
-
-void Changeover::advance(Settings planned, Slot oldest, Slot present, const HasSolver& has_solver) {
-  const switching::SettingPtr before = serving_.empty() ? nullptr : serving_.front();
-  if (building_ && has_solver(*building_)) {
-    if (building_is_due_) serving_ = {building_};
+void Changeover::advance(Settings planned, Slot oldest, Slot present, const SolverFrom& solver_from) {
+  present_ = present;
+  if (serving_.empty()) serving_[present] = planned.front();
+  if (building_ && solver_from(*building_)) {
+    // The plans may have moved on, and then it is still better than an older one.
+    if (building_->from_slot > serving_.rbegin()->second->from_slot) try_to_serve(building_, solver_from);
     building_ = nullptr;
   }
-  const Settings coming = settings_from(planned, present);
-  const auto unready = std::ranges::find_if_not(coming, [&](const auto& one) { return has_solver(*one); });
-  if (unready != coming.begin()) {
-    serving_.assign(coming.begin(), unready);
-    building_is_due_ = false;
+  const auto later =
+      std::ranges::upper_bound(planned.subspan(1), present, {}, &switching::Setting::from_slot);
+  for (const switching::SettingPtr& setting : std::ranges::subrange(std::prev(later), planned.end())) {
+    if (!try_to_serve(setting, solver_from) && !building_) building_ = setting;
   }
-  if (before && before != serving_.front()) {
-    // An order holds from its own slot, and a report from when it came.
-    const Slot until = serving_.front()->orders != before->orders ? serving_.front()->from_slot : present;
-    past_.try_emplace(until, before);
+  while (serving_.size() > 1 && std::next(serving_.begin())->first <= oldest)
+    serving_.erase(serving_.begin());
+}
+
+// It takes the place of all that would serve from then on.
+bool Changeover::try_to_serve(const switching::SettingPtr& setting, const SolverFrom& solver_from) {
+  Slot from = std::max(setting->from_slot, present_);
+  if (at(from - 1)->key() != setting->key() && at(from)->key() != setting->key()) {
+    const std::optional<Slot> ready = solver_from(*setting);
+    if (!ready) return false;
+    from = std::max(from, *ready);
   }
-  past_.erase(past_.begin(), past_.lower_bound(oldest));
-  past_.erase(past_.upper_bound(present), past_.end());
-  if (unready == coming.end() || building_) return;
-  building_ = *unready;
-  building_is_due_ = unready == coming.begin();
-  if (serving_.empty()) serving_ = {building_};
+  serving_.erase(serving_.lower_bound(from), serving_.end());
+  if (serving_.empty() || serving_.rbegin()->second != setting) serving_[from] = setting;
+  return true;
 }
 
 const switching::SettingPtr& Changeover::at(Slot slot) const {
-  const auto past = past_.upper_bound(slot);
-  return past != past_.end() ? past->second : settings_from(serving_, slot).front();
+  const auto later = serving_.upper_bound(slot);
+  return (later == serving_.begin() ? later : std::prev(later))->second;
 }
 
 void Changeover::add_wanted(std::vector<switching::SettingPtr>& settings) const {
-  settings.insert(settings.end(), serving_.begin(), serving_.end());
+  settings.push_back(at(present_));
+  for (auto later = serving_.upper_bound(present_); later != serving_.end(); ++later)
+    settings.push_back(later->second);
   if (building_) settings.push_back(building_);
 }
 

@@ -1,40 +1,42 @@
 #pragma once
 
-#include <bitset>
-#include <map>
+#include <set>
 
 #include "agreement/member.hpp"
 #include "switching/setting.hpp"
 
 namespace meridian::estimator {
 
-// Once an estimate has a new layout of buses, no replica goes back to the old one, and one that lacks the new
-// solver loses its turns. So replicas tell each other when theirs is built, and change over together.
+// Replicas take turns, so a new layout of buses must begin at one slot for all, even if its solver is late.
+// Each tells the others from which slot it can serve a layout, and all take the third earliest. One that has
+// no solver by then loses its turns.
 class PeerSolvers {
  public:
-  struct Built {
-    static constexpr std::uint8_t kind = 0xBF;  // Only a site of release 0.4 has a second layout.
+  struct Offer {
     Digest model{}, layout{};
-    MERIDIAN_FIELDS(model, layout)
+    Slot from_slot = 0;
+    MERIDIAN_FIELDS(model, layout, from_slot)
+
+    [[nodiscard]] switching::Setting::Key key() const { return {model, layout}; }
+  };
+  struct Built {
+    static constexpr std::uint8_t kind = 0xBF;
+    std::vector<Offer> offers;  // All that the sender has.
+    MERIDIAN_FIELDS(offers)
   };
 
   PeerSolvers(node::Host& host, const agreement::Member& member) : host_(host), member_(member) {}
 
-  // For a solver that is built here, and doesn't serve yet. To be asked at every tick while that is so.
-  bool may_serve(const switching::Setting::Key& key);
-  void on_built(agreement::Seat from, const Built& built);
-  void end_tick();
+  void set_own(const std::set<switching::Setting::Key>& built);
+  void on_built(agreement::Seat from, Built built) { offers_.at(from) = std::move(built.offers); }
+  void on_link(node::Peer peer, bool is_up);
+
+  [[nodiscard]] std::optional<Slot> first_slot_of(const switching::Setting::Key& key) const;
 
  private:
-  struct Layout {
-    std::bitset<agreement::replica_count> built;
-    Duration news_at{};  // Of the last replica to build it.
-    bool was_asked_for = false, is_released = false;
-  };
-
   node::Host& host_;
   const agreement::Member& member_;
-  std::map<switching::Setting::Key, Layout> layouts_;
+  agreement::BySeat<std::vector<Offer>> offers_;
 };
 
 }  // namespace meridian::estimator

@@ -42,7 +42,6 @@ struct SolverLane::Engine {
       if (wire::needs_restating(*arrangement))
         wire::restate_for_model(*input.model, *arrangement, restated.emplace(*state));
     }
-    label.switched.progress = input.setting->progress;
     const estimation::State& published = restated ? *restated : *state;
     packed.record = std::make_shared<const Bytes>(encoder.encode(
         std::move(label), published, estimator.team(), [&] { return frequencies.of(input, published); }));

@@ -1,4 +1,4 @@
-"""Open bugs that take a disk which has gone back in time."""
+"""A store's disk goes back in time."""
 
 import os
 import shutil
