@@ -50,7 +50,7 @@ class ScadaSession : public ::testing::Test {
 
   Session::Clocks now{0s, Instant(1'800'014'400s)};  // 2027-01-15T12:00:00Z
   PointStates states = states_of("ioa,equipment,inverted,offset\n1,a\n2,b,yes\n65539,c,,17\n", now.wall);
-  Session session{states, {.scan_interval = 100s}, now};
+  Session session{states, {.scan_interval = 100s, .stale_after = 1h}, now};
   std::uint16_t number = 0;
   std::string time;
 };

@@ -19,6 +19,10 @@ std::vector<iec104::CommonAddress> PointStates::stations() const {
   return all;
 }
 
+std::ptrdiff_t PointStates::points_at(iec104::CommonAddress station) const {
+  return std::ranges::distance(rows_of(station));
+}
+
 // A value that no equipment could have is invalid, since a gateway would refuse its whole batch.
 void PointStates::interpret(Point& point, const iec104::Reading& reading) {
   const double number = reading.value * point.row.scale + point.row.offset;

@@ -19,6 +19,7 @@ class PointStates {
   PointStates(std::vector<PointRow> rows, Duration utc_offset, Instant now);
 
   [[nodiscard]] std::vector<iec104::CommonAddress> stations() const;
+  [[nodiscard]] std::ptrdiff_t points_at(iec104::CommonAddress station) const;
   [[nodiscard]] const PointRow& row(std::size_t index) const { return points_[index].row; }
 
   void take(Instant now, const iec104::Asdu& asdu);

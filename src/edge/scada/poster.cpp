@@ -55,7 +55,8 @@ void Poster::post() {
     if (options_.tls &&
         (stream_->peer().role != Role::gateway || stream_->peer().name != gateways_.front().name))
       return try_another("another node answers at its address");
-    nlohmann::json request{{"stale_after_s", to_seconds(stale_after)},
+    nlohmann::json request{{"feeder", options_.feeder},
+                           {"stale_after_s", to_seconds(stale_after)},
                            {"points", states_.reports_of(batch_)}};
     if (ends_scan) request["ends_scan"] = true;
     const std::string body = request.dump();

@@ -5,13 +5,15 @@
 #include "net/stream.hpp"
 #include "scada/point_states.hpp"
 #include "site/site.hpp"
+#include "switching/feeders.hpp"
 
 namespace meridian::scada {
 
 struct PosterOptions {
-  net::TlsPtr tls;    // Null for a trial site, whose gateways speak plain HTTP.
-  std::string token;  // May be empty if the certificate is an operator's.
-  Duration stale_after = 60s;
+  net::TlsPtr tls;     // Null for a trial site, whose gateways speak plain HTTP.
+  std::string token;   // May be empty if the certificate is an operator's.
+  std::string feeder;  // Tells it from its user's other feeders.
+  Duration stale_after = switching::usual_stale_after;
 };
 
 // Sends unsent reports to POST /api/v1/topology, one request at a time. When a gateway fails or is slow, the

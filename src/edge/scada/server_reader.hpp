@@ -1,19 +1,26 @@
 #pragma once
 
+#include "devices/sttp/partner_tls.hpp"
 #include "net/stream.hpp"
+#include "scada/redial.hpp"
 #include "scada/session.hpp"
 
 namespace meridian::scada {
 
-// Of "iec104://HOST" or "iec104://HOST:PORT". Throws Error.
-net::Address parse_server(std::string_view text);
+struct Server {
+  net::Address address;
+  net::TlsPtr tls;  // Null for plain TCP.
+};
+
+// Of "iec104://HOST[:PORT][?partner=NAME]". A partner's certificate is in the site's folder. Throws Error.
+Server parse_server(std::string_view text, const std::filesystem::path& site_folder);
 
 // Keeps a session with one of these servers, which have the same points, and takes the next when it fails.
 class ServerReader {
  public:
   // `on_news` follows whatever may have changed the states.
-  ServerReader(net::Loop& loop, std::vector<net::Address> servers, SessionOptions options,
-               PointStates& states, std::function<void()> on_news);
+  ServerReader(net::Loop& loop, std::vector<Server> servers, SessionOptions options, PointStates& states,
+               std::function<void()> on_news);
 
   [[nodiscard]] bool is_current() const { return session_ && session_->is_current(); }
 
@@ -24,14 +31,17 @@ class ServerReader {
   void give_up(const std::string& cause);
 
   net::Loop& loop_;
-  std::vector<net::Address> servers_;  // The one in use comes first.
+  std::vector<Server> servers_;  // The one in use comes first.
   SessionOptions options_;
   PointStates& states_;
   std::function<void()> on_news_;
   std::unique_ptr<net::Stream> stream_;
   std::unique_ptr<Session> session_;
   std::map<std::string, std::string> failures_;  // As last logged, by server.
-  Duration dialled_at_{};
+  devices::PartnerWatch partner_;
+  RedialPause pause_{options_.stale_after / 2};
+  bool has_served_ = false;  // The present link.
+  Duration dialled_at_{}, redial_at_{};
   net::Timer timer_;
 };
 

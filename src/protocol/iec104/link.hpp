@@ -9,6 +9,7 @@
 namespace meridian::iec104 {
 
 constexpr std::uint16_t usual_port = 2404;
+constexpr std::uint16_t usual_tls_port = 19998;  // IEC 62351-3.
 
 // With the standard's names and defaults.
 struct LinkOptions {

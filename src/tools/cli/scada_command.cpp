@@ -1,8 +1,14 @@
+#include <dirent.h>
+#include <sys/file.h>
+
+#include "base/disk.hpp"
 #include "base/log.hpp"
 #include "cli/command.hpp"
 #include "operations/access/access.hpp"
 #include "scada/poster.hpp"
 #include "scada/server_reader.hpp"
+#include "site/history/history.hpp"
+#include "site/secrets.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::cli::scada_command {
@@ -18,31 +24,47 @@ struct Options {
   double utc_offset_hours = 0;
 };
 
-// A trial site's HTTP port has no TLS, and so takes no certificate. There the command makes itself a token.
-scada::PosterOptions access_to(const site::Site& site, const net::Address& server) {
+// A trial site's HTTP port has no TLS, and so takes no certificate. There all copies of the command share a
+// token, which the first makes.
+std::string trial_token(const site::Site& site) {
+  const std::filesystem::path file = site.folder / "credentials" / "scada.token";
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder(::opendir(site.folder.c_str()), ::closedir);
+  if (folder) ::flock(::dirfd(folder.get()), LOCK_EX);  // Until it is closed.
+  changes::ChangeClient change_client = changes::open_change_client(site.folder);
+  std::string token = exists(file) ? read_file(file) : "";
+  const std::optional<Identity> user = site::authenticate_token(*change_client.site(), token);
+  if (user && site::is_in_force(*change_client.site(), *user, wall_clock() + 24h)) return token;
+  operations::grant_token(
+      change_client, "trial-scada", Role::viewer, "",
+      [&](const std::string& granted) { site::write_secret(file, token = granted); }, true);
+  return token;
+}
+
+scada::PosterOptions access_to(const site::Site& site) {
   scada::PosterOptions options;
   if (const char* token = std::getenv("MERIDIAN_TOKEN"))
     options.token = tables::trim(tables::printable(token));
   if (!site.trial) {
     options.tls = std::make_shared<net::Tls>(site::user_credential(site));
   } else if (options.token.empty()) {
-    changes::ChangeClient change_client = changes::open_change_client(site.folder);
-    operations::grant_token(
-        change_client, fmt::format("scada-{}", server.port), Role::viewer, "",
-        [&](const std::string& token) { options.token = token; }, true);
+    options.token = trial_token(site);
   }
   return options;
 }
 
 int run(const Options& options) {
   log::configure("scada");
-  std::vector<net::Address> servers(options.servers.size());
-  std::ranges::transform(options.servers, servers.begin(), scada::parse_server);
+  std::vector<scada::Server> servers;
+  std::set<std::string> addresses;
+  for (const std::string& text : options.servers)
+    addresses.insert(servers.emplace_back(scada::parse_server(text, options.site)).address.text());
   auto rows = scada::read_points(tables::CsvReader(options.points, scada::required_point_columns));
   const site::SitePtr site = changes::open_current_site(options.site);
   find_subjects(rows, switching::Points(site->model_at(site->slot_at(wall_clock()))));
   scada::PointStates states(std::move(rows), from_seconds(options.utc_offset_hours * 3600), wall_clock());
-  scada::PosterOptions posting = access_to(*site, servers.front());
+  scada::PosterOptions posting = access_to(*site);
+  posting.feeder =
+      fmt::format("{}", fmt::join(addresses, " "));  // Copies that read the same servers are one.
   posting.stale_after = from_seconds(options.stale_after_s);
   const iec104::LinkOptions link{options.link.k, options.link.w, from_seconds(options.t1_s),
                                  from_seconds(options.t2_s), from_seconds(options.t3_s)};
@@ -50,8 +72,8 @@ int run(const Options& options) {
   net::Loop loop;
   loop.stop_on_signals();
   scada::Poster poster(loop, *site, posting, states);
-  const scada::ServerReader reader(loop, servers, {link, from_seconds(options.scan_s)}, states,
-                                   [&] { poster.offer(reader.is_current()); });
+  const scada::ServerReader reader(loop, servers, {link, from_seconds(options.scan_s), posting.stale_after},
+                                   states, [&] { poster.offer(reader.is_current()); });
   loop.run();
   return 0;
 }
@@ -62,7 +84,7 @@ const Command command(
       const auto options = std::make_shared<Options>();
       app.add_option("site", options->site, "The site's folder, or a user's bundle")->required();
       app.add_option("servers", options->servers,
-                     "iec104://HOST[:PORT]. Of several, the next is used when one fails")
+                     "iec104://HOST[:PORT][?partner=NAME]. Of several, the next is used when one fails")
           ->required();
       app.add_option("--points", options->points, "points.csv: the equipment of each address")->required();
       const auto add = [&]<class T>(const char* name, T& value, T least, T most, const char* meaning) {
@@ -70,7 +92,7 @@ const Command command(
       };
       add("--scan", options->scan_s, 1.0, 86'400.0, "Seconds between general interrogations");
       add("--stale-after", options->stale_after_s, 1.0, 86'400.0,
-          "Seconds without a link after which the site shows the feed as stale");
+          "Seconds without the server's word after which the site shows the feed as stale");
       add("--utc-offset", options->utc_offset_hours, -14.0, 14.0,
           "Hours by which the server's time tags are ahead of UTC in winter");
       add("--t1", options->t1_s, 1.0, 255.0, "Seconds to wait for the server's answer");
