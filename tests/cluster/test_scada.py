@@ -117,7 +117,8 @@ def test_a_restored_site_gets_the_positions_that_its_backup_lacks(make_cluster, 
     numbers, branches = api.get("model")["buses"]["number"], api.get("model")["branches"]
     unscanned = {"bus": numbers[branches["from"][5]], "to_bus": numbers[branches["to"][5]],
                  "circuit": branches["circuit"][5], "closed": True}
-    request = json.dumps({"points": [unscanned], "stale_after_s": 0}).encode(), {"Content-Type": "application/json"}
+    by_hand = {"points": [unscanned], "stale_after_s": 0}
+    request = json.dumps(by_hand).encode(), {"Content-Type": "application/json"}
     ems = Api(cluster, token=cluster.run("user add", "ems", "--role", "scada").stdout.split()[-1])
     wait_for(lambda: ems.open("topology", *request).status == 200, "a report of a point that SCADA lacks")
     wait_for(lambda: cluster.run("backup", tmp_path / "backup", check=False).returncode == 0, "a backup")

@@ -1,5 +1,7 @@
 #include "switching/precedence.hpp"
 
+#include <deque>
+#include <map>
 #include <set>
 
 #include "grid/arrangement.hpp"
@@ -30,64 +32,90 @@ void doubt_terminals(const grid::Network& network, const std::vector<bool>& has_
   }
 }
 
-// The switches of those branches' own bays: all up to their breakers, the disconnectors that choose a bar
-// behind those, and whatever is in series. A RAW file doesn't say which nodes are bars.
-std::set<grid::SwitchIndex> switches_in_bays(const grid::Network& network,
-                                             std::span<const grid::BranchIndex> branches) {
-  enum class Past : std::uint8_t { no_breaker, breaker, selector };
-  const grid::Equipment& equipment = *network.equipment;
-  std::vector<std::vector<grid::SwitchIndex>> at_node(equipment.nodes.size());
-  for (grid::SwitchIndex index = 0; index < std::ssize(equipment.switches); ++index) {
-    at_node[equipment.switches[index].from].push_back(index);
-    at_node[equipment.switches[index].to].push_back(index);
-  }
-  std::set<std::pair<grid::NodeIndex, Past>> waiting, seen;
-  for (const grid::BranchIndex branch : branches) {
-    waiting.emplace(equipment.branches[branch].from, Past::no_breaker);
-    waiting.emplace(equipment.branches[branch].to, Past::no_breaker);
-  }
-  std::set<grid::SwitchIndex> own;
-  while (!waiting.empty()) {
-    const auto [node, past] = waiting.extract(waiting.begin()).value();
-    if (node < std::ssize(network.buses) || equipment.nodes[node].is_bus_bar ||
-        !seen.emplace(node, past).second)
-      continue;
-    for (const grid::SwitchIndex index : at_node[node]) {
-      const grid::Switch& device = equipment.switches[index];
-      const bool is_breaker = device.kind == grid::SwitchKind::breaker;
-      if (at_node[node].size() > 2 && (past == Past::selector || (past == Past::breaker && is_breaker)))
-        continue;
-      own.insert(index);
-      Past next = past;
-      if (past == Past::no_breaker && is_breaker) next = Past::breaker;
-      if (past == Past::breaker && !is_breaker && device.kind != grid::SwitchKind::terminal)
-        next = Past::selector;
-      waiting.emplace(device.from == node ? device.to : device.from, next);
+// The switches of a branch's own bays: all up to and with its first breakers, and those behind a breaker that
+// lead to a bar without another. A RAW file doesn't say which nodes are bars, so there the bay ends at the
+// breaker.
+class Bays {
+ public:
+  explicit Bays(const grid::Network& network)
+      : network_(network), equipment_(*network.equipment), at_node_(equipment_.nodes.size()) {
+    for (grid::SwitchIndex index = 0; index < std::ssize(equipment_.switches); ++index) {
+      at_node_[equipment_.switches[index].from].push_back(index);
+      at_node_[equipment_.switches[index].to].push_back(index);
     }
   }
-  return own;
-}
+
+  void add(grid::BranchIndex branch) {
+    std::set<grid::NodeIndex> waiting{equipment_.branches[branch].from, equipment_.branches[branch].to}, seen;
+    while (!waiting.empty()) {
+      const grid::NodeIndex node = waiting.extract(waiting.begin()).value();
+      if (node < std::ssize(network_.buses) || equipment_.nodes[node].is_bus_bar || !seen.insert(node).second)
+        continue;
+      for (const grid::SwitchIndex index : at_node_[node]) {
+        own_.insert(index);
+        is_breaker(index) ? add_ways_to_bars(beyond(index, node)) : void(waiting.insert(beyond(index, node)));
+      }
+    }
+  }
+
+  [[nodiscard]] bool has(grid::SwitchIndex index) const { return own_.contains(index); }
+
+ private:
+  [[nodiscard]] bool is_breaker(grid::SwitchIndex index) const {
+    return equipment_.switches[index].kind == grid::SwitchKind::breaker;
+  }
+  [[nodiscard]] grid::NodeIndex beyond(grid::SwitchIndex index, grid::NodeIndex node) const {
+    const grid::Switch& device = equipment_.switches[index];
+    return device.from == node ? device.to : device.from;
+  }
+
+  void add_ways_to_bars(grid::NodeIndex start) {
+    std::map<grid::NodeIndex, grid::SwitchIndex> reached_by{{start, -1}};
+    for (std::deque waiting{start}; !waiting.empty(); waiting.pop_front()) {
+      const grid::NodeIndex node = waiting.front();
+      if (equipment_.nodes[node].is_bus_bar) {
+        for (grid::NodeIndex back = node; back != start; back = beyond(reached_by[back], back))
+          own_.insert(reached_by[back]);
+        continue;
+      }
+      for (const grid::SwitchIndex index : at_node_[node]) {
+        if (!is_breaker(index) && reached_by.emplace(beyond(index, node), index).second)
+          waiting.push_back(beyond(index, node));
+      }
+    }
+  }
+
+  const grid::Network& network_;
+  const grid::Equipment& equipment_;
+  std::vector<std::vector<grid::SwitchIndex>> at_node_;
+  std::set<grid::SwitchIndex> own_;
+};
 
 // Each round reaches one switch further from the branch.
 void connect_ordered_branches(const grid::Network& network, std::vector<grid::Position>& positions) {
-  std::vector<grid::BranchIndex> ordered;
-  for (const grid::Position& position : positions) {
-    if (position.is_signed && position.device == grid::Device::branch && position.is_closed())
-      ordered.push_back(position.index);
-  }
+  const std::vector<grid::BranchIndex> ordered = branches_ordered_closed(positions);
   for (bool may_be_cut_off = !ordered.empty(); may_be_cut_off;) {
     const auto cutting = switches_around_stubs(network, grid::SwitchingState(positions), ordered);
     if (cutting.empty()) return;
-    const std::set<grid::SwitchIndex> own = switches_in_bays(network, ordered);
+    Bays bays(network);
+    for (const grid::BranchIndex branch : ordered) bays.add(branch);
     may_be_cut_off = std::erase_if(positions, [&](const grid::Position& position) {
                        return !position.is_signed && position.device == grid::Device::switch_ &&
-                              std::ranges::binary_search(cutting, position.index) &&
-                              own.contains(position.index);
+                              std::ranges::binary_search(cutting, position.index) && bays.has(position.index);
                      }) > 0;
   }
 }
 
 }  // namespace
+
+std::vector<grid::BranchIndex> branches_ordered_closed(std::span<const grid::Position> positions) {
+  std::vector<grid::BranchIndex> ordered;
+  for (const grid::Position& position : positions) {
+    if (position.is_signed && position.device == grid::Device::branch && position.is_closed())
+      ordered.push_back(position.index);
+  }
+  return ordered;
+}
 
 std::vector<grid::Position> positions_from(const grid::Network& network, std::vector<grid::Position> orders,
                                            std::span<const Point> points, std::span<const Report> reports) {

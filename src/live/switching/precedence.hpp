@@ -13,4 +13,6 @@ namespace meridian::switching {
 std::vector<grid::Position> positions_from(const grid::Network& network, std::vector<grid::Position> orders,
                                            std::span<const Point> points, std::span<const Report> reports);
 
+std::vector<grid::BranchIndex> branches_ordered_closed(std::span<const grid::Position> positions);
+
 }  // namespace meridian::switching

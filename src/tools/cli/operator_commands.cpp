@@ -10,6 +10,7 @@
 #include "site/folder.hpp"
 #include "site/history/orders.hpp"
 #include "site/retention.hpp"
+#include "switching/unmet_orders.hpp"
 #include "tables/text.hpp"
 
 namespace meridian::cli::operator_commands {
@@ -53,6 +54,17 @@ Command::Run committing(const std::shared_ptr<Options>& options,
     const site::Action action = make(*options, *change_client.site());
     change_client.commit({{action}, options->note});
     fmt::print("Saved: {}.\n", site::describe(action, change_client.site()->settings.rate));
+    if (std::holds_alternative<site::OrderSwitch>(action) ||
+        std::holds_alternative<site::OrderDevice>(action)) {
+      const auto open =
+          switching::switches_against_orders(change_client.site(), site::effective_slot(action).value_or(0));
+      if (!open.empty())
+        fmt::print(
+            stderr,
+            "Note: a branch that is ordered closed stays cut off, as SCADA has these switches open: {}. "
+            "Order them closed too if that is wrong.\n",
+            tables::printable(fmt::format("{}", fmt::join(open, ", "))));
+    }
     // Agents learn from their bundles which concentrators to leave out.
     if (std::holds_alternative<site::SetBanned>(action) || std::holds_alternative<site::SetDraining>(action))
       operations::refresh_bundles(*change_client.site());

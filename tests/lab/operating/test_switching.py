@@ -141,6 +141,17 @@ def test_the_operators_order_for_a_line_overrules_no_coupler_and_no_other_bay(la
             open_points(api))
 
 
+def test_an_order_for_a_line_overrules_no_coupler_of_a_bar_with_only_that_bay(lab):
+    lines = {(1, 2): LINE, (1, 3): LINE, (2, 103): LINE, (3, 103): 1e-6j}
+    site = running(lab, Substations(lines, dict.fromkeys((2, 3), 30 + 5j), {1: 1.03}, {1: [2, 3]}))
+    api = scada_api(site)
+    site.change_model("switch", "L2-103", "closed")
+    report(api, *({"id": name, "closed": False} for name in ("C3", "LOAD2")))
+    wait_for(lambda: open_points(api), "the report to take effect")
+    promise(soon(lambda: len(open_points(api)) == 2, 2), "the coupler stays closed")
+    assert "switches open: C3." in site.run("switch", "L2-103", "closed").stderr
+
+
 def test_the_model_over_http_has_an_order_by_name(lab):
     site = running(lab, mesh(Substations))
     site.change_model("switch", "L4-5", "open")
