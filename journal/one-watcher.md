@@ -1,0 +1,50 @@
+# One watcher, and no merging
+
+## The problem
+
+Up to three gateways ran the detectors, and one that took over merged the others' events and notes into its own state. Each failure that we found had added a rule: `adopt`, `resume`, `leave_to`, held alarms, duplicates, backdated ends. Still an alarm could stay open and swallow the next, one trip could get two ids, and readers could keep an end that the logbook dropped. No gateway watched while the stores were down.
+
+None of this ran in the seeded world, as it used real sockets. In a seeded copy of its steps, 1 of 100 runs differed from an unbroken watch with one gateway away at a time, and 45 with both away for under 4 s.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| More rules for merging | Most of the open bugs had been bred by the earlier ones. |
+| Every gateway computes events from the archive | Whether a timestamp has an estimate is settled only after 16 s, so two live watchers can't be sure of the same input. |
+| Fence each entry with its term | The stores pass entries on to each other, so one that reached a single store before the fence would still spread. |
+| **Fence one entry, the head, and publish only what a saved head has** | The stores are then the acceptors of Paxos. Entries that are passed on do no harm, and readers need no change. |
+
+The head has the detectors' memory and the entries that aren't yet saved. It leaves out their history, which a successor reads from the archive. With 27 s of history, all 270 successors of a trial gave the same bytes. With 4 s, 92 didn't.
+
+## What we added to that design, and why
+
+- **A standby asks before it claims.** Otherwise the claim waits in the sockets of frozen stores, and deposes a leader that has kept its unsaved events all that while.
+- **A leader gives up its term rather than pass a hole while the stores are away.** The archive may have those estimates, and the saved run gets only one chance at them.
+- **A doubt of the archive's must last 2 s.** The first version would have run through a whole backlog of empty answers if the stores went during a catch-up.
+- **Provisional events have a topic of their own.** Release 0.5's readers pass over it, and the events proper stay the output of one run.
+- **A head is sent in pieces.** With 10,000 open alarms it can pass what one message may hold.
+- **With no head, a run begins from the open events.** That carries over an earlier release's logbook, and starts a gateway that stands in. Delays that were running then begin again.
+
+## Results
+
+`tests/alarms` runs three watchers and five real stores under drawn kills, freezes, cuts, missed estimates, power cuts and lost disks. The logbook must equal one unbroken run to the byte, no other version may ever leave a gateway, and no time may be unwatched. It passed on 100 seeds. The feed and the archive of estimates are played in it, so the archive's real doubts are tested only on real processes.
+
+The old code can't run there, so we broke the new on purpose, to see that the test notices:
+
+| Fault | Seeds that fail, of 40 |
+|---|---|
+| A successor has only the open events, as before | 39 |
+| It reads back 4 s of history, as before | 24 |
+| A leader publishes without waiting for its head | 13 |
+
+## Wrong guesses
+
+- The property first failed on 4 of 12 seeds, by a digit in a size or a frequency. The watcher lets a hole of up to 70 ms go, which at 15 estimates a second is a whole one. The test now lets none go. A real watcher still does, since each hole would delay alarms by half a second.
+- A leader first gave up after a second of slow stores. With five sites on four cores it then lost its term with no fault at all, so it now waits three.
+
+## What it costs
+
+An alarm waits for one more sync. A hole in a watcher's estimates delays alarms by 0.5 to 2 s, while it asks the archive. A gateway no longer keeps events on its disk, so if all stores are down and all gateways restart, only the last two minutes are told again.
+
+We kept the rule that an event's first end stands. Nothing writes two ends now, but the files of releases 0.4 and 0.5 have them, and mean the first.
