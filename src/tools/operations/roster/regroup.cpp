@@ -161,7 +161,6 @@ void regroup(changes::ChangeClient& change_client, std::optional<int> groups, co
              const Progress& progress) {
   if (active_model(*change_client.site())->cells.count() == 1)
     throw Error("a site of one cell has no groups");
-  if (!change_client.site()->allows(site::Release::v0_4)) throw Error("this takes `meridian upgrade` first");
   require_all_up(change_client);
   if (change_client.site()->grouping.groups.empty()) found_groups(change_client, groups, note);
   const site::SitePtr site = change_client.site();
