@@ -41,6 +41,7 @@ ANDES 1.10, with the cases of the manual. Seed 21 was simulated with them, and f
 - It also hid a lost load that came with a trip, which turned its bus the other way. A bus with no machine, whose flows are all read, needs no other evidence.
 - Telling every lasting doubt of a metered branch made a trip of a tap's move. With both ends in sight, the estimator would have called an open branch open.
 - A sudden jump with swings after it also fitted the first quarter cycle of a 0.8 Hz oscillation. It must now stay on its side.
+- A sag of the voltage raised its limit's alarm, and a disturbance at each of its edges. A limit's alarm now counts as the step's name.
 - Blind spots were first the buses that await a slow station. In a file of readings those are simply dark between frames, so they now go by how often a bus has a value.
 
 ## Blind spots

@@ -42,6 +42,7 @@ The old code can't run there, so we broke the new on purpose, to see that the te
 
 - The property first failed on 4 of 12 seeds, by a digit in a size or a frequency. The watcher lets a hole of up to 70 ms go, which at 15 estimates a second is a whole one. The test now lets none go. A real watcher still does, since each hole would delay alarms by half a second.
 - A leader first gave up after a second of slow stores. With five sites on four cores it then lost its term with no fault at all, so it now waits three.
+- The leader first published its sign of life with its events. With 10,000 alarms on real processes that waited behind them, so a standby took over and began them again, for ever: 3,960 had come after 90 s. The stores now note it themselves as they take a head, and all came in 4.7 s. The seeded stores had been too quick to show this.
 
 ## What it costs
 

@@ -183,6 +183,17 @@ TEST(Watchers, AFloodOfAlarmsOutlastsItsWatcher) {
   watch.expect_one_unbroken_run();
 }
 
+TEST(Watchers, ALeaderKeepsItsTermWhileSlowStoresTakeAFlood) {
+  std::string table = "name,kind,bus,low\n";
+  for (std::size_t row = 0; row < analytics::AlarmTable::rows_max; ++row)
+    table += fmt::format("{},voltage,40,0.95\n", row);
+  WatchRig watch(1, 16s, sag_between(1, 20), table);
+  for (SimulatedHost* store : watch.rig.stores) store->job_times["logbook"] = 600ms;
+  watch.run_to(16);
+  EXPECT_EQ(logbook::term_in(watch.saved_book()).round, 1U);
+  watch.expect_one_unbroken_run();
+}
+
 // As release 0.5 left them: with no head, and without the last section of an event.
 TEST(Watchers, EventsThatWereOpenAtTheUpgradeGoOn) {
   const auto script = [](Ring::Moment& moment) {

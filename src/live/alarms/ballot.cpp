@@ -4,8 +4,8 @@ namespace meridian::alarms {
 
 using logbook::Proposal;
 
-void Ballot::open(Duration now, logbook::Term term, std::string head) {
-  proposal_ = {++number_, term, std::move(head)};
+void Ballot::open(Duration now, logbook::Term term, std::string head, Instant reached) {
+  proposal_ = {++number_, term, std::move(head), false, reached};
   opened_at_ = now;
   ayes_.clear();
   latest_term_ = {};
@@ -22,7 +22,7 @@ void Ballot::offer(NodeId store) {
   const std::string& head = proposal_->head;
   for (std::size_t at = 0; at == 0 || at < head.size(); at += Proposal::piece_bytes)
     links_.send(store, encode(Proposal{number_, proposal_->term, head.substr(at, Proposal::piece_bytes),
-                                       at + Proposal::piece_bytes < head.size()}));
+                                       at + Proposal::piece_bytes < head.size(), proposal_->reached}));
 }
 
 void Ballot::on_link_up(NodeId store) {

@@ -12,7 +12,8 @@ class Ballot final : public logbook::LinkListener {
  public:
   explicit Ballot(logbook::Links& links) : links_(links) {}
 
-  void open(Duration now, logbook::Term term, std::string head = {});  // In place of any other.
+  void open(Duration now, logbook::Term term, std::string head = {},
+            Instant reached = {});  // In place of any other.
   void close() { proposal_.reset(); }
 
   void on_link_up(NodeId store) override;
@@ -22,7 +23,6 @@ class Ballot final : public logbook::LinkListener {
   [[nodiscard]] bool is_open() const { return proposal_.has_value(); }
   // The rest are of one that is open.
   [[nodiscard]] logbook::Term term() const { return proposal_.value().term; }
-  [[nodiscard]] std::uint64_t number() const { return number_; }
   [[nodiscard]] Duration opened_at() const { return opened_at_; }
   [[nodiscard]] bool is_carried() const;
   // The latest that the keepers have shown.

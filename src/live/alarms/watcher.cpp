@@ -20,20 +20,6 @@ constexpr Duration lag_max = 5s, gains_within = 30s;
 constexpr Duration stray_after = 5s;  // By then the end that an earlier leader published has been read.
 constexpr int looks_at_once = 4;
 
-struct Pulse {
-  Instant reached;
-  MERIDIAN_FIELDS(reached)
-};
-
-// Only readers that follow the present get it.
-Entry pulse_entry(std::string name, Instant updated, std::string body) {
-  return {.topic = Topic::pulse,
-          .name = std::move(name),
-          .from = Instant::max() - 1us,
-          .updated = updated,
-          .body = std::move(body)};
-}
-
 }  // namespace
 
 Watcher::Watcher(Host& host, logbook::Links& links, NodeId self, Run::Options options, Instant since)
@@ -89,10 +75,11 @@ void Watcher::on_message(NodeId store, ByteView message) {
 void Watcher::on_pulse(const Entry& pulse) {
   if (pulse.topic != Topic::pulse || lead_) return;
   const Duration now = heard_at_ = host_.steady_time();
-  if (!pulse.name.empty()) return;
+  const std::optional<Instant> reached = logbook::reached_in(pulse);
+  if (!reached) return;
   deferred_at_ = now;
   has_waited_ = false;
-  const Duration lag = inbox_.newest() - decode<Pulse>(as_bytes(logbook::head_in(pulse.body))).reached;
+  const Duration lag = inbox_.newest() - *reached;
   if (lag < std::max(lag_max, lag_least_)) gained_at_ = now;
   lag_least_ = lag < lag_max ? Duration::max() : std::min(lag, lag_least_);
   if (lag < lag_max) run_.reset();
@@ -222,16 +209,14 @@ void Watcher::propose_head(Duration now) {
   lead.proposed_through = run.last();
   lead.proposed_at = now;
   lead.unsaved_since = lead.unsaved_since.value_or(now);
-  if (head.size() <= logbook::head_bytes_max) return ballot_.open(now, lead.term, std::move(head));
+  if (head.size() <= logbook::head_bytes_max)
+    return ballot_.open(now, lead.term, std::move(head), inbox_.reached());
   ballot_.close();
   log::warn("tells events as provisional, since so many are open that the stores can't keep its head");
 }
 
 void Watcher::publish() {
   Lead& lead = lead_.value();
-  lead.unpublished.push_back(pulse_entry(
-      "", {},
-      logbook::rank_of(lead.term, ballot_.number()).append(as_text(encode(Pulse{inbox_.reached()})))));
   client_.put_all(std::exchange(lead.unpublished, {}));
   lead.saving.emplace_back(client_.last_put(), lead.published = lead.proposed);
   lead.through = lead.proposed_through;
@@ -254,7 +239,7 @@ void Watcher::tell_provisionally(Duration now) {
   if (!lead_) run.forget_news_through(told_provisionally_);
   if (now - pulsed_at_ >= head_interval && live_at_ > pulsed_at_) {
     pulsed_at_ = now;
-    entries.push_back(pulse_entry("provisional", inbox_.newest(), ""));
+    entries.push_back(logbook::provisional_pulse(inbox_.newest()));
   }
   if (!entries.empty()) client_.put_all(std::move(entries));
 }

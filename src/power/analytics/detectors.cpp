@@ -36,12 +36,23 @@ struct Detectors::Parts {
       for (const Event& event : one.told()) note_named(event);
       bulletin.pass_on(one);
     }
-    disturbances.tell_unnamed(
-        history, [this](Instant time) { return losses.has_found(time) || trips.suspects(time); }, bulletin);
+    disturbances.tell_unnamed(history, [this](Instant time) { return may_get_a_name(time); }, bulletin);
+  }
+
+  [[nodiscard]] bool may_get_a_name(Instant time) const {
+    return losses.has_found(time) || trips.suspects(time) ||
+           std::ranges::any_of(limits, [&](const auto& entry) {
+             return entry.second.follows_steps() && entry.second.has_delay_running_from(time);
+           });
   }
 
   void note_named(const Event& event) {
-    if (event.kind == Kind::limit || event.kind == Kind::oscillation) return;
+    if (event.kind == Kind::oscillation) return;
+    if (event.kind == Kind::limit) {
+      const LimitWatch& watch = limits.at(event.limit);
+      if (!watch.follows_steps() || event.buses.empty()) return;
+      if (event.ended) disturbances.note_named(*event.ended - watch.limit().delay);
+    }
     if (event.raised == last) disturbances.note_named(event.began);
     if (event.caveats.rejoined) disturbances.note_named(*event.caveats.rejoined);
     if (event.kind != Kind::line_trip || !event.ended) return;

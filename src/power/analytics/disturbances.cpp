@@ -1,7 +1,5 @@
 #include "analytics/disturbances.hpp"
 
-#include <set>
-
 #include "analytics/wiring.hpp"
 
 namespace meridian::analytics {

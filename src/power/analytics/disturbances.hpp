@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "analytics/flow_changes.hpp"
 
@@ -11,7 +12,7 @@ namespace meridian::analytics {
 class DisturbanceDetector {
  public:
   void search(const FlowChanges& changes, double least_mw);
-  void note_named(Instant time) { named_.push_back(time); }  // Something that has a name happened then.
+  void note_named(Instant time) { named_.insert(time); }  // Something that has a name happened then.
   // `may_get_a_name` says whether another detector is still making up its mind about that time.
   void tell_unnamed(const History& history, const std::function<bool(Instant)>& may_get_a_name,
                     Bulletin& bulletin);
@@ -28,7 +29,7 @@ class DisturbanceDetector {
 
   Instant last_step_;
   std::vector<Event> waiting_, unswitched_;  // For the estimates to show a switching, and then for a name.
-  std::vector<Instant> named_;
+  std::set<Instant> named_;
   std::vector<Told> told_;
 
  public:

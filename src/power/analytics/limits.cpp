@@ -1,5 +1,7 @@
 #include "analytics/limits.hpp"
 
+#include "analytics/step.hpp"
+
 namespace meridian::analytics {
 namespace {
 
@@ -80,6 +82,14 @@ void LimitWatch::look_at(const Gauges& gauges, BusNumber number, Gauge gauge, gr
   } else if (breach.back_since = breach.back_since.value_or(now); now - *breach.back_since >= limit_.delay) {
     breaches_.erase(found);
   }
+}
+
+bool LimitWatch::has_delay_running_from(Instant time) const {
+  return std::ranges::any_of(breaches_, [&](const auto& entry) {
+    const Breach& breach = entry.second;
+    const std::optional<Instant> since = breach.is_raised ? breach.back_since : breach.began;
+    return since && abs(*since - time) < same_instant;
+  });
 }
 
 void LimitWatch::raise(Instant now) {

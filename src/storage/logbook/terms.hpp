@@ -35,7 +35,8 @@ struct Proposal {
   Term term;                 // With none, it only asks. With no head, it claims the term.
   std::string head;
   bool has_more = false;  // The head goes on in the next message.
-  MERIDIAN_FIELDS(number, term, head, has_more)
+  Instant reached;        // The last estimate that its detectors have had.
+  MERIDIAN_FIELDS(number, term, head, has_more, reached)
 };
 
 struct Standing {
@@ -51,7 +52,9 @@ void take_proposal(const Proposal& proposal, Book& book);  // Unless the book ha
 std::string stored_head(const Book& book);                 // As a Standing has it. Empty if there is none.
 std::string_view head_in(std::string_view stored);         // As it was proposed.
 
-// Text that sorts as the term and number do.
-std::string rank_of(Term term, std::uint64_t number);
+// A store notes a pulse with each head that it takes, so that none waits behind a flood of events. A watcher
+// whose heads go unsaved puts provisional ones itself, which have no `reached`.
+Entry provisional_pulse(Instant time);
+std::optional<Instant> reached_in(const Entry& pulse);
 
 }  // namespace meridian::logbook
