@@ -1,9 +1,8 @@
 """Open bugs that let false readings leave buses wrong or dark."""
 
-from estimates.test_disputes import dispute_with_a_silent_opponent, is_steadily
 from estimates.test_large_grids import benchmark
 from harness import ROOT
-from lab import promise, soon
+from lab import promise
 
 
 def test_a_bus_split_during_an_attack_darkens_no_bus_needlessly(lab):
@@ -18,11 +17,3 @@ def test_a_bus_split_during_an_attack_darkens_no_bus_needlessly(lab):
     usual = most_darkened(attack)
     dark = most_darkened(attack + '[[event]]\nwhat = "bus-split"\nat_s = 4\n')
     promise(dark <= usual + 3, f"{dark} buses that honest stations show are dark, and {usual} with no split")
-
-
-def test_a_dispute_outlasts_the_loss_of_all_estimators_disks(lab):
-    site, _ = dispute_with_a_silent_opponent(lab)
-    site.wipe(*site.role("estimator"))
-    site.start(*site.role("estimator"))
-    site.feed.next()
-    promise(not soon(lambda: is_steadily(site, "anchored"), 30), "the bad sensor anchors its bus")

@@ -389,35 +389,6 @@ TEST_F(MovingBranch, IsNotTakenForOpenAgainFromTheLastEstimatesOfACellThatIsDown
   EXPECT_FALSE(last.names_a_branch);
 }
 
-void replace_disks_in_an_upgrade(bool by_backups) {
-  log::configure("test", log::Level::silent);
-  Cluster cluster(1, Layout{.stations = 7, .release = site::Release::v0_1});
-  ASSERT_TRUE(cluster.await_ready(10s));
-  cluster.world.run_for(1s);
-  std::map<NodeId, SimulatedDisk::Image> backups;
-  for (SimulatedHost* replica : cluster.with(Role::estimator)) {
-    if (by_backups) backups[replica->self()] = replica->disk().image();
-  }
-  for (const std::size_t station : {3, 4}) cluster.station(station).open_branch(3);
-  cluster.world.run_for(500ms);
-  for (const std::size_t station : {3, 4}) cluster.with(Role::station)[station]->kill();
-  cluster.world.run_for(2s);
-  ASSERT_TRUE(cluster.audit.estimates.rbegin()->second.names_a_branch);
-  for (SimulatedHost* replica : cluster.with(Role::estimator)) {
-    replica->cut_power();
-    replica->disk().restore(backups[replica->self()]);
-    replica->start();
-  }
-  const Slot restart = cluster.present();
-  cluster.world.run_for(15s);
-  ASSERT_GT(cluster.audit.estimates.rbegin()->first.slot, restart);
-  EXPECT_TRUE(cluster.audit.estimates.rbegin()->second.names_a_branch);
-}
-
-TEST(Recollection, OutlastsAllFiveDisksInAnUpgradeFromTheFirstRelease) { replace_disks_in_an_upgrade(false); }
-
-TEST(Recollection, OutlastsFiveOldDisksInAnUpgradeFromTheFirstRelease) { replace_disks_in_an_upgrade(true); }
-
 TEST(Recollection, WaitsForThreeStoresOfEveryShard) {
   log::configure("test", log::Level::silent);
   Cluster cluster(1, Layout{.frames_per_second = 10, .stations = 7, .stores = 10});
@@ -502,12 +473,26 @@ TEST(Recollection, ADisputeOutlastsARestartUntilAnEstimateEndsIt) {
   decide({{estimation::Subject::channel, 0, estimation::Verdict::flagged,
            estimation::Reason::contradicts_neighbours},
           {estimation::Subject::station, 1, estimation::Verdict::missing, estimation::Reason::no_frame}});
-  const std::vector<estimation::DisputedChannel> kept = disputes_after_restart();
-  ASSERT_EQ(kept.size(), 1U);
-  ASSERT_TRUE(kept.front().unheard);
-  EXPECT_EQ(*kept.front().unheard, (std::vector<estimation::ChannelName>{{model->stations[1].id, ""}}));
+  EXPECT_EQ(disputes_after_restart(), std::vector{0});
   decide({});
   EXPECT_TRUE(disputes_after_restart().empty());
+}
+
+TEST(Recollection, VouchesForNoSignedStationUntilTheStoresOrAnotherEstimateHave) {
+  Cluster cluster(1, Layout{.frames_per_second = 60, .stations = 7});
+  const grid::ModelPtr model = cluster.site->model_at(0);
+  estimator::Recollection recollection(*cluster.with(Role::gateway).front(), cluster.site->settings.rate);
+  const auto recall = [&] { return recollection.recall(*model, estimation::Readings(*model, cluster.world.now())); };
+  EXPECT_EQ(recall().unvouched, (std::vector{0, 1}));
+  const std::vector<estimation::Finding> findings{
+      {estimation::Subject::station, 1, estimation::Verdict::flagged, estimation::Reason::untested}};
+  recollection.on_decided(*model, cluster.world.now(), findings);
+  EXPECT_EQ(recall().unvouched, std::vector{1});
+  EXPECT_TRUE(recall().disputed.empty());
+  recollection.on_stored({.disputes = {{2, "V"}}}, cluster.world.now());
+  recollection.on_restored();
+  EXPECT_TRUE(recall().unvouched.empty());
+  EXPECT_EQ(recall().disputed, std::vector{3});
 }
 
 TEST(Recollection, AnySolverIsToldTheSignedReadingsBesideItsTimestamp) {

@@ -41,6 +41,7 @@ const reasonMeanings: Record<string, string> = {
   "switches disagree": "the readings don't fit this bus's switches as they are reported",
   disconnected: "open switches leave this voltage channel in no bus",
   "not seen to move": "it may be an old reading, as it repeats the frame before or follows a gap",
+  untested: "its witnesses are silent, and the stores have yet to say whether they contradicted it",
   "back from a gap": "it may have frozen while it went unread",
   "one phase": "its row in channels.csv names one phase, and not the positive sequence",
   "frozen value": "its value has stopped changing",

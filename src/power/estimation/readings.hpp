@@ -71,13 +71,6 @@ struct ChannelName {
   auto operator<=>(const ChannelName&) const = default;
 };
 
-// A signed channel that other stations contradicted, and that no estimate has cleared since.
-struct DisputedChannel {
-  grid::ChannelIndex channel = 0;
-  // What wasn't delivered then, in increasing order. An empty name is a whole station. Null if unknown.
-  std::shared_ptr<const std::vector<ChannelName>> unheard;
-};
-
 // What earlier estimates took otherwise than the model has it, and nothing has put right since.
 struct Remembered {
   std::vector<grid::BreakerIndex> breakers;  // All these lists are in increasing order.
@@ -89,7 +82,10 @@ struct Remembered {
   std::vector<FrozenChannel> frozen;
   // For each signed channel, in order. Empty if the grid is declared steady.
   std::vector<Nearby> nearby;
-  std::vector<DisputedChannel> disputed;  // In no order.
+  // Signed channels that other stations contradicted, and that no estimate has cleared since. In no order.
+  std::vector<grid::ChannelIndex> disputed;
+  std::vector<grid::ChannelIndex> on_trial;  // Those of them that are worth a test now. The rest stay in dispute.
+  std::vector<grid::StationIndex> unvouched;  // Signed stations whose disputes the memory may lack.
 
   // Disputes change no solve. Under attack they differ with every estimate, which must not void a head start.
   [[nodiscard]] bool solves_like(const Remembered& other) const {

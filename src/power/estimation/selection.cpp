@@ -5,11 +5,6 @@
 namespace meridian::estimation {
 namespace {
 
-Verdict verdict_of(Standing standing) {
-  if (standing == Standing::missing) return Verdict::missing;
-  return standing == Standing::excluded ? Verdict::excluded : Verdict::flagged;
-}
-
 Standing standing_of(const Finding& finding, bool is_signed) {
   if (finding.verdict == Verdict::missing) return Standing::missing;
   if (finding.verdict == Verdict::excluded) return Standing::excluded;

@@ -16,6 +16,11 @@ enum class Standing : std::uint8_t {
   missing
 };
 
+constexpr Verdict verdict_of(Standing standing) {
+  if (standing == Standing::missing) return Verdict::missing;
+  return standing == Standing::excluded ? Verdict::excluded : Verdict::flagged;
+}
+
 // Nothing is assumed of a branch in doubt, so the zero injections at its ends say nothing either.
 enum class BranchState : std::uint8_t { closed, open, in_doubt };
 

@@ -75,6 +75,7 @@ std::optional<Incidents::Kind> Incidents::kind_of(const wire::NamedFinding& find
     case Reason::disconnected:
     case Reason::not_seen_to_move:
     case Reason::back_from_a_gap:
+    case Reason::untested:
       return std::nullopt;
     case Reason::no_frame:
       return Kind::link;

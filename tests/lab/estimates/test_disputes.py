@@ -68,3 +68,23 @@ def test_a_dispute_outlasts_a_fault_of_its_opponent_and_ends_when_both_are_mende
     site.meters[SIGNED].forge = site.meters[OPPONENT].forge = lambda station, read: read
     site.meters[OPPONENT].silent = False
     promise(soon(lambda: is_steadily(site, "anchored"), 30), "the mended sensor stays in dispute")
+
+
+def test_a_dispute_outlasts_a_fault_of_one_of_its_opponents_channels(lab):
+    site, since = dispute(lab, hz=60.01)
+    site.meters[OPPONENT].forge = lambda station, read: read | {"I3": 9 * read["I3"]}
+    wait_for(lambda: len(estimates(following(site.feed, 5))) > 2 * site.rate, "estimates")
+    promise_never_believed(site, since)
+
+
+def test_a_dispute_outlasts_the_loss_of_all_estimators_disks(lab):
+    site, since = dispute_with_a_silent_opponent(lab)
+    following(site.feed, 2)
+    site.wipe(*site.role("estimator"))
+    site.kill(*site.role("store"))
+    site.start(*site.role("estimator"))
+    site.feed.next(lambda one: "untested" in str(one))
+    site.start(*site.role("store"))
+    site.feed.next(lambda one: "quarantined" in str(one))
+    assert is_steadily(site, "contested")
+    promise_never_believed(site, since)

@@ -29,7 +29,7 @@ def test_faster_and_slower_devices_anchor_until_they_freeze(lab):
 
     # The fast one repeats only a value from between two timestamps, which no estimate has had.
     fast, turn = site.meters[1], site.meters[1].turn
-    fast.turn = lambda seconds: turn(seconds - 1 / 30 if round(seconds * 30) % 3 == 0 else seconds)
+    fast.turn = lambda now: turn((round(30 * now) - 1) / 30 if round(30 * now) % 3 == 0 else now)
     following(site.feed, 0.5)
     stale = estimates(following(site.feed, 1))
     assert stale and all("frozen value" in str(one["measurements"]) for one in stale)

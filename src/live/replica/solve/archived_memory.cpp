@@ -1,6 +1,7 @@
 #include "replica/solve/archived_memory.hpp"
 
 #include "estimation/cell_state.hpp"
+#include "estimation/memory/memory.hpp"
 #include "grid/topology.hpp"
 #include "replica/solve/ordered_branches.hpp"
 #include "site/history/history.hpp"
@@ -34,15 +35,14 @@ std::set<std::pair<std::int32_t, std::int32_t>> branches_of(const grid::Model& w
 
 }  // namespace
 
-std::vector<estimation::BranchMemory::Name> memory_in(const site::Site& site,
-                                                      std::vector<wire::EstimateRecord> records) {
+ArchivedMemory memory_in(const site::Site& site, std::vector<wire::EstimateRecord> records) {
   const SlotRate rate = site.settings.rate;
   std::ranges::stable_sort(records, {},
                            [](const auto& record) { return std::pair{record.cell, record.slot}; });
-  std::vector<estimation::BranchMemory::Name> names;
+  ArchivedMemory names;
   for (auto record = records.begin(); record != records.end();) {
     const auto end = std::ranges::upper_bound(records, record->cell, {}, &wire::EstimateRecord::cell);
-    estimation::BranchMemory memory;
+    estimation::Memory memory(2s);
     OrderedBranches ordered;
     for (grid::ModelPtr model; record != end; ++record) {
       if (record->slot + rate.per_second < std::prev(end)->slot) continue;
@@ -52,7 +52,8 @@ std::vector<estimation::BranchMemory::Name> memory_in(const site::Site& site,
                    estimation::findings_in(*model, {record->findings.begin(), record->findings.end()}),
                    ordered.of(*model, record->switched));
     }
-    std::ranges::move(memory.standing(), std::back_inserter(names));
+    std::ranges::move(memory.branches().standing(), std::back_inserter(names.branches));
+    std::ranges::move(memory.disputes().standing(), std::back_inserter(names.disputes));
   }
   return names;
 }

@@ -21,6 +21,12 @@ constexpr std::size_t stations_per_unread = 100;
 constexpr std::size_t unread_least = 8;
 constexpr std::size_t estimates_kept = 128;
 
+// The file of disputes is a list of these. Only release 0.5 wrote several, or anything in `unheard`.
+struct Disputes {
+  std::vector<estimation::ChannelName> channels, unheard;
+  MERIDIAN_FIELDS(channels, unheard)
+};
+
 template <class Name>
 struct Stored {
   static constexpr std::uint8_t current_format = 1;
@@ -75,8 +81,10 @@ Recollection::Recollection(node::Host& host, SlotRate rate)
   saved_ = read_names<estimation::BranchMemory::Name>(disk_, file_name);
   is_blank_ = !saved_;
   if (saved_) memory_.branches().restore(*saved_);
-  if (auto disputes = read_names<Dispute>(disk_, disputes_file_name)) saved_disputes_ = std::move(*disputes);
-  memory_.disputes().restore(saved_disputes_);
+  for (const Disputes& some : read_names<Disputes>(disk_, disputes_file_name).value_or(std::vector<Disputes>()))
+    memory_.disputes().restore(some.channels);
+  saved_disputes_ = memory_.disputes().standing();
+  memory_.disputes().begin_doubt();  // The file may be missing or old.
 }
 
 void Recollection::on_closed(const grid::Model& model, const estimation::Readings& readings) {
@@ -128,7 +136,7 @@ void Recollection::save(Instant time) {
   // What is to be written, and then what was.
   struct Changed {
     std::optional<Names> branches;
-    std::optional<std::vector<Dispute>> disputes;
+    std::optional<Channels> disputes;
   };
   const auto changed =
       std::make_shared<Changed>(Changed{memory_.branches().standing(), memory_.disputes().standing()});
@@ -140,7 +148,7 @@ void Recollection::save(Instant time) {
   worker_.submit(
       [&disk = disk_, changed] {
         if (changed->branches && !write_names(disk, file_name, *changed->branches)) changed->branches.reset();
-        if (changed->disputes && !write_names(disk, disputes_file_name, *changed->disputes))
+        if (changed->disputes && !write_names(disk, disputes_file_name, std::vector{Disputes{*changed->disputes, {}}}))
           changed->disputes.reset();
       },
       [this, changed](Instant) {

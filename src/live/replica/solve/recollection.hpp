@@ -2,6 +2,7 @@
 
 #include "estimation/memory/memory.hpp"
 #include "node/node.hpp"
+#include "replica/solve/archived_memory.hpp"
 
 namespace meridian::estimator {
 
@@ -13,12 +14,14 @@ class Recollection {
 
   [[nodiscard]] std::optional<Instant> first_decided() const { return first_decided_; }
   // What archived estimates remembered.
-  void on_stored(std::span<const estimation::BranchMemory::Name> names, Instant now) {
-    memory_.branches().restore(names, now);
+  void on_stored(const ArchivedMemory& stored, Instant now) {
+    memory_.branches().restore(stored.branches, now);
+    memory_.disputes().restore(stored.disputes);
   }
   // It has been given the cell's own last estimates.
   void on_restored() {
     is_blank_ = false;
+    memory_.disputes().end_doubt();
     incomplete_from_ = std::numeric_limits<Slot>::max();
   }
   // The first slot for which something may still have to come from the stores.
@@ -48,7 +51,7 @@ class Recollection {
 
  private:
   using Names = std::vector<estimation::BranchMemory::Name>;
-  using Dispute = estimation::DisputeMemory::Dispute;
+  using Channels = std::vector<estimation::ChannelName>;
 
   // A station's present run of slots that closed on time without it.
   struct Absence {
@@ -69,7 +72,7 @@ class Recollection {
   Slot incomplete_from_ = 0;
   std::optional<Slot> missed_from_;  // Until an estimate has told which stations are silent.
   std::optional<Names> saved_;
-  std::vector<Dispute> saved_disputes_;
+  Channels saved_disputes_;
   std::map<Slot, std::vector<StationId>>
       silent_;                     // In each of the last estimates known, in increasing order.
   std::vector<Absence> absences_;  // By StationId.

@@ -121,7 +121,7 @@ bool StoreInquiry::on_message(node::Peer from, ByteView message) {
 
 void StoreInquiry::conclude(Round& answered) {
   const auto round = std::make_shared<Round>(std::move(answered));
-  const auto names = std::make_shared<std::vector<estimation::BranchMemory::Name>>();
+  const auto names = std::make_shared<ArchivedMemory>();
   round_.reset();
   if (round->records.empty()) return finish(*round);
   is_busy_ = true;
@@ -130,7 +130,7 @@ void StoreInquiry::conclude(Round& answered) {
         try {
           *names = memory_in(*site, round->records);
         } catch (const Error& error) {
-          log::warn("can't read the switched branches of archived estimates: {}", error.what());
+          log::warn("can't read what archived estimates remembered: {}", error.what());
         }
       },
       [this, round, names](Instant now) {

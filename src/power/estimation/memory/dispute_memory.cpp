@@ -2,19 +2,17 @@
 
 #include <algorithm>
 
-#include "estimation/state_estimator.hpp"
-
 namespace meridian::estimation {
 namespace {
 
-bool is_dispute(const Finding& finding) {
-  return finding.verdict == Verdict::flagged &&
-         (finding.reason == Reason::contradicts_neighbours || finding.reason == Reason::sole_witness);
-}
+// Until then, another replica's solver may not have heard of a dispute.
+constexpr Duration spreading_time = 100ms;
 
-// See flag_open_disputes().
-bool recalls_dispute(const Finding& finding) {
-  return finding.verdict == Verdict::flagged && finding.reason == Reason::quarantined;
+// A trial takes two solves, and a dispute that has outlasted its first ones seldom ends soon. So where
+// estimates come quickly, only one in eight tries it again. A fixed period could miss a slow witness for ever.
+constexpr Duration quick_interval_max = 90ms;
+bool is_drawn_for_retrials(Instant time) {
+  return static_cast<std::uint64_t>(time.time_since_epoch().count()) * 0x9E37'79B9'7F4A'7C15ULL >> 61 == 0;
 }
 
 std::vector<bool> named_channels(const grid::Model& model, std::span<const Finding> findings) {
@@ -27,84 +25,67 @@ std::vector<bool> named_channels(const grid::Model& model, std::span<const Findi
   return found;
 }
 
-std::vector<ChannelName> unheard_in(const grid::Model& model, std::span<const Finding> findings) {
-  std::vector<ChannelName> names;
-  for (const Finding& finding : findings) {
-    if (!is_about_delivery(finding) || concerns_refused_copy(finding)) continue;
-    const auto [first, last] = channels_of(model, finding);
-    if (first == last) continue;
-    if (finding.subject == Subject::station) {
-      names.emplace_back(model.stations[finding.index].id, std::string());
-    } else {
-      names.emplace_back(model.stations[model.channels[first].station].id, model.channels[first].name);
-    }
-  }
-  if (!std::ranges::is_sorted(names)) std::ranges::sort(names);
-  return names;
-}
-
 }  // namespace
 
 void DisputeMemory::learn(const grid::Model& model, Instant time, std::span<const Finding> findings) {
+  last_learnt_ = time;
   std::erase_if(entries_, [&](const auto& entry) {
     return entry.second.until < time - disorder_max || entry.second.last_seen > time + disorder_max;
   });
-  std::shared_ptr<const std::vector<ChannelName>> unheard;
   for (const Finding& finding : findings) {
-    if (!is_dispute(finding) && !recalls_dispute(finding)) continue;
+    if (!begins_dispute(finding.reason) && finding.reason != Reason::quarantined) continue;
     for (auto [index, last] = channels_of(model, finding); index < last; ++index) {
       const grid::Channel& channel = model.channels[index];
       const grid::Station& station = model.stations[channel.station];
       if (!station.is_signed()) break;
-      if (recalls_dispute(finding)) {
-        // What this memory has seen end stays ended, or replicas would keep reminding each other.
-        entries_.try_emplace({station.id, channel.name}, Entry{time, time});
-        continue;
-      }
       Entry& entry = entries_.try_emplace({station.id, channel.name}, Entry{time, time}).first->second;
+      // What this memory has seen end stays ended, or replicas would keep reminding each other.
+      if (finding.reason == Reason::quarantined) continue;
       entry.since = std::min(entry.since, time);
-      if (time < entry.last_seen) continue;
-      if (!unheard) unheard = std::make_shared<std::vector<ChannelName>>(unheard_in(model, findings));
-      entry = {entry.since, time, Instant::max(), unheard};
+      if (time >= entry.last_seen) entry = {entry.since, time};
     }
   }
-  std::vector<bool> is_named;
+  if (entries_.empty() && !vouched_) return;
+  const std::vector<bool> is_named = named_channels(model, findings);
   for (auto& [name, entry] : entries_) {
-    if (time <= entry.last_seen || time >= entry.until) continue;
-    if (is_named.empty()) is_named = named_channels(model, findings);
+    if (time <= entry.last_seen || time < entry.since + spreading_time || time >= entry.until) continue;
     if (const grid::ChannelIndex channel = find_channel(model, name); channel < 0 || !is_named[channel])
       entry.until = time;
   }
+  if (!vouched_) return;
+  for (const grid::Station& station : model.stations) {
+    const auto first = is_named.begin() + station.first_channel;
+    if (station.is_signed() && std::count(first, first + station.channel_count, true) == 0)
+      vouched_->insert(station.id);
+  }
 }
 
-std::vector<DisputedChannel> DisputeMemory::recall(const grid::Model& model, Instant time) const {
-  std::vector<DisputedChannel> channels;
+void DisputeMemory::recall(const grid::Model& model, Instant time, Remembered& remembered) const {
+  const bool retries = abs(time - last_learnt_) > quick_interval_max || is_drawn_for_retrials(time);
   for (const auto& [name, entry] : entries_) {
     if (time < entry.since || time >= entry.until) continue;
-    if (const grid::ChannelIndex channel = find_channel(model, name); channel >= 0)
-      channels.push_back({channel, entry.unheard});
+    const grid::ChannelIndex channel = find_channel(model, name);
+    if (channel < 0 || !model.stations[model.channels[channel].station].is_signed()) continue;
+    remembered.disputed.push_back(channel);
+    if (retries || time <= entry.last_seen + spreading_time + quick_interval_max)
+      remembered.on_trial.push_back(channel);
+  }
+  for (grid::StationIndex index = 0; vouched_ && index < std::ssize(model.stations); ++index) {
+    if (model.stations[index].is_signed() && !vouched_->contains(model.stations[index].id))
+      remembered.unvouched.push_back(index);
+  }
+}
+
+std::vector<ChannelName> DisputeMemory::standing() const {
+  std::vector<ChannelName> channels;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.until == Instant::max()) channels.push_back(name);
   }
   return channels;
 }
 
-std::vector<DisputeMemory::Dispute> DisputeMemory::standing() const {
-  std::vector<Dispute> disputes;
-  std::map<const std::vector<ChannelName>*, std::size_t> places;
-  for (const auto& [name, entry] : entries_) {
-    if (entry.until != Instant::max()) continue;
-    const auto [place, is_new] = places.try_emplace(entry.unheard.get(), disputes.size());
-    if (is_new) disputes.push_back({{}, entry.unheard ? *entry.unheard : std::vector<ChannelName>()});
-    disputes[place->second].channels.push_back(name);
-  }
-  return disputes;
-}
-
-void DisputeMemory::restore(std::span<const Dispute> disputes) {
-  for (const Dispute& dispute : disputes) {
-    const auto unheard = std::make_shared<const std::vector<ChannelName>>(dispute.unheard);
-    for (const ChannelName& name : dispute.channels)
-      entries_.try_emplace(name, Entry{Instant::min(), Instant::min(), Instant::max(), unheard});
-  }
+void DisputeMemory::restore(std::span<const ChannelName> channels) {
+  for (const ChannelName& name : channels) entries_.try_emplace(name, Entry{Instant::min(), Instant::min()});
 }
 
 }  // namespace meridian::estimation

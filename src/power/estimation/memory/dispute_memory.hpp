@@ -1,38 +1,46 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 
 #include "estimation/memory/named_channels.hpp"
 
 namespace meridian::estimation {
 
-// Remembers which signed channels other stations contradicted, and who was silent then. The estimates may be
-// anyone's, of any version and model, and in any order. Time ends no dispute, as it mends no sensor.
+// Of a finding on a signed channel.
+constexpr bool begins_dispute(Reason reason) {
+  return reason == Reason::contradicts_neighbours || reason == Reason::sole_witness ||
+         reason == Reason::outvoted_by_signed;
+}
+
+// Remembers which signed channels other stations contradicted. The estimates may be anyone's, of any version
+// and model, and in any order. Time ends no dispute, as it mends no sensor. Only an estimate that has nothing
+// against the channel does: see OpenDisputes.
 class DisputeMemory {
  public:
-  // Channels that were last contradicted in the same estimate, and what that lacked. It is stored.
-  struct Dispute {
-    std::vector<ChannelName> channels, unheard;
-    MERIDIAN_FIELDS(channels, unheard)
-
-    bool operator==(const Dispute&) const = default;
-  };
-
   void learn(const grid::Model& model, Instant time, std::span<const Finding> findings);
-  [[nodiscard]] std::vector<DisputedChannel> recall(const grid::Model& model, Instant time) const;
+  // Sets `disputed`, `on_trial` and `unvouched`.
+  void recall(const grid::Model& model, Instant time, Remembered& remembered) const;
 
   // Those that nothing has ended yet.
-  [[nodiscard]] std::vector<Dispute> standing() const;
-  void restore(std::span<const Dispute> disputes);
+  [[nodiscard]] std::vector<ChannelName> standing() const;
+  void restore(std::span<const ChannelName> channels);
+
+  // Between these two it may lack disputes. A signed station is then unvouched until an estimate has nothing
+  // against it, since that estimate's solver either knew better or tested it.
+  void begin_doubt() { vouched_.emplace(); }
+  void end_doubt() { vouched_.reset(); }
 
  private:
   struct Entry {
     Instant since, last_seen;
     Instant until = Instant::max();  // When an estimate next had nothing against it.
-    std::shared_ptr<const std::vector<ChannelName>> unheard{};
   };
 
   std::map<ChannelName, Entry> entries_;
+  Instant last_learnt_;
+  std::optional<std::set<StationId>> vouched_;
 };
 
 }  // namespace meridian::estimation

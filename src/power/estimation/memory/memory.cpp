@@ -15,7 +15,7 @@ Remembered Memory::recall(const grid::Model& model, const Readings& readings) {
   std::erase_if(remembered.frozen, [&](const FrozenChannel& one) {
     return readings.stations[model.channels[one.channel].station].was_compared;
   });
-  remembered.disputed = disputes_.recall(model, readings.time);
+  disputes_.recall(model, readings.time, remembered);
   remembered.nearby = frames_.recall(model, readings);
   return remembered;
 }

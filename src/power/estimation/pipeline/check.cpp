@@ -4,7 +4,6 @@
 #include "estimation/screening/polarity.hpp"
 #include "estimation/state_estimator.hpp"
 #include "estimation/status/inner_voltages.hpp"
-#include "estimation/status/open_disputes.hpp"
 #include "estimation/status/stray_flows.hpp"
 #include "estimation/switching/reports.hpp"
 #include "estimation/switching/shown_splits.hpp"
@@ -34,6 +33,7 @@ Check::Check(const Analysis& analysis, double model_error, Team& team)
       past_trips_(layout_),
       trips_(past_trips_),
       loose_bounds_(analysis, team),
+      open_disputes_(layout_, model_error, team),
       ties_(layout_),
       bus_states_(analysis, ties_, model_error),
       hidden_splits_(layout_, model_error),
@@ -197,6 +197,7 @@ BusStates::Evidence Check::examine_buses() {
 void Check::list_findings() {
   state_.findings = intake_.notes();
   selection_.append_findings([&](RowIndex row) { return signed_solve_.uses(row); }, state_.findings);
+  name_hidden_disputes(remembered_.disputed, selection_, state_.findings);
   injection_test_.append_findings(state_.findings);
   hidden_splits_.append_findings(state_.findings);
   branches_.append_findings(intake_.bits(), remembered_, selection_, state_.findings);
@@ -207,7 +208,7 @@ void Check::list_findings() {
 void Check::grade_selection() {
   flag_unread_last_words(layout_, remembered_.unread, full_solve_.solution(), signed_solve_.state(),
                          selection_);
-  flag_open_disputes(layout_, remembered_.disputed, selection_);
+  open_disputes_.flag(remembered_, full_solve_.problem(), selection_);
   const BusStates::Evidence evidence = examine_buses();
   bus_states_.flag_contradicted(evidence, selection_, team_);
   team_.run(was_solved_again_ ? 2 : 3, [&](int task) {

@@ -8,6 +8,7 @@
 #include "estimation/pipeline/stages.hpp"
 #include "estimation/screening/intake.hpp"
 #include "estimation/status/bus_states.hpp"
+#include "estimation/status/open_disputes.hpp"
 #include "estimation/status/quarrels.hpp"
 #include "estimation/status/recent_moves.hpp"
 #include "estimation/switching/hidden_splits.hpp"
@@ -108,6 +109,7 @@ class Check {
   UnmeteredTrips past_trips_;
   UnmeteredTrips trips_;  // The same, with this timestamp added if it is new.
   LooseBounds loose_bounds_;
+  OpenDisputes open_disputes_;
   ShownTies ties_;
   BusStates bus_states_;
   HiddenSplits hidden_splits_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <ranges>
 #include <utility>
 
@@ -196,8 +197,10 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
     }
   }
   std::map<BusIndex, double> quarrels_pu;
+  std::set<BusIndex> contradicted, gauged;  // Patches.
   for (const BusIndex bus : buses) {
     double& quarrel = quarrels_pu[patches.find(bus)];
+    if (determines(evidence.full, bus)) gauged.insert(patches.find(bus));
     if (determines(evidence.full, bus))
       quarrel =
           std::max(quarrel, std::abs(evidence.full.voltages_pu[bus] - evidence.signed_only.voltages_pu[bus]));
@@ -214,6 +217,8 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
     for (const ChannelIndex viewer : layout_.viewers_of[bus]) {
       const Meter& meter = layout_.meters[viewer];
       if (!selection.was_delivered(viewer) || !selection.was_delivered(meter.voltage)) continue;
+      if (selection.standing(viewer) == Standing::disputed) contradicted.insert(patches.find(bus));
+      if (!meter.is_signed) gauged.insert(patches.find(bus));
       const Complex value = evidence.delivered_pu[viewer];
       const Sight& sight = layout_.sights[viewer];
       const Complex view = Complex(sight.per_reading) * value +
@@ -224,7 +229,12 @@ void BusStates::widen_contested(const Evidence& evidence, const Selection& selec
         quarrel = std::max(quarrel, reversal_shift_pu(layout_, viewer, value));
     }
   }
-  for (const BusIndex bus : buses) states[bus].bound_pu += quarrels_pu[patches.find(bus)];
+  for (const BusIndex bus : buses) {
+    const BusIndex patch = patches.find(bus);
+    // Its opponents may have spoken through rows that show no bus, and then nothing tells how far off it is.
+    const bool is_gauged = !contradicted.contains(patch) || gauged.contains(patch);
+    states[bus].bound_pu += is_gauged ? quarrels_pu[patch] : size_of(states[bus].voltage_pu) + voltage_max_pu;
+  }
 }
 
 // For a bus that the signed solve anchors, or determines only with the help of something disputed.

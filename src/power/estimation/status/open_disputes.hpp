@@ -2,18 +2,42 @@
 
 #include "estimation/readings.hpp"
 #include "estimation/selection.hpp"
+#include "solver/solver.hpp"
 
 namespace meridian::estimation {
 
-// A signed channel that was in dispute passes every test once its opponents fall silent or break. Unless a
-// neighbour bears it out, this flags it as `quarantined` if a reading that could have spoken against it has
-// lost its value since, if all such readings are thrown out, or if a branch to them is in doubt. It changes
-// no solve.
-void flag_open_disputes(const Layout& layout, std::span<const DisputedChannel> disputed,
-                        Selection& selection);
+// A signed channel that was in dispute passes every test once its opponents fall silent or break. So its
+// dispute ends only by a test that it could have failed: one that is about as sharp as if every station were
+// heard and sound. The errors tested for are its own, and those that its station or its neighbours in dispute
+// share with it, as from a clock.
+class OpenDisputes {
+ public:
+  OpenDisputes(const Layout& layout, double model_error, Team& team);
+
+  // Flags as `quarantined` the disputed channels that have had no such test. It flags as `untested` each
+  // unvouched station with a channel that hasn't. `problem` is the full solve's. It changes no solve.
+  void flag(const Remembered& remembered, const solver::Problem& problem, Selection& selection);
+
+ private:
+  struct Trial;
+
+  [[nodiscard]] std::vector<Trial> trials_for(std::span<const ChannelIndex> disputed) const;
+  void try_out(std::vector<Trial>& trials, const solver::Problem& problem, const Selection& selection);
+  [[nodiscard]] std::pair<Complex, double> error_in(const Trial& trial, const solver::Problem& problem,
+                                                    const solver::Solution& solution) const;
+
+  const Layout& layout_;
+  solver::Problem usual_;  // Every row, with the case's values.
+  solver::Solver solver_;
+};
+
+// Another finding would hide these disputes. With one more for each, any estimate tells of all that stand.
+void name_hidden_disputes(std::span<const ChannelIndex> disputed, const Selection& selection,
+                          std::vector<Finding>& findings);
 
 inline bool is_in_open_dispute(const Selection& selection, ChannelIndex channel) {
-  return selection.standing(channel) == Standing::flagged && selection.reason(channel) == Reason::quarantined;
+  return selection.standing(channel) == Standing::flagged &&
+         (selection.reason(channel) == Reason::quarantined || selection.reason(channel) == Reason::untested);
 }
 
 }  // namespace meridian::estimation

@@ -62,6 +62,7 @@ constexpr auto reason_names = std::to_array<std::string_view>({
     "disconnected",
     "not seen to move",
     "back from a gap",
+    "untested",
 });
 
 }  // namespace
