@@ -5,10 +5,12 @@ from __future__ import annotations
 import hashlib
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field, replace
+from functools import reduce
 from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from .compact import Array, ChunkDecoder, ChunkLayout, Columns, TapDecoder, TapLayout, decode_findings
 from .records import Cell, Estimate, Finding, Frequency, Island, MovedEnd, Section, Status, Transformer
@@ -18,7 +20,6 @@ COMPACT_FORMAT, EXTENDED_FORMAT = 2, 3
 EMPTY_SECTIONS = 5  # In format 3. Their hashes in the head hold more fields.
 PLANS_KEPT = 4
 GAP_MAX_HZ, GAP_MAX_HZ_S = 0.1, 1.0
-SPLIT_GAP_MAX_HZ = 0.02
 
 MODEL_CHANGED = "its cells changed their model"
 
@@ -192,8 +193,7 @@ def joined_rest(estimates: Sequence[Estimate], area: int) -> Frequency:
     """A cell that sees a shared area split gives its rest no value. The others may lie on any island."""
     rests = list(filter(None, (one.frequency_at(None, area) for one in estimates)))
     best = best_frequencies(rests)[area]
-    is_split = any(one.status == Status.UNOBSERVABLE for one in rests)
-    if is_split and any(abs(one.hz - best.hz) > SPLIT_GAP_MAX_HZ for one in rests):
+    if 1 < sum(one.status != Status.UNOBSERVABLE for one in rests) < len(rests):
         return best._replace(status=max(best.status, Status.CONTESTED))
     return best
 
@@ -207,6 +207,19 @@ def join_frequencies(estimates: Sequence[Estimate]) -> tuple[list[Frequency], li
     split = {part.frequency.area for part in apart}
     islands = [Island(joined_rest(estimates, area), []) for area in split] + apart
     return list(areas.values()), sorted(islands, key=attrgetter("frequency.area"))
+
+
+def frequencies_by_cell(estimates: Sequence[Estimate]) -> list[tuple[NDArray[np.int32], list[Frequency]]]:
+    """With no split to explain it, cells that disagree leave none of them trusted."""
+    split = {part.frequency.area for one in estimates for part in one.islands if part.buses}
+    rests = [[rest for area in one.frequencies if (rest := one.frequency_at(None, area.area))
+              and rest.status != Status.UNOBSERVABLE] for one in estimates]
+
+    def held(own: Frequency) -> Frequency:
+        others = (one for some in rests for one in some if one.area == own.area and own.area not in split)
+        return reduce(held_against, others, own)
+
+    return [(one.bus, list(map(held, own))) for one, own in zip(estimates, rests)]
 
 
 def join(parts: Sequence[Part], skipped: Sequence[Cell]) -> Estimate:
@@ -233,6 +246,7 @@ def join(parts: Sequence[Part], skipped: Sequence[Cell]) -> Estimate:
         counts={status: sum(one.counts[status] for one in estimates) for status in Status},
         frequencies=frequencies,
         islands=islands,
+        cell_frequencies=frequencies_by_cell(estimates),
         switching_code=b"".join(one.switching_code for one in estimates),
         sections=[section for one in estimates for section in one.sections],
         moved_ends=[end for one in estimates for end in one.moved_ends],

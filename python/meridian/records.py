@@ -154,6 +154,8 @@ class Estimate(Record):
     moved_ends: Sequence[MovedEnd] = ()
     overdue: bool = False  # A first record that was handed over after its deadline.
     epoch: int = 0  # Of its site: the time of its last restore, in seconds since 1970.
+    # Of a joined record: each cell's buses, and what it measured for those that `islands` doesn't list.
+    cell_frequencies: list[tuple[NDArray[np.int32], list[Frequency]]] = field(default_factory=list)
 
     @property
     def switching(self) -> str | None:
@@ -170,8 +172,10 @@ class Estimate(Record):
         return Bus(Status(self.status[row]), bool(self.dead[row]), *values)
 
     def frequency_at(self, bus: int | None, area: int) -> Frequency | None:
-        """That of the bus's island if its area is split, or else of its area. None if none was measured."""
+        """That of the bus's island, or else its own cell's for its area. None if none was measured."""
         own = [part.frequency for part in self.islands if bus in part.buses]
+        if bus is not None:
+            own += [one for buses, some in self.cell_frequencies if bus in buses for one in some]
         rests = [part.frequency for part in self.islands if not part.buses]
         return next((one for one in own + rests + self.frequencies if one.area == area), None)
 

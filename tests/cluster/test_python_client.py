@@ -23,7 +23,7 @@ sys.path.insert(0, str(ROOT / "python"))
 from meridian import Estimate, Filter, Gateway, Refused, Site, Skipped, Status, Subscription  # noqa: E402
 from meridian import Archive, Incomplete  # noqa: E402
 from meridian.merger import Merger  # noqa: E402
-from meridian.pieces import Part, best_frequencies, join_frequencies  # noqa: E402
+from meridian.pieces import Part, best_frequencies, frequencies_by_cell, join_frequencies  # noqa: E402
 from meridian.records import Cell, Frequency, Island  # noqa: E402
 from meridian.roster import Roster  # noqa: E402
 from meridian.wire import MALFORMED, Kind, Reader, Skip  # noqa: E402
@@ -263,14 +263,20 @@ def test_an_areas_frequency_is_contested_if_its_cells_disagree():
         assert best_frequencies([rival, sure]) == {1: sure._replace(status=Status.CONTESTED)}
 
 
-@pytest.mark.parametrize("hz, status", [(60.01, Status.CHECKED), (60.09, Status.CONTESTED)])
-def test_cells_that_see_nothing_of_a_split_must_agree_closely(hz, status):
+@pytest.mark.parametrize("hz", [60.01, 60.09])
+def test_cells_that_see_nothing_of_a_split_share_no_frequency(hz):
     near, far = Frequency(1, Status.CHECKED, 60, 0), Frequency(1, Status.CHECKED, hz, 0)
     none = Frequency(1, Status.UNOBSERVABLE, math.nan, math.nan)
     parts = [Island(none, []), Island(near, [1]), Island(far, [2])]
     cells = [dataclasses.replace(made_up(), frequencies=[own], islands=islands)
              for own, islands in ((near, []), (near, parts), (far, []))]
-    assert join_frequencies(cells)[1] == [Island(near._replace(status=status), []), *parts[1:]]
+    assert join_frequencies(cells)[1] == [Island(near._replace(status=Status.CONTESTED), []), *parts[1:]]
+    cells = [dataclasses.replace(one, bus=np.array([10 + number])) for number, one in enumerate(cells)]
+    for some in cells, cells[::2]:
+        areas, islands = join_frequencies(some)
+        joined = dataclasses.replace(made_up(), frequencies=areas, islands=islands,
+                                     cell_frequencies=frequencies_by_cell(some))
+        assert [joined.frequency_at(bus, 1) for bus in (10, 12)] == [near, far]
 
 
 def test_the_merger_prefers_an_estimate_to_one_gateways_skip_and_repeats_nothing():

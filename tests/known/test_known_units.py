@@ -45,10 +45,6 @@ def test_stores_have_nothing_to_repair_after_other_shortages(lab):
     unit(lab, "world", "AsAllEstimatorsPause")
 
 
-def test_cells_that_see_nothing_of_a_split_share_no_frequency(lab):
-    unit(lab, "replica", "AreNotSharedByCellsThatSeeNothingOfTheSplit")
-
-
 def test_an_old_summary_of_deleted_frames_gives_no_forgery(lab):
     unit(lab, "store", "ThatWereMadeWithoutTheSecretGiveNoForgeryOnceTheirFramesAreDeleted")
 

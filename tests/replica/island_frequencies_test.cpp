@@ -3,7 +3,6 @@
 #include "client/joiner.hpp"
 #include "grid/cell_model.hpp"
 #include "replica/solve/area_frequencies.hpp"
-#include "support/known.hpp"
 
 namespace meridian::estimator {
 namespace {
@@ -53,10 +52,18 @@ class IslandFrequencies : public ::testing::Test {
                                                   {estimation::BusStatus::checked});
     auto [areas, islands] = AreaFrequencies(*model).of(input, {buses, findings});
     const wire::Summary summary{.frequencies = areas, .islands = islands};
-    return client::Estimate{{summary}, {}, client::share({}), client::share({})};
+    std::vector<std::int32_t> numbers, positions;
+    for (grid::BusIndex bus = 0; bus < size; ++bus) {
+      if (whole->cells.cell_of_bus(bus) != cell) continue;
+      numbers.push_back(bus + 1);
+      positions.push_back(bus);
+    }
+    client::Estimate part{{summary}, {}, client::share(numbers), client::share(positions)};
+    part.buses.resize(numbers.size());
+    return part;
   }
 
-  static auto at(const wire::Summary& estimate, int bus) {
+  static auto at(const auto& estimate, int bus) {
     return std::pair(estimate.frequency_at(bus, 1)->hz, to_string(estimate.frequency_at(bus, 1)->status));
   }
   static auto checked(float hz) { return std::pair(hz, std::string_view("checked")); }
@@ -137,7 +144,7 @@ TEST_F(IslandFrequencies, StayWithTheirBusesWhereverTwoCellsDivideTheArea) {
   }
 }
 
-TEST_F(IslandFrequencies, DISABLED_AreNotSharedByCellsThatSeeNothingOfTheSplit) {
+TEST_F(IslandFrequencies, AreNotSharedByCellsThatSeeNothingOfTheSplit) {
   for (int bus = 0; bus < size; ++bus) {
     ring.network.buses[bus].substation = bus;
     ring.network.buses[bus].cell = bus < 5 ? 1 : bus < size - 5 ? 2 : 3;
@@ -145,7 +152,6 @@ TEST_F(IslandFrequencies, DISABLED_AreNotSharedByCellsThatSeeNothingOfTheSplit) 
   ring.network.branches.back().in_service = false;
   const grid::ModelPtr whole = grid::seal(ring);
   const auto expect_apart = [&](const client::Estimate& joined) {
-    PROMISE();
     EXPECT_TRUE(at(joined, 1).first != at(joined, size).first || at(joined, size).second == "contested")
         << "both have " << at(joined, size).first << " Hz as " << at(joined, size).second;
   };
@@ -167,7 +173,10 @@ TEST_F(IslandFrequencies, AreNotTrustedAcrossCellsThatSeeNothingOfTheSplit) {
         {part_of(whole, 1, 20, hz), part_of(whole, 2, 20, hz), part_of(whole, 3, 20, hz)}, {});
     EXPECT_EQ(at(joined, 20), checked(60));
     EXPECT_EQ(at(joined, 21), checked(hz));
-    EXPECT_EQ(at(joined, size).second, hz == 60 ? "checked" : "contested");
+    EXPECT_EQ(at(joined, 1), checked(60));
+    EXPECT_EQ(at(joined, size), checked(hz));
+    // JSON and protocol 1 have only one value for both.
+    EXPECT_EQ(at(static_cast<const wire::Summary&>(joined), size).second, "contested");
   }
 }
 

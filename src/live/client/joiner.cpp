@@ -16,17 +16,14 @@ void keep_best_frequencies(std::vector<wire::AreaFrequency>& frequencies) {
                     frequencies.end());
 }
 
-// A cell gives its rest no value if it sees a shared area split. Those that see nothing of that may lie on
-// different islands, so only close agreement shows that one frequency serves them all.
-bool may_span_islands(const wire::AreaFrequency& rest, std::span<const wire::AreaFrequency> of_cells) {
-  constexpr float gap_max_hz = 0.02F;
-  bool is_split = false;
-  bool differs = false;
-  for (const wire::AreaFrequency& one : of_cells) {
-    is_split |= one.area == rest.area && std::isnan(one.hz);
-    differs |= one.area == rest.area && std::abs(one.hz - rest.hz) > gap_max_hz;
+// A cell gives its rest no value if it sees a shared area split. Nothing then shows that the rests of two
+// other cells are one island.
+bool may_span_islands(std::int32_t area, std::span<const wire::AreaFrequency> rests_of_cells) {
+  int with_value = 0, without = 0;
+  for (const wire::AreaFrequency& one : rests_of_cells) {
+    if (one.area == area) ++(std::isnan(one.hz) ? without : with_value);
   }
-  return is_split && differs;
+  return without > 0 && with_value > 1;
 }
 
 // An area that any cell has split is so in the whole, and its rest is what all the cells say of the rest.
@@ -36,16 +33,26 @@ void join_frequencies(const std::vector<Estimate>& parts, Estimate& joined) {
     std::ranges::copy(part.frequencies, std::back_inserter(joined.frequencies));
     std::ranges::copy_if(part.islands, std::back_inserter(joined.islands),
                          [](const wire::IslandFrequency& one) { return !one.buses.empty(); });
+    std::vector<wire::AreaFrequency>& own = joined.frequencies_by_part.emplace_back();
     for (const wire::AreaFrequency& area : part.frequencies)
-      rests.push_back(*part.frequency_at(-1, area.area));
+      rests.push_back(own.emplace_back(*part.frequency_at(-1, area.area)));
   }
   keep_best_frequencies(joined.frequencies);
   const std::vector<wire::AreaFrequency> rests_of_cells = rests;
+  // With no split to explain it, cells that disagree leave none of them trusted.
+  for (std::vector<wire::AreaFrequency>& own : joined.frequencies_by_part) {
+    for (wire::AreaFrequency& one : own) {
+      if (std::ranges::count(joined.islands, one.area, &wire::IslandFrequency::area) > 0) continue;
+      for (const wire::AreaFrequency& other : rests) {
+        if (other.area == one.area) one.hold_against(other);
+      }
+    }
+  }
   keep_best_frequencies(rests);
   for (std::size_t index = 0; index < rests.size(); ++index) {
     wire::AreaFrequency& whole = joined.frequencies[index];
     if (std::ranges::count(joined.islands, whole.area, &wire::IslandFrequency::area) == 0) continue;
-    if (may_span_islands(rests[index], rests_of_cells))
+    if (may_span_islands(whole.area, rests_of_cells))
       rests[index].status = std::max(rests[index].status, estimation::BusStatus::contested);
     joined.islands.insert(joined.islands.begin(), wire::IslandFrequency{rests[index]});
     for (const wire::IslandFrequency& one : joined.islands) {
@@ -74,13 +81,16 @@ void Joiner::order_rows(const std::vector<Estimate>& parts) {
   std::ranges::stable_sort(all, {}, &Row::position);
   std::vector<std::int32_t> numbers;
   std::vector<std::int32_t> positions;
+  std::unordered_map<std::int32_t, std::int32_t> part_of_bus;
   for (const auto [position, part, row] : all) {
+    part_of_bus.emplace((*parts[part].bus_numbers)[row], part);
     rows_[part][row] = static_cast<std::int32_t>(numbers.size());
     numbers.push_back((*parts[part].bus_numbers)[row]);
     positions.push_back(position);
   }
   numbers_ = share(numbers);
   positions_ = share(positions);
+  part_of_bus_ = std::make_shared<decltype(part_of_bus)>(std::move(part_of_bus));
 }
 
 wire::Taps Joiner::join_taps(const std::vector<Estimate>& parts) {
@@ -130,6 +140,7 @@ Estimate Joiner::join(std::vector<Estimate> parts, std::vector<CellOutcome> skip
   }
   joined.digest = parts.size() == 1 ? first.digest : sha256(digests);
   join_frequencies(parts, joined);
+  joined.part_of_bus = part_of_bus_;
   joined.taps = join_taps(parts);
   std::ranges::sort(joined.cells, {}, &CellOutcome::cell);
   return joined;

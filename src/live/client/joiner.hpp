@@ -24,6 +24,7 @@ class Joiner {
   std::vector<Numbers> sources_;
   std::vector<std::vector<std::int32_t>> rows_;  // For each part: where its rows go.
   Numbers numbers_, positions_;
+  decltype(Estimate::part_of_bus) part_of_bus_;
   std::vector<wire::Transformers> transformer_sources_;
   wire::Transformers transformers_;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <unordered_map>
 
 #include "net/mailbox.hpp"
 #include "wire/subscription.hpp"
@@ -41,6 +42,20 @@ struct Estimate : wire::Delivery {
   Digest planned_model{};  // How the feed's plans name its model.
   bool overdue = false;    // A first record that is handed over after its deadline.
   Duration due = Duration::max();  // A first record's deadline, by net::steady_clock.
+  // Of a joined record. Cells that see nothing of a split may lie on different islands, so each keeps what it
+  // measured for the buses that `islands` doesn't list. The map gives a bus number's place in the list.
+  std::vector<std::vector<wire::AreaFrequency>> frequencies_by_part;
+  std::shared_ptr<const std::unordered_map<std::int32_t, std::int32_t>> part_of_bus;
+
+  // That of the bus's island if its area is split, or else its own cell's for its area. Null if none was
+  // measured.
+  [[nodiscard]] const wire::AreaFrequency* frequency_at(std::int32_t bus, std::int32_t area) const {
+    const wire::AreaFrequency* joined = Summary::frequency_at(bus, area);
+    if (!part_of_bus || !part_of_bus->contains(bus) || joined != Summary::frequency_at(-1, area)) return joined;
+    const std::vector<wire::AreaFrequency>& own = frequencies_by_part[part_of_bus->at(bus)];
+    const auto found = std::ranges::find(own, area, &wire::AreaFrequency::area);
+    return found != own.end() && !std::isnan(found->hz) ? &*found : joined;
+  }
 
   [[nodiscard]] CellId first_cell() const { return cells.empty() ? CellId{1} : cells.front().cell; }
 
