@@ -185,7 +185,7 @@ paths:
           schema: {type: string, enum: [json, binary, tables], default: json}
         - name: quantities
           in: query
-          description: For tables, any of vm, va, sigma, bound, loose_bound, mw and mvar, separated by commas.
+          description: For tables, any of vm, va, sigma, bound, loose_bound, mw, mvar, vm_rest and va_rest, separated by commas.
           schema: {type: string, default: "vm,va"}
         - name: corrections
           in: query

@@ -81,7 +81,9 @@ class Archive:
 
         The other quantities are sigma, bound and loose_bound, and for the buses' branches mw and mvar.
         """
-        query = {**span_query(start, end), "buses": _listed(buses), "quantities": _listed(quantities),
+        asked = _listed(quantities) or "vm,va"
+        rests = "".join(f",{name}_rest" for name in ("vm", "va") if name in asked.split(","))
+        query = {**span_query(start, end), "buses": _listed(buses), "quantities": asked + rests,
                  "corrections": "" if corrections else "false"}
         return _to_frame(self._read_tables("estimates", query, allow_incomplete))
 
@@ -133,7 +135,12 @@ def _to_frame(columns: Columns) -> DataFrame:
               for name, codes in columns.codes.items()}
     index = pandas.DatetimeIndex(columns.time_us.view("datetime64[us]"), tz="UTC", name="time")
     # Sorted, as pandas needs them for a quick look-up. Without a copy, each column stays where it is.
-    content = {**columns.numbers, **labels}
+    content: dict[tuple[str, str], Any] = {**columns.numbers, **labels}
+    for quantity, bus in columns.numbers:
+        if quantity.endswith("_rest"):
+            rest = np.nan_to_num(content.pop((quantity, bus)))  # A model without the short branch has none.
+            whole = quantity.removesuffix("_rest"), bus
+            content[whole] = content.get(whole, np.nan) + rest.astype(np.float64)
     frame = pandas.DataFrame({name: content[name] for name in sorted(content)}, index, copy=False)
     frame.attrs["doubts"] = columns.doubts
     return frame

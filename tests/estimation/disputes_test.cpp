@@ -86,8 +86,9 @@ class Disputes : public ::testing::TestWithParam<int> {
   }
 
   std::mt19937_64 random_{static_cast<std::uint64_t>(GetParam())};
-  grid::ModelPtr model_ = testing::trial_model(grid::generate_network(draw(100, 160), GetParam()), GetParam(),
-                                               {.signed_share = 0.2, .whole_substations = GetParam() % 3 != 0});
+  grid::ModelPtr model_ =
+      testing::trial_model(grid::generate_network(draw(100, 160), GetParam()), GetParam(),
+                           {.signed_share = 0.2, .whole_substations = GetParam() % 3 != 0});
   simulation::World world_{model_, {}, {.seed = random_(), .start = testing::trial_start}};
   std::array<std::optional<Replica>, 5> replicas_;
   grid::StationIndex bad_ = 0;

@@ -482,7 +482,9 @@ TEST(Recollection, VouchesForNoSignedStationUntilTheStoresOrAnotherEstimateHave)
   Cluster cluster(1, Layout{.frames_per_second = 60, .stations = 7});
   const grid::ModelPtr model = cluster.site->model_at(0);
   estimator::Recollection recollection(*cluster.with(Role::gateway).front(), cluster.site->settings.rate);
-  const auto recall = [&] { return recollection.recall(*model, estimation::Readings(*model, cluster.world.now())); };
+  const auto recall = [&] {
+    return recollection.recall(*model, estimation::Readings(*model, cluster.world.now()));
+  };
   EXPECT_EQ(recall().unvouched, (std::vector{0, 1}));
   const std::vector<estimation::Finding> findings{
       {estimation::Subject::station, 1, estimation::Verdict::flagged, estimation::Reason::untested}};

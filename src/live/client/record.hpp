@@ -51,7 +51,8 @@ struct Estimate : wire::Delivery {
   // measured.
   [[nodiscard]] const wire::AreaFrequency* frequency_at(std::int32_t bus, std::int32_t area) const {
     const wire::AreaFrequency* joined = Summary::frequency_at(bus, area);
-    if (!part_of_bus || !part_of_bus->contains(bus) || joined != Summary::frequency_at(-1, area)) return joined;
+    if (!part_of_bus || !part_of_bus->contains(bus) || joined != Summary::frequency_at(-1, area))
+      return joined;
     const std::vector<wire::AreaFrequency>& own = frequencies_by_part[part_of_bus->at(bus)];
     const auto found = std::ranges::find(own, area, &wire::AreaFrequency::area);
     return found != own.end() && !std::isnan(found->hz) ? &*found : joined;

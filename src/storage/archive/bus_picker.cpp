@@ -48,6 +48,15 @@ PickPlan::PickPlan(const Picks& picks, grid::ModelPtr whole, CellId of_cell)
     if (model->cells.cell_of_bus(bus) == cell && is_asked_for(bus)) place_of(bus);
   }
   own_count = buses.size();
+  constexpr double spoilt_flow_mva = 0.5;
+  std::set<grid::BusIndex> fine;
+  for (const grid::Branch& branch : model->network.branches) {
+    if (2 * wire::float_error_pu * model->network.base_mva > spoilt_flow_mva * std::abs(branch.impedance_pu))
+      fine.insert({branch.from, branch.to});
+  }
+  for (std::size_t row = 0; row < own_count; ++row) {
+    if (fine.contains(buses[row])) fine_rows.push_back(row);
+  }
   for (grid::BranchIndex index = 0; with_flows_ && index < std::ssize(network.branches); ++index) {
     const grid::Branch& branch = network.branches[index];
     if (model->cells.cell_of_branch(index) != cell || !(is_asked_for(branch.from) || is_asked_for(branch.to)))
@@ -113,11 +122,11 @@ PickedEstimate PickPlan::pick(ByteView estimate) const {
     if (!layout_[chunk].rows.empty())
       decode_chunk(layout_[chunk], record.summary.revision, sections[chunk + 1], picked.buses);
   }
-  if (!with_flows_) {
+  if (!with_flows_ && fine_rows.empty()) {
     picked.buses.magnitude_rest_pu.clear();
     picked.buses.angle_rest_deg.clear();
-    return picked;
   }
+  if (!with_flows_) return picked;
 
   take_findings(wire::decode_findings(sections.front()));
   if (record.is_extended()) {

@@ -63,7 +63,8 @@ class PickPlan {
   // The cell's own buses that were asked for, and after `own_count` of them the branches' other ends.
   std::vector<grid::BusIndex> buses;
   std::size_t own_count = 0;
-  std::vector<grid::BranchIndex> branches;                  // Those whose flows the cell gives.
+  std::vector<std::size_t> fine_rows;       // Among those: each is on a branch whose flow floats would spoil.
+  std::vector<grid::BranchIndex> branches;  // Those whose flows the cell gives.
   std::vector<std::pair<std::int32_t, std::int32_t>> ends;  // Each one's from and to bus, among `buses`.
 
  private:

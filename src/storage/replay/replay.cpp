@@ -591,8 +591,8 @@ archive::Completeness estimate_afresh(archive::ArchiveReader& estimates, archive
   Digest hash{};
   const auto solver_of = [&](const grid::ModelPtr& next) -> estimation::CellEstimators& {
     if (solver && hash == next->hash) return *solver;
-    const auto switched =
-        solver ? solver->switched_branches() : estimator::memory_in(*frames.site(), std::move(earlier)).branches;
+    const auto switched = solver ? solver->switched_branches()
+                                 : estimator::memory_in(*frames.site(), std::move(earlier)).branches;
     hash = next->hash;
     solver.emplace(next, estimation::EstimatorOptions{model_error}).adopt_switched_branches(switched);
     return *solver;

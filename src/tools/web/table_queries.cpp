@@ -10,10 +10,12 @@
 namespace meridian::web {
 namespace {
 
-enum class Estimated : std::uint8_t { vm, va, sigma, bound, loose_bound, mw, mvar };
-constexpr std::array<std::string_view, 7> estimated_names{"vm",          "va", "sigma", "bound",
-                                                          "loose_bound", "mw", "mvar"};
-constexpr std::array<std::string_view, 7> estimated_units{"pu", "degrees", "pu", "pu", "pu", "MW", "Mvar"};
+// A rest is what rounding to a float took off a value. Only buses on very short branches have such columns.
+enum class Estimated : std::uint8_t { vm, va, sigma, bound, loose_bound, mw, mvar, vm_rest, va_rest };
+constexpr std::array<std::string_view, 9> estimated_names{"vm", "va",   "sigma",   "bound",  "loose_bound",
+                                                          "mw", "mvar", "vm_rest", "va_rest"};
+constexpr std::array<std::string_view, 9> estimated_units{"pu", "degrees", "pu", "pu",     "pu",
+                                                          "MW", "Mvar",    "pu", "degrees"};
 
 // A table's texts are each status, then each for a dead bus, and then each for an open branch.
 constexpr std::uint8_t status_count = static_cast<std::uint8_t>(estimation::BusStatus::unobservable) + 1;
@@ -47,6 +49,11 @@ class CellRows {
     table_.begin_row(slot, site_.settings.rate.time_of(slot));
     for (const std::size_t number : quantities_) {
       const auto quantity = static_cast<Estimated>(number);
+      if (quantity >= Estimated::vm_rest) {
+        const auto& rests = quantity == Estimated::vm_rest ? buses.magnitude_rest_pu : buses.angle_rest_deg;
+        for (const std::size_t row : plan_->fine_rows) table_.add(rests.empty() ? 0 : rests[row]);
+        continue;
+      }
       for (std::size_t row = 0; quantity < Estimated::mw && row < plan_->own_count; ++row) {
         table_.add(quantity == Estimated::vm      ? buses.magnitude_pu[row]
                    : quantity == Estimated::va    ? buses.angle_deg[row]
@@ -82,9 +89,18 @@ class CellRows {
              std::string(unit)});
       }
     };
-    for (const std::size_t number : quantities_)
-      add_columns(numbers, estimated_names[number], estimated_units[number],
-                  static_cast<Estimated>(number) >= Estimated::mw);
+    for (const std::size_t number : quantities_) {
+      const auto quantity = static_cast<Estimated>(number);
+      if (quantity < Estimated::vm_rest) {
+        add_columns(numbers, estimated_names[number], estimated_units[number], quantity >= Estimated::mw);
+        continue;
+      }
+      for (const std::size_t row : plan_->fine_rows) {
+        numbers.push_back({std::string(estimated_names[number]),
+                           std::to_string(model.network.buses[plan_->buses[row]].number),
+                           std::string(estimated_units[number])});
+      }
+    }
     numbers.push_back({"version", fmt::format("cell {}", plan_->cell)});
     add_columns(labels, "status", "", false);
     add_columns(labels, "status", "", true);

@@ -81,7 +81,8 @@ Recollection::Recollection(node::Host& host, SlotRate rate)
   saved_ = read_names<estimation::BranchMemory::Name>(disk_, file_name);
   is_blank_ = !saved_;
   if (saved_) memory_.branches().restore(*saved_);
-  for (const Disputes& some : read_names<Disputes>(disk_, disputes_file_name).value_or(std::vector<Disputes>()))
+  for (const Disputes& some :
+       read_names<Disputes>(disk_, disputes_file_name).value_or(std::vector<Disputes>()))
     memory_.disputes().restore(some.channels);
   saved_disputes_ = memory_.disputes().standing();
   memory_.disputes().begin_doubt();  // The file may be missing or old.
@@ -148,7 +149,8 @@ void Recollection::save(Instant time) {
   worker_.submit(
       [&disk = disk_, changed] {
         if (changed->branches && !write_names(disk, file_name, *changed->branches)) changed->branches.reset();
-        if (changed->disputes && !write_names(disk, disputes_file_name, std::vector{Disputes{*changed->disputes, {}}}))
+        if (changed->disputes &&
+            !write_names(disk, disputes_file_name, std::vector{Disputes{*changed->disputes, {}}}))
           changed->disputes.reset();
       },
       [this, changed](Instant) {

@@ -108,7 +108,8 @@ std::pair<Complex, double> OpenDisputes::error_in(const Trial& trial, const solv
   std::vector<Complex> move = pull;
   solver_.multiply_by_covariance(move);
   const double whole_weight = weight;
-  for (std::size_t node = 0; node < pull.size(); ++node) weight -= (std::conj(pull[node]) * move[node]).real();
+  for (std::size_t node = 0; node < pull.size(); ++node)
+    weight -= (std::conj(pull[node]) * move[node]).real();
   if (!(weight > solver::redundancy_min * whole_weight)) return {0, solver::absent};
   return {misfit / weight, 1 / weight};
 }
@@ -184,8 +185,10 @@ void name_hidden_disputes(std::span<const ChannelIndex> disputed, const Selectio
                           std::vector<Finding>& findings) {
   for (const ChannelIndex channel : disputed) {
     const Reason reason = selection.reason(channel);
-    if (selection.standing(channel) != Standing::used && !begins_dispute(reason) && reason != Reason::quarantined)
-      findings.push_back({Subject::channel, channel, verdict_of(selection.standing(channel)), Reason::quarantined});
+    if (selection.standing(channel) != Standing::used && !begins_dispute(reason) &&
+        reason != Reason::quarantined)
+      findings.push_back(
+          {Subject::channel, channel, verdict_of(selection.standing(channel)), Reason::quarantined});
   }
 }
 

@@ -72,7 +72,7 @@ enum class Reason : std::uint8_t {
   disconnected,          // On a voltage channel: open switches leave its node in no bus.
   not_seen_to_move,      // A signed reading has no predecessor, or is an integer that repeats it.
   back_from_a_gap,       // Only in estimates of release 0.5.
-  untested,  // A signed reading may be in a dispute that only the stores know of.
+  untested,              // A signed reading may be in a dispute that only the stores know of.
 };
 
 constexpr bool may_be_old(Reason reason) {

@@ -1,4 +1,4 @@
-"""What the binary tables of the archive lose of an estimate."""
+"""The archive's binary tables keep an estimate's precision where a flow needs it."""
 
 from datetime import UTC, datetime
 
@@ -14,6 +14,7 @@ def test_a_table_gives_the_flow_on_a_very_short_branch(lab):
     truth = 100 * abs(grid.voltage[2] * grid.current(2, 3))
     span = [datetime.fromtimestamp(edge, UTC) for edge in let_pass(10)]
     frame = Archive(Site.load(site.folder)).estimates_frame(*span, [2, 3], allow_incomplete=True).dropna()
+    assert len(frame) > 5 * site.rate
     voltages = [[polar(float(vm), float(va)) for vm, va in zip(row["vm"], row["va"])]
                 for _, row in frame.iterrows()]
     errors = [abs(100 * abs(near * (near - far) / 1e-5j) - truth) for near, far in voltages]
