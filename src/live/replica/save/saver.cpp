@@ -144,6 +144,7 @@ void Saver::on_decided(Key key, const SharedBytes& record, bool ours) {
                                           turn_to_step_in(key.slot),
                                           released_at + overdue_after};
   waiting_bytes_ += cost_of(subject, *record);
+  has_unforeseen_ |= waiting.overdue_at <= account_counts_until_;
   if (ours) hand_over(subject, waiting);
   make_room();
 }
@@ -182,8 +183,10 @@ bool Saver::has_saved_all_before(Slot slot) const {
 void Saver::keep_gap(const Subject& subject) {
   if (is_from_before_the_groups(subject)) return;
   const Spool::Entry entry{subject, std::make_shared<const Bytes>()};
-  if (!waiting_.contains(subject))
+  if (!waiting_.contains(subject)) {
     waiting_[subject] = {entry.record, 0, spool_.add(entry, member_.slot_at(0s))};
+    has_unforeseen_ = true;
+  }
   if (is_gap_of_a_vote(subject)) inquiry_.add({subject.slot, subject.version});
 }
 
@@ -342,8 +345,18 @@ void Saver::note_covers() {
   spool_.note_covers(past_lives_.file(unsynced));
 }
 
+// An account names ahead all that can be foreseen, so lateness adds none.
 void Saver::give_account() {
   if (!past_lives_.has_begun()) return;
+  const archive::Cover cover = past_lives_.cover();
+  archive::Cover past = cover;
+  past.remove({member_.fence().first_floor(), archive::no_end});
+  const bool has_news = std::exchange(past_cover_, past.spans()) != past.spans() || has_unforeseen_;
+  if (!has_news && abs(member_.now() - account_dated_) < between_accounts) return;
+  has_unforeseen_ = false;
+  account_dated_ = member_.now();
+  account_counts_until_ = host_.steady_time() + account_lead;
+
   std::vector<archive::Gap> overdue;
   const auto name = [&](const archive::Gap& gap) {
     if (overdue.size() < archive::account_gaps_max) return overdue.push_back(gap);
@@ -353,23 +366,15 @@ void Saver::give_account() {
   for (const auto [from, until] : spool_.parked_slots().spans()) name({{from, until}});
   // The stores take older timestamps for whole unless they hear of them, however new the version.
   const Slot all_made_through = member_.slot_at(-archive::versions_made_within);
-  const Duration counts_until = host_.steady_time() + account_lead;
   for (const auto& [subject, waiting] : waiting_) {
-    if (waiting.overdue_at <= counts_until || subject.slot <= all_made_through) name(subject.as_gap());
+    if (waiting.overdue_at <= account_counts_until_ || subject.slot <= all_made_through)
+      name(subject.as_gap());
   }
   for (const auto& [key, has_gap] : undecided_) {
     if (!has_gap && key.slot <= all_made_through) name(subject_of(key).as_gap());
   }
-  // With no news, it keeps its date and so isn't sent.
-  const archive::Cover::Spans cover = past_lives_.cover().spans();
-  const bool has_news = overdue != overdue_ || cover != cover_;
-  if (has_news || abs(member_.now() - account_dated_) >= between_accounts) account_dated_ = member_.now();
-  overdue_ = std::move(overdue);
-  cover_ = cover;
   const agreement::Life life = member_.fence().claim();
-  const Bytes account =
-      encode(archive::DatedAccount{overdue_, cover_, account_dated_, life.boot, life.horizon});
-  if (std::exchange(account_, account) == account) return;
+  account_ = encode(archive::DatedAccount{overdue, cover.spans(), account_dated_, life.boot, life.horizon});
   for (const node::Peer store : stores_) host_.send(store, ByteView(account_));
 }
 

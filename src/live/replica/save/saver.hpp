@@ -84,10 +84,11 @@ class Saver {
   std::map<agreement::Key, bool> undecided_;  // At the last review, and whether it has its gap.
   Duration reviewed_at_{};                    // By Host::steady_time.
   Duration next_review_at_{}, next_inquiry_at_{};
-  std::vector<archive::Gap> overdue_;
-  archive::Cover::Spans cover_;
+  archive::Cover::Spans past_cover_;  // Before this life, in the last account.
+  bool has_unforeseen_ = false;       // Something is overdue that it doesn't name.
   Instant account_dated_;
-  Bytes account_;  // As it was last sent.
+  Duration account_counts_until_{};  // By Host::steady_time.
+  Bytes account_;                    // As it was last sent.
   std::set<node::Peer> stores_;
 
   node::Metric& saved_;
