@@ -53,14 +53,6 @@ def test_late_frames_make_corrections_under_overload(lab):
     unit(lab, "replica", "StillLetsLateFramesMakeCorrections")
 
 
-def test_a_store_on_a_full_disk_catches_up(lab):
-    unit(lab, "store", "WhoseDiskOtherFilesHaveFilledCatchesUpAfterARestart")
-
-
-def test_a_new_disk_catches_up_from_full_ones(lab):
-    unit(lab, "store", "ANewDiskCatchesUpFromFullOnes")
-
-
 def test_no_waiting_frame_is_dropped_while_half_the_memory_is_free(lab):
     unit(lab, "concentrator", "OnAFullDiskNoneIsDroppedWhileHalfTheMemoryIsFree")
 

@@ -1,7 +1,6 @@
 // One store with a bad disk or file holds up no other, and itself as little as can be.
 
 #include "store/rig.hpp"
-#include "support/known.hpp"
 
 namespace meridian::testing {
 namespace {
@@ -11,6 +10,7 @@ void sicken_first_store(Rig& rig, bool hangs) {
   rig.shelve_past(3);
   rig.flow(1s, 5);
   if (hangs) rig.stores[0]->disk().sync_time = 1h;
+  rig.stores[0]->disk().remove("reserve");
   rig.stores[0]->disk().full = !hangs;
   rig.flow(1s, 5);
   ASSERT_TRUE(rig.wait_all_saved());
@@ -55,18 +55,17 @@ TEST(SickStore, ThatHasReachedItsCapCatchesUpAfterARestart) {
   EXPECT_EQ(Rig::status(rig.stores[0])["accepting"], false);
 }
 
-TEST(SickStore, DISABLED_WhoseDiskOtherFilesHaveFilledCatchesUpAfterARestart) {
+TEST(SickStore, WhoseDiskOtherFilesHaveFilledCatchesUpAfterARestart) {
   Rig rig;
   rig.flow(20s, 30);
   ASSERT_TRUE(rig.wait_all_saved());
   rig.stores[0]->kill();
   rig.stores[0]->disk().full = true;
   rig.stores[0]->start();
-  PROMISE();
   EXPECT_TRUE(rig.wait_for("caught_up"));
 }
 
-TEST(SickStore, DISABLED_ANewDiskCatchesUpFromFullOnes) {
+TEST(SickStore, ANewDiskCatchesUpFromFullOnes) {
   Rig rig;
   rig.flow(20s, 30);
   ASSERT_TRUE(rig.wait_all_saved());
@@ -74,7 +73,6 @@ TEST(SickStore, DISABLED_ANewDiskCatchesUpFromFullOnes) {
   Rig::destroy(rig.stores[0]);
   rig.stores[0]->disk().full = false;
   rig.stores[0]->start();
-  PROMISE();
   EXPECT_TRUE(rig.wait_until([&] { return Rig::status(rig.stores[0])["caught_up"] == true; }, 60s));
 }
 

@@ -135,7 +135,7 @@ void keep_room_for_pruning(const BackupFolder& folder) {
     const std::uintmax_t bytes = file.file_size(unreadable);
     if (!unreadable) window_bytes = std::max(window_bytes, bytes);
   }
-  store::Reserve().adjust(folder.disk(), window_bytes, [] { return false; });
+  store::Reserve(folder.disk()).keep(window_bytes);
 }
 
 }  // namespace meridian::backup

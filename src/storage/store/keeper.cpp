@@ -50,12 +50,13 @@ std::optional<bool> outcome_of(const Result<bool>& shelved) {
 }  // namespace
 
 Keeper::Keeper(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, OpenBlocks& open,
-               WriteLog& log)
+               WriteLog& log, Reserve& reserve)
     : host_(host),
       site_(site),
       segment_store_(segment_store),
       open_(open),
       log_(log),
+      reserve_(reserve),
       lanes_(host),
       inspector_(host.make_worker("inspect", 1, node::Priority::normal)),
       scrubber_(host.make_worker("scrub", 1, node::Priority::background)),
@@ -242,7 +243,6 @@ void Keeper::seal(Window window, bool late) {
   const auto done = [this, window, &sealing](Instant now, const Result<bool>& result) {
     sealing = false;
     const bool sealed = outcome_of(result).has_value();
-    has_failed_to_seal_ = !sealed;
     open_.end_sealing(now, window, sealed);
     note_added(window);
     if (!sealed) {
@@ -358,7 +358,7 @@ void Keeper::clean(Instant now) {
   const Retention::Awaited awaited{open_.unsealed(), owed_receipts(), summary_test(), unsummarized()};
   lanes_.run_expiry(
       std::max(retention_.horizons().frames, retention_.horizons().estimates),
-      [this, site = site_, clock, files, awaited, cannot_seal = has_failed_to_seal_,
+      [this, site = site_, clock, files, awaited,
        looks_again = is_due(next_second_look_, between_second_looks),
        lists_folder = is_due(next_folder_listing_, between_folder_listings),
        saves_catalogue = is_due(next_catalogue_saving_, between_catalogue_savings),
@@ -366,9 +366,9 @@ void Keeper::clean(Instant now) {
        saves_accounts = is_due(next_accounts_saving_, between_accounts_savings),
        logs = log_.release(now, open_.oldest_log_needed(), room_bytes() > log_.bytes())](Window until) {
         Disk& disk = host_.disk();
-        for (const std::string& name : logs) unless_unusable([&] { disk.remove(name); });
-        reserve_.adjust(disk, segment_store_.typical_window_bytes(),
-                        [&] { return cannot_seal || retention_.has_overdue(segment_store_); });
+        for (const std::string& name : logs) unless_unusable([&] { reserve_.for_segments().remove(name); });
+        reserve_.keep(segment_store_.largest_window_bytes());
+        reserve_.set_deleting(disk.free_bytes() < reserve_.wanted_bytes() && retention_.has_overdue(segment_store_));
         retention_.expire(segment_store_, until, awaited);
         if (lists_folder) segment_store_.look_for_missing_segments();
         try {
@@ -423,19 +423,29 @@ void Keeper::scrub_next(Instant now) {
       });
 }
 
-// What is in memory needs room for its segment before its log can go.
-std::uint64_t Keeper::room_bytes_past_cap(std::uint64_t excess_bytes) const {
-  const std::uint64_t on_disk = less(free_bytes_, open_.bytes() + spare_bytes + reserve_.lent_bytes());
+std::uint64_t Keeper::room_under_cap(std::uint64_t excess_bytes) const {
   const std::uint64_t cap = site_->settings.disk_cap_bytes;
-  return cap == 0 ? on_disk : std::min(on_disk, less(cap + excess_bytes, used_bytes() + open_.bytes()));
+  return cap == 0 ? UINT64_MAX : less(cap + excess_bytes, used_bytes() + open_.bytes());
 }
 
-bool Keeper::can_write() const { return !disk_failed_ && !disk_hung_ && free_bytes_ > spare_bytes / 2; }
+bool Keeper::has_only_its_reserve() const { return free_bytes_ <= spare_bytes / 2; }
 
-std::uint64_t Keeper::room_bytes() const { return room_bytes_past_cap(0); }
+bool Keeper::can_write() const {
+  return !disk_failed_ && !disk_hung_ && (!has_only_its_reserve() || reserve_.can_lend_for_deleting());
+}
+
+bool Keeper::needs_summaries_for_room() const {
+  return opened_ && room_for_history_bytes() == 0 && site::RetentionTimes(site_->settings).summaries_outlast_any();
+}
+
+// What is in memory needs room for its segment before its log can go.
+std::uint64_t Keeper::room_bytes() const {
+  return std::min(less(free_bytes_, open_.bytes() + spare_bytes + reserve_.lacking_bytes()), room_under_cap(0));
+}
 
 std::uint64_t Keeper::room_past_limits_bytes() const {
-  return room_bytes_past_cap(windows_past_cap * segment_store_.typical_window_bytes());
+  return std::min(less(free_bytes_ + reserve_.held_bytes(), open_.bytes() + reserve_.bytes_for_deleting()),
+                  room_under_cap(windows_past_cap * segment_store_.typical_window_bytes()));
 }
 
 std::uint64_t Keeper::room_for_history_bytes() const {

@@ -19,7 +19,7 @@ class Keeper {
   using Done = std::function<void(Instant now, bool succeeded)>;
 
   Keeper(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, OpenBlocks& open,
-         WriteLog& log);
+         WriteLog& log, Reserve& reserve);
 
   // The store sets these before the first tick.
   std::function<std::uint64_t()> summary_bytes;
@@ -58,6 +58,9 @@ class Keeper {
   [[nodiscard]] bool is_open() const { return opened_; }  // The log has been read.
   // Whatever its cap says: retention may be waiting for a summary.
   [[nodiscard]] bool can_write() const;
+  [[nodiscard]] bool has_only_its_reserve() const;
+  // It is nine tenths full, and deletes only what has been summarized.
+  [[nodiscard]] bool needs_summaries_for_room() const;
   // Why writes can't be taken, or nothing.
   [[nodiscard]] std::optional<std::string_view> why_not_accepting() const;
   // Why the last try to read the folder failed, as for a file of a later release. Nothing is written until
@@ -79,9 +82,10 @@ class Keeper {
   [[nodiscard]] std::uint64_t room_bytes() const;  // Before the disk or its cap is full.
   // What repair may use of that for copies of the past.
   [[nodiscard]] std::uint64_t room_for_history_bytes() const;
-  // What is left on the disk, and under the cap if that were a few windows higher.
+  // What is left on the disk with some of the reserve, and under the cap if that were a few windows higher.
   [[nodiscard]] std::uint64_t room_past_limits_bytes() const;
   [[nodiscard]] Window newest_at_start() const { return newest_at_start_; }
+  Reserve& reserve() { return reserve_; }
   RetentionClock& clock() { return clock_; }
   // What a store with a new disk should start from.
   [[nodiscard]] std::optional<Instant> retention_time() const;
@@ -91,7 +95,7 @@ class Keeper {
   Accounts& accounts() { return accounts_; }
 
  private:
-  [[nodiscard]] std::uint64_t room_bytes_past_cap(std::uint64_t excess_bytes) const;
+  [[nodiscard]] std::uint64_t room_under_cap(std::uint64_t excess_bytes) const;
   void recover(Instant now);
   void distrust_memory();
   void probe();
@@ -112,13 +116,13 @@ class Keeper {
   SegmentStore& segment_store_;
   OpenBlocks& open_;
   WriteLog& log_;
+  Reserve& reserve_;
   SegmentLanes lanes_;
   node::Worker& inspector_;  // For the start, and trial writes.
   node::Worker& scrubber_;
 
   RetentionClock clock_;
   Retention retention_;
-  Reserve reserve_;
   Comparisons comparisons_;
   Accounts accounts_;
 
@@ -132,7 +136,6 @@ class Keeper {
   bool probing_ = false;
   bool recovering_ = false;
   std::array<bool, 2> sealing_{};  // A live window, and a late one.
-  bool has_failed_to_seal_ = false;
   bool cleaning_ = false;
   bool scrubbing_ = false;
   archive::Deadline retry_;

@@ -37,10 +37,11 @@ class Store final : public node::Node {
       : host_(host),
         site_(std::move(site)),
         standing_(site_->shards.size()),
-        segment_store_(host.disk(), site_->shard_map()),
+        reserve_(host.disk()),
+        segment_store_(reserve_.for_segments(), site_->shard_map()),
         open_(site_->settings.rate),
         log_(host),
-        keeper_(host, site_, segment_store_, open_, log_),
+        keeper_(host, site_, segment_store_, open_, log_, reserve_),
         intake_(host, site_, segment_store_, open_, log_, keeper_),
         writers_(host, segment_store_, keeper_),
         loss_teller_(host, segment_store_.losses()),
@@ -73,7 +74,7 @@ class Store final : public node::Node {
   }
 
   void on_start(Instant now) override { on_wake(now); }
-  void on_stop() override { coverage_.on_stop(); }
+  void on_stop() override { coverage_.on_stop(reserve_.for_segments()); }
 
   void on_link_up(Instant now, node::Peer peer) override {
     far_links_.on_link_up(peer);
@@ -454,6 +455,7 @@ class Store final : public node::Node {
   FarLinks far_links_{host_, site_};
   wire::PressureGauge pressure_;
   Standing standing_;
+  Reserve reserve_;
   SegmentStore segment_store_;
   OpenBlocks open_;
   WriteLog log_;

@@ -3,6 +3,15 @@
 #include <cstring>
 
 namespace meridian::world {
+namespace {
+
+constexpr std::uint64_t simulated_block_bytes = 4096;
+
+std::uint64_t in_whole_blocks(std::uint64_t bytes) {
+  return std::max<std::uint64_t>((bytes + simulated_block_bytes - 1) / simulated_block_bytes, 1) * simulated_block_bytes;
+}
+
+}  // namespace
 
 class SimulatedDisk::Inode final : public File {
  public:
@@ -17,15 +26,24 @@ class SimulatedDisk::Inode final : public File {
   }
 
   void write_at(std::uint64_t offset, ByteView bytes) override {
-    if (disk_.full && offset + bytes.size() > cached_.size()) throw DiskFull("the simulated disk is full");
+    if (offset + bytes.size() > size()) disk_.take_room(size(), offset + bytes.size());
     change({Change::write, disk_.call_time(), offset, Bytes(bytes.begin(), bytes.end())});
   }
 
-  void truncate(std::uint64_t size) override { change({Change::truncate, disk_.call_time(), size, {}}); }
-  void allocate(std::uint64_t /*size*/) override {
-    if (disk_.full) throw DiskFull("the simulated disk is full");
+  void truncate(std::uint64_t size) override {
+    const bool is_only_allocated = cached_.size() <= size && size <= allocated_;
+    disk_.give_back(allocated_ - std::min(allocated_, size));
+    allocated_ = std::min(allocated_, size);
+    if (!is_only_allocated) change({Change::truncate, disk_.call_time(), size, {}});
   }
-  std::uint64_t size() override { return cached_.size(); }
+  // That room can't be read, and no image has it.
+  void allocate(std::uint64_t size) override {
+    if (size <= this->size()) return;
+    disk_.take_room(this->size(), size);
+    allocated_ = size;
+  }
+  std::uint64_t size() override { return std::max<std::uint64_t>(cached_.size(), allocated_); }
+  [[nodiscard]] std::uint64_t allocated() const { return allocated_; }
   std::uint64_t identity() override { return identity_; }
   void set_identity(std::uint64_t identity) { identity_ = identity; }
 
@@ -93,6 +111,7 @@ class SimulatedDisk::Inode final : public File {
   SimulatedDisk& disk_;
   Bytes cached_;
   Bytes durable_;
+  std::uint64_t allocated_ = 0;
   std::uint64_t identity_;
   std::deque<Change> changes_;
 };
@@ -102,7 +121,7 @@ std::shared_ptr<File> SimulatedDisk::create(const std::string& name) {
     existing->truncate(0);
     return existing;
   }
-  if (full) throw DiskFull("the simulated disk is full");
+  if (free_bytes() < simulated_block_bytes) throw DiskFull("the simulated disk is full");
   names_[name] = std::make_shared<Inode>(*this, Bytes{});
   note_names(false);
   return names_[name];
@@ -147,7 +166,10 @@ void SimulatedDisk::rename(const std::string& from, const std::string& to) {
 void SimulatedDisk::remove(const std::string& name) {
   require_usable(name);
   for (std::set<std::string>* faulty : {&unreadable, &forbidden}) faulty->erase(name);
-  if (names_.erase(name) > 0) note_names(false);
+  if (const auto removed = names_.extract(name)) {
+    give_back(removed.mapped()->allocated());
+    note_names(false);
+  }
 }
 
 void SimulatedDisk::sync_names(const std::string& /*folder*/) {
@@ -160,7 +182,20 @@ void SimulatedDisk::sync_all() {
   for (const auto& [name, inode] : names_) inode->note_synced();
 }
 
-std::uint64_t SimulatedDisk::free_bytes() { return full ? 0 : std::uint64_t{1} << 40; }
+std::uint64_t SimulatedDisk::free_bytes() {
+  if (full) return given_back_bytes_;
+  given_back_bytes_ = 0;
+  if (!capacity_bytes) return std::uint64_t{1} << 40;
+  std::uint64_t left = *capacity_bytes;
+  for (const auto& [name, inode] : names_) left -= std::min(left, in_whole_blocks(inode->size()));
+  return left;
+}
+
+void SimulatedDisk::take_room(std::uint64_t size_before, std::uint64_t size) {
+  const std::uint64_t bytes = full ? size - size_before : in_whole_blocks(size) - in_whole_blocks(size_before);
+  if (bytes > free_bytes()) throw DiskFull("the simulated disk is full");
+  if (full) given_back_bytes_ -= bytes;
+}
 
 void SimulatedDisk::note_names(bool sync) {
   settle_names();

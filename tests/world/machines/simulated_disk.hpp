@@ -31,7 +31,9 @@ class SimulatedDisk final : public Disk {
   std::uint64_t free_bytes() override;
 
   Duration sync_time = 2ms;  // Each takes between half of this and all of it.
+  // Other files have taken all room but what `allocate` had taken. That can be given back, and used.
   bool full = false;
+  std::optional<std::uint64_t> capacity_bytes;  // Files take whole blocks of it.
   std::set<std::string> unusable;    // Files that can't be opened, removed or replaced.
   std::set<std::string> unreadable;  // Files that can only be renamed, removed or replaced.
   std::set<std::string> forbidden;   // Likewise, for want of permission.
@@ -62,6 +64,8 @@ class SimulatedDisk final : public Disk {
   [[nodiscard]] Instant call_time() const { return scheduler_.now() + spent_; }
   void spend_on_sync() { spent_ += random_.between(sync_time / 2, sync_time); }
   void require_usable(const std::string& name) const;
+  void take_room(std::uint64_t size_before, std::uint64_t size);
+  void give_back(std::uint64_t allocated_bytes) { given_back_bytes_ += full ? allocated_bytes : 0; }
   void note_names(bool sync);
   void settle_names();
   void make_durable(NameChange& change);
@@ -70,6 +74,7 @@ class SimulatedDisk final : public Disk {
   Random& random_;
   Duration spent_{};
   std::uint64_t files_made_ = 0;
+  std::uint64_t given_back_bytes_ = 0;  // While it has been full.
   Names names_;
   Names durable_names_;
   std::deque<NameChange> name_changes_;

@@ -293,7 +293,7 @@ void ReadService::fetch(const archive::FetchBlocks& request, std::optional<archi
     const auto& [_, open] = wanted.emplace_back(*key, request.sealed_only ? nullptr : open_.share(*key));
     shared_bytes += open ? open->content_bytes() : 0;
   }
-  node::Worker& worker = request.sealed_only                 ? copier_
+  node::Worker& worker = request.sealed_only || asker.is_urgent ? copier_
                          : wanted.size() > prompt_blocks_max ? exporter_
                                                              : worker_;
   run_on(

@@ -23,6 +23,7 @@ class ReadService {
   // What is remembered of one link.
   struct Asker {
     std::uint64_t drops_at_listing = 0;
+    bool is_urgent = false;  // Its bulk doesn't wait for idle time.
   };
 
   ReadService(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, OpenBlocks& open,

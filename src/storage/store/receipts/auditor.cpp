@@ -173,7 +173,7 @@ void Auditor::await(Instant now, Audit audit, std::vector<NodeId> asked, bool co
                       Instant, std::vector<Bytes> replies) mutable {
                     run_job(
                         worker_,
-                        [&disk = host_.disk(), audit = std::move(audit), asked = std::move(asked),
+                        [&disk = keeper_.reserve().for_deleting(), audit = std::move(audit), asked = std::move(asked),
                          replies = std::move(replies)]() mutable {
                           for (std::size_t at = 0; at < asked.size(); ++at) {
                             if (!replies[at].empty())

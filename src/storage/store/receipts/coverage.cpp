@@ -299,9 +299,9 @@ void Coverage::save() {
       });
 }
 
-void Coverage::on_stop() {
+void Coverage::on_stop(Disk& disk) {
   try {
-    if (is_open_) save_coverage(host_.disk(), file_with(next_step(), true));
+    if (is_open_) save_coverage(disk, file_with(next_step(), true));
   } catch (const DiskError& error) {
     log::warn("{}", error.what());
   }

@@ -22,7 +22,7 @@ class Coverage {
 
   // `standing` is by shard. Receipts of `unkept` windows aren't needed.
   void on_tick(Instant now, std::span<const archive::ShardStanding> standing, const WindowSet& unkept);
-  void on_stop();
+  void on_stop(Disk& disk);  // One that has room, if any has.
   void on_link_up(node::Peer peer);
   void on_link_down(node::Peer peer);
   void on_statement(NodeId store, Statement statement);

@@ -161,6 +161,7 @@ bool Repair::may_borrow_room() {
   if (std::ranges::none_of(pass_->shards_to_fetch, is_catching_up) ||
       keeper_.room_past_limits_bytes() <= pass_->fetched_bytes + shelving_bytes_)
     return false;
+  if (keeper_.room_bytes() == 0) return true;  // No live frame would get that room.
   if (borrowed_for_.size() < borrowing_windows_max) borrowed_for_.insert(window);
   return borrowed_for_.contains(window);
 }

@@ -2,25 +2,55 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 
 #include "base/disk.hpp"
 
 namespace meridian::store {
 
-// Deleting takes room: for a summary, for the record of what goes, for a file's new name, and for the kind
-// that stays. So a store keeps an empty file of that size, which nothing else on the disk can take, and gives
-// it up while a full disk has something to delete, or a log that can go only once its windows are sealed.
+// Freeing room takes room. A log can go only once its windows are sealed, and a window only after its
+// receipt, its summary, the record of what goes and the kind that stays have been written. So a store keeps
+// an empty file of that size. It shortens the file by what one such write lacks, at that moment, and takes
+// the room back as soon as any is free. Other files on the disk thus never get it.
+//
+// Any thread may call. All but the getters block.
 class Reserve {
  public:
-  // It blocks, and throws DiskError. One thread at a time.
-  void adjust(Disk& disk, std::uint64_t window_bytes, const std::function<bool()>& has_a_use);
-  static void give_up(Disk& disk);
-  // Free space that is meant for deleting, so frames mustn't have it. Any thread may call.
-  [[nodiscard]] std::uint64_t lent_bytes() const { return lent_bytes_; }
+  explicit Reserve(Disk& disk);
+  ~Reserve();
+
+  // Enlarges the file for windows of that size, as far as there is room.
+  void keep(std::uint64_t window_bytes);
+  static void give_up(Disk& disk);  // Throws DiskError.
+
+  // The same disk, whose writes draw on the reserve when it is full. The second's do so only while something
+  // is to be deleted, as receipts and summaries would otherwise use it up on what other stores go on saving.
+  Disk& for_segments() { return *for_segments_; }
+  Disk& for_deleting() { return *for_deleting_; }
+  void set_deleting(bool is_deleting) { is_deleting_ = is_deleting; }
+  [[nodiscard]] bool can_lend_for_deleting() const { return is_deleting_ && held_bytes_ > 0; }
+
+  [[nodiscard]] std::uint64_t wanted_bytes() const { return wanted_bytes_; }
+  // Free space that belongs to it, so that frames mustn't have it.
+  [[nodiscard]] std::uint64_t lacking_bytes() const;
+  [[nodiscard]] std::uint64_t held_bytes() const { return held_bytes_; }
+  [[nodiscard]] std::uint64_t bytes_for_deleting() const;  // One window and some records.
 
  private:
-  std::uint64_t held_bytes_ = 0;
-  std::atomic<std::uint64_t> lent_bytes_{0};
+  class DrawingDisk;
+  class DrawingFile;
+
+  // Runs the write again with more room each time, for as long as it throws DiskFull and there is more.
+  void write_with_room(std::uint64_t bytes, const std::function<void()>& write);
+  bool lend(std::uint64_t bytes);
+  void take_back();
+  void grow(std::uint64_t bytes, std::uint64_t left_free_bytes);
+
+  Disk& disk_;
+  std::atomic<bool> is_deleting_{false};
+  std::unique_ptr<Disk> for_segments_, for_deleting_;
+  std::mutex mutex_;  // For the file, and for changing these.
+  std::atomic<std::uint64_t> wanted_bytes_{0}, held_bytes_{0}, lent_bytes_{0};
 };
 
 }  // namespace meridian::store

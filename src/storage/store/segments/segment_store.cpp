@@ -127,6 +127,7 @@ void SegmentStore::publish_totals() {
   std::ranges::sort(sizes);
   bytes_ = catalogue_.bytes();
   typical_window_bytes_ = sizes.empty() ? 0 : sizes[sizes.size() / 2];
+  largest_window_bytes_ = sizes.empty() ? 0 : sizes.back();
 }
 
 archive::WindowListing SegmentStore::list(Window window, std::span<const Stream> streams) {

@@ -57,7 +57,8 @@ archive::Dial Errands::dial(std::set<NodeId> stores) {
   };
 }
 
-void Errands::run(std::function<void()> task, std::function<void()> done) {
+void Errands::run(node::Worker& worker, std::function<void()> task, std::function<void()> done) {
+  worker_ = &worker;
   task_ = std::move(task);
   done_ = std::move(done);
   arrived_.clear();
@@ -81,7 +82,7 @@ void Errands::resume() {
     inbox_.clear();
     has_paused_.release();
   };
-  worker_.submit(
+  worker_->submit(
       [this, run_task] {
         if (!thread_.joinable()) thread_ = std::thread(run_task, own_precedence());
         may_run_.release();

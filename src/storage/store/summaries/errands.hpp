@@ -29,14 +29,13 @@ class Errands {
  public:
   // `send` takes an encoded Errand, for this store too. It is false if the store can't be reached.
   using Send = std::function<bool(Instant now, NodeId store, ByteView errand)>;
-  Errands(node::Host& host, node::Worker& worker, Send send)
-      : host_(host), worker_(worker), send_(std::move(send)) {}
+  Errands(node::Host& host, Send send) : host_(host), send_(std::move(send)) {}
   ~Errands();
   Errands(const Errands&) = delete;
   Errands& operator=(const Errands&) = delete;
 
   // One at a time. The task may throw Error, which is logged.
-  void run(std::function<void()> task, std::function<void()> done);
+  void run(node::Worker& worker, std::function<void()> task, std::function<void()> done);
   void on_reply(NodeId store, const ErrandReply& reply);
   void on_link_down(NodeId store);
   void on_tick();
@@ -60,10 +59,10 @@ class Errands {
   void on_pause(Instant now);
 
   node::Host& host_;
-  node::Worker& worker_;
   Send send_;
 
   // Only the node's thread uses these.
+  node::Worker* worker_ = nullptr;
   std::function<void()> done_;
   std::multimap<std::uint64_t, Bytes> arrived_;  // By link. Empty for a failure.
   std::multimap<NodeId, std::uint64_t> unanswered_;

@@ -58,6 +58,7 @@ void SummaryRound::run() {
   if (!currency_.states.contains(setting_.self)) return;
   holdings_.on_deleted_elsewhere(kind_of_family(family_), currency_.expired);
   progress_.is_maker = is_maker();
+  progress_.needs_room = std::ranges::any_of(currency_.states | std::views::values, &archive::SummaryStates::needs_room);
 
   for (const Window page : newest) tend(page);
   const std::size_t open_before = open.size();
@@ -291,7 +292,7 @@ bool SummaryRound::make(const WindowSet& wanted, const WindowSet& unverified) {
   SummaryMaker maker(*setting_.site, family_, currency_, errands_, setting_.self, files_, sealed_until_,
                      unverified);
   WindowSet possible = wanted.shared_with(settled());
-  if (setting_.is_overloaded)
+  if (setting_.makes_only_overdue)
     possible = possible.shared_with(setting_.retention.past_time[kind_of_family(family_)]);
   const bool made = std::ranges::any_of(
       possible.spans(), [&](WindowSpan span) { return maker.make_some(span, setting_.made_at_once); });

@@ -19,6 +19,7 @@ struct FamilyProgress {
   Window next_page = 0;
   Window sealed_until = 0;  // At the last round.
   bool is_maker = false;    // Likewise.
+  bool needs_room = false;  // Likewise, as some store has said.
   Duration unfit_until{};   // Its last round failed, so the next keeper makes the summaries for a while.
   Duration next_round{};    // At the latest, by steady time.
   bool has_all = false;     // It has once fetched all from stores that between them have every saved summary.
@@ -35,7 +36,7 @@ class SummaryRound {
     std::set<NodeId> stores;  // This one, and those that have told it all their pages.
     Instant now;
     Window made_at_once = 1;
-    bool is_overloaded = false;  // The site is. Only what retention waits for is made then.
+    bool makes_only_overdue = false;  // The site is overloaded, or the disk is full.
     Retention::Snapshot retention;
   };
 

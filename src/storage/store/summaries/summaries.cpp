@@ -24,10 +24,11 @@ Summaries::Summaries(node::Host& host, const site::SitePtr& site, SegmentStore& 
       site_(site),
       segment_store_(segment_store),
       keeper_(keeper),
-      files_(host.disk(), site->settings.rate),
+      files_(keeper.reserve().for_deleting(), site->settings.rate),
       holdings_(segment_store, files_),
       worker_(host.make_worker("summaries", 1, node::Priority::background)),
-      errands_(host, worker_, std::move(send)) {
+      urgent_worker_(host.make_worker("making room", 1, node::Priority::normal)),
+      errands_(host, std::move(send)) {
   keeper.summary_bytes = [this] { return files_.bytes(); };
   keeper.unsummarized = [this] { return unsummarized(); };
   keeper.summary_test = [this] {
@@ -120,14 +121,14 @@ void Summaries::on_tick(Instant now, wire::Pressure pressure) {
   is_busy_ = true;
   next_look_ = host_.steady_time() + between_summary_looks;
   run_job(
-      worker_,
+      worker(),
       [this, with_all_pages = !untold_.empty() || !files_.is_open(),
        random = now.time_since_epoch().count()] { return find_changes(with_all_pages, random); },
       [this, newcomers = untold_, pressure](Instant when, const Result<Changes>& result) {
         is_busy_ = false;
         if (!result.value) return log::warn("can't read the summaries: {}", result.error);
         tell(*result.value, newcomers);
-        run_round(when, pressure == wire::Pressure::shedding);
+        run_round(when, pressure == wire::Pressure::shedding || keeper_.has_only_its_reserve());
       });
 }
 
@@ -193,7 +194,7 @@ void Summaries::widen_changes(bool with_empty_pages) {
   if (std::exchange(basis_of_rounds_, basis) != basis) changed_pages_ = pages_ever_named_;
 }
 
-void Summaries::run_round(Instant now, bool is_overloaded) {
+void Summaries::run_round(Instant now, bool makes_only_overdue) {
   const Window at_once =
       static_cast<Window>(stored_bytes_summarized_at_once / (segment_store_.typical_window_bytes() + 1));
   SummaryRound::Setting setting{summary_site(),
@@ -201,7 +202,7 @@ void Summaries::run_round(Instant now, bool is_overloaded) {
                                 heard_,
                                 now,
                                 std::clamp<Window>(at_once, 1, archive::page_windows),
-                                is_overloaded,
+                                makes_only_overdue,
                                 keeper_.retention().snapshot()};
   setting.stores.insert(host_.self());
   std::erase_if(setting.stores, [&](NodeId store) { return errands_.is_backed_up(store); });
@@ -238,6 +239,7 @@ void Summaries::run_round(Instant now, bool is_overloaded) {
   is_busy_ = true;
   const auto unfinished = std::make_shared<std::set<Family>>();
   errands_.run(
+ worker(),
       [this, setting, due, unfinished] {
         for (const Family family : due) {
           SummaryRound round(setting, family, progress_.at(family), errands_, files_, holdings_, host_);
@@ -263,8 +265,10 @@ void Summaries::run_round(Instant now, bool is_overloaded) {
         urgent_.merge(*unfinished);
         pages_waiting_ = 0;
         unfit_.clear();
+        does_another_need_room_ = false;
         for (const auto& [family, progress] : progress_) {
           if (ended < progress.unfit_until || !files_.unreadable_pages(family).empty()) unfit_.insert(family);
+          does_another_need_room_ |= progress.needs_room;
           summarized_[family] = progress.summarized;
           pages_waiting_ = std::max(pages_waiting_, progress.pages_waiting);
           if (progress.has_all && duties_.contains(family) && duties_[family] == progress.is_keeper)

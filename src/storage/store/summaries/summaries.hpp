@@ -8,7 +8,7 @@
 namespace meridian::store {
 
 // A store's part in the summaries. It tells the other stores which pages have changed, and
-// runs the rounds, at idle priority.
+// runs the rounds, at idle priority unless a store's room depends on them.
 class Summaries {
  public:
   Summaries(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, Keeper& keeper,
@@ -28,6 +28,8 @@ class Summaries {
   [[nodiscard]] bool has_all_of(Family family) const { return whole_families_.contains(family); }
   [[nodiscard]] bool has_all() const;
   [[nodiscard]] bool can_make(Family family) const;
+  [[nodiscard]] bool needs_room() const { return keeper_.needs_summaries_for_room(); }
+  [[nodiscard]] bool are_urgent() const { return does_another_need_room_ || needs_room(); }
   // It has all, and all but the last minutes had a current summary, when it last looked.
   [[nodiscard]] bool is_done() const { return has_all() && pages_waiting_ == 0; }
   [[nodiscard]] std::size_t pages_waiting() const { return pages_waiting_; }
@@ -40,10 +42,11 @@ class Summaries {
 
   [[nodiscard]] WindowSet saved_among(const SummarySite& site, Kind kind, WindowSet windows);
   [[nodiscard]] ByKind<WindowSet> unsummarized();
+  node::Worker& worker() { return are_urgent() ? urgent_worker_ : worker_; }
   Changes find_changes(bool with_all_pages, std::uint64_t random);
   void tell(const Changes& changes, const std::set<NodeId>& newcomers);
   void widen_changes(bool with_empty_pages);
-  void run_round(Instant now, bool is_overloaded);
+  void run_round(Instant now, bool makes_only_overdue);
 
   node::Host& host_;
   const site::SitePtr& site_;
@@ -52,6 +55,7 @@ class Summaries {
   SummaryFiles files_;
   Holdings holdings_;
   node::Worker& worker_;
+  node::Worker& urgent_worker_;  // One job at a time runs, on either.
 
   SummarySitePtr summary_site_;
   WindowSet wiped_;
@@ -63,6 +67,7 @@ class Summaries {
   std::set<Family> whole_families_, urgent_, unfit_;
   std::size_t pages_waiting_ = 0, pages_when_filled_ = 0;
   bool is_busy_ = false;
+  bool does_another_need_room_ = false;
   Duration next_look_{}, resting_until_{};  // By steady time.
 
   // These belong to the worker while it is busy.

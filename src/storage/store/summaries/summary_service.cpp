@@ -46,6 +46,7 @@ void SummaryService::serve(Instant now, Askers& askers, ByteView request, ReadSe
       plain(when, encode(ErrandReply{{link, answer}}));
     };
   }
+  askers.of_errands.is_urgent = is_errand && summaries_.are_urgent();
   const auto run = [&](node::Worker& worker, Job job) {
     ReadService::run_on(worker, archive::request_id_of(request), std::move(job), std::move(reply));
   };
@@ -55,7 +56,7 @@ void SummaryService::serve(Instant now, Askers& askers, ByteView request, ReadSe
     case archive::AskEditions::kind: {
       const auto asked = decode<archive::AskEditions>(request);
       require_sensible(is_errand || !asked.with_sources);
-      return run(asked.with_sources ? bulk_worker_ : worker_, editions(asked));
+      return run(asked.with_sources && !askers.of_errands.is_urgent ? bulk_worker_ : worker_, editions(asked));
     }
     case FetchSummaries::kind:
       return run(worker_, fetch(decode<FetchSummaries>(request)));
@@ -94,6 +95,7 @@ SummaryService::Job SummaryService::states(const archive::AskSummaryStates& requ
   states.doubted = doubted.shared_with(asked).spans();
   if (!request.family.is_of_estimates()) states.restored = coverage_.statements().own().restored;
   states.has_all_summaries = summaries_.has_all_of(request.family);
+  states.needs_room = summaries_.needs_room();
   states.can_make = summaries_.can_make(request.family);
   return [this, site, request, states = std::move(states), unsettled = open_.unsealed(), may_compare,
           is_errand]() mutable {

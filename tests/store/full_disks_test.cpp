@@ -1,0 +1,86 @@
+// Any sequence of full disks recovers once retention is shortened, and until then drops nothing that it has
+// acknowledged.
+
+#include "store/summarized_past.hpp"
+
+namespace meridian::testing {
+namespace {
+
+// Another program takes all the room that there is just now.
+void let_others_fill(SimulatedHost* store) {
+  world::SimulatedDisk& disk = store->disk();
+  disk.capacity_bytes = *disk.capacity_bytes - disk.free_bytes();
+}
+
+// Each store gets about a megabyte a window.
+void send_large_frames(Rig& rig, Duration span) {
+  for (const Instant end = rig.world.now() + span; rig.world.now() < end; rig.world.run_for(100ms)) {
+    for (StationId id = 3; id < Rig::station_count; ++id) {
+      SampleFrame frame = rig.station(id).frame(rig.slot_now());
+      while (frame.frame.size() < 6000) Writer(frame.frame)(rig.world.random().below(UINT64_MAX));
+      rig.offer(0, frame);
+    }
+  }
+}
+
+void expect_all_that_was_saved(Rig& rig) {
+  const std::set<Rig::Identity> saved = rig.saved();
+  EXPECT_TRUE(std::ranges::includes(rig.read_all().frames, saved));
+}
+
+std::string describe(const Rig& rig) {
+  std::string text;
+  for (SimulatedHost* store : rig.stores) {
+    const auto reserve = store->disk().open("reserve");
+    text += fmt::format("\nreserve {}, {}", reserve ? reserve->size() : 0, Rig::status(store).dump());
+  }
+  return text;
+}
+
+void fill_and_shorten(std::uint64_t seed) {
+  Rig rig(seed, sample_site(Rig::station_count), Rig::Summarizing::running);
+  world::Random& random = rig.world.random();
+  for (SimulatedHost* store : rig.stores) store->disk().capacity_bytes = 28 << 20;
+  send_large_frames(rig, random.between(100s, 150s));
+  // On a machine with no idle time, the summaries may be far behind.
+  const bool is_machine_busy = random.chance(0.5);
+  for (int round = 0; round < 4; ++round) {
+    const double share_filled = random.pick<double>({0.5, 1}), share_restarted = random.pick<double>({0, 0.4, 1});
+    for (SimulatedHost* store : rig.stores) {
+      if (random.chance(share_filled)) let_others_fill(store);
+    }
+    send_large_frames(rig, random.between(100ms, 8s));
+    for (SimulatedHost* store : rig.stores) {
+      if (!random.chance(share_restarted)) continue;
+      random.chance(0.5) ? store->shut_down() : store->cut_power();
+      if (random.chance(0.5)) let_others_fill(store);
+      store->start();
+    }
+    rig.world.run_for(random.between(1s, 20s));
+    expect_all_that_was_saved(rig);
+  }
+  std::ranges::for_each(rig.stores, let_others_fill);
+  rig.change_site([&](site::Site& site) {
+    site.settings.retention = 20s;
+    if (random.chance(0.7)) site.settings.summary_retention = 0s;
+  });
+  for (SimulatedHost* store : rig.stores) {
+    if (!is_machine_busy || !rig.site->settings.summary_retention) continue;
+    store->shut_down();
+    store->starved_worker = "summaries";
+    store->start();
+  }
+  for (int second = 0; second < 60; ++second, rig.flow(1s, 60)) renew_accounts(rig);
+  EXPECT_TRUE(rig.wait_for("accepting") && rig.wait_for("caught_up") && rig.wait_for("three_copies")) << describe(rig);
+  EXPECT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now() + 1)), Outcome::saved);
+}
+
+TEST(FullDisks, RecoverOnceRetentionIsShortenedAndDropNothingUntilThen) {
+  for (std::uint64_t seed = 1; seed <= seed_count(2); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    fill_and_shorten(seed);
+  }
+}
+
+}  // namespace
+}  // namespace meridian::testing
