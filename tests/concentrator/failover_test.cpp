@@ -64,8 +64,8 @@ TEST(Failover, AnAuditOfHonestAcknowledgementsResendsNothing) {
     region.run(2s);
     std::size_t vouched_for = 0, resent = 0;
     region.world.on_send = [&](const world::SimulatedHost& from, node::Peer to, ByteView message) {
-      if (to.role == Role::station && kind_of(message) == wire::LinkAudited::kind)
-        vouched_for += std::ranges::count(decode<wire::LinkAudited>(message).held, 1);
+      if (to.role == Role::station && kind_of(message) == wire::LinkVouched::kind)
+        vouched_for += std::ranges::count(decode<wire::LinkVouched>(message).vouchers.at(2).held, 1);
       if (from.peer().role == Role::station && kind_of(message) == wire::LinkFrame::kind)
         resent += decode<wire::LinkFrame>(message).way == wire::FrameWay::resent ? 1 : 0;
     };

@@ -15,6 +15,7 @@
 #include "station/sender.hpp"
 #include "store/store.hpp"
 #include "wire/frame_feed.hpp"
+#include "support/vouchers.hpp"
 #include "world/machines/world.hpp"
 
 namespace meridian::testing {
@@ -96,6 +97,9 @@ struct TestStation : QuietNode, station::Links {
   void send_datagram(NodeId to, ByteView message) override {
     if (!datagrams_blocked) host.send_datagram({Role::concentrator, to}, message);
   }
+  std::optional<std::string> store_that_signed(ByteView statement, const wire::Voucher& voucher) override {
+    return simulated_store_that_signed(statement, voucher);
+  }
   void on_link_up(Instant now, node::Peer peer) override { sender.on_connected(now, peer.id); }
   void on_link_down(Instant now, node::Peer peer) override { sender.on_disconnected(now, peer.id); }
   void on_message(Instant now, node::Peer from, ByteView message) override {
@@ -174,7 +178,7 @@ struct Region {
           [this, node, make_concentrator](world::SimulatedHost& host) -> std::unique_ptr<node::Node> {
             if (node.role == Role::estimator)
               return std::make_unique<NotingEstimator>(host, node.name == "estimator-1" ? 0b11111 : 0b00001);
-            return node.role == Role::store ? store::make_node(host, site) : make_concentrator(host, site);
+            return node.role == Role::store ? store::make_node_signing_by(signing_as_store(node.id), host, site) : make_concentrator(host, site);
           }));
       hosts[node.role].back()->start();
     }

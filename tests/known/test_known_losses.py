@@ -8,29 +8,6 @@ from lab import edit_rows, lacks_a_station, let_pass, next_second, promise, rows
 from shelves import saved_span
 
 
-def absent(site, span):
-    rows = wait_for(lambda: rows_of(site.query("completeness", *span)), "the stores")
-    return sum(int(row["due"]) - int(row["present"]) for row in rows)
-
-
-def test_a_false_acknowledgement_loses_no_frame_of_a_station_that_lists_one_concentrator(lab):
-    site, owned = lab.simulated("--paths", 1, "--concentrators", 3), "concentrator-1"
-    edit_rows(site.folder / "stations.csv", lambda row: {"concentrators": row["concentrators"].split()[0]})
-    (lab.folder / "attack.toml").write_text(
-        f'[[event]]\nwhat = "own-concentrator"\nregion = "{owned}"\ndoes = "acknowledge-unsaved"\n')
-    attack = "--scenario", lab.folder / "attack.toml", "--start", iso(int(time.time()))
-    attacker = site.spawn("simulate", "--as-concentrator", owned, *attack)
-    site.start(*site.nodes.keys() - {owned})
-    site.simulate(*attack)
-    (feed := site.watch()).next(lambda one: not lacks_a_station(one))
-    span = let_pass(2)
-    time.sleep(2)
-    end(attacker)
-    site.start(owned)
-    feed.next(lambda one: not lacks_a_station(one))
-    promise(soon(lambda: not absent(site, span), 4), f"{absent(site, span)} frames are never sent again")
-
-
 def test_a_device_with_one_path_loses_no_frame_to_a_concentrator_that_is_stuck_in_the_kernel(lab):
     site = lab.wired(paths=1)
     site.meters[1].clients_max = 1

@@ -175,8 +175,8 @@ TEST_F(SenderTest, ABacklogsConfigurationsStayWithinTheLinksLimit) {
   EXPECT_EQ(outcomes[Outcome::acknowledged].size(), 60U);
 }
 
-TEST_F(SenderTest, WhatALonePathRefusesIsOfferedToItsWitness) {
-  sender.set_route(now, {{1, 2, 3}, 1, true});
+TEST_F(SenderTest, WhatALonePathRefusesIsOfferedToAnother) {
+  sender.set_route(now, {{1, 2, 3}, 1});
   refusing = {1};
   run(2s);
   run(15s, false);

@@ -9,6 +9,7 @@
 #include "net/shared_packets.hpp"
 #include "station/dial_queue.hpp"
 #include "station/sender.hpp"
+#include "station/store_signatures.hpp"
 
 namespace meridian::station {
 
@@ -42,6 +43,7 @@ class Hub {
 
   net::Loop& loop_;
   site::SitePtr site_;
+  StoreSignatures store_signatures_;
   bool share_packets_;
   net::SharingSocket socket_;
   net::Timer timer_;
@@ -77,6 +79,9 @@ class NetLinks final : public Links {
   void send(NodeId concentrator, ByteView message) override;
   void send_datagram(NodeId concentrator, ByteView message) override;
   bool is_unreachable(NodeId concentrator) override;
+  std::optional<std::string> store_that_signed(ByteView statement, const wire::Voucher& voucher) override {
+    return hub_.store_signatures_.signer_of(*hub_.site_, statement, voucher);
+  }
 
   void prefetch(Depth depth) const;  // For sending.
 

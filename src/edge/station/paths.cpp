@@ -29,6 +29,7 @@ constexpr Duration recovery_spread = 1500ms;
 constexpr Duration probation = 1s;
 constexpr Duration refusal_time_max = 1s;
 constexpr Duration surplus_linger = 2s;  // Lets the last acknowledgements come in.
+constexpr Duration spare_kept_for = 10s;
 constexpr Duration redial_min = 250ms;
 constexpr int redial_doublings_max = 3;
 constexpr Duration probe_interval = 1s;
@@ -61,7 +62,7 @@ Route route_of(const site::Site& site, StationId station, Instant now) {
   const grid::Station* today = site.models.station_from(station, site.slot_at(now));
   if (today == nullptr) return {};
   const grid::Station* soon = site.models.station_from(station, site.slot_at(now + model_lead));
-  Route route{{}, today->paths, true};
+  Route route{{}, today->paths, station};
   for (const std::string& name :
        bridge(today->concentrators, (soon != nullptr ? soon : today)->concentrators)) {
     const site::NodeSpec* node = site.find_node(name);
@@ -86,10 +87,12 @@ void Paths::set_route(Route route) {
     const auto place = static_cast<std::size_t>(find(concentrator) - paths_.data());
     if (std::ranges::count(order_, place) == 0) order_.push_back(place);
   }
-  takes_audits_ = route.takes_audits;
+  station_ = route.station;
   required_ = std::max(1, std::min<int>(route.paths, order_.size()));
   choose_live_paths();
 }
+
+void Paths::want_a_spare() { spare_wanted_until_ = clock_ + spare_kept_for; }
 
 void Paths::renew_connections(Duration spread) {
   for (Path& path : paths_) path.outdated = path.phase != Phase::idle;
@@ -340,7 +343,7 @@ void Paths::dial_wanted_paths() {
   if (shunned != order.end()) std::rotate(shunned, shunned + 1, order.end());
   for (const std::size_t place : order) {
     Path& path = paths_[place];
-    if (found >= required_ + (keeps_a_witness() ? 1 : 0) && !path.live) {
+    if (found >= required_ + (required_ == 1 && clock_ < spare_wanted_until_ ? 1 : 0) && !path.live) {
       if (!path.surplus_since) path.surplus_since = clock_;
       if (path.phase != Phase::idle && clock_ - *path.surplus_since > surplus_linger) hang_up(path);
       continue;

@@ -45,8 +45,9 @@ class Paths {
   [[nodiscard]] PathSet good() const { return good_paths_; }
   [[nodiscard]] int required() const { return required_; }
   [[nodiscard]] bool has_several() const { return order_.size() > 1; }
-  // Whether a second concentrator is kept connected, to check the word of the only live one.
-  [[nodiscard]] bool keeps_a_witness() const { return takes_audits_ && required_ == 1 && has_several(); }
+  [[nodiscard]] StationId station() const { return station_; }
+  // For frames that the only live path has failed to save. The next good one stays connected for a while.
+  void want_a_spare();
   [[nodiscard]] Duration clock() const { return clock_; }  // Never steps.
   // The same, but it also moves between ticks.
   [[nodiscard]] Duration fine_clock(Instant now) const {
@@ -77,7 +78,8 @@ class Paths {
   std::vector<Path> paths_;
   std::vector<std::size_t> order_;  // Places in paths_, best first.
   int required_ = 1;
-  bool takes_audits_ = false;
+  StationId station_ = 0;
+  Duration spare_wanted_until_{};
   PathSet good_paths_ = 0;
   PathSet live_paths_ = 0;
   Duration clock_{};

@@ -1,12 +1,10 @@
 #include "station/sender.hpp"
 
-#include <sodium.h>
-
 #include <algorithm>
-#include <list>
+#include <map>
 
+#include "station/audit.hpp"
 #include "station/paths.hpp"
-#include "wire/frame_audit.hpp"
 #include "wire/frame_feed.hpp"
 
 namespace meridian::station {
@@ -28,6 +26,9 @@ constexpr Duration audit_patience = 5s;
 // A refused frame, or one with no slot, can't pass an audit. It may be forged, so it is resent only when no
 // estimate can use it.
 constexpr Duration unauditable_resent_after = wire::feed_late_max + 1s;
+// A station with a single concentrator offers it a frame that has failed its audit again after each of these,
+// and on every new connection. So frames that can never pass multiply its traffic only a few times.
+constexpr std::array<Duration, 5> offered_again_after{0s, 8s, 1min, 10min, 1h};
 constexpr std::size_t boots_remembered = 8;
 constexpr std::size_t fresh_losses_max = 4;  // For each receipt.
 
@@ -101,24 +102,29 @@ class Sender::State final : Paths::Owner {
   // With fewer paths, a frame may have enough answers already.
   void settle_answered(Instant now) {
     for (const auto& [sequence, progress] : progress_.all()) {
-      if (progress && progress->answered != 0 && !paths_.has_several()) end_audit_of(sequence);
       if (progress) settle_if_answered(now, sequence);
     }
+    offer_all_again();
     release_settled(now);
   }
 
   void on_tick(Instant now) {
     paths_.on_tick(now);
-    for (; !unauditable_.empty() && paths_.clock() >= unauditable_.front().first; unauditable_.pop_front())
-      doubt(unauditable_.front().second);
+    while (!to_offer_again_.empty() && to_offer_again_.begin()->first <= paths_.clock())
+      doubt(to_offer_again_.extract(to_offer_again_.begin()).mapped());
+    if (to_offer_again_.size() > 2 * progress_.size())
+      std::erase_if(to_offer_again_, [this](const auto& waiting) { return progress_of(waiting.second) == nullptr; });
+    if (doubted_ > 0) paths_.want_a_spare();
     if (paths_.clock() >= audit_due_) audit_ ? close_audit({}) : begin_audit();
   }
 
   void on_connected(NodeId concentrator) {
     paths_.on_connected(concentrator);
     const Path* path = paths_.find(concentrator);
-    if (!clock_ || path == nullptr || path->phase != Path::Phase::greeting) return;
-    links_.send(concentrator, encode(wire::LinkWish{wire::link_offer_of_timing}));
+    if (path == nullptr || path->phase != Path::Phase::greeting) return;
+    offer_all_again();
+    if (clock_) links_.send(concentrator, encode(wire::LinkWish{wire::link_offer_of_timing}));
+    links_.send(concentrator, encode(wire::LinkWish{wire::link_offer_of_vouchers}));
     links_.send(concentrator, encode(wire::LinkWish{0}));
   }
 
@@ -148,8 +154,11 @@ class Sender::State final : Paths::Owner {
     try {
       if (kind_of(message) == wire::LinkClockWanted::kind && clock_)
         return on_clock_wanted(*path, decode<wire::LinkClockWanted>(message).now);
+      if (kind_of(message) == wire::LinkVouched::kind)
+        return on_vouched(*path, decode<wire::LinkVouched>(message));
+      // From a concentrator of release 0.5, whose word is all that it has to give.
       if (kind_of(message) == wire::LinkAudited::kind)
-        return on_audited(*path, decode<wire::LinkAudited>(message));
+        return on_vouched(*path, {decode<wire::LinkAudited>(message).salt});
       Reader reader(message);
       if (reader.read<std::uint8_t>() != wire::LinkReceipt::kind) throw Malformed("not a receipt");
       reader(receipt_);
@@ -206,87 +215,111 @@ class Sender::State final : Paths::Owner {
     bool refused : 1 = false;
     bool settled : 1 = false;
     bool repeat : 1 = false;
-    bool awaits_witness : 1 = false;  // It was settled on one concentrator's word, and so is still kept.
-    bool is_doubted : 1 = false;      // Its audit failed, so it is resent to another.
-    bool is_unauditable : 1 = false;
+    // It was settled on one concentrator's word. It is kept until three stores sign for it, or a second
+    // concentrator answers for it as on two paths.
+    bool is_unproven : 1 = false;
+    bool awaits_audit : 1 = false;
+    bool is_doubted : 1 = false;  // It has failed one, and is being resent.
+    std::uint8_t audits_failed = 0;
 
-    [[nodiscard]] bool may_go() const { return settled && !awaits_witness; }
+    [[nodiscard]] bool may_go() const { return settled && !is_unproven; }
   };
-  struct Audit {
-    NodeId witness = 0;
-    std::uint64_t salt = 0;
-    std::vector<Sequence> frames;
-    bool leaves_some = false;
-  };
+
+  void await_audit(Sequence sequence) {
+    progress_of(sequence)->awaits_audit = true;
+    audit_cursor_ = std::min(audit_cursor_, sequence);
+  }
 
   void begin_audit() {
     audit_due_ = paths_.clock() + audit_interval;
-    Audit audit;
-    wire::LinkAudit request;
-    PathSet witness = 0;
+    const auto path = std::ranges::find_if(
+        paths_.all(), [](const Path& one) { return one.live && one.phase == Path::Phase::open; });
+    if (path == paths_.all().end() || audit_cursor_ >= spool_.end()) return;
+    std::optional<Audit> audit;
+    audit_leaves_some_ = false;
     for (auto& [sequence, progress] : progress_.from(audit_cursor_) | std::views::take(resend_scan_max)) {
-      if (witness == 0) audit_cursor_ = sequence;
-      if (!progress || !progress->awaits_witness || progress->is_doubted || progress->is_unauditable)
-        continue;
-      if (witness == 0) {
-        const PathSet others = paths_.good() & ~progress->answered;
-        if (others == 0) return;
-        const Path& path = paths_.all()[std::countr_zero(others)];
-        witness = paths_.bit_of(path);
-        randombytes_buf(&request.salt, sizeof request.salt);
-        audit = {path.concentrator, request.salt};
-      }
+      if (!audit) audit_cursor_ = sequence;
+      if (!progress || !progress->awaits_audit) continue;
       const SpooledFrame* frame = spool_.read(sequence);
       if (frame == nullptr || frame->slot <= 0 || progress->refused) {
-        progress->is_unauditable = true;
-        unauditable_.emplace_back(paths_.clock() + unauditable_resent_after, sequence);
+        fail_audit_of(sequence, unauditable_resent_after);
         continue;
       }
-      if (audit.frames.empty()) request.base_slot = frame->slot;
-      audit.leaves_some = (progress->answered & witness) != 0 ||
-                          audit.frames.size() == wire::audit_entries_max ||
-                          !std::in_range<std::int16_t>(frame->slot - request.base_slot);
-      if (audit.leaves_some) break;
-      audit.frames.push_back(sequence);
-      request.entries.push_back(
-          {static_cast<std::int16_t>(frame->slot - request.base_slot),
-           request.fingerprint_of({.config = frame->config, .frame = frame->frame, .proof = frame->proof})});
+      if (!audit) audit.emplace(path->concentrator);
+      audit_leaves_some_ = !audit->add(sequence, *frame);
+      if (audit_leaves_some_) break;
     }
-    if (audit.frames.empty()) return;
-    links_.send(audit.witness, encode(request));
+    if (!audit) return;
+    links_.send(path->concentrator, encode(audit->request()));
     audit_ = std::move(audit);
     audit_due_ = paths_.clock() + audit_patience;
   }
 
-  void on_audited(const Path& path, const wire::LinkAudited& answer) {
-    if (audit_ && audit_->witness == path.concentrator && audit_->salt == answer.salt)
-      close_audit(answer.held);
+  void on_vouched(const Path& path, const wire::LinkVouched& answer) {
+    if (audit_ && audit_->concentrator() == path.concentrator && audit_->request().salt == answer.salt)
+      close_audit(answer.vouchers);
   }
 
-  void close_audit(ByteView held) {
+  void close_audit(std::span<const wire::Voucher> vouchers) {
     const Audit audit = std::exchange(audit_, {}).value();
-    audit_due_ = paths_.clock() + (audit.leaves_some ? 0s : audit_interval);
-    for (std::size_t index = 0; index < audit.frames.size(); ++index)
-      index < held.size() && held[index] != 0 ? end_audit_of(audit.frames[index])
-                                              : doubt(audit.frames[index]);
+    audit_due_ = paths_.clock() + (audit_leaves_some_ ? 0s : audit_interval);
+    const std::vector<bool> is_vouched_for = audit.vouched_for(paths_.station(), vouchers, links_);
+    for (std::size_t index = 0; index < audit.frames().size(); ++index)
+      is_vouched_for[index] ? end_audit_of(audit.frames()[index]) : fail_audit_of(audit.frames()[index]);
+  }
+
+  void fail_audit_of(Sequence sequence, Duration least_wait = {}) {
+    Progress* progress = progress_of(sequence);
+    if (progress == nullptr || !progress->awaits_audit) return;
+    progress->awaits_audit = false;
+    const std::size_t failed = paths_.has_several() ? 0 : progress->audits_failed;
+    const bool has_a_turn = failed < offered_again_after.size();
+    progress->audits_failed += has_a_turn && !paths_.has_several() ? 1 : 0;
+    to_offer_again_.emplace(
+        has_a_turn ? paths_.clock() + std::max(least_wait, offered_again_after[failed]) : Duration::max(), sequence);
+  }
+
+  // A new connection may be to a new program, or another concentrator may have been listed.
+  void offer_all_again() {
+    std::erase_if(to_offer_again_, [this](const auto& waiting) {
+      const Progress* progress = progress_of(waiting.second);
+      if (progress != nullptr && progress->audits_failed == 0) return false;
+      doubt(waiting.second);
+      return true;
+    });
+    if (paths_.has_several()) return;
+    for (auto& [sequence, progress] : progress_.from(0)) {
+      if (progress) progress->audits_failed = 0;
+    }
   }
 
   void doubt(Sequence sequence) {
     Progress* progress = progress_of(sequence);
-    if (progress == nullptr) return;
-    progress->is_doubted = progress->awaits_witness;
+    if (progress == nullptr || !progress->is_unproven) return;
+    // A frame whose stamp the station itself disbelieves may be filed under another time, so that no store can
+    // sign for it.
+    const SpooledFrame* frame = paths_.has_several() || progress->refused ? nullptr : spool_.read(sequence);
+    if (frame != nullptr && (frame->slot <= 0 || (frame->birth && frame->birth->disputed)))
+      return end_audit_of(sequence);
+    set_doubted(*progress, true);
     for (Path& path : paths_.all()) path.resend_cursor = std::min(path.resend_cursor, sequence);
+  }
+
+  void set_doubted(Progress& progress, bool is_doubted) {
+    doubted_ += (is_doubted ? 1 : 0) - (progress.is_doubted ? 1 : 0);
+    progress.is_doubted = is_doubted;
   }
 
   void end_audit_of(Sequence sequence) {
     Progress* progress = progress_of(sequence);
     if (progress == nullptr) return;
-    progress->awaits_witness = progress->is_doubted = false;
+    progress->is_unproven = progress->awaits_audit = false;
+    set_doubted(*progress, false);
     if (sequence + frames_kept() < spool_.end()) release_if_settled(sequence);
   }
 
   [[nodiscard]] bool may_resend_on(const Path& path) const {
-    return path.live || (paths_.keeps_a_witness() && (paths_.good() & paths_.bit_of(path)) != 0);
+    return path.live || (doubted_ > 0 && (paths_.good() & paths_.bit_of(path)) != 0);
   }
 
   // Null once the spool has let go of the frame.
@@ -322,7 +355,7 @@ class Sender::State final : Paths::Owner {
   }
 
   void on_connection_lost(const Path& path) override {
-    if (audit_ && audit_->witness == path.concentrator) {
+    if (audit_ && audit_->concentrator() == path.concentrator) {
       audit_.reset();
       audit_due_ = paths_.clock();
     }
@@ -433,11 +466,16 @@ class Sender::State final : Paths::Owner {
   void record_answer(Instant now, Path& path, Sequence sequence, bool saved) {
     path.unanswered_since.reset();
     Progress* progress = progress_of(sequence);
-    if (progress != nullptr && progress->settled && (progress->answered & paths_.bit_of(path)) == 0)
-      return end_audit_of(sequence);
-    if (progress == nullptr || progress->settled) return;
+    if (progress == nullptr) return;
     progress->in_flight &= ~paths_.bit_of(path);
     progress->answered |= paths_.bit_of(path);
+    if (progress->settled) {
+      if (std::popcount(progress->answered) > 1) return end_audit_of(sequence);
+      if (!progress->is_doubted) return;
+      set_doubted(*progress, false);
+      progress->refused = !saved;
+      return await_audit(sequence);
+    }
     progress->refused = progress->refused || !saved;
     if (saved && observer_.on_saved) {
       if (const SpooledFrame* frame = spool_.read(sequence))
@@ -447,10 +485,12 @@ class Sender::State final : Paths::Owner {
   }
 
   [[nodiscard]] bool needs_resending(const Path& path, const Progress& progress) const {
-    const PathSet covered = progress.answered | (progress.in_flight & (paths_.good() | paths_.bit_of(path)));
-    if (progress.is_doubted && covered == progress.answered && (covered & paths_.bit_of(path)) == 0)
+    const PathSet on_its_way = progress.in_flight & (paths_.good() | paths_.bit_of(path));
+    if (progress.is_doubted && on_its_way == 0 &&
+        (!paths_.has_several() || (progress.answered & paths_.bit_of(path)) == 0))
       return true;
     if (!path.live) return false;
+    const PathSet covered = progress.answered | on_its_way;
     return progress.repeat || (!progress.settled && (covered & paths_.bit_of(path)) == 0 &&
                                std::popcount(covered) < paths_.required());
   }
@@ -547,10 +587,8 @@ class Sender::State final : Paths::Owner {
     Progress& progress = *progress_of(sequence);
     if (progress.settled) return;
     progress.settled = true;
-    // With no witness at hand, frames that nobody has answered for need the room more.
-    progress.awaits_witness = paths_.keeps_a_witness() && std::popcount(progress.answered) == 1 &&
-                              ((paths_.good() & ~progress.answered) != 0 || !spool_.is_over_half_full());
-    if (progress.awaits_witness) audit_cursor_ = std::min(audit_cursor_, sequence);
+    progress.is_unproven = outcome != Outcome::dropped && std::popcount(progress.answered) == 1;
+    if (progress.is_unproven) await_audit(sequence);
     --unsettled_;
     if (observer_.on_outcome) {
       static const SpooledFrame unreadable;
@@ -579,6 +617,7 @@ class Sender::State final : Paths::Owner {
         first = sequence;
         break;
       }
+      set_doubted(*progress_of(sequence), false);
       progress_.erase(sequence);
     }
     progress_.tidy();
@@ -599,10 +638,12 @@ class Sender::State final : Paths::Owner {
   Sequence first_;             // As in the spool.
   Ledger<Progress> progress_;  // Of the frames that the spool has.
   std::size_t unsettled_ = 0;
-  std::list<std::pair<Duration, Sequence>> unauditable_;  // With the time at which to doubt each.
-  std::optional<Audit> audit_;                            // That awaits its answer.
-  Duration audit_due_{};                                  // To give that up, or else to begin the next.
-  Sequence audit_cursor_ = 0;                             // No earlier frame needs one.
+  std::multimap<Duration, Sequence> to_offer_again_;  // Those that have failed an audit, by when.
+  std::int64_t doubted_ = 0;
+  std::optional<Audit> audit_;  // That awaits its answer.
+  bool audit_leaves_some_ = false;
+  Duration audit_due_{};       // To give that up, or else to begin the next.
+  Sequence audit_cursor_ = 0;  // No earlier frame needs one.
 
   // Shared by all of a thread's stations, which keeps them in the cache.
   static inline thread_local Bytes message_;

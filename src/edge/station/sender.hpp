@@ -7,6 +7,7 @@
 #include "frames/station_configuration.hpp"
 #include "site/site.hpp"
 #include "station/spool.hpp"
+#include "wire/frame_audit.hpp"
 
 namespace meridian::station {
 
@@ -23,12 +24,16 @@ class Links {
   virtual void send_datagram(NodeId concentrator, ByteView message) { send(concentrator, message); }
   // Whether its machine leaves what was sent on the stream unacknowledged.
   virtual bool is_unreachable(NodeId /*concentrator*/) { return false; }
+  // The name of the site's store that has signed the statement, if any has.
+  virtual std::optional<std::string> store_that_signed(ByteView /*statement*/, const wire::Voucher& /*voucher*/) {
+    return std::nullopt;
+  }
 };
 
 struct Route {
   std::vector<NodeId> concentrators;  // Best first; at most 16 count.
   int paths = 2;
-  bool takes_audits = false;  // See wire/frame_audit.hpp.
+  StationId station = 0;
 
   bool operator==(const Route&) const = default;
 };

@@ -222,21 +222,42 @@ Instant Verifier::first_made() const {
 
 Instant Verifier::expires() const { return expiry_of(parts_->authorities.back().get()); }
 
-std::optional<CertificateFacts> Verifier::signer_of(ByteView message, ByteView certificate_der,
-                                                    ByteView signature) const {
-  const std::uint8_t* next = certificate_der.data();
-  const Certificate certificate(d2i_X509(nullptr, &next, static_cast<long>(certificate_der.size())));
+struct Signer::Parts {
+  Certificate certificate;
+  CertificateFacts facts;
+};
+
+const CertificateFacts& Signer::facts() const { return parts_->facts; }
+
+bool Signer::has_signed(ByteView message, ByteView signature) const {
   const DigestContext context(EVP_MD_CTX_new());
-  const auto issued_it = [&](const Certificate& authority) {
-    return X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) == 1;
-  };
-  const bool good = certificate && std::ranges::any_of(parts_->authorities, issued_it) &&
-                    EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr,
-                                         X509_get0_pubkey(certificate.get())) == 1 &&
+  const bool good = EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr,
+                                         X509_get0_pubkey(parts_->certificate.get())) == 1 &&
                     EVP_DigestVerify(context.get(), signature.data(), signature.size(), message.data(),
                                      message.size()) == 1;
   ERR_clear_error();  // Left there, an error would be taken for that of this thread's next TLS call.
-  return good ? facts_of(certificate.get()) : std::nullopt;
+  return good;
+}
+
+std::optional<Signer> Verifier::accept(ByteView certificate_der) const {
+  const std::uint8_t* next = certificate_der.data();
+  Certificate certificate(d2i_X509(nullptr, &next, static_cast<long>(certificate_der.size())));
+  const auto issued_it = [&](const Certificate& authority) {
+    return X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) == 1;
+  };
+  const bool good = certificate && std::ranges::any_of(parts_->authorities, issued_it);
+  ERR_clear_error();
+  const std::optional<CertificateFacts> facts = good ? facts_of(certificate.get()) : std::nullopt;
+  if (!facts) return std::nullopt;
+  Signer signer;
+  signer.parts_ = std::make_shared<Signer::Parts>(Signer::Parts{std::move(certificate), *facts});
+  return signer;
+}
+
+std::optional<CertificateFacts> Verifier::signer_of(ByteView message, ByteView certificate_der,
+                                                    ByteView signature) const {
+  const std::optional<Signer> signer = accept(certificate_der);
+  return signer && signer->has_signed(message, signature) ? std::optional(signer->facts()) : std::nullopt;
 }
 
 }  // namespace meridian::trust

@@ -49,6 +49,18 @@ class Holder {
 // A new authority's certificate, then its private key.
 std::string make_authority_pem(Instant now);
 
+// A certificate that an authority has issued. Safe to share between threads.
+class Signer {
+ public:
+  [[nodiscard]] const CertificateFacts& facts() const;
+  [[nodiscard]] bool has_signed(ByteView message, ByteView signature) const;
+
+ private:
+  friend class Verifier;
+  struct Parts;
+  std::shared_ptr<const Parts> parts_;
+};
+
 // Checks against the certificates of one or more authorities. Safe to share between threads.
 class Verifier {
  public:
@@ -58,6 +70,8 @@ class Verifier {
   // Dates are left to the caller: a record stays valid after its signer's certificate has expired.
   [[nodiscard]] std::optional<CertificateFacts> signer_of(ByteView message, ByteView certificate_der,
                                                           ByteView signature) const;
+  // For many messages of one signer. Nothing if the certificate is no authority's.
+  [[nodiscard]] std::optional<Signer> accept(ByteView certificate_der) const;
   [[nodiscard]] Instant first_made() const;  // The first of the authorities, rounded down to a second.
   [[nodiscard]] Instant expires() const;     // The last of the authorities.
 

@@ -185,9 +185,11 @@ class Concentrator final : public node::Node {
     nlohmann::json troubles = nlohmann::json::array();
     int awaited = 0;
     std::vector<StationId> heard;
+    std::map<AuditHabit, std::vector<StationId>> by_habit;
     for (const auto& station : stations_) {
       const wire::FeedStation described = station->describe(current);
       if (station->is_heard(current)) heard.push_back(station->id);
+      if (station->link) by_habit[witness_.habit_of(station->id)].push_back(station->id);
       awaited += described.awaited ? 1 : 0;
       if (described.trouble != estimation::Reason::no_frame) {
         troubles.push_back({{"station", station->id}, {"reason", to_string(described.trouble)}});
@@ -198,6 +200,8 @@ class Concentrator final : public node::Node {
                           state(feed_.reaches_a_cell(now), intake_.replicator().can_save())))},
             {"stations", static_cast<int>(stations_heard_)},
             {"station_ids", heard},
+            {"stations_without_audits", by_habit[AuditHabit::none]},
+            {"stations_witnessed", by_habit[AuditHabit::asks_for_its_word]},
             {"stations_on_time", awaited},
             {"troubled_stations", troubles},
             {"troubled_devices", devices_ ? devices_->troubles() : nlohmann::json::array()},
@@ -312,6 +316,7 @@ class Concentrator final : public node::Node {
       if (version != wire::link_version)
         throw Malformed("station {} speaks version {} of the link", id, version);
       station->link.emplace(host_, id, ++links_made_);
+      witness_.on_hello(id);
       begin_interval(*station, now);
       station->publish_metrics(host_);
       station->link->send_receipt();
@@ -322,7 +327,9 @@ class Concentrator final : public node::Node {
         host_.send_datagram({Role::station, id}, encode(wire::LinkProbe{}));
     } else if (kind == wire::LinkWish::kind) {
       const std::uint16_t frames = decode<wire::LinkWish>(message).frames;
-      if (frames != wire::link_offer_of_timing) {
+      if (frames == wire::link_offer_of_vouchers) {
+        witness_.on_offer(id);
+      } else if (frames != wire::link_offer_of_timing) {
         resend_budget_.note_wanted(*station->link, frames);
       } else if (!std::exchange(station->link->asked_for_clock, true)) {
         host_.send({Role::station, id}, wire::LinkClockWanted{now});

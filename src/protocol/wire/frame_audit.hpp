@@ -1,7 +1,7 @@
 #pragma once
 
 // A station with one path has only one concentrator's word that a frame is saved. Before it lets go, it has
-// another, its *witness*, ask the stores. Only from release 0.5.
+// that concentrator ask the stores, and checks their signatures.
 
 #include "wire/frame_record.hpp"
 
@@ -12,7 +12,7 @@ constexpr std::size_t audit_entries_max = 1024;
 // Of all that makes a frame's identity. Whoever lacks the key can't make two frames that share one.
 std::uint64_t fingerprint_of(const FrameRecord& record, std::array<std::uint64_t, 2> key);
 
-// Station to witness. It replaces any that is unanswered.
+// Station to concentrator. It replaces any that is unanswered.
 struct LinkAudit {
   static constexpr std::uint8_t kind = 0x29;
   struct Entry {
@@ -31,7 +31,7 @@ struct LinkAudit {
   void check_limits() const;  // Throws Malformed.
 };
 
-// The witness's answer.
+// The answer to a station that hasn't offered to take vouchers. It asks another concentrator than its own.
 struct LinkAudited {
   static constexpr std::uint8_t kind = 0x2A;
   std::uint64_t salt = 0;
@@ -39,19 +39,44 @@ struct LinkAudited {
   MERIDIAN_FIELDS(salt, held)
 };
 
-// Witness to each of the station's stores.
+// One store's word.
+struct Voucher {
+  Bytes held;  // For each entry, 1 if that frame is synced here.
+  // Of `vouched_statement`, with the store's credential. Both are empty if it holds none, or wasn't asked to sign.
+  Bytes certificate, signature;
+  MERIDIAN_FIELDS(held, certificate, signature)
+};
+constexpr std::size_t vouchers_max = 5;
+
+// Of the slot, the configuration's tag, the frame and its proof. The concentrator learns an audit's salt before
+// the stores do, and could forge a frame with the same fingerprint, so a signature covers these instead.
+Digest digest_to_vouch_for(const FrameRecord& record);
+// `digests` are of the entries that are held, in order.
+Bytes vouched_statement(StationId station, std::uint64_t salt, std::span<const Digest> digests);
+
+// The answer to a station that has offered to take it.
+struct LinkVouched {
+  static constexpr std::uint8_t kind = 0x39;
+  std::uint64_t salt = 0;
+  std::vector<Voucher> vouchers;
+  MERIDIAN_FIELDS(salt, vouchers)
+};
+
+// Concentrator to each of the station's stores.
 struct StoreAudit {
   static constexpr std::uint8_t kind = 0x2B;
   StationId station = 0;
+  bool is_signed = false;
   LinkAudit audit;
-  MERIDIAN_FIELDS(station, audit)
+  MERIDIAN_FIELDS(station, is_signed, audit)
 };
 
 struct StoreAudited {
   static constexpr std::uint8_t kind = 0x2C;
   StationId station = 0;
-  LinkAudited answer;  // Of this store alone.
-  MERIDIAN_FIELDS(station, answer)
+  std::uint64_t salt = 0;
+  Voucher voucher;
+  MERIDIAN_FIELDS(station, salt, voucher)
 };
 
 }  // namespace meridian::wire

@@ -20,6 +20,8 @@ constexpr int link_wish_max = 1024;
 constexpr std::uint16_t link_offer_of_timing = 0xFFFF;
 // A wish for link_wish_max frames, from a station whose spool is over half full.
 constexpr std::uint16_t link_urgent_wish = 0xFFFE;
+// Like the offer of timing: the station wants its audits answered with the stores' signatures.
+constexpr std::uint16_t link_offer_of_vouchers = 0xFFFD;
 
 // A station numbers its frames. The numbers mean something only within one connection.
 using Sequence = std::uint64_t;

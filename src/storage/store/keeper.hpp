@@ -54,6 +54,7 @@ class Keeper {
   // After that, and after a start, memory holds items that may be on no disk, so a copy of one must not be
   // taken for a duplicate. Until they are sealed, only later slots can be written.
   [[nodiscard]] bool is_restoring(Slot slot) const { return slot <= restoring_through_; }
+  [[nodiscard]] Slot restoring_through() const { return restoring_through_; }
 
   [[nodiscard]] bool is_open() const { return opened_; }  // The log has been read.
   // Whatever its cap says: retention may be waiting for a summary.

@@ -33,7 +33,7 @@ constexpr std::array kinds_between_groups{ProtectedSpans::kind, ChangedPages::ki
 
 class Store final : public node::Node {
  public:
-  Store(node::Host& host, site::SitePtr site)
+  Store(node::Host& host, site::SitePtr site, SignVoucher sign)
       : host_(host),
         site_(std::move(site)),
         standing_(site_->shards.size()),
@@ -42,7 +42,7 @@ class Store final : public node::Node {
         open_(site_->settings.rate),
         log_(host),
         keeper_(host, site_, segment_store_, open_, log_, reserve_),
-        intake_(host, site_, segment_store_, open_, log_, keeper_),
+        intake_(host, site_, segment_store_, open_, log_, keeper_, std::move(sign)),
         writers_(host, segment_store_, keeper_),
         loss_teller_(host, segment_store_.losses()),
         coverage_(host, site_, [this] { return reads_.lost_windows(); }),
@@ -489,7 +489,12 @@ class Store final : public node::Node {
 }  // namespace
 
 std::unique_ptr<node::Node> make_node(node::Host& host, site::SitePtr site) {
-  return std::make_unique<Store>(host, std::move(site));
+  SignVoucher sign = sign_with_credential(host, *site);
+  return make_node_signing_by(std::move(sign), host, std::move(site));
+}
+
+std::unique_ptr<node::Node> make_node_signing_by(SignVoucher sign, node::Host& host, site::SitePtr site) {
+  return std::make_unique<Store>(host, std::move(site), std::move(sign));
 }
 
 }  // namespace meridian::store

@@ -62,6 +62,7 @@ class Doctor {
     check("machines", &Doctor::machines);
     check("archive", &Doctor::archive);
     check("stations", &Doctor::stations);
+    check("agents", &Doctor::agents);
     check("estimates", &Doctor::estimates);
     return diagnoses_;
   }
@@ -326,6 +327,27 @@ class Doctor {
       }
     }
     return "every store that answers has caught up, and vouches for three copies";
+  }
+
+  std::string agents() {
+    std::set<StationId> unaudited, witnessed;
+    for (const auto& [node, answer] : up_) {
+      unaudited.merge(answer.value("stations_without_audits", std::set<StationId>{}));
+      witnessed.merge(answer.value("stations_witnessed", std::set<StationId>{}));
+    }
+    std::vector<StationId> exposed;
+    for (const grid::Station& station : site_.ready_model_at(wall_clock())->stations) {
+      const bool has_one_path = station.paths == 1 || station.concentrators.size() == 1;
+      if (has_one_path && unaudited.contains(station.id) && !witnessed.contains(station.id))
+        exposed.push_back(station.id);
+    }
+    if (const std::size_t count = exposed.size(); count > 0) {
+      exposed.resize(std::min(count, findings_max));
+      note(Severity::warning, "{} stations with one path drop frames on one concentrator's word, such as {}: upgrade their agents, "
+           "which are of release 0.4 or earlier, or of 0.5 with no second concentrator to ask",
+           count, fmt::join(exposed, ", "));
+    }
+    return "every station on the acknowledged link has two paths, or audits its one";
   }
 
   // Estimates flow even if no station is heard: they then leave every bus without a value.

@@ -4,6 +4,7 @@
 
 #include "frames/proof.hpp"
 #include "station/sender.hpp"
+#include "support/vouchers.hpp"
 #include "world/cluster/audit.hpp"
 #include "world/cluster/tiny_grid.hpp"
 
@@ -37,6 +38,9 @@ class SimulatedStation final : public Client, station::Links {
   void hang_up(NodeId concentrator) override;
   void send(NodeId concentrator, ByteView message) override;
   void send_datagram(NodeId concentrator, ByteView message) override;
+  std::optional<std::string> store_that_signed(ByteView statement, const wire::Voucher& voucher) override {
+    return testing::simulated_store_that_signed(statement, voucher);
+  }
 
   SimulatedHost& host_;
   site::SitePtr site_;

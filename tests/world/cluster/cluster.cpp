@@ -18,6 +18,10 @@
 namespace meridian::world {
 namespace {
 
+std::unique_ptr<node::Node> make_simulated_store(node::Host& host, site::SitePtr site) {
+  return store::make_node_signing_by(testing::signing_as_store(host.self()), host, std::move(site));
+}
+
 constexpr int zones = 3;
 
 void give_groups_their_own_nodes(site::Site& site) {
@@ -126,7 +130,7 @@ Cluster::Cluster(std::uint64_t seed, const Layout& its_layout)
 
 SimulatedHost& Cluster::add_machine(const site::NodeSpec& node) {
   const auto make_node = node.role == Role::concentrator ? concentrator::make_node
-                         : node.role == Role::store      ? store::make_node
+                         : node.role == Role::store      ? make_simulated_store
                          : node.role == Role::estimator  ? estimator::make_node
                                                          : gateway::make_node;
   SimulatedHost& host = world.add({node.role, node.id}, [=, this](SimulatedHost& self) {

@@ -16,9 +16,12 @@ bool are_enough(std::uint8_t holders) { return holders >= archive::copies; }
 
 void Witness::on_audit(const site::Site& site, StationId station, const wire::LinkAudit& audit) {
   audit.check_limits();
-  Inquiry& inquiry = inquiries_[station] = {audit.salt, host_.steady_time(), {}, Bytes(audit.entries.size())};
+  AuditHabit& habit = habits_[station];
+  habit = std::max(habit, AuditHabit::asks_for_its_word);
+  Inquiry& inquiry = inquiries_[station] = {
+      audit.salt, host_.steady_time(), {}, Bytes(audit.entries.size()), habit == AuditHabit::takes_vouchers};
   for (const NodeId store : site.shards[site.shard_of(station)].stores) {
-    if (host_.send({Role::store, store}, wire::StoreAudit{station, audit})) inquiry.awaited.insert(store);
+    if (host_.send({Role::store, store}, wire::StoreAudit{station, inquiry.is_signed, audit})) inquiry.awaited.insert(store);
   }
 }
 
@@ -26,11 +29,12 @@ void Witness::on_answer(NodeId store, const wire::StoreAudited& audited) {
   const auto found = inquiries_.find(audited.station);
   if (found == inquiries_.end()) return;
   Inquiry& inquiry = found->second;
-  const auto& [salt, held] = audited.answer;
-  if (salt != inquiry.salt || held.size() != inquiry.holders.size() || inquiry.awaited.erase(store) == 0)
+  const Bytes& held = audited.voucher.held;
+  if (audited.salt != inquiry.salt || held.size() != inquiry.holders.size() || inquiry.awaited.erase(store) == 0)
     return;
   for (std::size_t index = 0; index < held.size(); ++index)
     inquiry.holders[index] += held[index] != 0 ? 1 : 0;
+  if (!audited.voucher.signature.empty()) inquiry.vouchers.push_back(audited.voucher);
   if (!inquiry.awaited.empty() && !std::ranges::all_of(inquiry.holders, are_enough)) return;
   answer(audited.station, inquiry);
   inquiries_.erase(found);
@@ -45,6 +49,10 @@ void Witness::tick() {
 }
 
 void Witness::answer(StationId station, const Inquiry& inquiry) {
+  if (inquiry.is_signed) {
+    host_.send({Role::station, station}, wire::LinkVouched{inquiry.salt, inquiry.vouchers});
+    return;
+  }
   wire::LinkAudited audited{inquiry.salt};
   for (const std::uint8_t holders : inquiry.holders) audited.held.push_back(are_enough(holders) ? 1 : 0);
   host_.send({Role::station, station}, audited);

@@ -49,7 +49,7 @@ bool came_live(const wire::FrameRecord& record) {
 }  // namespace
 
 Intake::Intake(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, OpenBlocks& open,
-               WriteLog& log, Keeper& keeper)
+               WriteLog& log, Keeper& keeper, SignVoucher sign)
     : host_(host),
       site_(site),
       segment_store_(segment_store),
@@ -57,6 +57,7 @@ Intake::Intake(node::Host& host, const site::SitePtr& site, SegmentStore& segmen
       log_(log),
       keeper_(keeper),
       loader_(host.make_worker("backfill", 1, node::Priority::normal)),
+      audits_(host, segment_store, std::move(sign)),
       admission_(site, host.random()),
       former_routes_(host, std::bind_front(&Admission::set_former_routes, &admission_)),
       frames_new_(frame_counter(host, "new")),
@@ -407,8 +408,8 @@ void Intake::send(Answers answers, bool synced) {
     for (archive::ParcelAnswer& answer : message.written.answers) {
       if (!synced) answer = {answer.id, Answer::unavailable};
     }
-    for (const wire::StoreAudited& audited : message.audits) {
-      if (synced) host_.send(peer, audited);
+    for (FrameAudit& audit : message.audits) {
+      if (synced) audits_.finish(peer, std::move(audit));
     }
     if (message.written.answers.empty()) continue;
     message.holdings.empty() ? host_.send(peer, message.written) : host_.send(peer, message);

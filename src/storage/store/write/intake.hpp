@@ -4,7 +4,7 @@
 
 #include "store/keeper.hpp"
 #include "store/write/admission.hpp"
-#include "wire/frame_audit.hpp"
+#include "store/write/frame_audits.hpp"
 
 namespace meridian::store {
 
@@ -12,7 +12,7 @@ namespace meridian::store {
 class Intake {
  public:
   Intake(node::Host& host, const site::SitePtr& site, SegmentStore& segment_store, OpenBlocks& open,
-         WriteLog& log, Keeper& keeper);
+         WriteLog& log, Keeper& keeper, SignVoucher sign);
 
   // Throws Malformed if the sender's role may not write that.
   void on_write(Instant now, node::Peer from, const archive::Write& write);
@@ -45,7 +45,7 @@ class Intake {
     archive::Deadline patience;
   };
   struct Reply : archive::WrittenWithHoldings {
-    std::vector<wire::StoreAudited> audits;
+    std::vector<FrameAudit> audits;
   };
   using Answers = std::map<node::Peer, Reply>;
 
@@ -79,6 +79,7 @@ class Intake {
   WriteLog& log_;
   Keeper& keeper_;
   node::Worker& loader_;
+  FrameAudits audits_;
   Admission admission_;
   FormerRouteReader former_routes_;
 

@@ -1,6 +1,7 @@
 // How a store answers a concentrator that only asks for frames, since their other path has probably brought
 // them.
 
+#include "archive/quorum.hpp"
 #include "store/write/intake.hpp"
 
 namespace meridian::store {
@@ -14,6 +15,7 @@ constexpr std::size_t audits_per_writer_max = 4096;
 constexpr std::size_t query_entries_max = 8 << 10;
 // Four bytes of a query make a store hash a whole frame. Past this a concentrator is told to send its frames.
 constexpr double queried_bytes_per_second = 40e6;
+constexpr double sealed_block_searched_bytes = 32 << 10;
 
 }  // namespace
 
@@ -29,36 +31,29 @@ void Intake::take_query(Instant now, node::Peer from, const archive::Parcel& par
   queries_.push_back({from, parcel.id, std::move(frames), {now, query_patience}});
 }
 
-// Like a query, it is answered after the next commit, and only from memory. A station resends the rest.
+// What is in memory is synced once the next commit is done. Memory is searched before the segments, so no
+// frame slips between the two.
 void Intake::on_audit(Instant now, node::Peer concentrator, const wire::StoreAudit& request) {
-  const wire::LinkAudit& audit = request.audit;
-  audit.check_limits();
+  request.audit.check_limits();
+  std::vector<FrameAudit>& waiting = next_commit_[concentrator].audits;
+  if (waiting.size() >= audits_per_writer_max) return;
+  FrameAudit& audit = waiting.emplace_back(request);
   Credit& credit = query_credit_[concentrator];
   credit.earn(now, queried_bytes_per_second, 250ms);
-  const auto holds = [&](Stream stream, wire::LinkAudit::Entry entry) {
-    const Slot slot = audit.base_slot + entry.offset;
-    const archive::Block* block = open_.find({archive::window_of(slot), stream});
-    if (block == nullptr || credit.bytes <= 0 || keeper_.is_restoring(slot)) return false;
-    for (std::size_t index = block->lower_bound(slot); index < block->size() && block->slot_at(index) == slot;
-         ++index) {
-      const wire::FrameRecord record = block->frame(index);
-      credit.bytes -=
-          static_cast<double>(wire::record_head_bytes + record.frame.size() + record.proof.size());
-      if (audit.fingerprint_of(record) == entry.fingerprint) return true;
+  // Only a shard's members are sure to be on different machines.
+  if (keeper_.is_open() && archive::is_member(site_->shards[site_->shard_of(request.station)], host_.self()) &&
+      admission_.find_route(static_cast<NodeId>(concentrator.id), request.station) != nullptr) {
+    for (const BlockKey key : audit.blocks_to_search()) {
+      const archive::Block* block = open_.find(key);
+      if (block != nullptr && credit.bytes > 0 && !keeper_.why_not_accepting())
+        credit.bytes -= static_cast<double>(audit.search(*block, keeper_.restoring_through() + 1));
     }
-    return false;
-  };
-  const bool may_vouch =
-      !keeper_.why_not_accepting() &&
-      admission_.find_route(static_cast<NodeId>(concentrator.id), request.station) != nullptr;
-  std::vector<wire::StoreAudited>& waiting = next_commit_[concentrator].audits;
-  if (waiting.size() >= audits_per_writer_max) return;
-  Bytes& held = waiting.emplace_back(wire::StoreAudited{request.station, {audit.salt}}).answer.held;
-  for (const wire::LinkAudit::Entry entry : audit.entries)
-    held.push_back(may_vouch && (holds(request.station, entry) ||
-                                 holds(archive::sighting_stream(request.station), entry))
-                       ? 1
-                       : 0);
+    for (const BlockKey key : audit.blocks_to_search()) {
+      if (credit.bytes <= 0 || key.window > segment_store_.newest()) break;
+      credit.bytes -= sealed_block_searched_bytes;
+      audit.sealed_to_search.push_back(key);
+    }
+  }
   commit_if_due(now);
 }
 

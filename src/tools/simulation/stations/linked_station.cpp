@@ -203,6 +203,9 @@ class LinkedStation final : public Device, private station::Links {
   }
 
   bool is_unreachable(NodeId concentrator) override { return sockets_.is_unreachable(concentrator); }
+  std::optional<std::string> store_that_signed(ByteView statement, const wire::Voucher& voucher) override {
+    return sockets_.store_that_signed(statement, voucher);
+  }
 
   // The greeting tells the Sender how slow the path is. Resent frames only keep their place in line: a delay
   // of their own would hold up the next live one.
