@@ -101,9 +101,5 @@ def test_a_concentrators_secret_keeps_no_mac_frame_out(lab):
     unit(lab, "concentrator", "AForgerWithAConcentratorsSecretKeepsNoMacFrameOut")
 
 
-def test_a_banned_concentrators_word_keeps_no_frame_out_of_the_summaries(lab):
-    unit(lab, "store", "KeepAFrameThatOneConcentratorSpeaksAgainst")
-
-
 def test_a_concentrator_cannot_fill_the_stores_with_made_up_frames(lab):
     unit(lab, "store", "AnUnsignedStationsForgeriesTakeLittleMoreRoomThanItsGenuineFrames")

@@ -7,22 +7,6 @@
 namespace meridian::testing {
 namespace {
 
-TEST_F(Summaries, DISABLED_KeepAFrameThatOneConcentratorSpeaksAgainst) {
-  const auto used = [&] { return trend(1).series.at(2).points.at(0).count; };
-  await_summaries();
-  const auto before = used();
-  SampleFrame copy = rig.station(3).frame(past.from);
-  copy.delay_ms = wire::code_of_early_stamp;
-  ASSERT_EQ(rig.save(1, copy), Outcome::saved);
-  await_summaries();
-  rig.change_site([&](site::Site& site) {
-    std::ranges::find(site.nodes, rig.concentrators[1]->self(), &site::NodeSpec::id)->banned = true;
-  });
-  await_summaries();
-  PROMISE();
-  EXPECT_EQ(used(), before);
-}
-
 TEST(Admission, DISABLED_AnUnsignedStationsForgeriesTakeLittleMoreRoomThanItsGenuineFrames) {
   Rig rig;
   constexpr int slots = 600;

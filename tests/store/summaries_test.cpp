@@ -22,6 +22,23 @@ TEST_F(Summaries, GiveWhatTheFramesAndEstimatesGiveAlsoForPartsOfWindows) {
   EXPECT_GT(std::abs(whole.series.at(5).points.at(0).mean), 179);
 }
 
+TEST_F(Summaries, KeepAFrameThatOneConcentratorSpeaksAgainst) {
+  const auto used = [&] { return trend(1).series.at(2).points.at(0).count; };
+  await_summaries();
+  const auto before = used();
+  SampleFrame copy = rig.station(3).frame(past.from);
+  copy.delay_ms = wire::code_of_early_stamp;
+  ASSERT_EQ(rig.save(1, copy), Outcome::saved);
+  await_summaries();
+  for (const bool is_banned : {true, false, true}) {
+    rig.change_site([&](site::Site& site) {
+      std::ranges::find(site.nodes, rig.concentrators[1]->self(), &site::NodeSpec::id)->banned = is_banned;
+    });
+    await_summaries();
+    EXPECT_EQ(used(), is_banned ? before : before - 1);
+  }
+}
+
 TEST_F(Summaries, AreNeverStaleAfterBackfillOrACorrection) {
   await_summaries();
   rig.offer(0, rig.station(3).frame(dip + 1, -0.9), archive::Urgency::backfill);

@@ -88,7 +88,9 @@ class Fold {
     if (!fault) fault = fault_in_layout(site_);
     if (fault) std::tie(site_.nodes, site_.shards, history_.last_node_id, site_.grouping) = before;
     for (const NodeSpec& node : std::get<0>(before)) {
-      if (site_.find_node(node.id) == nullptr) history_.removed_nodes[node.id] = node.name;
+      if (site_.find_node(node.id) != nullptr) continue;
+      history_.removed_nodes[node.id] = node.name;
+      if (node.banned) history_.removed_while_banned.push_back(node.id);
     }
     for (Shard& shard : site_.shards) {
       if (shard.handover && site_.find_node(shard.handover->from) == nullptr) shard.handover.reset();
@@ -370,6 +372,14 @@ Slot first_slot_under(const Site& site, Release release) {
     if (std::ranges::any_of(change->actions, is_upgrade)) return site.slot_at(change->by.issued);
   }
   return 0;
+}
+
+std::vector<NodeId> banned_nodes(const Site& site) {
+  std::vector<NodeId> ids = site.history ? site.history->removed_while_banned : std::vector<NodeId>{};
+  for (const NodeSpec& node : site.nodes) {
+    if (node.banned) ids.push_back(node.id);
+  }
+  return ids;
 }
 
 std::string name_of_node(const Site& site, NodeId id) {

@@ -37,6 +37,7 @@ struct History {
   std::vector<std::string> revoked_gateway_serials;
   NodeId last_node_id = 0;                      // Removed nodes too.
   std::map<NodeId, std::string> removed_nodes;  // Their names.
+  std::vector<NodeId> removed_while_banned;
   std::optional<ModelHistory> models;
 
   [[nodiscard]] std::uint64_t next_sequence() const {
@@ -54,6 +55,9 @@ SitePtr admit_change(const SitePtr& site, const ChangePtr& change, Instant now);
 // When the site's upgrade to that release was finished: 0 if it never ran an earlier one, and the last slot
 // that there is if the upgrade is still to come.
 Slot first_slot_under(const Site& site, Release release);
+
+// Those whose word against a frame counts for nothing. A removal lifts no ban.
+std::vector<NodeId> banned_nodes(const Site& site);
 
 // A node that has been removed keeps its name, since the archive knows it by its id.
 std::string name_of_node(const Site& site, NodeId id);

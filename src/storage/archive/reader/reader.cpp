@@ -16,6 +16,7 @@
 #include "archive/shards.hpp"
 #include "node/link_messages.hpp"
 #include "node/session.hpp"
+#include "site/history/history.hpp"
 
 namespace meridian::archive {
 namespace {
@@ -88,13 +89,8 @@ Block FetchedBlock::unite() const {
 }
 
 Block FetchedBlock::decode(const site::Site* site) const {
-  std::vector<NodeId> banned;
-  for (const site::NodeSpec& node :
-       site != nullptr ? std::span(site->nodes) : std::span<const site::NodeSpec>{}) {
-    if (node.banned) banned.push_back(node.id);
-  }
   Block block = unite();
-  block.keep_best_standings(banned);
+  block.keep_best_standings(site != nullptr ? site::banned_nodes(*site) : std::vector<NodeId>{});
   return block;
 }
 

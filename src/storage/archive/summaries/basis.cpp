@@ -1,5 +1,7 @@
 #include "archive/summaries/basis.hpp"
 
+#include <numeric>
+
 #include "site/history/history.hpp"
 #include "site/history/model_history.hpp"
 
@@ -29,7 +31,17 @@ Basis::Basis(const site::Site& site) {
     std::uint64_t sum = 0;
     for (auto& [slot, print] : *steps) print = sum += print;
   }
+  const std::vector<NodeId> banned = site::banned_nodes(site);
+  std::set<NodeId> nodes(banned.begin(), banned.end());
+  for (const NodeId node : site.nodes_with(Role::concentrator)) nodes.insert(node);
+  if (site.history) {
+    for (const auto& [node, name] : site.history->removed_nodes) nodes.insert(node);
+  }
+  for (const NodeId node : nodes)
+    (std::ranges::count(banned, node) > 0 ? banned_ : trusted_).push_back(print_of(std::string("ban"), node));
 }
+
+std::uint64_t Basis::of_bans() const { return std::accumulate(banned_.begin(), banned_.end(), std::uint64_t{0}); }
 
 std::uint64_t Basis::print_in(const Steps& steps, SlotRange range) {
   auto step = std::prev(steps.upper_bound(std::max<Slot>(range.from, 0)));

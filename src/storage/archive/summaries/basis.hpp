@@ -25,6 +25,11 @@ class Basis {
   [[nodiscard]] std::uint64_t of_readings(SlotRange range) const { return print_in(readings_, range); }
   // Its keys. A new one, which may hold from any time, matters only where frames have been refused.
   [[nodiscard]] std::uint64_t of_refusals(SlotRange range) const { return print_in(refusals_, range); }
+  // A ban reaches every slot, but matters only where frames have been left out. It is 0 with no ban.
+  [[nodiscard]] std::uint64_t of_bans() const;
+  // One for each concentrator that there is or has been.
+  [[nodiscard]] const std::vector<std::uint64_t>& prints_of_banned() const { return banned_; }
+  [[nodiscard]] const std::vector<std::uint64_t>& prints_of_trusted() const { return trusted_; }
 
  private:
   using Steps = std::map<Slot, std::uint64_t>;  // The sum of the prints of all that has begun by that slot.
@@ -32,6 +37,7 @@ class Basis {
   static std::uint64_t print_in(const Steps& steps, SlotRange range);
 
   Steps readings_{{0, 0}}, refusals_{{0, 1}};
+  std::vector<std::uint64_t> banned_, trusted_;
 };
 
 }  // namespace meridian::archive

@@ -7,6 +7,7 @@
 namespace meridian::store {
 namespace {
 
+constexpr std::uint64_t print_of_using_every_frame = 1;
 constexpr std::size_t windows_known_max = 6 * archive::page_windows;
 constexpr Window reads_like_a_comparison = 16;
 
@@ -36,6 +37,21 @@ std::vector<std::uint64_t> SummarySite::prints_for(Family family, Window window,
   std::vector prints{basis.of_readings(range)};
   if (has_refusals) prints.push_back(basis.of_refusals(range));
   return prints;
+}
+
+std::vector<std::uint64_t> SummarySite::prints_of_bans(Family family, bool uses_every_frame) const {
+  if (family.is_of_estimates()) return {};
+  std::vector<std::uint64_t> prints = basis.prints_of_banned();
+  if (uses_every_frame) prints.push_back(print_of_using_every_frame);
+  return prints;
+}
+
+bool SummarySite::judges_alike(Family family, const SummaryLabel& label) const {
+  if (family.is_of_estimates()) return true;
+  const auto names = [&](std::uint64_t print) { return label.was_made_from({&print, 1}); };
+  return label.was_made_from(prints_for(family, label.window, label.has_refusals)) &&
+         (names(print_of_using_every_frame) || label.was_made_from(basis.prints_of_banned())) &&
+         std::ranges::none_of(basis.prints_of_trusted(), names);
 }
 
 std::uint64_t SummarySite::print_of_wipe() const {
@@ -151,7 +167,7 @@ std::uint64_t Holdings::print_of_page(const SummarySite& site, FamilyPage key, c
   const WindowSpan reach{std::max<Window>(from - site.sightings_before, 0), until + site.sightings_after};
   const archive::SlotRange range{archive::first_slot_of(from), archive::first_slot_of(until)};
   Bytes all;
-  Writer{all}(site.basis.of_readings(range), site.basis.of_refusals(range), expired.overlaps(reach));
+  Writer{all}(site.basis.of_readings(range), site.basis.of_refusals(range) + site.basis.of_bans(), expired.overlaps(reach));
   for (Window page = archive::page_start(reach.from); page < reach.until; page += archive::page_windows)
     Writer{all}(segment_store_.summarize_page(page));
   if (site.wiped.overlaps(key.span()))
@@ -176,7 +192,7 @@ std::optional<WindowSet> Holdings::outdated_in(const SummarySite& site, Family f
       return sightings == 0 || label.was_made_from({&sightings, 1}) || expired.overlaps(reach);
     };
     if (!label.was_made_from(own.blocks) || (site.predates_a_wipe(label) && !deleted.contains(window)) ||
-        (!own.blocks.empty() && !label.was_made_from(site.prints_for(family, window, label.has_refusals))) ||
+        (!own.blocks.empty() && !site.judges_alike(family, label)) ||
         !knew_of(own.earlier_sightings, {window - site.sightings_before, window + 1}) ||
         !knew_of(own.later_sightings, {window, window + site.sightings_after + 1}))
       outdated.add({window, window + 1});

@@ -71,7 +71,7 @@ bool SummaryMaker::is_judged_alike(const SummaryLabel* label, const Held& held) 
   return label != nullptr && !unverified_.contains(label->window) && !site_.predates_a_wipe(*label) &&
          label->was_made_from(held.sightings) &&
          (held.blocks.empty() ||
-          label->was_made_from(site_.prints_for(family_, label->window, label->has_refusals)));
+          site_.judges_alike(family_, *label));
 }
 
 // Whether the summary of a deleted window has all that was ever saved, whatever a store may hold now. Three
@@ -213,13 +213,15 @@ LabelledTable SummaryMaker::label(Window window, const archive::Sheet& sheet, co
     return {SummaryLabel::blank(window)};
   Table table = sheet.empty() ? Table{} : encode_table({&sheet, 1});
   SummaryLabel label{.window = window, .is_doubted = is_doubted, .table = table.place};
+  bool uses_every_frame = true;
   for (const auto& [subject, summary] : sheet) {
+    uses_every_frame &= summary.arrivals.unusable == 0 && summary.arrivals.conflicts == 0;
     label.edition.items += summary.items();
     label.has_refusals |= summary.arrivals.bad_signatures > 0;
   }
   std::set<std::uint64_t> sources;
   for (const auto& prints :
-       {held.blocks, held.sightings, site_.prints_for(family_, window, label.has_refusals)})
+       {held.blocks, held.sightings, site_.prints_for(family_, window, label.has_refusals), site_.prints_of_bans(family_, uses_every_frame)})
     sources.insert(prints.begin(), prints.end());
   if (site_.wiped.contains(window)) sources.insert(site_.print_of_wipe());
   label.sources.assign(sources.begin(), sources.end());
