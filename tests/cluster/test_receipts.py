@@ -6,7 +6,7 @@ from datetime import datetime, timezone
 from harness import end, wait_for
 
 
-def test_a_read_is_whole_after_any_stop_and_never_after_all_disks_have_gone(make_cluster, tmp_path):
+def test_a_read_is_whole_after_an_orderly_stop_and_never_after_all_disks_have_gone(make_cluster, tmp_path):
     cluster = make_cluster()
     up = cluster.up()
     stores, estimators = cluster.names("store"), cluster.names("estimator")
@@ -31,7 +31,8 @@ def test_a_read_is_whole_after_any_stop_and_never_after_all_disks_have_gone(make
         shutil.copytree(cluster.data_folder(name), tmp_path / name)
     cluster.start(*everyone)
     again = export()
-    assert (again.returncode, again.stdout) == (0, whole.stdout), again.stderr
+    assert (again.returncode, again.stdout) == (3, whole.stdout), again.stderr
+    assert "stopped together" in again.stderr and "lost_with_disks_until" not in cluster.report(stores[0])
 
     cluster.kill(*everyone)
     for name in stores:

@@ -308,15 +308,15 @@ def test_frames_of_the_first_release_are_not_scaled_twice(lab):
         return {row["station"]: round(float(row["magnitude"]) / truths[row["station"]], 2) for row in rows}
 
     site = Site(lab, *tables)
-    site.set_format(1)
     site.meters = {1: meter}
     start_archive(site)
     span = wait_for(lambda: errors(site, span := let_pass(1)) and span, "frames")
-    assert errors(site, span)["1"] == 1
     site.kill(*site.running)
-    site.begin()
-    assert errors(site, span) == {"1": 1, "2": 1, "3": 1.01}
+    site.set_format(1)  # So that the upgrade takes all earlier frames for the first release's.
+    site.start(*site.nodes)
+    wait_for(lambda: all(node["detail"]["site"]["current"] for node in site.status()["nodes"]), "links")
     site.run("upgrade")
+    site.wait_ready()
     wait_for(lambda: site.says("caught_up", *site.role("store")), "the stores")
     assert errors(site, span) == {"1": 1, "2": 1, "3": 1.01}
     later = site.let_be_saved(1, 1)

@@ -53,7 +53,7 @@ def test_a_read_across_an_orderly_stop_is_whole_and_says_what_that_assumes(lab):
     last = saved_span(site)[1]
     done = site.query("export", first, last)
     assert done.returncode == 0 and "assumes that no disks of the stores were put back" in done.stderr
-    answer = Api(site).open(f"readings?from={iso(first)}&to={iso(last)}")
+    answer = Api(site).open("readings", **{"from": iso(first), "to": iso(last)})
     assert answer.status == 200 and "were put back" in answer.headers["Meridian-Assumes"]
     assert "assumes" not in site.query("export", *saved_span(site)).stderr
 
