@@ -14,8 +14,8 @@
 #include "frames/sample_site.hpp"
 #include "station/sender.hpp"
 #include "store/store.hpp"
-#include "wire/frame_feed.hpp"
 #include "support/vouchers.hpp"
+#include "wire/frame_feed.hpp"
 #include "world/machines/world.hpp"
 
 namespace meridian::testing {
@@ -178,7 +178,9 @@ struct Region {
           [this, node, make_concentrator](world::SimulatedHost& host) -> std::unique_ptr<node::Node> {
             if (node.role == Role::estimator)
               return std::make_unique<NotingEstimator>(host, node.name == "estimator-1" ? 0b11111 : 0b00001);
-            return node.role == Role::store ? store::make_node_signing_by(signing_as_store(node.id), host, site) : make_concentrator(host, site);
+            return node.role == Role::store
+                       ? store::make_node_signing_by(signing_as_store(node.id), host, site)
+                       : make_concentrator(host, site);
           }));
       hosts[node.role].back()->start();
     }

@@ -2,9 +2,7 @@
 
 import time
 
-from circuit import iso
-from harness import end, wait_for
-from lab import edit_rows, lacks_a_station, let_pass, next_second, promise, rows_of, soon
+from lab import next_second, promise, soon
 from shelves import saved_span
 
 

@@ -17,7 +17,15 @@ using namespace meridian::testing;
 class AuditedStation final : public Links {
  public:
   enum class Lie : std::uint8_t {
-    none, silence, bare_word, two_stores, one_store_thrice, forged_signatures, replay, twin_frames, refusal
+    none,
+    silence,
+    bare_word,
+    two_stores,
+    one_store_thrice,
+    forged_signatures,
+    replay,
+    twin_frames,
+    refusal
   };
 
   AuditedStation(std::uint64_t seed, std::size_t listed)
@@ -66,7 +74,8 @@ class AuditedStation final : public Links {
   void hang_up(NodeId concentrator) override { connected.erase(concentrator); }
   void send(NodeId concentrator, ByteView message) override {
     const Lie told = concentrator == 1 ? lie : Lie::none;
-    if (kind_of(message) == wire::LinkAudit::kind) answer(concentrator, told, decode<wire::LinkAudit>(message));
+    if (kind_of(message) == wire::LinkAudit::kind)
+      answer(concentrator, told, decode<wire::LinkAudit>(message));
     if (kind_of(message) != wire::LinkFrame::kind) return;
     ++frames_sent;
     const Sequence sequence = decode<wire::LinkFrame>(message).sequence;
@@ -92,9 +101,11 @@ class AuditedStation final : public Links {
       voucher.held.push_back(is_held ? 1 : 0);
       const Bytes frame = frame_of(is_twin ? ~sequence : sequence);
       if (is_held)
-        digests.push_back(wire::digest_to_vouch_for({.slot = slot, .config = configuration_->tag, .frame = frame}));
+        digests.push_back(
+            wire::digest_to_vouch_for({.slot = slot, .config = configuration_->tag, .frame = frame}));
     }
-    sign_as_store(told == Lie::one_store_thrice ? 1 : store, wire::vouched_statement(id, audit.salt, digests), voucher);
+    sign_as_store(told == Lie::one_store_thrice ? 1 : store, wire::vouched_statement(id, audit.salt, digests),
+                  voucher);
     if (told == Lie::forged_signatures) std::ranges::fill(voucher.held, 1);
     return voucher;
   }
@@ -102,7 +113,8 @@ class AuditedStation final : public Links {
   void answer(NodeId concentrator, Lie told, const wire::LinkAudit& audit) {
     if (told == Lie::silence) return;
     if (told == Lie::bare_word)
-      return answers_.push_back({concentrator, encode(wire::LinkAudited{audit.salt, Bytes(audit.entries.size(), 1)})});
+      return answers_.push_back(
+          {concentrator, encode(wire::LinkAudited{audit.salt, Bytes(audit.entries.size(), 1)})});
     if (told != Lie::replay)
       last_vouchers_ = {voucher_of(1, told, audit), voucher_of(2, told, audit), voucher_of(3, told, audit)};
     answers_.emplace_back(concentrator, encode(wire::LinkVouched{audit.salt, last_vouchers_}));

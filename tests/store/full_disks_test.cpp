@@ -28,15 +28,6 @@ void expect_all_that_was_saved(Rig& rig) {
   EXPECT_TRUE(std::ranges::includes(rig.read_all().frames, saved));
 }
 
-std::string describe(const Rig& rig) {
-  std::string text;
-  for (SimulatedHost* store : rig.stores) {
-    const auto reserve = store->disk().open("reserve");
-    text += fmt::format("\nreserve {}, {}", reserve ? reserve->size() : 0, Rig::status(store).dump());
-  }
-  return text;
-}
-
 void fill_and_shorten(std::uint64_t seed) {
   Rig rig(seed, sample_site(Rig::station_count), Rig::Summarizing::running);
   world::Random& random = rig.world.random();
@@ -45,7 +36,8 @@ void fill_and_shorten(std::uint64_t seed) {
   // On a machine with no idle time, the summaries may be far behind.
   const bool is_machine_busy = random.chance(0.5);
   for (int round = 0; round < 4; ++round) {
-    const double share_filled = random.pick<double>({0.5, 1}), share_restarted = random.pick<double>({0, 0.4, 1});
+    const double share_filled = random.pick<double>({0.5, 1}),
+                 share_restarted = random.pick<double>({0, 0.4, 1});
     for (SimulatedHost* store : rig.stores) {
       if (random.chance(share_filled)) let_others_fill(store);
     }
@@ -71,7 +63,8 @@ void fill_and_shorten(std::uint64_t seed) {
     store->start();
   }
   for (int second = 0; second < 60; ++second, rig.flow(1s, 60)) renew_accounts(rig);
-  EXPECT_TRUE(rig.wait_for("accepting") && rig.wait_for("caught_up") && rig.wait_for("three_copies")) << describe(rig);
+  EXPECT_TRUE(rig.wait_for("accepting") && rig.wait_for("caught_up") && rig.wait_for("three_copies"))
+      << rig.describe_stores();
   EXPECT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now() + 1)), Outcome::saved);
 }
 

@@ -35,7 +35,7 @@ class Oracle {
     for (int step = 0; step < 1200 && !(rig_.wait_for("caught_up", 0s) && rig_.wait_for("three_copies", 0s));
          ++step)
       watch(100ms);
-    EXPECT_TRUE(::testing::Test::HasFailure() || rig_.wait_for("three_copies", 0s));
+    EXPECT_TRUE(::testing::Test::HasFailure() || rig_.wait_for("three_copies", 0s)) << rig_.describe_stores();
   }
 
  private:

@@ -191,6 +191,12 @@ class Rig {
     return true;
   }
   static nlohmann::json status(const SimulatedHost* store) { return store->node().status(store->now()); }
+  [[nodiscard]] std::string describe_stores() const {
+    std::string text;
+    for (const SimulatedHost* store : stores)
+      text += "\n" + (store->running() ? status(store).dump() : "down");
+    return text;
+  }
   // Until every running store says so.
   bool wait_for(const char* claim, Duration patience = 60s) {
     const auto says_so = [&](const SimulatedHost* store) {

@@ -243,6 +243,7 @@ TEST(Saving, FramesTakenAfterAFailedWriteAndBeforeTheSealingSurviveAPowerCut) {
       rig.world.now());
   // Sealing fails at this one's window, and never comes to the next.
   ASSERT_EQ(rig.save(0, rig.station(3).frame(rig.slot_now() - 2)), Outcome::saved);
+  for (SimulatedHost* store : rig.stores) store->disk().remove("reserve");
   for (SimulatedHost* store : rig.stores) store->disk().full = true;
   rig.offer(0, rig.station(3).frame(rig.slot_now() + 1));
   rig.world.run_for(300ms);

@@ -15,7 +15,8 @@ inline void sign_as_store(NodeId store, ByteView statement, wire::Voucher& vouch
 
 inline auto signing_as_store(NodeId store) { return std::bind_front(sign_as_store, store); }
 
-inline std::optional<std::string> simulated_store_that_signed(ByteView statement, const wire::Voucher& voucher) {
+inline std::optional<std::string> simulated_store_that_signed(ByteView statement,
+                                                              const wire::Voucher& voucher) {
   if (voucher.certificate.size() != sizeof(NodeId)) return std::nullopt;
   const auto store = decode<NodeId>(voucher.certificate);
   wire::Voucher genuine;

@@ -14,9 +14,11 @@ Audit::Audit(NodeId concentrator) : concentrator_(concentrator) {
 
 bool Audit::add(Sequence sequence, const SpooledFrame& frame) {
   if (frames_.empty()) request_.base_slot = frame.slot;
-  if (frames_.size() == wire::audit_entries_max || !std::in_range<std::int16_t>(frame.slot - request_.base_slot))
+  if (frames_.size() == wire::audit_entries_max ||
+      !std::in_range<std::int16_t>(frame.slot - request_.base_slot))
     return false;
-  const wire::FrameRecord record{.slot = frame.slot, .config = frame.config, .frame = frame.frame, .proof = frame.proof};
+  const wire::FrameRecord record{
+      .slot = frame.slot, .config = frame.config, .frame = frame.frame, .proof = frame.proof};
   request_.entries.push_back(
       {static_cast<std::int16_t>(frame.slot - request_.base_slot), request_.fingerprint_of(record)});
   frames_.push_back(sequence);
@@ -24,7 +26,8 @@ bool Audit::add(Sequence sequence, const SpooledFrame& frame) {
   return true;
 }
 
-std::vector<bool> Audit::vouched_for(StationId station, std::span<const wire::Voucher> vouchers, Links& links) const {
+std::vector<bool> Audit::vouched_for(StationId station, std::span<const wire::Voucher> vouchers,
+                                     Links& links) const {
   std::vector<int> holders(frames_.size());
   std::set<std::string> stores;
   for (const wire::Voucher& voucher : vouchers.first(std::min(vouchers.size(), wire::vouchers_max))) {
@@ -33,7 +36,8 @@ std::vector<bool> Audit::vouched_for(StationId station, std::span<const wire::Vo
     for (std::size_t at = 0; at < frames_.size(); ++at) {
       if (voucher.held[at] != 0) digests.push_back(digests_[at]);
     }
-    const auto store = links.store_that_signed(wire::vouched_statement(station, request_.salt, digests), voucher);
+    const auto store =
+        links.store_that_signed(wire::vouched_statement(station, request_.salt, digests), voucher);
     if (!store || !stores.insert(*store).second) continue;
     for (std::size_t at = 0; at < frames_.size(); ++at) holders[at] += voucher.held[at] != 0 ? 1 : 0;
   }

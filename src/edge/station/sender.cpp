@@ -113,7 +113,8 @@ class Sender::State final : Paths::Owner {
     while (!to_offer_again_.empty() && to_offer_again_.begin()->first <= paths_.clock())
       doubt(to_offer_again_.extract(to_offer_again_.begin()).mapped());
     if (to_offer_again_.size() > 2 * progress_.size())
-      std::erase_if(to_offer_again_, [this](const auto& waiting) { return progress_of(waiting.second) == nullptr; });
+      std::erase_if(to_offer_again_,
+                    [this](const auto& waiting) { return progress_of(waiting.second) == nullptr; });
     if (doubted_ > 0) paths_.want_a_spare();
     if (paths_.clock() >= audit_due_) audit_ ? close_audit({}) : begin_audit();
   }
@@ -276,7 +277,8 @@ class Sender::State final : Paths::Owner {
     const bool has_a_turn = failed < offered_again_after.size();
     progress->audits_failed += has_a_turn && !paths_.has_several() ? 1 : 0;
     to_offer_again_.emplace(
-        has_a_turn ? paths_.clock() + std::max(least_wait, offered_again_after[failed]) : Duration::max(), sequence);
+        has_a_turn ? paths_.clock() + std::max(least_wait, offered_again_after[failed]) : Duration::max(),
+        sequence);
   }
 
   // A new connection may be to a new program, or another concentrator may have been listed.
@@ -296,8 +298,8 @@ class Sender::State final : Paths::Owner {
   void doubt(Sequence sequence) {
     Progress* progress = progress_of(sequence);
     if (progress == nullptr || !progress->is_unproven) return;
-    // A frame whose stamp the station itself disbelieves may be filed under another time, so that no store can
-    // sign for it.
+    // A frame whose stamp the station itself disbelieves may be filed under another time, so that no store
+    // can sign for it.
     const SpooledFrame* frame = paths_.has_several() || progress->refused ? nullptr : spool_.read(sequence);
     if (frame != nullptr && (frame->slot <= 0 || (frame->birth && frame->birth->disputed)))
       return end_audit_of(sequence);

@@ -25,7 +25,8 @@ class Links {
   // Whether its machine leaves what was sent on the stream unacknowledged.
   virtual bool is_unreachable(NodeId /*concentrator*/) { return false; }
   // The name of the site's store that has signed the statement, if any has.
-  virtual std::optional<std::string> store_that_signed(ByteView /*statement*/, const wire::Voucher& /*voucher*/) {
+  virtual std::optional<std::string> store_that_signed(ByteView /*statement*/,
+                                                       const wire::Voucher& /*voucher*/) {
     return std::nullopt;
   }
 };

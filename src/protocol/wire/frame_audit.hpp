@@ -42,14 +42,16 @@ struct LinkAudited {
 // One store's word.
 struct Voucher {
   Bytes held;  // For each entry, 1 if that frame is synced here.
-  // Of `vouched_statement`, with the store's credential. Both are empty if it holds none, or wasn't asked to sign.
+  // Of `vouched_statement`, with the store's credential. Both are empty if it holds none, or wasn't asked to
+  // sign.
   Bytes certificate, signature;
   MERIDIAN_FIELDS(held, certificate, signature)
 };
 constexpr std::size_t vouchers_max = 5;
 
-// Of the slot, the configuration's tag, the frame and its proof. The concentrator learns an audit's salt before
-// the stores do, and could forge a frame with the same fingerprint, so a signature covers these instead.
+// Of the slot, the configuration's tag, the frame and its proof. The concentrator learns an audit's salt
+// before the stores do, and could forge a frame with the same fingerprint, so a signature covers these
+// instead.
 Digest digest_to_vouch_for(const FrameRecord& record);
 // `digests` are of the entries that are held, in order.
 Bytes vouched_statement(StationId station, std::uint64_t salt, std::span<const Digest> digests);

@@ -368,7 +368,8 @@ void Keeper::clean(Instant now) {
         Disk& disk = host_.disk();
         for (const std::string& name : logs) unless_unusable([&] { reserve_.for_segments().remove(name); });
         reserve_.keep(segment_store_.largest_window_bytes());
-        reserve_.set_deleting(disk.free_bytes() < reserve_.wanted_bytes() && retention_.has_overdue(segment_store_));
+        reserve_.set_deleting(disk.free_bytes() < reserve_.wanted_bytes() &&
+                              retention_.has_overdue(segment_store_));
         retention_.expire(segment_store_, until, awaited);
         if (lists_folder) segment_store_.look_for_missing_segments();
         try {
@@ -435,12 +436,14 @@ bool Keeper::can_write() const {
 }
 
 bool Keeper::needs_summaries_for_room() const {
-  return opened_ && room_for_history_bytes() == 0 && site::RetentionTimes(site_->settings).summaries_outlast_any();
+  return opened_ && room_for_history_bytes() == 0 &&
+         site::RetentionTimes(site_->settings).summaries_outlast_any();
 }
 
 // What is in memory needs room for its segment before its log can go.
 std::uint64_t Keeper::room_bytes() const {
-  return std::min(less(free_bytes_, open_.bytes() + spare_bytes + reserve_.lacking_bytes()), room_under_cap(0));
+  return std::min(less(free_bytes_, open_.bytes() + spare_bytes + reserve_.lacking_bytes()),
+                  room_under_cap(0));
 }
 
 std::uint64_t Keeper::room_past_limits_bytes() const {

@@ -343,7 +343,9 @@ class Doctor {
     }
     if (const std::size_t count = exposed.size(); count > 0) {
       exposed.resize(std::min(count, findings_max));
-      note(Severity::warning, "{} stations with one path drop frames on one concentrator's word, such as {}: upgrade their agents, "
+      note(Severity::warning,
+           "{} stations with one path drop frames on one concentrator's word, such as {}: upgrade their "
+           "agents, "
            "which are of release 0.4 or earlier, or of 0.5 with no second concentrator to ask",
            count, fmt::join(exposed, ", "));
     }

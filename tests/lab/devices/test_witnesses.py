@@ -33,7 +33,8 @@ def test_a_false_acknowledgement_loses_no_frame_of_a_station_with_one_path(lab):
     time.sleep(2)
     attacker.kill()
 
-    promise(soon(lambda: not absent(site, span), 6), f"{absent(site, span)} frames are neither saved nor sent again")
+    promise(soon(lambda: not absent(site, span), 6),
+            f"{absent(site, span)} frames are neither saved nor sent again")
 
 
 def test_a_false_acknowledgement_loses_no_frame_of_a_station_that_lists_one_concentrator(lab):

@@ -8,7 +8,8 @@ namespace {
 constexpr std::uint64_t simulated_block_bytes = 4096;
 
 std::uint64_t in_whole_blocks(std::uint64_t bytes) {
-  return std::max<std::uint64_t>((bytes + simulated_block_bytes - 1) / simulated_block_bytes, 1) * simulated_block_bytes;
+  return std::max<std::uint64_t>((bytes + simulated_block_bytes - 1) / simulated_block_bytes, 1) *
+         simulated_block_bytes;
 }
 
 }  // namespace
@@ -192,7 +193,8 @@ std::uint64_t SimulatedDisk::free_bytes() {
 }
 
 void SimulatedDisk::take_room(std::uint64_t size_before, std::uint64_t size) {
-  const std::uint64_t bytes = full ? size - size_before : in_whole_blocks(size) - in_whole_blocks(size_before);
+  const std::uint64_t bytes =
+      full ? size - size_before : in_whole_blocks(size) - in_whole_blocks(size_before);
   if (bytes > free_bytes()) throw DiskFull("the simulated disk is full");
   if (full) given_back_bytes_ -= bytes;
 }

@@ -34,9 +34,9 @@ class SimulatedDisk final : public Disk {
   // Other files have taken all room but what `allocate` had taken. That can be given back, and used.
   bool full = false;
   std::optional<std::uint64_t> capacity_bytes;  // Files take whole blocks of it.
-  std::set<std::string> unusable;    // Files that can't be opened, removed or replaced.
-  std::set<std::string> unreadable;  // Files that can only be renamed, removed or replaced.
-  std::set<std::string> forbidden;   // Likewise, for want of permission.
+  std::set<std::string> unusable;               // Files that can't be opened, removed or replaced.
+  std::set<std::string> unreadable;             // Files that can only be renamed, removed or replaced.
+  std::set<std::string> forbidden;              // Likewise, for want of permission.
   bool has_room_for_names = true;
   double sync_failure_chance = 0;  // A failed sync loses what it should have made durable.
 

@@ -21,7 +21,8 @@ void Witness::on_audit(const site::Site& site, StationId station, const wire::Li
   Inquiry& inquiry = inquiries_[station] = {
       audit.salt, host_.steady_time(), {}, Bytes(audit.entries.size()), habit == AuditHabit::takes_vouchers};
   for (const NodeId store : site.shards[site.shard_of(station)].stores) {
-    if (host_.send({Role::store, store}, wire::StoreAudit{station, inquiry.is_signed, audit})) inquiry.awaited.insert(store);
+    if (host_.send({Role::store, store}, wire::StoreAudit{station, inquiry.is_signed, audit}))
+      inquiry.awaited.insert(store);
   }
 }
 
@@ -30,7 +31,8 @@ void Witness::on_answer(NodeId store, const wire::StoreAudited& audited) {
   if (found == inquiries_.end()) return;
   Inquiry& inquiry = found->second;
   const Bytes& held = audited.voucher.held;
-  if (audited.salt != inquiry.salt || held.size() != inquiry.holders.size() || inquiry.awaited.erase(store) == 0)
+  if (audited.salt != inquiry.salt || held.size() != inquiry.holders.size() ||
+      inquiry.awaited.erase(store) == 0)
     return;
   for (std::size_t index = 0; index < held.size(); ++index)
     inquiry.holders[index] += held[index] != 0 ? 1 : 0;

@@ -18,7 +18,9 @@ class Witness {
 
   void on_hello(StationId station) { habits_[station] = AuditHabit::none; }
   void on_offer(StationId station) { habits_[station] = AuditHabit::takes_vouchers; }
-  [[nodiscard]] AuditHabit habit_of(StationId station) const { return habits_.at(station); }  // After its hello.
+  [[nodiscard]] AuditHabit habit_of(StationId station) const {
+    return habits_.at(station);
+  }  // After its hello.
 
   void on_audit(const site::Site& site, StationId station,
                 const wire::LinkAudit& audit);  // Throws Malformed.

@@ -41,7 +41,9 @@ Basis::Basis(const site::Site& site) {
     (std::ranges::count(banned, node) > 0 ? banned_ : trusted_).push_back(print_of(std::string("ban"), node));
 }
 
-std::uint64_t Basis::of_bans() const { return std::accumulate(banned_.begin(), banned_.end(), std::uint64_t{0}); }
+std::uint64_t Basis::of_bans() const {
+  return std::accumulate(banned_.begin(), banned_.end(), std::uint64_t{0});
+}
 
 std::uint64_t Basis::print_in(const Steps& steps, SlotRange range) {
   auto step = std::prev(steps.upper_bound(std::max<Slot>(range.from, 0)));

@@ -113,7 +113,8 @@ std::uint64_t basis_print(const Basis& basis, const AskSummaryStates& request) {
   std::uint64_t print = 0;
   for (const auto [from, until] : request.spans) {
     const SlotRange range{first_slot_of(from), first_slot_of(until)};
-    if (!request.family.is_of_estimates()) print += basis.of_readings(range) + basis.of_refusals(range) + basis.of_bans();
+    if (!request.family.is_of_estimates())
+      print += basis.of_readings(range) + basis.of_refusals(range) + basis.of_bans();
   }
   return print;
 }

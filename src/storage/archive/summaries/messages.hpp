@@ -44,7 +44,7 @@ struct SummaryStates {
   std::vector<std::uint8_t> vouches;  // By shard: it has caught up, and has heard whether disks were lost.
   bool has_all_summaries = false;     // It has fetched the others' since it started.
   bool can_make = false;
-  bool needs_room = false;  // It is nearly full, and deletes only what has been summarized.
+  bool needs_room = false;            // It is nearly full, and deletes only what has been summarized.
   std::uint64_t basis = 0;            // `basis_print` of the spans, by its site.
   std::vector<PageState> pages;       // Increasing.
   std::vector<WindowSpan> unsettled;  // Unsealed or damaged here.
@@ -52,8 +52,8 @@ struct SummaryStates {
   std::vector<WindowSpan> expired;    // Retention has deleted the family's blocks.
   std::vector<WindowSpan> restored;   // From a backup, so backfill that came after it is lost.
   Slot unbroken_from = 0;             // As in Receipts.
-  MERIDIAN_FIELDS(id, vouches, has_all_summaries, can_make, needs_room, basis, pages, unsettled, doubted, expired,
-                  restored, unbroken_from)
+  MERIDIAN_FIELDS(id, vouches, has_all_summaries, can_make, needs_room, basis, pages, unsettled, doubted,
+                  expired, restored, unbroken_from)
 };
 
 struct AskEditions {

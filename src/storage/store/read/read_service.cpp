@@ -294,8 +294,8 @@ void ReadService::fetch(const archive::FetchBlocks& request, std::optional<archi
     shared_bytes += open ? open->content_bytes() : 0;
   }
   node::Worker& worker = request.sealed_only || asker.is_urgent ? copier_
-                         : wanted.size() > prompt_blocks_max ? exporter_
-                                                             : worker_;
+                         : wanted.size() > prompt_blocks_max    ? exporter_
+                                                                : worker_;
   run_on(
       worker, request.id,
       [this, id = request.id, asker, wanted = std::move(wanted), picks = std::move(picks), site = site_] {

@@ -173,8 +173,8 @@ void Auditor::await(Instant now, Audit audit, std::vector<NodeId> asked, bool co
                       Instant, std::vector<Bytes> replies) mutable {
                     run_job(
                         worker_,
-                        [&disk = keeper_.reserve().for_deleting(), audit = std::move(audit), asked = std::move(asked),
-                         replies = std::move(replies)]() mutable {
+                        [&disk = keeper_.reserve().for_deleting(), audit = std::move(audit),
+                         asked = std::move(asked), replies = std::move(replies)]() mutable {
                           for (std::size_t at = 0; at < asked.size(); ++at) {
                             if (!replies[at].empty())
                               audit.replies[asked[at]] = decode<archive::Receipts>(replies[at]);

@@ -67,9 +67,7 @@ CoverageFile load_coverage(Disk& disk, const site::Site& site, NodeId self, bool
              .is_known_old = is_emptied,
              .breaks = {.is_orderly = is_new(site, self) || is_from_before_receipts(disk, site)}}};
   }
-  const bool is_a_copy = disk.open(coverage_file)->identity() != file->identity;
-  file->statement.is_intact &= file->statement.breaks.is_orderly || !is_a_copy;
-  if (is_a_copy) allow_for_a_slow_copy(disk, *file);
+  if (disk.open(coverage_file)->identity() != file->identity) allow_for_a_slow_copy(disk, *file);
   file->statement.has_heard_estimators = false;
   for (ShardStatement& shard : file->statement.shards) shard.is_sure = false;
   return *std::move(file);

@@ -8,7 +8,7 @@ constexpr std::uint64_t reserved_for_records_bytes = 4 << 20;
 constexpr std::uint64_t reserved_windows = 3;  // Two that are in the log, and one that is written again.
 constexpr std::uint64_t left_for_small_files_bytes = 2 << 20;
 constexpr std::uint64_t reserve_step_bytes = 64 << 10;  // Allows for the file system's own blocks.
-constexpr int loans_per_write_max = 4;  // A lack of inodes is reported like one of room.
+constexpr int loans_per_write_max = 4;                  // A lack of inodes is reported like one of room.
 
 }  // namespace
 

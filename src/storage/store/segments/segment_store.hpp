@@ -148,7 +148,9 @@ class SegmentStore {
   [[nodiscard]] Window oldest() const { return oldest_; }  // window_end if it is empty.
   [[nodiscard]] Window newest() const { return newest_; }  // 0 if it is empty.
   [[nodiscard]] std::uint64_t typical_window_bytes() const { return typical_window_bytes_; }  // Lately.
-  [[nodiscard]] std::uint64_t largest_window_bytes() const { return largest_window_bytes_; }  // Of the latest.
+  [[nodiscard]] std::uint64_t largest_window_bytes() const {
+    return largest_window_bytes_;
+  }  // Of the latest.
 
  private:
   static constexpr std::uint32_t replaces_none = std::numeric_limits<std::uint32_t>::max();

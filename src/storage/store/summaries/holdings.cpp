@@ -167,7 +167,8 @@ std::uint64_t Holdings::print_of_page(const SummarySite& site, FamilyPage key, c
   const WindowSpan reach{std::max<Window>(from - site.sightings_before, 0), until + site.sightings_after};
   const archive::SlotRange range{archive::first_slot_of(from), archive::first_slot_of(until)};
   Bytes all;
-  Writer{all}(site.basis.of_readings(range), site.basis.of_refusals(range) + site.basis.of_bans(), expired.overlaps(reach));
+  Writer{all}(site.basis.of_readings(range), site.basis.of_refusals(range) + site.basis.of_bans(),
+              expired.overlaps(reach));
   for (Window page = archive::page_start(reach.from); page < reach.until; page += archive::page_windows)
     Writer{all}(segment_store_.summarize_page(page));
   if (site.wiped.overlaps(key.span()))

@@ -69,9 +69,7 @@ std::map<Window, SummaryMaker::Held> SummaryMaker::ask_holdings(WindowSpan span,
 
 bool SummaryMaker::is_judged_alike(const SummaryLabel* label, const Held& held) const {
   return label != nullptr && !unverified_.contains(label->window) && !site_.predates_a_wipe(*label) &&
-         label->was_made_from(held.sightings) &&
-         (held.blocks.empty() ||
-          site_.judges_alike(family_, *label));
+         label->was_made_from(held.sightings) && (held.blocks.empty() || site_.judges_alike(family_, *label));
 }
 
 // Whether the summary of a deleted window has all that was ever saved, whatever a store may hold now. Three
@@ -221,7 +219,8 @@ LabelledTable SummaryMaker::label(Window window, const archive::Sheet& sheet, co
   }
   std::set<std::uint64_t> sources;
   for (const auto& prints :
-       {held.blocks, held.sightings, site_.prints_for(family_, window, label.has_refusals), site_.prints_of_bans(family_, uses_every_frame)})
+       {held.blocks, held.sightings, site_.prints_for(family_, window, label.has_refusals),
+        site_.prints_of_bans(family_, uses_every_frame)})
     sources.insert(prints.begin(), prints.end());
   if (site_.wiped.contains(window)) sources.insert(site_.print_of_wipe());
   label.sources.assign(sources.begin(), sources.end());

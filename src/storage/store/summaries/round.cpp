@@ -58,7 +58,8 @@ void SummaryRound::run() {
   if (!currency_.states.contains(setting_.self)) return;
   holdings_.on_deleted_elsewhere(kind_of_family(family_), currency_.expired);
   progress_.is_maker = is_maker();
-  progress_.needs_room = std::ranges::any_of(currency_.states | std::views::values, &archive::SummaryStates::needs_room);
+  progress_.needs_room =
+      std::ranges::any_of(currency_.states | std::views::values, &archive::SummaryStates::needs_room);
 
   for (const Window page : newest) tend(page);
   const std::size_t open_before = open.size();

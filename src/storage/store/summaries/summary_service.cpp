@@ -56,7 +56,8 @@ void SummaryService::serve(Instant now, Askers& askers, ByteView request, ReadSe
     case archive::AskEditions::kind: {
       const auto asked = decode<archive::AskEditions>(request);
       require_sensible(is_errand || !asked.with_sources);
-      return run(asked.with_sources && !askers.of_errands.is_urgent ? bulk_worker_ : worker_, editions(asked));
+      return run(asked.with_sources && !askers.of_errands.is_urgent ? bulk_worker_ : worker_,
+                 editions(asked));
     }
     case FetchSummaries::kind:
       return run(worker_, fetch(decode<FetchSummaries>(request)));

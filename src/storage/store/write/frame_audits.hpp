@@ -8,7 +8,8 @@ namespace meridian::store {
 
 // An audit, with the frames that have been found so far.
 struct FrameAudit {
-  explicit FrameAudit(wire::StoreAudit asked) : request(std::move(asked)), found(request.audit.entries.size()) {}
+  explicit FrameAudit(wire::StoreAudit asked)
+      : request(std::move(asked)), found(request.audit.entries.size()) {}
 
   // The blocks that could have a frame which is yet to be found.
   [[nodiscard]] std::set<BlockKey> blocks_to_search() const;
@@ -24,7 +25,8 @@ class FrameAudits {
  public:
   FrameAudits(node::Host& host, SegmentStore& segment_store, SignVoucher sign);
 
-  // All that it has found must be synced. One too many gets no answer, and the station sends those frames again.
+  // All that it has found must be synced. One too many gets no answer, and the station sends those frames
+  // again.
   void finish(node::Peer concentrator, FrameAudit audit);
 
  private:

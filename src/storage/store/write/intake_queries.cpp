@@ -41,7 +41,8 @@ void Intake::on_audit(Instant now, node::Peer concentrator, const wire::StoreAud
   Credit& credit = query_credit_[concentrator];
   credit.earn(now, queried_bytes_per_second, 250ms);
   // Only a shard's members are sure to be on different machines.
-  if (keeper_.is_open() && archive::is_member(site_->shards[site_->shard_of(request.station)], host_.self()) &&
+  if (keeper_.is_open() &&
+      archive::is_member(site_->shards[site_->shard_of(request.station)], host_.self()) &&
       admission_.find_route(static_cast<NodeId>(concentrator.id), request.station) != nullptr) {
     for (const BlockKey key : audit.blocks_to_search()) {
       const archive::Block* block = open_.find(key);

@@ -197,7 +197,8 @@ NewSite init_site(const InitOptions& options) {
       write_bundles(*made.site);
       file_system.sync();  // The authority's key can't be made again.
     }
-    // Any other site's folder is copied to its machines, perhaps a second time after they have lost their data.
+    // Any other site's folder is copied to its machines, perhaps a second time after they have lost their
+    // data.
     if (site.trial) store::mark_stores_as_new(site);
   } catch (const std::exception&) {
     for (const char* entry : site_entries) fs::remove_all(site.folder / entry);
