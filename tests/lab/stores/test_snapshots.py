@@ -1,21 +1,12 @@
 """A store's disk goes back in time."""
 
-import os
-import shutil
 import time
 
 import pytest
 from asking import line, promise_estimates_lack, report, running
 from harness import wait_for
 from http_client import operator_api
-
-
-def snapshot_of(site, name):
-    site.pause(name)
-    os.waitid(os.P_PID, site.running[name].pid, os.WSTOPPED)  # A thread may be renaming a file.
-    snapshot = shutil.copytree(site.data_folder(name), site.lab.folder / "snapshot")
-    site.resume(name)
-    return snapshot
+from stores.test_unknown_history import snapshot_of
 
 
 def test_an_estimate_has_the_first_report_or_says_so_after_a_store_goes_back_in_time(lab):
